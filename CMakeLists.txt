@@ -1,0 +1,43 @@
+cmake_minimum_required(VERSION 3.25)
+project(tidemesh VERSION 0.1.0 LANGUAGES CXX)
+
+option(TIDEMESH_LAB "Build tidemesh-lab" ON)
+option(TIDEMESH_TESTS "Build the tests" ON)
+option(TIDEMESH_WERROR "Treat warnings as errors" OFF)
+set(TIDEMESH_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined")
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+# Assertions guard our own invariants, so they stay on in releases.
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers $<$<BOOL:${TIDEMESH_WERROR}>:-Werror>)
+if(TIDEMESH_SANITIZE)
+  add_compile_options(-fsanitize=${TIDEMESH_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${TIDEMESH_SANITIZE})
+endif()
+
+find_package(PkgConfig REQUIRED)
+find_package(fmt REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(ZLIB REQUIRED)
+pkg_check_modules(CRYPTO REQUIRED IMPORTED_TARGET nettle libb2)
+
+# The protocol core: no I/O, clock, threads or globals.
+file(GLOB CORE_SOURCES CONFIGURE_DEPENDS
+  src/base/*.cpp src/babel/*.cpp src/mesh/*.cpp src/table/*.cpp src/leasing/*.cpp src/roaming/*.cpp
+  src/access/*.cpp src/core/*.cpp)
+add_library(tidemesh_core STATIC ${CORE_SOURCES})
+target_include_directories(tidemesh_core PUBLIC src)
+target_link_libraries(tidemesh_core PUBLIC fmt::fmt Boost::headers PkgConfig::CRYPTO ZLIB::ZLIB)
+
+if(TIDEMESH_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

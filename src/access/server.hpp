@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+
+#include "core/context.hpp"
+
+namespace tidemesh::access {
+
+// How a phone showed that it is here.
+enum class Sighting : uint8_t {
+  arrival,  // what phones do on arriving: association, DHCP, ARP for the gateway, a solicitation
+  answer,   // a reply to Server::ask
+  traffic,  // any other frame
+};
+
+struct LeaseRequest {
+  Mac phone;
+  std::optional<Ipv4> address;  // nothing: any will do (rapid commit, or an IPv6-only phone)
+  bool in_use = false;          // RENEWING or REBINDING
+  bool operator==(const LeaseRequest&) const = default;
+};
+
+// The access side's protocols: DHCP, ARP and neighbour discovery. It decides nothing about leases.
+class Server {
+ public:
+  // It may call the Server's methods.
+  class Authority {
+   public:
+    virtual ~Authority() = default;
+
+    // Comes first for every well-formed frame. `address` is the leasable address that the frame was
+    // sent from, or whose /64 it was sent from.
+    virtual void on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) = 0;
+
+    // Nothing means silence: the pool is full, or this router is catching up.
+    virtual std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish) = 0;
+    // Answered by Server::grant or Server::refuse, now or within a few seconds, or never. A repeated
+    // request joins the exchange that is under way.
+    virtual void request(const LeaseRequest& request) = 0;
+    virtual void release(Mac phone, Ipv4 address) = 0;
+    virtual void decline(Mac phone, Ipv4 address) = 0;
+
+    // The phone has lost that address, so the gateway does not answer it.
+    virtual bool barred(Mac phone, Ipv4 address) const = 0;
+    virtual std::optional<Mac> holder(Ipv4 address) const = 0;
+    struct Held {
+      Ipv4 address;
+      Seconds remaining;
+    };
+    // The lease that the phone is using, if this router hosts it.
+    virtual std::optional<Held> hosted(Mac phone) const = 0;
+  };
+
+  Server(Context& context, Authority& authority);
+  ~Server();
+
+  void on_frame(Time arrived, Bytes frame);
+  Time poll();
+
+  void grant(Mac phone, Ipv4 address, Seconds lease);
+  void refuse(Mac phone);
+
+  // Asks the phone whether it is here.
+  void ask(Mac phone, Ipv4 address);
+  // This router has begun to host the phone, or has stopped.
+  void on_hosting(Mac phone, Ipv4 address);
+  void on_not_hosting(Mac phone, Ipv4 address);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidemesh::access

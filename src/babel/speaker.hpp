@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+
+#include "core/views.hpp"
+
+namespace tidemesh::babel {
+
+// Small and dense. A number is reused only after on_neighbour_down.
+using NeighbourId = uint8_t;
+inline constexpr size_t kMaxNeighbours = 64;
+
+inline constexpr uint16_t kInfinity = 0xffff;
+
+// The longest message. It always travels in one packet.
+inline constexpr size_t kMaxMessage = 1200;
+
+// Babel (RFC 8966, 8967, 9229, 9467): neighbours, authentication and prefix routes. It also carries
+// tidemesh's own messages, unreliably, in experimental TLVs that stock routers skip.
+class Speaker {
+ public:
+  // Hears only of tidemesh routers with the same pool and route mode, over links that work both ways.
+  // It may call send() and multicast().
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // A neighbour that restarts goes down, and comes up with another id.
+    virtual void on_neighbour_up(NeighbourId neighbour, RouterId id) = 0;
+    virtual void on_neighbour_down(NeighbourId neighbour) = 0;
+    virtual void on_cost_changed(NeighbourId neighbour) = 0;
+    virtual void on_message(NeighbourId neighbour, Bytes message, bool multicast) = 0;
+    // Another router has begun to announce a prefix that this one announces.
+    virtual void on_rival_origin(const Prefix& prefix) = 0;
+  };
+
+  Speaker(Context& context, Listener& listener, const std::array<uint8_t, 32>& entropy);
+  ~Speaker();
+
+  void on_interface(InterfaceId interface, const std::optional<Ipv6>& address);
+  void on_packet(Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to, Bytes packet);
+  void on_keys_changed();
+  void drain();
+
+  // Runs the timers.
+  void poll();
+  // Sends what is queued, in as few packets as it can, and says when poll() is next due.
+  Time flush();
+
+  void announce(const Prefix& prefix);
+  void retract(const Prefix& prefix);
+
+  void send(NeighbourId neighbour, Bytes message);
+  void multicast(Bytes message);
+
+  NextHop next_hop(NeighbourId neighbour) const;
+  uint16_t cost(NeighbourId neighbour) const;
+  // The chance that one attempt from here reaches the neighbour.
+  double delivery(NeighbourId neighbour) const;
+
+  std::vector<NeighbourView> neighbours() const;
+  std::vector<RouteView> routes() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidemesh::babel

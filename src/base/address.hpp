@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tidemesh {
+
+struct Mac {
+  std::array<uint8_t, 6> bytes{};
+
+  constexpr uint64_t number() const {
+    uint64_t value = 0;
+    for (const uint8_t byte : bytes) value = value << 8 | byte;
+    return value;
+  }
+  constexpr bool multicast() const { return (bytes[0] & 1) != 0; }
+  auto operator<=>(const Mac&) const = default;
+};
+
+struct Ipv4 {
+  uint32_t value = 0;  // host byte order
+  auto operator<=>(const Ipv4&) const = default;
+};
+
+struct Ipv6 {
+  std::array<uint8_t, 16> bytes{};
+  auto operator<=>(const Ipv6&) const = default;
+};
+
+// A prefix of either family, with no bits set beyond its length. IPv4 uses the first four bytes.
+struct Prefix {
+  bool v4 = true;
+  uint8_t length = 0;
+  std::array<uint8_t, 16> bytes{};
+
+  static Prefix of(Ipv4 address, uint8_t length);
+  static Prefix of(const Ipv6& address, uint8_t length);
+  Ipv4 ipv4() const;
+  bool contains(const Prefix& other) const;
+  auto operator<=>(const Prefix&) const = default;
+};
+
+// A Babel router-id. tidemesh takes a new one at every start, so it also names the incarnation. Its
+// first three bytes are the last three of the router's MAC address, and stay the same.
+struct RouterId {
+  uint64_t value = 0;
+
+  uint32_t hardware() const { return value >> 40; }
+  auto operator<=>(const RouterId&) const = default;
+};
+
+std::string to_string(Mac mac);
+std::string to_string(Ipv4 address);
+std::string to_string(const Ipv6& address);
+std::string to_string(const Prefix& prefix);
+std::string to_string(RouterId id);
+
+std::optional<Mac> parse_mac(std::string_view text);
+std::optional<Ipv4> parse_ipv4(std::string_view text);
+std::optional<Ipv6> parse_ipv6(std::string_view text);
+// Refuses a prefix that has bits set beyond its length.
+std::optional<Prefix> parse_prefix(std::string_view text);
+
+}  // namespace tidemesh

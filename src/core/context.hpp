@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/random.hpp"
+#include "core/host.hpp"
+#include "core/settings.hpp"
+
+namespace tidemesh {
+
+using Counters = std::map<std::string_view, uint64_t>;
+
+// What the parts of one router share. The router sets `now` before it calls any of them.
+struct Context {
+  Context(Settings chosen, Host& shell, RouterId self, uint64_t seed, Time start)
+      : settings(std::move(chosen)), host(shell), id(self), random(seed), started(start), now(start) {}
+
+  // `name` must be a string literal.
+  void count(std::string_view name, uint64_t amount = 1) { counters[name] += amount; }
+
+  // Counts under `name`, and tells the operator at most once in ten seconds for each name.
+  void problem(std::string_view name, std::string_view detail) {
+    count(name);
+    const auto [last, first] = last_told_.try_emplace(name, now);
+    if (!first && now - last->second < 10s) return;
+    last->second = now;
+    host.report({.kind = EventKind::problem, .detail = detail});
+  }
+
+  Settings settings;
+  Host& host;
+  const RouterId id;
+  Random random;
+  const Time started;
+  Time now;
+  Counters counters;
+
+ private:
+  std::map<std::string_view, Time> last_told_;
+};
+
+}  // namespace tidemesh

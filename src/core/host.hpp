@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "core/event.hpp"
+
+namespace tidemesh {
+
+// The shell's own number for a mesh interface.
+using InterfaceId = uint32_t;
+
+// This router's small number for another router, the anchor of the host routes to the phones there.
+using Anchor = uint16_t;
+inline constexpr Anchor kSelf = 0;
+inline constexpr size_t kMaxAnchors = 16384;
+
+struct NextHop {
+  InterfaceId interface = 0;
+  Ipv6 address;  // link-local
+  auto operator<=>(const NextHop&) const = default;
+};
+
+// The forwarding tables. Changes must take effect in the order given, and before any packet that is
+// sent after them leaves: loop freedom rests on that.
+//
+// A packet for the pool follows a local host route, or else an anchored host route, or else a prefix
+// route inside the pool. Failing those it is dropped: it never takes a shorter prefix.
+class Forwarding {
+ public:
+  virtual ~Forwarding() = default;
+
+  // Each of these three replaces the address's last host route, and covers its /64 too.
+  virtual void deliver_host(Ipv4 address, Mac phone) = 0;  // also lets that phone send from the address
+  virtual void anchor_host(Ipv4 address, Anchor anchor) = 0;
+  virtual void drop_host(Ipv4 address) = 0;
+
+  virtual void route_anchor(Anchor anchor, const std::optional<NextHop>& via) = 0;
+
+  // Babel's prefix routes. No next hop means unreachable, with no fallback to a covering route.
+  virtual void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
+  virtual void forget_prefix(const Prefix& prefix) = 0;
+};
+
+// Everything that the core does to the world. No method may call back into the router.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual Forwarding& forwarding() = 0;
+
+  // One UDP datagram from and to port 6696. `to` is a neighbour's link-local address, or ff02::1:6.
+  virtual void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) = 0;
+  // One whole Ethernet frame.
+  virtual void send_access(Bytes frame) = 0;
+  virtual void deauthenticate(Mac phone) = 0;
+
+  // Appends to the store's one file, or atomically replaces it, and syncs. The shell answers with
+  // Router::on_saved, and is asked for no other write before then.
+  virtual void save(Bytes bytes, bool replace) = 0;
+
+  virtual void report(const Event& event) = 0;
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+
+#include "core/views.hpp"
+
+namespace tidemesh {
+
+// What a router is given when it starts.
+struct Boot {
+  Mac hardware;                       // of its first mesh interface; only names the router
+  std::array<uint8_t, 32> entropy{};  // fresh at every start
+  Buffer disk;                        // the store's file, whatever state it is in
+};
+
+enum class StationEvent : uint8_t { connected, listed, disconnected };
+
+// One router's protocol, with no I/O. The shell gives it any number of inputs, then calls poll().
+// `now` never goes back. `arrived` is when the input reached the machine, which after a pause is long ago.
+class Router {
+ public:
+  Router(Settings settings, Host& host, const Boot& boot, Time now);
+  ~Router();
+
+  // `address` is the interface's link-local address, or nothing while it is down or gone.
+  void on_interface(Time now, InterfaceId interface, const std::optional<Ipv6>& address);
+  void on_mesh_packet(Time now, Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to,
+                      Bytes packet);
+  // Every ARP, DHCP and neighbour discovery frame. Of other frames it needs only the first 64 bytes, and
+  // only of those whose source has no local host route.
+  void on_access_frame(Time now, Time arrived, Bytes frame);
+  void on_station(Time now, Time arrived, Mac phone, StationEvent event);
+  // Answers Host::save. An empty `error` means that the bytes are synced.
+  void on_saved(Time now, std::string_view error);
+  void on_uplink(Time now, bool working);
+  // Takes new keys, lease length, resolvers, portal and link rate. The pool and route mode cannot change.
+  void reconfigure(Time now, const Settings& settings);
+  // Starts a clean stop: neighbours route round this router, and it grants nothing more.
+  void drain(Time now);
+
+  // Does what is due, sends what the inputs caused, and says when to call again.
+  Time poll(Time now);
+
+  StatusView status() const;
+  std::vector<NeighbourView> neighbours() const;
+  std::vector<RouteView> routes() const;
+  std::vector<ConflictView> conflicts() const;
+  // Those of the `count` addresses from `first`, in order of address and then phone.
+  std::vector<LeaseView> leases(Ipv4 first, uint32_t count) const;
+  std::vector<LeaseView> leases(Mac phone) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidemesh

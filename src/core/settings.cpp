@@ -1,0 +1,19 @@
+#include "core/settings.hpp"
+
+#include "base/bytes.hpp"
+
+namespace tidemesh {
+
+Prefix Pool::subnet_of(Ipv4 address) const {
+  Writer subnet;
+  subnet.u64(Reader(ipv6->bytes).u64() + index(address)).u64(0);
+  return Prefix::of(Ipv6{Reader(subnet.bytes()).array<16>()}, 64);
+}
+
+std::optional<Ipv4> Pool::address_of(const Ipv6& address) const {
+  const uint64_t subnet = Reader(address.bytes).u64() - Reader(ipv6->bytes).u64();
+  if (subnet >= size() || !leasable(at(subnet))) return std::nullopt;
+  return at(subnet);
+}
+
+}  // namespace tidemesh

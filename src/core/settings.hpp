@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+namespace tidemesh {
+
+inline constexpr Mac kGatewayMac{{0x02, 0x74, 0x69, 0x64, 0x65, 0x01}};
+inline constexpr Ipv6 kGatewayLinkLocal{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
+
+// The district's addresses. Each has an index, which also numbers its IPv6 /64.
+struct Pool {
+  // Of a wider pool, only this many addresses are used.
+  static constexpr uint32_t kMaxSize = 1 << 20;
+
+  Prefix ipv4;
+  std::optional<Prefix> ipv6;  // holds at least size() /64s
+
+  uint32_t size() const { return std::min<uint64_t>(uint64_t{1} << (32 - ipv4.length), kMaxSize); }
+  Ipv4 at(uint32_t index) const { return {ipv4.ipv4().value + index}; }
+  uint32_t index(Ipv4 address) const { return address.value - ipv4.ipv4().value; }
+  Ipv4 gateway() const { return at(1); }
+  // Not the network, gateway or broadcast address.
+  bool leasable(Ipv4 address) const { return index(address) >= 2 && index(address) < size() - 1; }
+  // These two need `ipv6`.
+  Prefix subnet_of(Ipv4 address) const;
+  std::optional<Ipv4> address_of(const Ipv6& address) const;
+};
+
+enum class RouteMode : uint8_t { plain, anchored };
+enum class MacAlgorithm : uint8_t { blake2s128, hmac_sha256 };
+
+using Key = std::array<uint8_t, 32>;
+
+struct Settings {
+  Pool pool;
+  RouteMode routes = RouteMode::plain;
+  std::vector<Key> keys;  // packets are signed with each and accepted under any; none turns RFC 8967 off
+  MacAlgorithm mac_algorithm = MacAlgorithm::blake2s128;
+  Seconds lease = 1h;
+  std::vector<Ipv4> dns;
+  std::vector<Ipv6> dns6;
+  std::string portal;         // RFC 8910 captive portal URI, or empty
+  uint32_t link_kbps = 2000;  // control traffic is paced to a share of this
+
+  Seconds tentative_lease() const { return std::min<Seconds>(120s, lease / 2); }
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "core/context.hpp"
+
+// What a router answers when it is asked what it knows.
+namespace tidemesh {
+
+struct StatusView {
+  RouterId id;
+  Duration uptime{};
+  bool ready = false;  // caught up: it grants, confirms and announces
+  size_t routers = 0;  // with a route, itself included
+  size_t neighbours = 0;
+  size_t leases = 0;     // addresses with a live lease
+  size_t phones = 0;     // hosted here
+  size_t conflicts = 0;  // not yet settled
+  size_t behind = 0;     // logs that a neighbour has more of
+  std::string disk_error;
+  Counters counters;
+};
+
+struct NeighbourView {
+  NextHop at;
+  bool up = false;
+  bool tidemesh = false;
+  uint16_t rxcost = 0;
+  uint16_t txcost = 0;
+  uint16_t cost = 0;
+  Duration silent{};
+  std::string_view note;  // why it is not used, such as "different key"
+};
+
+// A route to a prefix, or to a router if there is no prefix.
+struct RouteView {
+  std::optional<Prefix> prefix;
+  RouterId router;
+  uint16_t seqno = 0;
+  uint16_t metric = 0;
+  std::optional<NextHop> via;
+};
+
+struct LocationView {
+  RouterId router;
+  uint32_t version = 0;
+  Seconds age{};  // since this router learnt it
+  bool here = false;
+  std::optional<NextHop> via;
+};
+
+// One phone's hold on one address.
+struct LeaseView {
+  enum class State : uint8_t { firm, tentative, released, revoked, declined };
+
+  Ipv4 address;
+  Mac phone;
+  State state{};
+  bool holder = false;    // live, and not beaten by a rival
+  bool recalled = false;  // known only from a disk
+  uint32_t granted = 0;   // logical stamps
+  uint32_t renewed = 0;
+  Seconds remaining{};
+  std::optional<LocationView> location;  // of the address
+};
+
+struct ConflictView {
+  enum class Kind : uint8_t { address, clone };
+
+  Kind kind{};
+  Ipv4 address;
+  Mac winner;
+  Mac loser;
+  bool settled = false;  // the loser's lease has ended
+  Seconds age{};
+};
+
+}  // namespace tidemesh

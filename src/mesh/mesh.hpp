@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+
+#include "babel/speaker.hpp"
+
+namespace tidemesh::mesh {
+
+using babel::NeighbourId;
+
+// The most that the listener may put in one batch or message.
+inline constexpr size_t kMaxPayload = 1100;
+
+// What tidemesh routers share beyond stock Babel: a loop-free route to every router, a reliable ordered
+// stream of batches to the neighbours, and single messages to a neighbour or to any router.
+//
+// The listener's state for each anchor (its row) only ever grows. A neighbour gets every row once, as it
+// was at some time after the session began, and every batch from before that time on, in order.
+class Mesh {
+ public:
+  // It may call any of Mesh's queries and send methods, and intern().
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // Rows start arriving after on_session_opened; on_session_synced says that all have come. After
+    // on_session_closed, no route uses the neighbour and all that it said is void.
+    virtual void on_session_opened(NeighbourId neighbour) = 0;
+    virtual void on_session_synced(NeighbourId neighbour) = 0;
+    virtual void on_session_closed(NeighbourId neighbour) = 0;
+
+    // A row takes 20 bytes at most.
+    virtual void write_row(Anchor anchor, Writer& out) = 0;
+    virtual void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) = 0;
+
+    enum class News : uint8_t { none, bulk, live, urgent };
+    virtual News news() const = 0;
+    // Appends at most `room` bytes, and no bulk news once `bulk_room` are used.
+    virtual void write_batch(Writer& out, size_t room, size_t bulk_room) = 0;
+    virtual void read_batch(NeighbourId neighbour, Reader& in) = 0;
+
+    // False if the neighbour lacks host routes to that anchor which this router has installed. A working
+    // next hop is not left for such a neighbour.
+    virtual bool up_to_date(NeighbourId neighbour, Anchor anchor) const = 0;
+    // Called once next_hop() gives the new answer, and before the forwarding tables change.
+    virtual void on_next_hop_changed(Anchor anchor) = 0;
+
+    virtual void on_direct(NeighbourId neighbour, Reader& in) = 0;
+    virtual void on_routed(RouterId from, Reader& in) = 0;
+
+    // An anchor that has had no route and no use for ten minutes is forgotten, and its number reused.
+    virtual bool in_use(Anchor anchor) const = 0;
+    virtual void on_forgotten(Anchor anchor) = 0;
+  };
+
+  Mesh(Context& context, babel::Speaker& speaker, Listener& listener);
+  ~Mesh();
+
+  // From babel::Speaker::Listener.
+  void on_neighbour_up(NeighbourId neighbour, RouterId id);
+  void on_neighbour_down(NeighbourId neighbour);
+  void on_cost_changed(NeighbourId neighbour);
+  void on_message(NeighbourId neighbour, Bytes message, bool multicast);
+
+  void drain();
+  // Runs the timers, writes a batch if one is due, and says when to call again.
+  Time poll();
+
+  // Anchors are numbered densely from kSelf. intern() fails only when kMaxAnchors are known.
+  std::optional<Anchor> intern(RouterId id);
+  std::optional<Anchor> find(RouterId id) const;
+  RouterId id_of(Anchor anchor) const;
+  std::vector<RouterId> known() const;  // with a route or not
+  // An anchor takes one or two bytes in a batch. Reading gives nothing if its row is still to come.
+  void write_anchor(Writer& out, Anchor anchor);
+  std::optional<Anchor> read_anchor(NeighbourId neighbour, Reader& in);
+
+  std::optional<NeighbourId> next_hop(Anchor anchor) const;
+  size_t reachable() const;                         // routers with a route, this one included
+  std::vector<Anchor> nearest(size_t count) const;  // other routers with a route, nearest first
+  std::vector<RouteView> routes() const;
+
+  // These go at the next flush, as unicast, and may be lost.
+  void send_direct(NeighbourId neighbour, Bytes payload);
+  void send_routed(Anchor to, Bytes payload);
+  // When the link's control budget will have room for a whole bulk message to that neighbour.
+  Time bulk_ready_at(NeighbourId neighbour) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidemesh::mesh
