@@ -31,7 +31,7 @@ pkg_check_modules(CRYPTO REQUIRED IMPORTED_TARGET nettle libb2)
 
 # The protocol core: no I/O, clock, threads or globals.
 file(GLOB CORE_SOURCES CONFIGURE_DEPENDS
-  src/base/*.cpp src/babel/*.cpp src/mesh/*.cpp src/table/*.cpp src/leasing/*.cpp src/roaming/*.cpp
+  src/base/*.cpp src/store/*.cpp src/babel/*.cpp src/mesh/*.cpp src/table/*.cpp src/leasing/*.cpp src/roaming/*.cpp
   src/access/*.cpp src/core/*.cpp)
 add_library(tidemesh_core STATIC ${CORE_SOURCES})
 target_include_directories(tidemesh_core PUBLIC src)
