@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "scenario/scenario.hpp"
+
+namespace CLI {
+class App;
+}
+
+namespace tidemesh::lab {
+
+enum class Shape : uint8_t { strip, compact, sparse };
+
+// What is left out follows from the workload, and from its size.
+struct GenerateOptions {
+  std::string workload;  // day, ferry, arrivals, split, churn, storm or demo
+  std::optional<uint32_t> routers;
+  std::optional<uint32_t> phones;
+  std::optional<double> seconds;
+  uint64_t seed = 1;
+  uint32_t departed = 0;
+  Shape shape = Shape::strip;
+  std::string topology;  // a NetJSON NetworkGraph file, in place of `shape` and `routers`
+  bool ipv6 = false;
+  double split_share = 0.5;  // of the routers, on the first side
+  uint32_t heal_links = 1;
+  double cut_seconds = 1200;
+  std::optional<double> peak_rate;  // churn: roams a second
+};
+
+// Throws BadInput.
+Scenario generate(const GenerateOptions& options);
+
+// Declares the arguments of `tidemesh-lab generate`.
+void add_generate_options(CLI::App& command, GenerateOptions& options);
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <iosfwd>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+// A district and what happens in it (docs/scenarios.md). Times are durations since the end of the warm-up.
+namespace tidemesh::lab {
+
+// Positions in Scenario's vectors. The numbers that the file uses are the `id` fields.
+using RouterIndex = uint32_t;
+using LinkIndex = uint32_t;
+using PhoneIndex = uint32_t;
+inline constexpr uint32_t kNone = UINT32_MAX;
+
+// Input that the user has to mend. The message names the place and the cause.
+struct BadInput : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct RouterSpec {
+  uint64_t id = 0;
+  double x = 0;
+  double y = 0;
+  bool uplink = false;
+  bool up = true;
+  // Routers with another pool or key form meshes of their own: a link between unlike routers joins nothing.
+  std::optional<Prefix> pool;
+  uint32_t key = 0;  // equal numbers mean equal keys
+};
+
+struct LinkSpec {
+  std::array<RouterIndex, 2> ends{};
+  uint32_t kbps = 2000;
+  Duration delay = 2ms;
+  Duration jitter = 1ms;
+  std::array<double, 2> loss{};  // of one attempt sent by ends[0], and by ends[1]
+  uint32_t retries = 3;
+  bool up = true;
+};
+
+struct PhoneSpec {
+  uint64_t id = 0;
+  RouterIndex at = kNone;     // kNone unless it is a resident
+  PhoneIndex mac_of = kNone;  // the phone whose MAC address it uses, which is itself no clone
+  bool departed = false;      // a resident that takes its lease in the warm-up, and is gone by time 0
+};
+
+enum class Verb : uint8_t {
+  // clang-format off
+  join, roam, leave, flow, sleep, decline,          // phones
+  cut, mend, degrade,                               // links
+  kill, start, pause, resume, clock, disk, bounce,  // routers
+  // clang-format on
+};
+
+enum class Disk : uint8_t {
+  // What `start` finds.
+  kept,
+  empty,
+  old,      // as it was at time 0
+  torn,     // ends in the first part of a write that was never synced
+  corrupt,  // some bytes in the middle are flipped
+  // What `disk` sets, until the next `disk`, across restarts too.
+  ok,
+  full,       // writes fail with ENOSPC
+  read_only,  // writes fail with EROFS
+};
+
+// What `degrade` does to one link: `loss` is in the order of the link's own ends.
+struct LinkChange {
+  LinkIndex link = 0;
+  std::optional<std::array<double, 2>> loss;
+  std::optional<uint32_t> kbps;
+  std::optional<Duration> delay;
+  std::optional<Duration> jitter;
+
+  void apply(LinkSpec& spec) const;
+};
+
+// One event. Each field names the verbs that use it.
+struct Step {
+  Duration t{};
+  Verb verb{};
+  bool silent = true;        // roam, leave
+  bool release = false;      // leave
+  bool power = true;         // kill
+  Disk disk = Disk::kept;    // start, disk
+  PhoneIndex phone = kNone;  // the phones' verbs
+  RouterIndex to = kNone;    // join, roam
+  PhoneIndex peer = kNone;   // flow: kNone is the internet host
+  uint32_t pps = 50;         // flow
+  uint32_t bytes = 160;      // flow
+  uint32_t count = 1;        // decline: the phone answers its next `count` new addresses with DHCPDECLINE
+  Duration dark = 30ms;      // roam
+  Duration late{};           // roam, leave, if not silent: the old router hears of it this much later
+  // flow; sleep: the phone answers no ARP and sends nothing, but still receives; bounce: the routers' mesh
+  // interfaces are down, and their daemons are told so
+  Duration length{};
+  Duration offset{};                 // clock
+  std::vector<RouterIndex> routers;  // the routers' verbs
+  std::vector<LinkChange> links;     // the links' verbs
+};
+
+// A figure of the report that the run must reach, so that a scenario cannot pass without meeting its subject.
+struct Expectation {
+  std::string figure;  // a path in report.json, such as "seen.conflicts"
+  std::optional<double> at_least;
+  std::optional<double> at_most;
+};
+
+// The reader guarantees that steps are in order of time and make sense in that order: only a phone that is
+// present roams or leaves, only an absent one joins, only a stopped router starts, and so on.
+struct Scenario {
+  std::string name;
+  Duration length{};
+  uint64_t seed = 1;
+  Prefix pool = Prefix::of(Ipv4{0x64400000}, 14);
+  std::optional<Prefix> ipv6;
+  Seconds lease = 1h;
+  std::vector<RouterSpec> routers;
+  std::vector<LinkSpec> links;
+  std::vector<PhoneSpec> phones;  // the residents, and every phone that a step names
+  std::vector<Step> steps;
+  std::vector<Expectation> expectations;
+
+  const Prefix& pool_of(RouterIndex router) const { return routers[router].pool ? *routers[router].pool : pool; }
+};
+
+// These throw BadInput.
+Scenario read_scenario(std::istream& in, const std::string& source);
+Scenario read_scenario_file(const std::string& path);
+
+void write_scenario(std::ostream& out, const Scenario& scenario);
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "scenario/scenario.hpp"
+
+namespace tidemesh::lab {
+
+enum class RouterState : uint8_t {
+  running,
+  paused,   // its kernel still forwards
+  crashed,  // killed with its power on: its kernel still forwards
+  off,
+};
+
+// The district as it really is at one moment, worked out from the scenario alone. It begins as in the warm-up
+// and only moves forward; copy it to keep a moment. Queries use scratch space, so each thread needs its own.
+class Truth {
+ public:
+  struct Edge {
+    RouterIndex to;
+    LinkIndex link;
+  };
+
+  explicit Truth(const Scenario& scenario);
+
+  // Takes in everything that happens up to and including `t`.
+  void advance(Duration t);
+  // When a router or a link next changes, or Duration::max().
+  Duration next_change() const;
+  // Counts the changes to which links are usable and which routers run.
+  uint32_t epoch() const { return epoch_; }
+
+  RouterState state(RouterIndex router) const { return states_[router]; }
+  bool running(RouterIndex router) const { return states_[router] == RouterState::running; }
+  const LinkSpec& link(LinkIndex index) const { return links_[index]; }
+  // It works both ways, between two running routers that have the same pool and key.
+  bool usable(LinkIndex index) const { return usable_[index]; }
+  // Usable or not.
+  std::span<const Edge> edges(RouterIndex router) const { return edges_[router]; }
+
+  // A fragment is named by its lowest router. A router that is not running has kNone, and no members.
+  RouterIndex fragment(RouterIndex router) const;
+  std::span<const RouterIndex> members(RouterIndex router) const;
+  bool together(RouterIndex a, RouterIndex b) const { return running(a) && fragment(a) == fragment(b); }
+
+  // Over usable links, or kNone if there is no path of at most `limit` hops. The cost grows with the answer.
+  uint32_t hops(RouterIndex from, RouterIndex to, uint32_t limit = kNone) const;
+  std::vector<uint32_t> hops_from(RouterIndex from) const;
+  // In the router's fragment, or kNone.
+  RouterIndex nearest_uplink(RouterIndex router) const;
+  // The least sum of link delays, or nothing if the two are apart.
+  std::optional<Duration> least_delay(RouterIndex from, RouterIndex to) const;
+
+ private:
+  // A step that touches routers or links, or the end of a bounce.
+  struct Change {
+    Duration t;
+    const Step* step;
+    bool ending;
+  };
+
+  void apply(const Change& change);
+  void refresh(LinkIndex index);
+  void find_fragments() const;
+  // Spreads from the routers in `queue_` until `goal` or `limit`, filling `distance_`.
+  void spread(RouterIndex goal, uint32_t limit) const;
+
+  const Scenario* scenario_;
+  std::vector<Change> changes_;
+  size_t next_ = 0;
+  uint32_t epoch_ = 0;
+  std::vector<RouterState> states_;
+  std::vector<uint32_t> bounces_;
+  std::vector<LinkSpec> links_;
+  std::vector<bool> usable_;
+  std::vector<std::vector<Edge>> edges_;
+
+  mutable uint32_t fragments_epoch_ = kNone;
+  mutable std::vector<RouterIndex> fragment_;
+  mutable std::vector<RouterIndex> members_;                  // fragment by fragment
+  mutable std::vector<std::pair<uint32_t, uint32_t>> spans_;  // in `members_`, by a fragment's name
+  mutable uint32_t uplinks_epoch_ = kNone;
+  mutable std::vector<RouterIndex> uplink_;
+  mutable std::vector<RouterIndex> queue_;
+  mutable std::vector<uint32_t> distance_;
+};
+
+}  // namespace tidemesh::lab
