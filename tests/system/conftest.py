@@ -1,0 +1,31 @@
+"""Gives each test a network of its own, and shows that network's state if the test fails."""
+
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Any, Generator, Iterator
+
+import pytest
+
+from rig import Network
+
+FAILED = pytest.StashKey[bool]()
+
+
+@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]  # Debian's pluggy has no types
+def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    network = item.funcargs.get("net")
+    if report.failed and report.when != "teardown" and isinstance(network, Network):
+        item.stash[FAILED] = True
+        report.sections += [(f"{node.name} ({node.folder})", node.describe()) for node in network.nodes]
+
+
+@pytest.fixture
+def net(request: pytest.FixtureRequest) -> Iterator[Network]:
+    # Not tmp_path: the path of a Unix socket must be short, and outside the folders private to a node.
+    network = Network(Path(tempfile.mkdtemp(prefix="tidemesh-", dir="/tmp")))
+    yield network
+    network.close()
+    if not request.node.stash.get(FAILED, False):
+        shutil.rmtree(network.folder)

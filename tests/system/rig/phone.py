@@ -1,0 +1,59 @@
+"""A phone played by the kernel. Its interface is wlan0."""
+
+import socket
+import struct
+import time
+from pathlib import Path
+
+from .node import Node
+from .router import GATEWAY, GATEWAY_MAC, Router
+
+UDHCPC_SCRIPT = """#!/bin/sh -e
+[ "$1" = bound ] || exit 0
+ip -4 address flush dev "$interface"
+ip address add "$ip/$mask" dev "$interface"
+ip route replace default via "$router" dev "$interface" onlink
+echo "$ip"
+"""
+
+
+def _octets(mac: str) -> bytes:
+    return bytes.fromhex(mac.replace(":", ""))
+
+
+class Phone(Node):
+    def __init__(self, name: str, folder: Path, air: Node, mac: str) -> None:
+        super().__init__(name, folder)
+        self.mac = mac
+        self.address = ""  # set by lease()
+        self._air = air  # holds a bridge for each router and a port for each phone, under their names
+
+    def associate(self, router: Router) -> None:
+        """Sends nothing. Access points isolate their stations, so phones talk through the router."""
+        self._air.run("ip -batch -", stdin=f"link set dev {self.name} master {router.name}\n"
+                                           f"link set dev {self.name} type bridge_slave isolated on\n")
+
+    def leave(self) -> None:
+        """Silently: neither the phone's kernel nor the router sees a change of carrier."""
+        self._air.run(f"ip link set dev {self.name} nomaster")
+
+    def roam(self, router: Router, dark_s: float = 0.03) -> None:
+        """As real phones do it: no DHCP, no word to the old router, and one ARP request to the gateway."""
+        self.leave()
+        time.sleep(dark_s)
+        self.associate(router)
+        if self.address:
+            self.ask_for_gateway()
+
+    def ask_for_gateway(self) -> None:
+        request = struct.pack("!HHBBH6s4s6s4s", 1, 0x0800, 6, 4, 1, _octets(self.mac),
+                              socket.inet_aton(self.address), bytes(6), socket.inet_aton(GATEWAY))
+        with self.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as link:
+            link.sendto(request, ("wlan0", 0x0806, 0, 0, _octets(GATEWAY_MAC)))
+
+    def lease(self) -> str:
+        """Gets an address with udhcpc, which then exits: nothing renews it."""
+        script = self.write("udhcpc.sh", UDHCPC_SCRIPT, 0o700)
+        output = self.run("busybox", "udhcpc", "-i", "wlan0", "-s", script, "-fqn", "-t", 20, "-T", 1)
+        self.address = output.split()[-1]
+        return self.address

@@ -1,0 +1,79 @@
+"""A node that runs tidemeshd."""
+
+import json
+import os
+import signal
+from pathlib import Path
+from typing import Any
+
+from .node import Node, Process
+from .waiting import wait_for
+
+SOURCE = Path(__file__).resolve().parents[3]
+BUILD = Path(os.environ.get("TIDEMESH_BUILD", SOURCE / "build")).resolve()
+
+POOL = "100.64.0.0/14"
+GATEWAY = "100.64.0.1"
+GATEWAY_MAC = "02:74:69:64:65:01"
+KEY = "00112233445566778899aabbccddeeff" * 2
+
+
+class Router(Node):
+    def __init__(self, name: str, folder: Path) -> None:
+        super().__init__(name, folder)
+        self.mesh: list[str] = []
+        # The configuration file's keys. One set to None is left out.
+        self.settings: dict[str, object] = {
+            "pool": POOL,
+            "key_file": self.write("key", KEY + "\n"),
+            "mesh": self.mesh,
+            "state_dir": folder / "state",
+        }
+        self._daemon: Process | None = None
+
+    @property
+    def daemon(self) -> Process:
+        assert self._daemon, f"{self.name} was never started"
+        return self._daemon
+
+    def configure(self, **settings: object) -> Path:
+        """Changes these keys and writes the file."""
+        self.settings.update(settings)
+        lines = [f"{key} = {json.dumps(value, default=str)}\n"
+                 for key, value in self.settings.items() if value is not None]
+        return self.write("tidemesh.toml", "".join(lines))
+
+    def start(self, **settings: object) -> None:
+        """Returns at once; see wait_ready."""
+        self._daemon = self.spawn("tidemeshd", BUILD / "tidemeshd", "--config", self.configure(**settings))
+
+    def wait_ready(self) -> None:
+        def ready() -> bool:
+            assert self.daemon.running(), f"tidemeshd ended on {self.name}: {self.daemon.output()}"
+            answer = self.attempt(BUILD / "tidemeshctl", "--json", "status")
+            return answer.returncode == 0 and bool(json.loads(answer.stdout)["ready"])
+
+        wait_for(f"{self.name} to be ready", ready)
+
+    def reload(self, **settings: object) -> None:
+        self.configure(**settings)
+        self.daemon.send(signal.SIGHUP)
+
+    def stop(self) -> None:
+        assert self.daemon.stop() == 0, self.daemon.output()
+
+    def kill(self) -> None:
+        self.daemon.stop(signal.SIGKILL)
+
+    def ctl(self, *words: str) -> Any:
+        """The answer of `tidemeshctl --json`. The default socket serves, since /run is the node's own."""
+        return json.loads(self.run(BUILD / "tidemeshctl", "--json", *words))
+
+    def describe(self) -> str:
+        parts = [super().describe()]
+        if self._daemon and self._daemon.running():
+            self._daemon.send(signal.SIGCONT)
+            for question in ["status", "neighbours", "routes", "leases"]:
+                answer = self.attempt("timeout", 2, BUILD / "tidemeshctl", question)
+                parts.append(f"$ tidemeshctl {question}\n{answer.stdout}{answer.stderr}")
+        return "".join(parts)
