@@ -37,6 +37,10 @@ add_library(tidemesh_core STATIC ${CORE_SOURCES})
 target_include_directories(tidemesh_core PUBLIC src)
 target_link_libraries(tidemesh_core PUBLIC fmt::fmt Boost::headers PkgConfig::CRYPTO ZLIB::ZLIB)
 
+if(TIDEMESH_LAB)
+  add_subdirectory(lab)
+endif()
+
 if(TIDEMESH_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "base/bytes.hpp"
+#include "scenario/scenario.hpp"
+
+namespace tidemesh::lab {
+
+// A router's three interfaces. Only an uplink router has a `wire`, to the internet host.
+enum class Port : uint8_t { radio, access, wire };
+
+// The addresses that an engine must give to the routers' interfaces. The access side has the gateway's.
+constexpr Mac numbered_mac(uint8_t family, uint32_t index) {
+  return {{0x02, 0x6c, family, static_cast<uint8_t>(index >> 16), static_cast<uint8_t>(index >> 8),
+           static_cast<uint8_t>(index)}};
+}
+constexpr uint32_t number_of(Mac mac) { return mac.number() & 0xffffff; }
+constexpr Mac radio_mac(RouterIndex router) { return numbered_mac(1, router); }
+constexpr Mac wire_mac(RouterIndex router) { return numbered_mac(2, router); }
+// Modified EUI-64, as the kernel derives it.
+constexpr Ipv6 link_local(Mac mac) {
+  const auto& b = mac.bytes;
+  return {{0xfe, 0x80, 0, 0, 0, 0, 0, 0, static_cast<uint8_t>(b[0] ^ 2), b[1], b[2], 0xff, 0xfe, b[3], b[4],
+           b[5]}};
+}
+constexpr RouterIndex router_of(const Ipv6& radio_link_local) {
+  const auto& b = radio_link_local.bytes;
+  return b[13] << 16 | b[14] << 8 | b[15];
+}
+constexpr RouterIndex router_of(RouterId id) { return id.value >> 40; }
+
+inline Mac phone_mac(const Scenario& scenario, PhoneIndex phone) {
+  const PhoneIndex original = scenario.phones[phone].mac_of;
+  return numbered_mac(3, original == kNone ? phone : original);
+}
+
+// The internet host. It answers no ARP or neighbour solicitation, so an uplink needs a permanent neighbour
+// entry for it. Probes "from a place in the mesh" also have its address, and enter at that router's radio, so
+// reverse path filters must be off.
+inline constexpr Mac kInternetMac = numbered_mac(4, 1);
+inline constexpr Ipv4 kInternetIpv4{0xcb007101};                                              // 203.0.113.1
+inline constexpr Ipv6 kInternetIpv6{{0x3f, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};  // 3fff::1
+
+// What runs the routers. Each call comes from inside World::advance, on the thread of the router's shard, and
+// may call the World back. `now` is when the thing was due.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  // The router's first start in the warm-up comes as a `start` step with an empty disk. After that come the
+  // scenario's steps that name it: kill, start, pause, resume, clock and disk.
+  virtual void apply(Time now, RouterIndex router, const Step& step) = 0;
+  // A `bounce` begins or ends.
+  virtual void set_radio(Time now, RouterIndex router, bool up) = 0;
+  // Time 0 of the scenario: the disk as it is now is the "old" disk.
+  virtual void begin(Time now, RouterIndex router) = 0;
+  // The run is over, and the router is running: call World::dump.
+  virtual void end(Time now, RouterIndex router) = 0;
+
+  // One whole Ethernet frame. None comes while the router has no power.
+  virtual void receive(Time now, RouterIndex router, Port port, Bytes frame) = 0;
+  // What hostapd reports. It also comes while the daemon is paused, or dead with the power on.
+  virtual void station(Time now, RouterIndex router, Mac phone, bool connected) = 0;
+
+  // Answers World::wake_at.
+  virtual void wake(Time /*now*/, RouterIndex /*router*/, uint32_t /*token*/) {}
+};
+
+}  // namespace tidemesh::lab

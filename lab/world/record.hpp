@@ -1,0 +1,183 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/event.hpp"
+#include "core/views.hpp"
+#include "scenario/scenario.hpp"
+
+// All that was observed in a run. Times count from the end of the warm-up, so the warm-up's are negative, and
+// the tail's are beyond Scenario::length. In the tail phones stand still, but renew, and probing goes on.
+namespace tidemesh::lab {
+
+enum class Saw : uint8_t {
+  // clang-format off
+  associated, left, ack, nak, deauth, released, expired, reached,  // history.jsonl has these
+  // clang-format on
+  discover,  // the first DISCOVER of an exchange, which may never be answered
+  declined,  // follows that address's `ack`
+};
+
+// What a phone was doing when it got an ACK or a NAK.
+enum class Asking : uint8_t { discover, reboot, renew };
+
+// One thing that a phone saw. It has `left` when it roams or leaves, and when its router loses power. After
+// `deauth` it is not associated either. It holds an address from `ack` until the next `nak`, `released`,
+// `expired` or `declined`, and counts the lease from `requested`.
+struct Sight {
+  Duration t{};
+  PhoneIndex phone = 0;
+  RouterIndex router = kNone;  // where it stands, or last stood
+  Saw saw{};
+  Asking asking{};        // ack, nak
+  Ipv4 address;           // what it holds, gets, or was refused; zero if nothing
+  uint32_t lease_s = 0;   // ack
+  uint32_t step = kNone;  // associated, left: the join, roam or leave in Scenario::steps that caused it
+  Duration asked{};       // ack, nak: the exchange's first DISCOVER or REQUEST
+  Duration requested{};   // ack, nak: its first REQUEST
+};
+
+inline constexpr Duration kLost = Duration::max();
+
+// One numbered datagram. Only a phone that holds an address, and is not asleep, sends any.
+struct Probe {
+  Duration sent{};
+  Duration arrived = kLost;
+  RouterIndex from = kNone;     // where it entered the mesh
+  RouterIndex to = kNone;       // where it came out, to the right receiver
+  Ipv4 address;                 // of the series' phone
+  PhoneIndex stranger = kNone;  // another phone that took it for its own
+};
+
+// Probes sent for one purpose, in order. All but flows are for one association and one address, and end when
+// either does. None is sent from outside the phone's fragment, or while its router is not running.
+struct Series {
+  enum class Kind : uint8_t {
+    // A sampled roam. Probes go every 10 ms from 50 ms before the phone leaves, and every 50 ms while they
+    // keep
+    // arriving at the new router, until they have done so for over a second. After 2 s of failure they thin
+    // out.
+    handover,
+    // These two go every 200 ms until one arrives, and thin out after 3 s.
+    arrival,     // starts 300 ms after an association with an address, or after the ACK of a new address
+    stay,        // starts at a random time, over 2 s after that
+    flow,        // one direction of a `flow` step. Between two phones, each has an upstream series.
+    background,  // 20 a second for the whole run, for reroute_ms
+  };
+  enum class End : uint8_t {
+    internet,  // through an uplink
+    place,     // downstream only: it enters at the radio of Probe::from
+    phone,     // upstream only: to another phone, which may itself be moving. Probes use it if there is no
+               // uplink.
+  };
+
+  PhoneIndex phone = 0;
+  Kind kind{};
+  End end{};
+  bool upstream = false;
+  bool ipv6 = false;
+  uint32_t step = kNone;    // the roam, join or flow, if there is one
+  PhoneIndex peer = kNone;  // of a flow between phones
+  std::vector<Probe> probes;
+};
+
+// The routers that one probe of a flow or background series passed, as far as it got. Each has two a second.
+struct Path {
+  uint32_t series = 0;  // in Record::series
+  uint32_t probe = 0;
+  std::vector<RouterIndex> routers;
+};
+
+// In frames: a packet crossed one link twice in the same direction, which being turned back by a roam does
+// not cause. It runs from the first of those crossings to the last, over all packets that overlapped in time.
+struct Loop {
+  Duration first{};
+  Duration last{};
+  Ipv4 address;            // the destination, or the IPv4 address of its lease
+  RouterIndex router = 0;  // one that was on it
+  bool in_tables = false;
+};
+
+// One direction of one link: whole frames, retries included, for each second from time 0 to the tail's end.
+struct LinkUse {
+  std::vector<uint32_t> control_bytes;
+  std::vector<uint32_t> phone_bytes;
+  uint64_t queue_drops = 0;  // since time 0
+};
+
+// A router's Event about an address. Conflicts, clones and revocations are all kept, and the rest are
+// sampled.
+struct TableEvent {
+  Duration t{};
+  RouterIndex router = 0;
+  Ipv4 address;
+  PhoneIndex phone = kNone;  // the first phone with that MAC address, as is `other`
+  PhoneIndex other = kNone;
+  RouterIndex at = kNone;  // Event::router
+  uint32_t version = 0;
+  EventKind kind{};
+  bool firm = false;
+};
+
+// A router's `ready`, `neighbour_up`, `neighbour_down` or `problem`.
+struct Notice {
+  Duration t{};
+  RouterIndex router = 0;
+  EventKind kind{};
+  std::string detail;
+};
+
+// What a running router knew at the end of the tail. See router_of() and number_of() for ids and MACs.
+struct TableDump {
+  Duration t{};
+  RouterIndex router = 0;
+  bool ready = false;
+  size_t routers = 0;             // with a route
+  size_t live_leases = 0;         // sampled or not
+  std::vector<LeaseView> leases;  // sampled
+  std::vector<ConflictView> conflicts;
+  std::vector<std::pair<std::string, uint64_t>> counters;
+};
+
+// Of one router. What the engine cannot measure is left out.
+struct Resources {
+  std::optional<double> memory_mb;       // the peak
+  std::optional<double> cpu_share;       // from time 0 to the end
+  std::optional<uint64_t> synced_pages;  // of 4 kB, from time 0 to the end
+};
+
+// How late the lab itself was.
+struct Lag {
+  Duration p99{};
+  Duration max{};
+  std::string void_because;  // empty unless the run is void
+};
+
+struct Record {
+  std::string engine;
+  Duration warm_up{};
+  Duration tail{};
+  bool warmed_up = true;  // false if the warm-up met its limit with routers unready or residents unserved
+  double wall_seconds = 0;
+
+  // Routers' events and dumps cover only the addresses whose value is a multiple of this.
+  uint32_t sample = 1;
+  bool sampled(Ipv4 address) const { return address.value % sample == 0; }
+
+  // These four are in order of time.
+  std::vector<Sight> sights;
+  std::vector<TableEvent> table_events;
+  std::vector<Notice> notices;
+  std::vector<Loop> loops;
+
+  std::vector<Series> series;                 // by phone, and then by when they began
+  std::vector<Path> paths;                    // by series, and then by probe
+  std::vector<std::array<LinkUse, 2>> links;  // sent by ends[0], and by ends[1]
+  std::vector<TableDump> tables;              // by router
+  std::vector<Resources> resources;           // one for each router, or none
+  std::optional<Lag> lag;
+  std::vector<std::string> crashes;  // routers that died of their own accord, and how
+};
+
+}  // namespace tidemesh::lab
