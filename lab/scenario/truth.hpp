@@ -14,6 +14,9 @@ enum class RouterState : uint8_t {
   off,
 };
 
+// What a step does to one of the routers that it names.
+RouterState state_after(const Step& step, RouterState before);
+
 // The district as it really is at one moment, worked out from the scenario alone. It begins as in the warm-up
 // and only moves forward; copy it to keep a moment. Queries use scratch space, so each thread needs its own.
 class Truth {
@@ -66,6 +69,7 @@ class Truth {
   void find_fragments() const;
   // Spreads from the routers in `queue_` until `goal` or `limit`, filling `distance_`.
   void spread(RouterIndex goal, uint32_t limit) const;
+  void forget_spread() const;
 
   const Scenario* scenario_;
   std::vector<Change> changes_;

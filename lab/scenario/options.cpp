@@ -1,0 +1,42 @@
+#include <CLI/CLI.hpp>
+
+#include "scenario/generate.hpp"
+
+namespace tidemesh::lab {
+
+void add_generate_options(CLI::App& command, GenerateOptions& options) {
+  const std::map<std::string, Shape> shapes{
+      {"strip", Shape::strip}, {"compact", Shape::compact}, {"sparse", Shape::sparse}};
+  command.add_option("workload", options.workload, "day, ferry, arrivals, split, churn, storm or demo")
+      ->required();
+  auto* routers = command.add_option("--routers", options.routers, "Routers (1200; demo 60)")
+                      ->check(CLI::Range(2, 16'000));
+  command.add_option("--phones", options.phones, "Resident phones (50 a router; demo 25)")
+      ->check(CLI::Range(0, 700'000));
+  command.add_option("--seed", options.seed, "Decides the district, the events and the run")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_option("--seconds", options.seconds, "Length of the run")->check(CLI::Range(1.0, 1e6));
+  command.add_option("--departed", options.departed, "Leases of phones that have gone before the run")
+      ->check(CLI::Range(0, 300'000));
+  const auto set_shape = [&options, shapes](const std::string& name) { options.shape = shapes.at(name); };
+  auto* shape = command.add_option_function<std::string>("--shape", set_shape, "Of the district (strip)")
+                    ->transform(CLI::IsMember(shapes, CLI::ignore_case));
+  command.add_option("--topology", options.topology, "Your own district, as a NetJSON NetworkGraph")
+      ->check(CLI::ExistingFile)
+      ->excludes(routers, shape);
+  command.add_flag("--ipv6", options.ipv6, "Make the district dual-stack");
+  command.add_option("--split-share", options.split_share, "Share of the routers on one side of the cut")
+      ->check(CLI::Range(0.01, 0.99))
+      ->capture_default_str();
+  command.add_option("--heal-links", options.heal_links, "Links of the cut that heal first")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  command.add_option("--cut-seconds", options.cut_seconds, "split: how long the cut lasts")
+      ->check(CLI::Range(1.0, 1e5))
+      ->capture_default_str();
+  command.add_option("--peak-rate", options.peak_rate, "churn: roams a second at the top (a fifth of the phones)")
+      ->check(CLI::Range(1.0, 1e5));
+}
+
+}  // namespace tidemesh::lab

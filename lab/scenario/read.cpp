@@ -1,0 +1,328 @@
+#include <fmt/format.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstring>
+#include <fstream>
+#include <map>
+
+#include "core/settings.hpp"
+#include "scenario/fields.hpp"
+#include "scenario/truth.hpp"
+#include "scenario/words.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kMaxSeconds = 1e7;
+
+template <typename... Args>
+[[noreturn]] void refuse(fmt::format_string<Args...> format, Args&&... args) {
+  throw BadInput(fmt::format(format, std::forward<Args>(args)...));
+}
+
+std::optional<Prefix> read_pool(Fields& fields) {
+  if (!fields.has("pool")) return std::nullopt;
+  const auto pool = parse_prefix(fields.text("pool"));
+  if (!pool || !pool->v4 || pool->length > 28) {
+    refuse("\"pool\" must be an IPv4 prefix, /28 or wider, such as 100.64.0.0/14, not {:.60}",
+           fields.need("pool").dump());
+  }
+  return pool;
+}
+
+LinkChange read_qualities(Fields& fields) {
+  LinkChange change;
+  if (const json* loss = fields.find("loss")) {
+    if (!loss->is_array() || loss->size() != 2) refuse("\"loss\" must be a list of two, one for each direction");
+    change.loss = {as_number((*loss)[0], "loss", 0, 1), as_number((*loss)[1], "loss", 0, 1)};
+  }
+  change.kbps = fields.whole("kbps", 1, 100'000'000);
+  change.delay = fields.milliseconds("delay_ms");
+  change.jitter = fields.milliseconds("jitter_ms");
+  return change;
+}
+
+class Reader {
+ public:
+  Scenario read(std::istream& in, const std::string& source) {
+    try {
+      std::string text;
+      for (size_t number = 1; std::getline(in, text); ++number) {
+        line_ = number;
+        if (text.starts_with("\xef\xbb\xbf")) text.erase(0, 3);
+        if (text.find_first_not_of(" \t\r") != std::string::npos) take(Fields(text));
+      }
+      if (in.bad()) refuse("cannot be read: {}", std::strerror(errno));
+      finish();
+    } catch (const BadInput& error) {
+      refuse("{}: line {}: {}", source, line_, error.what());
+    }
+    return std::move(scenario_);
+  }
+
+ private:
+  struct PhoneState {
+    size_t first_line = 0;
+    bool exists = false;  // declared, or it has joined
+    bool present = false;
+  };
+
+  void take(Fields fields) {
+    if (scenario_.length == 0s) {
+      read_header(fields);
+    } else if (fields.has("do") || fields.has("t")) {
+      read_postponed();
+      read_step(fields);
+    } else if (fields.has("expect")) {
+      read_expectation(fields);
+    } else if (!fields.has("router") && !fields.has("link") && !fields.has("phone")) {
+      refuse("expected a declaration (\"router\", \"link\" or \"phone\") or an event (\"t\" and \"do\")");
+    } else if (last_t_) {
+      refuse("declarations must come before the first event");
+    } else if (fields.has("router")) {
+      read_router(fields);
+    } else {
+      postponed_.emplace_back(line_, std::move(fields));
+      return;
+    }
+    fields.refuse_unknown();
+  }
+
+  // Links and phones may name routers that are declared after them.
+  void read_postponed() {
+    const size_t now = line_;
+    for (auto& [line, fields] : postponed_) {
+      line_ = line;
+      fields.has("link") ? read_link(fields) : read_resident(fields);
+      fields.refuse_unknown();
+    }
+    postponed_.clear();
+    line_ = now;
+  }
+
+  void finish() {
+    if (scenario_.length == 0s) refuse("the file is empty; it must begin with a header");
+    read_postponed();
+    if (scenario_.routers.empty()) refuse("no router is declared");
+    for (PhoneIndex phone = 0; phone < phones_.size(); ++phone) {
+      line_ = phones_[phone].first_line;
+      if (!phones_[phone].exists) refuse("phone {} is not declared and never joins", scenario_.phones[phone].id);
+    }
+  }
+
+  void read_header(Fields& fields) {
+    if (!fields.has("scenario")) refuse(R"(expected the header, such as {{"scenario": "x", "seconds": 60}})");
+    scenario_.name = fields.text("scenario");
+    scenario_.length = from_seconds(as_number(fields.need("seconds"), "seconds", 0.001, kMaxSeconds));
+    scenario_.seed = fields.whole("seed", 0, UINT64_MAX).value_or(scenario_.seed);
+    scenario_.pool = read_pool(fields).value_or(scenario_.pool);
+    scenario_.lease = Seconds(fields.whole("lease_s", 10, 10'000'000).value_or(scenario_.lease.count()));
+    if (!fields.has("ipv6")) return;
+    const auto ipv6 = parse_prefix(fields.text("ipv6"));
+    const int longest = 64 - std::countr_zero(Pool{scenario_.pool}.size());
+    if (!ipv6 || ipv6->v4 || ipv6->length > longest) {
+      refuse("\"ipv6\" must be an IPv6 prefix, /{} or wider, to give each address of the pool a /64", longest);
+    }
+    scenario_.ipv6 = ipv6;
+  }
+
+  void read_expectation(Fields& fields) {
+    const Expectation expectation{fields.text("expect"), fields.number("at_least", 0, 1e18),
+                                  fields.number("at_most", 0, 1e18)};
+    if (!expectation.at_least && !expectation.at_most) refuse("\"at_least\" or \"at_most\" is missing");
+    scenario_.expectations.push_back(expectation);
+  }
+
+  void read_router(Fields& fields) {
+    const RouterSpec spec{.id = as_whole(fields.need("router"), "router"),
+                          .x = fields.number("x", -1e9, 1e9).value_or(0),
+                          .y = fields.number("y", -1e9, 1e9).value_or(0),
+                          .uplink = fields.flag("uplink", false),
+                          .up = fields.flag("up", true),
+                          .pool = read_pool(fields),
+                          .key = static_cast<uint32_t>(fields.whole("key", 0, UINT32_MAX).value_or(0))};
+    if (!router_ids_.emplace(spec.id, states_.size()).second) refuse("router {} is declared twice", spec.id);
+    scenario_.routers.push_back(spec);
+    states_.push_back(spec.up ? RouterState::running : RouterState::off);
+  }
+
+  void read_link(Fields& fields) {
+    LinkSpec spec{.ends = ends(fields.need("link"), "link")};
+    if (spec.ends[0] == spec.ends[1]) refuse("a link must join two different routers");
+    if (!link_ids_.emplace(std::minmax(spec.ends[0], spec.ends[1]), scenario_.links.size()).second) {
+      refuse("link {} is declared twice", fields.need("link").dump());
+    }
+    read_qualities(fields).apply(spec);
+    spec.retries = fields.whole("retries", 0, 100).value_or(spec.retries);
+    spec.up = fields.flag("up", true);
+    scenario_.links.push_back(spec);
+  }
+
+  void read_resident(Fields& fields) {
+    const PhoneIndex index = phone(fields.need("phone"), "phone");
+    PhoneSpec& spec = scenario_.phones[index];
+    if (phones_[index].exists) refuse("phone {} is declared twice", spec.id);
+    spec.at = router(fields.need("at"), "at");
+    if (!scenario_.routers[spec.at].up) refuse("phone {} is declared at a router that is not up", spec.id);
+    spec.departed = fields.flag("departed", false);
+    phones_[index].exists = true;
+    phones_[index].present = !spec.departed;
+  }
+
+  void read_step(Fields& fields) {
+    Step step{.t = from_seconds(as_number(fields.need("t"), "t", 0, to_seconds(scenario_.length))),
+              .verb = static_cast<Verb>(fields.word("do", kVerbWords))};
+    if (last_t_ && step.t < *last_t_) {
+      refuse("events must be in order of time, and t={} follows t={}", to_seconds(step.t), to_seconds(*last_t_));
+    }
+    last_t_ = step.t;
+    if (step.verb == Verb::flow || step.verb == Verb::sleep || step.verb == Verb::bounce) {
+      step.length = from_seconds(as_number(fields.need("seconds"), "seconds", 0, kMaxSeconds));
+    }
+    if (step.verb < Verb::cut) {
+      read_phone_step(fields, step);
+    } else if (step.verb < Verb::kill) {
+      read_link_step(fields, step);
+    } else {
+      read_router_step(fields, step);
+    }
+    if (step.phone != kNone || !step.links.empty() || !step.routers.empty()) {
+      scenario_.steps.push_back(std::move(step));
+    }
+  }
+
+  void read_phone_step(Fields& fields, Step& step) {
+    step.phone = phone(fields.need("phone"), "phone");
+    if (step.verb == Verb::join) return read_join(fields, step);
+    if (step.verb == Verb::flow) return read_flow(fields, step);
+    if (step.verb == Verb::decline) {
+      step.count = fields.whole("count", 1, 1'000'000).value_or(1);
+      return;
+    }
+    PhoneState& state = phones_[step.phone];
+    if (!state.present) {
+      refuse("phone {} {}", scenario_.phones[step.phone].id,
+             state.exists ? "has left, and must join first" : "is not declared and has not joined");
+    }
+    if (step.verb == Verb::sleep) return;
+    step.late = from_seconds(fields.number("late_s", 0, kMaxSeconds).value_or(0));
+    step.silent = fields.flag("silent", step.late == 0s);
+    if (step.silent && step.late != 0s) refuse("\"late_s\" delays a report, and \"silent\" makes none");
+    if (step.verb == Verb::roam) {
+      step.to = router(fields.need("to"), "to");
+      step.dark = fields.milliseconds("dark_ms").value_or(step.dark);
+    } else {
+      step.release = fields.flag("release", false);
+      state.present = false;
+    }
+  }
+
+  void read_join(Fields& fields, Step& step) {
+    step.to = router(fields.need("at"), "at");
+    if (const json* other = fields.find("mac_of")) {
+      PhoneIndex original = phone(*other, "mac_of");
+      if (!phones_[original].exists) refuse("\"mac_of\" names a phone that is not declared and has not joined");
+      if (scenario_.phones[original].mac_of != kNone) original = scenario_.phones[original].mac_of;
+      PhoneSpec& spec = scenario_.phones[step.phone];
+      if (phones_[step.phone].exists && spec.mac_of != original) {
+        refuse("phone {} already has a MAC address; give \"mac_of\" at its first join", spec.id);
+      }
+      spec.mac_of = original;
+    }
+    PhoneState& state = phones_[step.phone];
+    // A phone that joins while it is present reconnects.
+    if (state.present) scenario_.steps.push_back({.t = step.t, .verb = Verb::leave, .phone = step.phone});
+    state.exists = state.present = true;
+  }
+
+  void read_flow(Fields& fields, Step& step) {
+    const json* peer = fields.find("peer");
+    if (peer != nullptr && *peer != "internet") {
+      if (!peer->is_number()) refuse("\"peer\" must be \"internet\" or a phone's number");
+      step.peer = phone(*peer, "peer");
+    }
+    if (step.peer == step.phone) refuse("a flow needs two different ends");
+    step.pps = fields.whole("pps", 1, 100'000).value_or(step.pps);
+    step.bytes = fields.whole("bytes", 1, 1472).value_or(step.bytes);
+  }
+
+  void read_link_step(Fields& fields, Step& step) {
+    const LinkChange qualities = step.verb == Verb::degrade ? read_qualities(fields) : LinkChange{};
+    for (const json& pair : fields.list("links")) {
+      const auto [a, b] = ends(pair, "links");
+      const auto found = link_ids_.find(std::minmax(a, b));
+      if (found == link_ids_.end()) refuse("link {} is not declared", pair.dump());
+      LinkChange& change = step.links.emplace_back(qualities);
+      change.link = found->second;
+      if (change.loss && scenario_.links[change.link].ends[0] != a) std::ranges::reverse(*change.loss);
+    }
+  }
+
+  // A router that is already in the state asked for is left out of the step.
+  void read_router_step(Fields& fields, Step& step) {
+    const auto [at_start, at_any_time] = std::pair(std::span(kDiskWords).first(static_cast<size_t>(Disk::ok)),
+                                                   std::span(kDiskWords).subspan(static_cast<size_t>(Disk::ok)));
+    if (step.verb == Verb::kill) step.power = fields.flag("power", true);
+    if (step.verb == Verb::start && fields.has("disk")) step.disk = static_cast<Disk>(fields.word("disk", at_start));
+    if (step.verb == Verb::disk) step.disk = static_cast<Disk>(at_start.size() + fields.word("state", at_any_time));
+    if (step.verb == Verb::clock) {
+      step.offset = from_seconds(as_number(fields.need("offset_s"), "offset_s", -1e10, 1e10));
+    }
+    for (const json& name : fields.list("routers")) {
+      const RouterIndex index = router(name, "routers");
+      const RouterState before = std::exchange(states_[index], state_after(step, states_[index]));
+      if (states_[index] != before || step.verb >= Verb::clock) step.routers.push_back(index);
+    }
+  }
+
+  RouterIndex router(const json& value, std::string_view key) const {
+    const auto found = router_ids_.find(as_whole(value, key));
+    if (found == router_ids_.end()) refuse("router {} is not declared", value.dump());
+    return found->second;
+  }
+
+  std::array<RouterIndex, 2> ends(const json& pair, std::string_view key) const {
+    if (!pair.is_array() || pair.size() != 2) refuse("in \"{}\", a link is a list of two routers", key);
+    return {router(pair[0], key), router(pair[1], key)};
+  }
+
+  PhoneIndex phone(const json& value, std::string_view key) {
+    const auto [found, added] = phone_ids_.emplace(as_whole(value, key), phones_.size());
+    if (added) {
+      scenario_.phones.push_back({.id = found->first});
+      phones_.push_back({.first_line = line_});
+    }
+    return found->second;
+  }
+
+  Scenario scenario_;
+  size_t line_ = 1;
+  std::optional<Duration> last_t_;
+  std::vector<std::pair<size_t, Fields>> postponed_;
+  boost::unordered_flat_map<uint64_t, RouterIndex> router_ids_;
+  boost::unordered_flat_map<uint64_t, PhoneIndex> phone_ids_;
+  std::map<std::pair<RouterIndex, RouterIndex>, LinkIndex> link_ids_;
+  std::vector<RouterState> states_;
+  std::vector<PhoneState> phones_;
+};
+
+}  // namespace
+
+void LinkChange::apply(LinkSpec& spec) const {
+  spec.loss = loss.value_or(spec.loss);
+  spec.kbps = kbps.value_or(spec.kbps);
+  spec.delay = delay.value_or(spec.delay);
+  spec.jitter = jitter.value_or(spec.jitter);
+}
+
+Scenario read_scenario(std::istream& in, const std::string& source) { return Reader().read(in, source); }
+
+Scenario read_scenario_file(const std::string& path) {
+  std::ifstream in(path);
+  if (!in) refuse("{}: {}", path, std::strerror(errno));
+  return read_scenario(in, path);
+}
+
+}  // namespace tidemesh::lab

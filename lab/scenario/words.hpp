@@ -1,0 +1,23 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cmath>
+#include <string_view>
+
+#include "base/time.hpp"
+
+// How files spell the scenario's enumerations and times.
+namespace tidemesh::lab {
+
+inline constexpr auto kVerbWords =
+    std::to_array<std::string_view>({"join", "roam", "leave", "flow", "sleep", "decline", "cut", "mend",
+                                     "degrade", "kill", "start", "pause", "resume", "clock", "disk", "bounce"});
+inline constexpr auto kDiskWords =
+    std::to_array<std::string_view>({"kept", "empty", "old", "torn", "corrupt", "ok", "full", "read-only"});
+
+inline double to_seconds(Duration time) { return static_cast<double>(time.count()) / 1e6; }
+inline double to_ms(Duration time) { return static_cast<double>(time.count()) / 1e3; }
+inline Duration from_seconds(double seconds) { return Duration(std::llround(seconds * 1e6)); }
+
+}  // namespace tidemesh::lab
