@@ -1,0 +1,188 @@
+"""Builds and runs every kind of test. Stages that run in real time wait until the others are done."""
+
+import argparse
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Callable
+from xml.etree import ElementTree
+
+SOURCE = Path(__file__).resolve().parents[1]
+BUILD = SOURCE / "build"
+CORES = len(os.sched_getaffinity(0))
+SHOWN_LINES = 150  # of a failure's output; the log has it all
+
+Argument = str | int | Path
+
+
+class StepFailed(Exception):
+    pass
+
+
+def tail(text: str) -> str:
+    return "\n".join(text.splitlines()[-SHOWN_LINES:])
+
+
+@dataclass
+class Stage:
+    """One stage's run: its commands, their log, and the tests that they report."""
+
+    name: str
+    werror: bool
+    passed: int = 0
+    skipped: int = 0
+    failures: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def log(self) -> Path:
+        return BUILD / "results" / f"{self.name}.log"
+
+    def attempt(self, *argv: Argument) -> bool:
+        with self.log.open("a") as log:
+            print("$", *argv, file=log, flush=True)
+            return subprocess.run([str(word) for word in argv], cwd=SOURCE, stdin=subprocess.DEVNULL,
+                                  stdout=log, stderr=log).returncode == 0
+
+    def step(self, *argv: Argument) -> None:
+        if not self.attempt(*argv):
+            raise StepFailed(argv[0])
+
+    def build(self, folder: Path, *options: Argument) -> None:
+        self.step("cmake", "-G", "Ninja", "-B", folder, "-DTIDEMESH_TESTS=ON",
+                  *["-DTIDEMESH_WERROR=ON"] * self.werror, *options)
+        self.step("cmake", "--build", folder, "--parallel", CORES)
+
+    def tests(self, junit_option: str, *argv: Argument) -> None:
+        """Runs a test program and counts its cases. One that ran nothing, or failed unexplained, fails."""
+        junit = self.log.with_suffix(".xml")
+        junit.unlink(missing_ok=True)
+        succeeded = self.attempt(*argv, junit_option, junit)
+        for case in ElementTree.parse(junit).iter("testcase") if junit.exists() else []:
+            if case.find("failure") is not None or case.find("error") is not None:
+                self.failures[case.attrib["name"]] = tail("".join(case.itertext()))
+            elif case.find("skipped") is not None:
+                self.skipped += 1
+            else:
+                self.passed += 1
+        if not self.failures and not (succeeded and self.passed):
+            raise StepFailed(argv[0])
+
+    def ctest(self, folder: Path, *options: Argument) -> None:
+        self.tests("--output-junit", "ctest", "--test-dir", folder, "--parallel", CORES, "--timeout", 1800,
+                   "--output-on-failure", "--test-output-size-failed", 20000, *options)
+
+    def pytest(self, workers: int, *options: Argument, root: bool = False) -> None:
+        sudo = ["sudo", "--"] if root and os.geteuid() != 0 else []
+        if root:
+            self.step(*sudo, "unshare", "--net", "--mount", "true")
+        self.tests("--junitxml", *sudo, sys.executable, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-v",
+                   "--durations", 10, "--numprocesses", max(workers, 1), *options)
+
+
+def unit(stage: Stage) -> None:
+    """unit and property tests, named scenarios in the simulator, broken routers, an explorer batch"""
+    stage.ctest(BUILD)
+
+
+def sanitized(stage: Stage) -> None:
+    """the same under AddressSanitizer and UndefinedBehaviorSanitizer"""
+    stage.build(BUILD / "sanitized", "-DTIDEMESH_SANITIZE=address,undefined")
+    stage.ctest(BUILD / "sanitized")
+
+
+def fuzz(stage: Stage) -> None:
+    """a short libFuzzer run on each parser"""
+    stage.build(BUILD / "fuzz", "-DCMAKE_CXX_COMPILER=clang++", "-DTIDEMESH_FUZZ=ON", "-DTIDEMESH_LAB=OFF")
+    stage.ctest(BUILD / "fuzz", "--label-regex", "fuzz")
+
+
+def cross(stage: Stage, triple: str) -> None:
+    folder = BUILD / "cross" / stage.name
+    stage.step("packaging/cross/sysroot", triple, folder / "root")
+    stage.build(folder, "--toolchain", SOURCE / "packaging/cross/toolchain.cmake", f"-DCROSS_TRIPLE={triple}",
+                f"-DCROSS_ROOT={folder / 'root'}", "-DTIDEMESH_LAB=OFF")
+    stage.ctest(folder)
+
+
+def arm64(stage: Stage) -> None:
+    """the daemon built for arm64, and the core's tests under qemu-user"""
+    cross(stage, "aarch64-linux-gnu")
+
+
+def mips(stage: Stage) -> None:
+    """the same for 32-bit big-endian MIPS"""
+    cross(stage, "mips-linux-gnu")
+
+
+def tools(stage: Stage) -> None:
+    """the HTML report in Chromium, the packages, and the demo run from them"""
+    stage.pytest(min(CORES // 2, 4), "tests", "--ignore", "tests/system")
+
+
+def system(stage: Stage) -> None:
+    """tidemeshd in network namespaces, with real kernels, DHCP clients, babeld, BIRD and hostapd"""
+    stage.pytest(max(CORES // 2, 2), "tests/system", "-m", "not lab", root=True)
+
+
+def procs(stage: Stage) -> None:
+    """the lab's engine of real processes, and the named scenarios on it"""
+    stage.pytest(CORES // 4, "tests/system", "-m", "lab", root=True)
+
+
+def build(stage: Stage) -> None:
+    stage.build(BUILD)
+
+
+Work = Callable[[Stage], None]
+BUSY: list[Work] = [sanitized, tools, mips, arm64, fuzz, unit]  # the longest first
+REAL_TIME: list[Work] = [system, procs]
+
+
+def run(work: Work, werror: bool) -> Stage:
+    stage = Stage(work.__name__, werror)
+    stage.log.parent.mkdir(parents=True, exist_ok=True)
+    stage.log.write_text("")
+    print(f"{stage.name}: started, log in {stage.log.relative_to(SOURCE)}", flush=True)
+    started = time.monotonic()
+    try:
+        work(stage)
+    except StepFailed as step:
+        stage.failures[f"{step} (no test was counted after it)"] = tail(stage.log.read_text(errors="replace"))
+    lines = [f"---- {stage.name}: {name}\n{output}" for name, output in stage.failures.items()]
+    counts = {"ok": stage.passed, "FAILED": len(stage.failures), "skipped": stage.skipped}
+    outcome = ", ".join(f"{count} {word}" for word, count in counts.items() if count) or "done"
+    print("\n".join([*lines, f"{stage.name}: {outcome} in {time.monotonic() - started:.0f} s"]), flush=True)
+    return stage
+
+
+def main() -> int:
+    names = [work.__name__ for work in BUSY + REAL_TIME]
+    parser = argparse.ArgumentParser(
+        prog="./test", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
+        epilog="stages:\n" + "\n".join(f"  {work.__name__:10} {work.__doc__}" for work in BUSY + REAL_TIME))
+    parser.add_argument("stages", nargs="*", metavar="STAGE", help="run only these")
+    parser.add_argument("--werror", action="store_true", help="treat compiler warnings as errors")
+    options = parser.parse_args()
+    chosen = options.stages or names
+    if unknown := [name for name in chosen if name not in names]:
+        parser.error(f"no stage is called {unknown[0]}; there are {', '.join(names)}")
+
+    stages = [run(build, options.werror)]
+    if not stages[0].failures:
+        for group, at_once in [(BUSY, max(CORES // 8, 1)), (REAL_TIME, 1)]:
+            with ThreadPoolExecutor(at_once) as pool:
+                stages += pool.map(lambda work: run(work, options.werror),
+                                   [work for work in group if work.__name__ in chosen])
+    failures = [f"{stage.name}: {name}" for stage in stages for name in stage.failures]
+    for failure in failures:
+        print("FAILED", failure)
+    print(f"{sum(stage.passed for stage in stages)} passed, {len(failures)} failed")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
