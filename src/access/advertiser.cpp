@@ -1,0 +1,149 @@
+#include "access/advertiser.hpp"
+
+#include <utility>
+
+namespace tidemesh::access {
+namespace {
+
+// A dual-stack phone solicits and starts DHCP at about the same time. DHCP goes first, as it may be
+// asking for a particular address.
+constexpr Duration kDhcpHeadStart = 1s;
+constexpr Duration kWantLifetime = 15s;
+constexpr Duration kRetry = 2s;
+
+bool link_local(const Ipv6& address) { return Prefix::of(address, 64) == Prefix::of(kGatewayLinkLocal, 64); }
+
+}  // namespace
+
+Advertiser::Advertiser(Context& context, Server::Authority& authority, Guard& guard, const DhcpServer& dhcp)
+    : context_(context), authority_(authority), guard_(guard), dhcp_(dhcp) {}
+
+void Advertiser::on_frame(const Frame& frame) {
+  const Mac mac = frame.phone;
+  const auto* message = std::get_if<NdMessage>(&frame.message);
+  const bool solicits = message && message->type == Icmpv6Type::router_solicitation;
+  const bool barred = frame.address && authority_.barred(mac, *frame.address);
+  const auto held = authority_.hosted(mac);
+  if (!held && !solicits && !barred) return;
+  Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
+  if (!phone) return;
+
+  if (link_local(*frame.source6)) phone->link_local = frame.source6;
+  const bool newly_barred = barred && phone->withdrawn != frame.address;
+  if (newly_barred) withdraw(*phone, *frame.address);
+  if (!held) want_lease(*phone);
+  if (solicits || newly_barred) schedule(mac, *phone, context_.now);
+  if (held && needs_renewal(*held)) request(*phone, {.phone = mac, .address = held->address, .in_use = true});
+}
+
+void Advertiser::refresh(Mac mac) {
+  if (Phone* phone = track(mac, kMaxPhones)) schedule(mac, *phone, context_.now);
+}
+
+void Advertiser::probe(Mac mac) {
+  // A phone that has only just roamed here has shown no address to solicit.
+  const auto found = phones_.find(mac);
+  const auto target = found == phones_.end() ? std::nullopt : found->second.link_local;
+  context_.host.send_access(target ? neighbour_solicitation(mac, *target) : echo_request(mac));
+}
+
+Time Advertiser::poll() {
+  while (!timers_.empty() && timers_.begin()->first <= context_.now) {
+    const Mac mac = timers_.begin()->second;
+    if (const auto held = authority_.hosted(mac)) {
+      serve_hosted(mac, phones_.at(mac), *held);
+    } else {
+      serve_unhosted(mac, phones_.at(mac));
+    }
+  }
+  return timers_.empty() ? kNever : timers_.begin()->first;
+}
+
+Advertiser::Phone* Advertiser::track(Mac mac, size_t limit) {
+  if (const auto found = phones_.find(mac); found != phones_.end()) return &found->second;
+  if (phones_.size() >= limit) {
+    context_.problem("nd_phones_full", "too many phones want IPv6 here; some get no advertisement");
+    return nullptr;
+  }
+  Phone& phone = phones_[mac];
+  schedule(mac, phone, context_.now);
+  return &phone;
+}
+
+void Advertiser::schedule(Mac mac, Phone& phone, Time due) {
+  timers_.erase({phone.due, mac});
+  phone.due = due;
+  timers_.emplace(due, mac);
+}
+
+void Advertiser::want_lease(Phone& phone) const {
+  if (context_.now >= phone.wanted_until) phone.wanted_from = context_.now + kDhcpHeadStart;
+  phone.wanted_until = context_.now + kWantLifetime;
+}
+
+void Advertiser::withdraw(Phone& phone, Ipv4 address) const {
+  phone.withdrawn = address;
+  phone.withdrawn_until = context_.now + kAdvertisedLifetime;
+}
+
+void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
+  if (phone.advertised && *phone.advertised != held.address) withdraw(phone, *phone.advertised);
+  if (phone.withdrawn == held.address || context_.now >= phone.withdrawn_until) phone.withdrawn.reset();
+  phone.advertised = held.address;
+  phone.wanted_until = Time::min();
+  advertise(mac, phone, held);
+  if (needs_renewal(held)) probe(mac);
+  // Several advertisements fit in any lifetime, so one or two may be lost.
+  const Duration interval =
+      std::clamp<Duration>(Duration(held.remaining) / 4, 1s, context_.random.between(300s, 600s));
+  schedule(mac, phone, context_.now + interval);
+}
+
+void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
+  const Time now = context_.now;
+  // If the phone still holds the address, it has only roamed away.
+  const auto last = std::exchange(phone.advertised, std::nullopt);
+  const bool lost = last && authority_.holder(*last) != mac;
+  if (lost) withdraw(phone, *last);
+  const bool wanted = now < phone.wanted_until;
+  if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);
+
+  if (wanted) {
+    schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from : now + kRetry);
+    if (now >= phone.wanted_from) request(phone, {.phone = mac});
+  } else if (lost) {
+    schedule(mac, phone, now + 1min);  // time to come back and be renumbered
+  } else {
+    timers_.erase({phone.due, mac});
+    phones_.erase(mac);
+  }
+}
+
+void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held>& held) {
+  const Pool& pool = context_.settings.pool;
+  std::vector<PrefixInformation> prefixes;
+  if (held) {
+    // A phone ignores any attempt to shorten this (RFC 4862 section 5.5.3), so it never outlasts the lease.
+    const Seconds valid = std::clamp<Seconds>(held->remaining, 0s, kAdvertisedLifetime);
+    prefixes.push_back({pool.subnet_of(held->address), valid, valid * 3 / 4});
+  }
+  if (phone.withdrawn) prefixes.push_back({.prefix = pool.subnet_of(*phone.withdrawn)});
+  context_.count("nd_router_advertisements");
+  context_.host.send_access(router_advertisement(context_.settings, mac, prefixes));
+}
+
+// A DHCP client renews with half of its lease left, so only a phone without one gets down to two fifths.
+// With more left than a tentative lease ever has, the lease is a firm one.
+bool Advertiser::needs_renewal(const Held& held) const {
+  const Settings& settings = context_.settings;
+  const Seconds tentative = settings.tentative_lease();
+  return held.remaining <= (held.remaining > tentative ? settings.lease : tentative) * 2 / 5;
+}
+
+void Advertiser::request(Phone& phone, const LeaseRequest& request) {
+  if (context_.now < phone.quiet_until || dhcp_.busy(request.phone)) return;
+  phone.quiet_until = context_.now + kRetry;
+  if (guard_.admit_claim(request.phone, request.address)) authority_.request(request);
+}
+
+}  // namespace tidemesh::access

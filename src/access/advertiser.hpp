@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "access/dhcp_server.hpp"
+#include "access/frame.hpp"
+
+namespace tidemesh::access {
+
+// Tells each phone the /64 that its lease names (RFC 8273), and gets and renews leases for phones that
+// speak no DHCP. It needs Pool::ipv6.
+class Advertiser {
+ public:
+  static constexpr size_t kMaxPhones = 8192;
+  // Of those, how many may be waiting for a first lease.
+  static constexpr size_t kMaxWithStrangers = kMaxPhones / 2;
+
+  Advertiser(Context& context, Server::Authority& authority, Guard& guard, const DhcpServer& dhcp);
+
+  // Takes every fresh IPv6 frame.
+  void on_frame(const Frame& frame);
+  // The phone's lease or hosting has changed.
+  void refresh(Mac phone);
+  // Asks the phone whether it is here.
+  void probe(Mac phone);
+  Time poll();
+
+ private:
+  using Held = Server::Authority::Held;
+
+  struct Phone {
+    std::optional<Ipv6> link_local;
+    std::optional<Ipv4> advertised;
+    std::optional<Ipv4> withdrawn;  // deprecated in every advertisement until `withdrawn_until`
+    Time withdrawn_until = Time::min();
+    Time wanted_from = kNever;  // it has no lease, and has shown that it wants one
+    Time wanted_until = Time::min();
+    Time quiet_until = Time::min();  // no request before this
+    Time due = kNever;
+  };
+
+  Phone* track(Mac mac, size_t limit);
+  void schedule(Mac mac, Phone& phone, Time due);
+  void want_lease(Phone& phone) const;
+  void withdraw(Phone& phone, Ipv4 address) const;
+  void serve_hosted(Mac mac, Phone& phone, const Held& held);
+  void serve_unhosted(Mac mac, Phone& phone);
+  void advertise(Mac mac, const Phone& phone, const std::optional<Held>& held);
+  bool needs_renewal(const Held& held) const;
+  void request(Phone& phone, const LeaseRequest& request);
+
+  Context& context_;
+  Server::Authority& authority_;
+  Guard& guard_;
+  const DhcpServer& dhcp_;
+  std::map<Mac, Phone> phones_;  // only poll() erases, so the Authority may call back at any time
+  std::set<std::pair<Time, Mac>> timers_;
+};
+
+}  // namespace tidemesh::access

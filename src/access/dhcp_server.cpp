@@ -1,0 +1,123 @@
+#include "access/dhcp_server.hpp"
+
+namespace tidemesh::access {
+namespace {
+
+constexpr Duration kExchangeLifetime = 10s;
+
+}  // namespace
+
+DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)
+    : context_(context), authority_(authority), guard_(guard), next_sweep_(context.now) {}
+
+void DhcpServer::on_message(const DhcpMessage& message) {
+  const Mac phone = message.chaddr;
+  const auto named = if_leasable(message.ciaddr ? message.ciaddr : message.requested);
+  if (!busy(phone) && !guard_.admit_exchange(phone, named)) return;
+  if (message.type != DhcpType::discover && message.server_id &&
+      *message.server_id != context_.settings.pool.gateway()) {
+    exchanges_.erase(phone);
+    return context_.count("dhcp_other_server");
+  }
+  switch (message.type) {
+    case DhcpType::discover:
+      return on_discover(message);
+    case DhcpType::request:
+      return on_request(message);
+    case DhcpType::decline:
+      return on_ending(message, if_leasable(message.requested));
+    case DhcpType::release:
+      return on_ending(message, if_leasable(message.ciaddr));
+    default:
+      if (!if_leasable(message.ciaddr)) return context_.count("dhcp_wrong_network");
+      return send(message, {.type = DhcpType::ack}, "dhcp_informs");
+  }
+}
+
+void DhcpServer::on_discover(const DhcpMessage& message) {
+  const Mac phone = message.chaddr;
+  const auto wish = if_leasable(message.requested);
+  if (message.rapid_commit) {
+    // Only offer() can weigh a wish, which may name a lease from the far side of a split.
+    const LeaseRequest request{.phone = phone, .address = wish ? authority_.offer(phone, wish) : wish};
+    if (guard_.admit_claim(phone, request.address) && remember(message, request)) authority_.request(request);
+    return;
+  }
+  if (!remember(message, std::nullopt)) return;
+  if (const auto address = authority_.offer(phone, wish)) {
+    send(message, {DhcpType::offer, address, context_.settings.lease}, "dhcp_offers");
+  }
+}
+
+void DhcpServer::on_request(const DhcpMessage& message) {
+  // SELECTING and INIT-REBOOT name the address in an option, RENEWING and REBINDING in ciaddr.
+  const auto address = message.requested ? message.requested : message.ciaddr;
+  if (!address) return context_.count("access_bad_dhcp");
+  const LeaseRequest request{
+      .phone = message.chaddr, .address = address, .in_use = address == message.ciaddr};
+  if (!if_leasable(address)) {
+    exchanges_.erase(request.phone);
+    context_.count("dhcp_wrong_network");
+    return send(message, {.type = DhcpType::nak}, "dhcp_naks");
+  }
+  if (guard_.admit_claim(request.phone, address) && remember(message, request)) authority_.request(request);
+}
+
+void DhcpServer::on_ending(const DhcpMessage& message, std::optional<Ipv4> address) {
+  const Mac phone = message.chaddr;
+  if (!address) return context_.count("dhcp_wrong_network");
+  exchanges_.erase(phone);
+  guard_.on_lease_ended(phone);
+  if (message.type == DhcpType::release) return authority_.release(phone, *address);
+  // Past the limit the phone keeps its lease, and is offered the same address again.
+  if (guard_.admit_decline(phone)) authority_.decline(phone, *address);
+}
+
+void DhcpServer::grant(Mac phone, Ipv4 address, Seconds lease) {
+  const Exchange* exchange = find(phone);
+  if (!exchange || !exchange->request || exchange->request->address.value_or(address) != address) return;
+  send(exchange->message, {DhcpType::ack, address, lease}, "dhcp_acks");
+  exchanges_.erase(phone);
+}
+
+void DhcpServer::refuse(Mac phone) {
+  const Exchange* exchange = find(phone);
+  if (!exchange || !exchange->request) return;
+  // A DISCOVER has no negative answer.
+  if (exchange->message.type == DhcpType::request) {
+    send(exchange->message, {.type = DhcpType::nak}, "dhcp_naks");
+  }
+  exchanges_.erase(phone);
+}
+
+bool DhcpServer::busy(Mac phone) const { return find(phone) != nullptr; }
+
+bool DhcpServer::remember(const DhcpMessage& message, const std::optional<LeaseRequest>& request) {
+  const Time now = context_.now;
+  if (now >= next_sweep_) {
+    std::erase_if(exchanges_, [now](const auto& entry) { return entry.second.expires <= now; });
+    next_sweep_ = now + 1s;
+  }
+  if (exchanges_.size() >= kMaxExchanges && !exchanges_.contains(message.chaddr)) {
+    context_.problem("dhcp_exchanges_full", "too many DHCP exchanges are open; phones may have to retry");
+    return false;
+  }
+  exchanges_.insert_or_assign(message.chaddr, Exchange{message, request, now + kExchangeLifetime});
+  return true;
+}
+
+const DhcpServer::Exchange* DhcpServer::find(Mac phone) const {
+  const auto found = exchanges_.find(phone);
+  return found != exchanges_.end() && context_.now < found->second.expires ? &found->second : nullptr;
+}
+
+std::optional<Ipv4> DhcpServer::if_leasable(std::optional<Ipv4> address) const {
+  return address && context_.settings.pool.leasable(*address) ? address : std::nullopt;
+}
+
+void DhcpServer::send(const DhcpMessage& asked, const DhcpReply& reply, std::string_view counter) {
+  context_.count(counter);
+  context_.host.send_access(dhcp_frame(context_.settings, asked, reply));
+}
+
+}  // namespace tidemesh::access

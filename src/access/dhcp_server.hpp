@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "access/dhcp_message.hpp"
+#include "access/guard.hpp"
+
+namespace tidemesh::access {
+
+// Turns clients' messages into questions for the Authority, and its answers into replies (RFC 2131
+// section 4.3). Nothing here outlives an exchange, so any router can take a phone's next message.
+class DhcpServer {
+ public:
+  static constexpr size_t kMaxExchanges = 6000;
+
+  DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
+
+  void on_message(const DhcpMessage& message);
+  void grant(Mac phone, Ipv4 address, Seconds lease);
+  void refuse(Mac phone);
+
+  // The phone is in the middle of getting or renewing a lease.
+  bool busy(Mac phone) const;
+
+ private:
+  // A phone's latest DISCOVER or REQUEST.
+  struct Exchange {
+    DhcpMessage message;
+    std::optional<LeaseRequest> request;  // nothing if it got only an offer
+    Time expires;
+  };
+
+  void on_discover(const DhcpMessage& message);
+  void on_request(const DhcpMessage& message);
+  void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
+  bool remember(const DhcpMessage& message, const std::optional<LeaseRequest>& request);
+  const Exchange* find(Mac phone) const;
+  std::optional<Ipv4> if_leasable(std::optional<Ipv4> address) const;
+  void send(const DhcpMessage& asked, const DhcpReply& reply, std::string_view counter);
+
+  Context& context_;
+  Server::Authority& authority_;
+  Guard& guard_;
+  std::map<Mac, Exchange> exchanges_;
+  Time next_sweep_;
+};
+
+}  // namespace tidemesh::access

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "access/server.hpp"
+#include "base/token_bucket.hpp"
+
+namespace tidemesh::access {
+
+// Rate limits for the public side. A station pays from its own budget first, so one that floods takes
+// almost nothing from the router's. Each refusal is counted. docs/phones.md lists the limits.
+class Guard {
+ public:
+  enum class Kind : uint8_t { traffic, neighbour, dhcp };  // neighbour: ARP and neighbour discovery
+
+  static constexpr size_t kMaxStations = 4096;
+
+  Guard(Context& context, const Server::Authority& authority);
+
+  bool admit(Mac phone, Kind kind);
+  // These two limit only phones with no lease, whose MAC addresses cost nothing to make up.
+  bool admit_answer(Mac phone, std::optional<Ipv4> address);
+  bool admit_exchange(Mac phone, std::optional<Ipv4> address);
+  // For what may take an address from the pool. It is free for the address's holder, and when repeated.
+  bool admit_claim(Mac phone, std::optional<Ipv4> address);
+  bool admit_decline(Mac phone);
+  // The phone gave its lease up, so it pays for the next.
+  void on_lease_ended(Mac phone);
+
+ private:
+  struct Station {
+    TokenBucket traffic{100, 100};
+    TokenBucket neighbour{50, 200};
+    TokenBucket dhcp{2, 20};
+    TokenBucket claims{0.2, 10};
+    TokenBucket declines{1.0 / 120, 3};
+    // The last two claims paid for: a phone that has lost an address uses it while it asks for another.
+    std::array<std::optional<Ipv4>, 2> claimed;
+  };
+
+  Station& station(Mac phone);
+  bool has_lease(Mac phone, std::optional<Ipv4> address) const;
+  bool spend(TokenBucket& bucket, std::string_view counter);
+  bool spend_shared(TokenBucket& bucket, std::string_view counter, std::string_view problem);
+
+  Context& context_;
+  const Server::Authority& authority_;
+
+  // A station is forgotten when it has been silent for a whole generation.
+  std::map<Mac, Station> stations_;
+  std::map<Mac, Station> older_;
+  Time generation_began_;
+
+  TokenBucket answers_{2000, 4000};
+  TokenBucket exchanges_{200, 2500};
+  TokenBucket claims_{25, 4000};
+  TokenBucket declines_{0.5, 100};
+};
+
+}  // namespace tidemesh::access

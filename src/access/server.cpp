@@ -1,0 +1,100 @@
+#include "access/server.hpp"
+
+#include "access/advertiser.hpp"
+
+namespace tidemesh::access {
+namespace {
+
+// After a pause, an old frame's sender has moved on. Its RELEASE could end a lease that it has since renewed.
+constexpr Duration kMaxFrameAge = 2s;
+
+Guard::Kind kind_of(const Frame& frame) {
+  if (std::holds_alternative<DhcpMessage>(frame.message)) return Guard::Kind::dhcp;
+  return std::holds_alternative<std::monostate>(frame.message) ? Guard::Kind::traffic
+                                                               : Guard::Kind::neighbour;
+}
+
+}  // namespace
+
+class Server::Parts {
+ public:
+  Parts(Context& context, Authority& authority)
+      : context_(context),
+        authority_(authority),
+        guard_(context, authority),
+        dhcp_(context, authority, guard_) {
+    if (pool().ipv6) advertiser_.emplace(context, authority, guard_, dhcp_);
+  }
+
+  void on_frame(Time arrived, Bytes bytes) {
+    const auto decoded = decode(bytes, pool());
+    if (const auto* fault = std::get_if<Fault>(&decoded)) return context_.count(*fault);
+    const auto& frame = std::get<Frame>(decoded);
+    if (!guard_.admit(frame.phone, kind_of(frame))) return;
+    if (frame.address && !guard_.admit_claim(frame.phone, frame.address)) return;
+    authority_.on_sighting(frame.phone, frame.address, frame.how, arrived);
+    if (context_.now - arrived > kMaxFrameAge) return context_.count("access_stale");
+
+    if (const auto* dhcp = std::get_if<DhcpMessage>(&frame.message)) dhcp_.on_message(*dhcp);
+    if (const auto* arp = std::get_if<ArpMessage>(&frame.message)) on_arp(frame, *arp);
+    if (frame.source6 && advertiser_) on_ipv6(frame);
+  }
+
+  Time poll() { return advertiser_ ? advertiser_->poll() : kNever; }
+
+  void ask(Mac phone, Ipv4 address) {
+    context_.host.send_access(arp_request(pool().gateway(), phone, address));
+    if (advertiser_) advertiser_->probe(phone);
+  }
+
+  void refresh(Mac phone) {
+    if (advertiser_) advertiser_->refresh(phone);
+  }
+
+  DhcpServer& dhcp() { return dhcp_; }
+
+ private:
+  const Pool& pool() const { return context_.settings.pool; }
+
+  void on_arp(const Frame& frame, const ArpMessage& message) {
+    if (gateway_answers(message, frame.unicast, pool(), authority_) &&
+        guard_.admit_answer(frame.phone, frame.address)) {
+      context_.host.send_access(arp_reply(message));
+    }
+  }
+
+  void on_ipv6(const Frame& frame) {
+    if (frame.how == Sighting::arrival) {
+      if (!guard_.admit_answer(frame.phone, frame.address)) return;
+      if (std::get<NdMessage>(frame.message).type == Icmpv6Type::neighbour_solicitation) {
+        context_.host.send_access(neighbour_advertisement(frame.phone, *frame.source6));
+      }
+    }
+    advertiser_->on_frame(frame);
+  }
+
+  Context& context_;
+  Authority& authority_;
+  Guard guard_;
+  DhcpServer dhcp_;
+  std::optional<Advertiser> advertiser_;
+};
+
+Server::Server(Context& context, Authority& authority)
+    : parts_(std::make_unique<Parts>(context, authority)) {}
+Server::~Server() = default;
+
+void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, frame); }
+Time Server::poll() { return parts_->poll(); }
+
+void Server::grant(Mac phone, Ipv4 address, Seconds lease) {
+  parts_->dhcp().grant(phone, address, lease);
+  parts_->refresh(phone);
+}
+
+void Server::refuse(Mac phone) { parts_->dhcp().refuse(phone); }
+void Server::ask(Mac phone, Ipv4 address) { parts_->ask(phone, address); }
+void Server::on_hosting(Mac phone, Ipv4 /*address*/) { parts_->refresh(phone); }
+void Server::on_not_hosting(Mac phone, Ipv4 /*address*/) { parts_->refresh(phone); }
+
+}  // namespace tidemesh::access

@@ -1,0 +1,48 @@
+#include "access/wire.hpp"
+
+#include "core/settings.hpp"
+
+namespace tidemesh::access {
+
+uint16_t checksum(std::initializer_list<Bytes> parts) {
+  uint64_t sum = 0;
+  for (const Bytes part : parts) {
+    for (size_t i = 0; i < part.size(); ++i) sum += i % 2 == 0 ? part[i] << 8 : part[i];
+  }
+  while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
+  return ~sum;
+}
+
+uint16_t icmpv6_checksum(const Ipv6& from, const Ipv6& to, Bytes message) {
+  return checksum({from.bytes, to.bytes, Writer().u32(message.size()).u32(kIcmpv6).bytes(), message});
+}
+
+Writer ethernet_header(Mac phone, EtherType type) {
+  Writer frame;
+  frame.put(phone.bytes).put(kGatewayMac.bytes).u16(static_cast<uint16_t>(type));
+  return frame;
+}
+
+Buffer udp_frame(Mac phone, Ipv4 from, uint16_t from_port, Ipv4 to, uint16_t to_port, Bytes payload) {
+  const size_t length = 8 + payload.size();
+  Writer ip;
+  ip.u8(0x45).u8(0).u16(20 + length).u32(0).u8(64).u8(kUdp).u16(0).u32(from.value).u32(to.value);
+  ip.patch(10, checksum({ip.bytes()}), 2);
+
+  Writer pseudo_header;
+  pseudo_header.u32(from.value).u32(to.value).u16(kUdp).u16(length);
+  Writer udp;
+  udp.u16(from_port).u16(to_port).u16(length);
+  const uint16_t sum = checksum({pseudo_header.bytes(), udp.bytes(), payload});
+  udp.u16(sum == 0 ? 0xffff : sum);
+  return ethernet_header(phone, EtherType::ipv4).put(ip.bytes()).put(udp.bytes()).put(payload).take();
+}
+
+Buffer icmpv6_frame(Mac phone, const Ipv6& to, Writer message) {
+  message.patch(2, icmpv6_checksum(kGatewayLinkLocal, to, message.bytes()), 2);
+  Writer frame = ethernet_header(phone, EtherType::ipv6);
+  frame.u32(0x6000'0000).u16(message.size()).u8(kIcmpv6).u8(255);
+  return frame.put(kGatewayLinkLocal.bytes).put(to.bytes).put(message.bytes()).take();
+}
+
+}  // namespace tidemesh::access
