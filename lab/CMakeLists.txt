@@ -7,3 +7,5 @@ file(GLOB LAB_SOURCES CONFIGURE_DEPENDS
 add_library(tidemesh_lab STATIC ${LAB_SOURCES})
 target_include_directories(tidemesh_lab PUBLIC .)
 target_link_libraries(tidemesh_lab PUBLIC tidemesh_core nlohmann_json::nlohmann_json CLI11::CLI11 Threads::Threads)
+pkg_check_modules(MNL REQUIRED IMPORTED_TARGET libmnl)
+target_link_libraries(tidemesh_lab PUBLIC PkgConfig::MNL)

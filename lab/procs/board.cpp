@@ -1,0 +1,34 @@
+#include "procs/board.hpp"
+
+#include <sys/socket.h>
+
+namespace tidemesh::lab::procs {
+namespace {
+
+// The wire's subnet holds the internet host, which is the default gateway, and this router just after it.
+void join_internet(Network& network, int wire, const Prefix& host, uint8_t subnet_length) {
+  const size_t size = host.length / 8;
+  Prefix own = host;
+  ++own.bytes[size - 1];
+  own.length = subnet_length;
+  network.add_address(wire, own);
+  network.add_neighbour(wire, host, kInternetMac);
+  network.add_route({.v4 = host.v4}, wire, Bytes(host.bytes).first(size));
+}
+
+}  // namespace
+
+Board::Board(const Site& site) {
+  // A new namespace copies the machine's IPv4 settings, and probes enter the mesh at any radio.
+  for (const std::string scope : {"all", "default"})
+    network.set_sysctl("ipv4/conf/" + scope + "/rp_filter", "0");
+  taps = {network.add_tap(kRadioName, radio_mac(site.router)), network.add_tap(kAccessName, kGatewayMac),
+          site.uplink ? network.add_tap(kWireName, wire_mac(site.router)) : Tap{}};
+  hostapd = bind_unix(site.hostapd(), SOCK_DGRAM);
+  if (!site.uplink) return;
+  join_internet(network, tap(Port::wire).index, Prefix::of(kInternetIpv4, 32), 24);
+  if (site.settings.pool.ipv6)
+    join_internet(network, tap(Port::wire).index, Prefix::of(kInternetIpv6, 128), 64);
+}
+
+}  // namespace tidemesh::lab::procs

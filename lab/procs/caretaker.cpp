@@ -1,0 +1,172 @@
+#include "procs/caretaker.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+
+namespace tidemesh::lab::procs {
+namespace {
+
+constexpr Duration kSyncTime = 2ms;
+constexpr size_t kLogTail = 2000;
+
+}  // namespace
+
+Caretaker::Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<Daemon> daemon,
+                     Listener listener)
+    : site_(site),
+      sandbox_(sandbox),
+      daemon_(std::move(daemon)),
+      listener_(std::move(listener)),
+      flash_(site.state()),
+      doorbell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
+      thread_(&Caretaker::run, this) {}
+
+Caretaker::~Caretaker() {
+  stop();
+  thread_.join();
+}
+
+void Caretaker::apply(const Step& step) {
+  if (step.verb == Verb::kill && step.power) flash_.cut_power();
+  post([this, step = Step{.verb = step.verb, .power = step.power, .disk = step.disk, .offset = step.offset}] {
+    carry_out(step);
+  });
+}
+
+void Caretaker::set_radio(bool up) {
+  post([this, up] { radio_up_ = up; });
+  on_board([up](Board& board) { board.network.set_up(board.tap(Port::radio).index, up); });
+}
+
+void Caretaker::on_board(std::function<void(Board&)> job) {
+  post([this, job = std::move(job)] {
+    if (board_) job(*board_);
+  });
+}
+
+void Caretaker::begin() {
+  post([this] {
+    flash_.remember();
+    count_usage();
+    usage_.cpu = {};
+    pages_before_ = flash_.pages_synced();
+    began_ = monotonic_now();
+  });
+}
+
+void Caretaker::finish(bool dump) {
+  post([this, dump] {
+    count_usage();
+    const uint64_t kernel =
+        (board_ ? board_->network.table_bytes() : 0) + (process_ ? process_->bpf_bytes() : 0);
+    usage_.resources = {.memory_mb = static_cast<double>(peak_resident_ + kernel) / 1e6,
+                        .cpu_share = 1.0 * usage_.cpu.running / (monotonic_now() - began_),
+                        .synced_pages = flash_.pages_synced() - pages_before_};
+    try {
+      if (auto table = dump && process_ ? daemon_->dump() : std::nullopt) listener_.dumped(std::move(*table));
+    } catch (const std::runtime_error& error) {
+      report_crash(error.what());
+    }
+    listener_.finished();
+  });
+}
+
+void Caretaker::stop() {
+  post([this] { stopped_ = true; });
+}
+
+void Caretaker::post(Mailbox::Job job) {
+  chores_.post(std::move(job));
+  eventfd_write(doorbell_.get(), 1);
+}
+
+void Caretaker::run() {
+  try {
+    while (!stopped_) wait_for_work();
+  } catch (...) {
+    listener_.failed(std::current_exception());
+  }
+  process_.reset();
+  // After a failure, frames may still be passing through the board.
+  if (stopped_) board_.reset();
+}
+
+void Caretaker::wait_for_work() {
+  const Daemon::Wait wait = process_ ? daemon_->listen(listener_.report) : Daemon::Wait{};
+  std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), POLLIN}, {wait.fd, POLLIN}}};
+  poll(fds.data(), fds.size(), static_cast<int>(wait.limit / 1ms));
+
+  if ((fds[1].revents & POLLIN) != 0) flash_.serve_sync(syncs_.get(), kSyncTime);
+  if ((fds[1].revents & POLLHUP) != 0) syncs_ = {};
+  if (const auto ending = process_ && (wait.fd < 0 || !syncs_) ? process_->ending() : std::nullopt) {
+    report_crash("ended with " + *ending);
+    kill();
+  }
+  if (eventfd_t rings = 0; fds[0].revents != 0 && eventfd_read(doorbell_.get(), &rings) == 0)
+    chores_.run_jobs();
+}
+
+void Caretaker::carry_out(const Step& step) {
+  switch (step.verb) {
+    case Verb::start:
+      return start(step.disk);
+    case Verb::kill:
+      if (const auto ending = process_ ? process_->ending() : std::nullopt)
+        report_crash("ended with " + *ending);
+      kill();
+      if (!step.power) return;
+      // A start that was still queued when the power went has switched the flash on again.
+      flash_.cut_power();
+      return board_.reset();
+    case Verb::pause:
+    case Verb::resume:
+      if (process_) process_->signal(step.verb == Verb::pause ? SIGSTOP : SIGCONT);
+      return;
+    case Verb::disk:
+      return flash_.set_condition(step.disk);
+    default:
+      return;
+  }
+}
+
+void Caretaker::start(Disk disk) {
+  if (!board_) {
+    board_.emplace(site_);
+    if (!radio_up_) board_->network.set_up(board_->tap(Port::radio).index, false);
+    listener_.powered(*board_, ++boots_);
+  }
+  flash_.prepare(disk, uint64_t{site_.router} << 32 | boots_);
+  Command command = daemon_->prepare(*board_);
+  command.log = site_.log();
+  in_new_thread([&] {
+    board_->network.enter();
+    syncs_ = intercept_syncs();
+    process_.emplace(sandbox_.spawn(command));
+  });
+}
+
+void Caretaker::kill() {
+  if (!process_) return;
+  count_usage();
+  process_.reset();
+  syncs_ = {};
+  counted_ = {};
+  daemon_->listen(listener_.report);
+}
+
+void Caretaker::count_usage() {
+  if (!process_) return;
+  const CpuUse now = process_->cpu_use();
+  usage_.cpu += now - counted_;
+  counted_ = now;
+  peak_resident_ = std::max(peak_resident_, process_->peak_resident_bytes());
+}
+
+void Caretaker::report_crash(const std::string& how) {
+  const std::string log = read_file(site_.log());
+  listener_.crashed(how + "; its log ends:\n" + log.substr(log.size() - std::min(log.size(), kLogTail)));
+}
+
+}  // namespace tidemesh::lab::procs

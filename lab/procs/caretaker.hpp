@@ -1,0 +1,83 @@
+#pragma once
+
+#include <thread>
+
+#include "procs/daemon.hpp"
+#include "procs/flash.hpp"
+#include "procs/mailbox.hpp"
+
+namespace tidemesh::lab::procs {
+
+// Does all that can block for one router, in order, on a thread of its own: it builds the board, starts and
+// signals the daemon, serves its syncs and reads its events. So a slow start delays no frame and no other
+// router. The public methods only post work, and return at once.
+class Caretaker {
+ public:
+  // Each is called on the caretaker's thread.
+  struct Listener {
+    // The board of the router's `boot`th power-up, which lasts until the `kill` with power that follows.
+    std::function<void(Board&, uint32_t boot)> powered;
+    Daemon::Report report;
+    std::function<void(TableDump)> dumped;
+    std::function<void(std::string how)> crashed;
+    std::function<void()> finished;
+    std::function<void(std::exception_ptr)> failed;  // the lab's own fault; the thread then stops
+  };
+  // From time 0.
+  struct Usage {
+    Resources resources;
+    CpuUse cpu;
+  };
+
+  Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<Daemon> daemon, Listener listener);
+  ~Caretaker();
+
+  void apply(const Step& step);
+  void set_radio(bool up);
+  // The job is dropped if the router has no power by then.
+  void on_board(std::function<void(Board&)> job);
+  void begin();
+  // Takes the last measurements, and then the daemon's table if it is to be dumped.
+  void finish(bool dump);
+  // Begins what the destructor waits for: the daemon's end, and the board's.
+  void stop();
+
+  // Once it has finished.
+  const Usage& usage() const { return usage_; }
+
+ private:
+  void post(Mailbox::Job job);
+  void run();
+  void wait_for_work();
+  void carry_out(const Step& step);
+  void start(Disk disk);
+  void kill();
+  void count_usage();
+  void report_crash(const std::string& how);
+
+  const Site& site_;
+  const Sandbox& sandbox_;
+  std::unique_ptr<Daemon> daemon_;
+  Listener listener_;
+  Flash flash_;
+  Mailbox chores_;
+  Fd doorbell_;
+
+  // The rest belongs to the thread.
+  bool stopped_ = false;
+  bool radio_up_ = true;
+  uint32_t boots_ = 0;
+  std::optional<Board> board_;
+  std::optional<Process> process_;
+  Fd syncs_;
+
+  Time began_{};
+  uint64_t pages_before_ = 0;
+  CpuUse counted_;  // of the present process
+  uint64_t peak_resident_ = 0;
+  Usage usage_;
+
+  std::thread thread_;
+};
+
+}  // namespace tidemesh::lab::procs

@@ -1,0 +1,103 @@
+#include "procs/carrier.hpp"
+
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+namespace tidemesh::lab::procs {
+namespace {
+
+// The thread wakes on a tick, not for each frame. Nobody then has to wake it, which costs more than the
+// frame.
+constexpr Duration kTick = 200us;
+// A router that sends without end must not hold up the frames that are due.
+constexpr int kReadsPerTick = 16;
+constexpr size_t kMaxFrame = 2048;
+
+// Best effort: the lag is measured either way.
+void run_before_daemons() {
+  const sched_param priority{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
+  prctl(PR_SET_TIMERSLACK, 1);
+  prctl(PR_SET_NAME, "carrier");
+}
+
+}  // namespace
+
+Carrier::Carrier(World& world, uint32_t shard, Time epoch)
+    : world_(world),
+      shard_(shard),
+      epoch_(epoch),
+      epoll_(must(epoll_create1(EPOLL_CLOEXEC), "make an epoll")) {}
+
+void Carrier::run(const std::function<bool()>& done) {
+  run_before_daemons();
+  for (Time due = now(); !done(); sleep_until(epoch_ + due.time_since_epoch())) {
+    const Time woke = now();
+    measuring_ = woke >= world_.origin(shard_).value_or(kNever) && !world_.finished(shard_);
+    if (measuring_) lag_.tick(woke - due);
+    mailbox_.run_jobs();
+    world_.advance(shard_, woke);
+    // The kernel forwards inside write(), so a packet that was just delivered goes on in the same tick.
+    for (int round = 0; round < kReadsPerTick && read_once(); ++round) continue;
+    due = woke + kTick;
+  }
+  mailbox_.run_jobs();
+}
+
+// Takes one message from each descriptor that has any, which spares the read that would find nothing.
+bool Carrier::read_once() {
+  std::array<epoll_event, 256> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  const Time time = now();
+  for (int i = 0; i < count; ++i) {
+    const RouterIndex router = events[i].data.u64 >> 8;
+    const size_t slot = events[i].data.u64 & 0xff;
+    Plug& plug = plugs_.at(router);
+    if (slot == kHostapd) {
+      plug.hostapd.serve();
+      continue;
+    }
+    std::array<uint8_t, kMaxFrame> frame;
+    const ssize_t size = read(plug.fds[slot], frame.data(), frame.size());
+    if (size > 0) world_.transmit(time, router, static_cast<Port>(slot), Bytes(frame).first(size));
+  }
+  return count > 0;
+}
+
+void Carrier::plug(RouterIndex router, const Board& board) {
+  const Hostapd::Radio radio{
+      .stations = [this, router] { return world_.stations(router); },
+      .deauthenticate = [this, router](Mac phone) { world_.deauthenticate(now(), router, phone); }};
+  const auto& [first, second, third] = board.taps;
+  const Plug plug{{first.fd.get(), second.fd.get(), third.fd.get(), board.hostapd.get()},
+                  Hostapd(board.hostapd.get(), radio)};
+  for (size_t slot = 0; slot < plug.fds.size(); ++slot) {
+    epoll_event event{.events = EPOLLIN, .data = {.u64 = uint64_t{router} << 8 | slot}};
+    if (plug.fds[slot] >= 0)
+      must(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, plug.fds[slot], &event), "watch a TAP");
+  }
+  plugs_.emplace(router, plug);
+}
+
+void Carrier::unplug(RouterIndex router) {
+  const auto plug = plugs_.extract(router);
+  if (!plug) return;
+  for (const int fd : plug.mapped().fds) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
+}
+
+void Carrier::deliver(Time due, RouterIndex router, Port port, Bytes frame) {
+  const auto plug = plugs_.find(router);
+  if (plug == plugs_.end()) return;
+  if (measuring_) lag_.frame(now() - due);
+  // This fails while the interface is down, and then the frame is rightly lost.
+  std::ignore = write(plug->second.fds[static_cast<size_t>(port)], frame.data(), frame.size());
+}
+
+void Carrier::announce(RouterIndex router, Mac phone, bool connected) {
+  const auto plug = plugs_.find(router);
+  if (plug != plugs_.end()) plug->second.hostapd.announce(phone, connected);
+}
+
+}  // namespace tidemesh::lab::procs

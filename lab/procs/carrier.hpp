@@ -1,0 +1,54 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "procs/board.hpp"
+#include "procs/hostapd.hpp"
+#include "procs/lag.hpp"
+#include "procs/mailbox.hpp"
+#include "world/world.hpp"
+
+namespace tidemesh::lab::procs {
+
+// Carries the frames of one shard's routers between their TAPs and the World, in real time. It makes no
+// call that can wait. Other threads may only post() to it.
+class Carrier {
+ public:
+  // `epoch` is the World's Time{} on CLOCK_MONOTONIC.
+  Carrier(World& world, uint32_t shard, Time epoch);
+
+  // Returns once `done` holds, having run all that was posted before.
+  void run(const std::function<bool()>& done);
+  void post(Mailbox::Job job) { mailbox_.post(std::move(job)); }
+
+  Time now() const { return Time{monotonic_now() - epoch_}; }
+  void plug(RouterIndex router, const Board& board);
+  void unplug(RouterIndex router);
+  // These two are lost on a router that is not plugged in.
+  void deliver(Time due, RouterIndex router, Port port, Bytes frame);
+  void announce(RouterIndex router, Mac phone, bool connected);
+
+  // From time 0 to the end of the tail.
+  const LagMeter& lag() const { return lag_; }
+
+ private:
+  // A router's descriptors, by Port, and then hostapd's.
+  static constexpr size_t kHostapd = 3;
+  struct Plug {
+    std::array<int, kHostapd + 1> fds;
+    Hostapd hostapd;
+  };
+
+  bool read_once();
+
+  World& world_;
+  uint32_t shard_;
+  Time epoch_;
+  Fd epoll_;
+  Mailbox mailbox_;
+  std::unordered_map<RouterIndex, Plug> plugs_;
+  bool measuring_ = false;
+  LagMeter lag_;
+};
+
+}  // namespace tidemesh::lab::procs

@@ -1,0 +1,212 @@
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <deque>
+
+#include "procs/caretaker.hpp"
+#include "procs/carrier.hpp"
+#include "procs/procs.hpp"
+
+namespace tidemesh::lab {
+namespace procs {
+namespace {
+
+constexpr size_t kRoutersPerShard = 64;
+
+// Most of the machine is left to the daemons.
+uint32_t choose_shards(const Scenario& scenario, const RunOptions& options) {
+  if (options.threads != 0) return options.threads;
+  cpu_set_t cpus;
+  must(sched_getaffinity(0, sizeof cpus, &cpus), "count the processors");
+  return std::clamp<size_t>(scenario.routers.size() / kRoutersPerShard, 1, std::max(1, CPU_COUNT(&cpus) / 2));
+}
+
+// Joins the World to the threads: a Carrier for each shard, and a Caretaker for each router.
+class ProcsEngine : public Engine {
+ public:
+  ProcsEngine(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs)
+      : scenario_(scenario),
+        world_(scenario, options, choose_shards(scenario, options), *this),
+        unfinished_(scenario.routers.size()) {
+    for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
+      Post& post = posts_.emplace_back();
+      post.site = {.router = router,
+                   .uplink = scenario.routers[router].uplink,
+                   .settings = settings_of(scenario, options, router),
+                   .folder = fs::path(Sandbox::kRoot) / std::to_string(scenario.routers[router].id)};
+      post.caretaker.emplace(post.site, sandbox_, make_tidemeshd(post.site, procs, world_.sample()),
+                             listener_for(router));
+    }
+  }
+
+  // Stops the routers side by side, and before anything that their threads use is gone.
+  ~ProcsEngine() override {
+    for (Post& post : posts_) post.caretaker->stop();
+    for (Post& post : posts_) post.caretaker.reset();
+  }
+
+  Record run();
+  std::string logs() const;
+
+  void apply(Time /*now*/, RouterIndex router, const Step& step) override {
+    Post& post = posts_[router];
+    if (step.verb == Verb::start && !std::exchange(post.powered, true)) ++post.boots;
+    if (step.verb == Verb::kill && step.power) {
+      post.powered = false;
+      carrier_of(router).unplug(router);
+    }
+    post.caretaker->apply(step);
+  }
+  void set_radio(Time /*now*/, RouterIndex router, bool up) override {
+    posts_[router].caretaker->set_radio(up);
+  }
+  void begin(Time /*now*/, RouterIndex router) override { posts_[router].caretaker->begin(); }
+  void end(Time /*now*/, RouterIndex router) override { posts_[router].running_at_end = true; }
+  void receive(Time now, RouterIndex router, Port port, Bytes frame) override {
+    carrier_of(router).deliver(now, router, port, frame);
+  }
+  void station(Time /*now*/, RouterIndex router, Mac phone, bool connected) override {
+    carrier_of(router).announce(router, phone, connected);
+  }
+
+ private:
+  struct Post {
+    Site site;
+    std::optional<Caretaker> caretaker;
+    // These belong to the carrier's thread.
+    bool powered = false;
+    uint32_t boots = 0;
+    bool running_at_end = false;
+  };
+
+  Carrier& carrier_of(RouterIndex router) { return carriers_[world_.shard_of(router)]; }
+  Caretaker::Listener listener_for(RouterIndex router);
+  void carry(uint32_t shard);
+  void note_crash(RouterIndex router, const std::string& how);
+  void fail(const std::exception_ptr& error);
+
+  const Scenario& scenario_;
+  Sandbox sandbox_;
+  World world_;
+  Time epoch_{};
+  std::deque<Carrier> carriers_;
+  std::deque<Post> posts_;
+  std::atomic<size_t> unfinished_;
+  std::atomic<bool> stop_ = false;
+
+  std::mutex mutex_;  // for these two
+  std::exception_ptr error_;
+  std::vector<std::string> crashes_;
+};
+
+Caretaker::Listener ProcsEngine::listener_for(RouterIndex router) {
+  const auto post = [this, router](Mailbox::Job job) { carrier_of(router).post(std::move(job)); };
+  return {
+      .powered =
+          [=, this](Board& board, uint32_t boot) {
+            post([=, this, &board] {
+              // Otherwise its power has been cut meanwhile, and the board is gone.
+              if (posts_[router].powered && posts_[router].boots == boot)
+                carrier_of(router).plug(router, board);
+            });
+          },
+      .report =
+          [=, this](Time when, const Event& event) {
+            post([=, this, copy = event, detail = std::string(event.detail)]() mutable {
+              copy.detail = detail;
+              world_.report(Time{when - epoch_}, router, copy);
+            });
+          },
+      .dumped =
+          [=, this](TableDump table) {
+            post([=, this, table = std::move(table), when = monotonic_now()]() mutable {
+              world_.dump(Time{when - epoch_}, std::move(table));
+            });
+          },
+      .crashed = [=, this](const std::string& how) { post([=, this] { note_crash(router, how); }); },
+      .finished =
+          [this] {
+            if (--unfinished_ == 0) stop_ = true;
+          },
+      .failed = [this](const std::exception_ptr& error) { fail(error); },
+  };
+}
+
+void ProcsEngine::note_crash(RouterIndex router, const std::string& how) {
+  const std::string crash = fmt::format("router {} {}", scenario_.routers[router].id, how);
+  // The warm-up would wait for it in vain.
+  if (!world_.origin(world_.shard_of(router))) throw std::runtime_error(crash);
+  const std::lock_guard lock(mutex_);
+  crashes_.push_back(crash);
+}
+
+void ProcsEngine::fail(const std::exception_ptr& error) {
+  const std::lock_guard lock(mutex_);
+  if (!error_) error_ = error;
+  stop_ = true;
+}
+
+// Frames go on while the tables are dumped, or the routers would lose their neighbours first.
+void ProcsEngine::carry(uint32_t shard) try {
+  carriers_[shard].run([&] { return stop_ || world_.finished(shard); });
+  for (Post& post : posts_) {
+    if (!stop_ && world_.shard_of(post.site.router) == shard) post.caretaker->finish(post.running_at_end);
+  }
+  carriers_[shard].run([&] { return stop_.load(); });
+} catch (...) {
+  fail(std::current_exception());
+}
+
+Record ProcsEngine::run() {
+  epoch_ = monotonic_now();
+  for (uint32_t shard = 0; shard < world_.shards(); ++shard) carriers_.emplace_back(world_, shard, epoch_);
+  {
+    std::vector<std::jthread> threads;
+    for (uint32_t shard = 0; shard < world_.shards(); ++shard)
+      threads.emplace_back([=, this] { carry(shard); });
+  }
+  if (const std::lock_guard lock(mutex_); error_) std::rethrow_exception(error_);
+
+  Record record = world_.take_record();
+  record.engine = "procs";
+  record.wall_seconds = (monotonic_now() - epoch_) / 1.0s;
+  record.crashes = crashes_;
+  CpuUse cpu;
+  for (const Post& post : posts_) {
+    record.resources.push_back(post.caretaker->usage().resources);
+    cpu += post.caretaker->usage().cpu;
+  }
+  LagMeter lag;
+  for (const Carrier& carrier : carriers_) lag.add(carrier.lag());
+  record.lag = lag.verdict(cpu.waiting / std::max<int64_t>(cpu.turns, 1));
+  return record;
+}
+
+std::string ProcsEngine::logs() const {
+  std::string all;
+  for (const Post& post : posts_) {
+    const std::string log = read_file(post.site.log());
+    if (!log.empty()) all += fmt::format("== router {}\n{}", scenario_.routers[post.site.router].id, log);
+  }
+  return all;
+}
+
+}  // namespace
+}  // namespace procs
+
+Record run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& chosen) {
+  procs::require_capacity(scenario.routers.size(), scenario.links.size());
+  procs::find_program(chosen.daemon);
+  Record record;
+  std::string logs;
+  // The calling thread keeps the machine's own mounts, where the report goes.
+  procs::in_new_thread([&] {
+    procs::ProcsEngine engine(scenario, options, chosen);
+    record = engine.run();
+    logs = engine.logs();
+  });
+  if (!options.out.empty()) procs::write_file(procs::fs::path(options.out) / "routers.log", logs);
+  return record;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,42 @@
+#include "procs/lag.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace tidemesh::lab::procs {
+
+void LagMeter::frame(Duration late) {
+  ++buckets_[std::clamp<int64_t>(late / kBucket, 0, buckets_.size() - 1)];
+  tick(late);
+}
+
+void LagMeter::add(const LagMeter& other) {
+  for (size_t i = 0; i < buckets_.size(); ++i) buckets_[i] += other.buckets_[i];
+  tick(other.max_);
+}
+
+Duration LagMeter::p99() const {
+  uint64_t spare = std::accumulate(buckets_.begin(), buckets_.end(), uint64_t{0}) / 100;
+  for (size_t i = buckets_.size(); i > 0; --i) {
+    if (buckets_[i - 1] > spare) return i == buckets_.size() ? max_ : std::min<Duration>(max_, kBucket * i);
+    spare -= buckets_[i - 1];
+  }
+  return {};
+}
+
+Lag LagMeter::verdict(Duration cpu_wait) const {
+  Lag lag{.p99 = p99(), .max = max_};
+  const auto limit = [&](const char* what, Duration measured, Duration allowed) {
+    if (measured <= allowed || !lag.void_because.empty()) return;
+    lag.void_because =
+        fmt::format("{} {:.1f} ms, and the limit is {} ms", what, measured / 1.0ms, allowed / 1ms);
+  };
+  limit("the lab carried 1% of the frames late by", lag.p99, kMaxUsualLag);
+  limit("the lab stalled for", lag.max, kMaxStall);
+  limit("the machine was too busy: on waking, daemons waited on average", cpu_wait, kMaxCpuWait);
+  return lag;
+}
+
+}  // namespace tidemesh::lab::procs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+
+#include "world/record.hpp"
+
+namespace tidemesh::lab::procs {
+
+// A run is void beyond any of these.
+inline constexpr Duration kMaxUsualLag = 5ms;  // the 99th percentile of frames
+inline constexpr Duration kMaxStall = 100ms;   // any frame or tick
+inline constexpr Duration kMaxCpuWait = 5ms;   // the daemons' mean wait for a processor, for each wake-up
+
+// How late frames were handed to routers.
+class LagMeter {
+ public:
+  void frame(Duration late);
+  // A thread can stall while no frame is due, and routers' frames then wait to be read.
+  void tick(Duration late) { max_ = std::max(max_, late); }
+  void add(const LagMeter& other);
+
+  Lag verdict(Duration cpu_wait) const;
+
+ private:
+  static constexpr Duration kBucket = 50us;
+
+  Duration p99() const;
+
+  std::array<uint64_t, 2000> buckets_{};  // the last also holds all that is later
+  Duration max_{};
+};
+
+}  // namespace tidemesh::lab::procs

@@ -1,0 +1,20 @@
+#include <CLI/CLI.hpp>
+
+#include "procs/procs.hpp"
+
+namespace tidemesh::lab {
+
+void add_procs_options(CLI::App& command, ProcsOptions& options) {
+  const auto add = [&](const char* name, auto& value, const char* help) {
+    return command.add_option(name, value, help)->capture_default_str()->group("For --engine procs");
+  };
+  add("--daemon", options.daemon, "What each router runs")
+      ->check(CLI::IsMember({"tidemeshd", "babeld", "bird"}));
+  add("--forwarding", options.forwarding, "tidemeshd's back end")->check(CLI::IsMember({"bpf", "netlink"}));
+  add("--peer-hello", options.hello_s, "Seconds between the Hellos of babeld or bird")
+      ->check(CLI::Range(0.01, 60.0));
+  add("--peer-update", options.update_s, "Seconds between the full updates of babeld or bird")
+      ->check(CLI::Range(0.01, 600.0));
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "world/world.hpp"
+
+namespace CLI {
+class App;
+}
+
+namespace tidemesh::lab {
+
+struct ProcsOptions {
+  std::string daemon = "tidemeshd";  // or babeld, or bird
+  std::string forwarding;            // empty: tidemeshd's default
+  // For babeld and bird, in seconds.
+  double hello_s = 1;
+  double update_s = 60;
+};
+
+void add_procs_options(CLI::App& command, ProcsOptions& options);
+
+// Runs each router as a process, in real time (docs/procs-engine.md). Throws BadInput without the privilege.
+Record run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs = {});
+
+}  // namespace tidemesh::lab

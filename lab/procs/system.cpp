@@ -1,0 +1,82 @@
+#include "procs/system.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <array>
+#include <charconv>
+#include <future>
+#include <system_error>
+
+namespace tidemesh::lab::procs {
+namespace {
+
+sockaddr_un unix_address(const fs::path& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.native().copy(address.sun_path, sizeof address.sun_path - 1);
+  return address;
+}
+
+}  // namespace
+
+Fd::~Fd() {
+  if (fd_ >= 0) close(fd_);
+}
+
+int must(long result, std::string_view what) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), std::string(what));
+  return static_cast<int>(result);
+}
+
+Time monotonic_now() {
+  return Time{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+}
+
+void sleep_until(Time time) {
+  const int64_t micros = time.time_since_epoch().count();
+  const timespec until{.tv_sec = micros / 1'000'000, .tv_nsec = micros % 1'000'000 * 1000};
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+}
+
+std::string read_file(const fs::path& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 16384> block;
+  for (ssize_t size = 0; file && (size = read(file.get(), block.data(), block.size())) > 0;) {
+    text.append(block.data(), size);
+  }
+  return text;
+}
+
+void write_file(const fs::path& path, std::string_view text) {
+  const Fd file(must(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), path.native()));
+  while (!text.empty()) text.remove_prefix(must(write(file.get(), text.data(), text.size()), path.native()));
+}
+
+uint64_t number_after(std::string_view text, std::string_view key) {
+  const size_t digits = text.find_first_of("0123456789", text.find(key));
+  uint64_t number = 0;
+  if (digits != std::string_view::npos) std::from_chars(&text[digits], text.data() + text.size(), number);
+  return number;
+}
+
+void in_new_thread(const std::function<void()>& job) { std::async(std::launch::async, job).get(); }
+
+Fd bind_unix(const fs::path& path, int type) {
+  Fd fd(must(socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a local socket"));
+  const sockaddr_un address = unix_address(path);
+  unlink(path.c_str());
+  must(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), path.native());
+  return fd;
+}
+
+Fd connect_unix(const fs::path& path) {
+  Fd fd(must(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a local socket"));
+  const sockaddr_un address = unix_address(path);
+  if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) return {};
+  return fd;
+}
+
+}  // namespace tidemesh::lab::procs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/time.hpp"
+
+// Small wrappers round system calls.
+namespace tidemesh::lab::procs {
+
+namespace fs = std::filesystem;
+
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Fd& operator=(Fd&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Fd();
+
+  int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+// Gives back a system call's result, or throws std::system_error if it is negative.
+int must(long result, std::string_view what);
+
+// CLOCK_MONOTONIC, which the daemons share.
+Time monotonic_now();
+void sleep_until(Time time);
+
+// Empty if the file is missing.
+std::string read_file(const fs::path& path);
+void write_file(const fs::path& path, std::string_view text);
+// The number after `key` in a file such as /proc/PID/status, or 0.
+uint64_t number_after(std::string_view text, std::string_view key);
+
+// Runs `job` in a thread of its own and waits, so that the namespaces and filters that it takes end with it.
+void in_new_thread(const std::function<void()>& job);
+
+Fd bind_unix(const fs::path& path, int type);
+// Gives no descriptor if nothing listens there.
+Fd connect_unix(const fs::path& path);
+
+}  // namespace tidemesh::lab::procs

@@ -1,0 +1,155 @@
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "ctl/json.hpp"
+#include "procs/daemon.hpp"
+
+namespace tidemesh::lab::procs {
+namespace {
+
+constexpr int kAnswerLimitMs = 30'000;
+
+// One request on a control socket, and the lines that answer it.
+class Conversation {
+ public:
+  Conversation(const fs::path& socket, const Json& request) : socket_(connect_unix(socket)) {
+    const std::string line = request.dump() + "\n";
+    if (socket_ && send(socket_.get(), line.data(), line.size(), MSG_NOSIGNAL) < 0) socket_ = {};
+  }
+
+  int fd() const { return socket_.get(); }
+
+  // Takes the lines that have come. Gives false once the connection is over.
+  bool read_lines(const std::function<void(const Json&)>& take) {
+    std::array<char, 65536> block;
+    const ssize_t size = read(socket_.get(), block.data(), block.size());
+    if (size <= 0) return size < 0 && errno == EAGAIN;
+    unread_.append(block.data(), size);
+    size_t start = 0;
+    for (size_t end = 0; (end = unread_.find('\n', start)) != std::string::npos; start = end + 1) {
+      const Json line = Json::parse(&unread_[start], &unread_[end]);
+      if (line.contains("error")) throw std::runtime_error("tidemeshd refused a request: " + line.dump());
+      take(line);
+    }
+    unread_.erase(0, start);
+    return true;
+  }
+
+ private:
+  Fd socket_;
+  std::string unread_;
+};
+
+class Tidemeshd : public Daemon {
+ public:
+  Tidemeshd(const Site& site, const ProcsOptions& options, uint32_t sample)
+      : site_(site), program_(find_program("tidemeshd")), forwarding_(options.forwarding), sample_(sample) {}
+
+  Command prepare(Board& /*board*/) override {
+    monitor_.reset();
+    ready_ = false;
+    write_file(site_.folder / "key", fmt::format("{:02x}\n", fmt::join(site_.settings.keys.at(0), "")));
+    fs::permissions(site_.folder / "key", fs::perms::owner_read);
+    write_file(site_.folder / "tidemesh.toml", configuration());
+    return {.arguments = {program_, "--config", site_.folder / "tidemesh.toml"}};
+  }
+
+  Wait listen(const Report& report) override {
+    if (!monitor_) monitor_.emplace(control(), Json{{"command", "monitor"}, {"sample", sample_}});
+    if (monitor_->read_lines([&](const Json& line) { take_event(line, report); }))
+      return {.fd = monitor_->fd()};
+    monitor_.reset();
+    return {.limit = 20ms};
+  }
+
+  std::optional<TableDump> dump() override {
+    TableDump table{.router = site_.router};
+    ask({{"command", "status"}}, [&](const Json& line) {
+      const auto status = line.get<StatusView>();
+      table.ready = status.ready;
+      table.routers = status.routers;
+      table.live_leases = status.leases;
+      table.counters.assign(status.counters.begin(), status.counters.end());
+    });
+    ask({{"command", "leases"}, {"sample", sample_}},
+        [&](const Json& line) { table.leases.push_back(line.get<LeaseView>()); });
+    ask({{"command", "conflicts"}},
+        [&](const Json& line) { table.conflicts.push_back(line.get<ConflictView>()); });
+    return table;
+  }
+
+ private:
+  fs::path control() const { return site_.folder / "control"; }
+
+  std::string configuration() const {
+    const Settings& settings = site_.settings;
+    Json keys{{"pool", settings.pool.ipv4},
+              {"key_file", "key"},
+              {"mesh", Json::array({kRadioName})},
+              {"access", kAccessName},
+              {"routes", settings.routes == RouteMode::plain ? "plain" : "anchored"},
+              {"lease_s", settings.lease.count()},
+              {"hostapd", Json::array({site_.hostapd()})},
+              {"state_dir", site_.state()},
+              {"control_socket", control()}};
+    if (settings.pool.ipv6) keys["ipv6"] = *settings.pool.ipv6;
+    if (!forwarding_.empty()) keys["forwarding"] = forwarding_;
+    // The lab's internet host never fails, and answers no pings.
+    if (site_.uplink) keys.update({{"uplink", kWireName}, {"uplink_check", "route"}});
+    // These values are written alike in JSON and TOML.
+    std::string text;
+    for (const auto& [key, value] : keys.items()) text += fmt::format("{} = {}\n", key, value.dump());
+    return text;
+  }
+
+  void take_event(const Json& line, const Report& report) {
+    if (line.contains("dropped")) throw std::runtime_error("the lab was too slow to read a daemon's events");
+    const Time when{std::chrono::round<Duration>(std::chrono::duration<double>(line.at("t").get<double>()))};
+    // The daemon may have become ready before the lab connected.
+    const bool greeting = line.contains("monitoring");
+    if (greeting && (ready_ || line.at("ready") != true)) return;
+    const Event event = greeting ? Event{.kind = EventKind::ready} : line.get<Event>();
+    ready_ |= event.kind == EventKind::ready;
+    report(when, event);
+  }
+
+  void ask(const Json& request, const std::function<void(const Json&)>& take) const {
+    Conversation conversation(control(), request);
+    pollfd readable{.fd = conversation.fd(), .events = POLLIN};
+    bool ended = false;
+    const auto take_or_end = [&](const Json& line) {
+      ended = line.contains("end");
+      if (!ended) take(line);
+    };
+    while (conversation.read_lines(take_or_end) && !ended && poll(&readable, 1, kAnswerLimitMs) != 0)
+      continue;
+    if (!ended) throw std::runtime_error("did not answer " + request.dump());
+  }
+
+  const Site& site_;
+  fs::path program_;
+  std::string forwarding_;
+  uint32_t sample_;
+  std::optional<Conversation> monitor_;
+  bool ready_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Daemon> make_tidemeshd(const Site& site, const ProcsOptions& options, uint32_t sample) {
+  return std::make_unique<Tidemeshd>(site, options, sample);
+}
+
+fs::path find_program(const std::string& name) {
+  const fs::path own = fs::read_symlink("/proc/self/exe").parent_path();
+  std::vector<fs::path> folders{own, own.parent_path() / "sbin"};
+  if (name != "tidemeshd") folders = {"/usr/local/sbin", "/usr/sbin"};
+  for (const fs::path& folder : folders) {
+    if (fs::exists(folder / name)) return folder / name;
+  }
+  throw BadInput(fmt::format("{} is in neither {} nor {}", name, folders[0].native(), folders[1].native()));
+}
+
+}  // namespace tidemesh::lab::procs
