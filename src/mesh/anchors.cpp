@@ -1,0 +1,33 @@
+#include "mesh/anchors.hpp"
+
+namespace tidemesh::mesh {
+
+std::optional<Anchor> Anchors::intern(RouterId id) {
+  if (const auto known = find(id)) return known;
+  if (by_id_.size() == kMaxAnchors) {
+    context_.problem("mesh.anchors_full", "too many routers are known, so a new one is ignored");
+    return std::nullopt;
+  }
+  Anchor anchor = slots_.size();
+  if (!free_.empty()) {
+    anchor = free_.back();
+    free_.pop_back();
+  }
+  grown_to(slots_, anchor) = {.id = id, .used = uptime(), .exists = true};
+  by_id_.emplace(id.value, anchor);
+  return anchor;
+}
+
+std::optional<Anchor> Anchors::find(RouterId id) const {
+  const auto found = by_id_.find(id.value);
+  if (found == by_id_.end()) return std::nullopt;
+  return found->second;
+}
+
+void Anchors::forget(Anchor anchor) {
+  by_id_.erase(slots_[anchor].id.value);
+  slots_[anchor] = {};
+  free_.push_back(anchor);
+}
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "mesh/publisher.hpp"
+#include "mesh/stream.hpp"
+
+namespace tidemesh::mesh {
+
+// The least time between batches of live news.
+inline constexpr Duration kBatchInterval = 30ms;
+
+// Decides when a batch goes, and fills it with route changes and the listener's news.
+class Batcher {
+ public:
+  Batcher(Context& context, Links& links, Outbox& outbox, Publisher& publisher, Mesh::Listener& listener)
+      : context_(context), links_(links), outbox_(outbox), publisher_(publisher), listener_(listener) {}
+
+  // From now on, every batch tells the neighbours to route round this router.
+  void drain() { draining_ = drain_unsaid_ = true; }
+  bool draining() const { return draining_; }
+
+  Time poll();
+
+ private:
+  using News = Mesh::Listener::News;
+
+  bool routes_urgent() const { return publisher_.has_urgent() || !held_.empty() || drain_unsaid_; }
+  Time urgent_at(const TokenBucket& allowance) const;
+  Time due();
+  void send();
+
+  Context& context_;
+  Links& links_;
+  Outbox& outbox_;
+  Publisher& publisher_;
+  Mesh::Listener& listener_;
+
+  Writer held_;  // the listener's news, until the anchors that it names are defined
+  Time last_ = context_.now - kBatchInterval;
+  Time routine_at_ = kNever;
+  News left_over_ = News::none;  // what the last batch had no room for
+  TokenBucket urgent_routes_{50, 40};
+  TokenBucket urgent_news_{50, 20};
+  bool draining_ = false;
+  bool drain_unsaid_ = false;
+};
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,88 @@
+#include "mesh/links.hpp"
+
+namespace tidemesh::mesh {
+namespace {
+
+// Ethernet, IPv6, UDP, and Babel with authentication and a Hello.
+constexpr size_t kFrameOverhead = 116;
+constexpr double kMaxTries = 4;
+
+// Overdrafts beyond this are forgiven, or a long overload would be followed by a long silence.
+constexpr double kMaxDebt = 0.1;
+// New batches stop while this much is left, so that repairs go first.
+constexpr double kRepairReserve = 0.01;
+// Bulk gets a turn this often even when live news alone exceeds bulk's share.
+constexpr Duration kBulkTurn = 100ms;
+
+constexpr double kMaxSlowdown = 16;
+constexpr Duration kCongestionRound = 200ms;
+constexpr std::chrono::duration<double> kRecovery = 2s;
+
+}  // namespace
+
+void Links::send(NeighbourId neighbour, Bytes message) {
+  const auto budget = budgets_.find(neighbour);
+  if (budget == budgets_.end()) return;
+  charge(budget->second, message.size(), 1 / std::max(speaker_.delivery(neighbour), 1 / kMaxTries));
+  speaker_.send(neighbour, message);
+}
+
+void Links::multicast(Bytes message) {
+  if (budgets_.empty()) return;
+  for (auto& [neighbour, budget] : budgets_) charge(budget, message.size(), 1);
+  speaker_.multicast(message);
+}
+
+void Links::charge(Budget& budget, size_t message, double tries) {
+  const Time now = context_.now;
+  const double seconds = (message + kFrameOverhead) * tries / (context_.settings.link_kbps * 125.0);
+  if (budget.live.available(now) > -kMaxDebt) budget.live.spend(now, seconds);
+  if (budget.bulk.available(now) > -kMaxDebt) budget.bulk.spend(now, seconds * slowdown(budget));
+  if (message > babel::kMaxMessage / 2 && now >= budget.last_large + kBulkTurn) budget.last_large = now;
+}
+
+// The share of the link in use grows back steadily, and is whole again within kRecovery for each halving.
+double Links::slowdown(const Budget& budget) const {
+  if (budget.slowdown == 1) return 1;
+  const double rounds = (context_.now - budget.congested) / kRecovery;
+  return std::max(1.0, budget.slowdown / (1 + rounds * rounds));
+}
+
+void Links::on_congestion(NeighbourId neighbour) {
+  Budget& budget = budgets_.at(neighbour);
+  if (budget.slowdown > 1 && context_.now < budget.congested + kCongestionRound) return;
+  budget.slowdown = std::min(2 * slowdown(budget), kMaxSlowdown);
+  budget.congested = context_.now;
+  context_.count("mesh.congestion");
+}
+
+Time Links::repair_ready_at(NeighbourId neighbour) const {
+  return budgets_.at(neighbour).live.ready_at(context_.now, 0);
+}
+
+Time Links::bulk_ready_at(const Budget& budget) const {
+  const Time turn = budget.last_large + std::chrono::ceil<Duration>(kBulkTurn * slowdown(budget));
+  return std::max(budget.live.ready_at(context_.now, kRepairReserve),
+                  std::min(budget.bulk.ready_at(context_.now, 0), turn));
+}
+
+Time Links::bulk_ready_at(NeighbourId neighbour) const {
+  const auto budget = budgets_.find(neighbour);
+  return budget == budgets_.end() ? kNever : bulk_ready_at(budget->second);
+}
+
+Time Links::live_ready_at() const {
+  Time ready = context_.now;
+  for (const auto& [neighbour, budget] : budgets_) {
+    ready = std::max(ready, budget.live.ready_at(context_.now, kRepairReserve));
+  }
+  return ready;
+}
+
+Time Links::bulk_ready_at() const {
+  Time ready = context_.now;
+  for (const auto& [neighbour, budget] : budgets_) ready = std::max(ready, bulk_ready_at(budget));
+  return ready;
+}
+
+}  // namespace tidemesh::mesh

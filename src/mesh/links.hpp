@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "babel/speaker.hpp"
+#include "base/token_bucket.hpp"
+
+namespace tidemesh::mesh {
+
+using babel::NeighbourId;
+
+// Sends messages, and keeps account of the share of each link that they take. Nothing is refused here:
+// senders of traffic that can wait ask when there is room for it.
+class Links {
+ public:
+  Links(Context& context, babel::Speaker& speaker) : context_(context), speaker_(speaker) {}
+
+  void add(NeighbourId neighbour) { budgets_.insert_or_assign(neighbour, Budget()); }
+  void remove(NeighbourId neighbour) { budgets_.erase(neighbour); }
+
+  void send(NeighbourId neighbour, Bytes message);
+  void multicast(Bytes message);
+
+  // The neighbour keeps losing repairs, so the link is slower than it is said to be.
+  void on_congestion(NeighbourId neighbour);
+
+  Time repair_ready_at(NeighbourId neighbour) const;
+  Time bulk_ready_at(NeighbourId neighbour) const;
+  // These two are for a multicast, which crosses every link.
+  Time live_ready_at() const;
+  Time bulk_ready_at() const;
+
+ private:
+  // Tokens are seconds of the link's time.
+  struct Budget {
+    TokenBucket live{0.75, 0.04};
+    TokenBucket bulk{0.46, 0.02};
+    Time last_large;  // when a message of bulk size last went
+    Time congested;
+    double slowdown = 1;  // as of `congested`
+  };
+
+  double slowdown(const Budget& budget) const;
+  void charge(Budget& budget, size_t message, double tries);
+  Time bulk_ready_at(const Budget& budget) const;
+
+  Context& context_;
+  babel::Speaker& speaker_;
+  std::map<NeighbourId, Budget> budgets_;
+};
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,294 @@
+#include "mesh/mesh.hpp"
+
+#include <cassert>
+
+#include "mesh/batcher.hpp"
+#include "mesh/session.hpp"
+
+namespace tidemesh::mesh {
+namespace {
+
+constexpr uint8_t kHopLimit = 255;
+constexpr Duration kSweepInterval = 5s;
+constexpr Seconds kForgetAfter = 10min;
+// A router this new wants the best routes soon, and its links are expected to be busy.
+constexpr Duration kStarting = 10s;
+
+}  // namespace
+
+class Mesh::Parts {
+ public:
+  Parts(Context& shared, babel::Speaker& speaker, Listener& owner)
+      : context(shared),
+        listener(owner),
+        links(context, speaker),
+        anchors(context),
+        publisher(anchors, listener),
+        routes(context, speaker, anchors, publisher, listener),
+        outbox(context, links),
+        batcher(context, links, outbox, publisher, listener) {}
+
+  void open(NeighbourId neighbour, RouterId id);
+  void close(NeighbourId neighbour);
+  bool dispatch(NeighbourId neighbour, Session& session, Bytes message);
+  void route(Anchor to, uint8_t hops_left, RouterId from, Bytes payload);
+  Time poll();
+
+  Context& context;
+  Listener& listener;
+  Links links;
+  Anchors anchors;
+  Publisher publisher;
+  Routes routes;
+  Outbox outbox;
+  Batcher batcher;
+  std::map<NeighbourId, Session> sessions;
+
+  // A neighbour's request for a page, until the link has room for it.
+  struct Fetch {
+    uint16_t first;
+    std::vector<RouterId> named;
+  };
+  std::map<NeighbourId, Fetch> fetches;
+
+ private:
+  bool on_fetch(NeighbourId neighbour, Reader& in);
+  bool on_routed(Reader& in);
+  void send_page(NeighbourId neighbour, const Fetch& fetch);
+  Time serve_fetches();
+  void sweep();
+
+  Time sweep_at_ = context.now + kSweepInterval;
+};
+
+void Mesh::Parts::open(NeighbourId neighbour, RouterId id) {
+  const auto anchor = anchors.find(id);
+  const bool hurried = context.now < context.started + kStarting || !anchor || !routes.settled(*anchor);
+  sessions.try_emplace(neighbour, Session::Shared{context, links, anchors, routes, listener}, neighbour, id,
+                       hurried);
+  routes.add(neighbour, id);
+  context.count("mesh.sessions");
+  listener.on_session_opened(neighbour);
+}
+
+void Mesh::Parts::close(NeighbourId neighbour) {
+  routes.remove(neighbour);
+  sessions.at(neighbour).clear();
+  sessions.erase(neighbour);
+  listener.on_session_closed(neighbour);
+}
+
+bool Mesh::Parts::dispatch(NeighbourId neighbour, Session& session, Bytes message) {
+  Reader in(message);
+  const auto type = static_cast<Message>(in.u8());
+  if (!in.ok()) return false;
+  switch (type) {
+    case Message::batch:
+    case Message::draining_batch:
+      return session.on_batch(message);
+    case Message::mark:
+      return session.on_mark(message);
+    case Message::gone:
+      return session.on_gone(message);
+    case Message::page:
+      return session.on_page(message);
+    case Message::request:
+      return outbox.on_request(neighbour, in);
+    case Message::fetch:
+      return on_fetch(neighbour, in);
+    case Message::routed:
+      return on_routed(in);
+    case Message::direct:
+      listener.on_direct(neighbour, in);
+      return true;
+  }
+  return false;
+}
+
+bool Mesh::Parts::on_fetch(NeighbourId neighbour, Reader& in) {
+  Fetch fetch{.first = in.u16()};
+  while (!in.empty() && fetch.named.size() < Session::kMaxNamed) fetch.named.push_back({in.u64()});
+  if (!in.ok() || !in.empty()) return false;
+  if (!batcher.draining()) fetches[neighbour] = std::move(fetch);
+  return true;
+}
+
+void Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
+  constexpr size_t kRoom = babel::kMaxMessage - 9;
+  EntryWriter entries;
+  for (const RouterId id : fetch.named) {
+    if (const auto anchor = anchors.find(id)) publisher.write_known(entries, *anchor);
+  }
+  uint16_t next = fetch.first;
+  while (next < anchors.end() && entries.size() + Entry::kMaxSize <= kRoom) {
+    publisher.write_known(entries, next++);
+  }
+  Writer page = begin(Message::page);
+  entries.finish(
+      page.u16(outbox.next()).u16(fetch.first).u16(next < anchors.end() ? next : Session::kNoMore));
+  links.send(neighbour, page.bytes());
+  context.count("mesh.page_bytes", page.size());
+}
+
+Time Mesh::Parts::serve_fetches() {
+  Time due = kNever;
+  std::erase_if(fetches, [&](const auto& waiting) {
+    const auto& [neighbour, fetch] = waiting;
+    const Time ready = links.bulk_ready_at(neighbour);
+    if (ready > context.now) {
+      due = std::min(due, ready);
+      return false;
+    }
+    send_page(neighbour, fetch);
+    return true;
+  });
+  return due;
+}
+
+void Mesh::Parts::route(Anchor to, uint8_t hops_left, RouterId from, Bytes payload) {
+  const auto via = routes.next_hop(to);
+  if (!via || hops_left == 0) return context.count("mesh.routed_dropped");
+  Writer message = begin(Message::routed);
+  links.send(*via,
+             message.u8(hops_left - 1).u64(anchors.id_of(to).value).u64(from.value).put(payload).bytes());
+}
+
+bool Mesh::Parts::on_routed(Reader& in) {
+  const uint8_t hops_left = in.u8();
+  const auto to = anchors.find({in.u64()});
+  const RouterId from{in.u64()};
+  if (!in.ok() || in.size() > kMaxPayload) return false;
+  if (to == kSelf) {
+    listener.on_routed(from, in);
+  } else if (to) {
+    route(*to, hops_left, from, in.rest());
+  } else {
+    context.count("mesh.routed_dropped");
+  }
+  return true;
+}
+
+// An idle anchor is first taken out of the neighbours' dictionaries, and forgotten once it is out of all
+// of theirs too. Until then one of them may name it.
+void Mesh::Parts::sweep() {
+  for (Anchor anchor = 1; anchor < anchors.end(); ++anchor) {
+    if (!anchors.exists(anchor)) continue;
+    if (routes.next_hop(anchor) || listener.in_use(anchor)) {
+      anchors.touch(anchor);
+      publisher.define(anchor);
+    } else if (anchors.idle(anchor) >= kForgetAfter) {
+      publisher.retire(anchor);
+      routes.forget(anchor);
+      if (anchors.held(anchor) || !publisher.retired(anchor)) continue;
+      listener.on_forgotten(anchor);
+      anchors.forget(anchor);
+    }
+  }
+  sweep_at_ = context.now + kSweepInterval;
+}
+
+Time Mesh::Parts::poll() {
+  if (sweep_at_ <= context.now) sweep();
+  Time due = std::min(sweep_at_, routes.poll());
+  const std::vector<Anchor> missed = routes.take_missed();
+  for (auto& [neighbour, session] : sessions) {
+    for (const Anchor anchor : missed) session.need(anchor);
+    due = std::min(due, session.poll());
+  }
+  // Pages go before bulk batches, which would otherwise take all the room.
+  if (!fetches.empty()) due = std::min(due, serve_fetches());
+  due = std::min(due, batcher.poll());
+  return std::min(due, outbox.poll());
+}
+
+Mesh::Mesh(Context& context, babel::Speaker& speaker, Listener& listener)
+    : parts_(std::make_unique<Parts>(context, speaker, listener)) {}
+
+Mesh::~Mesh() = default;
+
+void Mesh::on_neighbour_up(NeighbourId neighbour, RouterId id) {
+  parts_->links.add(neighbour);
+  parts_->open(neighbour, id);
+}
+
+void Mesh::on_neighbour_down(NeighbourId neighbour) {
+  parts_->links.remove(neighbour);
+  parts_->outbox.remove(neighbour);
+  parts_->fetches.erase(neighbour);
+  parts_->close(neighbour);
+}
+
+void Mesh::on_cost_changed(NeighbourId neighbour) {
+  if (parts_->sessions.contains(neighbour)) parts_->routes.on_cost_changed(neighbour);
+}
+
+void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) {
+  const auto found = parts_->sessions.find(neighbour);
+  if (found == parts_->sessions.end()) return;
+  Session& session = found->second;
+  if (!parts_->dispatch(neighbour, session, message)) parts_->context.count("mesh.malformed");
+  if (!session.broken()) return;
+  const RouterId id = session.id();
+  parts_->context.count("mesh.sessions_broken");
+  parts_->close(neighbour);
+  parts_->open(neighbour, id);
+}
+
+void Mesh::drain() {
+  parts_->routes.drain();
+  parts_->batcher.drain();
+}
+
+Time Mesh::poll() { return parts_->poll(); }
+
+std::optional<Anchor> Mesh::intern(RouterId id) {
+  const auto anchor = parts_->anchors.intern(id);
+  if (anchor) parts_->anchors.touch(*anchor);
+  return anchor;
+}
+
+std::optional<Anchor> Mesh::find(RouterId id) const { return parts_->anchors.find(id); }
+
+RouterId Mesh::id_of(Anchor anchor) const { return parts_->anchors.id_of(anchor); }
+
+std::vector<RouterId> Mesh::known() const {
+  std::vector<RouterId> ids;
+  for (Anchor anchor = 0; anchor < parts_->anchors.end(); ++anchor) {
+    if (parts_->anchors.exists(anchor)) ids.push_back(id_of(anchor));
+  }
+  return ids;
+}
+
+void Mesh::write_anchor(Writer& out, Anchor anchor) {
+  parts_->publisher.define(anchor);
+  out.varint(anchor);
+}
+
+std::optional<Anchor> Mesh::read_anchor(NeighbourId neighbour, Reader& in) {
+  const uint32_t theirs = in.varint();
+  const auto session = parts_->sessions.find(neighbour);
+  if (!in.ok() || session == parts_->sessions.end()) return std::nullopt;
+  return session->second.translate(theirs);
+}
+
+std::optional<NeighbourId> Mesh::next_hop(Anchor anchor) const { return parts_->routes.next_hop(anchor); }
+
+size_t Mesh::reachable() const { return parts_->routes.reachable(); }
+
+std::vector<Anchor> Mesh::nearest(size_t count) const { return parts_->routes.nearest(count); }
+
+std::vector<RouteView> Mesh::routes() const { return parts_->routes.views(); }
+
+void Mesh::send_direct(NeighbourId neighbour, Bytes payload) {
+  assert(payload.size() <= kMaxPayload);
+  parts_->links.send(neighbour, begin(Message::direct).put(payload).bytes());
+}
+
+void Mesh::send_routed(Anchor to, Bytes payload) {
+  assert(payload.size() <= kMaxPayload);
+  parts_->route(to, kHopLimit, parts_->context.id, payload);
+}
+
+Time Mesh::bulk_ready_at(NeighbourId neighbour) const { return parts_->links.bulk_ready_at(neighbour); }
+
+}  // namespace tidemesh::mesh

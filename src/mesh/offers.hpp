@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "mesh/anchors.hpp"
+#include "mesh/links.hpp"
+#include "mesh/wire.hpp"
+
+namespace tidemesh::mesh {
+
+// What one neighbour advertises, by this router's anchors, and what it costs to go through it.
+struct Offers {
+  RouterId id;
+  uint16_t cost = 0;
+  bool draining = false;
+  std::vector<Distance> distances;
+
+  Distance of(Anchor anchor) const { return anchor < distances.size() ? distances[anchor] : Distance{}; }
+  uint32_t metric(Anchor anchor) const { return of(anchor).metric + cost; }
+  bool reaches(Anchor anchor) const { return metric(anchor) < babel::kInfinity; }
+  // A last resort, for all but the neighbour itself.
+  bool shunned(Anchor anchor) const { return draining && of(anchor).metric != 0; }
+};
+
+// A perfect link costs 32 and one that loses 30% each way about 48, so that one poor hop beats two good
+// ones, 130 hops fit 16 bits, and each hop leaves room for a discount.
+constexpr uint16_t hop_cost(uint16_t babel_cost) { return std::min(16 + babel_cost / 16, 400); }
+
+}  // namespace tidemesh::mesh

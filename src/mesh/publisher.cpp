@@ -1,0 +1,85 @@
+#include "mesh/publisher.hpp"
+
+#include <cassert>
+
+namespace tidemesh::mesh {
+namespace {
+
+using Kind = Entry::Kind;
+
+// A definition, a search and a wish.
+constexpr size_t kMaxChange = Entry::kMaxSize + 2 * 10;
+
+}  // namespace
+
+void Publisher::set_wanted(Anchor anchor, bool wanted) {
+  Slot& slot = grown_to(slots_, anchor);
+  if (slot.wanted == wanted) return;
+  slot.wanted = wanted;
+  if (!slot.defined) undefined_ += wanted ? 1 : -1;
+  (wanted ? urgent_ : routine_).insert(anchor);
+}
+
+void Publisher::define(Anchor anchor) { set_wanted(anchor, true); }
+
+void Publisher::retire(Anchor anchor) { set_wanted(anchor, false); }
+
+bool Publisher::retired(Anchor anchor) const {
+  return anchor >= slots_.size() || (!slots_[anchor].wanted && !slots_[anchor].defined);
+}
+
+void Publisher::advertise(Anchor anchor, Distance distance, bool urgent) {
+  define(anchor);
+  Slot& slot = slots_[anchor];
+  slot.current = distance;
+  if (slot.current != slot.sent) (urgent ? urgent_ : routine_).insert(anchor);
+}
+
+void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope) {
+  define(anchor);
+  asks_[{anchor, kind}] = {.kind = kind, .anchor = anchor, .scope = scope, .distance = bound};
+  urgent_.insert(anchor);
+}
+
+void Publisher::write_changes(EntryWriter& out, size_t room) {
+  for (std::set<Anchor>* queue : {&urgent_, &routine_}) {
+    while (!queue->empty() && out.size() + kMaxChange <= room) {
+      const Anchor anchor = *queue->begin();
+      urgent_.erase(anchor);
+      routine_.erase(anchor);
+      write_change(out, anchor);
+    }
+  }
+}
+
+void Publisher::write_change(EntryWriter& out, Anchor anchor) {
+  Slot& slot = slots_[anchor];
+  const Distance last = std::exchange(slot.sent, slot.current);
+  const bool was_defined = std::exchange(slot.defined, slot.wanted);
+  if (slot.defined && !was_defined) {
+    --undefined_;
+    write_known(out, anchor);
+  } else if (was_defined && !slot.defined) {
+    out.add({.kind = Kind::retire, .anchor = anchor}, last);
+  } else if (slot.sent != last) {
+    out.add({.kind = kind_of_change(last, slot.sent), .anchor = anchor, .distance = slot.sent}, last);
+  }
+  for (const Kind kind : {Kind::search, Kind::wish}) {
+    if (const auto ask = asks_.extract({anchor, kind})) out.add(ask.mapped(), slot.sent);
+  }
+}
+
+void Publisher::write_known(EntryWriter& out, Anchor anchor) {
+  if (anchor >= slots_.size() || !slots_[anchor].defined) return;
+  Writer row;
+  listener_.write_row(anchor, row);
+  assert(row.size() <= Entry::kMaxRow);
+  out.add({.kind = Kind::define,
+           .anchor = anchor,
+           .id = anchors_.id_of(anchor),
+           .row = row.bytes(),
+           .distance = slots_[anchor].sent},
+          {});
+}
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "mesh/anchors.hpp"
+#include "mesh/mesh.hpp"
+#include "mesh/wire.hpp"
+
+namespace tidemesh::mesh {
+
+// What the neighbours have been told about each anchor, and what they are still to be told. What waits is
+// "this anchor changed", so the queues are bounded by the table.
+class Publisher {
+ public:
+  Publisher(const Anchors& anchors, Mesh::Listener& listener) : anchors_(anchors), listener_(listener) {}
+
+  // Puts the anchor in the neighbours' dictionaries, or takes it out.
+  void define(Anchor anchor);
+  void retire(Anchor anchor);
+  bool retired(Anchor anchor) const;  // and the neighbours have been told
+
+  void advertise(Anchor anchor, Distance distance, bool urgent);
+  // `kind` is search or wish. It replaces one of that kind that has not gone yet.
+  void ask(Anchor anchor, Entry::Kind kind, Distance bound, uint8_t scope);
+
+  bool has_urgent() const { return !urgent_.empty(); }
+  bool has_routine() const { return !routine_.empty(); }
+  bool owes_definitions() const { return undefined_ > 0; }
+
+  // Adds what is waiting, urgent entries first, up to `room` bytes in all.
+  void write_changes(EntryWriter& out, size_t room);
+  // Adds the anchor's definition as the stream has given it so far, if the stream has.
+  void write_known(EntryWriter& out, Anchor anchor);
+
+ private:
+  struct Slot {
+    Distance current;
+    Distance sent;
+    bool wanted = false;
+    bool defined = false;
+  };
+
+  void set_wanted(Anchor anchor, bool wanted);
+  void write_change(EntryWriter& out, Anchor anchor);
+
+  const Anchors& anchors_;
+  Mesh::Listener& listener_;
+  std::vector<Slot> slots_;
+  std::set<Anchor> urgent_;
+  std::set<Anchor> routine_;
+  std::map<std::pair<Anchor, Entry::Kind>, Entry> asks_;
+  size_t undefined_ = 0;
+};
+
+}  // namespace tidemesh::mesh

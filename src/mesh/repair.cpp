@@ -1,0 +1,152 @@
+#include "mesh/routes.hpp"
+
+// A search spreads down the tree of routers that depend on the starved one. Where it leaves that tree it
+// becomes a wish, which climbs a working route. Each hop lowers the bound by one while true metrics fall by
+// a hop's cost, so the wish soon meets a router that can grant it, and the discounts come back the same way.
+namespace tidemesh::mesh {
+namespace {
+
+struct Round {
+  uint8_t depth;
+  Duration wait;
+};
+constexpr std::array kRounds{Round{0, 40ms}, Round{2, 70ms}, Round{8, 140ms}, Round{16, 200ms}};
+
+// After a retraction, the neighbours' routes are probably about to go too.
+constexpr Duration kRequestDelay = 80ms;
+constexpr Duration kRequestRetry = 250ms;
+constexpr uint8_t kMaxRequestDoublings = 5;
+
+// Pleas this close together are echoes of one search.
+constexpr Duration kEcho = 35ms;
+constexpr Duration kPleaLifetime = 500ms;
+
+// What a next hop must beat for this router to beat `bound`. Nothing beats metric 0 but a newer seqno, so a
+// bound that runs out has become a seqno request.
+Distance tightened(Distance bound) {
+  if (bound.metric > 0) --bound.metric;
+  return bound;
+}
+
+}  // namespace
+
+void Routes::starve(Anchor anchor, bool retracted) {
+  const bool hope = best(anchor, kAnyNeighbour).has_value();
+  // Whoever retracted has searched this part of the tree already.
+  if (retracted || !hope) {
+    if (routes_[anchor].advertised || !hope) searches_.erase(anchor);
+    retract(anchor);
+  }
+  if (hope && !searches_.contains(anchor))
+    start_search(anchor, routes_[anchor].advertised ? 0ms : kRequestDelay);
+}
+
+void Routes::start_search(Anchor anchor, Duration delay) {
+  searches_[anchor] = {.due = context_.now + delay};
+  timers_.emplace(context_.now + delay, anchor, Task::search);
+}
+
+void Routes::continue_search(Anchor anchor) {
+  const auto found = searches_.find(anchor);
+  if (found == searches_.end() || found->second.due > context_.now) return;
+  Search& search = found->second;
+  const Route& route = routes_[anchor];
+  const auto asked = best(anchor, kAnyNeighbour);
+  if (route.advertised && search.round < kRounds.size()) {
+    if (search.round == 0) missed_.push_back(anchor);
+    context_.count(search.round == 0 ? "mesh.searches" : "mesh.wider_searches");
+    publisher_.ask(anchor, Entry::Kind::search, route.distance, kRounds[search.round].depth);
+    search.due = context_.now + kRounds[search.round++].wait;
+  } else if (route.via || !asked) {
+    searches_.erase(found);
+    return;
+  } else if (route.advertised) {
+    retract(anchor);
+    search = {.due = context_.now + kRequestDelay};
+  } else {
+    context_.count("mesh.seqno_requests");
+    publisher_.ask(anchor, Entry::Kind::wish, {route.distance.seqno, 0}, tag_of(offers_.at(*asked).id));
+    search.due = context_.now + kRequestRetry * (1 << search.round);
+    if (search.round < kMaxRequestDoublings) ++search.round;
+  }
+  timers_.emplace(search.due, anchor, Task::search);
+}
+
+void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth) {
+  if (next_hop(anchor) != neighbour) return on_wish(anchor, bound);
+  if (draining_) return;
+  from_next_hop_[anchor] = {bound, context_.now};
+  from_others_.erase(anchor);
+  expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
+  select(anchor);
+  if (depth == 0 || !from_next_hop_.contains(anchor)) return;
+  missed_.push_back(anchor);
+  publisher_.ask(anchor, Entry::Kind::search, tightened(bound), depth - 1);
+}
+
+void Routes::on_wish(Anchor anchor, Distance bound) {
+  if (anchor == kSelf) {
+    if (!strictly_better(routes_[kSelf].distance, bound)) raise_seqno(true);
+    publisher_.advertise(kSelf, routes_[kSelf].distance, true);
+    return;
+  }
+  if (draining_ || !next_hop(anchor) || searches_.contains(anchor)) return;
+  const Time now = context_.now;
+  const auto searching = from_next_hop_.find(anchor);
+  if (searching != from_next_hop_.end() && now < searching->second.at + kEcho) return;
+  if (strictly_better(routes_[anchor].distance, bound)) {
+    return publisher_.advertise(anchor, routes_[anchor].distance, true);
+  }
+  const auto [plea, first] = from_others_.try_emplace(anchor, Plea{bound, now});
+  if (strictly_better(bound, plea->second.bound)) {
+    plea->second.bound = bound;
+  } else if (!first && now < plea->second.at + kEcho) {
+    return;
+  }
+  plea->second.at = now;
+  expire_at_ = std::min(expire_at_, now + kPleaLifetime);
+  advertise(anchor);
+  pass_on_wish(anchor);
+}
+
+void Routes::pass_on_wish(Anchor anchor) {
+  const auto plea = from_others_.find(anchor);
+  const auto via = routes_[anchor].via;
+  if (plea == from_others_.end() || !via) return;
+  publisher_.ask(anchor, Entry::Kind::wish, tightened(plea->second.bound), tag_of(offers_.at(*via).id));
+}
+
+// A neighbour through which this router could offer its starved next hop a route.
+std::optional<NeighbourId> Routes::detour(Anchor anchor) const {
+  const auto plea = from_next_hop_.find(anchor);
+  if (plea == from_next_hop_.end()) return std::nullopt;
+  return best(anchor, [&](NeighbourId, const Offers& offers) {
+    return strictly_better(offers.of(anchor), tightened(plea->second.bound)) && feasible(offers, anchor) &&
+           !offers.shunned(anchor);
+  });
+}
+
+// Lowers `distance` just enough for each plea that the next hop's route allows this router to meet.
+bool Routes::grant_pleas(Anchor anchor, Distance& distance) {
+  const Distance heard = offers_.at(routes_[anchor].via.value()).of(anchor);
+  bool granted = false;
+  for (auto* pleas : {&from_next_hop_, &from_others_}) {
+    const auto plea = pleas->find(anchor);
+    if (plea == pleas->end()) continue;
+    const Distance needed = tightened(plea->second.bound);
+    if (!strictly_better(heard, needed)) continue;
+    if (strictly_better(needed, distance)) distance = needed;
+    pleas->erase(plea);
+    granted = true;
+  }
+  return granted;
+}
+
+void Routes::expire_pleas() {
+  for (auto* pleas : {&from_next_hop_, &from_others_}) {
+    std::erase_if(*pleas, [&](const auto& plea) { return plea.second.at + kPleaLifetime <= context_.now; });
+  }
+  expire_at_ = from_next_hop_.empty() && from_others_.empty() ? kNever : context_.now + kPleaLifetime;
+}
+
+}  // namespace tidemesh::mesh

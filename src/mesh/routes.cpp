@@ -1,0 +1,238 @@
+#include "mesh/routes.hpp"
+
+namespace tidemesh::mesh {
+namespace {
+
+// A new seqno undoes discounts and spreads the metrics that were not worth an update.
+constexpr Duration kRefreshMin = 60s;
+constexpr Duration kRefreshMax = 120s;
+
+// Half a good hop. A working next hop is left only for one that is this much better.
+constexpr uint32_t kHysteresis = 16;
+constexpr int kCostStep = 4;
+
+// A new route came by the quickest path, and moves to the shortest promptly. Others wait for a lasting gain.
+constexpr Duration kYoung = 3s;
+constexpr Duration kYoungHold = 30ms;
+constexpr Duration kHold = 1s;
+
+bool worth_saying(uint16_t advertised, uint16_t metric, bool young) {
+  return metric + kHysteresis + advertised / (young ? 32U : 8U) <= advertised;
+}
+
+}  // namespace
+
+Routes::Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors, Publisher& publisher,
+               Mesh::Listener& listener)
+    : context_(context),
+      speaker_(speaker),
+      anchors_(anchors),
+      publisher_(publisher),
+      listener_(listener),
+      refresh_at_(context.now + context.random.between(10s, kRefreshMax)) {
+  // A random first seqno makes wrapping an everyday event.
+  const Distance own{static_cast<uint16_t>(context.random.next()), 0};
+  routes_.push_back({.distance = own, .advertised = true});
+  publisher_.advertise(kSelf, own, true);
+}
+
+void Routes::add(NeighbourId neighbour, RouterId id) {
+  offers_[neighbour] = {.id = id, .cost = hop_cost(speaker_.cost(neighbour))};
+}
+
+void Routes::remove(NeighbourId neighbour) {
+  offers_.at(neighbour).distances.clear();
+  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+    if (routes_[anchor].via == neighbour) select(anchor);
+  }
+  offers_.erase(neighbour);
+}
+
+void Routes::on_cost_changed(NeighbourId neighbour) {
+  Offers& offers = offers_.at(neighbour);
+  const uint16_t cost = hop_cost(speaker_.cost(neighbour));
+  if (std::abs(cost - offers.cost) < kCostStep) return;
+  offers.cost = cost;
+  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+    if (!offers.of(anchor).retraction()) select(anchor);
+  }
+}
+
+void Routes::on_draining(NeighbourId neighbour) {
+  Offers& offers = offers_.at(neighbour);
+  if (std::exchange(offers.draining, true)) return;
+  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+    if (routes_[anchor].via != neighbour || !offers.shunned(anchor)) continue;
+    select(anchor);
+    if (routes_[anchor].via == neighbour) start_search(anchor, 0ms);
+  }
+}
+
+void Routes::on_update(NeighbourId neighbour, Anchor anchor, Distance distance) {
+  grown_to(offers_.at(neighbour).distances, anchor) = distance;
+  if (anchor == kSelf) return;
+  select(anchor, grown_to(routes_, anchor).via == neighbour && distance.retraction());
+}
+
+bool Routes::feasible(const Offers& offers, Anchor anchor) const {
+  const Distance own = routes_[anchor].distance;
+  return offers.reaches(anchor) &&
+         babel::feasible(offers.of(anchor), own.retraction() ? std::nullopt : std::optional(own));
+}
+
+// For a next hop that is lost or leaving.
+std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
+  const auto usable = [&](NeighbourId, const Offers& offers) { return feasible(offers, anchor); };
+  const auto staying = [&](NeighbourId neighbour, const Offers& offers) {
+    return usable(neighbour, offers) && !offers.shunned(anchor);
+  };
+  const auto ready = [&](NeighbourId neighbour, const Offers& offers) {
+    return staying(neighbour, offers) && listener_.up_to_date(neighbour, anchor);
+  };
+  if (const auto found = best(anchor, ready)) return found;
+  const auto via = routes_[anchor].via;
+  if (via && feasible(offers_.at(*via), anchor)) return via;
+  if (const auto found = best(anchor, staying)) return found;
+  return best(anchor, usable);
+}
+
+std::optional<NeighbourId> Routes::improvement(Anchor anchor) const {
+  const auto via = routes_[anchor].via;
+  if (!via) return std::nullopt;
+  const Offers& present = offers_.at(*via);
+  return best(anchor, [&](NeighbourId, const Offers& offers) {
+    return (present.shunned(anchor) || offers.metric(anchor) + kHysteresis <= present.metric(anchor)) &&
+           feasible(offers, anchor) && !offers.shunned(anchor);
+  });
+}
+
+// `retracted` says that the next hop has just given the route up.
+void Routes::select(Anchor anchor, bool retracted) {
+  auto via = routes_[anchor].via;
+  if (!via || !feasible(offers_.at(*via), anchor) || offers_.at(*via).shunned(anchor)) {
+    via = replacement(anchor);
+  } else if (const auto other = detour(anchor)) {
+    via = other;
+  }
+  set_next_hop(anchor, via);
+  if (!via) return starve(anchor, retracted);
+  if (!offers_.at(*via).shunned(anchor)) searches_.erase(anchor);
+  advertise(anchor);
+  consider_review(anchor);
+}
+
+void Routes::set_next_hop(Anchor anchor, std::optional<NeighbourId> via) {
+  if (routes_[anchor].via == via) return;
+  routes_[anchor].via = via;
+  listener_.on_next_hop_changed(anchor);
+  context_.host.forwarding().route_anchor(anchor,
+                                          via ? std::optional(speaker_.next_hop(*via)) : std::nullopt);
+  pass_on_wish(anchor);
+}
+
+void Routes::advertise(Anchor anchor) {
+  Route& route = routes_[anchor];
+  const Offers& offers = offers_.at(route.via.value());
+  const bool gained = !std::exchange(route.advertised, true);
+  if (gained) {
+    route.gained = context_.now;
+    ++reachable_;
+  }
+  const Distance actual{offers.of(anchor).seqno, static_cast<uint16_t>(offers.metric(anchor))};
+  Distance distance = route.distance;
+  if (distance.retraction() || actual.seqno != distance.seqno ||
+      worth_saying(distance.metric, actual.metric, !settled(anchor))) {
+    distance = actual;
+  }
+  const bool granted = grant_pleas(anchor, distance);
+  if (distance == route.distance && !gained && !granted) return;
+  route.distance = distance;
+  publisher_.advertise(anchor, distance, gained || granted);
+}
+
+void Routes::retract(Anchor anchor) {
+  if (!std::exchange(routes_[anchor].advertised, false)) return;
+  --reachable_;
+  missed_.push_back(anchor);
+  publisher_.advertise(anchor, {}, true);
+  context_.count("mesh.retractions");
+}
+
+void Routes::consider_review(Anchor anchor) {
+  if (routes_[anchor].in_review || !improvement(anchor)) return;
+  routes_[anchor].in_review = true;
+  const bool leaving = offers_.at(routes_[anchor].via.value()).shunned(anchor);
+  timers_.emplace(context_.now + (settled(anchor) && !leaving ? kHold : kYoungHold), anchor, Task::review);
+}
+
+void Routes::review(Anchor anchor) {
+  routes_[anchor].in_review = false;
+  const auto better = improvement(anchor);
+  if (!better) return;
+  if (listener_.up_to_date(*better, anchor)) {
+    context_.count(settled(anchor) ? "mesh.voluntary_changes" : "mesh.early_changes");
+    from_next_hop_.erase(anchor);
+    set_next_hop(anchor, better);
+  }
+  select(anchor);
+}
+
+void Routes::raise_seqno(bool urgent) {
+  ++routes_[kSelf].distance.seqno;
+  publisher_.advertise(kSelf, routes_[kSelf].distance, urgent);
+  refresh_at_ = context_.now + context_.random.between(kRefreshMin, kRefreshMax);
+}
+
+void Routes::forget(Anchor anchor) {
+  if (anchor < routes_.size()) routes_[anchor].distance = {};
+}
+
+Time Routes::poll() {
+  const Time now = context_.now;
+  if (refresh_at_ <= now) raise_seqno(false);
+  if (expire_at_ <= now) expire_pleas();
+  while (!timers_.empty() && std::get<Time>(timers_.top()) <= now) {
+    const auto [at, anchor, task] = timers_.top();
+    timers_.pop();
+    if (task == Task::review) {
+      review(anchor);
+    } else {
+      continue_search(anchor);
+    }
+  }
+  return std::min({refresh_at_, expire_at_, timers_.empty() ? kNever : std::get<Time>(timers_.top())});
+}
+
+std::optional<NeighbourId> Routes::next_hop(Anchor anchor) const {
+  return anchor < routes_.size() ? routes_[anchor].via : std::nullopt;
+}
+
+bool Routes::settled(Anchor anchor) const {
+  return next_hop(anchor) && context_.now - routes_[anchor].gained >= kYoung;
+}
+
+std::vector<Anchor> Routes::nearest(size_t count) const {
+  std::vector<std::pair<uint32_t, Anchor>> ranked;
+  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+    if (const auto via = routes_[anchor].via) ranked.emplace_back(offers_.at(*via).metric(anchor), anchor);
+  }
+  std::vector<Anchor> found(std::min(count, ranked.size()));
+  std::ranges::partial_sort(ranked, ranked.begin() + found.size());
+  for (size_t i = 0; i < found.size(); ++i) found[i] = ranked[i].second;
+  return found;
+}
+
+std::vector<RouteView> Routes::views() const {
+  std::vector<RouteView> views;
+  for (Anchor anchor = 0; anchor < routes_.size(); ++anchor) {
+    const Route& route = routes_[anchor];
+    if (anchor != kSelf && !route.via) continue;
+    views.push_back({.router = anchors_.id_of(anchor),
+                     .seqno = route.distance.seqno,
+                     .metric = route.distance.metric,
+                     .via = route.via ? std::optional(speaker_.next_hop(*route.via)) : std::nullopt});
+  }
+  return views;
+}
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <queue>
+
+#include "mesh/offers.hpp"
+#include "mesh/publisher.hpp"
+
+namespace tidemesh::mesh {
+
+// Babel routes to routers (RFC 8966 §3.5), with local repair.
+//
+// Loop freedom needs only that a router's next hop has advertised something strictly better than the router
+// itself ever has. So a router may advertise less than its true metric, and never raises it within a seqno:
+// what it advertises is its feasibility distance. A starved router asks those around it to discount their
+// routes until one is feasible. routes.cpp selects routes, and repair.cpp does the asking.
+class Routes {
+ public:
+  Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors, Publisher& publisher,
+         Mesh::Listener& listener);
+
+  void add(NeighbourId neighbour, RouterId id);
+  void remove(NeighbourId neighbour);
+  void on_cost_changed(NeighbourId neighbour);
+  void on_draining(NeighbourId neighbour);
+  void drain() { draining_ = true; }
+
+  Distance heard(NeighbourId neighbour, Anchor anchor) const { return offers_.at(neighbour).of(anchor); }
+  void on_update(NeighbourId neighbour, Anchor anchor, Distance distance);
+  // The neighbour wants to be offered something strictly better than `bound`. A search is put to all its
+  // neighbours, and spreads `depth` hops among those that route through it.
+  void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth);
+  void on_wish(Anchor anchor, Distance bound);
+
+  // Drops the feasibility distance of an anchor that has long had no route.
+  void forget(Anchor anchor);
+  Time poll();
+
+  std::optional<NeighbourId> next_hop(Anchor anchor) const;
+  size_t reachable() const { return reachable_; }
+  // True for a route that has lasted a while.
+  bool settled(Anchor anchor) const;
+  // Anchors whose routes were lost or are sought since the last call, perhaps with repeats.
+  std::vector<Anchor> take_missed() { return std::exchange(missed_, {}); }
+  std::vector<Anchor> nearest(size_t count) const;
+  std::vector<RouteView> views() const;
+
+ private:
+  struct Route {
+    Time gained;
+    Distance distance;  // the feasibility distance, or a retraction if there is none
+    std::optional<NeighbourId> via;
+    bool advertised = false;
+    bool in_review = false;
+  };
+
+  // A bound that a neighbour asked this router to beat.
+  struct Plea {
+    Distance bound;
+    Time at;
+  };
+
+  // This router's own hunt for a feasible route.
+  struct Search {
+    uint8_t round = 0;
+    Time due;
+  };
+
+  enum class Task : uint8_t { review, search };
+  using Timer = std::tuple<Time, Anchor, Task>;
+
+  // routes.cpp
+  bool feasible(const Offers& offers, Anchor anchor) const;
+  template <typename Filter>
+  std::optional<NeighbourId> best(Anchor anchor, Filter allowed) const;
+  std::optional<NeighbourId> replacement(Anchor anchor) const;
+  std::optional<NeighbourId> improvement(Anchor anchor) const;
+  void select(Anchor anchor, bool retracted = false);
+  void set_next_hop(Anchor anchor, std::optional<NeighbourId> via);
+  void advertise(Anchor anchor);
+  void retract(Anchor anchor);
+  void consider_review(Anchor anchor);
+  void review(Anchor anchor);
+  void raise_seqno(bool urgent);
+
+  // repair.cpp
+  void starve(Anchor anchor, bool retracted);
+  void start_search(Anchor anchor, Duration delay);
+  void continue_search(Anchor anchor);
+  std::optional<NeighbourId> detour(Anchor anchor) const;
+  bool grant_pleas(Anchor anchor, Distance& distance);
+  void pass_on_wish(Anchor anchor);
+  void expire_pleas();
+
+  Context& context_;
+  babel::Speaker& speaker_;
+  const Anchors& anchors_;
+  Publisher& publisher_;
+  Mesh::Listener& listener_;
+
+  std::map<NeighbourId, Offers> offers_;
+  std::vector<Route> routes_;
+  size_t reachable_ = 1;
+  std::map<Anchor, Search> searches_;
+  std::map<Anchor, Plea> from_next_hop_;  // met by finding another next hop
+  std::map<Anchor, Plea> from_others_;    // met through the present one
+  std::vector<Anchor> missed_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  Time refresh_at_;
+  Time expire_at_ = kNever;
+  bool draining_ = false;
+};
+
+inline constexpr auto kAnyNeighbour = [](NeighbourId, const Offers&) { return true; };
+
+// The neighbour with the least metric, among those allowed.
+template <typename Filter>
+std::optional<NeighbourId> Routes::best(Anchor anchor, Filter allowed) const {
+  std::optional<NeighbourId> found;
+  uint32_t least = babel::kInfinity;
+  for (const auto& [neighbour, offers] : offers_) {
+    if (offers.metric(anchor) >= least || !allowed(neighbour, offers)) continue;
+    least = offers.metric(anchor);
+    found = neighbour;
+  }
+  return found;
+}
+
+}  // namespace tidemesh::mesh

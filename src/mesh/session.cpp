@@ -1,0 +1,198 @@
+#include "mesh/session.hpp"
+
+namespace tidemesh::mesh {
+namespace {
+
+using Kind = Entry::Kind;
+
+// About half a percent of a 2 Mbit/s link.
+constexpr Duration kSlowPageGap = 1s;
+constexpr Duration kFetchRetry = 60ms;
+constexpr uint8_t kMaxFetchDoublings = 3;
+
+}  // namespace
+
+Session::Session(const Shared& shared, NeighbourId neighbour, RouterId id, bool hurried)
+    : shared_(shared), neighbour_(neighbour), id_(id), fetch_at_(shared.context.now), hurried_(hurried) {}
+
+std::optional<Anchor> Session::translate(uint32_t theirs) const {
+  if (theirs >= dictionary_.size() || dictionary_[theirs].ours == kMaxAnchors) return std::nullopt;
+  return dictionary_[theirs].ours;
+}
+
+void Session::expect(Sequence end) {
+  if (inbox_ && !inbox_->expect(end)) broken_ = true;
+}
+
+bool Session::on_batch(Bytes message) {
+  Reader in(message.subspan(1));
+  const Sequence sequence = in.u16();
+  if (!in.ok()) return false;
+  if (!inbox_) return true;
+  expect(sequence + 1);
+  inbox_->put(sequence, message);
+  deliver();
+  return true;
+}
+
+bool Session::on_mark(Bytes message) {
+  Reader in(message.subspan(1));
+  const Sequence end = in.u16();
+  if (in.ok()) expect(end);
+  return in.ok();
+}
+
+bool Session::on_gone(Bytes message) {
+  Reader in(message.subspan(1));
+  const Sequence sequence = in.u16();
+  if (in.ok() && inbox_ && inbox_->awaits(sequence)) broken_ = true;
+  return in.ok();
+}
+
+bool Session::on_page(Bytes message) {
+  Reader in(message.subspan(1));
+  const Sequence stamp = in.u16();
+  const uint16_t first = in.u16();
+  const uint16_t next = in.u16();
+  const Bytes entries = in.rest();
+  if (!in.ok() || next < first) return false;
+  if (first != cursor_ || synced() || page_) return true;
+  if (!inbox_) inbox_.emplace(shared_.context, shared_.links, neighbour_, stamp);
+  unanswered_ = 0;
+  overtaken_ = babel::newer(inbox_->next(), stamp);
+  if (overtaken_) {
+    fetch_at_ = shared_.context.now;
+    return true;
+  }
+  page_ = {stamp, next, Buffer(entries.begin(), entries.end())};
+  fetch_at_ = kNever;
+  expect(stamp);
+  deliver();
+  return true;
+}
+
+void Session::deliver() {
+  while (inbox_ && !broken_ && !overtaken_) {
+    if (page_ && page_->stamp == inbox_->next()) {
+      const Page page = std::move(*page_);
+      page_.reset();
+      apply_page(page);
+    } else if (const auto batch = inbox_->take()) {
+      apply_batch(*batch);
+    } else {
+      return;
+    }
+  }
+}
+
+void Session::apply_page(const Page& page) {
+  Reader in(page.entries);
+  if (!apply_entries(in)) return;
+  cursor_ = page.next;
+  if (synced()) return shared_.listener.on_session_synced(neighbour_);
+  fetch_at_ = shared_.context.now + (hurried_ || !named_.empty() ? 0s : kSlowPageGap);
+}
+
+void Session::apply_batch(Bytes message) {
+  Reader in(message);
+  const auto type = static_cast<Message>(in.u8());
+  in.u16();
+  if (!apply_entries(in)) return;
+  if (type == Message::draining_batch) shared_.routes.on_draining(neighbour_);
+  if (!in.empty()) shared_.listener.read_batch(neighbour_, in);
+}
+
+bool Session::apply_entries(Reader& in) {
+  const auto entries = read_entries(in);
+  if (!entries) {
+    shared_.context.count("mesh.malformed");
+    broken_ = true;
+    return false;
+  }
+  for (const Entry& entry : *entries) apply(entry);
+  return true;
+}
+
+void Session::apply(const Entry& entry) {
+  if (entry.kind == Kind::define) return define(entry);
+  if (entry.kind == Kind::retire) return undefine(entry.anchor);
+  const bool for_us = entry.kind == Kind::wish && entry.scope == tag_of(shared_.context.id);
+  const auto anchor = translate(entry.anchor);
+  if (!anchor) {
+    if (for_us || (entry.kind == Kind::search && entry.scope > 0)) {
+      hurried_ = true;
+      fetch_soon();
+    }
+    return;
+  }
+  Routes& routes = shared_.routes;
+  const Distance distance = entry.resolve(routes.heard(neighbour_, *anchor));
+  if (entry.kind != Kind::search && entry.kind != Kind::wish) {
+    routes.on_update(neighbour_, *anchor, distance);
+  } else if (distance.retraction()) {
+    shared_.context.count("mesh.malformed");
+  } else if (entry.kind == Kind::search) {
+    routes.on_search(neighbour_, *anchor, distance, entry.scope);
+  } else if (for_us) {
+    routes.on_wish(*anchor, distance);
+  }
+}
+
+void Session::define(const Entry& entry) {
+  std::erase(named_, entry.id);
+  if (const auto known = translate(entry.anchor); known && shared_.anchors.id_of(*known) == entry.id) return;
+  undefine(entry.anchor);
+  const auto anchor = shared_.anchors.intern(entry.id);
+  if (!anchor) return;
+  grown_to(dictionary_, entry.anchor).ours = *anchor;
+  shared_.anchors.hold(*anchor);
+  Reader row(entry.row);
+  shared_.listener.read_row(neighbour_, *anchor, row);
+  shared_.routes.on_update(neighbour_, *anchor, entry.distance);
+}
+
+void Session::undefine(Anchor theirs) {
+  const auto anchor = translate(theirs);
+  if (!anchor) return;
+  shared_.routes.on_update(neighbour_, *anchor, {});
+  shared_.anchors.release(*anchor);
+  dictionary_[theirs] = {};
+}
+
+void Session::clear() {
+  for (size_t theirs = 0; theirs < dictionary_.size(); ++theirs) {
+    if (const auto anchor = translate(theirs)) shared_.anchors.release(*anchor);
+  }
+  dictionary_.clear();
+}
+
+void Session::fetch_soon() {
+  if (!synced() && !page_ && unanswered_ == 0) fetch_at_ = shared_.context.now;
+}
+
+void Session::need(Anchor anchor) {
+  if (synced() || hurried_) return;
+  const RouterId id = shared_.anchors.id_of(anchor);
+  if (std::ranges::count(dictionary_, anchor, &Word::ours) > 0 || std::ranges::count(named_, id) > 0) return;
+  if (named_.size() < kMaxNamed) {
+    named_.push_back(id);
+  } else {
+    hurried_ = true;
+  }
+  fetch_soon();
+}
+
+Time Session::poll() {
+  const Time now = shared_.context.now;
+  if (fetch_at_ <= now) {
+    Writer fetch = begin(Message::fetch);
+    fetch.u16(cursor_);
+    for (const RouterId id : std::exchange(named_, {})) fetch.u64(id.value);
+    shared_.links.send(neighbour_, fetch.bytes());
+    fetch_at_ = now + kFetchRetry * (1 << unanswered_);
+    if (unanswered_ < kMaxFetchDoublings) ++unanswered_;
+  }
+  return inbox_ ? std::min(fetch_at_, inbox_->poll()) : fetch_at_;
+}
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "mesh/routes.hpp"
+#include "mesh/stream.hpp"
+
+namespace tidemesh::mesh {
+
+// All that is heard from one neighbour: its dictionary and rows, fetched page by page, and its batches.
+//
+// A page is stamped with the number of the sender's next batch, and takes effect at exactly that place in
+// the stream. So no change to a row is missed or applied twice.
+class Session {
+ public:
+  struct Shared {
+    Context& context;
+    Links& links;
+    Anchors& anchors;
+    Routes& routes;
+    Mesh::Listener& listener;
+  };
+
+  // A page gives this as the next anchor to fetch when there is none.
+  static constexpr uint16_t kNoMore = 0xffff;
+  static constexpr size_t kMaxNamed = 16;
+
+  // Unless it is `hurried`, the session fetches slowly.
+  Session(const Shared& shared, NeighbourId neighbour, RouterId id, bool hurried);
+
+  RouterId id() const { return id_; }
+  bool synced() const { return cursor_ == kNoMore; }
+  // It has missed something for good, and must be replaced.
+  bool broken() const { return broken_; }
+  std::optional<Anchor> translate(uint32_t theirs) const;
+
+  // Each takes a whole message, and returns false if it is malformed.
+  bool on_batch(Bytes message);
+  bool on_mark(Bytes message);
+  bool on_gone(Bytes message);
+  bool on_page(Bytes message);
+
+  // Fetches this anchor's row ahead of its turn, in case the neighbour has a route.
+  void need(Anchor anchor);
+  Time poll();
+  // Lets go of the anchors in the dictionary.
+  void clear();
+
+ private:
+  struct Page {
+    Sequence stamp;
+    uint16_t next;
+    Buffer entries;
+  };
+
+  struct Word {
+    Anchor ours = kMaxAnchors;
+  };
+
+  void expect(Sequence end);
+  void deliver();
+  void apply_page(const Page& page);
+  void apply_batch(Bytes message);
+  bool apply_entries(Reader& in);
+  void apply(const Entry& entry);
+  void define(const Entry& entry);
+  void undefine(Anchor theirs);
+  void fetch_soon();
+
+  Shared shared_;
+  NeighbourId neighbour_;
+  RouterId id_;
+  std::vector<Word> dictionary_;
+  std::optional<Inbox> inbox_;  // from the first page on
+  std::optional<Page> page_;    // waiting for the stream to reach it
+  uint16_t cursor_ = 0;
+  std::vector<RouterId> named_;
+  Time fetch_at_;
+  uint8_t unanswered_ = 0;
+  bool hurried_;
+  bool overtaken_ = false;  // a batch overtook the last page, so batches wait for the next one
+  bool broken_ = false;
+};
+
+}  // namespace tidemesh::mesh

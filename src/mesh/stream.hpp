@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+
+#include "mesh/links.hpp"
+#include "mesh/wire.hpp"
+
+// Reliable, ordered multicast. Receivers ask for what they missed, and nobody acknowledges anything.
+namespace tidemesh::mesh {
+
+// How many batches a sender keeps, and so how far a receiver may fall behind.
+inline constexpr size_t kRingSize = 256;
+
+class Outbox {
+ public:
+  Outbox(Context& context, Links& links) : context_(context), links_(links) {}
+
+  Sequence next() const { return next_; }
+  // `batch` carries the number next(). Unless another follows within `reminder`, neighbours are reminded
+  // of it, at growing intervals, since a lost last batch leaves no gap to notice.
+  void send(Bytes batch, Duration reminder);
+
+  bool on_request(NeighbourId neighbour, Reader& in);  // false if malformed
+  void remove(NeighbourId neighbour) { wanted_.erase(neighbour); }
+  Time poll();
+
+ private:
+  const Buffer* find(Sequence sequence) const;
+  void remind();
+
+  Context& context_;
+  Links& links_;
+  std::array<Buffer, kRingSize> ring_;
+  Sequence next_ = 0;
+  std::map<NeighbourId, std::deque<Sequence>> wanted_;
+  Time remind_at_ = kNever;
+  Duration reminder_{};
+  unsigned reminders_ = 0;
+};
+
+// One neighbour's batches, from a given number on.
+class Inbox {
+ public:
+  Inbox(Context& context, Links& links, NeighbourId neighbour, Sequence first)
+      : context_(context), links_(links), neighbour_(neighbour), next_(first) {}
+
+  Sequence next() const { return next_; }
+  // Notes that all batches before `end` were sent. False if some of them are beyond repair.
+  bool expect(Sequence end);
+  // Call expect() first.
+  void put(Sequence sequence, Bytes batch);
+  std::optional<Buffer> take();
+  bool awaits(Sequence sequence) const;
+
+  Time poll();
+
+ private:
+  struct Slot {
+    Buffer batch;  // empty while it is missing
+    Time first_asked;
+    Time ask_at;
+    uint8_t asked = 0;
+  };
+
+  size_t index(Sequence sequence) const { return static_cast<Sequence>(sequence - next_); }
+
+  Context& context_;
+  Links& links_;
+  NeighbourId neighbour_;
+  Sequence next_;
+  std::deque<Slot> window_;
+  Duration round_trip_ = 10ms;
+};
+
+}  // namespace tidemesh::mesh

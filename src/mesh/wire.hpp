@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "babel/feasibility.hpp"
+#include "base/bytes.hpp"
+#include "core/host.hpp"
+
+// The messages that tidemesh routers exchange. docs/mesh.md gives their layout.
+namespace tidemesh::mesh {
+
+using babel::Distance;
+
+// Numbers a router's batches, and wraps.
+using Sequence = uint16_t;
+
+enum class Message : uint8_t { batch, draining_batch, mark, request, gone, fetch, page, direct, routed };
+
+inline Writer begin(Message type) {
+  Writer out;
+  out.u8(static_cast<uint8_t>(type));
+  return out;
+}
+
+// One fact about one of the sender's anchors. Several kinds are relative to the distance that the
+// sender last gave for it, which a reliable stream makes safe.
+struct Entry {
+  enum class Kind : uint8_t { define, retire, retract, lower, next_seqno, update, search, wish };
+
+  static constexpr size_t kMaxRow = 20;
+  static constexpr size_t kMaxSize = 17 + kMaxRow;
+
+  Kind kind{};
+  Anchor anchor = 0;
+  RouterId id;        // define
+  Bytes row;          // define
+  uint8_t scope = 0;  // search: how many hops it may still spread; wish: the tag of the neighbour asked
+  Distance distance;  // what is advertised, or the bound that is asked for
+  // Set by reading: `distance` holds only how far the metric is below the last one. Use resolve().
+  bool relative = false;
+
+  Distance resolve(Distance last) const;
+};
+
+// Names a neighbour in a wish. A clash only makes one more router try to help.
+constexpr uint8_t tag_of(RouterId id) { return id.value; }
+
+// The kind that says `next` most briefly.
+Entry::Kind kind_of_change(Distance last, Distance next);
+
+// Entries are shortest when their anchors ascend.
+class EntryWriter {
+ public:
+  void add(const Entry& entry, Distance last);
+  size_t size() const { return out_.size(); }
+  // Appends the entries and their length.
+  void finish(Writer& out) const { out.varint(out_.size()).put(out_.bytes()); }
+
+ private:
+  Writer out_;
+  Anchor previous_ = 0;
+};
+
+// Gives nothing if any is malformed. Rows point into the reader's bytes.
+std::optional<std::vector<Entry>> read_entries(Reader& in);
+
+}  // namespace tidemesh::mesh
