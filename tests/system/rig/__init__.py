@@ -4,9 +4,10 @@ from .network import Link, Network
 from .node import Node, Process
 from .phone import Phone
 from .router import BUILD, GATEWAY, GATEWAY_MAC, KEY, POOL, SOURCE, Router
+from .transfer import Transfer
 from .waiting import holds_for, wait_for
 
 __all__ = [
     "BUILD", "GATEWAY", "GATEWAY_MAC", "KEY", "POOL", "SOURCE",
-    "Link", "Network", "Node", "Phone", "Process", "Router", "holds_for", "wait_for",
+    "Link", "Network", "Node", "Phone", "Process", "Router", "Transfer", "holds_for", "wait_for",
 ]

@@ -50,6 +50,7 @@ class Network:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.nodes: list[Node] = []
+        self.links: list[Link] = []  # those made by link()
 
     def close(self) -> None:
         for node in self.nodes:
@@ -113,7 +114,17 @@ class Network:
         _add_to_mesh(b, link.b_interface)
         if loss:
             link.set_loss(loss)
+        self.links.append(link)
         return link
+
+    def set_rate(self, kbps: int) -> None:
+        for link in self.links:
+            link.set_rate(kbps)
+
+    def cut_off(self, node: Node) -> None:
+        for link in self.links:
+            if node in (link.a, link.b):
+                link.cut()
 
     def radio(self, *nodes: Node) -> list[Link]:
         """One channel on which all hear all, on mesh0. Returns each node's link to it."""
@@ -127,6 +138,11 @@ class Network:
         routers = [self.router(f"r{index}", True, **settings) for index in range(count)]
         for a, b in zip(routers, routers[1:]):
             self.link(a, b, loss)
+        return routers
+
+    def ring(self, count: int, loss: float = 0, **settings: object) -> list[Router]:
+        routers = self.line(count, loss, **settings)
+        self.link(routers[-1], routers[0], loss)
         return routers
 
     def start(self, *routers: Router) -> None:

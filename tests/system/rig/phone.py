@@ -1,5 +1,6 @@
 """A phone played by the kernel. Its interface is wlan0."""
 
+import re
 import socket
 import struct
 import time
@@ -7,13 +8,14 @@ from pathlib import Path
 
 from .node import Node
 from .router import GATEWAY, GATEWAY_MAC, Router
+from .waiting import wait_for
 
 UDHCPC_SCRIPT = """#!/bin/sh -e
 [ "$1" = bound ] || exit 0
 ip -4 address flush dev "$interface"
 ip address add "$ip/$mask" dev "$interface"
 ip route replace default via "$router" dev "$interface" onlink
-echo "$ip"
+echo "bound $ip"
 """
 
 
@@ -51,9 +53,14 @@ class Phone(Node):
         with self.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as link:
             link.sendto(request, ("wlan0", 0x0806, 0, 0, _octets(GATEWAY_MAC)))
 
-    def lease(self) -> str:
-        """Gets an address with udhcpc, which then exits: nothing renews it."""
+    def lease(self, renew: bool = False) -> str:
+        """Gets an address with udhcpc, which then exits unless it is to renew the lease."""
         script = self.write("udhcpc.sh", UDHCPC_SCRIPT, 0o700)
-        output = self.run("busybox", "udhcpc", "-i", "wlan0", "-s", script, "-fqn", "-t", 20, "-T", 1)
-        self.address = output.split()[-1]
+        client = self.spawn("udhcpc", "busybox", "udhcpc", "-i", "wlan0", "-s", script, "-t", 30, "-T", 1,
+                            "-fn" if renew else "-fnq")
+        bound = wait_for(f"a lease for {self.name}",
+                         lambda: re.findall(r"^bound (\S+)\n", client.output(), re.M))
+        if not renew:
+            client.wait()
+        self.address = str(bound[0])
         return self.address

@@ -69,6 +69,11 @@ class Router(Node):
         """The answer of `tidemeshctl --json`. The default socket serves, since /run is the node's own."""
         return json.loads(self.run(BUILD / "tidemeshctl", "--json", *words))
 
+    def hosts(self, address: str) -> bool:
+        """Whether this router believes that the phone is here."""
+        return any(lease["address"] == address and lease["location"] and lease["location"]["here"]
+                   for lease in self.ctl("leases"))
+
     def describe(self) -> str:
         parts = [super().describe()]
         if self._daemon and self._daemon.running():

@@ -8,7 +8,7 @@ T = TypeVar("T")
 POLL_S = 0.05
 
 
-def wait_for(what: str, condition: Callable[[], T | None], timeout: float = 30) -> T:
+def wait_for(what: str, condition: Callable[[], T], timeout: float = 30) -> T:
     """Returns the first true value of `condition`."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):

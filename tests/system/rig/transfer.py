@@ -1,0 +1,76 @@
+"""One kernel TCP connection that is kept busy, and checked by hash when it ends."""
+
+import contextlib
+import hashlib
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+from .node import Node
+from .waiting import wait_for
+
+CHUNK = 8192
+
+
+class Transfer:
+    """Use it in a `with` block. `client` connects to `server` at `address`, and downloads."""
+
+    def __init__(self, server: Node, address: str, client: Node) -> None:
+        family = socket.AF_INET6 if ":" in address else socket.AF_INET
+        with server.socket(family) as listener:
+            listener.bind((address, 0))
+            listener.listen()
+            listener.settimeout(30)
+            with client.inside():
+                self._in = socket.create_connection(listener.getsockname()[:2], timeout=30)
+            self._out, peer = listener.accept()
+        self.client_seen_as: str = peer[0]
+        self.received = 0
+        self._in.settimeout(None)
+        # A small backlog lets the transfer end soon after it is told to.
+        self._out.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * CHUNK)
+        self._ending = False
+        self._threads = ThreadPoolExecutor(2)
+        self._sent_hash = self._threads.submit(self._send)
+        self._received_hash = self._threads.submit(self._receive)
+
+    def _send(self) -> str:
+        digest = hashlib.sha256()
+        while not self._ending:
+            chunk = os.urandom(CHUNK)
+            self._out.sendall(chunk)
+            digest.update(chunk)
+        self._out.shutdown(socket.SHUT_WR)
+        return digest.hexdigest()
+
+    def _receive(self) -> str:
+        digest = hashlib.sha256()
+        while chunk := self._in.recv(CHUNK):
+            digest.update(chunk)
+            self.received += len(chunk)
+        return digest.hexdigest()
+
+    def wait_for_progress(self, after: str) -> None:
+        """Waits for more data than can have been on its way already."""
+        goal = self.received + 12 * CHUNK
+
+        def progressed() -> bool:
+            assert not self._received_hash.done(), f"the connection broke after {after}"
+            return self.received >= goal
+
+        wait_for(f"the transfer to go on after {after}", progressed, timeout=60)
+
+    def __enter__(self) -> "Transfer":
+        return self
+
+    def __exit__(self, failure: object, *_: object) -> None:
+        self._ending = True
+        try:
+            if failure is None:
+                assert self._received_hash.result(timeout=60) == self._sent_hash.result(timeout=60)
+        finally:
+            for end in [self._in, self._out]:
+                # Only a shutdown wakes a thread that is blocked on the socket.
+                with end, contextlib.suppress(OSError):
+                    end.shutdown(socket.SHUT_RDWR)
+            self._threads.shutdown()

@@ -1,0 +1,101 @@
+"""Debian's hostapd, with no radio: NEW_STA stands in for an association."""
+
+import signal
+
+from rig import Network, Phone, Router, holds_for, wait_for
+
+
+class AccessPoint:
+    """Its control socket is where tidemeshd looks by default."""
+
+    def __init__(self, router: Router) -> None:
+        self.router = router
+        config = router.write("hostapd.conf", "driver=none\ninterface=wlan0\nctrl_interface=/var/run/hostapd\n")
+        self.process = router.spawn("hostapd", "hostapd", config)
+        self.wait_until_attached(True)
+
+    def wait_until_attached(self, wanted: bool) -> None:
+        wait_for(f"attached to be {wanted} on {self.router.name}",
+                 lambda: any(socket["attached"] for socket in self.router.ctl("status")["hostapd"]) == wanted)
+
+    def command(self, verb: str, phone: Phone) -> None:
+        assert self.router.run("hostapd_cli", "-i", "wlan0", verb, phone.mac).strip() == "OK"
+
+    def has_dropped(self, phone: Phone) -> bool:
+        return f"AP-STA-DISCONNECTED {phone.mac}" in self.process.output()
+
+
+def quiet_phone(net: Network, name: str, point: AccessPoint) -> Phone:
+    """It sends nothing unasked, so only hostapd can tell a router that it has come."""
+    phone = net.phone(name, point.router)
+    phone.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
+    point.command("new_sta", phone)
+    phone.lease()
+    return phone
+
+
+def roam_by_hostapd(phone: Phone, point: AccessPoint) -> None:
+    phone.associate(point.router)
+    holds_for("the new router has not noticed the phone", lambda: not point.router.hosts(phone.address), 1)
+    point.command("new_sta", phone)
+    wait_for("the new router to host the phone", lambda: point.router.hosts(phone.address))
+
+
+def test_an_association_moves_the_route(net: Network) -> None:
+    old, new = net.line(2)
+    net.start(old, new)
+    old_point, new_point = AccessPoint(old), AccessPoint(new)
+    phone, peer = quiet_phone(net, "phone", old_point), quiet_phone(net, "peer", old_point)
+
+    roam_by_hostapd(phone, new_point)
+    wait_for("the old router to let go", lambda: not old.hosts(phone.address))
+    peer.wait_to_ping(phone.address)
+
+
+def test_a_deauthenticated_phone_is_no_longer_hosted_but_keeps_its_lease(net: Network) -> None:
+    router, neighbour = net.line(2)
+    net.start(router, neighbour)
+    point = AccessPoint(router)
+    phone = quiet_phone(net, "phone", point)
+    address = phone.address
+    assert router.ctl("status")["phones"] == 1
+
+    phone.leave()
+    point.command("deauthenticate", phone)
+    wait_for("the router to let go", lambda: router.ctl("status")["phones"] == 0)
+    phone.associate(neighbour)
+    assert phone.lease() == address
+
+
+def test_only_the_loser_of_a_conflict_is_deauthenticated(net: Network) -> None:
+    # With one address in the pool, two routers that are apart must both grant it.
+    routers = net.line(2, pool="100.64.0.0/30")
+    net.links[0].cut()
+    for router in routers:
+        net.start(router)
+    points = [AccessPoint(router) for router in routers]
+    phones = [quiet_phone(net, f"at-{point.router.name}", point) for point in points]
+    assert phones[0].address == phones[1].address
+
+    net.links[0].mend()
+    loser = wait_for("a conflict", lambda: routers[0].ctl("conflicts"))[0]["loser"]
+
+    def dropped() -> list[str]:
+        return [phone.mac for phone, point in zip(phones, points) if point.has_dropped(phone)]
+
+    wait_for("a deauthentication", dropped)
+    holds_for("only the loser is dropped", lambda: dropped() == [loser], 2)
+
+
+def test_hostapd_may_be_killed_and_restarted(net: Network) -> None:
+    first, second = net.line(2)
+    net.start(first, second)
+    first_point, second_point = AccessPoint(first), AccessPoint(second)
+    phone, resident = quiet_phone(net, "phone", first_point), quiet_phone(net, "resident", second_point)
+
+    second_point.process.stop(signal.SIGKILL)
+    second_point.wait_until_attached(False)
+    assert second.hosts(resident.address)
+
+    roam_by_hostapd(phone, AccessPoint(second))
+    resident.wait_to_ping(phone.address)
