@@ -1,0 +1,25 @@
+#pragma once
+
+#include "core/host.hpp"
+
+namespace tidemesh {
+
+// Ignores everything. A test overrides what it watches.
+class IdleHost : public Host, public Forwarding {
+ public:
+  Forwarding& forwarding() override { return *this; }
+  void send_mesh(InterfaceId, const Ipv6&, Bytes) override {}
+  void send_access(Bytes) override {}
+  void deauthenticate(Mac) override {}
+  void save(Bytes, bool) override {}
+  void report(const Event&) override {}
+
+  void deliver_host(Ipv4, Mac) override {}
+  void anchor_host(Ipv4, Anchor) override {}
+  void drop_host(Ipv4) override {}
+  void route_anchor(Anchor, const std::optional<NextHop>&) override {}
+  void route_prefix(const Prefix&, const std::optional<NextHop>&) override {}
+  void forget_prefix(const Prefix&) override {}
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <set>
+#include <utility>
+
+#include "access/server.hpp"
+#include "support/idle_host.hpp"
+#include "support/phone_frames.hpp"
+
+namespace tidemesh::access::test {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+struct Seen {
+  Mac phone;
+  std::optional<Ipv4> address;
+  Sighting how{};
+  bool operator==(const Seen&) const = default;
+};
+
+// A Server with a scripted Authority. It records all that the Server asks and sends.
+class Bench : public testing::Test, public Server::Authority, public IdleHost {
+ public:
+  explicit Bench(bool ipv6 = false)
+      : context(settings(ipv6), *this, {1}, 1, Time{}), server(context, *this) {}
+
+  // These two return the frames sent since the last call.
+  std::vector<Buffer> hear(const Buffer& frame) {
+    server.on_frame(context.now, frame);
+    return wait(0s);
+  }
+  std::vector<Buffer> wait(Duration duration) {
+    const Time end = context.now + duration;
+    for (Time next = server.poll(); next <= end; next = server.poll()) context.now = next;
+    context.now = end;
+    return std::exchange(sent, {});
+  }
+  void lease(Mac mac, Ipv4 leased, Seconds length = 1h) {
+    holders[leased] = mac;
+    hosting[mac] = {leased, context.now + length};
+  }
+
+  void send_access(Bytes frame) override { sent.emplace_back(frame.begin(), frame.end()); }
+
+  void on_sighting(Mac mac, std::optional<Ipv4> from, Sighting how, Time /*arrived*/) override {
+    seen.push_back({mac, from, how});
+  }
+  std::optional<Ipv4> offer(Mac /*phone*/, std::optional<Ipv4> wish) override {
+    return wish ? wish : on_offer;
+  }
+  void request(const LeaseRequest& asked) override { requests.push_back(asked); }
+  void release(Mac /*phone*/, Ipv4 ended) override { released.push_back(ended); }
+  void decline(Mac /*phone*/, Ipv4 ended) override { declined.push_back(ended); }
+  bool barred(Mac mac, Ipv4 lost) const override { return bars.contains({mac, lost}); }
+  std::optional<Mac> holder(Ipv4 held) const override {
+    return holders.contains(held) ? std::optional(holders.at(held)) : std::nullopt;
+  }
+  std::optional<Held> hosted(Mac mac) const override {
+    if (!hosting.contains(mac)) return std::nullopt;
+    const auto [held, ends] = hosting.at(mac);
+    if (ends <= context.now) return std::nullopt;
+    return Held{held, std::chrono::floor<Seconds>(ends - context.now)};
+  }
+
+  std::optional<Ipv4> on_offer = address(7);
+  std::map<Ipv4, Mac> holders;
+  std::map<Mac, std::pair<Ipv4, Time>> hosting;
+  std::set<std::pair<Mac, Ipv4>> bars;
+
+  std::vector<Seen> seen;
+  std::vector<LeaseRequest> requests;
+  std::vector<Ipv4> released;
+  std::vector<Ipv4> declined;
+  std::vector<Buffer> sent;
+
+  Context context;
+  Server server;
+};
+
+inline uint64_t field(Bytes frame, size_t offset, size_t width) {
+  return Reader(frame.subspan(offset)).number(width);
+}
+
+inline Buffer only(const std::vector<Buffer>& frames) {
+  EXPECT_THAT(frames, SizeIs(1));
+  return frames.at(0);
+}
+
+}  // namespace tidemesh::access::test

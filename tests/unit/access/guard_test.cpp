@@ -1,0 +1,135 @@
+#include "access/advertiser.hpp"
+#include "unit/access/bench.hpp"
+
+namespace tidemesh::access::test {
+namespace {
+
+class GuardTest : public Bench {
+ public:
+  GuardTest() : Bench(true) {}
+
+  // Whether the phone got an offer, an ACK and the gateway's MAC address.
+  bool join(uint16_t number) {
+    const Mac mac = phone(number);
+    const Ipv4 leased = address(1 + number);
+    if (hear(Dhcp{.type = DhcpType::discover, .from = mac}.frame()).empty()) return false;
+    requests.clear();
+    hear(naming(DhcpType::request, mac, leased).frame());
+    if (requests.empty()) return false;
+    lease(mac, leased);
+    server.grant(mac, leased, 1h);
+    return !wait(0s).empty() && !hear(arp(1, mac, leased, kGateway)).empty();
+  }
+
+  bool limited() const {
+    return std::ranges::any_of(context.counters,
+                               [](const auto& entry) { return entry.first.ends_with("limit"); });
+  }
+};
+
+TEST_F(GuardTest, ACrowdThatAsksAllAtOnceAndRetriesMeetsNoLimit) {
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    for (uint16_t number = 1; number <= 1000; ++number) {
+      hear(Dhcp{.type = DhcpType::discover, .from = phone(number)}.frame());
+    }
+    wait(1s);
+  }
+  for (uint16_t number = 1; number <= 1000; ++number) ASSERT_TRUE(join(number));
+  EXPECT_FALSE(limited());
+}
+
+TEST_F(GuardTest, AHundredJoinsASecondForHalfAMinuteMeetNoLimit) {
+  for (uint16_t number = 1; number <= 3000; ++number) {
+    ASSERT_TRUE(join(number));
+    wait(10ms);
+  }
+  EXPECT_FALSE(limited());
+}
+
+TEST_F(GuardTest, OneFloodingStationStarvesNoOther) {
+  const Mac flooder = phone(60000);
+  size_t answers = 0;
+  for (uint32_t i = 0; i < 10000; ++i) {
+    answers += hear(Dhcp{.type = DhcpType::discover, .from = flooder, .xid = i}.frame()).size();
+    answers += hear(arp(1, flooder, address(50000), kGateway)).size();
+    hear(udp(flooder, address(20000 + i), kGateway, 53, {}));
+  }
+  EXPECT_EQ(answers, 20 + 200);
+  EXPECT_EQ(context.counters["access_station_dhcp_limit"], 10000 - 20);
+  for (uint16_t number = 1; number <= 1000; ++number) ASSERT_TRUE(join(number));
+}
+
+TEST_F(GuardTest, APhonesTrafficDoesNotCrowdOutItsOwnArp) {
+  for (int i = 0; i < 1000; ++i) hear(udp(phone(1), address(9), kGateway, 53, {}));
+  EXPECT_THAT(seen, SizeIs(100));
+  EXPECT_THAT(hear(arp(1, phone(1), address(9), kGateway)), SizeIs(1));
+}
+
+TEST_F(GuardTest, MadeUpAddressesStarveNoPhoneThatHasALease) {
+  holders[address(9)] = phone(1);
+  for (uint16_t number = 100; number < 20000; ++number) {
+    hear(Dhcp{.type = DhcpType::discover, .from = phone(number)}.frame());
+    hear(arp(1, phone(number), address(number), kGateway));
+    hear(solicit_router(phone(number)));
+  }
+  EXPECT_EQ(context.counters["dhcp_offers"], 2500);
+  EXPECT_EQ(std::ranges::count_if(seen, [](const Seen& sighting) { return sighting.address.has_value(); }),
+            4000);
+
+  EXPECT_THAT(hear(arp(1, phone(1), address(9), kGateway)), SizeIs(1));
+  hear(Dhcp{.type = DhcpType::request, .ciaddr = address(9)}.frame());
+  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9), true}));
+  wait(1min);
+  EXPECT_TRUE(join(2));
+}
+
+TEST_F(GuardTest, OneStationCannotDeclineThePoolAway) {
+  for (uint32_t second = 0; second < 3600; ++second) {
+    hear(naming(DhcpType::decline, phone(1), address(2 + second)).frame());
+    wait(1s);
+  }
+  EXPECT_THAT(declined, SizeIs(3 + 29));
+}
+
+TEST_F(GuardTest, ManyStationsCannotDeclineThePoolAway) {
+  for (uint16_t number = 2; number < 1000; ++number) {
+    hear(naming(DhcpType::decline, phone(number), address(number)).frame());
+  }
+  EXPECT_THAT(declined, SizeIs(100));
+}
+
+TEST_F(GuardTest, OneStationCannotRequestThePoolAway) {
+  for (uint32_t second = 0; second < 98; ++second) {
+    hear(naming(DhcpType::request, phone(1), address(2 + second)).frame());
+    wait(1s);
+  }
+  EXPECT_THAT(requests, SizeIs(10 + 19));
+}
+
+TEST_F(GuardTest, TakingAndReleasingOneAddressIsNotFree) {
+  const Buffer rapid = Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame();
+  for (int second = 0; second < 98; ++second) {
+    hear(rapid);
+    holders[address(9)] = phone(1);
+    hear(Dhcp{.type = DhcpType::release, .ciaddr = address(9)}.frame());
+    holders.clear();
+    wait(1s);
+  }
+  EXPECT_THAT(requests, SizeIs(10 + 19));
+}
+
+TEST_F(GuardTest, TablesStopAtTheirBounds) {
+  constexpr size_t kPhones = Advertiser::kMaxPhones + 1;
+  for (size_t number = 2; number < 2 + kPhones; ++number) {
+    lease(phone(number), address(number));
+    server.on_hosting(phone(number), address(number));
+    hear(Dhcp{.type = DhcpType::discover, .from = phone(number)}.frame());
+  }
+  EXPECT_EQ(context.counters["dhcp_offers"], DhcpServer::kMaxExchanges);
+  EXPECT_EQ(context.counters["nd_router_advertisements"], Advertiser::kMaxPhones);
+  wait(10s);
+  EXPECT_THAT(hear(Dhcp{.type = DhcpType::discover}.frame()), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace tidemesh::access::test

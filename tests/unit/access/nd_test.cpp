@@ -1,0 +1,194 @@
+#include "unit/access/bench.hpp"
+
+namespace tidemesh::access::test {
+namespace {
+
+constexpr size_t kIcmp = 54;
+
+// The /64's number, and its valid and preferred lifetimes.
+using Advertised = std::tuple<uint32_t, uint32_t, uint32_t>;
+
+Icmpv6Type type_of(const Buffer& frame) { return static_cast<Icmpv6Type>(frame.at(kIcmp)); }
+
+std::vector<Buffer> options_in(const Buffer& advertisement, uint8_t wanted) {
+  EXPECT_EQ(type_of(advertisement), Icmpv6Type::router_advertisement);
+  std::vector<Buffer> options;
+  for (Reader in(Bytes(advertisement).subspan(kIcmp + 16)); !in.empty();) {
+    const uint8_t type = in.u8();
+    const Bytes value = in.take(8 * in.u8() - 2);
+    if (type == wanted) options.emplace_back(value.begin(), value.end());
+  }
+  return options;
+}
+
+std::vector<Advertised> prefixes_in(const Buffer& advertisement) {
+  std::vector<Advertised> prefixes;
+  for (const Buffer& option : options_in(advertisement, 3)) {
+    EXPECT_EQ(field(option, 0, 2), 64 << 8 | 0x40);  // autonomous, and not on-link
+    prefixes.emplace_back(field(option, 18, 4), field(option, 2, 4), field(option, 6, 4));
+  }
+  return prefixes;
+}
+
+class NdTest : public Bench {
+ public:
+  NdTest() : Bench(true) {}
+
+  std::vector<Buffer> host(uint32_t index, Seconds length = 1h) {
+    lease(phone(1), address(index), length);
+    server.on_hosting(phone(1), address(index));
+    return wait(0s);
+  }
+  std::vector<Buffer> stop_hosting(uint32_t index) {
+    hosting.clear();
+    server.on_not_hosting(phone(1), address(index));
+    return wait(0s);
+  }
+  // Answers every probe, and returns how long it took for a renewal to be asked for.
+  Seconds until_renewal(Seconds limit) {
+    Seconds waited{};
+    for (requests.clear(); requests.empty() && waited < limit; ++waited) {
+      for (const Buffer& frame : wait(1s)) {
+        if (type_of(frame) != Icmpv6Type::router_advertisement) hear(answer_solicitation(phone(1)));
+      }
+    }
+    return waited;
+  }
+};
+
+TEST_F(NdTest, AdvertisesThePhonesOwnPrefixToItAlone) {
+  context.settings.dns6 = {address6(1)};
+  context.settings.portal = "https://a";
+  const Buffer frame = only(host(9));
+  EXPECT_EQ(field(frame, 0, 6), phone(1).number());
+  EXPECT_EQ(frame[21], 255);
+  EXPECT_EQ(icmpv6_checksum(kGatewayLinkLocal, kAllNodes, Bytes(frame).subspan(kIcmp)), 0);
+  EXPECT_EQ(field(frame, kIcmp + 5, 3), 3600);  // no flags, and the router lifetime
+  EXPECT_THAT(prefixes_in(frame), ElementsAre(Advertised{9, 3600, 2700}));
+  EXPECT_EQ(only(options_in(frame, 25)), Writer().zeros(2).u32(3600).put(address6(1).bytes).take());
+  EXPECT_EQ(only(options_in(frame, 37)),
+            (Buffer{'h', 't', 't', 'p', 's', ':', '/', '/', 'a', 0, 0, 0, 0, 0}));
+  EXPECT_THAT(hear(solicit_router(phone(1))), ElementsAre(frame));
+}
+
+TEST_F(NdTest, RepeatsItselfButNeverPromisesMoreThanTheLease) {
+  host(9);
+  size_t advertisements = 0;
+  for (uint32_t left = 3599; left > 0; --left) {
+    for (const Buffer& frame : wait(1s)) {
+      if (type_of(frame) != Icmpv6Type::router_advertisement) continue;
+      ASSERT_LE(std::get<1>(prefixes_in(frame).at(0)), left);
+      ++advertisements;
+    }
+  }
+  EXPECT_GE(advertisements, 6);
+  EXPECT_THAT(requests, IsEmpty());  // the phone never answered
+}
+
+TEST_F(NdTest, ForgetsAPhoneThatRoamsAwayWithoutDeprecatingItsPrefix) {
+  host(9);
+  EXPECT_THAT(stop_hosting(9), IsEmpty());
+  EXPECT_EQ(server.poll(), kNever);
+}
+
+TEST_F(NdTest, DeprecatesTheOldPrefixAfterARenumbering) {
+  host(9);
+  holders[address(9)] = phone(2);
+  const Buffer withdrawal = only(stop_hosting(9));
+  EXPECT_THAT(prefixes_in(withdrawal), ElementsAre(Advertised{9, 0, 0}));
+  EXPECT_NE(field(withdrawal, kIcmp + 6, 2), 0);
+  wait(5s);
+  EXPECT_THAT(prefixes_in(only(host(10))), ElementsAre(Advertised{10, 3600, 2700}, Advertised{9, 0, 0}));
+  EXPECT_THAT(prefixes_in(only(host(9))), ElementsAre(Advertised{9, 3600, 2700}, Advertised{10, 0, 0}));
+}
+
+TEST_F(NdTest, RenumbersAPhoneThatArrivesWithALostPrefix) {
+  bars.emplace(phone(1), address(9));
+  EXPECT_THAT(prefixes_in(only(hear(ping6(phone(1), address6(9))))), ElementsAre(Advertised{9, 0, 0}));
+  EXPECT_THAT(hear(ping6(phone(1), address6(9))), IsEmpty());
+  wait(1s);
+  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
+}
+
+TEST_F(NdTest, GetsALeaseForAnIpv6OnlyPhone) {
+  EXPECT_THAT(hear(solicit_router(phone(1))), IsEmpty());
+  EXPECT_THAT(wait(1s), IsEmpty());
+  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
+  lease(phone(1), address(9), 120s);
+  server.grant(phone(1), address(9), 120s);
+  EXPECT_THAT(prefixes_in(only(wait(0s))), ElementsAre(Advertised{9, 120, 90}));
+  wait(20s);
+  EXPECT_THAT(requests, SizeIs(1));
+}
+
+TEST_F(NdTest, KeepsAskingForAWhileIfNoLeaseComes) {
+  hear(solicit_router(phone(1)));
+  wait(1min);
+  EXPECT_THAT(requests, SizeIs(7));
+  EXPECT_EQ(server.poll(), kNever);
+}
+
+TEST_F(NdTest, LeavesADualStackPhoneToDhcp) {
+  hear(solicit_router(phone(1)));
+  wait(500ms);
+  hear(naming(DhcpType::request, phone(1), address(9)).frame());
+  wait(4s);
+  lease(phone(1), address(9));
+  server.grant(phone(1), address(9), 1h);
+  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9)}));
+  EXPECT_EQ(until_renewal(2000s), 2000s);
+}
+
+TEST_F(NdTest, RenewsForAPhoneThatAnswersOnceDhcpWouldHave) {
+  for (const Seconds length : {120s, 3600s}) {
+    host(9, length);
+    const Seconds waited = until_renewal(length);
+    EXPECT_GT(waited, length / 2);
+    EXPECT_LT(waited, length * 3 / 4);
+    EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9), true}));
+  }
+}
+
+TEST_F(NdTest, AnswersForTheGatewayAsARouter) {
+  const Buffer frame = only(hear(solicit_neighbour(phone(1), kLinkLocal, kGatewayLinkLocal)));
+  EXPECT_EQ(icmpv6_checksum(kGatewayLinkLocal, kLinkLocal, Bytes(frame).subspan(kIcmp)), 0);
+  EXPECT_EQ(type_of(frame), Icmpv6Type::neighbour_advertisement);
+  EXPECT_EQ(frame[kIcmp + 4], 0xe0);
+  EXPECT_EQ(field(frame, kIcmp + 26, 6), kGatewayMac.number());
+  EXPECT_EQ(only(hear(solicit_neighbour(phone(1), {}, kGatewayLinkLocal)))[kIcmp + 4], 0xa0);
+  EXPECT_THAT(hear(solicit_neighbour(phone(1), {}, address6(9))), IsEmpty());
+}
+
+TEST_F(NdTest, AsksByEchoUntilItKnowsAnAddressToSolicit) {
+  host(9);
+  server.ask(phone(1), address(9));
+  EXPECT_EQ(type_of(wait(0s).at(1)), Icmpv6Type::echo_request);
+  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
+  server.ask(phone(1), address(9));
+  EXPECT_EQ(type_of(wait(0s).at(1)), Icmpv6Type::neighbour_solicitation);
+  hear(answer_solicitation(phone(1)));
+  const Seen answer{phone(1), std::nullopt, Sighting::answer};
+  EXPECT_THAT(seen, ElementsAre(answer, answer));
+}
+
+TEST_F(NdTest, TheStartOfAPacketShowsWhosePrefixItCameFrom) {
+  Buffer frame = ping6(phone(1), address6(9));
+  frame.resize(64);
+  hear(frame);
+  EXPECT_THAT(seen, ElementsAre(Seen{phone(1), address(9), Sighting::traffic}));
+}
+
+TEST_F(NdTest, DropsAndCountsInvalidSolicitations) {
+  for (const size_t offset : {size_t{19}, size_t{21}, kIcmp + 2}) {  // length, hop limit, checksum
+    Buffer frame = solicit_router(phone(1));
+    --frame[offset];
+    hear(frame);
+  }
+  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::router_solicitation, Buffer(12)));  // an option of no length
+  hear(solicit_neighbour(phone(1), kLinkLocal, kAllNodes));
+  EXPECT_THAT(seen, IsEmpty());
+  EXPECT_EQ(context.counters, (Counters{{"access_bad_nd", 5}}));
+}
+
+}  // namespace
+}  // namespace tidemesh::access::test
