@@ -62,7 +62,7 @@ def test_a_deauthenticated_phone_is_no_longer_hosted_but_keeps_its_lease(net: Ne
 
     phone.leave()
     point.command("deauthenticate", phone)
-    wait_for("the router to let go", lambda: router.ctl("status")["phones"] == 0)
+    wait_for("the router to let go", lambda: not router.ctl("status")["phones"])
     phone.associate(neighbour)
     assert phone.lease() == address
 
@@ -78,7 +78,7 @@ def test_only_the_loser_of_a_conflict_is_deauthenticated(net: Network) -> None:
     assert phones[0].address == phones[1].address
 
     net.links[0].mend()
-    loser = wait_for("a conflict", lambda: routers[0].ctl("conflicts"))[0]["loser"]
+    loser = wait_for("a conflict", lambda: list(routers[0].ctl("conflicts")))[0]["loser"]
 
     def dropped() -> list[str]:
         return [phone.mac for phone, point in zip(phones, points) if point.has_dropped(phone)]
