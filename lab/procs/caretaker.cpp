@@ -94,7 +94,7 @@ void Caretaker::run() {
 }
 
 void Caretaker::wait_for_work() {
-  const Daemon::Wait wait = process_ ? daemon_->listen(listener_.report) : Daemon::Wait{};
+  const Daemon::Wait wait = process_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
   std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), POLLIN}, {wait.fd, POLLIN}}};
   poll(fds.data(), fds.size(), static_cast<int>(wait.limit / 1ms));
 
@@ -150,10 +150,11 @@ void Caretaker::start(Disk disk) {
 void Caretaker::kill() {
   if (!process_) return;
   count_usage();
+  process_->signal(SIGKILL);
+  daemon_->listen(*process_, listener_.report);
   process_.reset();
   syncs_ = {};
   counted_ = {};
-  daemon_->listen(listener_.report);
 }
 
 void Caretaker::count_usage() {

@@ -24,7 +24,7 @@ class Daemon {
   // Comes before every start.
   virtual Command prepare(Board& board) = 0;
   // Reports what the running program has said, and tells what to wait for before the next call.
-  virtual Wait listen(const Report& report) = 0;
+  virtual Wait listen(const Process& process, const Report& report) = 0;
   // Nothing if the program has no table of leases. Throws if it does not answer.
   virtual std::optional<TableDump> dump() = 0;
 };

@@ -5,6 +5,7 @@
 
 #include "procs/caretaker.hpp"
 #include "procs/carrier.hpp"
+#include "procs/peers.hpp"
 #include "procs/procs.hpp"
 
 namespace tidemesh::lab {
@@ -28,13 +29,16 @@ class ProcsEngine : public Engine {
       : scenario_(scenario),
         world_(scenario, options, choose_shards(scenario, options), *this),
         unfinished_(scenario.routers.size()) {
+    if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
     for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
       Post& post = posts_.emplace_back();
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
                    .settings = settings_of(scenario, options, router),
                    .folder = fs::path(Sandbox::kRoot) / std::to_string(scenario.routers[router].id)};
-      post.caretaker.emplace(post.site, sandbox_, make_tidemeshd(post.site, procs, world_.sample()),
+      post.caretaker.emplace(post.site, sandbox_,
+                             registrar_ ? make_peer(post.site, procs, *registrar_)
+                                        : make_tidemeshd(post.site, procs, world_.sample()),
                              listener_for(router));
     }
   }
@@ -63,9 +67,11 @@ class ProcsEngine : public Engine {
   void begin(Time /*now*/, RouterIndex router) override { posts_[router].caretaker->begin(); }
   void end(Time /*now*/, RouterIndex router) override { posts_[router].running_at_end = true; }
   void receive(Time now, RouterIndex router, Port port, Bytes frame) override {
+    if (registrar_ && port == Port::access && serve_for_peer(now, router, frame)) return;
     carrier_of(router).deliver(now, router, port, frame);
   }
   void station(Time /*now*/, RouterIndex router, Mac phone, bool connected) override {
+    if (registrar_ && connected) move_route(phone, router);
     carrier_of(router).announce(router, phone, connected);
   }
 
@@ -81,6 +87,8 @@ class ProcsEngine : public Engine {
 
   Carrier& carrier_of(RouterIndex router) { return carriers_[world_.shard_of(router)]; }
   Caretaker::Listener listener_for(RouterIndex router);
+  bool serve_for_peer(Time now, RouterIndex router, Bytes frame);
+  void move_route(Mac phone, RouterIndex to);
   void carry(uint32_t shard);
   void note_crash(RouterIndex router, const std::string& how);
   void fail(const std::exception_ptr& error);
@@ -88,6 +96,7 @@ class ProcsEngine : public Engine {
   const Scenario& scenario_;
   Sandbox sandbox_;
   World world_;
+  std::optional<Registrar> registrar_;  // for babeld and bird
   Time epoch_{};
   std::deque<Carrier> carriers_;
   std::deque<Post> posts_;
@@ -130,6 +139,23 @@ Caretaker::Listener ProcsEngine::listener_for(RouterIndex router) {
           },
       .failed = [this](const std::exception_ptr& error) { fail(error); },
   };
+}
+
+// Gives true if the lab has answered the phone's frame itself.
+bool ProcsEngine::serve_for_peer(Time now, RouterIndex router, Bytes frame) {
+  move_route({Reader(frame.subspan(sizeof(Mac))).array<sizeof(Mac)>()}, router);
+  const std::optional<Buffer> answer = registrar_->answer(frame);
+  if (answer) world_.transmit(now, router, Port::access, *answer);
+  return answer.has_value();
+}
+
+void ProcsEngine::move_route(Mac phone, RouterIndex to) {
+  const RouterIndex from = registrar_->move(number_of(phone), to);
+  for (const RouterIndex router : {to, from}) {
+    if (from == to || router == kNone) return;
+    posts_[router].caretaker->on_board(
+        [=, this](Board& board) { registrar_->update(board, router, number_of(phone)); });
+  }
 }
 
 void ProcsEngine::note_crash(RouterIndex router, const std::string& how) {

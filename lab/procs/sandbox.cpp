@@ -6,6 +6,8 @@
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -22,6 +24,7 @@ namespace {
 // A namespace, two TAPs, netlink, hostapd, events, syncs, chores, and one for passing use.
 constexpr size_t kFilesPerRouter = 9;
 constexpr size_t kSpareFiles = 200;
+constexpr int kFirstFiles = 32;
 
 std::vector<char*> pointers_to(const std::vector<std::string>& words) {
   std::vector<char*> pointers;
@@ -104,6 +107,16 @@ std::optional<std::string> Process::ending() const {
   waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT);
   if (info.si_pid == 0) return std::nullopt;
   return fmt::format("{} {}", info.si_code == CLD_EXITED ? "exit status" : "signal", info.si_status);
+}
+
+void Process::widen_sockets(int bytes) const {
+  const Fd process(must(syscall(SYS_pidfd_open, pid_, 0), "open a daemon's pidfd"));
+  for (int fd = 0; fd < kFirstFiles; ++fd) {
+    const Fd copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), fd, 0)));
+    for (const int buffer : {SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
+      setsockopt(copy.get(), SOL_SOCKET, buffer, &bytes, sizeof bytes);
+    }
+  }
 }
 
 std::string Process::read_proc(const std::string& name) const {

@@ -42,6 +42,10 @@ class Process {
   // How it ended, such as "signal 11", if it has. It stays unreaped, so its number is not reused.
   std::optional<std::string> ending() const;
 
+  // Enlarges the buffers of its first sockets, as the machine-wide net.core.rmem_default and wmem_default
+  // would.
+  void widen_sockets(int bytes) const;
+
   CpuUse cpu_use() const;
   uint64_t peak_resident_bytes() const;
   // The kernel memory of the BPF maps and programs that it has open, less the part that is in its RSS.

@@ -56,7 +56,7 @@ class Tidemeshd : public Daemon {
     return {.arguments = {program_, "--config", site_.folder / "tidemesh.toml"}};
   }
 
-  Wait listen(const Report& report) override {
+  Wait listen(const Process& /*process*/, const Report& report) override {
     if (!monitor_) monitor_.emplace(control(), Json{{"command", "monitor"}, {"sample", sample_}});
     if (monitor_->read_lines([&](const Json& line) { take_event(line, report); }))
       return {.fd = monitor_->fd()};
