@@ -1,0 +1,79 @@
+#pragma once
+
+#include <bitset>
+
+#include "babel/wire.hpp"
+#include "core/settings.hpp"
+
+// MAC authentication (RFC 8967), with RFC 9467's tolerance of reordering.
+namespace tidemesh::babel {
+
+// Keys beyond these are accepted but not signed with, so that the longest message still fits a packet.
+inline constexpr size_t kMaxSigningKeys = 4;
+
+using Nonce = std::array<uint8_t, 8>;
+
+// Unpredictable indices and nonces: keyed BLAKE2s of a counter.
+class Nonces {
+ public:
+  explicit Nonces(const Key& entropy) : entropy_(entropy) {}
+  Nonce next();
+
+ private:
+  Key entropy_;
+  uint64_t drawn_ = 0;
+};
+
+// Turns bodies into packets for one interface.
+class Signer {
+ public:
+  Signer(const Settings& settings, Nonces& nonces, uint32_t first_counter = 0)
+      : settings_(settings), nonces_(nonces), index_(nonces.next()), counter_(first_counter) {}
+
+  // The longest body that seal() takes.
+  size_t room() const;
+  Buffer seal(const Ipv6& from, const Ipv6& to, Bytes body);
+
+ private:
+  const Settings& settings_;
+  Nonces& nonces_;
+  Nonce index_;
+  uint32_t counter_;
+};
+
+bool authentic(const Settings& settings, const Ipv6& from, const Ipv6& to, const Envelope& envelope);
+
+// Accepts each counter once, unless it is too far behind the highest.
+class ReplayWindow {
+ public:
+  explicit ReplayWindow(uint32_t highest = 0) : highest_(highest) { seen_.set(); }
+  bool accept(uint32_t counter);
+
+ private:
+  uint32_t highest_;
+  std::bitset<128> seen_;  // bit n stands for highest_ - n
+};
+
+// Decides whether one neighbour's authentic packets are fresh, and runs the challenges both ways.
+class Freshness {
+ public:
+  enum class Verdict : uint8_t { fresh, new_index, challenged, replayed };
+
+  // Challenge requests and replies for the neighbour are appended to `out`.
+  Verdict check(Time now, const PacketCounter& counter, const std::vector<Tlv>& tlvs, bool multicast,
+                Nonces& nonces, Writer& out);
+
+ private:
+  bool answered(Time now, const std::vector<Tlv>& tlvs) const;
+  void challenge(Time now, Nonces& nonces, Writer& out);
+
+  std::optional<Buffer> index_;
+  ReplayWindow unicast_;
+  ReplayWindow multicast_;
+  Nonce nonce_{};
+  Time nonce_expires_ = Time::min();
+  Time next_request_ = Time::min();
+  Time next_reply_ = Time::min();
+};
+
+}  // namespace tidemesh::babel

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "babel/auth.hpp"
+#include "core/context.hpp"
+
+namespace tidemesh::babel {
+
+// Runs of TLVs, each of which must stay within one packet.
+using Chunks = std::vector<Buffer>;
+
+// A mesh interface that is up: packs chunks into packets, and puts a Hello in each multicast one.
+class Interface {
+ public:
+  Interface(Context& context, Nonces& nonces, InterfaceId id, const Ipv6& address);
+
+  InterfaceId id() const { return id_; }
+  const Ipv6& address() const { return address_; }
+
+  void send(const Ipv6& to, const Chunks& chunks);
+
+  Chunks multicast;
+  Time hello_due;
+  Time ihus_due;
+
+ private:
+  Context& context_;
+  InterfaceId id_;
+  Ipv6 address_;
+  Signer signer_;
+  uint16_t hello_seqno_;
+};
+
+}  // namespace tidemesh::babel

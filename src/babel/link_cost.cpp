@@ -1,0 +1,69 @@
+#include "babel/link_cost.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidemesh::babel {
+namespace {
+
+constexpr double kWindow = 256;  // Hellos
+constexpr int kLongestGap = 16;
+constexpr double kSigmas = 3;
+constexpr double kLeastChange = 0.05;
+constexpr double kResidualWeight = 10;
+
+constexpr Duration kFirstDamping = 10s;
+constexpr Duration kFlapMemory = 60s;
+
+// The chance that a unicast frame is lost after four tries.
+double residual_loss(double delivery) {
+  const double twice = (1 - delivery) * (1 - delivery);
+  return twice * twice;
+}
+
+}  // namespace
+
+double delivery_of(uint16_t rxcost) { return 256.0 / std::max<uint16_t>(rxcost, 256); }
+
+// Retries hide moderate loss, so the root of ETX keeps paths short. Loss that retries do not hide is dear.
+uint16_t link_cost(uint16_t rxcost, uint16_t txcost) {
+  const double in = delivery_of(rxcost);
+  const double out = delivery_of(txcost);
+  const double penalty = 1 + kResidualWeight * (residual_loss(in) + residual_loss(out));
+  return std::lround(std::min<double>(kMinCost * penalty / std::sqrt(in * out), kMaxCost));
+}
+
+void HelloHistory::on_hello(uint16_t seqno) {
+  const int gap = static_cast<int16_t>(seqno - expected_.value_or(seqno));
+  if (gap < 0 && gap >= -kLongestGap) {
+    // Only late: take back the loss that was counted for it.
+    estimate_ = std::min(1.0, estimate_ + 1 / samples_);
+    return;
+  }
+  for (int lost = std::min(gap, kLongestGap); lost > 0; --lost) sample(false);
+  sample(true);
+  expected_ = seqno + 1;
+
+  const double sigma = std::sqrt(estimate_ * (1 - estimate_) / samples_);
+  if (std::abs(estimate_ - reported_) > kSigmas * sigma + kLeastChange) reported_ = estimate_;
+}
+
+void HelloHistory::sample(bool arrived) {
+  samples_ = std::min(samples_ + 1, kWindow);
+  estimate_ += ((arrived ? 1 : 0) - estimate_) / samples_;
+}
+
+uint16_t HelloHistory::rxcost() const { return std::lround(256 / std::max(reported_, 0.01)); }
+
+void FlapDamper::on_failure(Time now) {
+  failures_ = now < forgiven_at_ ? std::min(failures_ + 1, 5) : 1;
+  forgiven_at_ = now + kFlapMemory;
+}
+
+void FlapDamper::on_up(Time now) {
+  if (failures_ < 2 || now >= forgiven_at_) return;
+  damped_until_ = now + kFirstDamping * (1 << (failures_ - 2));
+  forgiven_at_ = damped_until_ + kFlapMemory;
+}
+
+}  // namespace tidemesh::babel

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace tidemesh::babel {
+
+// A link that loses nothing, and the worst that works: 130 of those still fit a 16-bit metric.
+inline constexpr uint16_t kMinCost = 64;
+inline constexpr uint16_t kMaxCost = 500;
+
+// An rxcost is 256 divided by the share of Hellos that arrive (RFC 8966 A.2.2).
+double delivery_of(uint16_t rxcost);
+uint16_t link_cost(uint16_t rxcost, uint16_t txcost);
+
+// Estimates the share of a neighbour's multicast Hellos that arrive. What it reports moves only when the
+// estimate has moved further than chance explains.
+class HelloHistory {
+ public:
+  void on_hello(uint16_t seqno);
+  // The Hellos missed during an outage say nothing about the link once it is back.
+  void skip_gap() { expected_.reset(); }
+  uint16_t rxcost() const;
+
+ private:
+  void sample(bool arrived);
+
+  std::optional<uint16_t> expected_;
+  // It starts as if it had seen a few Hellos over a typical link.
+  double samples_ = 10;
+  double estimate_ = 0.9;
+  double reported_ = 0.9;
+};
+
+// A link that keeps failing comes back at once, since it may be the only way, but costs the most until
+// it has stayed up for a while.
+class FlapDamper {
+ public:
+  void on_failure(Time now);
+  void on_up(Time now);
+  bool damped(Time now) const { return now < damped_until_; }
+
+ private:
+  int failures_ = 0;
+  Time forgiven_at_ = Time::min();
+  Time damped_until_ = Time::min();
+};
+
+}  // namespace tidemesh::babel

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace tidemesh::babel {
+
+struct Timing {
+  Duration hello = 100ms;    // the longest gap between multicast packets
+  Duration silence = 220ms;  // before the first probe
+  Duration probe = 40ms;     // between probes
+  int probes = 5;            // the fewest that must go unanswered
+
+  // Slow links get slower timers, so that Hellos and probes do not fill them.
+  static Timing for_rate(uint32_t kbps);
+};
+
+// Decides when a link to a tidemesh router has failed. It counts probes that were really sent, and not
+// just time, so that a stall of this process is not blamed on the link.
+class Liveness {
+ public:
+  enum class Action : uint8_t { none, probe, give_up };
+
+  explicit Liveness(const Timing& timing) : timing_(timing) {}
+
+  // A session has begun.
+  void start(Time arrived);
+  // Any fresh packet shows that we hear the neighbour.
+  void on_heard(Time arrived);
+  // An IHU shows that it hears us.
+  void on_vouched(Time arrived) { vouched_ = arrived; }
+  void on_answer(Time asked, Time arrived);
+  // From now on, only the answer to a new probe will do.
+  void doubt(Time now);
+  // Doubts the link, and forgets the probes whose answers this process slept through.
+  void on_stall(Time now);
+
+  Action poll(Time now);
+  Time due() const;
+  Duration round_trip() const { return round_trip_.value_or(timing_.probe); }
+
+ private:
+  void recover(Time now);
+  int patience(Time now) const;
+
+  const Timing& timing_;
+  Time heard_;
+  Time vouched_;
+  std::optional<Time> doubted_;
+  std::optional<Duration> round_trip_;
+  int probes_ = 0;
+  Time next_step_;
+  // The most probes that a recent silence took to end.
+  int near_miss_ = 0;
+  Time near_miss_at_;
+};
+
+}  // namespace tidemesh::babel

@@ -1,0 +1,100 @@
+#include "babel/speaker.hpp"
+
+#include <cassert>
+
+#include "babel/neighbours.hpp"
+
+namespace tidemesh::babel {
+namespace {
+
+Buffer message_chunk(Bytes message) {
+  assert(message.size() <= kMaxMessage);
+  Writer chunk;
+  write_message(chunk, message);
+  return chunk.take();
+}
+
+}  // namespace
+
+class Speaker::Parts final : public Neighbours::Observer {
+ public:
+  Parts(Context& context, Listener& listener, const Key& entropy)
+      : neighbours(context, *this, entropy), listener_(listener) {}
+
+  void on_up(const Neighbour& neighbour) override {
+    if (neighbour.tidemesh) listener_.on_neighbour_up(neighbour.id, neighbour.link.id());
+  }
+
+  void on_down(const Neighbour& neighbour) override {
+    if (neighbour.tidemesh) listener_.on_neighbour_down(neighbour.id);
+  }
+
+  void on_cost_changed(const Neighbour& neighbour) override {
+    if (neighbour.tidemesh) listener_.on_cost_changed(neighbour.id);
+  }
+
+  void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) override {
+    if (!neighbour.up() || !neighbour.tidemesh) return;
+    for (const Tlv& tlv : tlvs) {
+      const auto* message = std::get_if<Message>(&tlv);
+      if (message) listener_.on_message(neighbour.id, message->bytes, multicast);
+    }
+  }
+
+  Neighbours neighbours;
+
+ private:
+  Listener& listener_;
+};
+
+Speaker::Speaker(Context& context, Listener& listener, const std::array<uint8_t, 32>& entropy)
+    : parts_(std::make_unique<Parts>(context, listener, entropy)) {}
+
+Speaker::~Speaker() = default;
+
+void Speaker::on_interface(InterfaceId interface, const std::optional<Ipv6>& address) {
+  parts_->neighbours.on_interface(interface, address);
+}
+
+void Speaker::on_packet(Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to, Bytes packet) {
+  parts_->neighbours.on_packet(arrived, {interface, from}, to, packet);
+}
+
+void Speaker::on_keys_changed() { parts_->neighbours.on_settings_changed(); }
+
+void Speaker::drain() {}
+
+void Speaker::poll() { parts_->neighbours.poll(); }
+
+Time Speaker::flush() { return parts_->neighbours.flush(); }
+
+void Speaker::announce(const Prefix&) {}
+
+void Speaker::retract(const Prefix&) {}
+
+void Speaker::send(NeighbourId neighbour, Bytes message) {
+  parts_->neighbours.send(neighbour, message_chunk(message));
+}
+
+void Speaker::multicast(Bytes message) { parts_->neighbours.multicast(message_chunk(message)); }
+
+NextHop Speaker::next_hop(NeighbourId neighbour) const {
+  const Neighbour* found = parts_->neighbours.find(neighbour);
+  return found ? found->at : NextHop{};
+}
+
+uint16_t Speaker::cost(NeighbourId neighbour) const {
+  const Neighbour* found = parts_->neighbours.find(neighbour);
+  return found ? found->cost : kInfinity;
+}
+
+double Speaker::delivery(NeighbourId neighbour) const {
+  const Neighbour* found = parts_->neighbours.find(neighbour);
+  return found && found->up() ? delivery_of(found->link.txcost()) : 0;
+}
+
+std::vector<NeighbourView> Speaker::neighbours() const { return parts_->neighbours.views(); }
+
+std::vector<RouteView> Speaker::routes() const { return {}; }
+
+}  // namespace tidemesh::babel

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "babel/feasibility.hpp"
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+// The packet format of RFC 8966 §4, RFC 8967 §6 and RFC 9229, and tidemesh's experimental TLVs.
+namespace tidemesh::babel {
+
+inline constexpr uint16_t kPort = 6696;
+inline constexpr Ipv6 kAllRouters{{0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 6}};
+inline constexpr size_t kMaxPacket = 1500 - 40 - 8;
+inline constexpr size_t kHeaderSize = 4;
+
+using Centiseconds = std::chrono::duration<uint16_t, std::centi>;
+inline constexpr Centiseconds kNoRefresh{0xffff};
+
+struct AckRequest {
+  uint16_t opaque = 0;
+  Centiseconds interval{};
+};
+
+struct Ack {
+  uint16_t opaque = 0;
+};
+
+struct Hello {
+  bool unicast = false;
+  uint16_t seqno = 0;
+  Centiseconds interval{};
+};
+
+struct Ihu {
+  uint16_t rxcost = 0;
+  Centiseconds interval{};
+  std::optional<Ipv6> about;  // nothing means whoever receives it
+};
+
+// An Update TLV together with the parser state that applies to it.
+struct Update {
+  std::optional<Prefix> prefix;  // nothing retracts every route
+  RouterId origin;
+  Distance distance;
+  Centiseconds interval{};
+  std::optional<Ipv6> next_hop;  // only if the packet names one
+};
+
+struct RouteRequest {
+  std::optional<Prefix> prefix;  // nothing asks for every route
+};
+
+struct SeqnoRequest {
+  Prefix prefix;
+  RouterId origin;
+  uint16_t seqno = 0;
+  uint8_t hop_count = 0;
+};
+
+struct PacketCounter {
+  uint32_t value = 0;
+  Bytes index;
+};
+
+struct ChallengeRequest {
+  Bytes nonce;
+};
+
+struct ChallengeReply {
+  Bytes nonce;
+};
+
+// Marks the sender as a tidemesh router. Routers whose tags differ stay apart.
+struct Identity {
+  RouterId id;
+  uint32_t tag = 0;
+};
+
+// Opens a session between two tidemesh routers, and later checks that it still works.
+struct Probe {
+  bool asks = false;
+  bool answers = false;
+  uint32_t session = 0;       // the sender's; it only grows
+  uint32_t your_session = 0;  // or 0 if the sender knows none
+  uint16_t rxcost = 0;
+  uint16_t stamp = 0;  // milliseconds
+  uint16_t your_stamp = 0;
+};
+
+struct Message {
+  Buffer bytes;
+};
+
+using Tlv = std::variant<AckRequest, Ack, Hello, Ihu, Update, RouteRequest, SeqnoRequest, PacketCounter,
+                         ChallengeRequest, ChallengeReply, Identity, Probe, Message>;
+
+// A packet's parts, found without reading its body. They point into the packet.
+struct Envelope {
+  Bytes covered;  // the header and body, which the MACs cover
+  Bytes body;
+  Bytes trailer;
+};
+
+std::optional<Envelope> open_envelope(Bytes packet);
+bool has_mac(Bytes trailer, Bytes mac);
+
+// Leaves out the TLVs that a receiver must ignore, and gives nothing if any TLV is malformed.
+std::optional<std::vector<Tlv>> parse_body(Bytes body);
+
+template <class T>
+const T* find(const std::vector<Tlv>& tlvs) {
+  for (const Tlv& tlv : tlvs) {
+    if (const T* found = std::get_if<T>(&tlv)) return found;
+  }
+  return nullptr;
+}
+
+void write_header(Writer& out, size_t body_size);
+void write_mac(Writer& out, Bytes mac);
+void write_message(Writer& out, Bytes message);
+// An Update that is not a retraction takes its origin from the last of these in its packet.
+void write_router_id(Writer& out, RouterId id);
+void write(Writer& out, const AckRequest& request);
+void write(Writer& out, const Ack& ack);
+void write(Writer& out, const Hello& hello);
+void write(Writer& out, const Ihu& ihu);
+void write(Writer& out, const Update& update);
+void write(Writer& out, const RouteRequest& request);
+void write(Writer& out, const SeqnoRequest& request);
+void write(Writer& out, const PacketCounter& counter);
+void write(Writer& out, const ChallengeRequest& request);
+void write(Writer& out, const ChallengeReply& reply);
+void write(Writer& out, const Identity& identity);
+void write(Writer& out, const Probe& probe);
+
+}  // namespace tidemesh::babel

@@ -1,0 +1,211 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "babel/speaker.hpp"
+#include "babel/wire.hpp"
+
+// Routers joined by lossy, delayed links, in virtual time.
+namespace tidemesh::test {
+
+inline Ipv6 address_of(size_t router, InterfaceId interface = 0) {
+  Writer bytes;
+  bytes.u16(0xfe80).zeros(6).u32(interface).u32(router + 1);
+  return {Reader(bytes.bytes()).array<16>()};
+}
+
+inline size_t router_at(const Ipv6& address) { return Reader(Bytes(address.bytes).last(4)).u32() - 1; }
+
+inline Settings default_settings() {
+  return {.pool = {Prefix::of(Ipv4{0x64400000}, 14)}, .routes = RouteMode::anchored, .keys = {Key{1}}};
+}
+
+// One direction of a link.
+struct Wire {
+  double loss = 0;  // of each attempt
+  Duration delay = 2ms;
+  Duration jitter = 1ms;
+  int retries = 3;       // for unicast
+  uint32_t kbps = 2000;  // behind a 100 ms queue
+  InterfaceId interface = 0;
+  bool up = true;
+  uint64_t bytes = 0;  // whole frames, with retries
+  Time free_at;
+};
+
+struct Packet {
+  size_t sender = 0;
+  InterfaceId interface = 0;
+  Ipv6 to;
+  Buffer bytes;
+};
+
+// Keeps what a router does to the world.
+class RecordingHost : public Host, public Forwarding {
+ public:
+  Forwarding& forwarding() override { return *this; }
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) override {
+    outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end())});
+  }
+  void send_access(Bytes) override {}
+  void deauthenticate(Mac) override {}
+  void save(Bytes, bool) override {}
+  void report(const Event& event) override {
+    if (event.kind == EventKind::problem) problems.emplace_back(event.detail);
+  }
+
+  void deliver_host(Ipv4, Mac) override {}
+  void anchor_host(Ipv4, Anchor) override {}
+  void drop_host(Ipv4) override {}
+  void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override { anchors[anchor] = via; }
+  void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override {
+    prefixes[prefix] = via;
+  }
+  void forget_prefix(const Prefix& prefix) override { prefixes.erase(prefix); }
+
+  std::vector<Packet> outbox;
+  std::vector<std::string> problems;
+  std::map<Anchor, std::optional<NextHop>> anchors;
+  std::map<Prefix, std::optional<NextHop>> prefixes;
+};
+
+// A Node is built from (Context&, entropy), has a member `babel::Speaker speaker`, and has a `Time poll()`
+// that ends with speaker.flush().
+template <class Node>
+class Network {
+ public:
+  explicit Network(size_t routers, uint64_t seed = 1, const Settings& settings = default_settings())
+      : random_(seed), routers_(routers) {
+    for (size_t i = 0; i < routers; ++i) start(i, settings);
+  }
+
+  size_t size() const { return routers_.size(); }
+  Time now() const { return now_; }
+  bool running(size_t i) const { return routers_[i].life != nullptr; }
+  // The router is polled when time next runs, so that what the caller does to it takes effect.
+  Node& operator[](size_t i) {
+    context(i).now = now_;
+    wake(i, now_);
+    return routers_[i].life->node;
+  }
+  const Node& peek(size_t i) const { return routers_[i].life->node; }
+  Context& context(size_t i) { return routers_[i].life->context; }
+  RecordingHost& host(size_t i) { return routers_[i].life->host; }
+
+  void link(size_t a, size_t b, const Wire& both = {}) { routers_[a].wires[b] = routers_[b].wires[a] = both; }
+  Wire& wire(size_t from, size_t to) { return routers_[from].wires.at(to); }
+  void cut(size_t a, size_t b) { wire(a, b).up = wire(b, a).up = false; }
+  void mend(size_t a, size_t b) { wire(a, b).up = wire(b, a).up = true; }
+
+  // Starts or restarts a router, with a new RouterId and interface 0 up.
+  void start(size_t i, const Settings& settings = default_settings()) {
+    Key entropy{};
+    for (uint8_t& byte : entropy) byte = random_.next();
+    const RouterId id{uint64_t{i + 1} << 40 | random_.below(uint64_t{1} << 40)};
+    routers_[i].life = std::make_unique<Life>(settings, id, random_.next(), now_, entropy);
+    (*this)[i].speaker.on_interface(0, address_of(i));
+  }
+  void kill(size_t i) { routers_[i].life.reset(); }
+  void pause(size_t i) { routers_[i].life->paused = true; }
+  void resume(size_t i) {
+    routers_[i].life->paused = false;
+    wake(i, now_);
+  }
+
+  // Hands a packet to a router, whatever the links say.
+  void inject(size_t i, const Packet& packet) { events_.emplace(now_, Step{i, packet}); }
+
+  void run(Duration duration) {
+    run_until([] { return false; }, duration);
+  }
+  // Asks `done` after every step, and says whether it came true within `limit`.
+  bool run_until(const std::function<bool()>& done, Duration limit) {
+    const Time end = now_ + limit;
+    while (!done()) {
+      if (events_.empty() || events_.begin()->first > end) {
+        now_ = end;
+        return false;
+      }
+      auto event = events_.extract(events_.begin());
+      now_ = event.key();
+      step(event.mapped());
+    }
+    return true;
+  }
+
+  // Sees every packet as it is sent.
+  std::function<void(const Packet&)> tap;
+
+ private:
+  struct Life {
+    Life(const Settings& settings, RouterId id, uint64_t seed, Time start, const Key& entropy)
+        : context(settings, host, id, seed, start), node(context, entropy) {}
+
+    RecordingHost host;
+    Context context;
+    Node node;
+    bool paused = false;
+    Time due = kNever;
+    std::vector<std::pair<Time, Packet>> inbox;
+  };
+  struct Place {
+    std::unique_ptr<Life> life;
+    std::map<size_t, Wire> wires;
+  };
+  struct Step {
+    size_t router = 0;
+    std::optional<Packet> packet;
+  };
+
+  void wake(size_t i, Time at) {
+    if (at >= routers_[i].life->due && routers_[i].life->due >= now_) return;
+    routers_[i].life->due = std::max(at, now_);
+    events_.emplace(routers_[i].life->due, Step{i});
+  }
+
+  void step(Step& next) {
+    Life* life = routers_[next.router].life.get();
+    if (!life || (!next.packet && life->due != now_)) return;
+    if (next.packet) life->inbox.emplace_back(now_, std::move(*next.packet));
+    if (life->due <= now_) life->due = kNever;
+    if (life->paused) return;
+
+    life->context.now = now_;
+    for (const auto& [arrived, packet] : life->inbox) {
+      const Ipv6 from = address_of(packet.sender, packet.interface);
+      life->node.speaker.on_packet(arrived, packet.interface, from, packet.to, packet.bytes);
+    }
+    life->inbox.clear();
+    wake(next.router, life->node.poll());
+    for (Packet& packet : life->host.outbox) {
+      packet.sender = next.router;
+      if (tap) tap(packet);
+      for (auto& [to, out] : routers_[next.router].wires) transmit(packet, to, out);
+    }
+    life->host.outbox.clear();
+  }
+
+  void transmit(const Packet& packet, size_t to, Wire& out) {
+    const bool multicast = packet.to == babel::kAllRouters;
+    if (!out.up || out.interface != packet.interface || (!multicast && router_at(packet.to) != to)) return;
+    out.free_at = std::max(out.free_at, now_);
+    if (out.free_at - now_ > 100ms) return;
+    const size_t frame = 14 + 40 + 8 + packet.bytes.size();
+    for (int tries = multicast ? 1 : 1 + out.retries; tries > 0; --tries) {
+      out.bytes += frame;
+      out.free_at += Duration(frame * 8000 / out.kbps);
+      if (random_.chance(out.loss)) continue;
+      events_.emplace(out.free_at + out.delay + random_.between({}, out.jitter), Step{to, packet});
+      return;
+    }
+  }
+
+  Random random_;
+  Time now_ = Time{} + 1h;
+  std::vector<Place> routers_;
+  std::multimap<Time, Step> events_;
+};
+
+}  // namespace tidemesh::test
