@@ -97,7 +97,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   neighbour->last_packet = context_.now;
   if (!check_freshness(*neighbour, *tlvs, multicast)) return;
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
-  observer_.on_tlvs(*neighbour, *tlvs, multicast);
+  if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
 }
 
 bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope) {

@@ -34,7 +34,7 @@ class Neighbours {
     virtual void on_up(const Neighbour& neighbour) = 0;
     virtual void on_down(const Neighbour& neighbour) = 0;
     virtual void on_cost_changed(const Neighbour& neighbour) = 0;
-    // The TLVs of one fresh packet. The neighbour may not be up.
+    // The TLVs of one fresh packet from a neighbour that is up.
     virtual void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) = 0;
   };
 

@@ -2,7 +2,7 @@
 
 #include <cassert>
 
-#include "babel/neighbours.hpp"
+#include "babel/prefix_routes.hpp"
 
 namespace tidemesh::babel {
 namespace {
@@ -19,22 +19,26 @@ Buffer message_chunk(Bytes message) {
 class Speaker::Parts final : public Neighbours::Observer {
  public:
   Parts(Context& context, Listener& listener, const Key& entropy)
-      : neighbours(context, *this, entropy), listener_(listener) {}
+      : neighbours(context, *this, entropy), routes(context, neighbours, listener), listener_(listener) {}
 
   void on_up(const Neighbour& neighbour) override {
+    routes.on_up(neighbour);
     if (neighbour.tidemesh) listener_.on_neighbour_up(neighbour.id, neighbour.link.id());
   }
 
   void on_down(const Neighbour& neighbour) override {
+    routes.on_down(neighbour);
     if (neighbour.tidemesh) listener_.on_neighbour_down(neighbour.id);
   }
 
   void on_cost_changed(const Neighbour& neighbour) override {
+    routes.on_cost_changed(neighbour);
     if (neighbour.tidemesh) listener_.on_cost_changed(neighbour.id);
   }
 
   void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) override {
-    if (!neighbour.up() || !neighbour.tidemesh) return;
+    routes.on_tlvs(neighbour, tlvs, multicast);
+    if (!neighbour.tidemesh) return;
     for (const Tlv& tlv : tlvs) {
       const auto* message = std::get_if<Message>(&tlv);
       if (message) listener_.on_message(neighbour.id, message->bytes, multicast);
@@ -42,6 +46,7 @@ class Speaker::Parts final : public Neighbours::Observer {
   }
 
   Neighbours neighbours;
+  PrefixRoutes routes;
 
  private:
   Listener& listener_;
@@ -62,15 +67,21 @@ void Speaker::on_packet(Time arrived, InterfaceId interface, const Ipv6& from, c
 
 void Speaker::on_keys_changed() { parts_->neighbours.on_settings_changed(); }
 
-void Speaker::drain() {}
+void Speaker::drain() { parts_->routes.drain(); }
 
-void Speaker::poll() { parts_->neighbours.poll(); }
+void Speaker::poll() {
+  parts_->neighbours.poll();
+  parts_->routes.poll();
+}
 
-Time Speaker::flush() { return parts_->neighbours.flush(); }
+Time Speaker::flush() {
+  const Time routes_due = parts_->routes.flush();
+  return std::min(routes_due, parts_->neighbours.flush());
+}
 
-void Speaker::announce(const Prefix&) {}
+void Speaker::announce(const Prefix& prefix) { parts_->routes.announce(prefix); }
 
-void Speaker::retract(const Prefix&) {}
+void Speaker::retract(const Prefix& prefix) { parts_->routes.retract(prefix); }
 
 void Speaker::send(NeighbourId neighbour, Bytes message) {
   parts_->neighbours.send(neighbour, message_chunk(message));
@@ -95,6 +106,6 @@ double Speaker::delivery(NeighbourId neighbour) const {
 
 std::vector<NeighbourView> Speaker::neighbours() const { return parts_->neighbours.views(); }
 
-std::vector<RouteView> Speaker::routes() const { return {}; }
+std::vector<RouteView> Speaker::routes() const { return parts_->routes.views(); }
 
 }  // namespace tidemesh::babel

@@ -1,0 +1,353 @@
+#include "babel/prefix_routes.hpp"
+
+#include <utility>
+
+namespace tidemesh::babel {
+namespace {
+
+using Installed = Destination::Installed;
+
+constexpr uint8_t kRequestHops = 255;
+// Time for an update that is already on its way to make a request needless.
+constexpr Duration kRequestDelay = 200ms;
+constexpr Duration kStarvedHostDelay = 20ms;
+constexpr Duration kFirstRetry = 150ms;
+constexpr Duration kDuplicateRequest = 100ms;
+constexpr Duration kSweepInterval = 4s;
+constexpr uint32_t kDrainPenalty = 16384;
+
+// Link costs are already smoothed, so a margin is all the hysteresis that selection needs.
+bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4 + than / 32 < than; }
+
+// RFC 8966 appendix C.
+bool martian(const Prefix& prefix) {
+  const uint8_t first = prefix.bytes[0];
+  if (prefix.v4) return (prefix.length >= 8 && (first == 0 || first == 127)) || first >= 224;
+  if (first == 0xff || (first == 0xfe && (prefix.bytes[1] & 0xc0) == 0x80)) return true;
+  return prefix.length >= 127 && Prefix::of(Ipv6{prefix.bytes}, 127).bytes == Ipv6{}.bytes;
+}
+
+}  // namespace
+
+PrefixRoutes::PrefixRoutes(Context& context, Neighbours& neighbours, Speaker::Listener& listener)
+    : context_(context), neighbours_(neighbours), listener_(listener), sweep_due_(context.now) {}
+
+void PrefixRoutes::on_up(const Neighbour& neighbour) {
+  const auto added =
+      advertisers_.try_emplace(neighbour.id, context_, table_, neighbour, batch_numbers_.at(neighbour.id),
+                               [this](Index i) { settle(i); });
+  added.first->second.offer_all();
+}
+
+void PrefixRoutes::on_down(const Neighbour& neighbour) {
+  advertisers_.at(neighbour.id).abandon();
+  advertisers_.erase(neighbour.id);
+  drop_routes_from(neighbour.id);
+}
+
+void PrefixRoutes::on_cost_changed(const Neighbour& neighbour) {
+  table_.for_each([&](Index index) {
+    if (table_[index].route_from(neighbour.id)) select(index);
+  });
+}
+
+void PrefixRoutes::drop_routes_from(NeighbourId neighbour) {
+  table_.for_each([&](Index index) {
+    std::erase_if(table_[index].routes, [&](const Route& route) { return route.neighbour == neighbour; });
+    select(index);
+  });
+}
+
+void PrefixRoutes::on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) {
+  // What a tidemesh router multicasts about routes is for its stock neighbours.
+  if (multicast && neighbour.tidemesh) return;
+  Advertiser& advertiser = advertisers_.at(neighbour.id);
+  bool admitted = !neighbour.tidemesh;
+  for (const Tlv& tlv : tlvs) {
+    if (const auto* update = std::get_if<Update>(&tlv)) {
+      if (admitted) on_update(neighbour, *update);
+    } else if (const auto* ack_request = std::get_if<AckRequest>(&tlv)) {
+      admitted = advertiser.admit(*ack_request);
+    } else if (const auto* ack = std::get_if<Ack>(&tlv)) {
+      advertiser.on_ack(*ack);
+    } else if (const auto* route_request = std::get_if<RouteRequest>(&tlv)) {
+      on_route_request(advertiser, *route_request);
+    } else if (const auto* seqno_request = std::get_if<SeqnoRequest>(&tlv)) {
+      on_seqno_request(neighbour.id, *seqno_request);
+    }
+  }
+}
+
+std::optional<RouteTable::Index> PrefixRoutes::find_or_add(const Prefix& prefix) {
+  const auto index = table_.find_or_add(prefix);
+  if (!index) context_.problem("babel_routes_full", "the route table is full, so new prefixes are ignored");
+  return index;
+}
+
+void PrefixRoutes::on_update(const Neighbour& neighbour, const Update& update) {
+  if (!update.prefix) return drop_routes_from(neighbour.id);
+  if (martian(*update.prefix)) return context_.count("babel_martians");
+  // A next hop that is not the sender is one whose link we know nothing about.
+  const bool usable = !update.distance.retraction() && update.origin != context_.id &&
+                      update.next_hop.value_or(neighbour.at.address) == neighbour.at.address;
+  const auto index = usable ? find_or_add(*update.prefix) : table_.find(*update.prefix);
+  if (!index) return;
+
+  Destination& destination = table_[*index];
+  Route* route = destination.route_from(neighbour.id);
+  const bool rival = usable && destination.local && (!route || route->origin != update.origin);
+  if (usable) {
+    if (!route) route = &destination.routes.emplace_back();
+    const Uptime hold = Duration(update.interval) * 7 / 2 / 1s + 1;
+    *route = {update.origin, update.distance, update.interval == kNoRefresh ? kForever : uptime() + hold,
+              neighbour.id};
+  } else if (route) {
+    destination.routes.erase(destination.routes.begin() + (route - destination.routes.data()));
+  }
+  select(*index);
+  if (rival) listener_.on_rival_origin(*update.prefix);
+}
+
+void PrefixRoutes::on_route_request(Advertiser& advertiser, const RouteRequest& request) {
+  if (!request.prefix) return advertiser.offer_all();
+  const auto index = table_.find(*request.prefix);
+  index ? advertiser.answer(*index) : advertiser.retract_unknown(*request.prefix);
+}
+
+// RFC 8966 §3.8.1.2.
+void PrefixRoutes::on_seqno_request(NeighbourId from, const SeqnoRequest& request) {
+  const auto index = table_.find(request.prefix);
+  if (!index || table_[*index].advertised.retraction()) return;
+  const Destination& destination = table_[*index];
+  if (destination.origin != request.origin || !newer(request.seqno, destination.advertised.seqno)) {
+    advertisers_.at(from).answer(*index);
+  } else if (destination.local) {
+    originate(*index, true);
+  } else if (request.hop_count > 1) {
+    forward(*index, from, request);
+  }
+}
+
+void PrefixRoutes::forward(Index index, NeighbourId from, SeqnoRequest request) {
+  Destination& destination = table_[index];
+  const bool recent = context_.now < destination.forwarded_at + kDuplicateRequest;
+  if (recent && !newer(request.seqno, destination.forwarded_seqno)) return;
+  const auto other = std::ranges::find_if(destination.routes, [&](const Route& route) {
+    return route.neighbour != from &&
+           (destination.next_hop == from || route.neighbour == destination.next_hop);
+  });
+  if (other == destination.routes.end()) return;
+  destination.forwarded_at = context_.now;
+  destination.forwarded_seqno = request.seqno;
+  --request.hop_count;
+  advertisers_.at(other->neighbour).request(request);
+}
+
+void PrefixRoutes::announce(const Prefix& prefix) {
+  const auto index = find_or_add(prefix);
+  if (!index || table_[*index].local) return;
+  Destination& destination = table_[*index];
+  destination.local = true;
+  if (destination.installed != Installed::nothing) context_.host.forwarding().forget_prefix(prefix);
+  destination.installed = Installed::nothing;
+  if (selecting_) originate(*index, true);
+}
+
+void PrefixRoutes::retract(const Prefix& prefix) {
+  const auto index = table_.find(prefix);
+  if (!index || !table_[*index].local) return;
+  table_[*index].local = false;
+  select(*index);
+}
+
+void PrefixRoutes::drain() {
+  draining_ = true;
+  select_all();
+}
+
+// Each prefix has a seqno of its own, so that a request for one phone does not flood all the others.
+void PrefixRoutes::originate(Index index, bool new_seqno) {
+  Destination& destination = table_[index];
+  const Source* own = destination.source_of(context_.id);
+  const uint16_t seqno = own ? own->feasibility.seqno + (new_seqno ? 1 : 0) : context_.random.next();
+  const bool penalised = draining_ && destination.prefix.length == 0;
+  advertise(index, context_.id, {seqno, static_cast<uint16_t>(penalised ? kDrainPenalty : 0)}, false);
+}
+
+void PrefixRoutes::select_all() {
+  table_.for_each([&](Index index) { select(index); });
+}
+
+void PrefixRoutes::select(Index index) {
+  if (!selecting_) return;
+  Destination& destination = table_[index];
+  if (destination.local) return originate(index, false);
+
+  const Route* route = choose(destination);
+  const bool routed = destination.installed == Installed::route;
+  const bool changed =
+      route ? !routed || destination.next_hop != route->neighbour : !destination.advertised.retraction();
+  if (changed) install(destination, route);
+  if (route) {
+    const uint32_t metric =
+        std::min<uint32_t>(metric_of(*route) + (draining_ ? kDrainPenalty : 0), kInfinity - 1);
+    advertise(index, route->origin, {route->distance.seqno, static_cast<uint16_t>(metric)}, changed);
+  } else {
+    advertise(index, {}, {}, changed);
+  }
+  plan_request(index);
+  settle(index);
+}
+
+uint32_t PrefixRoutes::metric_of(const Route& route) const {
+  return uint32_t{route.distance.metric} + neighbours_.find(route.neighbour)->cost;
+}
+
+const Route* PrefixRoutes::choose(Destination& destination) const {
+  const Route* best = nullptr;
+  const Route* current = nullptr;
+  for (const Route& route : destination.routes) {
+    // An unfeasible update does not dislodge the selected route while its origin stays the same
+    // (§3.5.3): the neighbour's feasibility distance is as low as when the route was chosen.
+    const bool selected = destination.installed == Installed::route &&
+                          destination.next_hop == route.neighbour && destination.origin == route.origin;
+    if (metric_of(route) >= kInfinity || !(selected || destination.is_feasible(route))) continue;
+    if (selected) current = &route;
+    if (!best || metric_of(route) < metric_of(*best)) best = &route;
+  }
+  return current && !clearly_less(metric_of(*best), metric_of(*current)) ? current : best;
+}
+
+void PrefixRoutes::install(Destination& destination, const Route* route) {
+  context_.count("babel_route_changes");
+  destination.installed = route ? Installed::route : Installed::unreachable;
+  destination.requests = 0;
+  if (route) destination.next_hop = route->neighbour;
+  context_.host.forwarding().route_prefix(
+      destination.prefix, route ? std::optional(neighbours_.find(route->neighbour)->at) : std::nullopt);
+}
+
+void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed) {
+  Destination& destination = table_[index];
+  const Distance old = destination.advertised;
+  if (old.retraction() && distance.retraction()) return;
+  const bool news = old.retraction() || distance.retraction() || origin != destination.origin ||
+                    distance.seqno != old.seqno;
+  const bool moved = clearly_less(distance.metric, old.metric) || clearly_less(old.metric, distance.metric);
+  if (!news && !moved && !next_hop_changed) return;
+  destination.advertise(origin, distance, context_.id, uptime());
+  const bool urgent = news || destination.prefix.length == 0;
+  for (auto& [id, advertiser] : advertisers_) advertiser.offer(index, urgent);
+}
+
+// A lost prefix stays unreachable until no neighbour can still be routing it through us (§3.5.4).
+void PrefixRoutes::settle(Index index) {
+  Destination& destination = table_[index];
+  if (destination.told != 0 || destination.dirty != 0 || destination.in_flight != 0) return;
+  if (destination.installed == Installed::unreachable && destination.routes.empty()) {
+    destination.installed = Installed::nothing;
+    context_.host.forwarding().forget_prefix(destination.prefix);
+  }
+  const bool needed = destination.local || destination.request_planned || !destination.routes.empty() ||
+                      !destination.sources.empty() || (destination.urgent | destination.bulk) != 0;
+  if (!needed) table_.erase(index);
+}
+
+// The route whose seqno should be raised: we have none, or ours or a clearly better one is unfeasible.
+const Route* PrefixRoutes::unfeasible_but_wanted(Destination& destination) const {
+  if (destination.local) return nullptr;
+  const Route* best = nullptr;
+  for (const Route& route : destination.routes) {
+    if (metric_of(route) >= kInfinity || destination.is_feasible(route)) continue;
+    if (!best || metric_of(route) < metric_of(*best)) best = &route;
+  }
+  if (!best || destination.installed != Installed::route) return best;
+  const Route* current = destination.route_from(destination.next_hop);
+  if (clearly_less(metric_of(*best), metric_of(*current))) return best;
+  return destination.is_feasible(*current) ? nullptr : current;
+}
+
+void PrefixRoutes::plan_request(Index index) {
+  Destination& destination = table_[index];
+  if (!unfeasible_but_wanted(destination)) {
+    destination.requests = 0;
+    return;
+  }
+  const bool starved = destination.installed != Installed::route;
+  if (starved && destination.requests == 0 && destination.prefix.length == 0) return send_request(index);
+  if (destination.request_planned) return;
+  destination.request_planned = true;
+  requests_.emplace(context_.now + (starved ? kStarvedHostDelay : kRequestDelay), index);
+}
+
+void PrefixRoutes::send_request(Index index) {
+  Destination& destination = table_[index];
+  const Route* route = unfeasible_but_wanted(destination);
+  if (!route) return;
+  // A route that is only behind needs the seqno that exists, and not a flood of a new one.
+  const uint16_t known = destination.source_of(route->origin)->feasibility.seqno;
+  const uint16_t seqno = known + (route->distance.seqno == known ? 1 : 0);
+  advertisers_.at(route->neighbour).request({destination.prefix, route->origin, seqno, kRequestHops});
+  context_.count("babel_seqno_requests");
+
+  // The first retries come quickly, since the whole reroute has a second.
+  const Duration retry = kFirstRetry * (1 << std::max(destination.requests - 1, 0));
+  destination.requests = std::min(destination.requests + 1, 6);
+  if (!std::exchange(destination.request_planned, true)) requests_.emplace(context_.now + retry, index);
+}
+
+void PrefixRoutes::poll() {
+  const Time now = context_.now;
+  if (!selecting_ && now >= neighbours_.retracting_until()) {
+    selecting_ = true;
+    select_all();
+  }
+  while (!requests_.empty() && requests_.top().first <= now) {
+    const Index index = requests_.top().second;
+    requests_.pop();
+    table_[index].request_planned = false;
+    send_request(index);
+  }
+  if (now >= sweep_due_) sweep();
+}
+
+void PrefixRoutes::sweep() {
+  sweep_due_ = context_.now + kSweepInterval;
+  const auto expired = [now = uptime()](const auto& entry) { return entry.expires < now; };
+  table_.for_each([&](Index index) {
+    Destination& destination = table_[index];
+    const auto old = std::remove_if(destination.sources.begin(), destination.sources.end(), expired);
+    const bool aged = old != destination.sources.end();
+    destination.sources.erase(old, destination.sources.end());
+    std::erase_if(destination.routes, expired) > 0 || aged ? select(index) : settle(index);
+  });
+}
+
+Time PrefixRoutes::flush() {
+  Time due = requests_.empty() ? kNever : requests_.top().first;
+  if (!selecting_) due = neighbours_.retracting_until();
+  for (auto& [id, advertiser] : advertisers_) {
+    Time next = advertiser.due();
+    for (; next <= context_.now; next = advertiser.due()) {
+      if (auto chunk = advertiser.take()) neighbours_.send(id, std::move(*chunk));
+    }
+    due = std::min(due, next);
+  }
+  return due;
+}
+
+std::vector<RouteView> PrefixRoutes::views() const {
+  std::vector<RouteView> views;
+  table_.for_each([&](Index index) {
+    const Destination& destination = table_[index];
+    if (!destination.local && destination.installed == Installed::nothing) return;
+    RouteView view{destination.prefix, destination.local ? context_.id : destination.origin,
+                   destination.advertised.seqno, destination.advertised.metric};
+    if (destination.installed == Installed::route) view.via = neighbours_.find(destination.next_hop)->at;
+    views.push_back(view);
+  });
+  std::ranges::sort(views, {}, &RouteView::prefix);
+  return views;
+}
+
+}  // namespace tidemesh::babel

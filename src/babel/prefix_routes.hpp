@@ -1,0 +1,66 @@
+#pragma once
+
+#include <queue>
+
+#include "babel/advertiser.hpp"
+
+namespace tidemesh::babel {
+
+// Babel's routing to prefixes (RFC 8966 §3.5 to §3.8): selection, the source table and seqno requests.
+class PrefixRoutes {
+ public:
+  PrefixRoutes(Context& context, Neighbours& neighbours, Speaker::Listener& listener);
+
+  void on_up(const Neighbour& neighbour);
+  void on_down(const Neighbour& neighbour);
+  void on_cost_changed(const Neighbour& neighbour);
+  void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
+
+  void announce(const Prefix& prefix);
+  void retract(const Prefix& prefix);
+  void drain();
+
+  void poll();
+  Time flush();
+  std::vector<RouteView> views() const;
+
+ private:
+  using Index = RouteTable::Index;
+
+  void on_update(const Neighbour& neighbour, const Update& update);
+  void on_route_request(Advertiser& advertiser, const RouteRequest& request);
+  void on_seqno_request(NeighbourId from, const SeqnoRequest& request);
+  void forward(Index index, NeighbourId from, SeqnoRequest request);
+  void drop_routes_from(NeighbourId neighbour);
+  std::optional<Index> find_or_add(const Prefix& prefix);
+
+  void select(Index index);
+  void select_all();
+  const Route* choose(Destination& destination) const;
+  uint32_t metric_of(const Route& route) const;
+  void install(Destination& destination, const Route* route);
+  void advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed);
+  void originate(Index index, bool new_seqno);
+  void settle(Index index);
+
+  const Route* unfeasible_but_wanted(Destination& destination) const;
+  void plan_request(Index index);
+  void send_request(Index index);
+  void sweep();
+  Uptime uptime() const { return (context_.now - context_.started) / 1s; }
+
+  Context& context_;
+  Neighbours& neighbours_;
+  Speaker::Listener& listener_;
+  RouteTable table_;
+  std::map<NeighbourId, Advertiser> advertisers_;
+  std::array<uint16_t, kMaxNeighbours> batch_numbers_{};
+  // Each destination is here once at most.
+  std::priority_queue<std::pair<Time, Index>, std::vector<std::pair<Time, Index>>, std::greater<>> requests_;
+  Time sweep_due_;
+  // False until the neighbours have had time to drop their routes through an earlier incarnation.
+  bool selecting_ = false;
+  bool draining_ = false;
+};
+
+}  // namespace tidemesh::babel
