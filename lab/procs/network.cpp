@@ -17,9 +17,10 @@ namespace tidemesh::lab::procs {
 namespace {
 
 // Slab memory for one entry, measured on x86-64 (docs/procs-engine.md).
-constexpr uint64_t kRouteBytes = 150;
-constexpr uint64_t kNexthopBytes = 1024;
-constexpr uint64_t kNeighbourBytes = 512;
+constexpr uint64_t kRoute4Bytes = 130;
+constexpr uint64_t kRoute6Bytes = 490;
+constexpr uint64_t kNexthopBytes = 600;
+constexpr uint64_t kNeighbourBytes = 460;
 
 constexpr int kLoopback = 1;
 
@@ -138,23 +139,22 @@ void Network::add_neighbour(int interface, const Prefix& host, Mac mac) {
          "add a neighbour");
 }
 
-uint64_t Network::table_bytes() {
-  return count(RTM_GETROUTE, sizeof(rtmsg)) * kRouteBytes +
-         count(RTM_GETNEXTHOP, sizeof(nhmsg)) * kNexthopBytes +
-         count(RTM_GETNEIGH, sizeof(ndmsg)) * kNeighbourBytes;
-}
-
-size_t Network::count(uint16_t type, size_t header_size) {
+template <typename Header>
+size_t Network::count(uint16_t type, const Header& header) {
   size_t entries = 0;
-  demand(ask(
-             type, NLM_F_DUMP, [&](nlmsghdr* message) { mnl_nlmsg_put_extra_header(message, header_size); },
-             [&](const nlmsghdr*) { ++entries; }),
-         "list the kernel's tables");
+  const auto fill = [&](nlmsghdr* message) { put_header(message, header); };
+  demand(ask(type, NLM_F_DUMP, fill, [&](const nlmsghdr*) { ++entries; }), "list the kernel's tables");
   return entries;
 }
 
+uint64_t Network::table_bytes() {
+  return count(RTM_GETROUTE, rtmsg{.rtm_family = AF_INET}) * kRoute4Bytes +
+         count(RTM_GETROUTE, rtmsg{.rtm_family = AF_INET6}) * kRoute6Bytes +
+         count(RTM_GETNEXTHOP, nhmsg{}) * kNexthopBytes + count(RTM_GETNEIGH, ndmsg{}) * kNeighbourBytes;
+}
+
 int Network::ask(uint16_t type, uint16_t flags, const std::function<void(nlmsghdr*)>& fill,
-                 std::function<void(const nlmsghdr*)> take) {
+                 const std::function<void(const nlmsghdr*)>& take) {
   alignas(nlmsghdr) std::array<char, 32768> buffer;
   nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
   request->nlmsg_type = type;

@@ -45,8 +45,9 @@ class Network {
  private:
   // Sends one request, which `fill` completes, and passes each answer to `take`. Gives 0 or an errno.
   int ask(uint16_t type, uint16_t flags, const std::function<void(nlmsghdr*)>& fill,
-          std::function<void(const nlmsghdr*)> take = {});
-  size_t count(uint16_t type, size_t header_size);
+          const std::function<void(const nlmsghdr*)>& take = {});
+  template <typename Header>
+  size_t count(uint16_t type, const Header& header);
 
   Fd namespace_;
   std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> netlink_{nullptr, mnl_socket_close};
