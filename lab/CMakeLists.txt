@@ -9,3 +9,13 @@ target_include_directories(tidemesh_lab PUBLIC .)
 target_link_libraries(tidemesh_lab PUBLIC tidemesh_core nlohmann_json::nlohmann_json CLI11::CLI11 Threads::Threads)
 pkg_check_modules(MNL REQUIRED IMPORTED_TARGET libmnl)
 target_link_libraries(tidemesh_lab PUBLIC PkgConfig::MNL)
+
+# The procs engine embeds this library, and preloads it into daemons whose wall clock is to be wrong.
+add_library(wall_clock MODULE procs/preload/wall_clock.cpp)
+target_include_directories(wall_clock PRIVATE . ../src)
+target_compile_options(wall_clock PRIVATE -fno-sanitize=all)
+target_link_options(wall_clock PRIVATE -fno-sanitize=all -s)
+add_dependencies(tidemesh_lab wall_clock)
+set(WALL_CLOCK_LIBRARY ${CMAKE_CURRENT_BINARY_DIR}/libwall_clock.so)
+set_source_files_properties(procs/wall_clock.cpp PROPERTIES
+  OBJECT_DEPENDS ${WALL_CLOCK_LIBRARY} COMPILE_DEFINITIONS WALL_CLOCK_LIBRARY="${WALL_CLOCK_LIBRARY}")

@@ -16,6 +16,7 @@ inline constexpr const char* kWireName = "wan0";
 struct Site {
   RouterIndex router = 0;
   bool uplink = false;
+  bool wrong_clock = false;  // at some time
   Settings settings;
   fs::path folder;
 

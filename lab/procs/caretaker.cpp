@@ -20,6 +20,7 @@ Caretaker::Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<D
       daemon_(std::move(daemon)),
       listener_(std::move(listener)),
       flash_(site.state()),
+      clock_(site.wrong_clock ? std::optional<WallClock>(site.folder) : std::nullopt),
       doorbell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
       thread_(&Caretaker::run, this) {}
 
@@ -126,6 +127,8 @@ void Caretaker::carry_out(const Step& step) {
       return;
     case Verb::disk:
       return flash_.set_condition(step.disk);
+    case Verb::clock:
+      return clock_.value().set_offset(step.offset);
     default:
       return;
   }
@@ -140,6 +143,7 @@ void Caretaker::start(Disk disk) {
   flash_.prepare(disk, uint64_t{site_.router} << 32 | boots_);
   Command command = daemon_->prepare(*board_);
   command.log = site_.log();
+  if (clock_) clock_->impose_on(command);
   in_new_thread([&] {
     board_->network.enter();
     syncs_ = intercept_syncs();

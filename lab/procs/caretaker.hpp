@@ -5,6 +5,7 @@
 #include "procs/daemon.hpp"
 #include "procs/flash.hpp"
 #include "procs/mailbox.hpp"
+#include "procs/wall_clock.hpp"
 
 namespace tidemesh::lab::procs {
 
@@ -60,6 +61,7 @@ class Caretaker {
   std::unique_ptr<Daemon> daemon_;
   Listener listener_;
   Flash flash_;
+  std::optional<WallClock> clock_;
   Mailbox chores_;
   Fd doorbell_;
 

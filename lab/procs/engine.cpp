@@ -2,6 +2,7 @@
 #include <sched.h>
 
 #include <deque>
+#include <set>
 
 #include "procs/caretaker.hpp"
 #include "procs/carrier.hpp"
@@ -29,11 +30,16 @@ class ProcsEngine : public Engine {
       : scenario_(scenario),
         world_(scenario, options, choose_shards(scenario, options), *this),
         unfinished_(scenario.routers.size()) {
+    std::set<RouterIndex> wrong_clocks;
+    for (const Step& step : scenario.steps) {
+      if (step.verb == Verb::clock) wrong_clocks.insert(step.routers.begin(), step.routers.end());
+    }
     if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
     for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
       Post& post = posts_.emplace_back();
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
+                   .wrong_clock = wrong_clocks.contains(router),
                    .settings = settings_of(scenario, options, router),
                    .folder = fs::path(Sandbox::kRoot) / std::to_string(scenario.routers[router].id)};
       post.caretaker.emplace(post.site, sandbox_,

@@ -152,9 +152,7 @@ uint64_t Process::bpf_bytes() const {
 Sandbox::Sandbox() {
   must(unshare(CLONE_NEWNS), "make a mount namespace");
   must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make the lab's mounts private");
-  for (const char* folder : {kRoot, "/dev/shm"}) {
-    must(mount("tidemesh-lab", folder, "tmpfs", MS_NOSUID | MS_NODEV, "mode=755"), folder);
-  }
+  must(mount("tidemesh-lab", kRoot, "tmpfs", MS_NOSUID | MS_NODEV, "mode=755"), "mount a private /run");
   std::array<int, 2> ends{};
   must(pipe2(ends.data(), O_CLOEXEC), "open a pipe");
   const Fd far_end(ends[0]);

@@ -59,7 +59,7 @@ class Process {
 
 // Keeps a run apart from the machine, in such a way that the kernel cleans up however the lab ends.
 //
-// The thread that makes it, and the threads that this starts later, see an empty /run and /dev/shm of
+// The thread that makes it, and the threads that this starts later, see an empty /run of
 // their own. Children go in a PID namespace whose first process waits for the end of a pipe from the lab.
 class Sandbox {
  public:

@@ -1,0 +1,93 @@
+// Preloaded into a daemon to set its wall clock wrong, which no Linux namespace can do. Unlike libfaketime it
+// also shifts the kernel's timestamps on packets, as a wrong clock does.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <cstring>
+#include <ctime>
+
+#include "procs/wall_clock.hpp"
+
+namespace {
+
+using tidemesh::lab::procs::ClockError;
+constexpr int64_t kBillion = 1'000'000'000;
+
+const ClockError& clock_error() {
+  static const ClockError* const error = [] {
+    const char* path = getenv(ClockError::kVariable);
+    const int file = path != nullptr ? open(path, O_RDONLY | O_CLOEXEC) : -1;
+    void* shared = mmap(nullptr, sizeof(ClockError), PROT_READ, MAP_SHARED, file, 0);
+    if (shared == MAP_FAILED) abort();
+    close(file);
+    return static_cast<const ClockError*>(shared);
+  }();
+  return *error;
+}
+
+void shift(timespec& time) {
+  const int64_t truth = time.tv_sec * kBillion + time.tv_nsec;
+  const ClockError& error = clock_error();
+  const int64_t shown = truth + (truth >= error.since_ns ? error.offset_ns : error.earlier_offset_ns);
+  // The kernel's clock cannot be set before 1970 either.
+  time = shown < 0 ? timespec{} : timespec{.tv_sec = shown / kBillion, .tv_nsec = shown % kBillion};
+}
+
+void shift_stamps(msghdr& message) {
+  for (cmsghdr* part = CMSG_FIRSTHDR(&message); part != nullptr; part = CMSG_NXTHDR(&message, part)) {
+    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_TIMESTAMPNS) continue;
+    timespec stamp{};
+    memcpy(&stamp, CMSG_DATA(part), sizeof stamp);
+    shift(stamp);
+    memcpy(CMSG_DATA(part), &stamp, sizeof stamp);
+  }
+}
+
+template <auto function>
+auto original(const char* name) {
+  static const auto found = reinterpret_cast<decltype(function)>(dlsym(RTLD_NEXT, name));
+  return found;
+}
+
+}  // namespace
+
+extern "C" {
+
+int clock_gettime(clockid_t clock, timespec* time) {
+  const int result = original<clock_gettime>("clock_gettime")(clock, time);
+  if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) shift(*time);
+  return result;
+}
+
+int gettimeofday(timeval* time, void* /*zone*/) {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  TIMESPEC_TO_TIMEVAL(time, &now);
+  return 0;
+}
+
+time_t time(time_t* copy) {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (copy != nullptr) *copy = now.tv_sec;
+  return now.tv_sec;
+}
+
+ssize_t recvmsg(int socket, msghdr* message, int flags) {
+  const ssize_t size = original<recvmsg>("recvmsg")(socket, message, flags);
+  if (size >= 0) shift_stamps(*message);
+  return size;
+}
+
+int recvmmsg(int socket, mmsghdr* messages, unsigned capacity, int flags, timespec* timeout) {
+  const int count = original<recvmmsg>("recvmmsg")(socket, messages, capacity, flags, timeout);
+  for (int i = 0; i < count; ++i) shift_stamps(messages[i].msg_hdr);
+  return count;
+}
+
+}  // extern "C"
