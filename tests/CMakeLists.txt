@@ -1,4 +1,5 @@
 find_package(GTest REQUIRED)
+include(GoogleTest)
 
 # One program for each folder of unit tests.
 file(GLOB SUITES CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
@@ -14,5 +15,6 @@ foreach(suite ${SUITES})
   if(suite MATCHES "^lab")
     target_link_libraries(test_${suite} PRIVATE tidemesh_lab)
   endif()
-  add_test(NAME unit.${suite} COMMAND test_${suite})
+  gtest_discover_tests(test_${suite} TEST_PREFIX unit.${suite}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    NO_PRETTY_VALUES)
 endforeach()

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 from typing import Any
 
-from .node import Node, Process
+from .node import Argument, Node, Process
 from .waiting import wait_for
 
 SOURCE = Path(__file__).resolve().parents[3]
@@ -21,6 +21,7 @@ KEY = "00112233445566778899aabbccddeeff" * 2
 class Router(Node):
     def __init__(self, name: str, folder: Path) -> None:
         super().__init__(name, folder)
+        self.program: list[Argument] = [BUILD / "tidemeshd"]
         self.mesh: list[str] = []
         # The configuration file's keys. One set to None is left out.
         self.settings: dict[str, object] = {
@@ -45,7 +46,7 @@ class Router(Node):
 
     def start(self, **settings: object) -> None:
         """Returns at once; see wait_ready."""
-        self._daemon = self.spawn("tidemeshd", BUILD / "tidemeshd", "--config", self.configure(**settings))
+        self._daemon = self.spawn("tidemeshd", *self.program, "--config", self.configure(**settings))
 
     def wait_ready(self) -> None:
         def ready() -> bool:
