@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/random.hpp"
+#include "base/timer.hpp"
 #include "core/host.hpp"
 #include "core/settings.hpp"
 
@@ -16,6 +17,10 @@ using Counters = std::map<std::string_view, uint64_t>;
 struct Context {
   Context(Settings chosen, Host& shell, RouterId self, uint64_t seed, Time start)
       : settings(std::move(chosen)), host(shell), id(self), random(seed), started(start), now(start) {}
+
+  void after(Timer& timer, Duration delay, std::function<void()> action) {
+    timer.set(timers, now + delay, std::move(action));
+  }
 
   // `name` must be a string literal.
   void count(std::string_view name, uint64_t amount = 1) { counters[name] += amount; }
@@ -36,6 +41,7 @@ struct Context {
   const Time started;
   Time now;
   Counters counters;
+  Timers timers;
 
  private:
   std::map<std::string_view, Time> last_told_;

@@ -1,0 +1,206 @@
+#include "core/parts.hpp"
+
+namespace tidemesh {
+namespace {
+
+using table::Claim;
+
+// A router that is called this late has been paused, and may have missed anything.
+constexpr Duration kPause = 700ms;
+
+RouterId new_id(const Boot& boot) {
+  return {boot.hardware.number() << 40 | Reader(boot.entropy).number(5) | 1};
+}
+
+// Babel keeps the rest of the entropy to itself, for its nonces.
+uint64_t seed_of(const Boot& boot) { return Reader(Bytes(boot.entropy).subspan(5)).u64(); }
+
+EventKind event_for(const Claim& record) {
+  if (record.state == Claim::State::revoked) return EventKind::revoked;
+  return record.ended() ? EventKind::released : EventKind::lease;
+}
+
+}  // namespace
+
+Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
+    : context(std::move(settings), host, new_id(boot), seed_of(boot), now),
+      speaker(context, *this, boot.entropy),
+      mesh(context, speaker, *this),
+      server(context, *this),
+      table(
+          context, [this](Anchor anchor) { return mesh.id_of(anchor); }, *this),
+      flood(context, table, mesh, [this](table::LogId log, bool small) { catch_up.on_behind(log, small); }),
+      catch_up(context, table, flood, mesh),
+      readiness(context, flood, catch_up),
+      audit(context, table, flood, readiness, mesh),
+      store(context, boot.disk),
+      allocator(context, table, mesh),
+      quorum(context, table, readiness, mesh),
+      witness(context, table, audit, store, mesh),
+      conflicts(context, table, readiness, quorum, mesh),
+      granter(context, table, readiness, {allocator, quorum, store, witness, conflicts}, server,
+              [this](Mac phone, Ipv4 address) { presence.on_granted(phone, address); }),
+      routes(context, table, flood, mesh, speaker),
+      handover(context, table, routes, mesh,
+               [this](Ipv4 address, table::Stamp version) { presence.on_displaced(address, version); }),
+      clones(context, table, mesh, server, [this](Mac phone) { presence.suspect(phone, 0s); }),
+      presence(context, table, readiness, mesh, {routes, handover, clones, allocator, conflicts}, server),
+      due_(now) {}
+
+Router::Parts& Router::Parts::at(Time now) {
+  context.now = now;
+  if (now > due_ + kPause) {
+    context.count("pauses");
+    readiness.on_paused();
+    due_ = now;
+  }
+  return *this;
+}
+
+void Router::Parts::advance_readiness() {
+  switch (readiness.advance()) {
+    case table::Readiness::Step::none:
+      return;
+    case table::Readiness::Step::caught_up:
+      for (const Claim& record : store.recall()) {
+        table.clock().observe(record.renewed);
+        if (record.until > context.now && !table.claims().covers(record)) table.publish(record);
+      }
+      return presence.on_caught_up();
+    case table::Readiness::Step::ready:
+      presence.on_caught_up();
+      return context.host.report({.kind = EventKind::ready});
+  }
+}
+
+// The order is from what makes news to what sends it, so that one call does both.
+Time Router::Parts::poll() {
+  speaker.poll();
+  advance_readiness();
+  Time next = std::min({table.poll(), audit.poll(), server.poll()});
+  context.timers.run(context.now);
+  next = std::min(next, mesh.poll());
+  routes.poll();
+  next = std::min(next, catch_up.poll());
+  return due_ = std::min({next, speaker.flush(), context.timers.next(), readiness.next()});
+}
+
+void Router::Parts::on_neighbour_up(NeighbourId neighbour, RouterId id) {
+  witness.on_neighbour_up();
+  mesh.on_neighbour_up(neighbour, id);
+}
+
+void Router::Parts::on_neighbour_down(NeighbourId neighbour) {
+  witness.on_neighbour_down();
+  mesh.on_neighbour_down(neighbour);
+}
+
+void Router::Parts::on_rival_origin(const Prefix& prefix) {
+  if (prefix.v4 && prefix.length == 32) presence.on_rival_route(prefix.ipv4());
+}
+
+void Router::Parts::on_session_closed(NeighbourId neighbour) {
+  flood.on_session_closed(neighbour);
+  catch_up.on_session_closed(neighbour);
+}
+
+void Router::Parts::on_next_hop_changed(Anchor anchor) {
+  routes.on_next_hop_changed(anchor);
+  flood.on_next_hop_changed(anchor);
+}
+
+void Router::Parts::on_forgotten(Anchor anchor) {
+  table.forget(anchor);
+  flood.forget(anchor);
+}
+
+void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
+  switch (static_cast<Topic>(in.u8())) {
+    case Topic::pull:
+      return catch_up.on_pull(neighbour, in);
+    case Topic::pulled:
+      return catch_up.on_pulled(neighbour, in);
+    case Topic::digest:
+      return audit.on_digest(neighbour, in);
+    case Topic::suspects:
+      return audit.on_suspects(in);
+    case Topic::handover:
+      return handover.on_handover(neighbour, in);
+    case Topic::ask_installed:
+      return handover.on_ask_installed(neighbour, in);
+    default:
+      return context.count("unknown_messages");
+  }
+}
+
+void Router::Parts::on_routed(RouterId from, Reader& in) {
+  switch (static_cast<Topic>(in.u8())) {
+    case Topic::handed_over:
+      return handover.on_handed_over(in);
+    case Topic::outdated:
+      return handover.on_outdated(in);
+    case Topic::confirm:
+      return quorum.on_confirm(from, in);
+    case Topic::confirmed:
+      return quorum.on_confirmed(from, in);
+    case Topic::keep:
+      return witness.on_keep(from, in);
+    case Topic::kept:
+      return witness.on_kept(in);
+    case Topic::ask_present:
+      return clones.on_ask_present(from, in);
+    case Topic::present:
+      return clones.on_present(from, in);
+    default:
+      return context.count("unknown_messages");
+  }
+}
+
+void Router::Parts::on_claim_merged(const Claim& record) {
+  context.host.report({.kind = event_for(record),
+                       .address = record.address,
+                       .phone = record.phone,
+                       .version = record.renewed,
+                       .firm = record.firm()});
+  if (record.recalled) readiness.on_recalled_claim();
+  if (record.ended()) store.note(record);
+  conflicts.on_claims_changed(record.address);
+  presence.on_claims_changed(record);
+}
+
+void Router::Parts::on_claim_freed(const Claim& record) {
+  if (record.ended() || table.standing(record.phone, record.address).own) return;
+  context.host.report({.kind = EventKind::expired, .address = record.address, .phone = record.phone});
+  presence.on_claims_changed(record);
+}
+
+void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Location after) {
+  const bool ours = after.known() && after.anchor == kSelf;
+  if (before.known() && before.anchor == kSelf && !ours) presence.on_displaced(address, after.version);
+  routes.on_moved(address, after);
+  if (!after.known()) return;
+  // No old router is turning packets toward the new one, so the phone is cut off until all have heard.
+  if (before.known() && before.anchor != kSelf && !mesh.next_hop(before.anchor) &&
+      table.clock().since(after.version) < 3s) {
+    flood.hurry();
+  }
+  context.host.report({.kind = EventKind::location,
+                       .address = address,
+                       .router = mesh.id_of(after.anchor),
+                       .version = after.version});
+}
+
+std::optional<Mac> Router::Parts::holder(Ipv4 address) const {
+  const auto claim = table::holder(table.claims().at(address), context.now);
+  return claim ? std::optional(claim->phone) : std::nullopt;
+}
+
+std::optional<access::Server::Authority::Held> Router::Parts::hosted(Mac phone) const {
+  const auto address = presence.address_hosted(phone);
+  const auto claim = address ? table.standing(phone, *address).own : std::nullopt;
+  if (!claim) return std::nullopt;
+  const Duration left = claim->until - table::kRest - table::kMargin - context.now;
+  return Held{*address, std::max(0s, std::chrono::floor<Seconds>(left))};
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "core/router.hpp"
+#include "leasing/granter.hpp"
+#include "roaming/presence.hpp"
+
+namespace tidemesh {
+
+// Owns the parts of a router and passes word between them. It decides as little as it can.
+class Router::Parts final : babel::Speaker::Listener,
+                            mesh::Mesh::Listener,
+                            table::Table::Observer,
+                            access::Server::Authority {
+ public:
+  Parts(Settings settings, Host& host, const Boot& boot, Time now);
+
+  // Every input begins with this.
+  Parts& at(Time now);
+  Time poll();
+
+  Context context;
+  babel::Speaker speaker;
+  mesh::Mesh mesh;
+  access::Server server;
+
+  table::Table table;
+  table::Flood flood;
+  table::CatchUp catch_up;
+  table::Readiness readiness;
+  table::Audit audit;
+
+  leasing::Store store;
+  leasing::Allocator allocator;
+  leasing::Quorum quorum;
+  leasing::Witness witness;
+  leasing::Conflicts conflicts;
+  leasing::Granter granter;
+
+  roaming::HostRoutes routes;
+  roaming::Handover handover;
+  roaming::Clones clones;
+  roaming::Presence presence;
+
+ private:
+  using NeighbourId = babel::NeighbourId;
+
+  void on_neighbour_up(NeighbourId neighbour, RouterId id) override;
+  void on_neighbour_down(NeighbourId neighbour) override;
+  void on_cost_changed(NeighbourId neighbour) override { mesh.on_cost_changed(neighbour); }
+  void on_message(NeighbourId neighbour, Bytes bytes, bool multicast) override {
+    mesh.on_message(neighbour, bytes, multicast);
+  }
+  void on_rival_origin(const Prefix& prefix) override;
+
+  void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
+  void on_session_synced(NeighbourId neighbour) override { flood.on_session_synced(neighbour); }
+  void on_session_closed(NeighbourId neighbour) override;
+  void write_row(Anchor anchor, Writer& out) override { flood.write_row(anchor, out); }
+  void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) override {
+    flood.read_row(neighbour, anchor, in);
+  }
+  News news() const override { return flood.news(); }
+  void write_batch(Writer& out, size_t room, size_t /*bulk_room*/) override { flood.write_batch(out, room); }
+  void read_batch(NeighbourId neighbour, Reader& in) override { flood.read_batch(neighbour, in); }
+  bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
+    return routes.up_to_date(neighbour, anchor);
+  }
+  void on_next_hop_changed(Anchor anchor) override;
+  void on_direct(NeighbourId neighbour, Reader& in) override;
+  void on_routed(RouterId from, Reader& in) override;
+  bool in_use(Anchor anchor) const override { return table.has_records(anchor) || routes.in_use(anchor); }
+  void on_forgotten(Anchor anchor) override;
+
+  void on_claim_merged(const table::Claim& record) override;
+  void on_claim_freed(const table::Claim& record) override;
+  void on_moved(Ipv4 address, table::Location before, table::Location after) override;
+  void on_outdated(const table::Move& move, table::Location winner) override {
+    handover.on_outdated(move, winner);
+  }
+  void on_published(table::Lane lane) override { flood.on_published(lane); }
+
+  void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived) override {
+    presence.on_sighting(phone, address, how, arrived);
+  }
+  std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish) override {
+    return granter.offer(phone, wish);
+  }
+  void request(const access::LeaseRequest& request) override { granter.request(request); }
+  void release(Mac phone, Ipv4 address) override { granter.release(phone, address); }
+  void decline(Mac phone, Ipv4 address) override { granter.decline(phone, address); }
+  bool barred(Mac phone, Ipv4 address) const override { return table.standing(phone, address).barred(); }
+  std::optional<Mac> holder(Ipv4 address) const override;
+  std::optional<Held> hosted(Mac phone) const override;
+
+  void advance_readiness();
+
+  Time due_;
+};
+
+}  // namespace tidemesh

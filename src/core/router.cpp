@@ -1,0 +1,134 @@
+#include "core/router.hpp"
+
+#include <utility>
+
+#include "core/parts.hpp"
+#include "table/lease_views.hpp"
+
+namespace tidemesh {
+
+Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
+    : parts_(std::make_unique<Parts>(std::move(settings), host, boot, now)) {}
+
+Router::~Router() = default;
+
+void Router::on_interface(Time now, InterfaceId interface, const std::optional<Ipv6>& address) {
+  parts_->at(now).speaker.on_interface(interface, address);
+}
+
+void Router::on_mesh_packet(Time now, Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to,
+                            Bytes packet) {
+  parts_->at(now).speaker.on_packet(arrived, interface, from, to, packet);
+}
+
+void Router::on_access_frame(Time now, Time arrived, Bytes frame) {
+  parts_->at(now).server.on_frame(arrived, frame);
+}
+
+void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
+  parts_->at(now).presence.on_station(phone, event, arrived);
+}
+
+void Router::on_saved(Time now, std::string_view error) { parts_->at(now).store.on_saved(error); }
+
+void Router::on_uplink(Time now, bool working) {
+  Parts& parts = parts_->at(now);
+  for (const bool v4 : {true, false}) {
+    if (!v4 && !parts.context.settings.pool.ipv6) continue;
+    if (working) {
+      parts.speaker.announce({.v4 = v4});
+    } else {
+      parts.speaker.retract({.v4 = v4});
+    }
+  }
+}
+
+void Router::reconfigure(Time now, const Settings& settings) {
+  Parts& parts = parts_->at(now);
+  const Settings old = std::exchange(parts.context.settings, settings);
+  parts.context.settings.pool = old.pool;
+  parts.context.settings.routes = old.routes;
+  parts.speaker.on_keys_changed();
+}
+
+void Router::drain(Time now) {
+  Parts& parts = parts_->at(now);
+  parts.readiness.drain();
+  parts.mesh.drain();
+  parts.speaker.drain();
+}
+
+Time Router::poll(Time now) { return parts_->at(now).poll(); }
+
+StatusView Router::status() const {
+  const Parts& parts = *parts_;
+  const Context& context = parts.context;
+  std::vector<bool> leased(context.settings.pool.size());
+  size_t leases = 0;
+  parts.table.claims().for_each([&](const table::Claim& record) {
+    auto counted = leased[context.settings.pool.index(record.address)];
+    if (!record.live(context.now) || counted) return;
+    counted = true;
+    ++leases;
+  });
+  return {.id = context.id,
+          .uptime = context.now - context.started,
+          .ready = parts.readiness.ready(),
+          .routers = parts.mesh.reachable(),
+          .neighbours = static_cast<size_t>(std::ranges::count(neighbours(), true, &NeighbourView::up)),
+          .leases = leases,
+          .phones = parts.presence.hosted(),
+          .conflicts = static_cast<size_t>(std::ranges::count(conflicts(), false, &ConflictView::settled)),
+          .behind = parts.catch_up.behind(),
+          .disk_error = parts.store.error(),
+          .counters = context.counters};
+}
+
+std::vector<NeighbourView> Router::neighbours() const { return parts_->speaker.neighbours(); }
+
+std::vector<RouteView> Router::routes() const {
+  std::vector<RouteView> views = parts_->speaker.routes();
+  std::ranges::copy(parts_->mesh.routes(), std::back_inserter(views));
+  return views;
+}
+
+std::vector<ConflictView> Router::conflicts() const {
+  std::vector<ConflictView> views = parts_->conflicts.view();
+  std::ranges::copy(parts_->clones.view(), std::back_inserter(views));
+  return views;
+}
+
+std::vector<LeaseView> Router::leases(Ipv4 first, uint32_t count) const {
+  const Parts& parts = *parts_;
+  const Pool& pool = parts.context.settings.pool;
+  const uint64_t begin = std::max(first, pool.at(0)).value;
+  const uint64_t end = std::min(uint64_t{first.value} + count, uint64_t{pool.at(0).value} + pool.size());
+  std::vector<Ipv4> addresses;
+  if (begin + parts.table.claims().size() < end) {
+    parts.table.claims().for_each([&](const table::Claim& record) {
+      if (record.address.value >= begin && record.address.value < end) addresses.push_back(record.address);
+    });
+    std::ranges::sort(addresses);
+    addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
+  } else {
+    for (uint64_t value = begin; value < end; ++value) addresses.push_back({static_cast<uint32_t>(value)});
+  }
+  std::vector<LeaseView> views;
+  for (const Ipv4 address : addresses) {
+    add_lease_views(parts.context, parts.table, parts.mesh, parts.speaker, address, views);
+  }
+  return views;
+}
+
+std::vector<LeaseView> Router::leases(Mac phone) const {
+  std::vector<LeaseView> views;
+  for (const table::Claim& record : parts_->table.claims().of(phone)) {
+    if (std::ranges::count(views, record.address, &LeaseView::address) > 0) continue;
+    std::ranges::copy_if(leases(record.address, 1), std::back_inserter(views),
+                         [&](const LeaseView& view) { return view.phone == phone; });
+  }
+  std::ranges::sort(views, {}, &LeaseView::address);
+  return views;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/bytes.hpp"
+
+namespace tidemesh {
+
+// The first byte of a message between routers. docs/table.md lists the formats.
+enum class Topic : uint8_t {
+  // To a neighbour.
+  pull = 1,
+  pulled,
+  digest,
+  suspects,
+  handover,
+  ask_installed,
+  // To any router.
+  handed_over = 32,
+  outdated,
+  confirm,
+  confirmed,
+  keep,
+  kept,
+  ask_present,
+  present,
+};
+
+inline Writer message(Topic topic) {
+  Writer out;
+  out.u8(static_cast<uint8_t>(topic));
+  return out;
+}
+
+}  // namespace tidemesh

@@ -1,0 +1,141 @@
+#include "leasing/allocator.hpp"
+
+#include <fmt/format.h>
+
+namespace tidemesh::leasing {
+namespace {
+
+using table::Claim;
+
+constexpr size_t kMaxReserved = 4096;
+constexpr Duration kReservation = 5s;
+
+constexpr size_t kMaxTiedUpByPhone = 8;
+constexpr size_t kMaxRecordsOfPhone = 64;
+
+constexpr uint32_t kMaxArcSearch = 1024;
+constexpr uint32_t kRandomTries = 64;
+constexpr Duration kArcLife = 1s;
+// Searching a whole pool is slow, so a failure is believed for this long.
+constexpr Duration kFullLife = 500ms;
+
+}  // namespace
+
+Allocator::Allocator(Context& context, const table::Table& table, const mesh::Mesh& mesh)
+    : context_(context), table_(table), mesh_(mesh), arc_stale_(context.now), full_until_(context.now) {}
+
+void Allocator::set_aside(Mac phone, Ipv4 address) {
+  std::erase_if(reserved_, [&](const auto& entry) {
+    return entry.second.until <= context_.now || (entry.second.phone == phone && phone != Mac{});
+  });
+  if (reserved_.size() < kMaxReserved) reserved_[address] = {phone, context_.now + kReservation};
+}
+
+bool Allocator::set_aside_for_other(Mac phone, Ipv4 address) const {
+  const auto found = reserved_.find(address);
+  return found != reserved_.end() && found->second.phone != phone && found->second.until > context_.now;
+}
+
+bool Allocator::may_claim_another(Mac phone) const {
+  const table::ClaimList records = table_.claims().of(phone);
+  std::vector<Ipv4> tied_up;
+  for (const Claim& record : records) {
+    const bool ties_up = record.live(context_.now) || record.state == Claim::State::declined;
+    if (ties_up && std::ranges::count(tied_up, record.address) == 0) tied_up.push_back(record.address);
+  }
+  return tied_up.size() < kMaxTiedUpByPhone && records.size() < kMaxRecordsOfPhone &&
+         table_.claims().size() < table::Claims::kMaxRecords / 2;
+}
+
+bool Allocator::resting(Mac phone, Ipv4 address) const {
+  return std::ranges::any_of(table_.claims().at(address), [&](const Claim& record) {
+    if (record.until <= context_.now || record.live(context_.now)) return false;
+    if (record.state == Claim::State::declined) return true;
+    return record.phone != phone && (!record.ended() || table_.clock().since(record.renewed) < table::kRest);
+  });
+}
+
+bool Allocator::available(Mac phone, Ipv4 address) const {
+  if (!context_.settings.pool.leasable(address)) return false;
+  const table::Standing standing = table_.standing(phone, address);
+  if (standing.rival || standing.barred()) return false;
+  // A location that has come before its lease shows that the address is in use.
+  const table::Location location = table_.location(address);
+  const bool awaited = location.known() && table_.age(location) < 3s && table_.claims().at(address).empty();
+  return !awaited && !set_aside_for_other(phone, address) && !resting(phone, address);
+}
+
+// An address that was given up is left for its last holder while there are others.
+bool Allocator::unused(Mac phone, Ipv4 address) const {
+  return table_.claims().at(address).empty() && available(phone, address);
+}
+
+std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) const {
+  std::optional<Claim> best;
+  const auto preference = [&](const Claim& c) {
+    return std::tuple(c.live(context_.now), c.address == wish, c.renewed);
+  };
+  for (const Claim& record : table_.claims().of(phone)) {
+    const table::Standing standing = table_.standing(phone, record.address);
+    const bool kept =
+        standing.own ? standing.holds() || !standing.contested() : available(phone, record.address);
+    if (kept && (!best || preference(record) > preference(*best))) best = record;
+  }
+  if (best) return best->address;
+  for (const auto& [address, reservation] : reserved_) {
+    if (reservation.phone == phone && reservation.until > context_.now && available(phone, address))
+      return address;
+  }
+  return std::nullopt;
+}
+
+Allocator::Arc Allocator::own_arc() {
+  if (context_.now < arc_stale_) return arc_;
+  const uint32_t size = context_.settings.pool.size();
+  const auto point = [&](RouterId id) { return static_cast<uint32_t>(mix(id.value) % size); };
+  arc_ = {point(context_.id), size};
+  for (const RouterId id : mesh_.known()) {
+    if (id != context_.id) arc_.size = std::min(arc_.size, (point(id) - arc_.first) % size);
+  }
+  arc_stale_ = context_.now + kArcLife;
+  return arc_;
+}
+
+std::optional<Ipv4> Allocator::free_address(Mac phone) {
+  const Pool& pool = context_.settings.pool;
+  // From a random start, so that two routers searching the same stretch at once seldom meet.
+  const auto search = [&](Arc arc, uint32_t tries, auto wanted) -> std::optional<Ipv4> {
+    const uint32_t start = context_.random.next();
+    for (uint32_t i = 0; i < std::min(tries, arc.size); ++i) {
+      const Ipv4 address = pool.at((arc.first + (uint64_t{start} + i) % arc.size) % pool.size());
+      if ((this->*wanted)(phone, address)) return address;
+    }
+    return std::nullopt;
+  };
+  const Arc whole{0, pool.size()};
+  auto found = search(own_arc(), kMaxArcSearch, &Allocator::unused);
+  for (uint32_t i = 0; !found && i < kRandomTries; ++i) found = search(whole, 1, &Allocator::unused);
+  return found ? found : search(whole, whole.size, &Allocator::available);
+}
+
+std::optional<Ipv4> Allocator::choose(Mac phone, std::optional<Ipv4> wish) {
+  auto address = own_address(phone, wish);
+  if (!address) {
+    if (!may_claim_another(phone)) {
+      context_.count("refused_too_many_addresses");
+      return std::nullopt;
+    }
+    if (context_.now >= full_until_) {
+      address = free_address(phone);
+      if (!address) full_until_ = context_.now + kFullLife;
+    }
+  }
+  if (address) {
+    set_aside(phone, *address);
+  } else {
+    context_.problem("pool_full", fmt::format("the pool {} is full", to_string(context_.settings.pool.ipv4)));
+  }
+  return address;
+}
+
+}  // namespace tidemesh::leasing

@@ -1,0 +1,114 @@
+#include "leasing/conflicts.hpp"
+
+namespace tidemesh::leasing {
+namespace {
+
+using table::Claim;
+
+constexpr size_t kMaxConflicts = 4096;
+// The loser's own router acts at once. The others stand by for an absent loser, and wait until a merge
+// has brought everything, since the winner's release may still be on its way.
+constexpr Duration kStandBy = 4s;
+constexpr Duration kStandByPerRouter = 100ms;
+
+}  // namespace
+
+Conflicts::Conflicts(Context& context, table::Table& table, const table::Readiness& readiness, Quorum& quorum,
+                     const mesh::Mesh& mesh)
+    : context_(context), table_(table), readiness_(readiness), quorum_(quorum), mesh_(mesh) {}
+
+// A claim that is known only from a disk has probably ended unseen, and is no conflict until its phone shows
+// up.
+std::vector<Claim> Conflicts::losers(Ipv4 address) const {
+  const table::ClaimList records = table_.claims().at(address);
+  std::vector<Claim> found;
+  for (const Claim& record : records) {
+    const table::Standing standing(records, record.phone, context_.now);
+    const bool listed = std::ranges::count(found, record.phone, &Claim::phone) > 0;
+    if (standing.loses() && !standing.own->recalled && !listed) found.push_back(*standing.own);
+  }
+  return found;
+}
+
+void Conflicts::on_claims_changed(Ipv4 address) {
+  const table::ClaimList records = table_.claims().at(address);
+  if (records.size() < 2) return;
+  const auto winner = table::holder(records, context_.now);
+  if (!winner) return;
+  reports_.erase({address, winner->phone});
+  // The revocation may have overtaken the claim that it ended.
+  for (const Claim& record : records) {
+    if (record.state == Claim::State::revoked && record.phone != winner->phone &&
+        winner->granted <= record.renewed) {
+      report(address, winner->phone, record.phone);
+    }
+  }
+  const std::vector<Claim> unsettled = losers(address);
+  for (const Claim& loser : unsettled) report(address, winner->phone, loser.phone);
+  if (!unsettled.empty() && !open_.contains(address) && open_.size() < kMaxConflicts) settle_later(address);
+}
+
+void Conflicts::report(Ipv4 address, Mac winner, Mac loser) {
+  const auto known = reports_.find({address, loser});
+  if (known != reports_.end() && known->second.winner == winner) return;
+  if (reports_.size() == kMaxConflicts) {
+    reports_.erase(
+        std::ranges::min_element(reports_, {}, [](const auto& entry) { return entry.second.since; }));
+  }
+  reports_[{address, loser}] = {winner, context_.now};
+  context_.count("conflicts");
+  context_.host.report({.kind = EventKind::conflict, .address = address, .phone = winner, .other = loser});
+}
+
+void Conflicts::settle_later(Ipv4 address) {
+  const Duration spread = kStandByPerRouter * static_cast<int64_t>(mesh_.reachable());
+  context_.after(open_[address].timer, context_.random.between(kStandBy, kStandBy + spread), [=, this] {
+    if (readiness_.settled()) settle(address);
+    if (losers(address).empty()) {
+      open_.erase(address);
+    } else {
+      settle_later(address);
+    }
+  });
+}
+
+bool Conflicts::proving(Ipv4 address) const {
+  const auto open = open_.find(address);
+  return open != open_.end() && open->second.proving;
+}
+
+void Conflicts::settle(Ipv4 address) {
+  if (!readiness_.ready()) return;
+  revoke(address, false);
+  if (losers(address).empty() || proving(address) || !quorum_.within_reach()) return;
+  if (!open_.contains(address)) settle_later(address);
+  open_[address].proving = true;
+  quorum_.gather(std::nullopt, [=, this](Quorum::Outcome outcome) {
+    if (const auto open = open_.find(address); open != open_.end()) open->second.proving = false;
+    if (outcome == Quorum::Outcome::confirmed && readiness_.ready()) revoke(address, true);
+  });
+}
+
+void Conflicts::revoke(Ipv4 address, bool proved) {
+  for (const Claim& loser : losers(address)) {
+    if (loser.firm() && !proved) continue;
+    // Across a split, the loser may have renewed for a whole lease from now.
+    table_.end_claims(loser.phone, address, Claim::State::revoked, context_.settings.lease + table::kRest);
+  }
+}
+
+std::vector<ConflictView> Conflicts::view() const {
+  std::vector<ConflictView> views;
+  for (const auto& [key, report] : reports_) {
+    const auto& [address, loser] = key;
+    views.push_back({.kind = ConflictView::Kind::address,
+                     .address = address,
+                     .winner = report.winner,
+                     .loser = loser,
+                     .settled = !table_.standing(loser, address).loses(),
+                     .age = std::chrono::floor<Seconds>(context_.now - report.since)});
+  }
+  return views;
+}
+
+}  // namespace tidemesh::leasing

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "leasing/quorum.hpp"
+
+namespace tidemesh::leasing {
+
+// Notices when two phones claim one address, reports it, and revokes the loser's claims.
+class Conflicts {
+ public:
+  Conflicts(Context& context, table::Table& table, const table::Readiness& readiness, Quorum& quorum,
+            const mesh::Mesh& mesh);
+
+  void on_claims_changed(Ipv4 address);
+  // Revokes what it can now: a tentative loser at once, a firm one after ten routers have answered.
+  void settle(Ipv4 address);
+  // Whether a firm loser there may be about to be revoked.
+  bool proving(Ipv4 address) const;
+
+  std::vector<ConflictView> view() const;
+
+ private:
+  struct Report {
+    Mac winner;
+    Time since;
+  };
+  struct Open {
+    bool proving = false;
+    Timer timer;
+  };
+
+  std::vector<table::Claim> losers(Ipv4 address) const;
+  void report(Ipv4 address, Mac winner, Mac loser);
+  void settle_later(Ipv4 address);
+  void revoke(Ipv4 address, bool proved);
+
+  Context& context_;
+  table::Table& table_;
+  const table::Readiness& readiness_;
+  Quorum& quorum_;
+  const mesh::Mesh& mesh_;
+  std::map<std::pair<Ipv4, Mac>, Report> reports_;  // by loser; at most kMaxConflicts
+  std::map<Ipv4, Open> open_;                       // at most kMaxConflicts
+};
+
+}  // namespace tidemesh::leasing

@@ -1,0 +1,165 @@
+#include "leasing/granter.hpp"
+
+namespace tidemesh::leasing {
+namespace {
+
+using table::Standing;
+
+constexpr size_t kMaxExchanges = 1024;
+constexpr Duration kDeadline = 10s;
+// Something else on the access side is using a declined address (RFC 2131 §4.3.3).
+constexpr Duration kQuarantine = 10min;
+
+}  // namespace
+
+Granter::Granter(Context& context, table::Table& table, const table::Readiness& readiness, Helpers helpers,
+                 access::Server& server, OnGranted on_granted)
+    : context_(context),
+      table_(table),
+      readiness_(readiness),
+      helpers_(helpers),
+      server_(server),
+      on_granted_(std::move(on_granted)) {}
+
+std::optional<Ipv4> Granter::offer(Mac phone, std::optional<Ipv4> wish) {
+  if (!readiness_.ready()) return std::nullopt;
+  return helpers_.allocator.choose(phone, wish);
+}
+
+void Granter::request(const access::LeaseRequest& request) {
+  const Mac phone = request.phone;
+  if (const auto old = exchanges_.find(phone); old != exchanges_.end()) {
+    if (old->second.request == request) return;
+    exchanges_.erase(old);
+  }
+  if (!readiness_.ready()) return context_.count("requests_before_ready");
+  if (exchanges_.size() == kMaxExchanges) return context_.count("requests_over_limit");
+  Exchange& exchange = exchanges_[phone];
+  exchange.request = request;
+  exchange.number = next_number_++;
+  context_.after(exchange.deadline, kDeadline, [=, this] { exchanges_.erase(phone); });
+  begin({phone, exchange.number});
+}
+
+Granter::Exchange* Granter::find(Ticket ticket) {
+  const auto found = exchanges_.find(ticket.phone);
+  return found != exchanges_.end() && found->second.number == ticket.number ? &found->second : nullptr;
+}
+
+// Silence makes the phone ask again, so it is the answer whenever the table may just be lagging.
+Granter::Verdict Granter::judge_new_claim(const Exchange& exchange, const Standing& standing) const {
+  const Mac phone = exchange.request.phone;
+  const Allocator& allocator = helpers_.allocator;
+  if (standing.barred() || !context_.settings.pool.leasable(exchange.address)) return Verdict::refuse;
+  if (exchange.request.in_use) {
+    // If the address is taken, the phone's own frames make that a conflict, and the next try is refused.
+    if (standing.contested()) return Verdict::wait;
+  } else if (standing.rival || allocator.set_aside_for_other(phone, exchange.address) ||
+             allocator.resting(phone, exchange.address)) {
+    return readiness_.settled() ? Verdict::refuse : Verdict::wait;
+  }
+  return allocator.may_claim_another(phone) ? Verdict::proceed : Verdict::wait;
+}
+
+Granter::Verdict Granter::judge(const Exchange& exchange) {
+  if (!readiness_.ready()) return Verdict::wait;
+  const auto standing = [&] { return table_.standing(exchange.request.phone, exchange.address); };
+  if (const auto own = standing().own; own && own->recalled) table_.revive(*own);
+  if (standing().loses()) helpers_.conflicts.settle(exchange.address);
+  const Standing now = standing();
+  if (!now.own) return judge_new_claim(exchange, now);
+  // A firm loser that cannot be revoked here, for want of ten routers, is renewed like any other.
+  return now.loses() && helpers_.conflicts.proving(exchange.address) ? Verdict::wait : Verdict::proceed;
+}
+
+// The table may have changed during any step, so each begins by judging the request again.
+Granter::Exchange* Granter::resume(Ticket ticket) {
+  Exchange* exchange = find(ticket);
+  if (exchange == nullptr) return nullptr;
+  const Verdict verdict = judge(*exchange);
+  if (verdict == Verdict::proceed) return exchange;
+  const bool named = exchange->request.address.has_value();
+  exchanges_.erase(ticket.phone);
+  if (verdict == Verdict::refuse && named) server_.refuse(ticket.phone);
+  return nullptr;
+}
+
+void Granter::begin(Ticket ticket) {
+  Exchange& exchange = *find(ticket);
+  const auto address =
+      exchange.request.address ? exchange.request.address : offer(ticket.phone, std::nullopt);
+  if (!address) return static_cast<void>(exchanges_.erase(ticket.phone));
+  exchange.address = *address;
+  if (resume(ticket) == nullptr) return;
+  const Standing standing = table_.standing(ticket.phone, *address);
+  if (standing.own && (standing.own->firm() || standing.contested()))
+    return save(ticket, renewal(*standing.own));
+  helpers_.allocator.set_aside(ticket.phone, *address);
+  helpers_.quorum.gather(Quorum::Grant{*address, ticket.phone},
+                         [=, this](Quorum::Outcome outcome) { on_outcome(ticket, outcome); });
+}
+
+void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
+  const Exchange* exchange = resume(ticket);
+  if (exchange == nullptr) return;
+  const Ipv4 address = exchange->address;
+  const Standing standing = table_.standing(ticket.phone, address);
+  const auto grant = [&](Claim::State state) {
+    save(ticket, table_.new_claim(ticket.phone, address, state, length(state)));
+  };
+  const bool unopposed = outcome == Quorum::Outcome::confirmed && !standing.contested();
+  if (standing.own && (standing.own->firm() || !unopposed)) return save(ticket, renewal(*standing.own));
+  if (outcome != Quorum::Outcome::rival)
+    return grant(unopposed ? Claim::State::firm : Claim::State::tentative);
+  helpers_.allocator.avoid(address);
+  if (!exchange->request.address) return begin(ticket);
+  exchanges_.erase(ticket.phone);
+}
+
+Seconds Granter::length(Claim::State state) const {
+  return state == Claim::State::firm ? context_.settings.lease : context_.settings.tentative_lease();
+}
+
+Claim Granter::renewal(Claim record) const {
+  record.renewed = table_.clock().after(record.renewed);
+  record.until = table::until_for(context_.now, length(record.state));
+  return record;
+}
+
+void Granter::save(Ticket ticket, const Claim& record) {
+  const auto then = [=, this](const auto& next) {
+    return [=, this](bool succeeded) {
+      if (!succeeded && find(ticket) != nullptr) exchanges_.erase(ticket.phone);
+      if (resume(ticket) != nullptr) next();
+    };
+  };
+  helpers_.store.save(record, then([=, this] {
+                        table_.publish(record);
+                        helpers_.witness.find(record, then([=, this] { acknowledge(ticket, record); }));
+                      }));
+}
+
+void Granter::acknowledge(Ticket ticket, const Claim& record) {
+  exchanges_.erase(ticket.phone);
+  // If saving took longer than the margin, the phone would outlast its claim. It asks again.
+  const Seconds lease = length(record.state);
+  const bool in_time = record.until - table::kRest >= context_.now + lease;
+  if (!in_time || !table_.standing(ticket.phone, record.address).own)
+    return context_.count("grants_too_late");
+  context_.count(record.firm() ? "acks_firm" : "acks_tentative");
+  on_granted_(ticket.phone, record.address);
+  server_.grant(ticket.phone, record.address, lease);
+}
+
+void Granter::release(Mac phone, Ipv4 address) {
+  exchanges_.erase(phone);
+  table_.end_claims(phone, address, Claim::State::released, table::kRest);
+}
+
+void Granter::decline(Mac phone, Ipv4 address) {
+  exchanges_.erase(phone);
+  table_.end_claims(phone, address, Claim::State::declined,
+                    std::min<Duration>(kQuarantine, context_.settings.lease));
+}
+
+}  // namespace tidemesh::leasing

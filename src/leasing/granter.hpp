@@ -1,0 +1,68 @@
+#pragma once
+
+#include "access/server.hpp"
+#include "leasing/allocator.hpp"
+#include "leasing/conflicts.hpp"
+#include "leasing/witness.hpp"
+
+namespace tidemesh::leasing {
+
+// Takes a phone's request to an answer: confirmation by ten routers if the lease is to become firm, then
+// this router's disk, then the table and a witness's disk, and only then the ACK.
+class Granter {
+ public:
+  // Called just before each ACK.
+  using OnGranted = std::function<void(Mac phone, Ipv4 address)>;
+
+  struct Helpers {
+    Allocator& allocator;
+    Quorum& quorum;
+    Store& store;
+    Witness& witness;
+    Conflicts& conflicts;
+  };
+
+  Granter(Context& context, table::Table& table, const table::Readiness& readiness, Helpers helpers,
+          access::Server& server, OnGranted on_granted);
+
+  std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish);
+  void request(const access::LeaseRequest& request);
+  void release(Mac phone, Ipv4 address);
+  void decline(Mac phone, Ipv4 address);
+
+ private:
+  // Each step finds its exchange again by this, in case the phone has begun another.
+  struct Ticket {
+    Mac phone;
+    uint32_t number = 0;
+  };
+  struct Exchange {
+    access::LeaseRequest request;
+    uint32_t number = 0;
+    Ipv4 address;
+    Timer deadline;
+  };
+  enum class Verdict : uint8_t { proceed, wait, refuse };
+
+  Exchange* find(Ticket ticket);
+  Verdict judge(const Exchange& exchange);
+  Verdict judge_new_claim(const Exchange& exchange, const table::Standing& standing) const;
+  Exchange* resume(Ticket ticket);
+  void begin(Ticket ticket);
+  void on_outcome(Ticket ticket, Quorum::Outcome outcome);
+  void save(Ticket ticket, const Claim& record);
+  void acknowledge(Ticket ticket, const Claim& record);
+  Seconds length(Claim::State state) const;
+  Claim renewal(Claim record) const;
+
+  Context& context_;
+  table::Table& table_;
+  const table::Readiness& readiness_;
+  Helpers helpers_;
+  access::Server& server_;
+  OnGranted on_granted_;
+  std::map<Mac, Exchange> exchanges_;  // at most kMaxExchanges
+  uint32_t next_number_ = 0;
+};
+
+}  // namespace tidemesh::leasing

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "table/readiness.hpp"
+
+namespace tidemesh::leasing {
+
+// Proves that this router is in a fragment of ten, by asking nine others just now. A count of routes
+// proves nothing: it is stale after a cut.
+class Quorum {
+ public:
+  static constexpr size_t kRouters = 10;
+
+  enum class Outcome : uint8_t { confirmed, too_few, rival };
+  using Done = std::function<void(Outcome)>;
+
+  // What is to be granted. A router that has another phone's claim on the address does not confirm.
+  struct Grant {
+    Ipv4 address;
+    Mac phone;
+  };
+
+  Quorum(Context& context, const table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh);
+
+  bool within_reach() const { return mesh_.reachable() >= kRouters; }
+  // Calls `done` once, perhaps before it returns.
+  void gather(std::optional<Grant> grant, Done done);
+
+  void on_confirm(RouterId from, Reader& in);
+  void on_confirmed(RouterId from, Reader& in);
+
+ private:
+  enum class Answer : uint8_t { none, yes, not_ready, rival };
+
+  struct Round {
+    std::optional<Grant> grant;
+    Done done;
+    // Fixed at the start, so that routers which join later cannot make up the number.
+    std::vector<std::pair<RouterId, Answer>> candidates;
+    size_t asked = 0;
+    Time deadline;
+    Timer retry;
+  };
+
+  void ask(uint32_t nonce, Duration interval);
+  void finish(uint32_t nonce, Outcome outcome);
+
+  Context& context_;
+  const table::Table& table_;
+  const table::Readiness& readiness_;
+  mesh::Mesh& mesh_;
+  std::map<uint32_t, Round> rounds_;  // at most kMaxRounds
+  uint32_t next_nonce_ = 0;
+};
+
+}  // namespace tidemesh::leasing

@@ -1,0 +1,144 @@
+#include "roaming/handover.hpp"
+
+namespace tidemesh::roaming {
+namespace {
+
+constexpr size_t kMaxUnderWay = 512;
+constexpr Duration kMaxWait = 500ms;
+// The interval doubles. By the time it passes the last, the flood has got there.
+constexpr Duration kFirstRetry = 30ms;
+constexpr Duration kLastRetry = 500ms;
+
+}  // namespace
+
+Handover::Handover(Context& context, table::Table& table, HostRoutes& routes, mesh::Mesh& mesh,
+                   OnBeaten on_beaten)
+    : context_(context), table_(table), routes_(routes), mesh_(mesh), on_beaten_(std::move(on_beaten)) {}
+
+void Handover::send(Topic topic, mesh::NeighbourId neighbour, const Notice& notice) {
+  Writer out = message(topic);
+  const table::Codec codec = table_.start_writing(out);
+  codec.write_address(out, notice.move.address);
+  codec.write_stamp(out, notice.move.version);
+  out.u64(mesh_.id_of(notice.move.anchor).value).varint(notice.move.seq);
+  if (notice.old_router) out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
+  mesh_.send_direct(neighbour, out.bytes());
+}
+
+std::optional<Handover::Notice> Handover::read(Reader& in) {
+  const table::Codec codec = table_.start_reading(in);
+  Notice notice{.move = {.address = codec.read_address(in), .version = codec.read_stamp(in)}};
+  const auto anchor = mesh_.find({in.u64()});
+  notice.move.seq = in.varint();
+  if (!in.empty()) {
+    notice.old_router = mesh_.find({in.u64()});
+    notice.hops_left = in.u8();
+  }
+  if (!in.ok() || !anchor) return std::nullopt;
+  notice.move.anchor = *anchor;
+  return notice;
+}
+
+void Handover::tell_origin(Topic topic, const Move& move, table::Stamp version) {
+  if (move.anchor == kSelf) return;
+  Writer out = message(topic);
+  const table::Codec codec = table_.start_writing(out);
+  codec.write_address(out, move.address);
+  codec.write_stamp(out, version);
+  mesh_.send_routed(move.anchor, out.bytes());
+}
+
+void Handover::begin(const Move& move, Anchor old_router) { repeat({move, old_router}, kFirstRetry); }
+
+void Handover::repeat(const Notice& notice, Duration interval) {
+  const Ipv4 address = notice.move.address;
+  unanswered_.erase(address);
+  if (!notice.move.is(table_.location(address))) return;
+  pass_on(notice, {});
+  if (interval > kLastRetry || unanswered_.size() == kMaxUnderWay) return;
+  Unanswered& unanswered = unanswered_[address];
+  unanswered.version = notice.move.version;
+  context_.after(unanswered.retry, interval, [=, this] { repeat(notice, 2 * interval); });
+}
+
+// `before` is the location that this router had until the notice came.
+void Handover::pass_on(const Notice& notice, Location before) {
+  if (!notice.old_router || notice.hops_left == 0) return;
+  Anchor toward = *notice.old_router;
+  if (toward == kSelf) {
+    const Location now = table_.location(notice.move.address);
+    if (!notice.move.is(now)) return tell_origin(Topic::outdated, notice.move, now.version);
+    // The phone has outrun the flood, and been at a third router in between.
+    const bool moved_on = before.known() && before.anchor != kSelf && before.anchor != notice.move.anchor;
+    if (!moved_on) return tell_origin(Topic::handed_over, notice.move, notice.move.version);
+    toward = before.anchor;
+  }
+  if (const auto next_hop = mesh_.next_hop(toward)) {
+    send(Topic::handover, *next_hop, {notice.move, toward, static_cast<uint8_t>(notice.hops_left - 1)});
+  }
+}
+
+Handover::Waiting* Handover::wait_for(const Notice& notice) {
+  const auto next_hop = mesh_.next_hop(notice.move.anchor);
+  std::erase_if(waiting_, [&](const auto& entry) { return entry.second.until <= context_.now; });
+  if (!next_hop || waiting_.size() == kMaxUnderWay) return nullptr;
+  context_.count("handover_detours");
+  send(Topic::ask_installed, *next_hop, {notice.move});
+  Waiting& waiting =
+      waiting_.try_emplace(notice.move, Waiting{notice, {}, context_.now + kMaxWait}).first->second;
+  if (notice.old_router) waiting.notice = notice;
+  return &waiting;
+}
+
+void Handover::install(const Notice& notice) {
+  const Location before = table_.location(notice.move.address);
+  if (!installed(notice.move) && !routes_.install_early(notice.move)) return;
+  pass_on(notice, before);
+  const auto node = waiting_.extract(notice.move);
+  if (!node) return;
+  if (!notice.old_router) pass_on(node.mapped().notice, before);
+  for (size_t asker = 0; asker < babel::kMaxNeighbours; ++asker) {
+    if (node.mapped().askers[asker]) send(Topic::handover, asker, {notice.move});
+  }
+}
+
+void Handover::on_handover(mesh::NeighbourId neighbour, Reader& in) {
+  const auto notice = read(in);
+  if (!notice) return;
+  if (installed(notice->move) || mesh_.next_hop(notice->move.anchor) == neighbour) return install(*notice);
+  if (notice->old_router) wait_for(*notice);
+}
+
+void Handover::on_ask_installed(mesh::NeighbourId neighbour, Reader& in) {
+  const auto notice = read(in);
+  if (!notice) return;
+  if (installed(notice->move)) return send(Topic::handover, neighbour, {notice->move});
+  if (Waiting* waiting = wait_for({notice->move})) waiting->askers.set(neighbour);
+}
+
+void Handover::on_handed_over(Reader& in) {
+  const table::Codec codec = table_.start_reading(in);
+  const auto found = unanswered_.find(codec.read_address(in));
+  const table::Stamp version = codec.read_stamp(in);
+  if (in.ok() && found != unanswered_.end() && found->second.version == version) {
+    unanswered_.erase(found);
+  }
+}
+
+// A winner whose router has gone may be known to a few routers only, and then no flood will correct the
+// loser.
+void Handover::on_outdated(const Move& move, Location winner) {
+  const bool stranded = winner.anchor != kSelf && !mesh_.next_hop(winner.anchor);
+  if (stranded && mesh_.next_hop(move.anchor) && complaints_.try_spend(context_.now)) {
+    tell_origin(Topic::outdated, move, winner.version);
+  }
+}
+
+void Handover::on_outdated(Reader& in) {
+  const table::Codec codec = table_.start_reading(in);
+  const Ipv4 address = codec.read_address(in);
+  const table::Stamp version = codec.read_stamp(in);
+  if (in.ok()) on_beaten_(address, version);
+}
+
+}  // namespace tidemesh::roaming

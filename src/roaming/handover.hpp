@@ -1,0 +1,67 @@
+#pragma once
+
+#include <bitset>
+
+#include "base/token_bucket.hpp"
+#include "core/topic.hpp"
+#include "roaming/host_routes.hpp"
+
+namespace tidemesh::roaming {
+
+// Express handover: carries a new location to the old router at once, ahead of the flood.
+//
+// Each router on the way installs it before passing it on, and installs it only on the word of its own
+// next hop toward the new router, asking for that if the notice came by another way. So once the old
+// router has it, so has the whole path that its packets will take.
+class Handover {
+ public:
+  // Told that a location published here has lost to one of this version, which the flood may never bring.
+  using OnBeaten = std::function<void(Ipv4 address, table::Stamp version)>;
+
+  Handover(Context& context, table::Table& table, HostRoutes& routes, mesh::Mesh& mesh, OnBeaten on_beaten);
+
+  void begin(const Move& move, Anchor old_router);
+  // The table has refused a location.
+  void on_outdated(const Move& move, Location winner);
+
+  void on_handover(mesh::NeighbourId neighbour, Reader& in);
+  void on_ask_installed(mesh::NeighbourId neighbour, Reader& in);
+  void on_handed_over(Reader& in);
+  void on_outdated(Reader& in);
+
+ private:
+  struct Notice {
+    Move move;
+    std::optional<Anchor> old_router;  // nothing in an answer to ask_installed
+    uint8_t hops_left = UINT8_MAX;
+  };
+  struct Waiting {
+    Notice notice;
+    std::bitset<babel::kMaxNeighbours> askers;
+    Time until;
+  };
+  struct Unanswered {
+    table::Stamp version = 0;
+    Timer retry;
+  };
+
+  void send(Topic topic, mesh::NeighbourId neighbour, const Notice& notice);
+  std::optional<Notice> read(Reader& in);
+  void tell_origin(Topic topic, const Move& move, table::Stamp version);
+  bool installed(const Move& move) const { return !table_.beats(move, table_.location(move.address)); }
+  Waiting* wait_for(const Notice& notice);
+  void repeat(const Notice& notice, Duration interval);
+  void install(const Notice& notice);
+  void pass_on(const Notice& notice, Location before);
+
+  Context& context_;
+  table::Table& table_;
+  HostRoutes& routes_;
+  mesh::Mesh& mesh_;
+  OnBeaten on_beaten_;
+  std::map<Move, Waiting> waiting_;        // at most kMaxUnderWay
+  std::map<Ipv4, Unanswered> unanswered_;  // at most kMaxUnderWay
+  TokenBucket complaints_{20, 20};
+};
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,90 @@
+#include "roaming/host_routes.hpp"
+
+namespace tidemesh::roaming {
+namespace {
+
+constexpr size_t kMaxEarly = 1024;
+
+}  // namespace
+
+HostRoutes::HostRoutes(Context& context, table::Table& table, const table::Flood& flood, mesh::Mesh& mesh,
+                       babel::Speaker& speaker)
+    : context_(context), table_(table), flood_(flood), mesh_(mesh), speaker_(speaker) {}
+
+std::vector<Prefix> HostRoutes::prefixes(Ipv4 address) const {
+  if (anchored()) return {};
+  const Pool& pool = context_.settings.pool;
+  if (pool.ipv6) return {Prefix::of(address, 32), pool.subnet_of(address)};
+  return {Prefix::of(address, 32)};
+}
+
+void HostRoutes::deliver(Ipv4 address, Mac phone) {
+  context_.host.forwarding().deliver_host(address, phone);
+  for (const Prefix& prefix : prefixes(address)) speaker_.announce(prefix);
+}
+
+void HostRoutes::stop_delivering(Ipv4 address) {
+  context_.host.forwarding().drop_host(address);
+  for (const Prefix& prefix : prefixes(address)) speaker_.retract(prefix);
+}
+
+void HostRoutes::on_moved(Ipv4 address, Location after) {
+  if (!anchored()) return;
+  if (!after.known()) return context_.host.forwarding().drop_host(address);
+  if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
+}
+
+bool HostRoutes::install_early(const Move& move) {
+  std::erase_if(early_, [&](const Move& old) {
+    return old.seq <= table_.mark({old.anchor, table::kLocations}) || !in_force(old);
+  });
+  if (early_.size() == kMaxEarly) return false;
+  early_.push_back(move);
+  table_.merge(move);
+  return true;
+}
+
+bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {
+  const table::LogId log{anchor, table::kLocations};
+  const table::Mark heard = flood_.heard(neighbour, log);
+  return heard >= table_.mark(log) &&
+         std::ranges::none_of(early_, [&](const Move& m) { return m.anchor == anchor && m.seq > heard; });
+}
+
+table::Mark HostRoutes::vouched(Anchor anchor) const {
+  const auto next_hop = mesh_.next_hop(anchor);
+  return next_hop ? flood_.heard(*next_hop, {anchor, table::kLocations}) : UINT32_MAX;
+}
+
+void HostRoutes::on_next_hop_changed(Anchor anchor) {
+  if (!anchored() || anchor == kSelf) return;
+  const table::Mark mark = vouched(anchor);
+  std::vector<Move> unsafe = table_.moves_after(anchor, mark);
+  std::ranges::copy_if(early_, std::back_inserter(unsafe),
+                       [&](const Move& m) { return m.anchor == anchor && m.seq > mark && in_force(m); });
+  if (unsafe.empty()) return;
+  context_.count("host_routes_held", unsafe.size());
+  for (const Move& move : unsafe) context_.host.forwarding().drop_host(move.address);
+  std::vector<Move>& held = held_[anchor];
+  held.insert(held.end(), unsafe.begin(), unsafe.end());
+  // Latest first, so that poll() releases them from the back.
+  std::ranges::sort(held, std::greater{}, &Move::seq);
+  held.erase(std::unique(held.begin(), held.end()), held.end());
+}
+
+bool HostRoutes::in_use(Anchor anchor) const {
+  return std::ranges::any_of(early_, [&](const Move& m) { return m.anchor == anchor && in_force(m); });
+}
+
+void HostRoutes::poll() {
+  for (auto entry = held_.begin(); entry != held_.end();) {
+    auto& [anchor, held] = *entry;
+    for (const table::Mark mark = vouched(anchor); !held.empty() && held.back().seq <= mark;
+         held.pop_back()) {
+      if (in_force(held.back())) context_.host.forwarding().anchor_host(held.back().address, anchor);
+    }
+    entry = held.empty() ? held_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "table/flood.hpp"
+
+namespace tidemesh::roaming {
+
+using table::Location;
+using table::Move;
+
+// Keeps the forwarding tables in step with the locations.
+//
+// In anchored mode an address is forwarded only to a next hop that has its version or a newer one. The
+// flood sees to that while next hops stay put; when one changes, what it lacks is dropped until it has it.
+class HostRoutes {
+ public:
+  HostRoutes(Context& context, table::Table& table, const table::Flood& flood, mesh::Mesh& mesh,
+             babel::Speaker& speaker);
+
+  void deliver(Ipv4 address, Mac phone);
+  void stop_delivering(Ipv4 address);
+
+  void on_moved(Ipv4 address, Location after);
+  // Installs a location that the next hop has vouched for ahead of the log. False if there is no room.
+  bool install_early(const Move& move);
+
+  bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;
+  void on_next_hop_changed(Anchor anchor);
+  bool in_use(Anchor anchor) const;
+  void poll();
+
+ private:
+  bool anchored() const { return context_.settings.routes == RouteMode::anchored; }
+  bool in_force(const Move& move) const { return move.is(table_.location(move.address)); }
+  table::Mark vouched(Anchor anchor) const;
+  std::vector<Prefix> prefixes(Ipv4 address) const;
+
+  Context& context_;
+  table::Table& table_;
+  const table::Flood& flood_;
+  mesh::Mesh& mesh_;
+  babel::Speaker& speaker_;
+  std::vector<Move> early_;                   // at most kMaxEarly
+  std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version
+};
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,304 @@
+#include "roaming/presence.hpp"
+
+#include <utility>
+
+namespace tidemesh::roaming {
+namespace {
+
+using access::Sighting;
+using table::Claim;
+using table::Standing;
+
+constexpr size_t kMaxStations = 8192;
+
+// An older frame may have sat in a queue while the phone moved on.
+constexpr Duration kFresh = 200ms;
+// A phone that is not hosted is remembered this long, in case its lease is on the way.
+constexpr Duration kRemember = 12s;
+
+constexpr Duration kFirstAsk = 200ms;
+constexpr Duration kLongestAsk = 1s;
+constexpr Duration kAskBriefly = 700ms;
+constexpr Duration kAskWhileAsleep = 2min;
+// A location that is older than this when it arrives has come across a split, and may be long out of date.
+constexpr Duration kRecent = 3s;
+constexpr uint8_t kMaxReclaims = 2;
+
+constexpr Duration kLoserReview = 250ms;
+// Phones shun an access point that throws them off again and again.
+constexpr Duration kDeauthenticationGap = 30s;
+
+// A lease that is only on its way has arrived by then.
+constexpr Duration kAdoptionWait = 2500ms;
+constexpr Duration kAdoptionGap = 10s;
+
+}  // namespace
+
+Presence::Presence(Context& context, table::Table& table, const table::Readiness& readiness,
+                   const mesh::Mesh& mesh, Helpers helpers, access::Server& server)
+    : context_(context),
+      table_(table),
+      readiness_(readiness),
+      mesh_(mesh),
+      helpers_(helpers),
+      server_(server) {}
+
+Presence::Station& Presence::station(Mac phone) {
+  if (stations_.size() == kMaxStations && !stations_.contains(phone)) {
+    // A station that has no lease goes first, so a flood of strangers cannot push out a guest.
+    const auto oldest = std::ranges::min_element(
+        stations_, {}, [](const auto& entry) { return std::pair(entry.second.hosted, entry.second.seen); });
+    stop_hosting(oldest->first, oldest->second);
+    stations_.erase(oldest);
+    context_.count("stations_evicted");
+  }
+  return stations_[phone];
+}
+
+bool Presence::fresh(const Station& station) const { return station.seen >= context_.now - kFresh; }
+
+std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
+  const auto found = stations_.find(phone);
+  return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
+}
+
+// Of two leases, the one that it renewed last, until a frame shows otherwise.
+std::optional<Ipv4> Presence::leased_address(Mac phone) const {
+  std::optional<Claim> latest;
+  for (const Claim& record : table_.claims().of(phone)) {
+    if (record.live(context_.now) && (!latest || record.renewed > latest->renewed)) latest = record;
+  }
+  return latest ? std::optional(latest->address) : std::nullopt;
+}
+
+void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
+  if (station.address == address) return;
+  stop_hosting(phone, station);
+  station.address = address;
+  station.sent_from_it = false;
+  station.beaten = 0;
+  station.adopt.cancel();
+}
+
+void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
+  Station& station = this->station(phone);
+  if (arrived < context_.now - kFresh || arrived < station.displaced) {
+    if (!station.address) use(phone, station, address);
+    return suspect(phone, kAskBriefly);
+  }
+  // A stray frame from an address that is not the phone's must not cost it the one that is.
+  if (address && station.hosted && address != station.address && !table_.standing(phone, *address).own &&
+      context_.now < station.adopt_after) {
+    address.reset();
+  }
+  if (address) {
+    use(phone, station, address);
+    station.sent_from_it = true;
+  }
+  station.seen = std::max(station.seen, arrived);
+  if (how == Sighting::arrival) station.reclaims = 0;
+  station.ask.cancel();
+  helpers_.clones.on_sighting(phone, how);
+  review(phone, station);
+}
+
+void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
+  // A disconnection may be reported minutes late, and a route to an absent phone harms nobody.
+  if (event == StationEvent::disconnected) return;
+  if (event == StationEvent::connected) return on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
+  if (address_hosted(phone)) return;
+  // Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
+  const auto address = readiness_.caught_up() ? leased_address(phone) : std::nullopt;
+  if (address && earlier_self(table_.location(*address).anchor)) {
+    return on_sighting(phone, std::nullopt, Sighting::answer, context_.now);
+  }
+  suspect(phone, 0s);
+}
+
+void Presence::on_granted(Mac phone, Ipv4 address) {
+  Station& station = this->station(phone);
+  use(phone, station, address);
+  // It left in the middle of the exchange, or it has only lost a conflict.
+  if (station.seen == Time::min() || !table_.standing(phone, address).holds()) return review(phone, station);
+  // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
+  if (!station.hosted || table_.age(table_.location(address)) > 2s) announce(phone, station);
+  review(phone, station);
+}
+
+void Presence::suspect(Mac phone, Duration ask_for) {
+  Station& station = this->station(phone);
+  station.ask_until = std::max(station.ask_until, context_.now + ask_for);
+  context_.after(station.ask, 0s, [=, this] { ask(phone, kFirstAsk); });
+  review_after(phone, station, 0s);
+}
+
+void Presence::ask(Mac phone, Duration interval) {
+  Station& station = stations_.at(phone);
+  if (const auto address = station.address ? station.address : leased_address(phone))
+    server_.ask(phone, *address);
+  if (context_.now + interval > station.ask_until) return;
+  context_.after(station.ask, interval, [=, this] { ask(phone, std::min(2 * interval, kLongestAsk)); });
+}
+
+void Presence::on_claims_changed(const Claim& record) {
+  if (const auto host = hosted_.find(record.address); host != hosted_.end()) {
+    review_after(host->second, stations_.at(host->second), 0s);
+  }
+  const auto found = stations_.find(record.phone);
+  if (found == stations_.end()) return;
+  review_after(record.phone, found->second, 0s);
+  if (!found->second.hosted && !record.ended() && !fresh(found->second)) suspect(record.phone, kAskBriefly);
+}
+
+void Presence::on_displaced(Ipv4 address, table::Stamp version) {
+  const auto host = hosted_.find(address);
+  if (host == hosted_.end()) return;
+  const Location current = table_.location(address);
+  if (current.known() && current.anchor == kSelf && current.version > version) return;
+  const Mac phone = host->second;
+  Station& station = stations_.at(phone);
+  stop_hosting(phone, station);
+  station.beaten = version;
+  station.seen = Time::min();
+  station.displaced = context_.now;
+  suspect(phone, table_.clock().since(version) < kRecent ? kAskBriefly : kAskWhileAsleep);
+}
+
+// The table does not cross stock Babel routers, but a route from another origin does.
+void Presence::on_rival_route(Ipv4 address) {
+  const auto host = hosted_.find(address);
+  if (host != hosted_.end() && !fresh(stations_.at(host->second))) {
+    on_displaced(address, table_.clock().after(table_.location(address).version));
+  }
+}
+
+bool Presence::earlier_self(Anchor anchor) const {
+  return anchor != kSelf && mesh_.id_of(anchor).hardware() == context_.id.hardware();
+}
+
+void Presence::on_caught_up() {
+  for (const auto& [phone, station] : stations_) {
+    if (station.hosted) {
+      review_after(phone, stations_.at(phone), 0s);
+    } else {
+      suspect(phone, kAskBriefly);
+    }
+  }
+  for (const RouterId id : mesh_.known()) {
+    const Anchor anchor = *mesh_.find(id);
+    if (!earlier_self(anchor)) continue;
+    for (const Move& move : table_.moves_after(anchor, 0)) {
+      const auto holder = table::holder(table_.claims().at(move.address), context_.now);
+      if (holder && !address_hosted(holder->phone)) suspect(holder->phone, kAskWhileAsleep);
+    }
+  }
+}
+
+void Presence::review_after(Mac phone, Station& station, Duration delay) {
+  if (station.review.due() <= context_.now + delay) return;
+  context_.after(station.review, delay, [=, this] {
+    Station& due = stations_.at(phone);
+    const Time latest = std::max({due.seen, due.displaced, due.ask_until});
+    const bool in_conflict = due.address && table_.standing(phone, *due.address).loses();
+    const bool done_with = !due.hosted && !in_conflict && readiness_.caught_up() &&
+                           latest < context_.now - kRemember && due.adopt.due() == kNever;
+    if (done_with) return static_cast<void>(stations_.erase(phone));
+    review(phone, due);
+  });
+}
+
+void Presence::review(Mac phone, Station& station) {
+  if (readiness_.caught_up()) {
+    if (!station.address) use(phone, station, leased_address(phone));
+    if (station.address) {
+      Standing standing = table_.standing(phone, *station.address);
+      if (standing.own && standing.own->recalled && fresh(station) &&
+          (station.sent_from_it || !standing.contested())) {
+        table_.revive(*standing.own);
+        standing = table_.standing(phone, *station.address);
+      }
+      if (standing.holds()) {
+        host(phone, station);
+      } else if (standing.loses()) {
+        stop_hosting(phone, station);
+        helpers_.conflicts.settle(*station.address);
+        review_after(phone, station, kLoserReview);
+      } else {
+        review_unleased(phone, station, standing);
+      }
+    }
+  }
+  if (!station.hosted) review_after(phone, station, kRemember);
+}
+
+void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
+  const Ipv4 address = *station.address;
+  if (standing.barred() && context_.now >= station.quiet_until) {
+    station.quiet_until = context_.now + kDeauthenticationGap;
+    context_.count("deauthentications");
+    context_.host.deauthenticate(phone);
+  }
+  const bool just_ended = standing.ending && standing.ending->ended() &&
+                          table_.clock().since(standing.ending->renewed) < kAdoptionWait;
+  const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
+  if (in_use && fresh(station) && context_.now >= station.adopt_after &&
+      helpers_.allocator.may_claim_another(phone)) {
+    // It has come from across a split, or outrun its lease.
+    station.adopt_after = context_.now + kAdoptionGap;
+    context_.after(station.adopt, kAdoptionWait, [=, this] { adopt(phone, address); });
+  }
+  if (!in_use || station.adopt.due() == kNever) {
+    use(phone, station, std::nullopt);
+    if (leased_address(phone)) review_after(phone, station, 0s);
+  } else if (standing.contested()) {
+    stop_hosting(phone, station);
+  } else {
+    host(phone, station);
+  }
+}
+
+// How long the phone was promised is unknown, so the claim lasts as long as any lease could.
+void Presence::adopt(Mac phone, Ipv4 address) {
+  const Standing standing = table_.standing(phone, address);
+  if (standing.own || standing.barred()) return;
+  if (!readiness_.ready() || (standing.contested() && !readiness_.settled())) {
+    return context_.after(stations_.at(phone).adopt, kLoserReview, [=, this] { adopt(phone, address); });
+  }
+  context_.count("adoptions");
+  table_.publish(table_.new_claim(phone, address, Claim::State::tentative, context_.settings.lease));
+}
+
+void Presence::host(Mac phone, Station& station) {
+  if (station.hosted || !fresh(station) || helpers_.clones.giving_way(phone)) return;
+  if (station.displaced < context_.now - kRemember) station.reclaims = 0;
+  if (station.reclaims++ <= kMaxReclaims) return announce(phone, station);
+  station.reclaims = 0;
+  helpers_.clones.give_way(phone, *station.address);
+}
+
+void Presence::announce(Mac phone, Station& station) {
+  const Ipv4 address = *station.address;
+  if (const auto other = hosted_.find(address); other != hosted_.end() && other->second != phone) {
+    const Mac ousted = other->second;
+    stop_hosting(ousted, stations_.at(ousted));
+  }
+  const Location before = table_.location(address);
+  const bool arriving = !std::exchange(station.hosted, true);
+  if (arriving) {
+    hosted_[address] = phone;
+    helpers_.routes.deliver(address, phone);
+  }
+  const Move move = table_.publish_location(address, station.beaten);
+  if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
+  if (arriving) server_.on_hosting(phone, address);
+}
+
+void Presence::stop_hosting(Mac phone, Station& station) {
+  if (!std::exchange(station.hosted, false)) return;
+  hosted_.erase(*station.address);
+  helpers_.routes.stop_delivering(*station.address);
+  server_.on_not_hosting(phone, *station.address);
+  review_after(phone, station, 0s);
+}
+
+}  // namespace tidemesh::roaming

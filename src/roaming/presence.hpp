@@ -1,0 +1,82 @@
+#pragma once
+
+#include "core/router.hpp"
+#include "leasing/allocator.hpp"
+#include "leasing/conflicts.hpp"
+#include "roaming/clones.hpp"
+#include "roaming/handover.hpp"
+
+namespace tidemesh::roaming {
+
+// Decides which phones this router hosts. The phone decides where it is: only a fresh frame or
+// association justifies a new location, and on any other hint the phone is asked.
+class Presence {
+ public:
+  struct Helpers {
+    HostRoutes& routes;
+    Handover& handover;
+    Clones& clones;
+    leasing::Allocator& allocator;
+    leasing::Conflicts& conflicts;
+  };
+
+  Presence(Context& context, table::Table& table, const table::Readiness& readiness, const mesh::Mesh& mesh,
+           Helpers helpers, access::Server& server);
+
+  void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived);
+  void on_station(Mac phone, StationEvent event, Time arrived);
+  void on_granted(Mac phone, Ipv4 address);
+  // There is reason to think that the phone is here.
+  void suspect(Mac phone, Duration ask_for);
+
+  void on_claims_changed(const table::Claim& record);
+  // Another router's location for the address has won. `version` is that location's.
+  void on_displaced(Ipv4 address, table::Stamp version);
+  void on_rival_route(Ipv4 address);
+  void on_caught_up();
+
+  size_t hosted() const { return hosted_.size(); }
+  std::optional<Ipv4> address_hosted(Mac phone) const;
+
+ private:
+  struct Station {
+    std::optional<Ipv4> address;  // the one that it uses, as far as is known
+    bool hosted = false;          // at `address`
+    bool sent_from_it = false;
+    uint8_t reclaims = 0;  // routes taken back since it last arrived
+    table::Stamp beaten = 0;
+    Time seen = Time::min();  // the last sighting since it was displaced
+    Time displaced = Time::min();
+    Time ask_until = Time::min();
+    Time quiet_until = Time::min();  // no deauthentication before then
+    Time adopt_after = Time::min();
+    Timer review;
+    Timer ask;
+    Timer adopt;
+  };
+
+  Station& station(Mac phone);
+  bool fresh(const Station& station) const;
+  std::optional<Ipv4> leased_address(Mac phone) const;
+  void use(Mac phone, Station& station, std::optional<Ipv4> address);
+  void review_after(Mac phone, Station& station, Duration delay);
+  void review(Mac phone, Station& station);
+  void review_unleased(Mac phone, Station& station, const table::Standing& standing);
+  void adopt(Mac phone, Ipv4 address);
+  void host(Mac phone, Station& station);
+  void announce(Mac phone, Station& station);
+  void stop_hosting(Mac phone, Station& station);
+  void ask(Mac phone, Duration interval);
+  bool earlier_self(Anchor anchor) const;
+
+  Context& context_;
+  table::Table& table_;
+  const table::Readiness& readiness_;
+  const mesh::Mesh& mesh_;
+  Helpers helpers_;
+  access::Server& server_;
+  std::map<Mac, Station> stations_;  // at most kMaxStations
+  std::map<Ipv4, Mac> hosted_;
+};
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,113 @@
+#include "table/audit.hpp"
+
+#include <bit>
+
+#include "core/topic.hpp"
+
+namespace tidemesh::table {
+namespace {
+
+constexpr Duration kDigestInterval = 2s;
+constexpr size_t kSliceRecords = 128;
+constexpr size_t kMaxExpected = 4096;
+// Longer than any record that is merely on its way would take from a neighbour.
+constexpr Duration kSuspectWait = 2s;
+
+uint64_t hash(const Claim& record) {
+  return mix(
+      mix(mix(record.phone.number() << 8 | static_cast<uint8_t>(record.state)) + record.address.value) +
+      (uint64_t{record.granted} << 32 | record.renewed));
+}
+
+}  // namespace
+
+Audit::Audit(Context& context, Table& table, const Flood& flood, const Readiness& readiness, mesh::Mesh& mesh)
+    : context_(context),
+      table_(table),
+      flood_(flood),
+      readiness_(readiness),
+      mesh_(mesh),
+      next_digest_(context.now + kDigestInterval),
+      turn_(context.random.next()) {}
+
+void Audit::expect(const Claim& record, Duration wait) {
+  if (expected_.size() < kMaxExpected && !table_.claims().covers(record)) {
+    expected_.emplace(context_.now + wait, record);
+  }
+}
+
+std::vector<Claim> Audit::records_in(Slice slice) const {
+  const Pool& pool = context_.settings.pool;
+  std::vector<Claim> records;
+  const auto add = [&](const Claim& record) {
+    if (record.until - kRest > context_.now && pool.index(record.address) % slice.count == slice.number) {
+      records.push_back(record);
+    }
+  };
+  if (table_.claims().size() < 4 * (pool.size() / slice.count)) {
+    table_.claims().for_each(add);
+  } else {
+    for (uint32_t index = slice.number; index < pool.size(); index += slice.count) {
+      std::ranges::for_each(table_.claims().at(pool.at(index)), add);
+    }
+  }
+  return records;
+}
+
+void Audit::send_digest() {
+  const auto& neighbours = flood_.neighbours();
+  const auto count = static_cast<uint32_t>(std::bit_ceil(table_.claims().size() / kSliceRecords + 1));
+  const Slice slice{static_cast<uint32_t>(++turn_ / neighbours.size() % count), count};
+  Digest digest{};
+  for (const Claim& record : records_in(slice)) digest[hash(record) % kParts] += hash(record) >> 32;
+  Writer out = message(Topic::digest);
+  out.varint(slice.number).varint(slice.count);
+  for (const uint32_t part : digest) out.u32(part);
+  mesh_.send_direct(neighbours[turn_ % neighbours.size()], out.bytes());
+}
+
+void Audit::on_digest(NeighbourId neighbour, Reader& in) {
+  const Slice slice{in.varint(), in.varint()};
+  Digest difference{};
+  for (uint32_t& part : difference) part = in.u32();
+  if (slice.number >= slice.count || slice.count > Claims::kMaxRecords) in.fail();
+  // While the two are far apart, the logs are what mends it.
+  if (!in.ok() || table_.claims().size() > size_t{4} * kSliceRecords * slice.count) return;
+
+  const std::vector<Claim> records = records_in(slice);
+  for (const Claim& record : records) difference[hash(record) % kParts] -= hash(record) >> 32;
+  const auto differing = std::ranges::count_if(difference, [](uint32_t part) { return part != 0; });
+  if (differing == 0 || (differing > 8 && records.size() > kSliceRecords / 2)) return;
+  Writer out = message(Topic::suspects);
+  const Codec codec = table_.start_writing(out);
+  for (const Claim& record : records) {
+    if (out.size() + Codec::kMaxRecordSize > mesh::kMaxPayload) break;
+    if (difference[hash(record) % kParts] != 0) codec.write_claim(out, record);
+  }
+  mesh_.send_direct(neighbour, out.bytes());
+}
+
+void Audit::on_suspects(Reader& in) {
+  const Codec codec = table_.start_reading(in);
+  while (!in.empty()) {
+    const Claim record = codec.read_claim(in);
+    if (in.ok() && record.until - kRest > context_.now + kSuspectWait) expect(record, kSuspectWait);
+  }
+}
+
+Time Audit::poll() {
+  if (context_.now >= next_digest_) {
+    if (readiness_.settled() && !flood_.neighbours().empty()) send_digest();
+    next_digest_ = context_.now + kDigestInterval;
+  }
+  if (expected_.empty() || !readiness_.caught_up()) return next_digest_;
+  while (!expected_.empty() && expected_.begin()->first <= context_.now) {
+    const Claim record = expected_.extract(expected_.begin()).mapped();
+    if (record.until <= context_.now || table_.claims().covers(record)) continue;
+    context_.count("claims_republished");
+    table_.publish(record);
+  }
+  return expected_.empty() ? next_digest_ : std::min(next_digest_, expected_.begin()->first);
+}
+
+}  // namespace tidemesh::table

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "table/readiness.hpp"
+
+namespace tidemesh::table {
+
+// Finds claims that the logs have lost, and publishes them again. That happens when a router dies
+// before it has flooded a grant, or after it has told a neighbour to skip a record that it had replaced.
+class Audit {
+ public:
+  Audit(Context& context, Table& table, const Flood& flood, const Readiness& readiness, mesh::Mesh& mesh);
+
+  // The record exists, so it should reach the table within `wait`.
+  void expect(const Claim& record, Duration wait);
+  void on_digest(NeighbourId neighbour, Reader& in);
+  void on_suspects(Reader& in);
+  Time poll();
+
+ private:
+  static constexpr size_t kParts = 16;
+  using Digest = std::array<uint32_t, kParts>;
+
+  // Every address whose index is `number` modulo `count`.
+  struct Slice {
+    uint32_t number = 0;
+    uint32_t count = 1;
+  };
+
+  std::vector<Claim> records_in(Slice slice) const;
+  void send_digest();
+
+  Context& context_;
+  Table& table_;
+  const Flood& flood_;
+  const Readiness& readiness_;
+  mesh::Mesh& mesh_;
+  std::multimap<Time, Claim> expected_;  // at most kMaxExpected
+  Time next_digest_;
+  uint32_t turn_;
+};
+
+}  // namespace tidemesh::table

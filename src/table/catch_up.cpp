@@ -1,0 +1,197 @@
+#include "table/catch_up.hpp"
+
+#include <utility>
+
+#include "core/topic.hpp"
+
+namespace tidemesh::table {
+namespace {
+
+// Three requests of about 5 kB keep a link busy, and a new gap waits behind them for 150 ms at most.
+constexpr size_t kWindow = 3;
+constexpr size_t kRequestBytes = 5000;
+constexpr size_t kMaxRequestLogs = 64;
+
+constexpr Duration kFirstPatience = 200ms;
+constexpr Duration kMaxPatience = 3s;
+// Live news may use the whole budget of a link, and catch-up must still end.
+constexpr Duration kMaxServingGap = 60ms;
+
+constexpr size_t kMaxRunRecords = 200;
+
+// Most of a long gap has been superseded, so it says little about size.
+size_t expected_bytes(Lane lane, Mark gap) {
+  return 14 + std::min<size_t>(gap, 64) * (lane == kLocations ? 6 : 17);
+}
+
+}  // namespace
+
+CatchUp::CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh)
+    : context_(context), table_(table), flood_(flood), mesh_(mesh), last_pulled_claims_(context.now) {}
+
+void CatchUp::on_behind(LogId log, bool small) {
+  worth_asking_ = true;
+  if (std::exchange(grown(is_behind_, log.origin)[log.lane], true)) return;
+  ++behind_;
+  if (small) {
+    wanted_.front().push_front(log);
+  } else {
+    wanted_[log.lane].push_back(log);
+  }
+}
+
+void CatchUp::on_session_closed(NeighbourId neighbour) {
+  serving_.erase(neighbour);
+  worth_asking_ = true;
+  if (auto node = asking_.extract(neighbour)) finish(node.mapped(), node.mapped().requests.size());
+}
+
+bool CatchUp::offered(LogId log) const {
+  return std::ranges::any_of(flood_.neighbours(), [&](NeighbourId n) { return flood_.offers(n, log); });
+}
+
+void CatchUp::drop_satisfied() {
+  for (auto& queue : wanted_) {
+    behind_ -=
+        std::erase_if(queue, [&](LogId log) { return !(is_behind_[log.origin][log.lane] = offered(log)); });
+  }
+}
+
+bool CatchUp::ask(NeighbourId neighbour) {
+  const auto found = asking_.find(neighbour);
+  if (found != asking_.end() && found->second.requests.size() >= kWindow) return false;
+  Request request{.number = next_number_};
+  size_t bytes = 0;
+  for (auto& queue : wanted_) {
+    std::erase_if(queue, [&](LogId log) {
+      if (bytes >= kRequestBytes || request.logs.size() == kMaxRequestLogs) return false;
+      if (!flood_.offers(neighbour, log)) return false;
+      bytes += expected_bytes(log.lane, flood_.heard(neighbour, log) - table_.mark(log));
+      request.logs.push_back(log);
+      return true;
+    });
+  }
+  if (request.logs.empty()) return false;
+
+  Writer out = message(Topic::pull);
+  out.u8(next_number_++);
+  for (const LogId log : request.logs)
+    out.u64(mesh_.id_of(log.origin).value).u8(log.lane).varint(table_.mark(log));
+  mesh_.send_direct(neighbour, out.bytes());
+  Asking& asking = asking_.try_emplace(neighbour, Asking{.patience = kFirstPatience}).first->second;
+  if (asking.requests.empty()) asking.deadline = context_.now + asking.patience;
+  asking.requests.push_back(std::move(request));
+  return true;
+}
+
+// What a lost packet left missing is asked for again, ahead of the rest.
+void CatchUp::finish(Asking& asking, size_t requests) {
+  for (; requests > 0; --requests) {
+    for (const LogId log : asking.requests.front().logs) wanted_[log.lane].push_front(log);
+    asking.requests.pop_front();
+  }
+  worth_asking_ = true;
+}
+
+void CatchUp::on_pulled(NeighbourId neighbour, Reader& in) {
+  const uint8_t number = in.u8();
+  const bool last = in.u8() != 0;
+  const Codec codec = table_.start_reading(in);
+  while (!in.empty()) {
+    const auto origin = mesh_.find({in.u64()});
+    codec.read_run(in, run_);
+    if (!in.ok() || !origin) continue;
+    if (run_.lane != kLocations && !run_.records.empty()) last_pulled_claims_ = context_.now;
+    context_.count("records_pulled", run_.records.size());
+    flood_.take_pulled(neighbour, *origin, run_);
+  }
+
+  const auto found = asking_.find(neighbour);
+  if (found == asking_.end()) return;
+  Asking& asking = found->second;
+  const auto answered = std::ranges::find(asking.requests, number, &Request::number);
+  if (answered == asking.requests.end()) return;
+  // Requests are served in order, so the earlier ones are over too.
+  finish(asking, answered - asking.requests.begin() + (last ? 1 : 0));
+  asking.deadline = context_.now + asking.patience;
+}
+
+Time CatchUp::poll_asking() {
+  for (auto& [neighbour, asking] : asking_) {
+    if (asking.requests.empty() || asking.deadline > context_.now) continue;
+    context_.count("pulls_timed_out");
+    finish(asking, asking.requests.size());
+    asking.patience = std::min(asking.patience * 2, kMaxPatience);
+  }
+  if (std::exchange(worth_asking_, false)) {
+    drop_satisfied();
+    // One request to each in turn spreads a large catch-up over all the links.
+    for (bool asked = behind_ > 0; std::exchange(asked, false);) {
+      for (const NeighbourId neighbour : flood_.neighbours()) asked |= ask(neighbour);
+    }
+  }
+  std::erase_if(asking_, [](const auto& entry) { return entry.second.requests.empty(); });
+  Time next = kNever;
+  for (const auto& [neighbour, asking] : asking_) next = std::min(next, asking.deadline);
+  return next;
+}
+
+void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
+  Order order{.number = in.u8()};
+  while (!in.empty()) {
+    const Item item{.origin = {in.u64()}, .lane = static_cast<Lane>(in.u8()), .from = in.varint()};
+    if (item.lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
+    order.items.push_back(item);
+  }
+  if (!in.ok()) return;
+  Serving& serving = serving_.try_emplace(neighbour, Serving{.overdue = context_.now}).first->second;
+  if (serving.orders.size() == kWindow) serving.orders.pop_front();
+  serving.orders.push_back(std::move(order));
+}
+
+void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
+  Order& order = serving.orders.front();
+  Writer out = message(Topic::pulled);
+  out.u8(order.number).u8(0);
+  const Codec codec = table_.start_writing(out);
+  while (!order.items.empty() &&
+         out.size() + Codec::kMaxRunOverhead + Codec::kMaxRecordSize <= mesh::kMaxPayload) {
+    Item& item = order.items.front();
+    const auto origin = mesh_.find(item.origin);
+    if (!origin || item.from >= table_.mark({*origin, item.lane})) {
+      order.items.pop_front();
+      continue;
+    }
+    table_.read({*origin, item.lane}, item.from, kMaxRunRecords, run_);
+    out.u64(item.origin.value);
+    item.from = codec.write_run(out, run_, mesh::kMaxPayload - out.size());
+  }
+  if (order.items.empty()) {
+    out.patch(2, 1, 1);
+    serving.orders.pop_front();
+  }
+  mesh_.send_direct(neighbour, out.bytes());
+  serving.overdue = context_.now + kMaxServingGap;
+}
+
+Time CatchUp::poll_serving() {
+  Time next = kNever;
+  for (auto& [neighbour, serving] : serving_) {
+    while (!serving.orders.empty()) {
+      const Time due = std::min(mesh_.bulk_ready_at(neighbour), serving.overdue);
+      if (due > context_.now) {
+        next = std::min(next, due);
+        break;
+      }
+      serve(neighbour, serving);
+    }
+  }
+  std::erase_if(serving_, [&](const auto& entry) {
+    return entry.second.orders.empty() && entry.second.overdue <= context_.now;
+  });
+  return next;
+}
+
+Time CatchUp::poll() { return std::min(poll_asking(), poll_serving()); }
+
+}  // namespace tidemesh::table

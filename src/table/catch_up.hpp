@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "table/flood.hpp"
+
+namespace tidemesh::table {
+
+// Pulls from the neighbours whatever they have more of, by unicast, and serves their pulls. A start, a
+// merge and a moment's gap are all mended this way, and only the difference travels.
+class CatchUp {
+ public:
+  CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh);
+
+  void on_behind(LogId log, bool small);
+  void on_session_closed(NeighbourId neighbour);
+  void on_pull(NeighbourId neighbour, Reader& in);
+  void on_pulled(NeighbourId neighbour, Reader& in);
+  Time poll();
+
+  size_t behind() const { return behind_; }
+  Time last_pulled_claims() const { return last_pulled_claims_; }
+
+ private:
+  struct Request {
+    uint8_t number = 0;
+    std::vector<LogId> logs;
+  };
+  struct Asking {
+    std::deque<Request> requests;  // at most kWindow
+    Duration patience{};
+    Time deadline = kNever;
+  };
+  struct Item {
+    RouterId origin;
+    Lane lane = kGrants;
+    Mark from = 0;
+  };
+  struct Order {
+    uint8_t number = 0;
+    std::deque<Item> items;
+  };
+  struct Serving {
+    std::deque<Order> orders;  // at most kWindow
+    Time overdue;
+  };
+
+  bool offered(LogId log) const;
+  void drop_satisfied();
+  bool ask(NeighbourId neighbour);
+  void finish(Asking& asking, size_t requests);
+  void serve(NeighbourId neighbour, Serving& serving);
+  Time poll_asking();
+  Time poll_serving();
+
+  Context& context_;
+  Table& table_;
+  Flood& flood_;
+  mesh::Mesh& mesh_;
+  // A log that is behind is in exactly one of these queues or requests.
+  std::array<std::deque<LogId>, kLanes.size()> wanted_;
+  std::map<NeighbourId, Asking> asking_;
+  std::vector<std::array<bool, kLanes.size()>> is_behind_;  // by anchor
+  size_t behind_ = 0;
+  bool worth_asking_ = false;
+  uint8_t next_number_ = 0;
+  Time last_pulled_claims_;
+  std::map<NeighbourId, Serving> serving_;
+  Run run_;
+};
+
+}  // namespace tidemesh::table

@@ -1,0 +1,53 @@
+#include "table/claim.hpp"
+
+#include <tuple>
+
+namespace tidemesh::table {
+namespace {
+
+void keep_better(std::optional<Claim>& best, const Claim& claim) {
+  if (!best || outranks(claim, *best)) best = claim;
+}
+
+}  // namespace
+
+std::strong_ordering compare_records(const Claim& a, const Claim& b) {
+  const auto key = [](const Claim& c) {
+    return std::tuple(c.state == Claim::State::revoked, c.renewed, c.state, !c.recalled);
+  };
+  return key(a) <=> key(b);
+}
+
+bool may_replace(const Claim& later, const Claim& earlier) {
+  // Downtime has stretched a recalled lifetime, so it proves nothing.
+  return later.ended() || earlier.ended() || earlier.recalled || later.until + kMargin >= earlier.until;
+}
+
+bool outranks(const Claim& a, const Claim& b) {
+  // The last term only picks the latest among one claim's renewals.
+  const auto key = [](const Claim& c) {
+    return std::tuple(c.recalled, !c.firm(), c.granted, c.phone, ~c.renewed);
+  };
+  return key(a) < key(b);
+}
+
+Standing::Standing(const ClaimList& records, Mac phone, Time now) {
+  for (const Claim& record : records) {
+    if (record.live(now)) {
+      keep_better(record.phone == phone ? own : rival, record);
+    } else if (record.phone == phone && (!ending || compare_records(record, *ending) > 0)) {
+      ending = record;
+    }
+  }
+  if (own) ending.reset();
+}
+
+std::optional<Claim> holder(const ClaimList& records, Time now) {
+  std::optional<Claim> best;
+  for (const Claim& record : records) {
+    if (record.live(now)) keep_better(best, record);
+  }
+  return best;
+}
+
+}  // namespace tidemesh::table

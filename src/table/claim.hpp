@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+
+#include "table/clock.hpp"
+
+// Lease claims, and the pure rules for merging and ranking them.
+namespace tidemesh::table {
+
+// Routers learn of an ending at different times, so an address rests this long before it is reused.
+inline constexpr Duration kRest = 10s;
+// A claim outlasts the time that the phone was told by this much.
+inline constexpr Duration kMargin = 2s;
+
+// One record about the claim (address, phone, granted). Records never change: later ones supersede them.
+struct Claim {
+  enum class State : uint8_t { tentative, firm, released, declined, revoked };
+
+  Time until;  // when the record is freed; a lease ends kRest before
+  Ipv4 address;
+  Stamp granted = 0;
+  Stamp renewed = 0;
+  Mac phone;
+  State state = State::tentative;
+  bool recalled = false;  // read from a disk, and the phone has not been seen since
+
+  bool firm() const { return state == State::firm; }
+  bool ended() const { return state > State::firm; }
+  bool live(Time now) const { return !ended() && now < until - kRest; }
+  bool same_claim(const Claim& other) const {
+    return address == other.address && phone == other.phone && granted == other.granted;
+  }
+};
+
+using ClaimList = boost::container::small_vector<Claim, 4>;
+
+inline Time until_for(Time now, Seconds lease) { return now + lease + kMargin + kRest; }
+
+// Orders the records of one claim, alike on every router. Equal means that they are copies.
+std::strong_ordering compare_records(const Claim& a, const Claim& b);
+
+// Whether `earlier` may be dropped, given a record that is later in that order. Stamps from two sides
+// of a split need not follow real time, so a renewal never displaces one that would outlive it.
+bool may_replace(const Claim& later, const Claim& earlier);
+
+// The winner rule for live claims on one address.
+bool outranks(const Claim& a, const Claim& b);
+
+// Where one phone stands among all the records for one address.
+struct Standing {
+  Standing(const ClaimList& records, Mac phone, Time now);
+
+  std::optional<Claim> own;     // its best live claim
+  std::optional<Claim> rival;   // the best live claim of any other phone
+  std::optional<Claim> ending;  // with no live claim, its last record
+
+  bool holds() const { return own && (!rival || outranks(*own, *rival)); }
+  bool loses() const { return own && !holds(); }
+  bool barred() const { return ending && ending->state == Claim::State::revoked; }
+  bool contested() const { return rival && !rival->recalled; }
+};
+
+std::optional<Claim> holder(const ClaimList& records, Time now);
+
+}  // namespace tidemesh::table

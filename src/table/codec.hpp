@@ -1,0 +1,56 @@
+#pragma once
+
+#include "table/claim.hpp"
+#include "table/locations.hpp"
+
+namespace tidemesh::table {
+
+// A stretch (from, to] of one log. Records that it leaves out have been superseded.
+struct Run {
+  struct Record {
+    Mark seq = 0;
+    Ipv4 address;
+    Stamp version = 0;  // in the locations lane
+    Claim claim;        // in the other two
+  };
+
+  Lane lane = kGrants;
+  Mark from = 0;  // equal to `to` when the sender only says how far it has got
+  Mark to = 0;
+  std::vector<Record> records;
+};
+
+// The wire form of records. A message starts with its sender's clock, and stamps are relative to that.
+// A read that meets a bad value fails the Reader.
+class Codec {
+ public:
+  static constexpr size_t kMaxRecordSize = 32;
+  static constexpr size_t kMaxRunOverhead = 24;
+
+  static Codec start_writing(const Context& context, const Clock& clock, Writer& out);
+  static Codec start_reading(const Context& context, Reader& in);
+  Stamp reading() const { return reading_; }
+
+  void write_address(Writer& out, Ipv4 address) const;
+  Ipv4 read_address(Reader& in) const;
+  void write_stamp(Writer& out, Stamp stamp) const;
+  Stamp read_stamp(Reader& in) const;
+  void write_claim(Writer& out, const Claim& claim) const;
+  Claim read_claim(Reader& in) const;
+
+  // Writes as much of the run as fits `room`, and returns the mark that it reached.
+  Mark write_run(Writer& out, const Run& run, size_t room) const;
+  void read_run(Reader& in, Run& run) const;
+
+ private:
+  Codec(const Context& context, Stamp reading);
+  void write_record(Writer& out, Lane lane, const Run::Record& record) const;
+  Run::Record read_record(Reader& in, Lane lane, Mark seq) const;
+
+  const Pool& pool_;
+  Time now_;
+  Stamp reading_;
+  size_t address_size_;
+};
+
+}  // namespace tidemesh::table

@@ -1,0 +1,156 @@
+#include "table/flood.hpp"
+
+#include <utility>
+
+namespace tidemesh::table {
+namespace {
+
+// More pulled records than this are a backlog. Multicasting one would load every link of this router,
+// the one that it came in by included, so the neighbours are left to pull it too.
+constexpr size_t kMaxPulledToMulticast = 4;
+
+constexpr size_t kMaxRunRecords = 64;
+
+// A session that takes longer is being fetched slowly, because it leads nowhere new.
+constexpr Duration kMaxJoin = 2s;
+
+}  // namespace
+
+Flood::Flood(const Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind)
+    : context_(context), table_(table), mesh_(mesh), on_behind_(std::move(on_behind)) {}
+
+void Flood::on_session_opened(NeighbourId neighbour) {
+  open_.push_back(neighbour);
+  unsynced_[neighbour] = context_.now;
+}
+
+void Flood::on_session_synced(NeighbourId neighbour) { unsynced_.erase(neighbour); }
+
+void Flood::on_session_closed(NeighbourId neighbour) {
+  std::erase(open_, neighbour);
+  unsynced_.erase(neighbour);
+  heard_[neighbour] = std::vector<Marks>();
+}
+
+bool Flood::joining() const {
+  return std::ranges::any_of(unsynced_,
+                             [&](const auto& entry) { return context_.now - entry.second < kMaxJoin; });
+}
+
+void Flood::on_next_hop_changed(Anchor anchor) {
+  const LogId log{anchor, kLocations};
+  if (std::ranges::any_of(open_, [&](NeighbourId n) { return offers(n, log); })) on_behind_(log, false);
+}
+
+void Flood::forget(Anchor anchor) {
+  grown(progress_, anchor) = {};
+  for (auto& queue : queues_) std::erase(queue, anchor);
+  for (const NeighbourId neighbour : open_) grown(heard_[neighbour], anchor) = {};
+}
+
+Mark Flood::heard(NeighbourId neighbour, LogId log) const {
+  return log.origin < heard_[neighbour].size() ? heard_[neighbour][log.origin][log.lane] : 0;
+}
+
+// With no route to a router, its locations forward nothing and so cannot loop.
+bool Flood::usable(NeighbourId neighbour, LogId log) const {
+  return log.origin != kSelf &&
+         (log.lane != kLocations || mesh_.next_hop(log.origin).value_or(neighbour) == neighbour);
+}
+
+bool Flood::offers(NeighbourId neighbour, LogId log) const {
+  return usable(neighbour, log) && heard(neighbour, log) > table_.mark(log);
+}
+
+void Flood::note(NeighbourId neighbour, LogId log, Mark mark) {
+  Mark& known = grown(heard_[neighbour], log.origin)[log.lane];
+  known = std::max(known, mark);
+}
+
+void Flood::write_row(Anchor anchor, Writer& out) const {
+  for (const Lane lane : kLanes) out.varint(table_.mark({anchor, lane}));
+}
+
+void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
+  const Marks marks{in.varint(), in.varint(), in.varint()};
+  if (!in.ok()) return;
+  for (const Lane lane : kLanes) {
+    note(neighbour, {anchor, lane}, marks[lane]);
+    if (offers(neighbour, {anchor, lane})) on_behind_({anchor, lane}, false);
+  }
+}
+
+void Flood::queue(LogId log) {
+  if (!std::exchange(grown(progress_, log.origin).queued[log.lane], true)) {
+    queues_[log.lane].push_back(log.origin);
+  }
+}
+
+mesh::Mesh::Listener::News Flood::news() const {
+  using enum mesh::Mesh::Listener::News;
+  if (std::ranges::all_of(queues_, [](const auto& queue) { return queue.empty(); })) return none;
+  return urgent_ ? urgent : live;
+}
+
+// True once all of the log has been written.
+bool Flood::write_log(const Codec& codec, Writer& out, LogId log, size_t limit) {
+  Progress& progress = progress_[log.origin];
+  const Mark mark = table_.mark(log);
+  const bool wanted = std::ranges::any_of(open_, [&](NeighbourId n) { return heard(n, log) < mark; });
+  const bool records = wanted && !std::exchange(progress.mark_only[log.lane], false);
+  table_.read(log, records ? progress.sent[log.lane] : mark, kMaxRunRecords, run_);
+  mesh_.write_anchor(out, log.origin);
+  progress.sent[log.lane] = codec.write_run(out, run_, limit - out.size());
+  return progress.sent[log.lane] == mark;
+}
+
+void Flood::write_batch(Writer& out, size_t room) {
+  const size_t limit = out.size() + room;
+  const auto fits = [&] { return out.size() + Codec::kMaxRunOverhead + Codec::kMaxRecordSize <= limit; };
+  if (!fits()) return;
+  const Codec codec = table_.start_writing(out);
+  for (const Lane lane : {kGrants, kRenewals, kLocations}) {
+    auto& queue = queues_[lane];
+    while (!queue.empty() && fits()) {
+      const Anchor origin = queue.front();
+      queue.pop_front();
+      if (write_log(codec, out, {origin, lane}, limit)) {
+        progress_[origin].queued[lane] = false;
+      } else {
+        queue.push_back(origin);
+      }
+    }
+  }
+  urgent_ = false;
+}
+
+bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
+  const LogId log{origin, run.lane};
+  note(neighbour, log, run.to);
+  if (!offers(neighbour, log) || run.to <= table_.mark(log)) return false;
+  if (run.from > table_.mark(log)) {
+    on_behind_(log, run.from != run.to);
+    return false;
+  }
+  table_.append(origin, run);
+  queue(log);
+  return true;
+}
+
+void Flood::read_batch(NeighbourId neighbour, Reader& in) {
+  if (in.empty()) return;
+  const Codec codec = table_.start_reading(in);
+  while (!in.empty()) {
+    const auto origin = mesh_.read_anchor(neighbour, in);
+    codec.read_run(in, run_);
+    if (in.ok() && origin) take(neighbour, *origin, run_);
+  }
+}
+
+void Flood::take_pulled(NeighbourId neighbour, Anchor origin, const Run& run) {
+  if (take(neighbour, origin, run) && run.records.size() > kMaxPulledToMulticast) {
+    progress_[origin].mark_only[run.lane] = true;
+  }
+}
+
+}  // namespace tidemesh::table

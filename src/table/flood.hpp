@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "mesh/mesh.hpp"
+#include "table/table.hpp"
+
+namespace tidemesh::table {
+
+using mesh::NeighbourId;
+
+// Passes each log on to the neighbours as it grows, and keeps track of how far they have got.
+//
+// Claims are taken from any neighbour. Locations are taken only from the next hop toward their router,
+// so versions never fall along a packet's path, and host routes cannot loop.
+class Flood {
+ public:
+  // Told of a log that a usable neighbour has more of. `small` marks a gap that opened just now.
+  using OnBehind = std::function<void(LogId log, bool small)>;
+
+  Flood(const Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind);
+
+  void on_session_opened(NeighbourId neighbour);
+  void on_session_synced(NeighbourId neighbour);
+  void on_session_closed(NeighbourId neighbour);
+  void on_next_hop_changed(Anchor anchor);
+  void forget(Anchor anchor);
+
+  void write_row(Anchor anchor, Writer& out) const;
+  void read_row(NeighbourId neighbour, Anchor anchor, Reader& in);
+
+  void on_published(Lane lane) { queue({kSelf, lane}); }
+  // Asks for the next batch to go early.
+  void hurry() { urgent_ = true; }
+  mesh::Mesh::Listener::News news() const;
+  void write_batch(Writer& out, size_t room);
+  void read_batch(NeighbourId neighbour, Reader& in);
+  void take_pulled(NeighbourId neighbour, Anchor origin, const Run& run);
+
+  const std::vector<NeighbourId>& neighbours() const { return open_; }
+  // Whether a new neighbour may be about to show that this router is behind.
+  bool joining() const;
+  Mark heard(NeighbourId neighbour, LogId log) const;
+  // Whether that neighbour has more of the log, and may be the source of it.
+  bool offers(NeighbourId neighbour, LogId log) const;
+
+ private:
+  struct Progress {
+    Marks sent{};
+    std::array<bool, kLanes.size()> queued{};
+    std::array<bool, kLanes.size()> mark_only{};
+  };
+
+  bool usable(NeighbourId neighbour, LogId log) const;
+  void note(NeighbourId neighbour, LogId log, Mark mark);
+  bool take(NeighbourId neighbour, Anchor origin, const Run& run);
+  void queue(LogId log);
+  bool write_log(const Codec& codec, Writer& out, LogId log, size_t limit);
+
+  const Context& context_;
+  Table& table_;
+  mesh::Mesh& mesh_;
+  OnBehind on_behind_;
+  std::vector<NeighbourId> open_;
+  std::map<NeighbourId, Time> unsynced_;                         // since when
+  std::array<std::vector<Marks>, babel::kMaxNeighbours> heard_;  // by anchor
+  std::vector<Progress> progress_;                               // by anchor
+  std::array<std::deque<Anchor>, kLanes.size()> queues_;         // each anchor at most once
+  bool urgent_ = false;
+  Run run_;
+};
+
+}  // namespace tidemesh::table

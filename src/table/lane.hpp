@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+
+#include "core/host.hpp"
+
+namespace tidemesh::table {
+
+// Each router appends to three logs of its own. Catch-up takes them in this order.
+enum Lane : uint8_t { kGrants, kLocations, kRenewals };
+inline constexpr std::array<Lane, 3> kLanes{kGrants, kLocations, kRenewals};
+
+// A position in a log. A router that has mark n holds every record up to n, or what superseded it.
+using Mark = uint32_t;
+using Marks = std::array<Mark, kLanes.size()>;
+
+struct LogId {
+  Anchor origin = kSelf;
+  Lane lane = kGrants;
+  bool operator==(const LogId&) const = default;
+};
+
+// The element for an anchor, in a vector that grows as anchors become known.
+template <typename Vector>
+auto& grown(Vector& by_anchor, Anchor anchor) {
+  if (anchor >= by_anchor.size()) by_anchor.resize(anchor + 1);
+  return by_anchor[anchor];
+}
+
+}  // namespace tidemesh::table

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "table/catch_up.hpp"
+
+namespace tidemesh::table {
+
+// Decides when a router that has started, or woken from a pause, knows enough to answer.
+class Readiness {
+ public:
+  Readiness(const Context& context, const Flood& flood, const CatchUp& catch_up)
+      : context_(context), flood_(flood), catch_up_(catch_up), since_(context.now), recalled_(context.now) {}
+
+  // It has all that its neighbours have, so it may add what its disk holds, and host phones.
+  bool caught_up() const { return stage_ != Stage::behind; }
+  // Other disks have had time to be read too, so it may grant, confirm and revoke.
+  bool ready() const { return stage_ == Stage::ready && !draining_; }
+  bool draining() const { return draining_; }
+  // Ready, and not in the middle of a merge.
+  bool settled() const { return ready() && in_step(); }
+
+  void on_paused() {
+    stage_ = Stage::behind;
+    since_ = context_.now;
+  }
+  void on_recalled_claim() { recalled_ = context_.now; }
+  void drain() { draining_ = true; }
+
+  enum class Step : uint8_t { none, caught_up, ready };
+  Step advance() {
+    if (context_.now < due() || !in_step()) return Step::none;
+    stage_ = caught_up() ? Stage::ready : Stage::caught_up;
+    return stage_ == Stage::ready ? Step::ready : Step::caught_up;
+  }
+  Time next() const { return std::max(due(), context_.now + 100ms); }
+
+ private:
+  enum class Stage : uint8_t { behind, caught_up, ready };
+
+  static constexpr Duration kLinksUp = 1500ms;
+  // After a power cut every router reads its disk at kLinksUp, and that must cross the district.
+  static constexpr Duration kDisksHeard = 3500ms;
+  // A neighbour that is itself catching up keeps bringing more.
+  static constexpr Duration kQuiet = 700ms;
+
+  bool in_step() const { return catch_up_.behind() == 0 && !flood_.joining(); }
+  Time due() const {
+    if (stage_ == Stage::ready) return kNever;
+    if (stage_ == Stage::behind) return since_ + kLinksUp;
+    return std::max(since_ + kDisksHeard, std::max(recalled_, catch_up_.last_pulled_claims()) + kQuiet);
+  }
+
+  const Context& context_;
+  const Flood& flood_;
+  const CatchUp& catch_up_;
+  Stage stage_ = Stage::behind;
+  bool draining_ = false;
+  Time since_;
+  Time recalled_;
+};
+
+}  // namespace tidemesh::table

@@ -1,0 +1,95 @@
+#pragma once
+
+#include "table/claims.hpp"
+#include "table/codec.hpp"
+
+namespace tidemesh::table {
+
+// This router's copy of the replicated table: the claims, the locations, and the logs that say where
+// each record came from, so that any stretch of any router's log can be passed on.
+class Table {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void on_claim_merged(const Claim& record) = 0;
+    virtual void on_claim_freed(const Claim& record) = 0;
+    // `after` is unknown when the location was freed.
+    virtual void on_moved(Ipv4 address, Location before, Location after) = 0;
+    virtual void on_outdated(const Move& move, Location winner) = 0;
+    virtual void on_published(Lane lane) = 0;
+  };
+
+  Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& observer);
+
+  Clock& clock() { return clock_; }
+  const Clock& clock() const { return clock_; }
+  const Claims& claims() const { return claims_; }
+  Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
+  Location location(Ipv4 address) const { return locations_.get(context_.settings.pool.index(address)); }
+  Seconds age(Location location) const;
+  bool beats(const Move& move, Location location) const;
+
+  Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark : 0; }
+  // The locations at that anchor that are in force and come after `mark` in its log.
+  std::vector<Move> moves_after(Anchor anchor, Mark mark) const;
+
+  // These append to this router's own logs.
+  void publish(const Claim& record);
+  // The phone has been seen, so its claim no longer rests on a disk alone.
+  void revive(Claim record) {
+    record.recalled = false;
+    publish(record);
+  }
+  // A first record, with a stamp that is later than any rival's.
+  Claim new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const;
+  Move publish_location(Ipv4 address, Stamp above);
+  // Ends every claim that the phone has on the address, and returns the endings.
+  ClaimList end_claims(Mac phone, Ipv4 address, Claim::State how, Duration at_least);
+
+  // Takes a location ahead of its log.
+  void merge(const Move& move);
+  // The run must not start beyond mark(). Records up to mark() are skipped.
+  void append(Anchor origin, const Run& run);
+  // Fills `run` with at most `limit` of the records after `from`.
+  void read(LogId log, Mark from, size_t limit, Run& run) const;
+
+  Codec start_writing(Writer& out) const { return Codec::start_writing(context_, clock_, out); }
+  Codec start_reading(Reader& in);
+
+  bool has_records(Anchor origin) const;
+  void forget(Anchor origin) { grown(logs_, origin) = {}; }
+
+  // Frees spent records, a little at a time.
+  Time poll();
+
+ private:
+  struct Entry {
+    Mark seq;
+    Ipv4 address;
+    Stamp version;
+  };
+  struct Log {
+    std::vector<Entry> entries;  // in order; at most half as many again as are still needed
+    Mark mark = 0;
+  };
+
+  uint16_t uptime() const;
+  std::span<const Entry> entries_after(LogId log, Mark mark) const;
+  bool needed(LogId log, const Entry& entry) const;
+  void compact(LogId log);
+  void add(LogId log, const Run::Record& record);
+  void free_unleased_locations(Anchor origin);
+
+  Context& context_;
+  std::function<RouterId(Anchor)> id_of_;
+  Observer& observer_;
+  Clock clock_;
+  Claims claims_;
+  Locations locations_;
+  std::vector<std::array<Log, kLanes.size()>> logs_;  // by anchor
+  Time next_sweep_;
+  size_t swept_origin_ = 0;
+};
+
+}  // namespace tidemesh::table
