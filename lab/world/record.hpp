@@ -35,7 +35,7 @@ struct Sight {
   uint32_t lease_s = 0;   // ack
   uint32_t step = kNone;  // associated, left: the join, roam or leave in Scenario::steps that caused it
   Duration asked{};       // ack, nak: the exchange's first DISCOVER or REQUEST
-  Duration requested{};   // ack, nak: its first REQUEST
+  Duration requested{};   // ack, nak: its latest message
 };
 
 inline constexpr Duration kLost = Duration::max();

@@ -9,6 +9,9 @@
 
 namespace tidemesh::lab {
 
+class Tracer;
+class Truth;
+
 // What the user chose for a run, with either engine.
 struct RunOptions {
   std::string out;       // the folder for the report, which exists; empty if there is no report
@@ -23,6 +26,9 @@ struct RunOptions {
   std::optional<uint64_t> trace_router;
   std::optional<uint64_t> trace_phone;
   std::optional<Ipv4> trace_address;
+  bool trace_all = false;
+
+  bool tracing() const { return trace_all || trace_router || trace_phone || trace_address; }
 };
 
 // Everything in a scenario but the routers: links, access points, phones, the internet host and the script.
@@ -50,6 +56,8 @@ class World {
   bool finished(uint32_t shard) const;
   // When time 0 of the scenario is, once the shard knows.
   std::optional<Time> origin(uint32_t shard) const;
+  const Truth& truth(Time now, uint32_t shard);
+  const Tracer& tracer(RouterIndex router) const;
 
   // The router sent one whole Ethernet frame.
   void transmit(Time now, RouterIndex router, Port port, Bytes frame);
@@ -61,6 +69,7 @@ class World {
   void report(Time now, RouterIndex router, const Event& event);
   // Sets `t`, and drops the leases that are outside the sample. It may come after Engine::end has returned.
   void dump(Time now, TableDump table);
+  // The largest token is taken.
   void wake_at(Time when, RouterIndex router, uint32_t token);
 
   // Once every shard has finished. The engine then adds `engine`, `resources`, `lag` and any table loops.

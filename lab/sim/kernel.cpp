@@ -1,0 +1,130 @@
+#include "sim/kernel.hpp"
+
+#include <fmt/format.h>
+
+#include <cassert>
+#include <utility>
+
+#include "sim/table_watch.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+RouterIndex neighbour_of(const std::optional<NextHop>& via) { return via ? router_of(via->address) : kNone; }
+
+std::optional<Kernel::Exit> toward(RouterIndex neighbour) {
+  if (neighbour == kNone) return std::nullopt;
+  return Kernel::Exit{Port::radio, radio_mac(neighbour)};
+}
+
+}  // namespace
+
+Kernel::Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer)
+    : index_(index),
+      pool_(pool),
+      uplink_(uplink),
+      watch_(watch),
+      tracer_(tracer),
+      hosts_(pool.size(), kUntouched) {}
+
+void Kernel::deliver_host(Ipv4 address, Mac phone) {
+  set_host(address, kDelivered);
+  phones_[address.value] = phone;
+}
+
+void Kernel::anchor_host(Ipv4 address, Anchor anchor) {
+  assert(anchor < kMaxAnchors);
+  set_host(address, anchor);
+}
+
+void Kernel::drop_host(Ipv4 address) { set_host(address, kDropped); }
+
+void Kernel::set_host(Ipv4 address, uint16_t route) {
+  const uint16_t before = std::exchange(hosts_.at(pool_.index(address)), route);
+  if (before == kDelivered) phones_.erase(address.value);
+  if (watch_.covers(address)) {
+    if (before == kUntouched) watched_.push_back(address);
+    watch_.suspect(index_, address);
+  }
+  if (!tracer_.active() || !tracer_.wants(index_, address)) return;
+  std::string where = route == kDelivered ? "delivered here" : "dropped";
+  if (route < kMaxAnchors) {
+    where =
+        fmt::format("anchor {} {}", route, tracer_.via(route < anchors_.size() ? anchors_[route] : kNone));
+  }
+  tracer_.print(index_, fmt::format("route {} {}", to_string(address), where));
+}
+
+void Kernel::route_anchor(Anchor anchor, const std::optional<NextHop>& via) {
+  if (anchor >= anchors_.size()) anchors_.resize(anchor + 1, kNone);
+  anchors_[anchor] = neighbour_of(via);
+  if (via && !watched_.empty()) watch_.suspect(index_, anchor);
+  if (!tracer_.active()) return;
+  const Ipv4 traced = tracer_.address();
+  if (tracer_.wants(index_) || (pool_.leasable(traced) && anchor_of(traced) == anchor)) {
+    tracer_.print(index_, fmt::format("route anchor {} {}", anchor, tracer_.via(anchors_[anchor])));
+  }
+}
+
+void Kernel::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {
+  prefixes_[prefix] = neighbour_of(via);
+  lengths_.insert(prefix.length);
+  on_prefix_changed(prefix, tracer_.active() ? tracer_.via(neighbour_of(via)) : "");
+}
+
+void Kernel::forget_prefix(const Prefix& prefix) {
+  prefixes_.erase(prefix);
+  on_prefix_changed(prefix, "forgotten");
+}
+
+void Kernel::on_prefix_changed(const Prefix& prefix, std::string_view change) {
+  const Ipv4 address = prefix.v4 && prefix.length > 0 ? prefix.ipv4() : kInternetIpv4;
+  if (prefix.v4 && watch_.covers(address)) watch_.suspect(index_, address);
+  if (tracer_.wants(index_, address))
+    tracer_.print(index_, fmt::format("route {} {}", to_string(prefix), change));
+}
+
+void Kernel::flush() {
+  std::ranges::fill(hosts_, kUntouched);
+  watched_.clear();
+  phones_.clear();
+  anchors_.clear();
+  prefixes_.clear();
+}
+
+std::optional<Anchor> Kernel::anchor_of(Ipv4 address) const {
+  const uint16_t route = hosts_[pool_.index(address)];
+  return route < kMaxAnchors ? std::optional(route) : std::nullopt;
+}
+
+std::optional<Ipv4> Kernel::in_pool(bool v6, Ipv4 address, const Ipv6& address6) const {
+  if (v6) return pool_.ipv6 ? pool_.address_of(address6) : std::nullopt;
+  return pool_.index(address) < pool_.size() ? std::optional(address) : std::nullopt;
+}
+
+bool Kernel::admits(const Packet& packet) const {
+  const auto source = in_pool(packet.v6, packet.source, packet.source6);
+  const auto phone = source ? phones_.find(source->value) : phones_.end();
+  return phone != phones_.end() && phone->second == packet.from;
+}
+
+std::optional<Kernel::Exit> Kernel::look_up(const Packet& packet) const {
+  const auto address = in_pool(packet.v6, packet.destination, packet.destination6);
+  if (!address) return uplink_ ? Exit{Port::wire, kInternetMac} : look_up_prefix(packet, 0);
+  const uint16_t route = hosts_[pool_.index(*address)];
+  if (route == kDelivered) return Exit{Port::access, phones_.at(address->value)};
+  if (route < kMaxAnchors) return toward(route < anchors_.size() ? anchors_[route] : kNone);
+  return look_up_prefix(packet, packet.v6 ? 64 : pool_.ipv4.length);
+}
+
+std::optional<Kernel::Exit> Kernel::look_up_prefix(const Packet& packet, uint8_t shortest) const {
+  for (const uint8_t length : lengths_) {
+    if (length < shortest || (!packet.v6 && length > 32)) continue;
+    const auto route = prefixes_.find(packet.v6 ? Prefix::of(packet.destination6, length)
+                                                : Prefix::of(packet.destination, length));
+    if (route != prefixes_.end()) return toward(route->second);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidemesh::lab

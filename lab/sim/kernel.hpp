@@ -1,0 +1,67 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <set>
+
+#include "core/host.hpp"
+#include "core/settings.hpp"
+#include "world/engine.hpp"
+#include "world/tracer.hpp"
+#include "world/wire.hpp"
+
+namespace tidemesh::lab {
+
+class TableWatch;
+
+// A model of one router's forwarding tables. They outlive the daemon, but not the power.
+class Kernel : public Forwarding {
+ public:
+  // Where a packet goes next.
+  struct Exit {
+    Port port;
+    Mac to;
+  };
+
+  Kernel(RouterIndex index, const Pool& pool, bool uplink, TableWatch& watch, const Tracer& tracer);
+
+  void deliver_host(Ipv4 address, Mac phone) override;
+  void anchor_host(Ipv4 address, Anchor anchor) override;
+  void drop_host(Ipv4 address) override;
+  void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
+  void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
+  void forget_prefix(const Prefix& prefix) override;
+  void flush();
+
+  bool uplink() const { return uplink_; }
+  std::optional<Exit> look_up(const Packet& packet) const;
+  // The packet's source address is one that is delivered to its sender.
+  bool admits(const Packet& packet) const;
+
+  // The addresses in the watch's sample that have ever had a host route here.
+  const std::vector<Ipv4>& watched() const { return watched_; }
+  std::optional<Anchor> anchor_of(Ipv4 address) const;
+
+ private:
+  // What `hosts_` holds besides anchors.
+  enum : uint16_t { kUntouched = kMaxAnchors, kDropped, kDelivered };
+
+  std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
+  void set_host(Ipv4 address, uint16_t route);
+  void on_prefix_changed(const Prefix& prefix, std::string_view change);
+  std::optional<Exit> look_up_prefix(const Packet& packet, uint8_t shortest) const;
+
+  const RouterIndex index_;
+  const Pool pool_;
+  const bool uplink_;
+  TableWatch& watch_;
+  const Tracer& tracer_;
+  std::vector<uint16_t> hosts_;
+  std::vector<Ipv4> watched_;
+  boost::unordered_flat_map<uint32_t, Mac> phones_;
+  std::vector<RouterIndex> anchors_;
+  std::map<Prefix, RouterIndex> prefixes_;     // kNone is unreachable
+  std::set<uint8_t, std::greater<>> lengths_;  // that a prefix has had
+};
+
+}  // namespace tidemesh::lab

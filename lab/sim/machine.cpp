@@ -1,0 +1,210 @@
+#include "sim/machine.hpp"
+
+#include <utility>
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr InterfaceId kRadio = 0;
+constexpr uint16_t kBabelPort = 6696;
+constexpr uint16_t kDhcpServerPort = 67;
+constexpr Mac kBabelMac{{0x33, 0x33, 0, 1, 0, 6}};
+constexpr size_t kSocketQueue = 256;
+constexpr size_t kSnapLength = 64;
+constexpr uint8_t kLeastRaisedTtl = 32;
+// No daemon is woken more finely than this.
+constexpr Duration kLeastSleep = 100us;
+
+bool for_daemon(const Packet& packet) {
+  const auto udp = parse_udp(packet);
+  return packet.link_scoped() || packet.protocol == Protocol::icmp6 ||
+         (udp && udp->destination_port == kDhcpServerPort);
+}
+
+}  // namespace
+
+Machine::Machine(const Scenario& scenario, const RunOptions& options, World& world, TableWatch& watch,
+                 RouterIndex index)
+    : world_(world),
+      index_(index),
+      settings_(settings_of(scenario, options, index)),
+      random_(mix(scenario.seed) ^ mix(index)),
+      kernel_(index, settings_.pool, scenario.routers[index].uplink, watch, world.tracer(index)),
+      disk_(random_.next()) {}
+
+template <class Inputs>
+void Machine::run(const Inputs& inputs) {
+  try {
+    inputs();
+    const Time due = daemon_->poll(clock());
+    poll_at_ = due == kNever ? kNever : std::max(due - clock_offset_, now_ + kLeastSleep);
+    arm();
+  } catch (const std::exception& error) {
+    crash_ = error.what();
+    stop();
+  }
+}
+
+void Machine::arm() {
+  if (poll_at_ >= armed_) return;
+  armed_ = poll_at_;
+  world_.wake_at(armed_, index_, 0);
+}
+
+void Machine::wake(Time now) {
+  now_ = now;
+  if (disk_.write_due(now)) {
+    const std::string_view error = disk_.finish_write();
+    if (now <= scenario_end_) pages_at_end_ = disk_.synced_pages();
+    tell([this, error] { daemon_->on_saved(clock(), error); });
+  }
+  if (armed_ > now) return;
+  armed_ = kNever;
+  if (!daemon_ || paused_) return;
+  if (poll_at_ > now) return arm();
+  run([] {});
+}
+
+void Machine::apply(Time now, const Step& step) {
+  now_ = now;
+  switch (step.verb) {
+    case Verb::start:
+      return start(step.disk);
+    case Verb::kill:
+      stop();
+      powered_ = !step.power;
+      if (step.power) kernel_.flush();
+      return;
+    case Verb::pause:
+      paused_ = true;
+      return;
+    case Verb::resume:
+      paused_ = false;
+      queued_ = {};
+      return tell([inputs = std::exchange(backlog_, {})] {
+        for (const Input& input : inputs) input();
+      });
+    case Verb::disk:
+      return disk_.set_health(step.disk);
+    default:  // The core cannot see a wall clock.
+      return;
+  }
+}
+
+void Machine::start(Disk disk) {
+  if (!std::exchange(powered_, true)) clock_offset_ = Time{} + random_.between(5s, 60s) - now_;
+  // A new daemon numbers its anchors afresh, so it can keep none of the last one's routes.
+  kernel_.flush();
+  Boot boot{.hardware = radio_mac(index_), .disk = disk_.mount(disk)};
+  for (uint8_t& byte : boot.entropy) byte = random_.next();
+  run([&] {
+    daemon_ = std::make_unique<Router>(settings_, static_cast<Host&>(*this), boot, clock());
+    if (radio_up_) daemon_->on_interface(clock(), kRadio, link_local(radio_mac(index_)));
+    if (kernel_.uplink()) daemon_->on_uplink(clock(), true);
+    for (const Mac phone : world_.stations(index_))
+      daemon_->on_station(clock(), clock(), phone, StationEvent::listed);
+  });
+}
+
+void Machine::stop() {
+  daemon_.reset();
+  disk_.interrupt();
+  paused_ = false;
+  backlog_.clear();
+  queued_ = {};
+}
+
+void Machine::set_radio(Time now, bool up) {
+  now_ = now;
+  radio_up_ = up;
+  tell([this, up] {
+    daemon_->on_interface(clock(), kRadio, up ? std::optional(link_local(radio_mac(index_))) : std::nullopt);
+  });
+}
+
+void Machine::begin(Time scenario_end) {
+  disk_.remember();
+  scenario_end_ = scenario_end;
+  pages_at_begin_ = pages_at_end_ = disk_.synced_pages();
+}
+
+void Machine::end(Time now) {
+  if (!daemon_) return;
+  const StatusView status = daemon_->status();
+  world_.dump(now, {.router = index_,
+                    .ready = status.ready,
+                    .routers = status.routers,
+                    .live_leases = status.leases,
+                    .leases = daemon_->leases(settings_.pool.at(0), settings_.pool.size()),
+                    .conflicts = daemon_->conflicts(),
+                    .counters = {status.counters.begin(), status.counters.end()}});
+}
+
+void Machine::station(Time now, Mac phone, bool connected) {
+  now_ = now;
+  tell([this, arrived = clock(), phone, connected] {
+    daemon_->on_station(clock(), arrived, phone,
+                        connected ? StationEvent::connected : StationEvent::disconnected);
+  });
+}
+
+void Machine::tell(Input input) {
+  if (!daemon_) return;
+  if (paused_) return backlog_.push_back(std::move(input));
+  run(input);
+}
+
+void Machine::receive(Time now, Port port, Bytes frame) {
+  now_ = now;
+  const auto packet = parse_packet(frame);
+  if (port == Port::access) {
+    if (!packet || for_daemon(*packet)) return listen(port, frame);
+    if (!kernel_.admits(*packet)) return listen(port, frame.first(std::min(frame.size(), kSnapLength)));
+    if (packet->to != kGatewayMac) return;
+  } else if (packet->link_scoped()) {
+    return listen(port, frame);
+  }
+  forward(port, *packet, frame);
+}
+
+void Machine::forward(Port port, const Packet& packet, Bytes frame) {
+  const auto exit = kernel_.look_up(packet);
+  if (!exit || packet.ttl <= 1) return;
+  const bool entering = port != Port::radio && exit->port == Port::radio;
+  Buffer copy(frame.begin(), frame.end());
+  set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);
+  readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
+  world_.transmit(now_, index_, exit->port, copy);
+}
+
+void Machine::listen(Port port, Bytes frame) {
+  if (!daemon_) return;
+  if (!paused_) return run([&] { hear(clock(), port, frame); });
+  if (queued_.at(static_cast<size_t>(port))++ >= kSocketQueue) return;
+  backlog_.emplace_back([this, arrived = clock(), port, copy = Buffer(frame.begin(), frame.end())] {
+    hear(arrived, port, copy);
+  });
+}
+
+void Machine::hear(Time arrived, Port port, Bytes frame) {
+  if (port == Port::access) return daemon_->on_access_frame(clock(), arrived, frame);
+  const Packet packet = parse_packet(frame).value();
+  daemon_->on_mesh_packet(clock(), arrived, kRadio, packet.source6, packet.destination6,
+                          parse_udp(packet).value().payload);
+}
+
+void Machine::send_mesh(InterfaceId /*interface*/, const Ipv6& to, Bytes packet) {
+  const Packet header{.to = to.bytes[0] == 0xff ? kBabelMac : radio_mac(router_of(to)),
+                      .from = radio_mac(index_),
+                      .v6 = true,
+                      .source6 = link_local(radio_mac(index_)),
+                      .destination6 = to,
+                      .ttl = 1};
+  world_.transmit(now_, index_, Port::radio, udp_frame(header, {kBabelPort, kBabelPort, packet}, false));
+}
+
+void Machine::save(Bytes bytes, bool replace) {
+  world_.wake_at(disk_.begin_write(now_, bytes, replace), index_, 0);
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+
+#include "core/router.hpp"
+#include "sim/kernel.hpp"
+#include "sim/model_disk.hpp"
+#include "world/world.hpp"
+
+namespace tidemesh::lab {
+
+// One simulated router: the protocol core as its daemon, over a model kernel and disk. Its methods are
+// Engine's.
+class Machine : Host {
+ public:
+  Machine(const Scenario& scenario, const RunOptions& options, World& world, TableWatch& watch,
+          RouterIndex index);
+
+  const Kernel& kernel() const { return kernel_; }
+  Resources resources() const { return {.synced_pages = pages_at_end_ - pages_at_begin_}; }
+  // Empty unless the daemon has thrown an exception.
+  const std::string& crash() const { return crash_; }
+
+  void apply(Time now, const Step& step);
+  void set_radio(Time now, bool up);
+  void begin(Time scenario_end);
+  void end(Time now);
+  void receive(Time now, Port port, Bytes frame);
+  void station(Time now, Mac phone, bool connected);
+  void wake(Time now);
+
+ private:
+  using Input = std::function<void()>;
+
+  Forwarding& forwarding() override { return kernel_; }
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) override;
+  void send_access(Bytes frame) override { world_.transmit(now_, index_, Port::access, frame); }
+  void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
+  void save(Bytes bytes, bool replace) override;
+  void report(const Event& event) override { world_.report(now_, index_, event); }
+
+  // The machine's monotonic clock, which starts again when the power comes back.
+  Time clock() const { return now_ + clock_offset_; }
+  void start(Disk disk);
+  void stop();
+  void tell(Input input);
+  void listen(Port port, Bytes frame);
+  void hear(Time arrived, Port port, Bytes frame);
+  template <class Inputs>
+  void run(const Inputs& inputs);
+  void arm();
+  void forward(Port port, const Packet& packet, Bytes frame);
+
+  World& world_;
+  const RouterIndex index_;
+  const Settings settings_;
+  Random random_;
+  Kernel kernel_;
+  ModelDisk disk_;
+  std::unique_ptr<Router> daemon_;
+  std::string crash_;
+
+  Time now_;
+  Duration clock_offset_{};
+  bool powered_ = false;
+  bool radio_up_ = true;
+  bool paused_ = false;
+  std::vector<Input> backlog_;      // of a paused daemon
+  std::array<size_t, 2> queued_{};  // frames in it, by Port
+  Time poll_at_ = kNever;
+  Time armed_ = kNever;
+  Time scenario_end_ = kNever;
+  uint64_t pages_at_begin_ = 0;
+  uint64_t pages_at_end_ = 0;
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,61 @@
+#include "sim/model_disk.hpp"
+
+#include <cassert>
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr size_t kPage = 4096;
+constexpr Duration kPerPage = 500us;
+
+}  // namespace
+
+Time ModelDisk::begin_write(Time now, Bytes bytes, bool replace) {
+  assert(synced_at_ == kNever);
+  write_.assign(bytes.begin(), bytes.end());
+  replace_ = replace;
+  synced_at_ = now + random_.between(2ms, 8ms) + kPerPage * static_cast<int64_t>(bytes.size() / kPage);
+  return synced_at_;
+}
+
+std::string_view ModelDisk::finish_write() {
+  synced_at_ = kNever;
+  if (health_ == Disk::read_only) return "Read-only file system";
+  if (health_ == Disk::full) {
+    if (!replace_ && random_.chance(0.5)) append_part();
+    return "No space left on device";
+  }
+  if (replace_) file_.clear();
+  const size_t whole_pages_before = file_.size() / kPage;
+  file_.insert(file_.end(), write_.begin(), write_.end());
+  synced_pages_ += (file_.size() + kPage - 1) / kPage - whole_pages_before;
+  return {};
+}
+
+void ModelDisk::interrupt() {
+  if (synced_at_ == kNever) return;
+  synced_at_ = kNever;
+  if (health_ != Disk::ok) return;
+  const uint64_t fate = random_.below(3);
+  if (fate == 1) finish_write();
+  if (fate == 2 && !replace_) append_part();
+}
+
+void ModelDisk::append_part() {
+  if (!write_.empty())
+    file_.insert(file_.end(), write_.begin(), write_.begin() + random_.below(write_.size()));
+}
+
+const Buffer& ModelDisk::mount(Disk how) {
+  if (how == Disk::empty) file_.clear();
+  if (how == Disk::old) file_ = old_;
+  if (how == Disk::torn) append_part();
+  if (how == Disk::corrupt && !file_.empty()) {
+    for (int flips = 0; flips < 3; ++flips) {
+      file_[file_.size() / 4 + random_.below((file_.size() + 1) / 2)] ^= 1 + random_.below(255);
+    }
+  }
+  return file_;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.hpp"
+#include "base/random.hpp"
+#include "scenario/scenario.hpp"
+
+namespace tidemesh::lab {
+
+// The store's file on a model of flash, with one write under way at a time.
+class ModelDisk {
+ public:
+  explicit ModelDisk(uint64_t seed) : random_(seed) {}
+
+  // Returns when the write will be synced.
+  Time begin_write(Time now, Bytes bytes, bool replace);
+  bool write_due(Time now) const { return synced_at_ <= now; }
+  // Returns the error, or an empty text.
+  std::string_view finish_write();
+  // The writer dies. What it was writing is lost, whole or torn.
+  void interrupt();
+
+  void set_health(Disk health) { health_ = health; }
+  void remember() { old_ = file_; }
+  // The file as a starting router finds it.
+  const Buffer& mount(Disk how);
+
+  uint64_t synced_pages() const { return synced_pages_; }
+
+ private:
+  void append_part();
+
+  Random random_;
+  Disk health_ = Disk::ok;
+  Buffer file_;
+  Buffer old_;
+  Buffer write_;  // the latest
+  bool replace_ = false;
+  Time synced_at_ = kNever;
+  uint64_t synced_pages_ = 0;
+};
+
+}  // namespace tidemesh::lab

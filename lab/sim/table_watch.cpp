@@ -1,0 +1,83 @@
+#include "sim/table_watch.hpp"
+
+#include "sim/kernel.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+// No packet outlives its TTL.
+constexpr int kLongestLoop = 255;
+
+std::optional<RouterIndex> next_router(const Kernel& kernel, Ipv4 address) {
+  const auto exit = kernel.look_up({.destination = address});
+  if (!exit || exit->port != Port::radio) return std::nullopt;
+  return number_of(exit->to);
+}
+
+// The routers on the way from `start` back to it, or none.
+std::vector<RouterIndex> loop_through(RouterIndex start, Ipv4 address,
+                                      std::span<const Kernel* const> kernels) {
+  std::array<RouterIndex, kLongestLoop + 1> path{start};
+  for (int hops = 1; hops <= kLongestLoop; ++hops) {
+    const auto next = next_router(*kernels[path[hops - 1]], address);
+    if (!next) break;
+    path[hops] = *next;
+    if (*next == start) return {path.begin(), path.begin() + hops + 1};
+  }
+  return {};
+}
+
+bool passable(const std::vector<RouterIndex>& path, const Truth& truth) {
+  const auto blocked = [&](RouterIndex from, RouterIndex to) {
+    return std::ranges::none_of(truth.edges(from), [&](const Truth::Edge& edge) {
+      const LinkSpec& link = truth.link(edge.link);
+      return edge.to == to && link.up && link.loss[link.ends[0] == from ? 0 : 1] < 1;
+    });
+  };
+  return std::ranges::adjacent_find(path, blocked) == path.end();
+}
+
+}  // namespace
+
+bool TableWatch::covers(Ipv4 address) const {
+  return address.value % sample_ == 0 || address == kInternetIpv4;
+}
+
+void TableWatch::expand_anchors(std::span<const Kernel* const> kernels) {
+  std::ranges::sort(anchors_);
+  for (auto first = anchors_.begin(); first != anchors_.end();) {
+    const RouterIndex router = first->first;
+    const auto last =
+        std::find_if(first, anchors_.end(), [&](const auto& entry) { return entry.first != router; });
+    for (const Ipv4 address : kernels[router]->watched()) {
+      const auto anchor = kernels[router]->anchor_of(address);
+      if (anchor && std::binary_search(first, last, std::pair(router, *anchor))) suspect(router, address);
+    }
+    first = last;
+  }
+  anchors_.clear();
+}
+
+void TableWatch::check(Time now, std::span<const Kernel* const> kernels, const Truth& truth) {
+  expand_anchors(kernels);
+  for (const Route& route : addresses_) {
+    if (!loop_through(route.first, route.second, kernels).empty()) open_.try_emplace(route);
+  }
+  addresses_.clear();
+
+  for (auto entry = open_.begin(); entry != open_.end();) {
+    const auto [router, address] = entry->first;
+    std::optional<size_t>& place = entry->second;
+    if (place) loops_[*place].last = now - Time{};
+    const auto path = loop_through(router, address, kernels);
+    if (path.empty() || !passable(path, truth)) {
+      place.reset();
+    } else if (!place) {
+      place = loops_.size();
+      loops_.push_back({now - Time{}, now - Time{}, address, router, true});
+    }
+    entry = path.empty() ? open_.erase(entry) : std::next(entry);
+  }
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,61 @@
+#include "world/access_point.hpp"
+
+#include "world/shard.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr Duration kToRouter = 100us;
+
+}  // namespace
+
+std::vector<Mac> AccessPoint::stations() const {
+  std::vector<Mac> macs;
+  macs.reserve(listed_.size());
+  for (const auto& [mac, until] : listed_) macs.push_back(mac);
+  return macs;
+}
+
+void AccessPoint::associate(Phone& phone) {
+  associated_.emplace(phone.mac(), &phone);
+  if (listed_.insert_or_assign(phone.mac(), kNever).second) report(phone.mac(), true);
+}
+
+void AccessPoint::leave(Phone& phone, Duration noticed) {
+  auto entry = associated_.lower_bound(phone.mac());
+  while (entry->second != &phone) ++entry;
+  associated_.erase(entry);
+  if (associated_.contains(phone.mac())) return;
+  const Time until = site_.shard().now() + noticed;
+  listed_[phone.mac()] = until;
+  site_.post(until, letters::StationTimeout{phone.mac()});
+}
+
+void AccessPoint::on_timeout(Mac mac) {
+  const auto station = listed_.find(mac);
+  if (station == listed_.end() || station->second > site_.shard().now()) return;
+  listed_.erase(station);
+  report(mac, false);
+}
+
+void AccessPoint::deauthenticate(Mac mac) {
+  if (listed_.erase(mac) != 0) report(mac, false);
+  while (auto entry = associated_.extract(mac)) entry.mapped()->on_deauthenticated();
+}
+
+void AccessPoint::report(Mac mac, bool connected) {
+  site_.post(site_.shard().now() + kToRouter, letters::Station{mac, connected});
+}
+
+void AccessPoint::from_phone(Buffer frame) {
+  site_.post(site_.shard().now() + kToRouter, letters::Frame{Port::access, kNone, std::move(frame)});
+}
+
+void AccessPoint::to_phones(Bytes frame) {
+  const Mac to = destination_of(frame);
+  auto [first, last] =
+      to.multicast() ? std::pair(associated_.begin(), associated_.end()) : associated_.equal_range(to);
+  for (; first != last; ++first) first->second->on_frame(frame);
+}
+
+}  // namespace tidemesh::lab

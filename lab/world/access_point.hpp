@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace tidemesh::lab {
+
+class Phone;
+class Site;
+
+// A router's Wi-Fi side, which keeps its list of stations as hostapd does. It bridges nothing between phones.
+class AccessPoint {
+ public:
+  // How long a station that left silently stays listed.
+  static constexpr Duration kInactivity = 300s;
+
+  explicit AccessPoint(Site& site) : site_(site) {}
+
+  std::vector<Mac> stations() const;
+
+  void associate(Phone& phone);
+  // The station stays listed until `noticed` has passed.
+  void leave(Phone& phone, Duration noticed);
+  void deauthenticate(Mac mac);
+  void on_timeout(Mac mac);
+  void forget_stations() { listed_.clear(); }
+
+  void from_phone(Buffer frame);
+  void to_phones(Bytes frame);
+
+ private:
+  void report(Mac mac, bool connected);
+
+  Site& site_;
+  std::map<Mac, Time> listed_;             // and until when
+  std::multimap<Mac, Phone*> associated_;  // clones share a key
+};
+
+}  // namespace tidemesh::lab

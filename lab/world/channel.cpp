@@ -1,0 +1,20 @@
+#include "world/channel.hpp"
+
+namespace tidemesh::lab {
+
+Duration airtime(size_t bytes, uint32_t kbps) { return Duration((bytes * 8000 + kbps - 1) / kbps); }
+
+Channel::Fate Channel::send(Time now, const LinkSpec& link, size_t bytes, bool unicast, Random& random) {
+  if (free_at_ - now > kQueue) return {};
+  Fate fate;
+  bool through = false;
+  while (!through && fate.attempts < (unicast ? 1 + link.retries : 1)) {
+    ++fate.attempts;
+    through = link.up && !random.chance(link.loss[end_]);
+  }
+  free_at_ = std::max(free_at_, now) + fate.attempts * airtime(bytes, link.kbps);
+  if (through) fate.arrival = free_at_ + link.delay + random.between(0us, link.jitter);
+  return fate;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "scenario/scenario.hpp"
+#include "world/wire.hpp"
+
+namespace tidemesh::lab {
+
+// Names one Probe of the Record.
+struct ProbeId {
+  PhoneIndex phone = 0;
+  uint32_t series = 0;  // counts that phone's series
+  uint32_t number = 0;
+};
+
+// What every probe carries.
+struct Datagram {
+  ProbeId id;
+  bool upstream = false;
+  bool traced = false;          // the routers that it passes are recorded
+  PhoneIndex receiver = kNone;  // kNone is the internet host
+};
+
+// The UDP payload is padded to `bytes`.
+Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t bytes);
+std::optional<Datagram> parse_datagram(const Packet& packet);
+
+}  // namespace tidemesh::lab

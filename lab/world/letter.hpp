@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "world/datagram.hpp"
+#include "world/engine.hpp"
+
+namespace tidemesh::lab {
+
+class Phone;
+
+// All that can happen at a router.
+namespace letters {
+
+// clang-format off
+struct Frame { Port port; LinkIndex link; Buffer bytes; };
+struct Station { Mac mac; bool connected; };
+struct StationTimeout { Mac mac; };
+struct EngineWake { uint32_t token; };
+struct RouterStep { uint32_t step; };  // kNone is the first start
+struct BounceEnd {};
+struct End {};
+
+struct PhoneWake { PhoneIndex phone; };
+struct Arrival { std::unique_ptr<Phone> phone; };
+// An upstream probe has arrived: through that uplink, or at another phone.
+struct Receipt { ProbeId probe; RouterIndex uplink; };
+
+// These two go to router 0, where the conductor is.
+enum class Progress : uint8_t { ready, served, busy };
+struct Beat {};
+
+// These three go to every shard.
+struct Address { PhoneIndex phone; Ipv4 address; };
+struct Admit {};
+struct Begin { Time origin; };
+// clang-format on
+
+}  // namespace letters
+
+struct Letter {
+  using Body = std::variant<letters::Frame, letters::Station, letters::StationTimeout, letters::EngineWake,
+                            letters::RouterStep, letters::BounceEnd, letters::End, letters::PhoneWake,
+                            letters::Arrival, letters::Receipt, letters::Progress, letters::Beat,
+                            letters::Address, letters::Admit, letters::Begin>;
+
+  Time at;
+  // The writer, and its count of letters. It orders those of one instant the same way however shards are cut.
+  uint64_t stamp = 0;
+  RouterIndex to = kNone;  // kNone is the whole shard
+  Body body;
+};
+
+}  // namespace tidemesh::lab

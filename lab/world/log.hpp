@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "world/datagram.hpp"
+#include "world/record.hpp"
+
+namespace tidemesh::lab {
+
+// What one shard observed, with times from the start of the warm-up.
+struct Log {
+  struct Opened {
+    uint32_t number;  // ProbeId::series
+    Series series;
+  };
+  struct Sent {
+    ProbeId id;
+    RouterIndex from;
+    Ipv4 address;
+    Duration t;
+  };
+  struct Seen {
+    ProbeId id;
+    RouterIndex router;
+    PhoneIndex stranger;
+    Duration t;
+  };
+
+  std::deque<Sight> sights;
+  std::deque<TableEvent> table_events;
+  std::deque<Notice> notices;
+  std::vector<Loop> loops;
+  std::vector<TableDump> tables;
+  std::deque<Opened> opened;
+  std::deque<Sent> sent;
+  std::deque<Seen> arrived;
+  std::deque<Seen> passed;  // traced probes, at each router
+};
+
+// Empties the logs into the record, with times from `origin`. The result does not depend on how they were
+// cut.
+void merge_logs(const std::vector<Log*>& logs, Time origin, size_t phones, Record& record);
+
+// Joins those for one address that overlap in time, and sorts them.
+void merge_loops(std::vector<Loop>& loops);
+
+}  // namespace tidemesh::lab

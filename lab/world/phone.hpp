@@ -1,0 +1,76 @@
+#pragma once
+
+#include "world/prober.hpp"
+#include "world/stack.hpp"
+
+namespace tidemesh::lab {
+
+struct Plan;
+class Site;
+
+// A phone and its owner, who follows the script. It is kept by one Site at a time.
+class Phone : Stack::Listener {
+ public:
+  Phone(const Plan& plan, PhoneIndex index);
+
+  PhoneIndex index() const { return index_; }
+  Mac mac() const { return mac_; }
+  Site& site() const { return *site_; }
+  Stack& stack() { return stack_; }
+  Random& random() { return random_; }
+  bool present() const { return present_; }
+  bool associated() const { return associated_; }
+  bool asleep() const { return now() < awake_at_; }
+
+  void settle_at(Site& site);
+  // The warm-up lets a resident join, at some time within `span`.
+  void admit(Duration span);
+  void on_begin();
+  void on_frame(Bytes frame);
+  void on_receipt(ProbeId probe, RouterIndex uplink);
+  void on_deauthenticated();
+  void on_power_lost();
+  void on_router_started();
+
+  // Answers Site::wake_phone. Returns the router that should keep it next, if it has to move.
+  std::optional<RouterIndex> wake();
+
+ private:
+  Time now() const override;
+  bool can_send() const override { return associated_ && !asleep(); }
+  void send_frame(Buffer frame) override;
+  void on_sight(const Sight& sight) override;
+  void on_datagram(const Datagram& datagram) override;
+
+  Time next_step() const;
+  void perform(uint32_t index);
+  void associate();
+  // The access point hears of it after `noticed`.
+  void walk_off(uint32_t step, Duration noticed);
+  void go_away(uint32_t step, Duration noticed);
+  void note(Saw saw, uint32_t step = kNone);
+  void arm();
+
+  const Plan& plan_;
+  const PhoneIndex index_;
+  const Mac mac_;
+  Random random_;
+  Stack stack_;
+  Prober prober_;
+  Site* site_ = nullptr;
+
+  size_t steps_done_ = 0;
+  uint32_t arriving_by_ = kNone;  // the step that its next association completes
+  RouterIndex bound_for_ = kNone;
+  bool present_ = false;
+  bool associated_ = false;
+  bool reconnect_ = false;  // its next association starts with DHCP
+  bool reached_ = false;
+  bool served_ = false;  // it has had a lease
+  Time associate_at_ = kNever;
+  Time depart_at_ = kNever;
+  Time awake_at_;
+  Time armed_ = kNever;
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,154 @@
+#include "world/plan.hpp"
+
+#include <algorithm>
+
+#include "world/channel.hpp"
+#include "world/wire.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr size_t kHandovers = 2000;
+constexpr Duration kBusiestSpan = 30s;
+constexpr double kMostTableEvents = 4e6;
+// District-wide budgets. Probes from afar share the few links that cross a bridge.
+constexpr double kFarProbesPerSecond = 150;
+constexpr int64_t kStaysPerSecond = 150;
+
+enum Purpose : uint8_t { kChooseHandovers = 10, kChooseBackground };
+
+Duration least_latency(const Scenario& scenario) {
+  Duration delay = 1ms;
+  uint32_t kbps = 1;
+  for (const LinkSpec& link : scenario.links) {
+    delay = std::min(delay, link.delay);
+    kbps = std::max(kbps, link.kbps);
+  }
+  for (const Step& step : scenario.steps) {
+    for (const LinkChange& change : step.links) {
+      delay = std::min(delay, change.delay.value_or(delay));
+      kbps = std::max(kbps, change.kbps.value_or(kbps));
+    }
+  }
+  return std::min<Duration>(1ms, delay + airtime(kEthernetHeader, kbps));
+}
+
+// A prime, so that no way of choosing addresses falls in step with it.
+uint32_t sample_for(const Scenario& scenario) {
+  const double renewals = 2.0 * scenario.length / scenario.lease;
+  const double events =
+      scenario.routers.size() * (scenario.phones.size() * (2 + renewals) + scenario.steps.size());
+  auto sample = static_cast<uint32_t>(events / kMostTableEvents) + 1;
+  for (uint32_t factor = 2; factor * factor <= sample; ++factor) {
+    if (sample % factor != 0) continue;
+    ++sample;
+    factor = 1;
+  }
+  return sample;
+}
+
+// Moves a random `count` of the items to the front.
+void draw(std::span<uint32_t> items, size_t count, Random& random) {
+  for (size_t i = 0; i < std::min(count, items.size()); ++i) {
+    std::swap(items[i], items[i + random.below(items.size() - i)]);
+  }
+}
+
+}  // namespace
+
+Plan::Plan(const Scenario& given, RunOptions chosen)
+    : scenario(given),
+      options(std::move(chosen)),
+      pool{scenario.pool, scenario.ipv6},
+      lookahead(least_latency(scenario)),
+      sample(options.sample != 0 ? options.sample : sample_for(scenario)),
+      stay_interval(std::max<Duration>(2s, Duration(1s) * std::ssize(scenario.phones) / kStaysPerSecond)),
+      scripts(scenario.phones.size()),
+      router_steps(scenario.routers.size()),
+      arrivals_(end() / 1s + 1) {
+  for (const PhoneSpec& phone : scenario.phones)
+    residents += phone.at != kNone && scenario.routers[phone.at].up;
+  read_steps();
+  choose_handovers();
+  choose_background();
+}
+
+uint64_t Plan::seed(uint32_t purpose, uint32_t index) const {
+  return mix(mix(scenario.seed) + (uint64_t{purpose} << 32 | index));
+}
+
+void Plan::read_steps() {
+  for (uint32_t index = 0; index < scenario.steps.size(); ++index) {
+    const Step& step = scenario.steps[index];
+    for (const RouterIndex router : step.routers) router_steps[router].push_back(index);
+    if (step.phone == kNone) continue;
+    scripts[step.phone].steps.push_back(index);
+    if (step.peer != kNone) scripts[step.peer].steps.push_back(index);
+    const bool arrival = step.verb == Verb::join || step.verb == Verb::roam;
+    if (arrival || step.verb == Verb::leave) scripts[step.phone].moves.push_back(index);
+    if (arrival && step.t <= end()) ++arrivals_[step.t / 1s];
+  }
+}
+
+void Plan::choose_handovers() {
+  std::vector<uint32_t> roams;
+  for (uint32_t index = 0; index < scenario.steps.size(); ++index) {
+    if (scenario.steps[index].verb == Verb::roam) roams.push_back(index);
+  }
+  size_t busiest_first = 0;
+  size_t busiest_count = 0;
+  for (size_t first = 0, last = 0; last < roams.size(); ++last) {
+    while (scenario.steps[roams[last]].t - scenario.steps[roams[first]].t > kBusiestSpan) ++first;
+    if (last - first < busiest_count) continue;
+    busiest_first = first;
+    busiest_count = last - first + 1;
+  }
+  // Half come from the busiest span, and the rest from all that are left.
+  std::rotate(roams.begin(), roams.begin() + busiest_first, roams.end());
+  Random random(seed(kChooseHandovers, 0));
+  const size_t from_busiest = std::min(busiest_count, kHandovers / 2);
+  draw(std::span(roams).first(busiest_count), from_busiest, random);
+  draw(std::span(roams).subspan(from_busiest), kHandovers - from_busiest, random);
+  roams.resize(std::min(roams.size(), kHandovers));
+  std::ranges::sort(roams);
+  for (const uint32_t roam : roams) scripts[scenario.steps[roam].phone].handovers.push_back(roam);
+}
+
+void Plan::choose_background() {
+  std::vector<PhoneIndex> phones;
+  for (PhoneIndex phone = 0; phone < scenario.phones.size(); ++phone) {
+    if (present(phone, -1s) && scenario.phones[phone].mac_of == kNone) phones.push_back(phone);
+  }
+  Random random(seed(kChooseBackground, 0));
+  const size_t count = std::min(phones.size(), std::clamp<size_t>(scenario.routers.size() / 8, 1, 32));
+  draw(phones, count, random);
+  for (size_t i = 0; i < count; ++i) scripts[phones[i]].background = true;
+}
+
+size_t Plan::moves_made(PhoneIndex phone, Duration t) const {
+  const auto& moves = scripts[phone].moves;
+  return std::ranges::partition_point(moves, [&](uint32_t step) { return scenario.steps[step].t <= t; }) -
+         moves.begin();
+}
+
+bool Plan::present(PhoneIndex phone, Duration t) const {
+  const size_t made = moves_made(phone, t);
+  if (made > 0) return scenario.steps[scripts[phone].moves[made - 1]].verb != Verb::leave;
+  return scenario.phones[phone].at != kNone && !scenario.phones[phone].departed;
+}
+
+RouterIndex Plan::keeper(PhoneIndex phone, Duration t) const {
+  const auto& moves = scripts[phone].moves;
+  size_t made = moves_made(phone, t);
+  if (!present(phone, t) && made < moves.size()) ++made;
+  while (made > 0 && scenario.steps[moves[made - 1]].verb == Verb::leave) --made;
+  if (made > 0) return scenario.steps[moves[made - 1]].to;
+  return scenario.phones[phone].at == kNone ? 0 : scenario.phones[phone].at;
+}
+
+double Plan::far_share(Duration t) const {
+  return kFarProbesPerSecond /
+         std::max(1U, arrivals_[std::clamp<int64_t>(t / 1s, 0, std::ssize(arrivals_) - 1)]);
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "world/world.hpp"
+
+namespace tidemesh::lab {
+
+// What is worked out before a run. Every shard reads it, and none writes it.
+struct Plan {
+  // A phone's part in the scenario. Steps are positions in Scenario::steps, in order.
+  struct Script {
+    std::vector<uint32_t> steps;      // with the flows in which it is the peer
+    std::vector<uint32_t> moves;      // its joins, roams and leaves
+    std::vector<uint32_t> handovers;  // its sampled roams
+    bool background = false;          // it has a background flow
+  };
+
+  Plan(const Scenario& scenario, RunOptions options);
+
+  // The router whose shard keeps the phone at time `t`. An absent phone waits where it will next join.
+  RouterIndex keeper(PhoneIndex phone, Duration t) const;
+  bool present(PhoneIndex phone, Duration t) const;
+  // The share of the phones that arrive at time `t` which the links can afford to probe from afar.
+  double far_share(Duration t) const;
+  Duration end() const { return scenario.length + options.tail; }
+  // Different for each purpose and index.
+  uint64_t seed(uint32_t purpose, uint32_t index) const;
+
+  const Scenario& scenario;
+  RunOptions options;
+  Pool pool;
+  Duration lookahead;
+  uint32_t sample;
+  Duration stay_interval;  // the mean, between one phone's `stay` series
+  uint32_t residents = 0;  // at routers that are up
+  std::vector<Script> scripts;
+  std::vector<std::vector<uint32_t>> router_steps;
+
+ private:
+  size_t moves_made(PhoneIndex phone, Duration t) const;
+  void read_steps();
+  void choose_handovers();
+  void choose_background();
+
+  std::vector<uint32_t> arrivals_;  // in each second
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,280 @@
+#include "world/prober.hpp"
+
+#include "world/shard.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+using Kind = Series::Kind;
+using End = Series::End;
+
+constexpr Duration kHandoverLead = 50ms;
+constexpr Duration kSilence = 200ms;
+constexpr Duration kSteady = 1050ms;
+constexpr Duration kArrivalDelay = 300ms;
+constexpr Duration kPromise = 2s;
+constexpr Duration kTraceInterval = 500ms;
+constexpr Duration kLastProbe = 1s;  // before the end, so that none is still on its way
+
+bool is_stream(const Series& series) { return series.kind == Kind::flow || series.kind == Kind::background; }
+
+}  // namespace
+
+Time Prober::now() const { return phone_.site().shard().now(); }
+
+RouterIndex Prober::here() const { return phone_.site().index(); }
+
+Prober::Task& Prober::add(Kind kind, End end, bool upstream, uint32_t step, Time first) {
+  const bool ipv6 = plan_.scenario.ipv6 && kind != Kind::flow && phone_.random().chance(0.5);
+  return tasks_.emplace_back(Task{.series = {phone_.index(), kind, end, upstream, ipv6, step},
+                                  .next = first,
+                                  .since = kind == Kind::handover ? kNever : first,
+                                  .until = phone_.site().shard().when(plan_.end() - kLastProbe)});
+}
+
+void Prober::on_begin() {
+  const Time origin = phone_.site().shard().when(0s);
+  if (phone_.associated() && phone_.stack().dhcp().configured()) plan_stay(origin);
+  if (!plan_.scripts[phone_.index()].background) return;
+  const Time first = origin + phone_.random().between(0ms, 50ms);
+  const bool by_uplink =
+      phone_.site().shard().truth().nearest_uplink(here()) != kNone && phone_.random().chance(0.5);
+  add(Kind::background, by_uplink ? End::internet : End::place, false, kNone, first);
+  if (by_uplink) add(Kind::background, End::internet, true, kNone, first);
+}
+
+void Prober::start_flow(uint32_t step) {
+  const Step& flow = plan_.scenario.steps[step];
+  const auto start = [&](End end, bool upstream) -> Series& {
+    Task& task = add(Kind::flow, end, upstream, step, now());
+    task.until = std::min(task.until, now() + flow.length);
+    return task.series;
+  };
+  if (flow.peer == kNone) {
+    start(End::internet, true);
+    start(End::internet, false);
+  } else {
+    start(End::phone, true).peer = flow.peer == phone_.index() ? flow.phone : flow.peer;
+  }
+}
+
+Time Prober::next_handover() const {
+  const auto& roams = plan_.scripts[phone_.index()].handovers;
+  if (handovers_begun_ == roams.size()) return kNever;
+  return phone_.site().shard().when(plan_.scenario.steps[roams[handovers_begun_]].t - kHandoverLead);
+}
+
+void Prober::start_handover(uint32_t step) {
+  const bool by_uplink =
+      phone_.site().shard().truth().nearest_uplink(plan_.scenario.steps[step].to) != kNone &&
+      !phone_.random().chance(0.2);
+  // The ticks must not keep step with the association, or gaps would all be rounded alike.
+  add(Kind::handover, by_uplink ? End::internet : End::place, false, step,
+      now() + phone_.random().between(0ms, 10ms));
+}
+
+void Prober::start_arrival() {
+  Shard& shard = phone_.site().shard();
+  if (!shard.origin() || !phone_.associated() || !phone_.stack().dhcp().configured()) return;
+  const Time first = now() + kArrivalDelay;
+  Random& random = phone_.random();
+  if (random.chance(std::min(0.5, plan_.far_share(shard.elapsed())))) {
+    add(Kind::arrival, End::place, false, step_, first);
+  } else if (shard.truth().nearest_uplink(here()) != kNone && (previous_ == kNone || random.chance(0.5))) {
+    add(Kind::arrival, End::internet, false, step_, first);
+  } else {
+    add(Kind::arrival, End::place, false, step_, first).place = previous_;
+  }
+  add(Kind::arrival, End::internet, true, step_, first);
+  plan_stay(now() + kPromise);
+}
+
+void Prober::plan_stay(Time earliest) {
+  stay_at_ = earliest + phone_.random().between(0us, 2 * plan_.stay_interval);
+}
+
+void Prober::start_stay() {
+  plan_stay(now());
+  const bool upstream = phone_.random().chance(0.25);
+  const auto unanswered = [&](const Task& task) {
+    return task.series.kind == Kind::stay && task.series.upstream == upstream;
+  };
+  if (std::ranges::any_of(tasks_, unanswered)) return;
+  add(Kind::stay, upstream ? End::internet : End::place, upstream, step_, now());
+}
+
+void Prober::on_associated(uint32_t step) {
+  // A phone associates anew, without leaving, when its router's daemon restarts.
+  std::erase_if(tasks_, [](const Task& task) { return !is_stream(task.series) && task.since != kNever; });
+  step_ = step;
+  for (Task& task : tasks_) {
+    if (task.series.kind == Kind::handover && task.series.step == step) task.since = now();
+  }
+  start_arrival();
+}
+
+void Prober::on_left(uint32_t step) {
+  previous_ = here();
+  stay_at_ = kNever;
+  std::erase_if(tasks_, [&](const Task& task) {
+    return !is_stream(task.series) && (task.since != kNever || (step != kNone && task.series.step < step));
+  });
+}
+
+void Prober::on_address_changed() {
+  stay_at_ = kNever;
+  std::erase_if(tasks_, [](const Task& task) {
+    return !is_stream(task.series) && (task.series.kind != Kind::handover || task.sent > 0);
+  });
+  start_arrival();
+}
+
+void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
+  if (uplink != kNone) uplink_ = uplink;
+  const auto task = std::ranges::find(tasks_, probe.series, &Task::number);
+  if (task == tasks_.end() || is_stream(task->series) || task->since == kNever) return;
+  if (task->series.kind == Kind::handover) {
+    if (task->last_arrival == kNever || now() - task->last_arrival > kSilence) task->steady_since = now();
+    task->last_arrival = now();
+    task->next = std::min(task->next, now() + 50ms);
+    if (now() - task->steady_since < kSteady) return;
+  }
+  tasks_.erase(task);
+}
+
+Time Prober::next_due() const {
+  Time due = std::min(stay_at_, next_handover());
+  for (const Task& task : tasks_) due = std::min(due, task.next);
+  return due;
+}
+
+void Prober::run() {
+  while (next_handover() <= now())
+    start_handover(plan_.scripts[phone_.index()].handovers[handovers_begun_++]);
+  if (stay_at_ <= now()) start_stay();
+  for (Task& task : tasks_) {
+    if (task.next > now()) continue;
+    if (task.next < task.until && phone_.present() && phone_.stack().dhcp().configured()) {
+      task.series.upstream ? send_upstream(task) : send_downstream(task);
+    }
+    task.next = std::max(task.next + interval(task), now() + 1us);
+  }
+  std::erase_if(tasks_, [](const Task& task) { return task.next >= task.until; });
+}
+
+Duration Prober::interval(const Task& task) const {
+  const Series& series = task.series;
+  if (series.kind == Kind::flow) return Duration(1s) / plan_.scenario.steps[series.step].pps;
+  if (series.kind == Kind::background) return 50ms;
+  Duration waited = now() - task.since;
+  if (series.kind == Kind::handover) {
+    // Two lost in a row may be the start of a silence, whose end must be timed closely.
+    if (task.last_arrival != kNever && now() - task.last_arrival < 120ms) return 50ms;
+    const Step& roam = plan_.scenario.steps[series.step];
+    if (task.since == kNever) waited = phone_.site().shard().elapsed() - roam.t - roam.dark;
+    if (waited < kPromise) return 10ms;
+  }
+  if (waited < 3s) return 200ms;
+  return waited < 15s ? 500ms : 2s;
+}
+
+RouterIndex Prober::uplink_for(RouterIndex router) {
+  const Truth& truth = phone_.site().shard().truth();
+  if (uplink_ != kNone && truth.together(uplink_, router)) return uplink_;
+  const RouterIndex nearest = truth.nearest_uplink(truth.together(here(), router) ? here() : router);
+  if (nearest != kNone) uplink_ = nearest;
+  return nearest;
+}
+
+RouterIndex Prober::source_for(Task& task) {
+  const Truth& truth = phone_.site().shard().truth();
+  Series& series = task.series;
+  const RouterIndex target = series.kind == Kind::handover ? plan_.scenario.steps[series.step].to : here();
+  if (!truth.running(target)) {
+    // The kernel of a paused or crashed router may still carry a flow.
+    return series.kind == Kind::flow && uplink_ != kNone && truth.running(uplink_) ? uplink_ : kNone;
+  }
+  if (series.end == End::internet) {
+    const RouterIndex uplink = uplink_for(target);
+    if (uplink != kNone || is_stream(series)) return uplink;
+    // The fragment has lost its uplinks, and the phone must still be probed.
+    if (task.sent == 0) series.end = End::place;
+  }
+  if (task.place == kNone || !truth.together(task.place, target)) {
+    const auto members = truth.members(target);
+    task.place = members[phone_.random().below(members.size())];
+  }
+  return task.place;
+}
+
+void Prober::send_downstream(Task& task) {
+  const RouterIndex source = source_for(task);
+  if (source == kNone) return;
+  const bool by_wire =
+      task.series.end == End::internet && source == uplink_ && plan_.scenario.routers[source].uplink;
+  const Ipv4 address = phone_.stack().address();
+  Packet header{.to = by_wire ? wire_mac(source) : radio_mac(source),
+                .from = kInternetMac,
+                .v6 = task.series.ipv6,
+                .source = kInternetIpv4,
+                .destination = address,
+                .source6 = kInternetIpv6,
+                .ttl = static_cast<uint8_t>(by_wire ? 64 : 255)};
+  if (header.v6) header.destination6 = address_in(plan_.pool.subnet_of(address), phone_.mac());
+  const Time when = now() + plan_.lookahead;
+  Buffer frame = datagram_frame(header, record(task, when, source, phone_.index()), bytes_of(task));
+  phone_.site().post(source, when,
+                     letters::Frame{by_wire ? Port::wire : Port::radio, kNone, std::move(frame)});
+}
+
+void Prober::send_upstream(Task& task) {
+  Shard& shard = phone_.site().shard();
+  Series& series = task.series;
+  if (phone_.asleep() || (series.kind != Kind::flow && !shard.truth().running(here()))) return;
+  PhoneIndex peer = series.peer;
+  if (series.kind != Kind::flow && shard.truth().nearest_uplink(here()) == kNone) {
+    if (series.kind == Kind::background) return;
+    peer = any_peer();
+    if (peer == kNone) return;
+    if (task.sent == 0) series.end = End::phone;
+    if (task.sent == 0) series.ipv6 = false;
+  }
+  const Ipv4 to = peer == kNone ? kInternetIpv4 : shard.address_of(peer);
+  if (to == Ipv4{}) return;
+  const Datagram datagram = record(task, now(), here(), peer);
+  if (series.ipv6 && peer == kNone) return phone_.stack().send(kInternetIpv6, datagram, bytes_of(task));
+  phone_.stack().send(to, datagram, bytes_of(task));
+}
+
+// One that has stood in this fragment for a while.
+PhoneIndex Prober::any_peer() {
+  Shard& shard = phone_.site().shard();
+  const Duration t = shard.elapsed();
+  for (int tries = 0; tries < 16; ++tries) {
+    const PhoneIndex peer = phone_.random().below(plan_.scripts.size());
+    const Ipv4 address = shard.address_of(peer);
+    if (address == Ipv4{} || address == phone_.stack().address() || !plan_.present(peer, t)) continue;
+    const RouterIndex router = plan_.keeper(peer, t);
+    if (router == plan_.keeper(peer, t - kPromise) && shard.truth().together(here(), router)) return peer;
+  }
+  return kNone;
+}
+
+Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex receiver) {
+  Log& log = phone_.site().shard().log();
+  if (task.number == kNone) {
+    task.number = series_++;
+    log.opened.push_back({task.number, task.series});
+  }
+  const bool traced = is_stream(task.series) && task.trace_at <= when;
+  if (traced) task.trace_at = when + kTraceInterval;
+  const ProbeId id{phone_.index(), task.number, task.sent++};
+  log.sent.push_back({id, from, phone_.stack().address(), when - Time{}});
+  return {id, task.series.upstream, traced, receiver};
+}
+
+size_t Prober::bytes_of(const Task& task) const {
+  return task.series.kind == Kind::flow ? plan_.scenario.steps[task.series.step].bytes : 0;
+}
+
+}  // namespace tidemesh::lab

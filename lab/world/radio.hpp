@@ -1,0 +1,42 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "world/channel.hpp"
+#include "world/datagram.hpp"
+#include "world/record.hpp"
+
+namespace tidemesh::lab {
+
+class Site;
+
+// A router's mesh side: its outgoing links, and a watch for probes that come round again.
+class Radio {
+ public:
+  explicit Radio(Site& site);
+
+  void transmit(Bytes frame);
+  void on_crossing(LinkIndex link, const Packet& packet, ProbeId probe);
+  void hand_over_use(Record& record);
+
+ private:
+  struct Outlet {
+    RouterIndex to;
+    LinkIndex link;
+    Channel channel;
+    LinkUse use;
+  };
+
+  void account(LinkUse& use, bool control, size_t bytes);
+
+  Site& site_;
+  Random random_;
+  std::vector<Outlet> outlets_;
+  // When each probe last came over each link. One is forgotten after one to two turns.
+  boost::unordered_flat_map<uint64_t, Time> crossings_;
+  boost::unordered_flat_map<uint64_t, Time> older_crossings_;
+  Time turn_at_;
+  std::map<Ipv4, size_t> loops_;  // the latest for each address, in the shard's log
+};
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,91 @@
+#include "world/shard.hpp"
+
+namespace tidemesh::lab {
+
+Shard::Shard(const Plan& plan, Engine& engine, std::vector<std::unique_ptr<Shard>>& all, uint32_t index)
+    : plan_(plan),
+      engine_(engine),
+      all_(all),
+      index_(index),
+      truth_(plan.scenario),
+      addresses_(plan.scenario.phones.size()),
+      tracer_(*this),
+      outboxes_(all.size()) {
+  for (RouterIndex router = index; router < plan.scenario.routers.size(); router += all.size()) {
+    sites_.push_back(std::make_unique<Site>(*this, router));
+  }
+  if (index == 0) conductor_ = std::make_unique<Conductor>(site(0));
+  for (PhoneIndex phone = 0; phone < plan.scenario.phones.size(); ++phone) {
+    const RouterIndex home = plan.scenario.phones[phone].at;
+    const RouterIndex keeper = home != kNone ? home : plan.keeper(phone, -1s);
+    if (keeper % all.size() != index) continue;
+    letters::Arrival arrival{std::make_unique<Phone>(plan, phone)};
+    site(keeper).on(arrival);
+  }
+}
+
+const Truth& Shard::truth() {
+  if (origin_ && now_ >= *origin_ && truth_.next_change() <= elapsed()) truth_.advance(elapsed());
+  return truth_;
+}
+
+void Shard::post(Letter letter) {
+  const uint32_t shard = letter.to % all_.size();
+  post(shard, std::move(letter));
+}
+
+void Shard::post(uint32_t shard, Letter letter) {
+  if (shard == index_) return agenda_.add(now_, std::move(letter));
+  outboxes_[shard].push_back(std::move(letter));
+}
+
+Time Shard::advance(Time until) {
+  collect_mail();
+  while (agenda_.next_due() <= until) {
+    Letter letter = agenda_.take();
+    now_ = letter.at;
+    open(letter);
+  }
+  return std::min(agenda_.next_due(), send_mail());
+}
+
+void Shard::collect_mail() {
+  if (all_.size() == 1) return;
+  {
+    const std::lock_guard lock(inbox_lock_);
+    collected_.swap(inbox_);
+  }
+  for (Letter& letter : collected_) agenda_.add(now_, std::move(letter));
+  collected_.clear();
+}
+
+Time Shard::send_mail() {
+  Time earliest = kNever;
+  for (size_t shard = 0; shard < outboxes_.size(); ++shard) {
+    std::vector<Letter>& outbox = outboxes_[shard];
+    if (outbox.empty()) continue;
+    for (const Letter& letter : outbox) earliest = std::min(earliest, letter.at);
+    const std::lock_guard lock(all_[shard]->inbox_lock_);
+    std::ranges::move(outbox, std::back_inserter(all_[shard]->inbox_));
+    outbox.clear();
+  }
+  return earliest;
+}
+
+void Shard::open(Letter& letter) {
+  const auto read = [&]<class Body>(Body& body) {
+    if constexpr (std::is_same_v<Body, letters::Address>) {
+      addresses_[body.phone] = body.address;
+    } else if constexpr (std::is_same_v<Body, letters::Progress> || std::is_same_v<Body, letters::Beat>) {
+      conductor_->on(body);
+    } else if (letter.to != kNone) {
+      site(letter.to).on(body);
+    } else {
+      if constexpr (std::is_same_v<Body, letters::Begin>) origin_ = body.origin;
+      for (const auto& site : sites_) site->on(body);
+    }
+  };
+  std::visit(read, letter.body);
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,177 @@
+#include "world/site.hpp"
+
+#include "world/shard.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr uint32_t kStartSeeds = 3;
+constexpr Duration kStartSpacing = 4ms;
+constexpr uint32_t kBeginToken = UINT32_MAX;
+
+PhoneIndex phone_with(Mac mac) { return mac == numbered_mac(3, number_of(mac)) ? number_of(mac) : kNone; }
+
+}  // namespace
+
+Site::Site(Shard& shard, RouterIndex index)
+    : shard_(shard), index_(index), radio_(*this), access_point_(*this) {
+  const Plan& plan = shard.plan();
+  if (!plan.scenario.routers[index].up) return;
+  const Duration span = kStartSpacing * std::ssize(plan.scenario.routers);
+  post(Time{} + Random(plan.seed(kStartSeeds, index)).between(0us, span), letters::RouterStep{kNone});
+}
+
+void Site::post(RouterIndex to, Time at, Letter::Body body) {
+  shard_.post({at, stamp(), to, std::move(body)});
+}
+
+void Site::tell_conductor(letters::Progress progress) {
+  post(0, shard_.now() + shard_.plan().lookahead, progress);
+}
+
+void Site::transmit(Port port, Bytes frame) {
+  if (!powered_ || frame.size() < kEthernetHeader) return;
+  if (port == Port::access) return access_point_.to_phones(frame);
+  if (port == Port::radio) {
+    if (bounces_ == 0) radio_.transmit(frame);
+    return;
+  }
+  const auto packet = parse_packet(frame);
+  if (!packet || (packet->v6 ? packet->destination6 != kInternetIpv6 : packet->destination != kInternetIpv4))
+    return;
+  if (const auto datagram = parse_datagram(*packet)) on_probe_arrived(*datagram, kNone, true);
+}
+
+void Site::on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, bool at_internet) {
+  shard_.log().arrived.push_back({datagram.id, index_, stranger, shard_.now() - Time{}});
+  if (!datagram.upstream || stranger != kNone) return;
+  const Plan& plan = shard_.plan();
+  post(plan.keeper(datagram.id.phone, shard_.elapsed()), shard_.now() + plan.lookahead,
+       letters::Receipt{datagram.id, at_internet ? index_ : kNone});
+}
+
+void Site::note(PhoneIndex phone, Sight sight) {
+  sight.t = shard_.now() - Time{};
+  sight.phone = phone;
+  sight.router = index_;
+  shard_.tracer().on_sight(sight);
+  shard_.log().sights.push_back(sight);
+}
+
+void Site::report(const Event& event) {
+  const Duration t = shard_.now() - Time{};
+  const EventKind kind = event.kind;
+  if (kind == EventKind::ready || kind == EventKind::neighbour_up || kind == EventKind::neighbour_down ||
+      kind == EventKind::problem) {
+    if (kind == EventKind::ready && !shard_.origin()) tell_conductor(letters::Progress::ready);
+    shard_.tracer().on_notice(
+        shard_.log().notices.emplace_back(Notice{t, index_, kind, std::string(event.detail)}));
+    return;
+  }
+  if (kind == EventKind::location && !shard_.origin() && shard_.now() - busy_told_ >= 500ms) {
+    busy_told_ = shard_.now();
+    tell_conductor(letters::Progress::busy);
+  }
+  const bool rare = kind == EventKind::conflict || kind == EventKind::clone || kind == EventKind::revoked;
+  const bool kept = rare || event.address.value % shard_.plan().sample == 0;
+  if (!kept && !shard_.tracer().active()) return;
+  const TableEvent entry{t,
+                         index_,
+                         event.address,
+                         phone_with(event.phone),
+                         phone_with(event.other),
+                         event.router == RouterId{} ? kNone : router_of(event.router),
+                         event.version,
+                         kind,
+                         event.firm};
+  shard_.tracer().on_table_event(entry);
+  if (kept) shard_.log().table_events.push_back(entry);
+}
+
+void Site::on(letters::Frame& frame) {
+  if (!powered_ || (frame.port == Port::radio && bounces_ > 0)) return;
+  if (frame.link != kNone && !shard_.truth().link(frame.link).up) return;
+  if (const auto packet = parse_packet(frame.bytes); packet && !packet->link_scoped()) {
+    if (const auto datagram = parse_datagram(*packet)) {
+      if (datagram->traced)
+        shard_.log().passed.push_back({datagram->id, index_, kNone, shard_.now() - Time{}});
+      if (frame.link != kNone) radio_.on_crossing(frame.link, *packet, datagram->id);
+    }
+  }
+  shard_.engine().receive(shard_.now(), index_, frame.port, frame.bytes);
+}
+
+void Site::on(letters::Station& station) {
+  if (powered_) shard_.engine().station(shard_.now(), index_, station.mac, station.connected);
+}
+
+void Site::on(letters::EngineWake& wake) {
+  if (wake.token == kBeginToken) return shard_.engine().begin(shard_.now(), index_);
+  shard_.engine().wake(shard_.now(), index_, wake.token);
+}
+
+void Site::on(letters::RouterStep& letter) {
+  const Step first_start{.verb = Verb::start, .disk = Disk::empty};
+  const Step& step = letter.step == kNone ? first_start : shard_.plan().scenario.steps[letter.step];
+  const Time now = shard_.now();
+  shard_.tracer().on_step(index_, step);
+  if (step.verb == Verb::bounce) {
+    if (bounces_++ == 0) shard_.engine().set_radio(now, index_, false);
+    return post(now + step.length, letters::BounceEnd{});
+  }
+  if (step.verb == Verb::kill && step.power) {
+    powered_ = false;
+    for (auto& [index, phone] : phones_) phone->on_power_lost();
+    access_point_.forget_stations();
+  }
+  if (step.verb == Verb::start) {
+    powered_ = true;
+    for (auto& [index, phone] : phones_) phone->on_router_started();
+  }
+  shard_.engine().apply(now, index_, step);
+}
+
+void Site::on(letters::BounceEnd& /*end*/) {
+  if (--bounces_ == 0) shard_.engine().set_radio(shard_.now(), index_, true);
+}
+
+void Site::on(letters::End& /*end*/) {
+  if (shard_.truth().running(index_)) shard_.engine().end(shard_.now(), index_);
+  shard_.on_site_ended();
+}
+
+void Site::on(letters::PhoneWake& wake) {
+  const auto phone = phones_.find(wake.phone);
+  if (phone == phones_.end()) return;
+  const std::optional<RouterIndex> next = phone->second->wake();
+  if (!next) return;
+  post(*next, shard_.now() + shard_.plan().lookahead, letters::Arrival{std::move(phone->second)});
+  phones_.erase(phone);
+}
+
+void Site::on(letters::Arrival& arrival) {
+  Phone& phone = *arrival.phone;
+  phones_[phone.index()] = std::move(arrival.phone);
+  phone.settle_at(*this);
+}
+
+void Site::on(letters::Receipt& receipt) {
+  const auto phone = phones_.find(receipt.probe.phone);
+  if (phone != phones_.end()) phone->second->on_receipt(receipt.probe, receipt.uplink);
+}
+
+void Site::on(letters::Admit& /*admit*/) {
+  for (auto& [index, phone] : phones_) phone->admit(Conductor::admission_span(shard_.plan()));
+}
+
+void Site::on(letters::Begin& begin) {
+  const Plan& plan = shard_.plan();
+  post(begin.origin, letters::EngineWake{kBeginToken});
+  for (const uint32_t step : plan.router_steps[index_]) {
+    post(begin.origin + plan.scenario.steps[step].t, letters::RouterStep{step});
+  }
+  post(begin.origin + plan.end(), letters::End{});
+  for (auto& [index, phone] : phones_) phone->on_begin();
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "world/access_point.hpp"
+#include "world/letter.hpp"
+#include "world/phone.hpp"
+#include "world/radio.hpp"
+
+namespace tidemesh::lab {
+
+class Shard;
+
+// Where one router stands: its power, its two radios, its wire, and the phones around it.
+class Site {
+ public:
+  Site(Shard& shard, RouterIndex index);
+
+  Shard& shard() const { return shard_; }
+  RouterIndex index() const { return index_; }
+  bool powered() const { return powered_; }
+  Radio& radio() { return radio_; }
+  AccessPoint& access_point() { return access_point_; }
+
+  void post(Time at, Letter::Body body) { post(index_, at, std::move(body)); }
+  // To another router, `at` must be a lookahead away.
+  void post(RouterIndex to, Time at, Letter::Body body);
+  template <class Body>
+  void broadcast(const Body& body);
+  void tell_conductor(letters::Progress progress);
+
+  void transmit(Port port, Bytes frame);
+  void report(const Event& event);
+  void note(PhoneIndex phone, Sight sight);
+  void on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, bool at_internet);
+
+  void on(letters::Frame& frame);
+  void on(letters::Station& station);
+  void on(letters::StationTimeout& timeout) { access_point_.on_timeout(timeout.mac); }
+  void on(letters::EngineWake& wake);
+  void on(letters::RouterStep& step);
+  void on(letters::BounceEnd& end);
+  void on(letters::End& end);
+  void on(letters::PhoneWake& wake);
+  void on(letters::Arrival& arrival);
+  void on(letters::Receipt& receipt);
+  void on(letters::Admit& admit);
+  void on(letters::Begin& begin);
+
+ private:
+  uint64_t stamp() { return uint64_t{index_} << 40 | letters_written_++; }
+
+  Shard& shard_;
+  const RouterIndex index_;
+  uint64_t letters_written_ = 0;
+  bool powered_ = false;
+  uint32_t bounces_ = 0;
+  Time busy_told_;
+  Radio radio_;
+  AccessPoint access_point_;
+  std::map<PhoneIndex, std::unique_ptr<Phone>> phones_;
+};
+
+}  // namespace tidemesh::lab

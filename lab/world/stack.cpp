@@ -1,0 +1,205 @@
+#include "world/stack.hpp"
+
+#include <utility>
+
+#include "world/engine.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr size_t kMaxNeighbours = 16;
+constexpr Duration kArpInterval = 750ms;
+
+constexpr Mac kAllRoutersMac{{0x33, 0x33, 0, 0, 0, 2}};
+constexpr Ipv6 kAllRouters{{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}};
+
+enum Icmp : uint8_t {
+  kEchoReply = 0,
+  kEchoRequest = 8,
+  kRouterSolicitation = 133,
+  kRouterAdvertisement = 134,
+  kNeighbourSolicitation = 135,
+  kNeighbourAdvertisement = 136,
+};
+enum NdOption : uint8_t { kSourceAddress = 1, kTargetAddress = 2, kPrefixInformation = 3 };
+
+}  // namespace
+
+Ipv6 address_in(const Prefix& subnet, Mac phone) {
+  Ipv6 address = link_local(phone);
+  std::copy_n(subnet.bytes.begin(), 8, address.bytes.begin());
+  return address;
+}
+
+Stack::Stack(Listener& listener, Mac mac, uint64_t seed, bool dual_stack)
+    : listener_(listener), mac_(mac), dual_stack_(dual_stack), dhcp_(*this, mac, seed, seed >> 63 != 0) {}
+
+void Stack::run() {
+  const Time now = listener_.now();
+  dhcp_.run(now, listener_.can_send());
+  if (solicit_at_ <= now && listener_.can_send()) solicit();
+}
+
+Time Stack::next_due() const {
+  const bool can_send = listener_.can_send();
+  return std::min(dhcp_.next_due(can_send), can_send ? solicit_at_ : kNever);
+}
+
+void Stack::put(Buffer frame) {
+  if (listener_.can_send()) listener_.send_frame(std::move(frame));
+}
+
+void Stack::send_dhcp(Ipv4 from, Ipv4 to, Bytes message) {
+  Buffer frame = udp_frame({.to = kBroadcastMac, .from = mac_, .source = from, .destination = to},
+                           {DhcpClient::kClientPort, DhcpClient::kServerPort, message});
+  if (to == kBroadcastIpv4) return put(std::move(frame));
+  route(to, std::move(frame));
+}
+
+void Stack::on_dhcp(const Sight& sight) {
+  if (!dhcp_.configured()) {
+    address6_.reset();
+    solicit_at_ = kNever;
+    neighbours_.clear();
+  } else if (sight.asking != Asking::renew) {
+    greet_gateway();
+    solicitations_ = 0;
+    if (dual_stack_) solicit_at_ = listener_.now();
+  }
+  listener_.on_sight(sight);
+}
+
+void Stack::greet_gateway() {
+  if (dhcp_.configured()) ask(neighbour(dhcp_.lease()->gateway));
+}
+
+void Stack::send(Ipv4 to, const Datagram& datagram, size_t bytes) {
+  if (dhcp_.configured())
+    route(to, datagram_frame({.source = address(), .destination = to}, datagram, bytes));
+}
+
+void Stack::send(const Ipv6& to, const Datagram& datagram, size_t bytes) {
+  if (!address6_ || listener_.now() >= expiry6_) return;
+  put(datagram_frame({.to = router6_, .from = mac_, .v6 = true, .source6 = *address6_, .destination6 = to},
+                     datagram, bytes));
+}
+
+void Stack::route(Ipv4 to, Buffer frame) {
+  const DhcpClient::Lease& lease = *dhcp_.lease();
+  const bool on_link = ((to.value ^ lease.address.value) & lease.netmask) == 0;
+  Neighbour& next = neighbour(on_link ? to : lease.gateway);
+  if (next.mac) {
+    readdress(frame, *next.mac, mac_);
+    return put(std::move(frame));
+  }
+  next.waiting = std::move(frame);
+  if (listener_.now() - next.asked >= kArpInterval) ask(next);
+}
+
+Stack::Neighbour& Stack::neighbour(Ipv4 address) {
+  const auto known = std::ranges::find(neighbours_, address, &Neighbour::address);
+  if (known != neighbours_.end()) return *known;
+  // The first is the gateway, which stays.
+  if (neighbours_.size() == kMaxNeighbours) neighbours_.erase(neighbours_.begin() + 1);
+  return neighbours_.emplace_back(Neighbour{.address = address, .asked = listener_.now() - kArpInterval});
+}
+
+void Stack::ask(Neighbour& neighbour) {
+  if (!listener_.can_send()) return;
+  neighbour.asked = listener_.now();
+  put(arp_frame(neighbour.mac.value_or(kBroadcastMac),
+                {.sender_mac = mac_, .sender = address(), .target = neighbour.address}));
+}
+
+void Stack::receive(Bytes frame) {
+  const auto packet = parse_packet(frame);
+  if (!packet) {
+    if (const auto arp = parse_arp(frame)) on_arp(*arp);
+    return;
+  }
+  if (const auto udp = parse_udp(*packet); udp && udp->destination_port == DhcpClient::kClientPort) {
+    return dhcp_.receive(listener_.now(), udp->payload);
+  }
+  if (!dhcp_.configured()) return;
+  if (packet->protocol == Protocol::icmp6) return on_icmp6(*packet);
+  const bool ours = packet->v6 ? packet->destination6 == address6_ && listener_.now() < expiry6_
+                               : packet->destination == address();
+  if (!ours) return;
+  if (packet->protocol == Protocol::icmp) return on_ping(*packet);
+  if (const auto datagram = parse_datagram(*packet)) listener_.on_datagram(*datagram);
+}
+
+void Stack::on_arp(const Arp& arp) {
+  if (!dhcp_.configured() || arp.target != address()) return;
+  if (!arp.reply) put(arp_frame(arp.sender_mac, {true, mac_, address(), arp.sender_mac, arp.sender}));
+  const auto known = std::ranges::find(neighbours_, arp.sender, &Neighbour::address);
+  if (known == neighbours_.end()) return;
+  known->mac = arp.sender_mac;
+  if (known->waiting.empty()) return;
+  readdress(known->waiting, arp.sender_mac, mac_);
+  put(std::exchange(known->waiting, {}));
+}
+
+void Stack::on_ping(const Packet& packet) {
+  if (packet.payload.size() < 8 || packet.payload[0] != kEchoRequest) return;
+  Buffer reply(packet.payload.begin(), packet.payload.end());
+  reply[0] = kEchoReply;
+  route(packet.source, icmp_frame({.source = address(), .destination = packet.source}, reply));
+}
+
+void Stack::on_icmp6(const Packet& packet) {
+  if (!dual_stack_ || packet.ttl != 255) return;
+  Reader in(packet.payload);
+  const uint8_t type = in.u8();
+  in.take(7);
+  if (type == kRouterAdvertisement) return on_advertisement(packet.from, in);
+  const Ipv6 target{in.array<16>()};
+  if (type != kNeighbourSolicitation || (target != address6_ && target != link_local(mac_))) return;
+  constexpr uint32_t kSolicitedOverride = 0x60000000;
+  Writer out;
+  out.u8(kNeighbourAdvertisement).zeros(3).u32(kSolicitedOverride).put(target.bytes);
+  out.u8(kTargetAddress).u8(1).put(mac_.bytes);
+  put(icmp_frame({.to = packet.from,
+                  .from = mac_,
+                  .v6 = true,
+                  .source6 = target,
+                  .destination6 = packet.source6,
+                  .ttl = 255},
+                 out.bytes()));
+}
+
+void Stack::on_advertisement(Mac router, Reader in) {
+  in.take(8);
+  while (in.size() >= 8) {
+    const uint8_t type = in.u8();
+    Reader option(in.take(in.u8() * 8U - 2));
+    if (type != kPrefixInformation || option.u8() != 64) continue;
+    const bool autonomous = (option.u8() & 0x40) != 0;
+    const Seconds valid(option.u32());
+    const bool preferred = option.u32() != 0;
+    option.take(4);
+    const Prefix subnet = Prefix::of(Ipv6{option.array<16>()}, 64);
+    if (!option.ok() || !autonomous || !preferred) continue;
+    // RFC 4862 §5.5.3: an advertisement cannot cut short an address that is in use.
+    const Ipv6 formed = address_in(subnet, mac_);
+    expiry6_ = std::max(formed == address6_ ? expiry6_ : Time{}, listener_.now() + valid);
+    address6_ = formed;
+    router6_ = router;
+    solicit_at_ = kNever;
+  }
+}
+
+void Stack::solicit() {
+  solicit_at_ = listener_.now() + Seconds(1 << std::min(solicitations_++, 6U));
+  Writer out;
+  out.u8(kRouterSolicitation).zeros(7).u8(kSourceAddress).u8(1).put(mac_.bytes);
+  put(icmp_frame({.to = kAllRoutersMac,
+                  .from = mac_,
+                  .v6 = true,
+                  .source6 = link_local(mac_),
+                  .destination6 = kAllRouters,
+                  .ttl = 255},
+                 out.bytes()));
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,148 @@
+#include "world/wire.hpp"
+
+#include <boost/endian/conversion.hpp>
+
+namespace tidemesh::lab {
+namespace {
+
+using boost::endian::load_big_u16;
+using boost::endian::load_big_u32;
+using boost::endian::store_big_u16;
+using boost::endian::store_big_u32;
+
+constexpr uint16_t kTypeIpv4 = 0x0800;
+constexpr uint16_t kTypeArp = 0x0806;
+constexpr uint16_t kTypeIpv6 = 0x86dd;
+constexpr uint64_t kArpForIpv4 = 0x000108000604;  // hardware and protocol types, and their lengths
+constexpr size_t kIpv4Header = 20;
+constexpr size_t kIpv6Header = 40;
+constexpr size_t kUdpHeader = 8;
+
+template <class Address>
+Address load(const uint8_t* at) {
+  Address address;
+  std::copy_n(at, address.bytes.size(), address.bytes.begin());
+  return address;
+}
+
+// RFC 1071.
+uint16_t checksum(Bytes bytes, uint32_t sum = 0) {
+  for (size_t i = 0; i < bytes.size(); ++i) sum += i % 2 == 0 ? bytes[i] << 8 : bytes[i];
+  while (sum > 0xffff) sum = (sum & 0xffff) + (sum >> 16);
+  return ~sum;
+}
+
+// Of the last `length` bytes of the frame, with the pseudo-header.
+uint16_t transport_checksum(Bytes frame, bool v6, Protocol protocol, size_t length) {
+  // In both families the addresses end the header, so they and the payload are one run of bytes.
+  return checksum(frame.last(length + (v6 ? 32 : 8)), static_cast<uint32_t>(protocol) + length);
+}
+
+// The last `length` bytes are left zero, for the payload.
+Buffer ip_frame(const Packet& header, Protocol protocol, size_t length) {
+  Buffer frame(kEthernetHeader + (header.v6 ? kIpv6Header : kIpv4Header) + length);
+  readdress(frame, header.to, header.from);
+  store_big_u16(&frame[12], header.v6 ? kTypeIpv6 : kTypeIpv4);
+  set_ttl(frame, header.v6, header.ttl);
+  uint8_t* ip = &frame[kEthernetHeader];
+  if (header.v6) {
+    ip[0] = 0x60;
+    store_big_u16(ip + 4, length);
+    ip[6] = static_cast<uint8_t>(protocol);
+    std::ranges::copy(header.source6.bytes, ip + 8);
+    std::ranges::copy(header.destination6.bytes, ip + 24);
+  } else {
+    ip[0] = 0x45;
+    store_big_u16(ip + 2, kIpv4Header + length);
+    ip[9] = static_cast<uint8_t>(protocol);
+    store_big_u32(ip + 12, header.source.value);
+    store_big_u32(ip + 16, header.destination.value);
+    store_big_u16(ip + 10, checksum({ip, kIpv4Header}));
+  }
+  return frame;
+}
+
+}  // namespace
+
+Mac destination_of(Bytes frame) { return load<Mac>(frame.data()); }
+
+void readdress(Buffer& frame, Mac to, Mac from) {
+  std::ranges::copy(from.bytes, std::ranges::copy(to.bytes, frame.begin()).out);
+}
+
+void set_ttl(Buffer& frame, bool v6, uint8_t ttl) { frame[kEthernetHeader + (v6 ? 7 : 8)] = ttl; }
+
+std::optional<Packet> parse_packet(Bytes frame) {
+  if (frame.size() < kEthernetHeader + kIpv4Header) return std::nullopt;
+  const uint16_t type = load_big_u16(&frame[12]);
+  const Bytes ip = frame.subspan(kEthernetHeader);
+  Packet packet{.to = load<Mac>(frame.data()), .from = load<Mac>(&frame[6]), .v6 = type == kTypeIpv6};
+  size_t header = kIpv6Header;
+  size_t total = 0;
+  if (type == kTypeIpv4) {
+    header = (ip[0] & 0xf) * 4;
+    total = load_big_u16(&ip[2]);
+    packet.ttl = ip[8];
+    packet.protocol = Protocol{ip[9]};
+    packet.source = {load_big_u32(&ip[12])};
+    packet.destination = {load_big_u32(&ip[16])};
+  } else if (packet.v6 && ip.size() >= kIpv6Header) {
+    total = kIpv6Header + load_big_u16(&ip[4]);
+    packet.protocol = Protocol{ip[6]};
+    packet.ttl = ip[7];
+    packet.source6 = load<Ipv6>(&ip[8]);
+    packet.destination6 = load<Ipv6>(&ip[24]);
+  }
+  if (total < header || total > ip.size()) return std::nullopt;
+  packet.payload = ip.subspan(header, total - header);
+  return packet;
+}
+
+std::optional<Udp> parse_udp(const Packet& packet) {
+  const Bytes udp = packet.payload;
+  if (packet.protocol != Protocol::udp || udp.size() < kUdpHeader) return std::nullopt;
+  return Udp{load_big_u16(udp.data()), load_big_u16(&udp[2]), udp.subspan(kUdpHeader)};
+}
+
+std::optional<Arp> parse_arp(Bytes frame) {
+  Reader in(frame);
+  in.take(12);
+  if (in.u16() != kTypeArp || in.number(6) != kArpForIpv4) return std::nullopt;
+  const Arp arp{in.u16() == 2, {in.array<6>()}, {in.u32()}, {in.array<6>()}, {in.u32()}};
+  return in.ok() ? std::optional(arp) : std::nullopt;
+}
+
+Buffer udp_frame(const Packet& header, const Udp& udp, bool with_checksum) {
+  const size_t length = kUdpHeader + udp.payload.size();
+  Buffer frame = ip_frame(header, Protocol::udp, length);
+  uint8_t* out = &frame[frame.size() - length];
+  store_big_u16(out, udp.source_port);
+  store_big_u16(out + 2, udp.destination_port);
+  store_big_u16(out + 4, length);
+  std::ranges::copy(udp.payload, out + kUdpHeader);
+  if (with_checksum) {
+    const uint16_t sum = transport_checksum(frame, header.v6, Protocol::udp, length);
+    store_big_u16(out + 6, sum == 0 ? 0xffff : sum);
+  }
+  return frame;
+}
+
+Buffer icmp_frame(const Packet& header, Bytes message) {
+  const size_t length = message.size();
+  Buffer frame = ip_frame(header, header.v6 ? Protocol::icmp6 : Protocol::icmp, length);
+  uint8_t* out = &frame[frame.size() - length];
+  std::ranges::copy(message, out);
+  store_big_u16(out + 2, 0);
+  store_big_u16(out + 2, header.v6 ? transport_checksum(frame, true, Protocol::icmp6, length)
+                                   : checksum({out, length}));
+  return frame;
+}
+
+Buffer arp_frame(Mac to, const Arp& arp) {
+  Writer out;
+  out.put(to.bytes).put(arp.sender_mac.bytes).u16(kTypeArp).number(kArpForIpv4, 6).u16(arp.reply ? 2 : 1);
+  out.put(arp.sender_mac.bytes).u32(arp.sender.value).put(arp.target_mac.bytes).u32(arp.target.value);
+  return out.take();
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+
+// The lab's own Ethernet, ARP, IP and UDP. It shares nothing with the router, so their mistakes cannot agree.
+namespace tidemesh::lab {
+
+inline constexpr Mac kBroadcastMac{{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}};
+inline constexpr Ipv4 kBroadcastIpv4{0xffffffff};
+inline constexpr size_t kEthernetHeader = 14;
+
+enum class Protocol : uint8_t { icmp = 1, udp = 17, icmp6 = 58 };
+
+// An IP packet in an Ethernet frame.
+struct Packet {
+  Mac to;
+  Mac from;
+  bool v6 = false;
+  Ipv4 source;
+  Ipv4 destination;
+  Ipv6 source6;
+  Ipv6 destination6;
+  Protocol protocol = Protocol::udp;
+  uint8_t ttl = 64;
+  Bytes payload;
+
+  // IPv6 that never leaves its link, as all routing traffic is.
+  bool link_scoped() const { return v6 && (destination6.bytes[0] == 0xfe || destination6.bytes[0] == 0xff); }
+};
+
+struct Udp {
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  Bytes payload;
+};
+
+struct Arp {
+  bool reply = false;
+  Mac sender_mac;
+  Ipv4 sender;
+  Mac target_mac;
+  Ipv4 target;
+};
+
+// The frame must hold a whole Ethernet header.
+Mac destination_of(Bytes frame);
+void readdress(Buffer& frame, Mac to, Mac from);
+// Leaves the IPv4 header's checksum stale. Nothing in the simulator reads it.
+void set_ttl(Buffer& frame, bool v6, uint8_t ttl);
+
+std::optional<Packet> parse_packet(Bytes frame);
+std::optional<Udp> parse_udp(const Packet& packet);
+std::optional<Arp> parse_arp(Bytes frame);
+
+// These two take the addresses from `header`, and ignore its protocol and payload.
+Buffer udp_frame(const Packet& header, const Udp& udp, bool with_checksum = true);
+Buffer icmp_frame(const Packet& header, Bytes message);  // fills in the message's checksum
+Buffer arp_frame(Mac to, const Arp& arp);
+
+}  // namespace tidemesh::lab
