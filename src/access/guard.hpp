@@ -53,7 +53,7 @@ class Guard {
 
   TokenBucket answers_{2000, 4000};
   TokenBucket exchanges_{200, 2500};
-  TokenBucket claims_{25, 4000};
+  TokenBucket claims_{10, 4000};
   TokenBucket declines_{0.5, 100};
 };
 

@@ -1,0 +1,47 @@
+# Rate limits on the public side
+
+## The problem
+
+Anyone can join the Wi-Fi, and a lease is expensive: ten routers confirm it, two write it to flash, and all 1,200 store
+it. Two loads look alike at one router. A ferry brings hundreds of new phones within seconds, and one laptop can make up
+MAC addresses faster than that. A limit must pass the first and blunt the second, and must never delay a roam.
+
+## What was chosen
+
+These options were weighed by argument. Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| One budget for the router | One station spends it, and every phone there stops renewing. |
+| One budget for each station | A made-up MAC address gets a fresh budget. |
+| Both, with every phone charged to both | A flood of made-up addresses drops the ARP request that shows a roam. |
+| Both, with the router's budget charged only for stations that hold no lease | Chosen. A flood delays only phones whose leases that router does not know. |
+
+- **The limit is on addresses taken, not only on DHCP.** A frame from an unknown address makes a tentative claim, so
+  that a phone can cross a split. Without a limit, plain ARP would drain the pool.
+- **The router is charged for an exchange, not a message.** A router that starts answers nothing for some seconds, and
+  its residents retry meanwhile. A thousand phones that each send six messages cost 1,000 of the burst of 2,500.
+- **A DECLINE past the limit is dropped.** The phone keeps its lease and is offered the same address. A station that
+  declines once a second for an hour removes 32 addresses.
+- **The sustained rate of new addresses was first 25 a second.** Writing out its worst case showed 94,000 leases an hour
+  from one router, more than the district's own 60,000 and in every router's memory. It is now 10, or 40,000 an hour.
+  The burst of 4,000 is what serves a ferry: `arrivals` brings about 330 phones to each router.
+- **Stations are forgotten by generation.** There are two maps, and the older is dropped every two minutes or 2,048
+  stations. That needs no timer and no scan.
+
+## Measured
+
+One x86-64 core, `-O2`, best of five, with an authority that does nothing:
+
+| | Answered | Dropped by a station's limit |
+|---|---|---|
+| ARP request | 274 ns | 76 ns |
+| DISCOVER | 1,456 ns | 132 ns |
+
+600 stations take 134 kB of heap. A minute of 10,000 made-up addresses a second, each with a solicitation and a DISCOVER
+with the longest client identifier, peaks at 4.3 MB.
+
+## What it does not do
+
+Nothing at this level tells a made-up MAC address from a real one. A sender that keeps at it crowds out new phones at its
+own router for as long as it stays, and senders at seven routers could fill a /14 within the hour.

@@ -1,0 +1,39 @@
+# One lease for both address families
+
+## The problem
+
+SLAAC has no request, renewal or NAK. A phone believes a prefix for its valid lifetime, and ignores any attempt to cut
+that below two hours (RFC 4862 section 5.5.3). Yet a /64 must never be two phones' unnoticed, and an IPv6-only phone
+must keep its prefix as it roams.
+
+The options below were weighed by argument. The chosen ones are tested against Linux's SLAAC.
+
+## Lifetimes
+
+The /64 is a function of the IPv4 lease, so the table, the conflict rule and the host routes need nothing new.
+
+| Valid lifetime | Result |
+|---|---|
+| A fixed hour, as RFC 8273 suggests | Outlives a 120 s tentative lease. The prefix would need an hour's quarantine that every router agrees on. |
+| At least 180 s, the least that Android accepts | The same, for up to 180 s. |
+| What is left of the lease | Chosen. The prefix lapses with the lease. The cost: Android has no IPv6 on a tentative lease. |
+
+A release or revocation ends a lease early, and the phone's prefix stays valid. The router deprecates it and stops
+forwarding it. If the phone sends from it anyway, that is a sighting at the lease's address, and so an ordinary conflict.
+
+## Who renews
+
+A router cannot know whether a phone that roams in speaks DHCP. A flag in the lease would cost bytes in every record, and
+be wrong when a phone changes its mind. Instead the router waits: a DHCP client renews with half of its lease left, so
+a lease that gets down to 2/5 has no client. Only then does the router ask the phone, and renew if it answers over IPv6.
+This also carries a dual-stack phone whose DHCP client oversleeps.
+
+The router may know no address to ask at, since an idle phone that roams in shows none. Phones' interface identifiers
+are random, so one cannot be derived from the MAC address. It sends an echo request to all nodes in a frame to that one
+phone, and solicits the link-local address from then on.
+
+## One lease, not two
+
+A dual-stack phone solicits and starts DHCP together. If the solicitation were served first, an INIT-REBOOT for an
+older address would make a second lease. So a solicitation waits 1 s, and then for any open DHCP exchange. An IPv6-only
+phone pays that second once, when it first joins.
