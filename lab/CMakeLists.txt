@@ -19,3 +19,6 @@ add_dependencies(tidemesh_lab wall_clock)
 set(WALL_CLOCK_LIBRARY ${CMAKE_CURRENT_BINARY_DIR}/libwall_clock.so)
 set_source_files_properties(procs/wall_clock.cpp PROPERTIES
   OBJECT_DEPENDS ${WALL_CLOCK_LIBRARY} COMPILE_DEFINITIONS WALL_CLOCK_LIBRARY="${WALL_CLOCK_LIBRARY}")
+
+add_executable(tidemesh-lab main.cpp)
+target_link_libraries(tidemesh-lab PRIVATE tidemesh_lab)

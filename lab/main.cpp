@@ -1,0 +1,98 @@
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "procs/procs.hpp"
+#include "scenario/generate.hpp"
+#include "sim/simulator.hpp"
+#include "world/options.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+
+struct RunCommand {
+  std::string scenario;
+  std::string engine;
+  std::optional<uint64_t> seed;
+  bool quiet = false;
+  RunOptions options;
+  ProcsOptions procs;
+};
+
+void declare(CLI::App& command, RunCommand& run) {
+  command.add_option("scenario", run.scenario, "A scenario file")->required();
+  command.add_option("--engine", run.engine, "procs runs real processes, and sim runs in virtual time")
+      ->required()
+      ->transform(CLI::IsMember({"procs", "sim"}, CLI::ignore_case));
+  command.add_option("--out", run.options.out,
+                     "The folder for the report; without it, only a summary is printed");
+  command.add_option("--seed", run.seed, "In place of the scenario's own")->check(CLI::NonNegativeNumber);
+  command.add_flag("--quiet", run.quiet, "Show no progress");
+  add_run_options(command, run.options);
+  add_procs_options(command, run.procs);
+}
+
+int execute(RunCommand& run) {
+  Scenario scenario = read_scenario_file(run.scenario);
+  scenario.seed = run.seed.value_or(scenario.seed);
+  RunOptions& options = run.options;
+  options.progress = !run.quiet;
+  if (!options.out.empty()) make_folder(options.out);
+  const Record record =
+      run.engine == "sim" ? simulate(scenario, options) : run_procs(scenario, options, run.procs);
+  std::map<std::string, uint64_t> tally;
+  for (const Series& series : record.series) {
+    const std::string name = "series of kind " + std::to_string(static_cast<int>(series.kind));
+    ++tally[name];
+    tally[name + ", unanswered"] +=
+        std::ranges::all_of(series.probes, [](auto& p) { return p.arrived == kLost; });
+  }
+  for (const Sight& sight : record.sights)
+    ++tally["sights of kind " + std::to_string(static_cast<int>(sight.saw))];
+  for (const TableDump& table : record.tables) {
+    ++tally["tables of " + std::to_string(table.live_leases) + " leases and " +
+            std::to_string(table.routers) + " routers"];
+    for (const auto& [name, count] : table.counters) tally[name] += count;
+  }
+  for (const auto& [name, count] : tally) std::cout << name << ": " << count << '\n';
+  for (const std::string& crash : record.crashes) std::cout << crash << '\n';
+  std::cout << "loops: " << record.loops.size() << "\nwarm-up: " << record.warm_up / 1ms
+            << " ms, complete: " << record.warmed_up << "\nwall: " << record.wall_seconds
+            << " s\nThe promises are not checked yet.\n";
+  return kFailed;
+}
+
+int dispatch(int argc, char** argv) {
+  CLI::App app("Generates districts, runs tidemesh in them, and checks its promises.", "tidemesh-lab");
+  app.require_subcommand(1);
+  GenerateOptions workload;
+  CLI::App* generate_command = app.add_subcommand("generate", "Write a scenario to standard output");
+  add_generate_options(*generate_command, workload);
+  RunCommand run;
+  declare(*app.add_subcommand("run", "Run a scenario, and check every promise"), run);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadInput;
+  }
+  if (!generate_command->parsed()) return execute(run);
+  write_scenario(std::cout, generate(workload));
+  if (!std::cout.flush()) throw BadInput("cannot write the scenario to standard output");
+  return 0;
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
+
+int main(int argc, char** argv) {
+  namespace lab = tidemesh::lab;
+  try {
+    return lab::dispatch(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "tidemesh-lab: " << error.what() << '\n';
+    return dynamic_cast<const lab::BadInput*>(&error) != nullptr ? lab::kBadInput : lab::kFailed;
+  }
+}

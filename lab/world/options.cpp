@@ -1,0 +1,62 @@
+#include "world/options.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "scenario/words.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+void add_seconds(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
+  const auto set = [&value](double seconds) { value = from_seconds(seconds); };
+  command.add_option_function<double>(name, set, fmt::format("{} ({})", help, value / 1s))
+      ->check(CLI::Range(0.0, 3600.0));
+}
+
+void add_trace_options(CLI::App& command, RunOptions& options) {
+  const auto set_address = [&options](const std::string& text) {
+    options.trace_address = parse_ipv4(text);
+    if (!options.trace_address)
+      throw CLI::ValidationError("--trace-address", text + " is not an IPv4 address");
+  };
+  command.add_option_function<std::string>("--trace-address", set_address,
+                                           "Print the events and routes for one address");
+  command.add_option("--trace-router", options.trace_router, "Print all that happens at one router");
+  command.add_option("--trace-phone", options.trace_phone,
+                     "Print what one phone sees, and the events that name it");
+  command.add_flag("--trace-all", options.trace_all, "Print everything");
+}
+
+}  // namespace
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  const auto set_routes = [&options](const std::string& name) {
+    options.routes = name == "plain" ? RouteMode::plain : RouteMode::anchored;
+  };
+  command.add_option_function<std::string>("--routes", set_routes, "The routers' host routes (anchored)")
+      ->transform(CLI::IsMember({"anchored", "plain"}, CLI::ignore_case));
+  command.add_option("--threads", options.threads, "Of the lab itself (by the district's size)")
+      ->check(CLI::Range(1, 256));
+  command
+      .add_option("--sample", options.sample, "Check routers' tables for one address in this many (by size)")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--admit-per-s", options.admit_per_s, "Residents that join each second of the warm-up")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  add_seconds(command, "--settle", options.settle, "Seconds for routes to converge in the warm-up");
+  add_seconds(command, "--tail", options.tail, "Seconds for deadlines to pass after the end");
+  add_trace_options(command, options);
+}
+
+void make_folder(const std::string& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (!error && ::access(path.c_str(), W_OK) != 0) error = {errno, std::generic_category()};
+  if (error) throw BadInput(fmt::format("cannot write to the folder {}: {}", path, error.message()));
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,173 @@
+#pragma once
+
+#include <map>
+#include <sstream>
+#include <utility>
+
+#include "access/server.hpp"
+#include "world/wire.hpp"
+#include "world/world.hpp"
+
+namespace tidemesh::lab {
+
+inline Scenario scenario_from(const std::string& text) {
+  std::istringstream in(text);
+  return read_scenario(in, "test");
+}
+
+// Runs a world whose routers are stand-ins. They share one list of leases, know at once where each phone last
+// spoke, and are all neighbours.
+class Bench : Engine {
+ public:
+  struct StationReport {
+    Duration t;
+    RouterIndex router;
+    bool connected;
+  };
+
+  explicit Bench(const std::string& text)
+      : scenario(scenario_from(text)), world(scenario, options_, 1, *this) {
+    for (RouterIndex index = 0; index < scenario.routers.size(); ++index) {
+      routers_.push_back(std::make_unique<StandIn>(*this, index));
+    }
+  }
+
+  // Runs up to that time of the scenario.
+  void run_until(Duration t) {
+    while (!world.origin(0) || now < *world.origin(0) + t) {
+      world.advance(0, now);
+      now += 1ms;
+    }
+  }
+  Record finish() {
+    run_until(scenario.length + options_.tail + 1ms);
+    return world.take_record();
+  }
+
+  const Scenario scenario;
+
+ private:
+  const RunOptions options_{.tail = 3s};
+
+ public:
+  World world;
+  Time now;
+  bool mute = false;       // no router hears the phones
+  bool refusing = false;   // the next request gets a NAK
+  bool ping_pong = false;  // packets for phones go to and fro between routers 0 and 1
+  std::vector<StationReport> station_reports;
+  std::vector<std::pair<Duration, Buffer>> from_phones;
+
+ private:
+  class StandIn : public Host, access::Server::Authority {
+   public:
+    StandIn(Bench& bench, RouterIndex index)
+        : bench_(bench),
+          index_(index),
+          context_(settings_of(bench.scenario, bench.options_, index), *this, {}, index, Time{}),
+          server_(context_, *this) {}
+
+    void hear(Time now, Bytes frame) {
+      context_.now = now;
+      server_.on_frame(now, frame);
+      server_.poll();
+    }
+
+   private:
+    Forwarding& forwarding() override { throw std::logic_error("a stand-in has no tables"); }
+    void send_mesh(InterfaceId, const Ipv6&, Bytes) override {}
+    void send_access(Bytes frame) override {
+      bench_.world.transmit(context_.now, index_, Port::access, frame);
+    }
+    void deauthenticate(Mac) override {}
+    void save(Bytes, bool) override {}
+    void report(const Event&) override {}
+
+    void on_sighting(Mac phone, std::optional<Ipv4>, access::Sighting, Time) override {
+      bench_.places_[phone] = index_;
+    }
+    std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4>) override {
+      const auto [lease, fresh] =
+          bench_.leases_.try_emplace(phone, context_.settings.pool.at(bench_.next_address_));
+      bench_.next_address_ += fresh;
+      return lease->second;
+    }
+    void request(const access::LeaseRequest& request) override {
+      if (std::exchange(bench_.refusing, false)) {
+        bench_.leases_.erase(request.phone);
+        return server_.refuse(request.phone);
+      }
+      const Ipv4 address = offer(request.phone, {}).value_or(Ipv4{});
+      server_.grant(request.phone, address, context_.settings.lease);
+      server_.on_hosting(request.phone, address);
+    }
+    void release(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
+    void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
+    bool barred(Mac, Ipv4) const override { return false; }
+    std::optional<Mac> holder(Ipv4 address) const override { return bench_.holder(address); }
+    std::optional<Held> hosted(Mac phone) const override {
+      const auto lease = bench_.leases_.find(phone);
+      if (lease == bench_.leases_.end()) return std::nullopt;
+      return Held{lease->second, context_.settings.lease};
+    }
+
+    Bench& bench_;
+    RouterIndex index_;
+    Context context_;
+    access::Server server_;
+  };
+
+  Duration elapsed(Time at) const { return at - world.origin(0).value_or(at + 1h); }
+
+  std::optional<Mac> holder(Ipv4 address) const {
+    for (const auto& [phone, held] : leases_) {
+      if (held == address) return phone;
+    }
+    return std::nullopt;
+  }
+
+  void apply(Time at, RouterIndex router, const Step& step) override {
+    if (step.verb == Verb::start) world.report(at, router, {.kind = EventKind::ready});
+  }
+  void set_radio(Time, RouterIndex, bool) override {}
+  void begin(Time, RouterIndex) override {}
+  void end(Time, RouterIndex) override {}
+  void station(Time at, RouterIndex router, Mac, bool connected) override {
+    if (elapsed(at) >= 0s) station_reports.push_back({elapsed(at), router, connected});
+  }
+
+  void receive(Time at, RouterIndex router, Port port, Bytes frame) override {
+    if (port == Port::access) {
+      if (elapsed(at) >= 0s) from_phones.emplace_back(elapsed(at), Buffer(frame.begin(), frame.end()));
+      if (mute) return;
+      routers_[router]->hear(at, frame);
+    }
+    if (const auto packet = parse_packet(frame); packet && packet->ttl > 1)
+      forward(at, router, *packet, frame);
+  }
+
+  void forward(Time at, RouterIndex router, const Packet& packet, Bytes frame) {
+    Buffer copy(frame.begin(), frame.end());
+    set_ttl(copy, packet.v6, packet.ttl - 1);
+    const auto send = [&](Port port, Mac to) {
+      readdress(copy, to, kGatewayMac);
+      world.transmit(at, router, port, copy);
+    };
+    if (packet.destination == kInternetIpv4 || packet.destination6 == kInternetIpv6) {
+      return router == 0 ? send(Port::wire, kInternetMac) : send(Port::radio, radio_mac(0));
+    }
+    const Pool pool{scenario.pool, scenario.ipv6};
+    const auto phone =
+        holder(packet.v6 ? pool.address_of(packet.destination6).value_or(Ipv4{}) : packet.destination);
+    if (!phone) return;
+    const RouterIndex place = ping_pong ? 1 - router : places_[*phone];
+    place == router ? send(Port::access, *phone) : send(Port::radio, radio_mac(place));
+  }
+
+  std::vector<std::unique_ptr<StandIn>> routers_;
+  std::map<Mac, Ipv4> leases_;
+  std::map<Mac, RouterIndex> places_;
+  uint32_t next_address_ = 2;
+};
+
+}  // namespace tidemesh::lab
