@@ -18,3 +18,7 @@ foreach(suite ${SUITES})
   gtest_discover_tests(test_${suite} TEST_PREFIX unit.${suite}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     NO_PRETTY_VALUES)
 endforeach()
+
+add_executable(bench_babel_links bench/babel_links.cpp)
+target_include_directories(bench_babel_links PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(bench_babel_links PRIVATE tidemesh_core GTest::gtest)

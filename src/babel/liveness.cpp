@@ -7,8 +7,8 @@ namespace {
 
 constexpr uint32_t kFullSpeedKbps = 250;
 constexpr Duration kVouchLifetime = 7s;
-constexpr Duration kNearMissFade = 10s;
-constexpr int kMostProbes = 12;
+constexpr double kMostExtraProbes = 9;
+constexpr int kLapseProbes = 25;
 
 }  // namespace
 
@@ -29,7 +29,13 @@ void Liveness::start(Time arrived) {
 
 void Liveness::on_heard(Time arrived) {
   heard_ = std::max(heard_, arrived);
-  if (!doubted_ && probes_ > 0) recover(arrived);
+  if (!doubted_ && !lapsed(arrived)) recover();
+}
+
+void Liveness::on_vouched(Time arrived) {
+  vouched_ = arrived;
+  near_misses_ *= 0.97;
+  if (!doubted_) recover();
 }
 
 void Liveness::on_answer(Time asked, Time arrived) {
@@ -39,7 +45,7 @@ void Liveness::on_answer(Time asked, Time arrived) {
   if (doubted_ && asked < std::chrono::floor<std::chrono::milliseconds>(*doubted_)) return;
   vouched_ = arrived;
   doubted_.reset();
-  recover(arrived);
+  recover();
 }
 
 void Liveness::doubt(Time now) {
@@ -51,33 +57,33 @@ void Liveness::on_stall(Time now) {
   probes_ = 0;
 }
 
-void Liveness::recover(Time now) {
-  if (probes_ > near_miss_ - (now - near_miss_at_) / kNearMissFade) {
-    near_miss_ = probes_;
-    near_miss_at_ = now;
-  }
+bool Liveness::lapsed(Time now) const { return now >= vouched_ + kVouchLifetime; }
+
+void Liveness::recover() {
+  if (probes_ > 0) near_misses_ += ((probes_ > 1 ? 1 : 0) - near_misses_) / 8;
   probes_ = 0;
 }
 
 // A link that is congested or has no retries shows it by near misses, long before it fails five probes.
-int Liveness::patience(Time now) const {
-  const int near_miss = near_miss_ - (now - near_miss_at_) / kNearMissFade;
-  return std::min(timing_.probes + 2 * std::max(near_miss - 1, 0), kMostProbes);
+int Liveness::patience() const {
+  return timing_.probes + static_cast<int>(std::min(near_misses_ * 24, kMostExtraProbes));
 }
 
 Liveness::Action Liveness::poll(Time now) {
-  if (now >= vouched_ + kVouchLifetime) doubt(now);
   if (now < due()) return Action::none;
-  const int limit = patience(now);
+  // A neighbour that has stopped hearing us says so. One that is heard and says nothing is more likely
+  // losing its IHUs, and our probes, to a full queue.
+  const int limit =
+      lapsed(now) && !doubted_ && now < heard_ + timing_.silence * 2 ? kLapseProbes : patience();
   if (probes_ >= limit) return Action::give_up;
   ++probes_;
-  next_step_ = now + std::max(timing_.probe, probes_ < limit ? round_trip() / 4 : round_trip() * 3 / 2);
+  next_step_ = now + (probes_ < limit ? timing_.probe : std::max(timing_.probe, round_trip() * 5 / 4));
   return Action::probe;
 }
 
 Time Liveness::due() const {
   if (probes_ > 0) return next_step_;
-  return doubted_.value_or(heard_ + timing_.silence);
+  return doubted_.value_or(std::min(heard_ + timing_.silence, vouched_ + kVouchLifetime));
 }
 
 }  // namespace tidemesh::babel

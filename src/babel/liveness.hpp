@@ -29,7 +29,7 @@ class Liveness {
   // Any fresh packet shows that we hear the neighbour.
   void on_heard(Time arrived);
   // An IHU shows that it hears us.
-  void on_vouched(Time arrived) { vouched_ = arrived; }
+  void on_vouched(Time arrived);
   void on_answer(Time asked, Time arrived);
   // From now on, only the answer to a new probe will do.
   void doubt(Time now);
@@ -41,8 +41,9 @@ class Liveness {
   Duration round_trip() const { return round_trip_.value_or(timing_.probe); }
 
  private:
-  void recover(Time now);
-  int patience(Time now) const;
+  bool lapsed(Time now) const;
+  void recover();
+  int patience() const;
 
   const Timing& timing_;
   Time heard_;
@@ -51,9 +52,7 @@ class Liveness {
   std::optional<Duration> round_trip_;
   int probes_ = 0;
   Time next_step_;
-  // The most probes that a recent silence took to end.
-  int near_miss_ = 0;
-  Time near_miss_at_;
+  double near_misses_ = 0;  // the share of recent silences that one probe did not end
 };
 
 }  // namespace tidemesh::babel

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node.hpp"
+#include "support/speaker_node.hpp"
 
 namespace tidemesh::test {
 

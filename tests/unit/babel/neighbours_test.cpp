@@ -1,4 +1,5 @@
-#include "node.hpp"
+#include "babel/link_cost.hpp"
+#include "support/speaker_node.hpp"
 
 namespace tidemesh::test {
 namespace {
@@ -45,6 +46,129 @@ TEST(Neighbours, HardLinksStayUpWithASteadyCost) {
     EXPECT_LE(net[0].cost_changes, 2);
     EXPECT_NEAR(net[0].speaker.delivery(0), 0.7, 0.12);
   }
+}
+
+TEST(Neighbours, AFullQueueOrASuddenDelayIsNoFailure) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Net net = pair(kLossy, seed);
+    const Buffer load(babel::kMaxMessage);
+    for (int step = 0; step < 30000; ++step) {
+      for (const size_t router : {0, 1}) net[router].speaker.send(0, load);
+      net[0].unicasts.clear();
+      net[1].unicasts.clear();
+      net.run(5ms);
+    }
+    net.wire(0, 1).delay = net.wire(1, 0).delay = 100ms;
+    net.run(1min);
+    EXPECT_EQ(net[0].downs + net[1].downs, 0) << seed;
+  }
+}
+
+TEST(Neighbours, AnOutageOfAnyLengthEndsTheSessionAtBothEndsOrNeither) {
+  for (Duration outage = 100ms; outage < 1s; outage += 10ms) {
+    Net net = pair(kLossy, outage.count());
+    net.wire(0, 1).up = false;
+    net.run(outage);
+    net.mend(0, 1);
+    net.run(2s);
+    ASSERT_TRUE(both_up(net));
+    ASSERT_EQ(net[0].downs, net[1].downs);
+  }
+}
+
+TEST(Neighbours, PacketsQueuedDuringAPauseProveNothing) {
+  for (const Duration pause : {1s, 3s, 90s}) {
+    Net net = pair();
+    net.pause(0);
+    net.run(pause - 100ms);
+    net.kill(1);
+    net.run(100ms);
+    net.resume(0);
+    net.run(1ms);
+    EXPECT_FALSE(net.run_until([&] { return !net.peek(0).up.empty(); }, 5s));
+  }
+}
+
+TEST(Neighbours, AShortStallOfBothEndsCostsNoSession) {
+  Net net = pair();
+  for (const size_t router : {0, 1}) net.pause(router);
+  net.run(1500ms);
+  for (const size_t router : {0, 1}) net.resume(router);
+  net.run(5s);
+  EXPECT_EQ(net[0].downs + net[1].downs, 0);
+}
+
+TEST(Neighbours, ARestartedNeighbourComesBackWithItsNewId) {
+  Net net = pair();
+  net.start(1);
+  net.run(100ms);
+  EXPECT_EQ(net[0].downs, 1);
+  EXPECT_EQ(net[0].up.at(0), net.context(1).id);
+}
+
+TEST(Neighbours, AFlappingLinkReturnsAtOnceButDear) {
+  Net net = pair();
+  for (const bool damped : {false, true, true}) {
+    net.cut(0, 1);
+    net.run(2s);
+    net.mend(0, 1);
+    net.run(200ms);
+    ASSERT_TRUE(both_up(net));
+    EXPECT_EQ(net[0].speaker.cost(0) == babel::kMaxCost, damped);
+  }
+  net.run(30s);
+  EXPECT_LT(net[0].speaker.cost(0), 80);
+}
+
+TEST(Neighbours, CostFollowsALinkThatGetsWorse) {
+  Net net = pair();
+  net.run(1min);
+  net.wire(0, 1).loss = 0.5;
+  net.run(1min);
+  EXPECT_GT(net[0].speaker.cost(0), 100);
+  EXPECT_EQ(net[0].speaker.cost(0), net[1].speaker.cost(0));
+  EXPECT_LT(net[0].speaker.delivery(0), 0.65);
+  EXPECT_GT(net[1].speaker.delivery(0), 0.9);
+}
+
+TEST(Neighbours, HelloSeqnosWrapAndArriveLate) {
+  babel::HelloHistory history;
+  for (uint32_t seqno = 60000; seqno < 70000; seqno += 2) {
+    history.on_hello(seqno + 1);
+    history.on_hello(seqno);
+    if (seqno > 61000) {
+      ASSERT_LT(history.rxcost(), 280);
+    }
+  }
+}
+
+TEST(Neighbours, AnInterfaceGoesDownAndComesBackWhileAnotherWorks) {
+  Net net(3);
+  net.link(0, 1);
+  net.link(0, 2, {.interface = 1});
+  for (const size_t router : {0, 2}) net[router].speaker.on_interface(1, address_of(router, 1));
+  net.run(1s);
+  ASSERT_EQ(net[0].up.size(), 2);
+  net[0].speaker.on_interface(1, std::nullopt);
+  EXPECT_EQ(net[0].up.size(), 1);
+  net.run(50ms);
+  net[0].speaker.on_interface(1, address_of(0, 1));
+  net.run(300ms);
+  net[0].speaker.multicast(Buffer{1});
+  net.run(10ms);
+  EXPECT_EQ(net[1].downs, 0);
+  EXPECT_EQ(net[2].downs, 1);
+  EXPECT_EQ(net[1].multicasts.size() + net[2].multicasts.size(), 2);
+}
+
+TEST(Neighbours, ACrowdedRadioHoldsItsLimitSteadily) {
+  Net net(babel::kMaxNeighbours + 7);
+  for (size_t i = 1; i < net.size(); ++i) net.link(0, i, {.loss = 0.3, .jitter = 20ms});
+  net.run(1min);
+  EXPECT_EQ(net[0].up.size(), babel::kMaxNeighbours);
+  EXPECT_EQ(net[0].downs, 0);
+  EXPECT_GT(net.context(0).counters["babel_neighbours_full"], 0);
+  EXPECT_LT(net.wire(0, 1).bytes, 60 * 250000 * 0.01);
 }
 
 }  // namespace

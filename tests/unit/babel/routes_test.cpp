@@ -60,7 +60,7 @@ TEST(Routes, DefaultRouteLeavesADeadUplinkWithinASecondAndLoopsOnlyBriefly) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     Random random(seed);
     Net net(40, seed);
-    for (const auto& [a, b] : link_strip(net, random, 4, 0.8)) net.mend(a, b);
+    link_strip(net, random, 4, 0.8);
     for (const size_t uplink : {3, 20, 36}) net[uplink].speaker.announce(kDefault);
     net.run(5s);
     ASSERT_TRUE(all_reach(net, kDefault, {3, 20, 36}));
@@ -155,6 +155,18 @@ TEST(Routes, DrainingMovesTrafficAwayWithNoGap) {
     ASSERT_FALSE(net.run_until([&] { return !all_reach(net, kDefault, {0}); }, 1s)) << seed;
     net.kill(1);
     ASSERT_TRUE(all_reach(net, kDefault, {0})) << seed;
+  }
+}
+
+TEST(Routes, SeqnosAndBatchNumbersWrap) {
+  Net net = pair();
+  for (int round = 0; round < 70000; ++round) {
+    net[0].speaker.retract(phone(1));
+    net[0].speaker.announce(phone(1));
+    net.run(30ms);
+    const RouteView there = net[1].speaker.routes().at(0);
+    ASSERT_TRUE(there.via);
+    ASSERT_EQ(there.seqno, net[0].speaker.routes().at(0).seqno);
   }
 }
 
