@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include <memory>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/timer.hpp"
+#include "base/token_bucket.hpp"
+
+namespace tidemesh {
+namespace {
+
+TEST(Address, TextGoesBothWays) {
+  for (const std::string text : {"100.64.0.0/14", "0.0.0.0/0", "2001:db8::/46", "10.0.0.1/32"}) {
+    EXPECT_EQ(to_string(parse_prefix(text).value_or(Prefix{.length = 99})), text);
+  }
+  EXPECT_EQ(to_string(parse_mac("02-AB-cd-00-00-01").value_or(Mac{})), "02:ab:cd:00:00:01");
+}
+
+TEST(Address, BadTextIsRefused) {
+  for (const char* text : {"100.64.0.1/14", "100.64.0.0/33", "100.64.0.0", "100.64.0.0/", "100.64/14", "::/-1"}) {
+    EXPECT_FALSE(parse_prefix(text)) << text;
+  }
+  EXPECT_FALSE(parse_mac("02:ab:cd:00:00:0g"));
+}
+
+TEST(Reader, ReadingPastTheEndFailsForGood) {
+  Writer out;
+  out.varint(UINT32_MAX).u16(7);
+  Reader in(out.bytes());
+  EXPECT_EQ(in.varint(), UINT32_MAX);
+  EXPECT_EQ(in.u32(), 0U);
+  EXPECT_EQ(in.u8(), 0U);
+  EXPECT_FALSE(in.ok());
+}
+
+TEST(Timer, RunsInOrderAndEndsWithItsOwner) {
+  Timers timers;
+  std::string ran;
+  auto first = std::make_unique<Timer>();
+  auto second = std::make_unique<Timer>();
+  Timer third;
+  third.set(timers, Time{} + 2s, [&] { ran += "3"; });
+  first->set(timers, Time{} + 1s, [&] {
+    first.reset();
+    second.reset();
+    ran += "1";
+  });
+  second->set(timers, Time{} + 1s, [&] { ran += "2"; });
+  timers.run(Time{} + 2s);
+  EXPECT_EQ(ran, "13");
+  EXPECT_EQ(timers.next(), kNever);
+}
+
+TEST(TokenBucket, AnOverdraftIsPaidBack) {
+  TokenBucket bucket(10, 5);
+  const Time start = Time{} + 1h;
+  bucket.spend(start, 15);
+  EXPECT_FALSE(bucket.try_spend(start + 1s));
+  EXPECT_EQ(bucket.ready_at(start, 5), start + 1500ms);
+  EXPECT_DOUBLE_EQ(bucket.available(start + 1h), 5);
+}
+
+}  // namespace
+}  // namespace tidemesh

@@ -1,0 +1,109 @@
+#include "leasing/store.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/network.hpp"
+
+namespace tidemesh::leasing {
+namespace {
+
+// One life of a router, on a file that outlasts it.
+struct Life : test::RecordingHost {
+  explicit Life(Buffer& disk, Time start = Time{} + 1h)
+      : file(disk), context(test::default_settings(), *this, {1}, 1, start), store(context, disk) {}
+
+  void save(Bytes bytes, bool replace) override {
+    if (replace && error.empty()) file.clear();
+    // A failed append leaves half of itself behind.
+    if (!replace || error.empty()) {
+      file.insert(file.end(), bytes.begin(), bytes.end() - (error.empty() ? 0 : bytes.size() / 2));
+    }
+    ++syncs;
+  }
+
+  Claim lease(uint32_t number, Seconds length = 1h) const {
+    return {table::until_for(context.now, length), context.settings.pool.at(2 + number), 7, 9,
+            Mac{{2, 0, 0, 0, 0, 1}},               Claim::State::firm};
+  }
+  bool sync(const std::vector<Claim>& records) {
+    size_t saved = 0;
+    for (const Claim& record : records) store.save(record, [&](bool ok) { saved += ok ? 1 : 0; });
+    context.timers.run(context.now);
+    EXPECT_EQ(saved, 0U) << "answered before the sync";
+    store.on_saved(error);
+    return saved == records.size();
+  }
+
+  Buffer& file;
+  Context context;
+  Store store;
+  std::string error;
+  int syncs = 0;
+};
+
+TEST(Store, DowntimeDoesNotCountButUptimeDoes) {
+  Buffer disk;
+  {
+    Life life(disk);
+    ASSERT_TRUE(life.sync({life.lease(0)}));
+    life.context.now += 10min;
+    ASSERT_TRUE(life.sync({life.lease(1)}));
+  }
+  Life later(disk, Time{} + 500h);
+  const std::vector<Claim> recalled = later.store.recall();
+  ASSERT_EQ(recalled.size(), 2U);
+  EXPECT_EQ(recalled[0].until, table::until_for(later.context.now, 50min));
+  EXPECT_EQ(recalled[1].until, table::until_for(later.context.now, 60min));
+  EXPECT_TRUE(recalled[0].recalled && recalled[0].firm());
+}
+
+TEST(Store, RecordsThatComeTogetherShareASync) {
+  Buffer disk;
+  Life life(disk);
+  ASSERT_TRUE(life.sync({life.lease(0), life.lease(1), life.lease(2)}));
+  EXPECT_EQ(life.syncs, 1);
+}
+
+TEST(Store, AFailureIsReportedAndSpoilsNothing) {
+  Buffer disk;
+  Life life(disk);
+  ASSERT_TRUE(life.sync({life.lease(0)}));
+  life.error = "No space left on device";
+  EXPECT_FALSE(life.sync({life.lease(1)}));
+  ASSERT_EQ(life.problems.size(), 1U);
+  EXPECT_NE(life.problems[0].find("No space"), std::string::npos);
+  life.error.clear();
+  ASSERT_TRUE(life.sync({life.lease(2)}));
+  Life later(disk);
+  EXPECT_EQ(later.store.recall().size(), 3U);
+  EXPECT_TRUE(later.problems.empty());
+}
+
+TEST(Store, TheFileStaysSmall) {
+  Buffer disk;
+  Life life(disk);
+  size_t largest = 0;
+  for (uint32_t i = 0; i < 20'000; ++i) {
+    life.context.now += 1s;
+    ASSERT_TRUE(life.sync({life.lease(i, 100s)}));
+    largest = std::max(largest, disk.size());
+  }
+  EXPECT_LT(largest, 64'000U);
+}
+
+TEST(Store, AReleaseRidesWithTheNextWrite) {
+  Buffer disk;
+  Life life(disk);
+  Claim record = life.lease(0);
+  ASSERT_TRUE(life.sync({record}));
+  record.state = Claim::State::released;
+  ++record.renewed;
+  life.store.note(record);
+  life.context.timers.run(life.context.now);
+  EXPECT_EQ(life.syncs, 1);
+  ASSERT_TRUE(life.sync({life.lease(1)}));
+  EXPECT_TRUE(Life(disk).store.recall().front().ended());
+}
+
+}  // namespace
+}  // namespace tidemesh::leasing

@@ -1,0 +1,134 @@
+#include "table/table.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/network.hpp"
+
+namespace tidemesh::table {
+namespace {
+
+constexpr Mac kPhone{{2, 0, 0, 0, 0, 1}};
+
+// One router's table. In every replica, anchor 1 is the replica that records are copied from.
+struct Replica : Table::Observer {
+  explicit Replica(Time start = Time{} + 1h)
+      : context(test::default_settings(), host, {5}, 1, start),
+        table(context, [](Anchor anchor) { return RouterId{anchor}; }, *this) {}
+
+  void on_claim_merged(const Claim&) override {}
+  void on_claim_freed(const Claim&) override { ++freed; }
+  void on_moved(Ipv4, Location, Location) override {}
+  void on_outdated(const Move&, Location) override { ++outdated; }
+  void on_published(Lane) override {}
+
+  Ipv4 address(uint32_t number) const { return context.settings.pool.at(2 + number); }
+  void lease(uint32_t number, Seconds length = 1h) {
+    table.publish(table.new_claim(kPhone, address(number), Claim::State::firm, length));
+  }
+  void run(Duration duration) {
+    for (const Time end = context.now + duration; context.now < end;) context.now = std::min(end, table.poll());
+  }
+
+  // Copies one of this replica's own logs over the wire, and returns the bytes that it took.
+  size_t send(Replica& to, Lane lane, size_t room = 1100) const {
+    size_t bytes = 0;
+    for (Run run; to.table.mark({1, lane}) < table.mark({kSelf, lane});) {
+      Writer out;
+      const Codec codec = table.start_writing(out);
+      table.read({kSelf, lane}, to.table.mark({1, lane}), 200, run);
+      codec.write_run(out, run, room - out.size());
+      EXPECT_LE(out.size(), room);
+      bytes += out.size();
+      Reader in(out.bytes());
+      to.table.start_reading(in).read_run(in, run);
+      EXPECT_TRUE(in.ok() && in.empty());
+      to.table.append(1, run);
+    }
+    return bytes;
+  }
+
+  test::RecordingHost host;
+  Context context;
+  Table table;
+  int freed = 0;
+  int outdated = 0;
+};
+
+TEST(Table, LogsCrossInSmallPacketsWhole) {
+  Replica from;
+  Replica to;
+  for (uint32_t i = 0; i < 500; ++i) {
+    from.lease(i);
+    from.table.publish_location(from.address(i), 0);
+  }
+  from.send(to, kGrants, 100);
+  from.send(to, kLocations, 100);
+  for (uint32_t i = 0; i < 500; ++i) {
+    EXPECT_TRUE(to.table.standing(kPhone, to.address(i)).holds());
+    EXPECT_EQ(to.table.location(to.address(i)).anchor, 1);
+  }
+}
+
+TEST(Table, TravelNeverShortensALease) {
+  Replica from;
+  Replica to(Time{} + 99h);
+  from.lease(0, 100s);
+  from.run(10'100ms);
+  from.send(to, kGrants);
+  const Duration here = from.table.claims().at(from.address(0))[0].until - from.context.now;
+  const Duration there = to.table.claims().at(to.address(0))[0].until - to.context.now;
+  EXPECT_GE(there, here);
+  EXPECT_LT(there, here + Ticks(1));
+}
+
+TEST(Table, OnlyWhatStillStandsIsSent) {
+  Replica from;
+  Replica to;
+  from.lease(0);
+  for (int i = 0; i < 1000; ++i) {
+    from.table.publish_location(from.address(0), 0);
+    from.run(1s);
+  }
+  from.run(10s);
+  EXPECT_LT(from.send(to, kLocations), 20U);
+  EXPECT_EQ(to.table.location(to.address(0)).version, from.table.location(from.address(0)).version);
+}
+
+TEST(Table, ALaterMoveWinsWithoutHavingHeardOfTheEarlier) {
+  Replica first;
+  Replica second;
+  for (int i = 0; i < 5; ++i) {
+    first.run(1s);
+    first.table.publish_location(first.address(0), 0);
+  }
+  second.run(6s);
+  second.table.publish_location(second.address(0), 0);
+  first.send(second, kLocations);
+  EXPECT_EQ(second.table.location(second.address(0)).anchor, kSelf);
+  EXPECT_GT(second.outdated, 0);
+}
+
+TEST(Table, EverythingIsFreedInTime) {
+  Replica replica;
+  replica.lease(0, 60s);
+  replica.table.publish_location(replica.address(0), 0);
+  replica.run(61s);
+  EXPECT_TRUE(replica.table.standing(kPhone, replica.address(0)).holds());
+  replica.run(5min);
+  EXPECT_EQ(replica.freed, 1);
+  EXPECT_FALSE(replica.table.location(replica.address(0)).known());
+  EXPECT_FALSE(replica.table.has_records(kSelf));
+}
+
+TEST(Codec, RefusesAnAddressOutsideThePool) {
+  Replica replica;
+  Writer out;
+  const Codec codec = replica.table.start_writing(out);
+  codec.write_address(out, replica.context.settings.pool.gateway());
+  Reader in(out.bytes());
+  replica.table.start_reading(in).read_address(in);
+  EXPECT_FALSE(in.ok());
+}
+
+}  // namespace
+}  // namespace tidemesh::table
