@@ -19,8 +19,10 @@ std::strong_ordering compare_records(const Claim& a, const Claim& b) {
 }
 
 bool may_replace(const Claim& later, const Claim& earlier) {
+  if (later.ended() || earlier.ended()) return later.ended();
+  if (earlier.firm() && !later.firm()) return false;
   // Downtime has stretched a recalled lifetime, so it proves nothing.
-  return later.ended() || earlier.ended() || earlier.recalled || later.until + kMargin >= earlier.until;
+  return earlier.recalled || (!later.recalled && later.until >= earlier.until);
 }
 
 bool outranks(const Claim& a, const Claim& b) {

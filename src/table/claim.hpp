@@ -42,6 +42,7 @@ std::strong_ordering compare_records(const Claim& a, const Claim& b);
 
 // Whether `earlier` may be dropped, given a record that is later in that order. Stamps from two sides
 // of a split need not follow real time, so a renewal never displaces one that would outlive it.
+// The relation is transitive, which is what makes merging independent of order.
 bool may_replace(const Claim& later, const Claim& earlier);
 
 // The winner rule for live claims on one address.

@@ -35,7 +35,9 @@ const Claim* Claims::find(Ipv4 address, LogId log, Mark seq) const {
 
 bool Claims::covers(const Claim& record) const {
   return std::ranges::any_of(at(record.address), [&](const Claim& held) {
-    return held.same_claim(record) && compare_records(held, record) >= 0 && may_replace(held, record);
+    if (!held.same_claim(record)) return false;
+    const auto order = compare_records(held, record);
+    return order == 0 || (order > 0 && may_replace(held, record));
   });
 }
 

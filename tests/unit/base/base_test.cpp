@@ -18,7 +18,8 @@ TEST(Address, TextGoesBothWays) {
 }
 
 TEST(Address, BadTextIsRefused) {
-  for (const char* text : {"100.64.0.1/14", "100.64.0.0/33", "100.64.0.0", "100.64.0.0/", "100.64/14", "::/-1"}) {
+  for (const char* text :
+       {"100.64.0.1/14", "100.64.0.0/33", "100.64.0.0", "100.64.0.0/", "100.64/14", "::/-1"}) {
     EXPECT_FALSE(parse_prefix(text)) << text;
   }
   EXPECT_FALSE(parse_mac("02:ab:cd:00:00:0g"));

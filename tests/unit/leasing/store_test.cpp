@@ -22,8 +22,12 @@ struct Life : test::RecordingHost {
   }
 
   Claim lease(uint32_t number, Seconds length = 1h) const {
-    return {table::until_for(context.now, length), context.settings.pool.at(2 + number), 7, 9,
-            Mac{{2, 0, 0, 0, 0, 1}},               Claim::State::firm};
+    return {table::until_for(context.now, length),
+            context.settings.pool.at(2 + number),
+            7,
+            9,
+            Mac{{2, 0, 0, 0, 0, 1}},
+            Claim::State::firm};
   }
   bool sync(const std::vector<Claim>& records) {
     size_t saved = 0;

@@ -36,9 +36,10 @@ std::vector<Sourced> any_records() {
   Mark seq = 0;
   for (Sourced& each : records) {
     const Stamp granted = 1 + pick(2);
-    each = {claim(pick(2), static_cast<Claim::State>(pick(5)), granted, granted + pick(3), 10min * (1 + pick(3))),
-            {static_cast<Anchor>(pick(3)), kGrants},
-            ++seq};
+    each = {
+        claim(pick(2), static_cast<Claim::State>(pick(5)), granted, granted + pick(3), 10min * (1 + pick(3))),
+        {static_cast<Anchor>(pick(3)), kGrants},
+        ++seq};
     each.record.address.value += pick(2);
     each.record.recalled = !each.record.ended() && pick(4) == 0;
   }
@@ -112,7 +113,8 @@ TEST(Merge, ARevocationOutlastsLaterRenewals) {
 }
 
 TEST(Merge, ARenewalWithALaggingStampIsNotShortened) {
-  const Claims claims = merged({{claim(1, firm, 10, 20, 60min), {1}, 1}, {claim(1, firm, 10, 99, 10min), {2}, 1}});
+  const Claims claims =
+      merged({{claim(1, firm, 10, 20, 60min), {1}, 1}, {claim(1, firm, 10, 99, 10min), {2}, 1}});
   EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow + 59min).holds());
   EXPECT_FALSE(Standing(claims.at(kAddress), phone(1), kNow + 61min).holds());
 }

@@ -13,7 +13,8 @@ constexpr Mac kPhone{{2, 0, 0, 0, 0, 1}};
 struct Replica : Table::Observer {
   explicit Replica(Time start = Time{} + 1h)
       : context(test::default_settings(), host, {5}, 1, start),
-        table(context, [](Anchor anchor) { return RouterId{anchor}; }, *this) {}
+        table(
+            context, [](Anchor anchor) { return RouterId{anchor}; }, *this) {}
 
   void on_claim_merged(const Claim&) override {}
   void on_claim_freed(const Claim&) override { ++freed; }
@@ -26,7 +27,8 @@ struct Replica : Table::Observer {
     table.publish(table.new_claim(kPhone, address(number), Claim::State::firm, length));
   }
   void run(Duration duration) {
-    for (const Time end = context.now + duration; context.now < end;) context.now = std::min(end, table.poll());
+    for (const Time end = context.now + duration; context.now < end;)
+      context.now = std::min(end, table.poll());
   }
 
   // Copies one of this replica's own logs over the wire, and returns the bytes that it took.
