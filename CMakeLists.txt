@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(tidemesh VERSION 0.1.0 LANGUAGES CXX)
 
+option(TIDEMESH_DAEMON "Build tidemeshd and tidemeshctl" ON)
 option(TIDEMESH_LAB "Build tidemesh-lab" ON)
 option(TIDEMESH_TESTS "Build the tests" ON)
 option(TIDEMESH_WERROR "Treat warnings as errors" OFF)
@@ -36,6 +37,10 @@ file(GLOB CORE_SOURCES CONFIGURE_DEPENDS
 add_library(tidemesh_core STATIC ${CORE_SOURCES})
 target_include_directories(tidemesh_core PUBLIC src)
 target_link_libraries(tidemesh_core PUBLIC fmt::fmt Boost::headers PkgConfig::CRYPTO ZLIB::ZLIB)
+
+if(TIDEMESH_DAEMON)
+  add_subdirectory(src)
+endif()
 
 if(TIDEMESH_LAB)
   add_subdirectory(lab)

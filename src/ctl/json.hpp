@@ -193,4 +193,15 @@ void from_json(const Json& json, T& value) {
   json_fields::list(value, json_fields::Reading{json});
 }
 
+// One line for people, such as "lease address=100.64.0.9 firm=true".
+inline std::string describe_event(const Json& event) {
+  std::string line = event.at("kind");
+  for (const auto& field : event.items()) {
+    if (field.key() == "kind" || field.key() == "t") continue;
+    line += field.key() == "detail" ? ": " : " " + field.key() + "=";
+    line += field.value().is_string() ? field.value().get<std::string>() : field.value().dump();
+  }
+  return line;
+}
+
 }  // namespace tidemesh

@@ -1,0 +1,36 @@
+find_package(Threads REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(CLI11 REQUIRED)
+pkg_check_modules(LINUX REQUIRED IMPORTED_TARGET libmnl libbpf libcap)
+find_path(TOML_INCLUDE toml++/toml.h REQUIRED)
+
+# The BPF programs, for the byte order of the machine that will run them.
+find_program(BPF_COMPILER NAMES clang++ REQUIRED)
+find_path(KERNEL_INCLUDE asm/types.h REQUIRED)
+if(CMAKE_CXX_BYTE_ORDER STREQUAL BIG_ENDIAN)
+  set(bpf_target bpfeb)
+else()
+  set(bpf_target bpfel)
+endif()
+set(bpf_source ${CMAKE_CURRENT_SOURCE_DIR}/linux/bpf/programs.bpf.cpp)
+set(bpf_object ${CMAKE_CURRENT_BINARY_DIR}/programs.bpf.o)
+add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_object}.d
+  COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -g -fno-exceptions -Wall -Wextra
+          -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
+          -fdebug-prefix-map=${PROJECT_SOURCE_DIR}=. -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
+set_source_files_properties(linux/programs.cpp PROPERTIES
+  OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
+
+# The daemon but for main(), so that tests can link it.
+file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp daemon/*.cpp)
+list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
+add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
+target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE})
+target_compile_definitions(tidemesh_shell PUBLIC TIDEMESH_VERSION="${PROJECT_VERSION}" PRIVATE TOML_ENABLE_FORMATTERS=0)
+target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json PkgConfig::LINUX Threads::Threads)
+
+add_executable(tidemeshd daemon/main.cpp)
+target_link_libraries(tidemeshd PRIVATE tidemesh_shell)
+
+add_executable(tidemeshctl ctl/main.cpp ctl/tables.cpp)
+target_link_libraries(tidemeshctl PRIVATE tidemesh_shell CLI11::CLI11)

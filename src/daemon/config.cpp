@@ -1,0 +1,263 @@
+#include "daemon/config.hpp"
+
+#include <net/if.h>
+
+#include <charconv>
+
+#include "daemon/config_file.hpp"
+#include "linux/text.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+constexpr auto kKeys = std::to_array<std::string_view>({"pool",
+                                                        "ipv6",
+                                                        "mesh",
+                                                        "access",
+                                                        "key_file",
+                                                        "authentication",
+                                                        "mac_algorithm",
+                                                        "routes",
+                                                        "forwarding",
+                                                        "lease_s",
+                                                        "dns",
+                                                        "portal",
+                                                        "open_ports",
+                                                        "link_kbps",
+                                                        "hostapd",
+                                                        "uplink",
+                                                        "uplink_check",
+                                                        "uplink_interval_ms",
+                                                        "state_dir",
+                                                        "control_socket",
+                                                        "metrics_listen",
+                                                        "log_movements",
+                                                        "drain_ms"});
+
+constexpr size_t kMaxKeys = 4;
+
+template <typename T>
+bool parse_number(std::string_view text, T& value, int base) {
+  const char* end = text.data() + text.size();
+  const std::from_chars_result result = std::from_chars(text.data(), end, value, base);
+  return result.ec == std::errc() && result.ptr == end;
+}
+
+std::optional<Prefix> parse_address(std::string_view text) {
+  if (const auto address = parse_ipv4(text)) return Prefix::of(*address, 32);
+  if (const auto address = parse_ipv6(text)) return Prefix::of(*address, 128);
+  return std::nullopt;
+}
+
+Prefix address_in(const Value& value) {
+  const std::optional<Prefix> address = parse_address(value.text());
+  if (!address) value.refuse(fmt::format(R"("{}" is not an IP address)", value.text()));
+  return *address;
+}
+
+Prefix prefix_in(const Value& value, bool v4) {
+  const std::optional<Prefix> prefix = parse_prefix(value.text());
+  if (!prefix || prefix->v4 != v4) {
+    value.refuse(fmt::format(R"("{}" is not a prefix such as "{}", with no bits set beyond its length)",
+                             value.text(), v4 ? "100.64.0.0/14" : "2001:db8::/46"));
+  }
+  for (const char* text : {"0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/3", "::/8", "fe00::/7"}) {
+    const Prefix reserved = *parse_prefix(text);
+    if (reserved.contains(*prefix) || prefix->contains(reserved))
+      value.refuse(fmt::format("overlaps {}, which is reserved", text));
+  }
+  return *prefix;
+}
+
+Pool read_pool(const ConfigFile& file) {
+  const Value ipv4 = file.require("pool", R"("100.64.0.0/14")");
+  Pool pool{prefix_in(ipv4, true)};
+  if (pool.ipv4.length > 30) ipv4.refuse("has no room for a phone; it must be a /30 or wider");
+  if (const auto ipv6 = file.find("ipv6")) {
+    pool.ipv6 = prefix_in(*ipv6, false);
+    const int longest = 64 - std::countr_zero(pool.size());
+    if (pool.ipv6->length > longest)
+      ipv6->refuse(
+          fmt::format("must be a /{} or wider, to hold a /64 for each address of the pool", longest));
+  }
+  return pool;
+}
+
+std::optional<Key> parse_key(std::string_view digits) {
+  Key key{};
+  if (digits.size() != 2 * key.size()) return std::nullopt;
+  for (size_t i = 0; i < key.size(); ++i) {
+    if (!parse_number(digits.substr(2 * i, 2), key[i], 16)) return std::nullopt;
+  }
+  return key;
+}
+
+std::vector<Key> read_key_file(const Value& value) {
+  const std::string path = value.path();
+  std::string text;
+  try {
+    text = read_saved_text(path);
+  } catch (const std::system_error& error) {
+    value.refuse(error.what());
+  }
+  std::vector<Key> keys;
+  int number = 0;
+  for (const std::string_view line : os::split(text, '\n')) {
+    ++number;
+    const std::string_view digits = os::trim(line.substr(0, line.find('#')));
+    if (digits.empty()) continue;
+    const std::optional<Key> key = parse_key(digits);
+    if (!key) throw ConfigError(fmt::format("{}:{}: a key must be 64 hex digits", path, number));
+    if (std::ranges::count(keys, *key) == 0) keys.push_back(*key);
+    if (keys.size() > kMaxKeys)
+      throw ConfigError(fmt::format("{}:{}: more than {} keys", path, number, kMaxKeys));
+  }
+  if (keys.empty()) value.refuse(path + " holds no key");
+  return keys;
+}
+
+void read_authentication(const ConfigFile& file, Settings& settings) {
+  const auto authentication = file.find("authentication");
+  if (!authentication || authentication->flag()) {
+    settings.keys = read_key_file(file.require("key_file", R"("/etc/tidemesh/key")"));
+  } else if (const auto key_file = file.find("key_file")) {
+    key_file->refuse("is not used while authentication = false; remove one of the two");
+  }
+  if (const auto value = file.find("mac_algorithm")) {
+    settings.mac_algorithm = value->one_of({"blake2s128", "hmac-sha256"}) == 0 ? MacAlgorithm::blake2s128
+                                                                               : MacAlgorithm::hmac_sha256;
+  }
+}
+
+Settings read_settings(const ConfigFile& file) {
+  Settings settings{.pool = read_pool(file)};
+  read_authentication(file, settings);
+  if (const auto value = file.find("routes")) {
+    settings.routes = value->one_of({"plain", "anchored"}) == 0 ? RouteMode::plain : RouteMode::anchored;
+  }
+  if (const auto value = file.find("lease_s")) settings.lease = Seconds(value->number(4, 7 * 24 * 3600));
+  if (const auto value = file.find("link_kbps")) settings.link_kbps = value->number(64, 100'000'000);
+  if (const auto value = file.find("dns")) {
+    for (const Value& item : value->list(8)) {
+      const Prefix resolver = address_in(item);
+      resolver.v4 ? settings.dns.push_back(resolver.ipv4()) : settings.dns6.push_back({resolver.bytes});
+    }
+  }
+  if (const auto value = file.find("portal")) {
+    settings.portal = value->text();
+    const bool uri =
+        settings.portal.find(':') != std::string::npos && settings.portal.find(' ') == std::string::npos;
+    if (!uri || settings.portal.size() > 255)
+      value->refuse(R"(must be a URI of at most 255 bytes, such as "https://portal.example/api")");
+  }
+  return settings;
+}
+
+os::Roles read_roles(const ConfigFile& file) {
+  std::set<std::string> taken{"lo", os::kHubName};
+  const auto name_in = [&](const Value& value) {
+    std::string name = value.text();
+    if (name.size() >= IFNAMSIZ || name.find_first_of("/: ") != std::string::npos || name == "." ||
+        name == "..") {
+      value.refuse(fmt::format(R"("{}" is not an interface name)", name));
+    }
+    if (!taken.insert(name).second) value.refuse(fmt::format(R"("{}" already has another use)", name));
+    return name;
+  };
+  os::Roles roles;
+  const Value mesh = file.require("mesh", R"(["mesh0"])");
+  for (const Value& item : mesh.list(bpf::kMeshInterfaces)) roles.mesh.push_back(name_in(item));
+  if (roles.mesh.empty()) mesh.refuse("must name an interface");
+  if (const auto value = file.find("access")) roles.access = name_in(*value);
+  if (const auto value = file.find("uplink")) roles.uplink = name_in(*value);
+  return roles;
+}
+
+os::UplinkCheck read_uplink_check(const ConfigFile& file) {
+  os::UplinkCheck check;
+  if (const auto value = file.find("uplink_interval_ms"))
+    check.interval = std::chrono::milliseconds(value->number(20, 60'000));
+  const auto value = file.find("uplink_check");
+  if (value && value->is_list()) {
+    for (const Value& item : value->list(8)) check.targets.push_back(address_in(item));
+    if (check.targets.empty()) value->refuse("must name an address");
+  } else if (value) {
+    check.ping = value->one_of({"gateway", "route"}) == 0;
+  }
+  return check;
+}
+
+std::vector<uint16_t> read_open_ports(const ConfigFile& file, const Settings& settings) {
+  std::vector<uint16_t> ports;
+  if (const auto value = file.find("open_ports")) {
+    for (const Value& item : value->list(bpf::kOpenPorts - 1)) ports.push_back(item.number(1, 65535));
+  }
+  const bool resolves =
+      std::ranges::count(settings.dns, settings.pool.gateway()) != 0 ||
+      (settings.pool.ipv6 && std::ranges::count(settings.dns6, os::gateway6(settings.pool)) != 0);
+  if (resolves) ports.push_back(53);
+  return ports;
+}
+
+std::string socket_path_in(const Value& value, size_t longest) {
+  std::string path = value.path();
+  if (path.size() > longest) value.refuse(fmt::format("{} is longer than {} bytes", path, longest));
+  return path;
+}
+
+Endpoint endpoint_in(const Value& value) {
+  const std::string text = value.text();
+  const size_t colon = std::min(text.rfind(':'), text.size() - 1);
+  std::string host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+  const std::optional<Prefix> address = parse_address(host);
+  uint16_t port = 0;
+  if (text[colon] != ':' || !address || address->v4 == bracketed ||
+      !parse_number(text.substr(colon + 1), port, 10) || port == 0) {
+    value.refuse(R"(must be an address and a port, such as "127.0.0.1:9641" or "[::1]:9641")");
+  }
+  return {*address, port};
+}
+
+}  // namespace
+
+Config read_config(const std::string& path) {
+  const ConfigFile file(path, kKeys);
+  Config config{.settings = read_settings(file),
+                .interfaces = read_roles(file),
+                .uplink_check = read_uplink_check(file)};
+  config.open_ports = read_open_ports(file, config.settings);
+  config.forwarding = config.settings.routes == RouteMode::anchored ? BackEnd::bpf : BackEnd::netlink;
+  if (const auto value = file.find("forwarding")) {
+    config.forwarding = value->one_of({"bpf", "netlink"}) == 0 ? BackEnd::bpf : BackEnd::netlink;
+  }
+  if (const auto value = file.find("hostapd")) {
+    config.hostapd.emplace();
+    for (const Value& item : value->list(16))
+      config.hostapd->push_back(socket_path_in(item, sizeof(sockaddr_un::sun_path) - 1));
+  }
+  if (const auto value = file.find("state_dir")) config.state_dir = value->path();
+  if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
+  if (const auto value = file.find("metrics_listen")) config.metrics_listen = endpoint_in(*value);
+  if (const auto value = file.find("log_movements")) config.log_movements = value->flag();
+  if (const auto value = file.find("drain_ms"))
+    config.drain = std::chrono::milliseconds(value->number(0, 60'000));
+  return config;
+}
+
+std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh) {
+  if (old.settings.pool.ipv4 != fresh.settings.pool.ipv4) return "pool";
+  if (old.settings.pool.ipv6 != fresh.settings.pool.ipv6) return "ipv6";
+  if (old.settings.routes != fresh.settings.routes) return "routes";
+  if (old.interfaces.mesh != fresh.interfaces.mesh) return "mesh";
+  if (old.interfaces.access != fresh.interfaces.access) return "access";
+  if (old.interfaces.uplink != fresh.interfaces.uplink) return "uplink";
+  if (old.forwarding != fresh.forwarding) return "forwarding";
+  if (old.state_dir != fresh.state_dir) return "state_dir";
+  if (old.control_socket != fresh.control_socket) return "control_socket";
+  if (old.metrics_listen != fresh.metrics_listen) return "metrics_listen";
+  return std::nullopt;
+}
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <stdexcept>
+
+#include "core/settings.hpp"
+#include "linux/interfaces.hpp"
+#include "linux/uplink.hpp"
+
+namespace tidemesh::shell {
+
+enum class BackEnd : uint8_t { bpf, netlink };
+
+struct Endpoint {
+  Prefix address;
+  uint16_t port = 0;
+  bool operator==(const Endpoint&) const = default;
+};
+
+// docs/configuration.md explains each.
+struct Config {
+  Settings settings;
+  os::Roles interfaces;
+  BackEnd forwarding{};
+  std::vector<uint16_t> open_ports;
+  std::optional<std::vector<std::string>> hostapd;
+  os::UplinkCheck uplink_check;
+  std::string state_dir = "/var/lib/tidemesh";
+  std::string control_socket = "/run/tidemesh/control";
+  std::optional<Endpoint> metrics_listen;
+  bool log_movements = false;
+  Duration drain = 500ms;
+};
+
+// Its text is "FILE:LINE: cause".
+struct ConfigError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+Config read_config(const std::string& path);
+
+// The first key that differs and cannot be reloaded.
+std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh);
+
+}  // namespace tidemesh::shell

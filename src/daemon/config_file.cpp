@@ -1,0 +1,104 @@
+#include "daemon/config_file.hpp"
+
+#include <fmt/format.h>
+#include <strings.h>
+
+#include "linux/text.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+[[noreturn]] void refuse_at(const std::string& file, const toml::source_region& where,
+                            std::string_view cause) {
+  throw ConfigError(fmt::format("{}:{}: {}", file, where.begin.line, cause));
+}
+
+}  // namespace
+
+std::string read_saved_text(const std::string& path) {
+  std::string text = os::read_text(path);
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    throw ConfigError(path + ":1: this file is UTF-16; save it as UTF-8");
+  }
+  if (text.starts_with("\xef\xbb\xbf")) text.erase(0, 3);
+  return text;
+}
+
+void Value::refuse(std::string_view cause) const {
+  refuse_at(*file_, node_->source(), fmt::format("{}: {}", key_, cause));
+}
+
+std::vector<Value> Value::list(size_t most) const {
+  if (!is_list()) refuse("must be a list, in [ and ]");
+  std::vector<Value> values;
+  for (const toml::node& item : *node_->as_array()) values.emplace_back(*file_, key_, item);
+  if (values.size() > most) refuse(fmt::format("has {} entries, and the most is {}", values.size(), most));
+  return values;
+}
+
+bool Value::flag() const {
+  if (!node_->is_boolean()) refuse("must be true or false, without quotes");
+  return node_->as_boolean()->get();
+}
+
+int64_t Value::number(int64_t least, int64_t most) const {
+  const std::optional<int64_t> value = node_->value_exact<int64_t>();
+  if (!value || *value < least || *value > most)
+    refuse(fmt::format("must be a whole number from {} to {}", least, most));
+  return *value;
+}
+
+std::string Value::text() const {
+  if (!node_->is_string()) refuse("must be text, in quotes");
+  const std::string_view value = os::trim(node_->as_string()->get());
+  if (value.empty()) refuse("must not be empty");
+  if (std::ranges::any_of(value, [](unsigned char c) { return c < ' '; }))
+    refuse("must not hold control characters");
+  return std::string(value);
+}
+
+std::string Value::path() const {
+  const std::string value = text();
+  return value.starts_with('/') ? value : file_->substr(0, file_->rfind('/') + 1) + value;
+}
+
+size_t Value::one_of(std::initializer_list<std::string_view> words) const {
+  const std::string value = text();
+  const auto* found = std::ranges::find_if(words, [&](std::string_view word) {
+    return strcasecmp(std::string(word).c_str(), value.c_str()) == 0;
+  });
+  if (found == words.end())
+    refuse(fmt::format(R"(must be "{}", not "{}")", fmt::join(words, R"(" or ")"), value));
+  return found - words.begin();
+}
+
+ConfigFile::ConfigFile(std::string path, std::span<const std::string_view> keys) : path_(std::move(path)) {
+  try {
+    table_ = toml::parse(read_saved_text(path_));
+  } catch (const toml::parse_error& error) {
+    refuse_at(path_, error.source(), error.description());
+  } catch (const std::system_error& error) {
+    throw ConfigError(error.what());
+  }
+  for (const auto& [key, value] : table_) {
+    if (std::ranges::count(keys, key.str()) != 0) continue;
+    refuse_at(path_, key.source(),
+              fmt::format(R"(unknown key "{}"; the keys are {})", key.str(), fmt::join(keys, ", ")));
+  }
+}
+
+std::optional<Value> ConfigFile::find(std::string_view key) const {
+  const toml::node* node = table_.get(key);
+  if (node == nullptr) return std::nullopt;
+  return Value(path_, key, *node);
+}
+
+Value ConfigFile::require(std::string_view key, std::string_view example) const {
+  const std::optional<Value> value = find(key);
+  if (!value)
+    throw ConfigError(
+        fmt::format("{}:1: {} is missing; add a line such as {} = {}", path_, key, key, example));
+  return *value;
+}
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include "daemon/config.hpp"
+
+namespace tidemesh::shell {
+
+// A value in the file. Its methods throw a ConfigError that says where it is, and why it will not do.
+class Value {
+ public:
+  Value(const std::string& file, std::string_view key, const toml::node& node)
+      : file_(&file), key_(key), node_(&node) {}
+
+  [[noreturn]] void refuse(std::string_view cause) const;
+
+  bool is_list() const { return node_->is_array(); }
+  std::vector<Value> list(size_t most) const;
+  bool flag() const;
+  int64_t number(int64_t least, int64_t most) const;
+  std::string text() const;
+  // From the folder of the configuration file.
+  std::string path() const;
+  // The place in `words` of the one that it is, in any letter case.
+  size_t one_of(std::initializer_list<std::string_view> words) const;
+
+ private:
+  const std::string* file_;
+  std::string_view key_;
+  const toml::node* node_;
+};
+
+class ConfigFile {
+ public:
+  // Refuses any key that is not in `keys`.
+  ConfigFile(std::string path, std::span<const std::string_view> keys);
+
+  std::optional<Value> find(std::string_view key) const;
+  Value require(std::string_view key, std::string_view example) const;
+
+ private:
+  std::string path_;
+  toml::table table_;
+};
+
+// Without its byte order mark, and as UTF-8.
+std::string read_saved_text(const std::string& path);
+
+}  // namespace tidemesh::shell

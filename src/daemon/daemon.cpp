@@ -1,0 +1,238 @@
+#include "daemon/daemon.hpp"
+
+#include <sys/capability.h>
+#include <sys/prctl.h>
+#include <sys/random.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+namespace tidemesh::shell {
+namespace {
+
+std::string undo_path(const Config& config) { return config.control_socket + ".undo"; }
+
+os::Fd take_signals() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&set, number);
+  sigprocmask(SIG_BLOCK, &set, nullptr);
+  return os::Fd(os::check(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "cannot take signals"));
+}
+
+// Routes and interfaces need CAP_NET_ADMIN. Before Linux 5.19, changing a BPF table needs CAP_BPF.
+void drop_capabilities() {
+  const std::unique_ptr<std::remove_pointer_t<cap_t>, int (*)(void*)> kept(
+      cap_from_text("cap_net_admin,cap_bpf=ep"), cap_free);
+  os::check(cap_set_proc(kept.get()), "cannot drop capabilities");
+  os::check(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "cannot give up new privileges");
+}
+
+}  // namespace
+
+Daemon::Daemon(std::string config_path, Config config)
+    : config_path_(std::move(config_path)),
+      config_(std::move(config)),
+      signals_(take_signals()),
+      babel_port_(os::bind_babel_port()),
+      store_(loop_, config_.state_dir,
+             [this](std::string_view error) { router_.on_saved(os::now(), error); }),
+      control_(loop_, config_),
+      kernel_(config_.settings.pool, undo_path(config_),
+              config_.forwarding == BackEnd::bpf ? os::make_bpf_forwarding : os::make_netlink_forwarding),
+      interfaces_(config_.interfaces, loop_, kernel_, *this),
+      mesh_(babel_port_, loop_, kernel_.netlink, kernel_.next_hops,
+            [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
+              router_.on_mesh_packet(os::now(), arrived, from.interface, from.address, to, packet);
+            }),
+      router_(config_.settings, *this, boot(), os::now()) {
+  if (!config_.interfaces.access.empty()) {
+    access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {
+      router_.on_access_frame(os::now(), frame.arrived, frame.bytes);
+    });
+  }
+  if (!config_.interfaces.uplink.empty())
+    uplink_.emplace(loop_, kernel_.netlink, [this](bool working) { on_uplink(working); });
+  control_.serve({&router_, [this] { return status(); }});
+  loop_.watch(signals_, [this] { on_signal(); });
+  apply_config();
+  drop_capabilities();
+}
+
+Boot Daemon::boot() {
+  Boot boot{.disk = store_.read()};
+  os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
+  os::check(getrandom(boot.hardware.bytes.data(), boot.hardware.bytes.size(), 0), "cannot get random bytes");
+  for (const std::string& name : config_.interfaces.mesh) {
+    if (const os::Link* link = interfaces_.find(name); link != nullptr && link->mac) {
+      boot.hardware = *link->mac;
+      break;
+    }
+  }
+  return boot;
+}
+
+void Daemon::run() {
+  os::log("tidemeshd {} started as router {}", TIDEMESH_VERSION, to_string(router_.status().id));
+  if (config_.settings.keys.empty()) os::log("authentication is off: anyone in range can join the mesh");
+  for (const std::string& name : config_.interfaces.mesh) {
+    if (const os::Link* link = interfaces_.find(name); link == nullptr || !link->up)
+      os::log("waiting for {}", name);
+  }
+  if (access_ && interfaces_.access() == 0) os::log("waiting for {}", config_.interfaces.access);
+  do {
+    loop_.wait(poll());
+  } while (os::now() < stop_at_);
+  kernel_.netlink.flush();
+}
+
+Time Daemon::poll() {
+  const Time now = os::now();
+  Time due = std::min(stop_at_, interfaces_.poll(now));
+  if (uplink_) due = std::min(due, uplink_->poll(now));
+  due = std::min(due, router_.poll(os::now()));
+  kernel_.netlink.flush();
+  for (os::Hostapd& hostapd : hostapd_) due = std::min(due, hostapd.poll(now));
+  return std::min(due, control_.poll(now));
+}
+
+void Daemon::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) {
+  if (!mesh_.send(interface, to, packet)) ++unsent_mesh_;
+}
+
+void Daemon::send_access(Bytes frame) {
+  kernel_.netlink.flush();
+  if (!access_ || !access_->send(frame)) ++unsent_access_;
+}
+
+void Daemon::deauthenticate(Mac phone) {
+  for (os::Hostapd& hostapd : hostapd_) hostapd.deauthenticate(phone);
+}
+
+void Daemon::report(const Event& event) {
+  control_.publish(event);
+  const bool about_phone = event.kind >= EventKind::lease && event.kind <= EventKind::clone;
+  if (event.kind == EventKind::problem) {
+    os::log("{}", event.detail);
+  } else if (!about_phone || config_.log_movements) {
+    os::log_line(describe_event(event));
+  } else if (event.kind == EventKind::conflict) {
+    os::log("conflict over {}", to_string(event.address));
+  }
+}
+
+void Daemon::on_mesh_link(InterfaceId interface, const std::optional<os::MeshLink>& link) {
+  os::log("{} is {}", config_.interfaces.mesh[interface], link ? "up" : "down");
+  mesh_.set_link(interface, link);
+  router_.on_interface(os::now(), interface, link ? std::optional(link->address) : std::nullopt);
+}
+
+void Daemon::on_links() {
+  if (access_) access_->set_link(interfaces_.access());
+  if (uplink_) {
+    const os::Link* link = interfaces_.find(config_.interfaces.uplink);
+    uplink_->set_link(link != nullptr && link->up ? link->index : 0);
+  }
+  update_hostapd();
+}
+
+void Daemon::on_uplink(bool working) {
+  os::log("the uplink {} {}", config_.interfaces.uplink, working ? "works" : "has failed");
+  // A route is never announced while the kernel would send its packets back into the mesh.
+  if (working) kernel_.routes.set_uplink(true);
+  router_.on_uplink(os::now(), working);
+  if (!working) kernel_.routes.set_uplink(false);
+}
+
+void Daemon::on_signal() {
+  signalfd_siginfo signal{};
+  if (read(signals_.get(), &signal, sizeof signal) < 0) return;
+  if (signal.ssi_signo == SIGHUP) return reload();
+  if (stop_at_ != kNever) {
+    stop_at_ = os::now();  // a second signal does not wait
+    return;
+  }
+  os::log("stopping");
+  router_.drain(os::now());
+  router_.poll(os::now());
+  stop_at_ = os::now() + config_.drain;
+}
+
+void Daemon::reload() {
+  try {
+    Config fresh = read_config(config_path_);
+    if (const auto key = needs_restart(config_, fresh)) {
+      throw ConfigError(fmt::format("{}: a change of {} needs a restart", config_path_, *key));
+    }
+    config_ = std::move(fresh);
+  } catch (const ConfigError& error) {
+    return os::log("{}; keeping the old settings", error.what());
+  }
+  router_.reconfigure(os::now(), config_.settings);
+  apply_config();
+  update_hostapd();
+  os::log("reloaded {}", config_path_);
+}
+
+void Daemon::apply_config() {
+  if (uplink_) uplink_->configure(config_.uplink_check);
+  const std::span ports(kernel_.programs.tables().open_ports);
+  std::fill(std::ranges::copy(config_.open_ports, ports.begin()).out, ports.end(), 0);
+}
+
+void Daemon::update_hostapd() {
+  std::vector<std::string> paths;
+  for (const std::string& name : interfaces_.access_names()) paths.push_back("/var/run/hostapd/" + name);
+  if (config_.hostapd) paths = *config_.hostapd;
+  hostapd_.remove_if([&](const os::Hostapd& old) { return std::ranges::count(paths, old.path()) == 0; });
+  for (const std::string& path : paths) {
+    if (std::ranges::count(hostapd_, path, &os::Hostapd::path) != 0) continue;
+    hostapd_.emplace_back(loop_, path, fmt::format("{}.h{}", config_.control_socket, hostapd_opened_++),
+                          [this](Time arrived, Mac phone, StationEvent event) {
+                            router_.on_station(os::now(), arrived, phone, event);
+                          });
+  }
+}
+
+Json Daemon::status() {
+  StatusView view = router_.status();
+  const auto& drops = kernel_.programs.tables().drops;
+  view.counters.insert({{"kernel_no_route", drops[bpf::no_route]},
+                        {"kernel_refusals", kernel_.netlink.failures()},
+                        {"guard_wrong_source", drops[bpf::wrong_source]},
+                        {"guard_not_for_phones", drops[bpf::not_for_phones]},
+                        {"guard_management", drops[bpf::management]},
+                        {"guard_over_rate", drops[bpf::over_rate]},
+                        {"unsent_mesh_packets", unsent_mesh_},
+                        {"unsent_access_frames", unsent_access_}});
+  Json status = view;
+  status["version"] = TIDEMESH_VERSION;
+  status["pool"] = config_.settings.pool.ipv4;
+  status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
+  status["forwarding"] = config_.forwarding == BackEnd::bpf ? "bpf" : "netlink";
+  status["uplink"] = uplink_ ? Json(uplink_->working()) : Json();
+  const auto add_interface = [&](const std::string& name, const char* role) {
+    const os::Link* link = interfaces_.find(name);
+    if (!name.empty())
+      status["interfaces"].push_back({{"name", name}, {"role", role}, {"up", link != nullptr && link->up}});
+  };
+  for (const std::string& name : config_.interfaces.mesh) add_interface(name, "mesh");
+  add_interface(config_.interfaces.access, "access");
+  add_interface(config_.interfaces.uplink, "uplink");
+  status["hostapd"] = Json::array();
+  for (const os::Hostapd& hostapd : hostapd_)
+    status["hostapd"].push_back({{"path", hostapd.path()}, {"attached", hostapd.attached()}});
+  return status;
+}
+
+void clean(const Config& config) {
+  const os::DatagramSocket no_daemon_runs = os::bind_babel_port();
+  os::Netlink netlink;
+  os::Undo(undo_path(config), netlink).restore();
+  os::Routes::remove_all(netlink);
+  os::Interfaces::remove_hub(netlink);
+}
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+
+#include "daemon/control.hpp"
+#include "linux/access_socket.hpp"
+#include "linux/hostapd.hpp"
+#include "linux/mesh_socket.hpp"
+#include "linux/store_file.hpp"
+
+namespace tidemesh::shell {
+
+// Joins one Router to Linux.
+class Daemon final : Host, os::Interfaces::Listener {
+ public:
+  Daemon(std::string config_path, Config config);
+
+  // Until it is told to stop.
+  void run();
+
+ private:
+  Forwarding& forwarding() override { return *kernel_.forwarding; }
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) override;
+  void send_access(Bytes frame) override;
+  void deauthenticate(Mac phone) override;
+  void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }
+  void report(const Event& event) override;
+
+  void on_mesh_link(InterfaceId interface, const std::optional<os::MeshLink>& link) override;
+  void on_links() override;
+
+  Boot boot();
+  Time poll();
+  void on_signal();
+  void on_uplink(bool working);
+  void reload();
+  void apply_config();
+  void update_hostapd();
+  Json status();
+
+  const std::string config_path_;
+  Config config_;
+  os::EventLoop loop_;
+  os::Fd signals_;
+  // These three shut out a second daemon, so they come before anything changes the kernel.
+  os::DatagramSocket babel_port_;
+  os::StoreFile store_;
+  Control control_;
+
+  os::Kernel kernel_;
+  os::Interfaces interfaces_;
+  os::MeshSocket mesh_;
+  std::optional<os::AccessSocket> access_;
+  std::optional<os::Uplink> uplink_;
+  std::list<os::Hostapd> hostapd_;
+  unsigned hostapd_opened_ = 0;
+  uint64_t unsent_mesh_ = 0;
+  uint64_t unsent_access_ = 0;
+  Time stop_at_ = kNever;
+  Router router_;
+};
+
+// Undoes what a daemon with this configuration set up.
+void clean(const Config& config);
+
+}  // namespace tidemesh::shell

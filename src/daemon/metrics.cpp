@@ -1,0 +1,80 @@
+#include "daemon/metrics.hpp"
+
+#include <fmt/core.h>
+
+namespace tidemesh::shell {
+namespace {
+
+class Exposition {
+ public:
+  void family(std::string_view name, std::string_view type, std::string_view help) {
+    name_ = fmt::format("tidemesh_{}", name);
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
+  }
+
+  void sample(const Json& value, std::initializer_list<std::pair<const char*, std::string>> labels = {}) {
+    std::string list;
+    for (const auto& [label, text] : labels)
+      list += fmt::format(R"({}{}="{}")", list.empty() ? '{' : ',', label, escaped(text));
+    if (!list.empty()) list += '}';
+    text_ += fmt::format("{}{} {}\n", name_, list, value.is_boolean() ? (value ? "1" : "0") : value.dump());
+  }
+
+  void gauge(std::string_view name, std::string_view help, const Json& value) {
+    family(name, "gauge", help);
+    sample(value);
+  }
+
+  std::string take() { return std::move(text_); }
+
+ private:
+  // The configuration allows no newlines.
+  static std::string escaped(const std::string& text) {
+    std::string out;
+    for (const char c : text) {
+      if (c == '"' || c == '\\') out += '\\';
+      out += c;
+    }
+    return out;
+  }
+
+  std::string name_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string format_metrics(const Json& status, const Json& neighbours) {
+  Exposition out;
+  out.family("info", "gauge", "The router's identity.");
+  out.sample(1, {{"id", status["id"]},
+                 {"version", status["version"]},
+                 {"routes", status["routes"]},
+                 {"forwarding", status["forwarding"]}});
+  out.gauge("uptime_seconds", "Time since the daemon started.", status["uptime_s"]);
+  out.gauge("ready", "1 once the router has caught up.", status["ready"]);
+  out.gauge("routers", "Routers with a route, this one included.", status["routers"]);
+  out.gauge("neighbours", "Neighbours that are up.", status["neighbours"]);
+  out.gauge("leases", "Addresses with a live lease.", status["leases"]);
+  out.gauge("phones", "Phones hosted here.", status["phones"]);
+  out.gauge("conflicts", "Conflicts not yet settled.", status["conflicts"]);
+  out.gauge("logs_behind", "Logs that a neighbour has more of.", status["behind"]);
+  out.gauge("disk_failing", "1 while leases cannot be saved.", status["disk_error"] != "");
+  if (!status["uplink"].is_null())
+    out.gauge("uplink_working", "1 while the upstream passes its check.", status["uplink"]);
+
+  out.family("interface_up", "gauge", "1 while the interface has a carrier.");
+  for (const Json& each : status["interfaces"])
+    out.sample(each["up"], {{"name", each["name"]}, {"role", each["role"]}});
+  out.family("hostapd_attached", "gauge", "1 while hostapd answers.");
+  for (const Json& each : status["hostapd"]) out.sample(each["attached"], {{"path", each["path"]}});
+  out.family("neighbour_cost", "gauge", "The link's cost; 65535 is unusable.");
+  for (const Json& each : neighbours)
+    out.sample(each["cost"], {{"interface", each["at"]["name"]}, {"address", each["at"]["address"]}});
+  out.family("events_total", "counter", "What has happened since the daemon started.");
+  for (const auto& counter : status["counters"].items())
+    out.sample(counter.value(), {{"name", counter.key()}});
+  return out.take();
+}
+
+}  // namespace tidemesh::shell

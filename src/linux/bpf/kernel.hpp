@@ -1,0 +1,36 @@
+#pragma once
+
+#include <linux/bpf.h>
+
+// The kernel's helpers and libbpf's map syntax. libbpf's own header for these is not valid C++.
+#define SECTION(name) __attribute__((section(name), used))
+#define INLINE static inline __attribute__((always_inline))
+#define MAP_NUMBER(name, value) int(*name)[value]
+
+template <int Id, typename Result = long, typename... Arguments>
+INLINE Result helper(Arguments... arguments) {
+  return reinterpret_cast<Result (*)(Arguments...)>(Id)(arguments...);
+}
+
+template <typename Value>
+INLINE Value* lookup(void* map, const void* key) {
+  return helper<BPF_FUNC_map_lookup_elem, Value*>(map, key);
+}
+
+template <typename T>
+INLINE bool load(__sk_buff* frame, __u32 offset, T& value) {
+  return helper<BPF_FUNC_skb_load_bytes>(frame, offset, &value, sizeof value) == 0;
+}
+
+template <typename T>
+INLINE bool store(__sk_buff* frame, __u32 offset, const T& value, __u64 flags = 0) {
+  return helper<BPF_FUNC_skb_store_bytes>(frame, offset, &value, sizeof value, flags) == 0;
+}
+
+// To or from network byte order.
+template <typename T>
+INLINE constexpr T swapped(T value) {
+  if constexpr (__BYTE_ORDER__ == __ORDER_BIG_ENDIAN__) return value;
+  if constexpr (sizeof value == 2) return __builtin_bswap16(value);
+  return __builtin_bswap32(value);
+}

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/ipv6.h>
+
+#include "linux/bpf/kernel.hpp"
+#include "linux/bpf/tables.hpp"
+
+namespace tidemesh::bpf {
+
+struct Packet {
+  Address source;
+  Address destination;
+  __u32 payload;  // its offset, or 0 in a later fragment
+  bool v6;
+  __u8 protocol;
+  __u8 ttl;
+
+  // False unless an IP header starts at `offset`.
+  __attribute__((always_inline)) bool read(__sk_buff* frame, __u32 offset) {
+    v6 = frame->protocol == swapped<__u16>(ETH_P_IPV6);
+    if (v6) {
+      ipv6hdr header;
+      if (!load(frame, offset, header)) return false;
+      __builtin_memcpy(&source, &header.saddr, sizeof source);
+      __builtin_memcpy(&destination, &header.daddr, sizeof destination);
+      payload = offset + sizeof header;
+      protocol = header.nexthdr;
+      ttl = header.hop_limit;
+      return true;
+    }
+    iphdr header;
+    if (frame->protocol != swapped<__u16>(ETH_P_IP) || !load(frame, offset, header)) return false;
+    source = {{0, 0, swapped(0xffffU), header.saddr}};
+    destination = {{0, 0, swapped(0xffffU), header.daddr}};
+    payload = (swapped(header.frag_off) & 0x1fff) == 0 ? offset + header.ihl * 4 : 0;
+    protocol = header.protocol;
+    ttl = header.ttl;
+    return true;
+  }
+
+  // The destination port, or 0.
+  __attribute__((always_inline)) __u16 port(__sk_buff* frame) const {
+    __u16 number = 0;
+    if (payload != 0 && (protocol == IPPROTO_UDP || protocol == IPPROTO_TCP))
+      load(frame, payload + 2, number);
+    return swapped(number);
+  }
+
+  // The ICMP or ICMPv6 type, or 0.
+  __attribute__((always_inline)) __u8 icmp_type(__sk_buff* frame) const {
+    __u8 type = 0;
+    if (payload != 0 && protocol == (v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP)) load(frame, payload, type);
+    return type;
+  }
+
+  __attribute__((always_inline)) void set_ttl(__sk_buff* frame, __u32 offset, __u8 value) const {
+    if (v6) {
+      store(frame, offset + __builtin_offsetof(ipv6hdr, hop_limit), value, BPF_F_RECOMPUTE_CSUM);
+      return;
+    }
+    helper<BPF_FUNC_l3_csum_replace>(frame, offset + __builtin_offsetof(iphdr, check),
+                                     __u64{swapped<__u16>(ttl << 8)}, __u64{swapped<__u16>(value << 8)}, 2);
+    store(frame, offset + __builtin_offsetof(iphdr, ttl), value);
+  }
+};
+
+}  // namespace tidemesh::bpf

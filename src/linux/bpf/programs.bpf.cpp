@@ -1,0 +1,209 @@
+// What the kernel runs for each packet. docs/forwarding.md shows where each program sits.
+#include <linux/pkt_cls.h>
+
+#include "linux/bpf/packet.hpp"
+
+using namespace tidemesh::bpf;
+
+extern "C" {
+
+Tables tables;
+
+struct Hosts {
+  MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
+  MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
+  MAP_NUMBER(max_entries, 1);  // the daemon fits it to the pool
+  MAP_NUMBER(key_size, sizeof(__u32));
+  MAP_NUMBER(value_size, sizeof(HostGroup));
+} hosts SECTION(".maps");
+
+// Babel's routes inside the pool, to places in Tables::hops.
+struct Prefixes {
+  MAP_NUMBER(type, BPF_MAP_TYPE_LPM_TRIE);
+  MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
+  MAP_NUMBER(max_entries, kPrefixes);
+  MAP_NUMBER(key_size, sizeof(PrefixKey));
+  MAP_NUMBER(value_size, 1);
+} prefixes SECTION(".maps");
+
+struct OwnAddresses {
+  MAP_NUMBER(type, BPF_MAP_TYPE_HASH);
+  MAP_NUMBER(max_entries, kOwnAddresses);
+  MAP_NUMBER(key_size, sizeof(Address));
+  MAP_NUMBER(value_size, 1);
+} own_addresses SECTION(".maps");
+}
+
+// Passing a packet on lets the operator's own filters run too.
+constexpr int kPass = TC_ACT_UNSPEC;
+constexpr __u32 kOutside = ~0U;
+constexpr __u32 kGateway = 1;
+
+INLINE int drop(Drop why) {
+  __sync_fetch_and_add(&tables.drops[why], 1);
+  return TC_ACT_SHOT;
+}
+
+// The address's place in the pool.
+INLINE __u32 index_of(const Packet& packet, const Address& address) {
+  if (packet.v6 && tables.pool6 == 0) return kOutside;
+  const __u64 index =
+      packet.v6 ? (__u64{swapped(address.words[0])} << 32 | swapped(address.words[1])) - tables.pool6
+                : swapped(address.words[3]) - tables.pool;
+  return index < tables.size ? index : kOutside;
+}
+
+INLINE __u16 host_entry(__u32 index) {
+  const __u32 key = index / 4;
+  const volatile HostGroup* group = lookup<HostGroup>(&hosts, &key);
+  return group != nullptr ? group->entries[index % 4] : 0;
+}
+
+// In the form of Tables::phones.
+INLINE __u64 mac_at(__sk_buff* frame, __u32 offset) {
+  __u64 mac = 0;
+  helper<BPF_FUNC_skb_load_bytes>(frame, offset, &mac, ETH_ALEN);
+  return mac;
+}
+
+INLINE bool sent_by_holder(__sk_buff* frame, const Packet& packet) {
+  const __u16 entry = host_entry(index_of(packet, packet.source));
+  return (entry & kLocal) != 0 && tables.phones[entry % kPhones] == mac_at(frame, ETH_ALEN);
+}
+
+INLINE const MeshInterface* mesh_interface(__u32 index) {
+  for (const MeshInterface& interface : tables.mesh) {
+    if (interface.index == index) return &interface;
+  }
+  return nullptr;
+}
+
+INLINE __u32 header_length(__sk_buff* frame) {
+  const MeshInterface* interface = mesh_interface(frame->ifindex);
+  return interface != nullptr ? interface->header : ETH_HLEN;
+}
+
+// For a packet from a phone: of the router itself, it may reach only the gateway's ping and the open ports.
+INLINE int guard_management(__sk_buff* frame, const Packet& packet) {
+  const __u32 index = index_of(packet, packet.destination);
+  if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr) return kPass;
+  if (index == kGateway && packet.icmp_type(frame) == (packet.v6 ? 128 : 8)) return kPass;
+  const __u16 port = packet.port(frame);
+  if (port == 0) return drop(management);
+  for (const __u16 open : tables.open_ports) {
+    if (open == port) return kPass;
+  }
+  return drop(management);
+}
+
+INLINE bool is_control(__sk_buff* frame, const Packet& packet) {
+  if (!packet.v6) return packet.protocol == IPPROTO_UDP && packet.port(frame) == 67;
+  const __u8 type = packet.icmp_type(frame);
+  // The daemon pings a phone, from the gateway's link-local address, to ask whether it is there.
+  if (type == 129) return packet.destination.words[0] == swapped(0xfe800000);
+  return type >= 133 && type <= 137;
+}
+
+INLINE bool stays_on_link(const Packet& packet) {
+  if (packet.v6) return swapped(packet.destination.words[0]) >> 25 == 0x7f;
+  return swapped(packet.destination.words[3]) >= 0xe0000000;
+}
+
+// A token bucket in one number: `paid` is when it will be full again.
+INLINE bool afford(__u64& paid, __u64 per_second, __u64 burst) {
+  const __u64 price = 1'000'000'000 / per_second;
+  const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
+  const __u64 from = paid > now ? paid : now;
+  if (from - now >= burst * price) return false;
+  paid = from + price;
+  return true;
+}
+
+// The access socket's filter. It returns how many bytes the daemon gets.
+extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
+  if (frame->vlan_present != 0) return 0;
+  const __u64 sender = mac_at(frame, ETH_ALEN);
+  const __u32 station = spread(spread(sender) + (sender >> 32)) % kStations;
+  Packet packet;
+  if (frame->protocol != swapped<__u16>(ETH_P_ARP)) {
+    if (!packet.read(frame, ETH_HLEN)) return 0;
+    if (!is_control(frame, packet)) {
+      return !sent_by_holder(frame, packet) && afford(tables.traffic_paid[station], 25, 4) ? 64 : 0;
+    }
+  }
+  if (afford(tables.control_paid[station], 100, 400)) return frame->len;
+  drop(over_rate);
+  return 0;
+}
+
+// Runs after copy_access, so the daemon sees what the kernel must not answer.
+extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
+  Packet packet;
+  if (frame->vlan_present != 0 || !packet.read(frame, ETH_HLEN)) return TC_ACT_SHOT;
+  __u64 gateway = 0;
+  __builtin_memcpy(&gateway, tables.gateway_mac, ETH_ALEN);
+  if (is_control(frame, packet)) return TC_ACT_SHOT;
+  if (mac_at(frame, 0) != gateway || stays_on_link(packet)) return drop(not_for_phones);
+  if (!sent_by_holder(frame, packet)) return drop(wrong_source);
+  if (!packet.v6) {
+    // Options could route it by source. Port 68 is another phone's DHCP client.
+    if (packet.payload > ETH_HLEN + sizeof(iphdr)) return drop(not_for_phones);
+    if (packet.protocol == IPPROTO_UDP && packet.port(frame) == 68) return drop(not_for_phones);
+  }
+  return guard_management(frame, packet);
+}
+
+INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
+  Sender& sender = tables.senders[sender_slot(frame->ifindex, packet.source)];
+  const __u64 mac = mac_at(frame, ETH_ALEN);
+  sender.address = packet.source;
+  sender.interface = frame->ifindex;
+  __builtin_memcpy(sender.mac, &mac, ETH_ALEN);
+}
+
+extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
+  Packet packet;
+  const __u32 offset = header_length(frame);
+  if (!packet.read(frame, offset)) return kPass;
+  if (index_of(packet, packet.source) != kOutside) return guard_management(frame, packet);
+  if (packet.v6 && offset != 0 && packet.port(frame) == kBabelPort) note_sender(frame, packet);
+  return kPass;
+}
+
+// A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
+// under 32 are left for traceroute. The kernel has already taken one off.
+extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
+  const __u32 from = frame->ingress_ifindex;
+  if (from != 0 && mesh_interface(from) != nullptr) return kPass;
+  Packet packet;
+  const __u32 offset = header_length(frame);
+  if (!packet.read(frame, offset) || packet.ttl < 31) return kPass;
+  if ((from != 0 && from == tables.access) || index_of(packet, packet.destination) != kOutside) {
+    packet.set_ttl(frame, offset, 254);
+  }
+  return kPass;
+}
+
+INLINE Hop hop_for(const Packet& packet) {
+  const __u16 entry = host_entry(index_of(packet, packet.destination));
+  if ((entry & kLocal) != 0) {
+    Hop phone{.interface = tables.access};
+    const __u64 mac = tables.phones[entry % kPhones];
+    __builtin_memcpy(phone.macs, &mac, ETH_ALEN);
+    __builtin_memcpy(phone.macs + ETH_ALEN, tables.gateway_mac, ETH_ALEN);
+    return mac != 0 ? phone : Hop{};
+  }
+  if (entry != 0) return tables.hops[tables.anchor_hops[entry % kAnchors]];
+  const PrefixKey key{128, packet.destination};
+  const __u8* hop = lookup<__u8>(&prefixes, &key);
+  return hop != nullptr ? tables.hops[*hop] : Hop{};
+}
+
+// The kernel routes the pool to the hub, and this sends each packet on from there.
+extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
+  Packet packet;
+  if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return TC_ACT_SHOT;
+  const Hop hop = hop_for(packet);
+  if (hop.interface == 0 || !store(frame, 0, hop.macs)) return drop(no_route);
+  return helper<BPF_FUNC_redirect>(hop.interface, __u64{0});
+}

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <linux/types.h>
+
+// The memory that the daemon shares with its BPF programs. Both compilers read this file.
+namespace tidemesh::bpf {
+
+inline constexpr __u32 kMeshInterfaces = 16;
+inline constexpr __u32 kHops = 256;
+inline constexpr __u32 kAnchors = 16384;
+inline constexpr __u32 kPhones = 8192;
+inline constexpr __u32 kSenders = 128;
+inline constexpr __u32 kStations = 512;
+inline constexpr __u32 kOpenPorts = 9;
+inline constexpr __u32 kOwnAddresses = 256;
+inline constexpr __u32 kPrefixes = 1 << 21;
+inline constexpr __u16 kBabelPort = 6696;
+
+// A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
+inline constexpr __u16 kLocal = 0x8000;
+
+// An array's elements take 8 bytes at least, so four addresses share one.
+struct HostGroup {
+  __u16 entries[4];
+};
+
+// In network byte order. IPv4 is mapped: ::ffff:a.b.c.d.
+struct Address {
+  __u32 words[4];
+};
+
+struct PrefixKey {
+  __u32 length;
+  Address address;
+};
+
+struct MeshInterface {
+  __u32 index;
+  __u32 header;  // the length of its link-layer header: 0 on a tunnel
+};
+
+struct Hop {
+  __u32 interface;  // 0 drops
+  __u8 macs[12];    // destination, source
+};
+
+// Where a Babel packet last came from.
+struct Sender {
+  Address address;
+  __u32 interface;
+  __u8 mac[6];
+};
+
+enum Drop : __u32 { no_route, wrong_source, not_for_phones, management, over_rate, drop_kinds };
+
+struct Tables {
+  __u32 pool;  // host byte order, as is the next
+  __u32 size;
+  __u64 pool6;  // the first /64, or 0
+  __u32 access;
+  __u8 gateway_mac[6];
+  __u16 open_ports[kOpenPorts];
+  MeshInterface mesh[kMeshInterfaces];
+  __u64 drops[drop_kinds];
+  Hop hops[kHops];  // the first stays empty
+  __u8 anchor_hops[kAnchors];
+  Sender senders[kSenders];
+  // When each group of stations will have paid for the frames that were copied to the daemon.
+  __u64 control_paid[kStations];
+  __u64 traffic_paid[kStations];
+  __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store
+};
+
+inline __u32 spread(__u32 value) { return value * 0x9e3779b1 >> 16; }
+
+inline __u32 sender_slot(__u32 interface, const Address& address) {
+  return spread(spread(address.words[2] + interface) + address.words[3]) % kSenders;
+}
+
+}  // namespace tidemesh::bpf

@@ -1,0 +1,110 @@
+#include "linux/datagrams.hpp"
+
+#include <cstring>
+
+namespace tidemesh::os {
+namespace {
+
+constexpr int kBatch = 16;
+constexpr int kBatchesAtOnce = 16;
+
+struct Slot {
+  sockaddr_in6 from;
+  iovec vector;
+  alignas(
+      cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
+  std::array<uint8_t, 9216> bytes;  // a jumbo frame
+};
+
+// One set serves every socket, since only one is read at a time.
+struct Batch {
+  std::array<mmsghdr, kBatch> headers;
+  std::array<Slot, kBatch> slots;
+  int used = kBatch;
+
+  int read(const Fd& socket) {
+    for (int i = 0; i < used; ++i) {
+      Slot& slot = slots[i];
+      slot.vector = {slot.bytes.data(), slot.bytes.size()};
+      msghdr& header = headers[i].msg_hdr;
+      header.msg_name = &slot.from;
+      header.msg_namelen = sizeof slot.from;
+      header.msg_iov = &slot.vector;
+      header.msg_iovlen = 1;
+      header.msg_control = slot.control.data();
+      header.msg_controllen = slot.control.size();
+    }
+    return used = std::max(0, recvmmsg(socket.get(), headers.data(), kBatch, 0, nullptr));
+  }
+};
+
+template <typename T>
+T ancillary(msghdr& header, int level, int type) {
+  T value{};
+  for (cmsghdr* part = CMSG_FIRSTHDR(&header); part != nullptr; part = CMSG_NXTHDR(&header, part)) {
+    if (part->cmsg_level == level && part->cmsg_type == type)
+      std::memcpy(&value, CMSG_DATA(part), sizeof value);
+  }
+  return value;
+}
+
+template <typename From, typename To>
+bool send_with(const Fd& socket, int level, int type, const From& from, To to, Bytes bytes) {
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof from)> control{};
+  iovec vector{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+  msghdr header{};
+  header.msg_name = &to;
+  header.msg_namelen = sizeof to;
+  header.msg_iov = &vector;
+  header.msg_iovlen = 1;
+  header.msg_control = control.data();
+  header.msg_controllen = control.size();
+  auto* part = reinterpret_cast<cmsghdr*>(control.data());
+  part->cmsg_level = level;
+  part->cmsg_type = type;
+  part->cmsg_len = CMSG_LEN(sizeof from);
+  std::memcpy(CMSG_DATA(part), &from, sizeof from);
+  return sendmsg(socket.get(), &header, 0) >= 0;
+}
+
+}  // namespace
+
+DatagramSocket::DatagramSocket(int domain, int type, int protocol)
+    : fd_(open_socket(domain, type, protocol)) {
+  set_option(fd_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+}
+
+void DatagramSocket::receive(const std::function<void(const Datagram&)>& handle) {
+  using std::chrono::nanoseconds;
+  static Batch batch;
+  for (int round = 0; round < kBatchesAtOnce; ++round) {
+    const int count = batch.read(fd_);
+    const nanoseconds wall = std::chrono::system_clock::now().time_since_epoch();
+    const Time read_at = now();
+    for (int i = 0; i < count; ++i) {
+      msghdr& header = batch.headers[i].msg_hdr;
+      const auto stamp = ancillary<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
+      const auto age =
+          std::chrono::duration_cast<Duration>(wall - Seconds(stamp.tv_sec) - nanoseconds(stamp.tv_nsec));
+      // The stamp is wall time, which may have been set since.
+      handle({.bytes = Bytes(batch.slots[i].bytes).first(batch.headers[i].msg_len),
+              .arrived = std::clamp(read_at - age, emptied_, read_at),
+              .from = batch.slots[i].from,
+              .to = ancillary<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO)});
+    }
+    if (count < kBatch) {
+      emptied_ = read_at;
+      return;
+    }
+  }
+}
+
+bool send_from(const Fd& socket, const in6_pktinfo& from, const sockaddr_in6& to, Bytes bytes) {
+  return send_with(socket, IPPROTO_IPV6, IPV6_PKTINFO, from, to, bytes);
+}
+
+bool send_from(const Fd& socket, const in_pktinfo& from, const sockaddr_in& to, Bytes bytes) {
+  return send_with(socket, IPPROTO_IP, IP_PKTINFO, from, to, bytes);
+}
+
+}  // namespace tidemesh::os

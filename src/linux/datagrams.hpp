@@ -1,0 +1,37 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <functional>
+
+#include "linux/system.hpp"
+
+namespace tidemesh::os {
+
+struct Datagram {
+  Bytes bytes;
+  Time arrived;
+  // These two are for IPv6 sockets.
+  sockaddr_in6 from;
+  in6_pktinfo to;
+};
+
+// A socket that is read in batches, with the time at which the kernel got each datagram.
+class DatagramSocket {
+ public:
+  DatagramSocket(int domain, int type, int protocol = 0);
+
+  const Fd& fd() const { return fd_; }
+  // Reads a bounded number, so that a flood here cannot starve the other sockets.
+  void receive(const std::function<void(const Datagram&)>& handle);
+
+ private:
+  Fd fd_;
+  Time emptied_ = now();
+};
+
+// Sends from that interface and address. False if the kernel refused it.
+bool send_from(const Fd& socket, const in6_pktinfo& from, const sockaddr_in6& to, Bytes bytes);
+bool send_from(const Fd& socket, const in_pktinfo& from, const sockaddr_in& to, Bytes bytes);
+
+}  // namespace tidemesh::os

@@ -1,0 +1,43 @@
+#include "linux/event_loop.hpp"
+
+namespace tidemesh::os {
+
+EventLoop::EventLoop() : epoll_(check(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll set")) {}
+
+void EventLoop::control(int operation, const Fd& fd, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = fd.get()}};
+  check(epoll_ctl(epoll_.get(), operation, fd.get(), &event), "cannot watch a descriptor");
+}
+
+void EventLoop::watch(const Fd& fd, Handler handler) {
+  control(EPOLL_CTL_ADD, fd, EPOLLIN);
+  handlers_[fd.get()] = std::move(handler);
+}
+
+void EventLoop::set_events(const Fd& fd, uint32_t events) { control(EPOLL_CTL_MOD, fd, events); }
+
+void EventLoop::forget(const Fd& fd) {
+  if (handlers_.erase(fd.get()) != 0) control(EPOLL_CTL_DEL, fd, 0);
+}
+
+void EventLoop::wait(Time deadline) {
+  std::array<epoll_event, 64> events;
+  int count = 0;
+  // Resuming after a pause interrupts the wait. The inputs must still be read before the timers run.
+  do {
+    const Time start = now();
+    const int64_t micros = std::min<Duration>(std::max(deadline, start) - start, 1h).count();
+    const timespec timeout{static_cast<time_t>(micros / 1'000'000),
+                           static_cast<long>(micros % 1'000'000 * 1000)};
+    count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+  } while (count < 0 && errno == EINTR);
+
+  for (const epoll_event& event : std::span(events).first(check(count, "cannot wait for input"))) {
+    const auto found = handlers_.find(event.data.fd);
+    if (found == handlers_.end()) continue;
+    const Handler handler = found->second;
+    handler();
+  }
+}
+
+}  // namespace tidemesh::os

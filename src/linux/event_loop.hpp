@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <functional>
+#include <map>
+
+#include "linux/system.hpp"
+
+namespace tidemesh::os {
+
+class EventLoop {
+ public:
+  // It may watch and forget any descriptor, its own too. It must cope with having nothing to read.
+  using Handler = std::function<void()>;
+
+  EventLoop();
+
+  void watch(const Fd& fd, Handler handler);
+  void set_events(const Fd& fd, uint32_t events);
+  void forget(const Fd& fd);
+
+  // Sleeps until there is input or `deadline` comes, and runs the handlers.
+  void wait(Time deadline);
+
+ private:
+  void control(int operation, const Fd& fd, uint32_t events);
+
+  Fd epoll_;
+  std::map<int, Handler> handlers_;
+};
+
+}  // namespace tidemesh::os

@@ -1,0 +1,44 @@
+#include "linux/forwarding.hpp"
+
+#include <cassert>
+
+namespace tidemesh::os {
+
+static_assert(bpf::kAnchors == kMaxAnchors && kMaxAnchors <= bpf::kLocal);
+
+void KernelForwarding::deliver_host(Ipv4 address, Mac phone) {
+  __u64 mac = 0;
+  std::memcpy(&mac, phone.bytes.data(), phone.bytes.size());
+  // Places are taken in turn, so that a packet on its way through never finds a new phone in an old place.
+  for (uint32_t tried = 0; tried < bpf::kPhones; ++tried) {
+    last_phone_ = (last_phone_ + 1) % bpf::kPhones;
+    __u64& place = parts_.programs.tables().phones[last_phone_];
+    if (place != 0) continue;
+    place = mac;
+    return set_host(address, bpf::kLocal | last_phone_);
+  }
+  if (!std::exchange(overflowed_, true)) log("cannot deliver to more than {} phones", bpf::kPhones);
+  drop_host(address);
+}
+
+void KernelForwarding::set_host(Ipv4 address, uint16_t entry) {
+  const uint32_t index = parts_.pool.index(address);
+  assert(index < parts_.pool.size());
+  const uint16_t old = hosts_[index];
+  publish(hosts_[index], route_host(index, entry));
+  if ((old & bpf::kLocal) != 0) parts_.programs.tables().phones[old % bpf::kPhones] = 0;
+}
+
+void KernelForwarding::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {
+  if (!parts_.routes.in_pool(prefix)) return parts_.routes.route_outside(prefix, via);
+  // The whole pool is not inside the pool, and a part of a phone's /64 must not beat its host route.
+  if (prefix == parts_.pool.ipv4 || prefix == parts_.pool.ipv6 || prefix.length > 64) return;
+  route_inside(prefix, via);
+}
+
+void KernelForwarding::forget_prefix(const Prefix& prefix) {
+  if (!parts_.routes.in_pool(prefix)) return parts_.routes.forget_outside(prefix);
+  forget_inside(prefix);
+}
+
+}  // namespace tidemesh::os

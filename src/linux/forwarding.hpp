@@ -1,0 +1,51 @@
+#pragma once
+
+#include "linux/routes.hpp"
+
+namespace tidemesh::os {
+
+// What the two back ends share: delivery to local phones, and routes outside the pool. They differ in
+// where they keep the other routes.
+class KernelForwarding : public Forwarding {
+ public:
+  struct Parts {
+    const Pool& pool;
+    Netlink& netlink;
+    Programs& programs;
+    NextHops& next_hops;
+    Routes& routes;
+  };
+
+  void deliver_host(Ipv4 address, Mac phone) final;
+  void anchor_host(Ipv4 address, Anchor anchor) final { set_host(address, anchor); }
+  void drop_host(Ipv4 address) final { set_host(address, 0); }
+  void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) final;
+  void forget_prefix(const Prefix& prefix) final;
+
+  // An interface has gone down or come up, and the kernel may have removed what pointed at it.
+  virtual void repair() {}
+
+ protected:
+  explicit KernelForwarding(const Parts& parts) : parts_(parts), hosts_(parts.programs.hosts()) {}
+
+  // Takes a host entry as in bpf/tables.hpp, and gives the one that the programs are to see.
+  virtual uint16_t route_host(uint32_t index, uint16_t entry) = 0;
+  virtual void route_inside(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
+  virtual void forget_inside(const Prefix& prefix) = 0;
+
+  Parts parts_;
+
+ private:
+  void set_host(Ipv4 address, uint16_t entry);
+
+  uint16_t* hosts_;
+  uint32_t last_phone_ = 0;
+  bool overflowed_ = false;
+};
+
+// Two arrays in shared memory: address to anchor, and anchor to next hop.
+std::unique_ptr<KernelForwarding> make_bpf_forwarding(const KernelForwarding::Parts& parts);
+// A kernel route for each host, and a nexthop object for each anchor.
+std::unique_ptr<KernelForwarding> make_netlink_forwarding(const KernelForwarding::Parts& parts);
+
+}  // namespace tidemesh::os

@@ -1,0 +1,110 @@
+#include "linux/hostapd.hpp"
+
+#include <sys/stat.h>
+
+#include "linux/text.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+constexpr Duration kRetry = 500ms;
+constexpr Duration kPing = 1s;
+constexpr int kMissedPings = 3;
+// Events can be lost, and hostapd silently detaches a listener that was slow.
+constexpr Duration kRelist = 30s;
+constexpr int kMaxStations = 2007;  // 802.11's limit
+
+}  // namespace
+
+Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, Handler handler)
+    : loop_(loop), path_(std::move(path)), own_path_(std::move(own_path)), handler_(std::move(handler)) {}
+
+Hostapd::~Hostapd() { close(); }
+
+void Hostapd::open() {
+  if (access(path_.c_str(), F_OK) != 0) return;
+  DatagramSocket socket(AF_UNIX, SOCK_DGRAM);
+  if (connect_to(socket.fd(), unix_address(path_)) < 0) return;
+  unlink(own_path_.c_str());
+  if (bind_to(socket.fd(), unix_address(own_path_)) < 0) return;
+  // hostapd may run as another user. Being connected, the socket hears no one else.
+  chmod(own_path_.c_str(), 0666);
+  socket_ = std::move(socket);
+  loop_.watch(socket_->fd(), [this] {
+    socket_->receive([this](const Datagram& datagram) {
+      on_message(datagram.arrived,
+                 {reinterpret_cast<const char*>(datagram.bytes.data()), datagram.bytes.size()});
+    });
+  });
+}
+
+void Hostapd::close() {
+  if (!socket_) return;
+  send("DETACH");
+  loop_.forget(socket_->fd());
+  socket_.reset();
+  unlink(own_path_.c_str());
+  attached_ = broken_ = false;
+  unanswered_ = 0;
+}
+
+void Hostapd::send(std::string_view command) {
+  if (!socket_ || ::send(socket_->fd().get(), command.data(), command.size(), 0) >= 0 || errno == EAGAIN)
+    return;
+  broken_ = true;
+  due_ = {};
+}
+
+Time Hostapd::poll(Time now) {
+  if (now < due_) return due_;
+  if (broken_ || unanswered_ >= kMissedPings) {
+    if (attached_) log("lost hostapd at {}", path_);
+    close();
+  }
+  if (!socket_) open();
+  // A long silence here may have been a pause of our own, in which events overflowed.
+  if (now - due_ > kPing) next_listing_ = {};
+  due_ = now + (attached_ ? kPing : kRetry);
+  if (!socket_) return due_;
+  ++unanswered_;
+  if (attached_ && now < next_listing_) {
+    send("PING");
+  } else {
+    next_listing_ = now + kRelist;
+    listing_wanted_ = true;
+    send("ATTACH");
+  }
+  return due_;
+}
+
+void Hostapd::deauthenticate(Mac phone) { send("DEAUTHENTICATE " + to_string(phone)); }
+
+void Hostapd::on_message(Time arrived, std::string_view text) {
+  unanswered_ = 0;
+  if (text.starts_with('<')) return on_event(arrived, text.substr(text.find('>') + 1));
+  const std::vector<std::string_view> lines = split(text, '\n');
+  if (lines[0] == "OK" && std::exchange(listing_wanted_, false)) {
+    if (!std::exchange(attached_, true)) log("attached to hostapd at {}", path_);
+    listed_ = 0;
+    return send("STA-FIRST");
+  }
+  const std::optional<Mac> station = parse_mac(lines[0]);
+  if (!station) return;
+  // A station that was thrown off stays listed for some seconds.
+  const bool authorized = std::ranges::any_of(lines, [](std::string_view line) {
+    return line.starts_with("flags=") && line.find("[AUTHORIZED]") != std::string_view::npos;
+  });
+  if (authorized) handler_(arrived, *station, StationEvent::listed);
+  if (++listed_ < kMaxStations) send("STA-NEXT " + to_string(*station));
+}
+
+void Hostapd::on_event(Time arrived, std::string_view text) {
+  const std::vector<std::string_view> words = split(trim(text), ' ');
+  if (words[0] == "CTRL-EVENT-TERMINATING") broken_ = true;
+  const std::optional<Mac> station = words.size() > 1 ? parse_mac(words[1]) : std::nullopt;
+  if (!station) return;
+  if (words[0] == "AP-STA-CONNECTED") handler_(arrived, *station, StationEvent::connected);
+  if (words[0] == "AP-STA-DISCONNECTED") handler_(arrived, *station, StationEvent::disconnected);
+}
+
+}  // namespace tidemesh::os

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "linux/forwarding.hpp"
+#include "linux/undo.hpp"
+
+namespace tidemesh::os {
+
+// The kernel's forwarding state. Making one closes the pool and clears what an earlier daemon left.
+struct Kernel {
+  using MakeForwarding = std::unique_ptr<KernelForwarding>(const KernelForwarding::Parts&);
+
+  Kernel(const Pool& district, const std::string& undo_path, MakeForwarding& make_forwarding)
+      : pool(district),
+        programs(pool),
+        undo(undo_path, netlink),
+        next_hops(netlink, programs),
+        routes(netlink, next_hops, pool),
+        forwarding(make_forwarding({pool, netlink, programs, next_hops, routes})) {
+    routes.start();
+  }
+
+  const Pool pool;
+  Netlink netlink;
+  Programs programs;
+  Undo undo;
+  NextHops next_hops;
+  Routes routes;
+  const std::unique_ptr<KernelForwarding> forwarding;
+};
+
+}  // namespace tidemesh::os

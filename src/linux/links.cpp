@@ -1,0 +1,92 @@
+#include "linux/links.hpp"
+
+#include <linux/if.h>
+#include <linux/if_arp.h>
+
+namespace tidemesh::os {
+namespace {
+
+Request address_request(uint16_t type, uint16_t flags, const LinkAddress& address) {
+  const ifaddrmsg header{.ifa_family = family_of(address.address),
+                         .ifa_prefixlen = address.subnet_length,
+                         .ifa_flags = IFA_F_NODAD,
+                         .ifa_index = static_cast<uint32_t>(address.link)};
+  return Request(type, flags, header).bytes(IFA_LOCAL, address_of(address.address));
+}
+
+Request neighbour_request(uint16_t type, uint16_t flags, int link, const Ipv6& address) {
+  const ndmsg header{.ndm_family = AF_INET6, .ndm_ifindex = link, .ndm_state = NUD_PERMANENT};
+  return Request(type, flags, header).bytes(NDA_DST, address.bytes);
+}
+
+}  // namespace
+
+bool is_up(const ifinfomsg& link) {
+  constexpr unsigned kWorking = IFF_UP | IFF_RUNNING | IFF_LOWER_UP;
+  return (link.ifi_flags & kWorking) == kWorking;
+}
+
+std::vector<Link> read_links(Netlink& netlink) {
+  std::vector<Link> links;
+  netlink.dump<ifinfomsg>(RTM_GETLINK, [&](const ifinfomsg& header, const Attributes& attributes) {
+    Link& link = links.emplace_back(Link{.index = header.ifi_index,
+                                         .name = attributes.text(IFLA_IFNAME),
+                                         .enabled = (header.ifi_flags & IFF_UP) != 0,
+                                         .up = is_up(header),
+                                         .mtu = attributes.get<uint32_t>(IFLA_MTU)});
+    if (header.ifi_type == ARPHRD_ETHER) link.mac = attributes.get<Mac>(IFLA_ADDRESS);
+    const Attributes info = attributes.nested(IFLA_LINKINFO);
+    if (info.text(IFLA_INFO_SLAVE_KIND) != "bridge") return;
+    link.bridge = attributes.get<int>(IFLA_MASTER);
+    link.isolated = info.nested(IFLA_INFO_SLAVE_DATA).get<uint8_t>(IFLA_BRPORT_ISOLATED) != 0;
+  });
+  return links;
+}
+
+std::vector<LinkAddress> read_addresses(Netlink& netlink) {
+  std::vector<LinkAddress> addresses;
+  netlink.dump<ifaddrmsg>(RTM_GETADDR, [&](const ifaddrmsg& header, const Attributes& attributes) {
+    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) return;
+    // On a point-to-point link, IFA_ADDRESS is the peer's.
+    const uint16_t own = attributes.bytes(IFA_LOCAL).empty() ? IFA_ADDRESS : IFA_LOCAL;
+    addresses.push_back(
+        {.link = static_cast<int>(header.ifa_index),
+         .address = attributes.prefix(own, header.ifa_family, header.ifa_family == AF_INET ? 32 : 128),
+         .subnet_length = header.ifa_prefixlen,
+         .tentative = (header.ifa_flags & IFA_F_TENTATIVE) != 0});
+  });
+  return addresses;
+}
+
+Request change_link(int index) { return {RTM_NEWLINK, 0, ifinfomsg{.ifi_index = index}}; }
+
+Request isolate_port(int index, bool isolated) {
+  return Request(RTM_SETLINK, 0, ifinfomsg{.ifi_family = AF_BRIDGE, .ifi_index = index})
+      .nest(IFLA_PROTINFO, [&](Request& port) { port.number<uint8_t>(IFLA_BRPORT_ISOLATED, isolated); });
+}
+
+Request add_address(const LinkAddress& address) { return address_request(RTM_NEWADDR, kReplace, address); }
+
+Request remove_address(const LinkAddress& address) { return address_request(RTM_DELADDR, 0, address); }
+
+Request add_neighbour(int link, const Ipv6& address, const Mac& mac) {
+  return neighbour_request(RTM_NEWNEIGH, kReplace, link, address)
+      .bytes(NDA_LLADDR, mac.bytes)
+      .number(NDA_PROTOCOL, kProtocol);
+}
+
+Request remove_neighbour(int link, const Ipv6& address) {
+  return neighbour_request(RTM_DELNEIGH, 0, link, address);
+}
+
+void remove_our_neighbours(Netlink& netlink) {
+  std::vector<std::pair<int, Ipv6>> ours;
+  netlink.dump<ndmsg>(RTM_GETNEIGH, [&](const ndmsg& header, const Attributes& attributes) {
+    if (attributes.get<uint8_t>(NDA_PROTOCOL) != kProtocol) return;
+    ours.emplace_back(header.ndm_ifindex, attributes.get<Ipv6>(NDA_DST));
+  });
+  for (const auto& [link, address] : ours) netlink.queue(remove_neighbour(link, address));
+  netlink.flush();
+}
+
+}  // namespace tidemesh::os

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "linux/netlink.hpp"
+
+// The kernel's interfaces, addresses and neighbours.
+namespace tidemesh::os {
+
+struct Link {
+  int index = 0;
+  std::string name;
+  bool enabled = false;
+  bool up = false;         // enabled, and with a carrier
+  std::optional<Mac> mac;  // none on a tunnel
+  uint32_t mtu = 0;
+  int bridge = 0;  // that it is a port of
+  bool isolated = false;
+};
+
+struct LinkAddress {
+  int link = 0;
+  Prefix address;  // of full length
+  uint8_t subnet_length = 0;
+  bool tentative = false;
+};
+
+bool is_up(const ifinfomsg& link);
+std::vector<Link> read_links(Netlink& netlink);
+std::vector<LinkAddress> read_addresses(Netlink& netlink);
+
+Request change_link(int index);
+Request isolate_port(int index, bool isolated);
+// The address is usable at once: it skips duplicate address detection.
+Request add_address(const LinkAddress& address);
+Request remove_address(const LinkAddress& address);
+
+// A permanent entry, so that the kernel never asks for it.
+Request add_neighbour(int link, const Ipv6& address, const Mac& mac);
+Request remove_neighbour(int link, const Ipv6& address);
+void remove_our_neighbours(Netlink& netlink);
+
+}  // namespace tidemesh::os

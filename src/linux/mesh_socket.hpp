@@ -1,0 +1,31 @@
+#pragma once
+
+#include "linux/datagrams.hpp"
+#include "linux/event_loop.hpp"
+#include "linux/next_hops.hpp"
+
+namespace tidemesh::os {
+
+// Babel's UDP port. Holding it also keeps a second daemon out of the network namespace.
+DatagramSocket bind_babel_port();
+
+class MeshSocket {
+ public:
+  using Handler = std::function<void(Time arrived, const NextHop& from, const Ipv6& to, Bytes packet)>;
+
+  MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink, NextHops& next_hops, Handler handler);
+
+  void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
+  bool send(InterfaceId interface, const Ipv6& to, Bytes packet);
+
+ private:
+  void on_datagram(const Datagram& datagram);
+  void set_membership(int option, const MeshLink& link);
+
+  DatagramSocket& socket_;
+  Netlink& netlink_;
+  NextHops& next_hops_;
+  Handler handler_;
+};
+
+}  // namespace tidemesh::os

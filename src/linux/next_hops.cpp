@@ -1,0 +1,73 @@
+#include "linux/next_hops.hpp"
+
+namespace tidemesh::os {
+
+void NextHops::set_link(InterfaceId interface, const std::optional<MeshLink>& link) {
+  links_.at(interface) = link;
+  for (Entry& entry : entries_) {
+    if (entry.hop.interface != interface) continue;
+    entry.mac.reset();
+    publish(tables_.hops[place_of(entry)].interface, 0);
+  }
+}
+
+std::optional<InterfaceId> NextHops::interface_at(int index) const {
+  const auto found =
+      std::ranges::find_if(links_, [&](const auto& link) { return link && link->index == index; });
+  if (found == links_.end()) return std::nullopt;
+  return found - links_.begin();
+}
+
+void NextHops::on_heard(const NextHop& from, Time when) {
+  const auto found = std::ranges::find(entries_, from, &Entry::hop);
+  if (found == entries_.end()) return;
+  found->heard = when;
+  learn(*found);
+}
+
+uint8_t NextHops::route_through(const std::optional<NextHop>& via) {
+  if (!via) return 0;
+  Entry& entry = find_or_add(*via);
+  entry.routed = true;
+  return place_of(entry);
+}
+
+NextHops::Entry& NextHops::find_or_add(const NextHop& hop) {
+  auto found = std::ranges::find(entries_, hop, &Entry::hop);
+  if (found != entries_.end()) return *found;
+  if (entries_.size() < bpf::kHops - 1) {
+    found = entries_.emplace(entries_.end());
+  } else {
+    // The core has far fewer neighbours than this, and hears each of them often, so no route uses this one.
+    found = std::ranges::min_element(entries_, {},
+                                     [](const Entry& old) { return std::pair(old.routed, old.heard); });
+    publish(tables_.hops[place_of(*found)].interface, 0);
+    if (const auto& old = link(found->hop.interface))
+      netlink_.queue(remove_neighbour(old->index, found->hop.address));
+  }
+  *found = {.hop = hop, .heard = now()};
+  learn(*found);
+  return *found;
+}
+
+void NextHops::learn(Entry& entry) {
+  const std::optional<MeshLink>& own = link(entry.hop.interface);
+  if (!own) return;
+  bpf::Hop& hop = tables_.hops[place_of(entry)];
+  if (own->mac) {
+    const auto address = std::bit_cast<bpf::Address>(entry.hop.address);
+    const bpf::Sender sender = tables_.senders[bpf::sender_slot(own->index, address)];
+    // If another neighbour has just overwritten the slot, this one's next packet will do.
+    if (std::cmp_not_equal(sender.interface, own->index) ||
+        std::bit_cast<Ipv6>(sender.address) != entry.hop.address)
+      return;
+    const Mac mac{std::to_array(sender.mac)};
+    if (entry.mac == mac) return;
+    entry.mac = mac;
+    std::ranges::copy(own->mac->bytes, std::ranges::copy(mac.bytes, hop.macs).out);
+    netlink_.queue(add_neighbour(own->index, entry.hop.address, mac));
+  }
+  publish(hop.interface, own->index);
+}
+
+}  // namespace tidemesh::os

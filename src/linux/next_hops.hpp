@@ -1,0 +1,51 @@
+#pragma once
+
+#include "core/host.hpp"
+#include "linux/links.hpp"
+#include "linux/programs.hpp"
+
+namespace tidemesh::os {
+
+// A mesh interface that is up and has a link-local address.
+struct MeshLink {
+  int index = 0;
+  std::optional<Mac> mac;
+  Ipv6 address;
+  bool operator==(const MeshLink&) const = default;
+};
+
+// The neighbours that packets are sent to. Their MAC addresses come from their Babel packets, so nothing
+// waits for neighbour discovery over a lossy link.
+class NextHops {
+ public:
+  NextHops(Netlink& netlink, Programs& programs) : netlink_(netlink), tables_(programs.tables()) {}
+
+  void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
+  const std::optional<MeshLink>& link(InterfaceId interface) const { return links_.at(interface); }
+  std::optional<InterfaceId> interface_at(int index) const;
+
+  void on_heard(const NextHop& from, Time when);
+  // Makes the neighbour ready to be sent to.
+  void prepare(const NextHop& to) { find_or_add(to); }
+  // Does that too, and gives its place in bpf::Tables::hops. No next hop gives the place that drops.
+  uint8_t route_through(const std::optional<NextHop>& via);
+
+ private:
+  struct Entry {
+    NextHop hop;
+    std::optional<Mac> mac;
+    Time heard;
+    bool routed = false;
+  };
+
+  Entry& find_or_add(const NextHop& hop);
+  void learn(Entry& entry);
+  uint8_t place_of(const Entry& entry) const { return &entry - entries_.data() + 1; }
+
+  Netlink& netlink_;
+  bpf::Tables& tables_;
+  std::array<std::optional<MeshLink>, bpf::kMeshInterfaces> links_;
+  std::vector<Entry> entries_;  // fewer than bpf::kHops
+};
+
+}  // namespace tidemesh::os

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "core/settings.hpp"
+#include "linux/bpf/tables.hpp"
+#include "linux/system.hpp"
+
+namespace tidemesh::os {
+
+// The BPF programs and their tables. Once attached, they outlive the daemon.
+class Programs {
+ public:
+  explicit Programs(const Pool& pool);
+
+  // Each replaces what an earlier daemon attached, with no gap.
+  void attach_mesh(int link) const;
+  void attach_access(int link) const;
+  void attach_hub(int link) const;
+  static void detach(int link);
+  const Fd& access_filter() const { return copy_access_; }
+
+  bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
+  // One entry for each address of the pool.
+  uint16_t* hosts() { return static_cast<uint16_t*>(hosts_.get()); }
+  // Routes a prefix to a place in Tables::hops, or forgets it.
+  void set_prefix(const Prefix& prefix, std::optional<uint8_t> hop);
+  void set_own_addresses(const std::set<Prefix>& addresses);
+
+ private:
+  std::shared_ptr<void> tables_;
+  std::shared_ptr<void> hosts_;
+  Fd prefixes_;
+  Fd own_addresses_;
+  Fd copy_access_;
+  Fd access_in_;
+  Fd mesh_in_;
+  Fd mesh_out_;
+  Fd hub_out_;
+  std::set<Prefix> own_;
+};
+
+// The programs read while the daemon writes, and must see whole values, in the order written.
+template <typename T>
+void publish(T& place, std::type_identity_t<T> value) {
+  std::atomic_ref(place).store(value, std::memory_order_release);
+}
+
+}  // namespace tidemesh::os

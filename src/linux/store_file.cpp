@@ -1,0 +1,141 @@
+#include "linux/store_file.hpp"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+namespace tidemesh::os {
+namespace {
+
+constexpr size_t kMaxFile = 64 << 20;
+
+std::pair<dev_t, ino_t> identity(const Fd& file) {
+  struct stat status {};
+  check(fstat(file.get(), &status), "cannot examine a folder");
+  return {status.st_dev, status.st_ino};
+}
+
+}  // namespace
+
+StoreFile::StoreFile(EventLoop& loop, std::string folder, Handler on_saved)
+    : folder_(std::move(folder)),
+      path_(folder_ + "/leases"),
+      on_saved_(std::move(on_saved)),
+      done_(check(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot create an eventfd")) {
+  try {
+    lock_folder();
+  } catch (const std::system_error& error) {
+    if (error.code().value() == EWOULDBLOCK)
+      throw std::runtime_error("another tidemeshd is using " + folder_);
+    log_line(error.what());
+  }
+  loop.watch(done_, [this] { on_done(); });
+}
+
+StoreFile::~StoreFile() {
+  if (!thread_.joinable()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_one();
+  thread_.join();
+}
+
+void StoreFile::lock_folder() {
+  make_folders(folder_, 0700);
+  Fd folder(check(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "cannot open " + folder_));
+  // The folder may have been made anew, or had a disk mounted on it.
+  if (lock_ && identity(lock_) == identity(folder)) return;
+  check(flock(folder.get(), LOCK_EX | LOCK_NB), "cannot lock " + folder_);
+  lock_ = std::move(folder);
+}
+
+Buffer StoreFile::read() {
+  try {
+    Buffer bytes = read_file(path_, kMaxFile);
+    size_ = bytes.size();
+    return bytes;
+  } catch (const std::system_error& error) {
+    unread_ = error.code().value() != ENOENT;
+    if (unread_) log("{}; starting without it", error.what());
+    return {};
+  }
+}
+
+void StoreFile::save(Bytes bytes, bool replace) {
+  // A thread takes its capabilities from its maker, so it must start after they are dropped.
+  if (!thread_.joinable()) thread_ = std::thread([this] { work(); });
+  {
+    const std::lock_guard lock(mutex_);
+    job_ = Job{Buffer(bytes.begin(), bytes.end()), replace};
+  }
+  wake_.notify_one();
+}
+
+void StoreFile::on_done() {
+  eventfd_t count = 0;
+  if (eventfd_read(done_.get(), &count) < 0) return;
+  std::unique_lock lock(mutex_);
+  const std::string error = std::move(error_);
+  lock.unlock();
+  on_saved_(error);
+}
+
+void StoreFile::work() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    wake_.wait(lock, [this] { return job_ || stopping_; });
+    if (!job_) return;
+    const Job job = *std::exchange(job_, std::nullopt);
+    lock.unlock();
+
+    std::string error;
+    try {
+      if (!lock_ || job.replace) lock_folder();
+      // What could not be read may yet be saved by hand.
+      if (unread_ && rename(path_.c_str(), (path_ + ".unread").c_str()) < 0 && errno != ENOENT) {
+        fail(errno, "cannot set aside " + path_);
+      }
+      unread_ = false;
+      job.replace || size_ == 0 ? replace(job.bytes) : append(job.bytes);
+    } catch (const std::system_error& failure) {
+      error = failure.what();
+    }
+    lock.lock();
+    error_ = std::move(error);
+    lock.unlock();
+    eventfd_write(done_.get(), 1);
+  }
+}
+
+void StoreFile::append(Bytes bytes) {
+  const std::string doing = "cannot write " + path_;
+  const Fd file(check(open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), doing));
+  const size_t found = check(lseek(file.get(), 0, SEEK_END), doing);
+  if (found < size_) fail(EIO, path_ + " has been cut short");
+  // A failed append may have left a part of itself.
+  if (found > size_) check(ftruncate(file.get(), size_), doing);
+  write_all(file, bytes, doing);
+  check(fdatasync(file.get()), doing);
+  size_ += bytes.size();
+}
+
+void StoreFile::replace(Bytes bytes) {
+  const std::string doing = "cannot write " + path_;
+  const std::string fresh = path_ + ".new";
+  try {
+    const Fd file(check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), doing));
+    write_all(file, bytes, doing);
+    check(fsync(file.get()), doing);
+    check(rename(fresh.c_str(), path_.c_str()), doing);
+  } catch (const std::system_error&) {
+    unlink(fresh.c_str());  // on a full disk, appends need the room
+    throw;
+  }
+  size_ = bytes.size();
+  check(fsync(lock_.get()), doing);
+}
+
+}  // namespace tidemesh::os

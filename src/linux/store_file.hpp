@@ -1,0 +1,56 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "linux/event_loop.hpp"
+
+namespace tidemesh::os {
+
+// The store's file. A thread writes it, because a sync on flash can outlast a neighbour's patience.
+class StoreFile {
+ public:
+  // An empty error means that the bytes are synced.
+  using Handler = std::function<void(std::string_view error)>;
+
+  // Throws only if another daemon uses the folder. With any other fault, the router can still forward.
+  StoreFile(EventLoop& loop, std::string folder, Handler on_saved);
+  ~StoreFile();
+
+  Buffer read();
+  // One at a time.
+  void save(Bytes bytes, bool replace);
+
+ private:
+  struct Job {
+    Buffer bytes;
+    bool replace = false;
+  };
+
+  void lock_folder();
+  void work();
+  void append(Bytes bytes);
+  void replace(Bytes bytes);
+  void on_done();
+
+  const std::string folder_;
+  const std::string path_;
+  const Handler on_saved_;
+  const Fd done_;
+
+  // The thread's, once it runs.
+  Fd lock_;
+  size_t size_ = 0;  // as far as the core knows
+  bool unread_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::optional<Job> job_;
+  std::string error_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tidemesh::os

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/address.hpp"
+#include "linux/event_loop.hpp"
+
+namespace tidemesh::os {
+
+// Answers one request on each connection, and never waits for a client.
+class StreamServer {
+ public:
+  // Appends the next part of an answer, which may be nothing, and says whether more will come. It is
+  // called only once the last part has been sent.
+  using Answer = std::function<bool(std::string& out)>;
+  struct Reply {
+    Answer answer;
+    bool endless = false;  // asked for more only after wake()
+  };
+  using Handler = std::function<Reply(std::string_view request)>;
+
+  // A request ends at `terminator`.
+  StreamServer(EventLoop& loop, Fd listener, std::string_view terminator, Handler handler);
+
+  void wake();
+  Time poll(Time now);
+
+ private:
+  struct Connection {
+    Fd socket;
+    Time deadline;
+    std::string buffer;  // the request, and then the part of the answer that is not yet sent
+    std::optional<Reply> reply;
+    bool more = true;
+    bool blocked = false;
+    uint32_t events = EPOLLIN;
+  };
+  using Place = std::list<Connection>::iterator;
+
+  void accept();
+  void serve(Place connection, bool woken);
+  bool read(Connection& connection);
+  bool write(Connection& connection);
+  void close(Place connection);
+
+  EventLoop& loop_;
+  const Fd listener_;
+  const std::string_view terminator_;
+  const Handler handler_;
+  std::list<Connection> connections_;
+};
+
+// For the daemon's user only. Takes the place of a socket that a killed daemon left.
+Fd listen_at_path(const std::string& path);
+Fd listen_at_port(const Prefix& address, uint16_t port);
+
+}  // namespace tidemesh::os

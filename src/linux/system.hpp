@@ -1,0 +1,88 @@
+#pragma once
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <string>
+#include <system_error>
+#include <utility>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+// Small wrappers round the C library.
+namespace tidemesh::os {
+
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int number) : number_(number) {}
+  Fd(Fd&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Fd& operator=(Fd&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Fd() {
+    if (number_ >= 0) close(number_);
+  }
+
+  int get() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_ = -1;
+};
+
+[[noreturn]] void fail(int error, std::string_view doing);
+
+// Throws std::system_error if a system call failed.
+template <typename T>
+T check(T result, std::string_view doing) {
+  if (result < 0) fail(errno, doing);
+  return result;
+}
+
+Fd open_socket(int domain, int type, int protocol = 0);
+
+template <typename T>
+void set_option(const Fd& socket, int level, int name, const T& value) {
+  check(setsockopt(socket.get(), level, name, &value, sizeof value), "cannot set a socket option");
+}
+
+template <typename Address>
+int bind_to(const Fd& socket, const Address& address) {
+  return bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
+template <typename Address>
+int connect_to(const Fd& socket, const Address& address) {
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+}
+
+sockaddr_un unix_address(const std::string& path);
+
+// Refuses a file of more than `limit` bytes.
+Buffer read_file(const std::string& path, size_t limit);
+std::string read_text(const std::string& path);
+// Its parents too, which anyone may enter.
+void make_folders(const std::string& path, mode_t mode);
+void write_all(const Fd& file, Bytes bytes, std::string_view doing);
+
+inline Bytes bytes_of(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
+// CLOCK_MONOTONIC.
+Time now();
+
+// Control characters are shown as '?', since names and errors come from outside.
+void log_line(std::string line);
+
+template <typename... Arguments>
+void log(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  log_line(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace tidemesh::os
