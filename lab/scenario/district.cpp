@@ -14,7 +14,7 @@ namespace {
 
 constexpr double kSquareMetresPerRouter = 6000.0 * 600 / 1200;
 constexpr double kLamppostRange = 150;
-constexpr double kRooftopRange = 420;
+constexpr double kRooftopRange = 600;
 constexpr double kCanalWidth = 70;
 
 using Pair = std::pair<RouterIndex, RouterIndex>;
@@ -173,7 +173,15 @@ void draw_uplinks(Scenario& scenario, Random& random) {
 }
 
 void draw_district(Scenario& scenario, Shape shape, uint32_t routers, Random& random) {
-  Surveyor(scenario, shape, routers, random).draw();
+  // Now and then the rooftops fall so badly that a strip is wider than the 60 hops that it stands for.
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    scenario.routers.clear();
+    scenario.links.clear();
+    Surveyor(scenario, shape, routers, random).draw();
+    const Truth truth(scenario);
+    const uint32_t across = std::ranges::max(truth.hops_from(truth.members(0).back()));
+    if (shape != Shape::strip || across <= 59 * std::sqrt(routers / 1200.0) + (routers < 1000 ? 10 : 0)) return;
+  }
 }
 
 std::vector<LinkIndex> border_of(const Scenario& scenario, const std::vector<RouterIndex>& group) {

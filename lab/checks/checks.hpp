@@ -1,0 +1,107 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "world/record.hpp"
+
+// Judges a run from its scenario and its record (docs/promises.md). Nothing here shares logic with the router.
+namespace tidemesh::lab {
+
+enum class Check : uint8_t {
+  // clang-format off
+  lease_saved, lease_known, address_kept, roam_reached, no_long_loop, conflict_settled, small_fragment,
+  // clang-format on
+  tables_equal,  // from here on they are not promises, but they fail a run too
+  routers_ran,   // none crashed, and the warm-up ended
+  expectations,  // the scenario's own
+};
+inline constexpr size_t kPromises = 7;
+inline constexpr auto kCheckNames = std::to_array<std::string_view>(
+    {"lease_saved", "lease_known", "address_kept", "roam_reached", "no_long_loop", "conflict_settled",
+     "small_fragment", "tables_equal", "routers_ran", "expectations"});
+
+inline std::string_view name_of(Check check) { return kCheckNames[static_cast<size_t>(check)]; }
+
+struct Violation {
+  Check check{};
+  Duration t{};
+  std::string detail;  // one line, with the file's numbers for routers and phones
+};
+
+struct Tally {
+  uint64_t checked = 0;
+  uint64_t violations = 0;
+};
+
+// Samples of one figure. kLost is infinite.
+struct Samples {
+  std::vector<Duration> values;  // in rising order once the checks are done
+
+  void add(Duration value) { values.push_back(value); }
+  // By nearest rank.
+  std::optional<Duration> percentile(double share) const;
+};
+
+struct RoamGap {
+  Duration t{};
+  Duration gap{};
+  PhoneIndex phone = 0;
+  RouterIndex from = 0;
+  RouterIndex to = 0;
+  bool hard = false;
+};
+
+// Two phones held one address.
+struct Duplicate {
+  Ipv4 address;
+  Duration from{};
+  Duration until{};
+  std::array<PhoneIndex, 2> phones{};
+  std::array<RouterIndex, 2> routers{};  // that granted it
+};
+
+struct ControlShare {
+  double steady = 0;
+  double worst = 0;
+  LinkIndex steady_link = kNone;
+  Duration steady_t{};
+  std::vector<double> busiest;  // of any link, for each single second from time 0
+};
+
+struct Spread {
+  double mean = 0;
+  double max = 0;
+};
+
+struct Verdict {
+  // Of each check, only this many violations are described. All are counted.
+  static constexpr size_t kMaxDescribed = 200;
+
+  std::array<Tally, kCheckNames.size()> tallies;
+  std::vector<Violation> violations;  // in order of time
+  std::string void_because;
+
+  Samples handover, hard_handover, handover_floor, reroute, dhcp, lease_known, merge, merge_sync, catch_up, loop;
+  Samples reached;  // from each association or new address until the first probe came
+  ControlShare control_share;
+  uint64_t merge_route_flaps = 0;
+  std::optional<Spread> memory_mb, cpu_share, disk_mb_per_day;
+  double peak_roams_per_s = 0;                // over 5 s
+  std::optional<double> breaking_roams_per_s;  // in the 5 s before a promise first broke
+
+  std::map<std::string_view, uint64_t> seen;  // how often the run met each situation
+  std::vector<RoamGap> roams;                 // the sampled ones, in order of time
+  std::vector<Duplicate> duplicates;
+
+  Tally& tally(Check check) { return tallies[static_cast<size_t>(check)]; }
+  const Tally& tally(Check check) const { return tallies[static_cast<size_t>(check)]; }
+  void violate(Check check, Duration t, std::string detail);
+  int exit_status() const { return !void_because.empty() ? 3 : violations.empty() ? 0 : 1; }
+};
+
+Verdict check(const Scenario& scenario, const Record& record);
+
+}  // namespace tidemesh::lab
