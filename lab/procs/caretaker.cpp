@@ -8,7 +8,7 @@
 namespace tidemesh::lab::procs {
 namespace {
 
-constexpr Duration kSyncTime = 2ms;
+constexpr Duration kSyncTime = 5ms;  // the mean of the simulator's
 constexpr size_t kLogTail = 2000;
 
 }  // namespace

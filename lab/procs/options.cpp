@@ -15,6 +15,7 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
       ->check(CLI::Range(0.01, 60.0));
   add("--peer-update", options.update_s, "Seconds between the full updates of babeld or bird")
       ->check(CLI::Range(0.01, 600.0));
+  add("--peer-extra", options.extra, "More configuration for the radio interface of babeld or bird");
 }
 
 }  // namespace tidemesh::lab

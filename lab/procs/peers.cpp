@@ -18,7 +18,7 @@ pid-file ""
 smoothing-half-life 0
 kernel-priority 32
 key id mesh type blake2s128 value {key}
-interface {radio} type wireless hello-interval {hello} update-interval {update} key mesh
+interface {radio} type wireless hello-interval {hello} update-interval {update} key mesh {extra}
 redistribute ip {pool} eq 32 allow
 redistribute ip 0.0.0.0/0 eq 0 allow
 redistribute local deny
@@ -46,6 +46,7 @@ protocol babel {{
     update interval {update_ms} ms;
     authentication mac;
     password {key} {{ algorithm blake2s128; }};
+    {extra}
   }};
 }}
 )";
@@ -65,7 +66,8 @@ class Peer : public Daemon {
     write_file(file,
                fmt::format(fmt::runtime(bird ? kBird : kBabeld), fmt::arg("folder", site_.folder.native()),
                            fmt::arg("key", fmt::format("{:02x}", fmt::join(site_.settings.keys.at(0), ""))),
-                           fmt::arg("radio", kRadioName), fmt::arg("id", to_string(radio_address())),
+                           fmt::arg("radio", kRadioName), fmt::arg("extra", options_.extra),
+                           fmt::arg("id", to_string(radio_address())),
                            fmt::arg("pool", to_string(site_.settings.pool.ipv4)),
                            fmt::arg("hello", options_.hello_s), fmt::arg("update", options_.update_s),
                            fmt::arg("hello_ms", std::lround(options_.hello_s * 1000)),

@@ -17,6 +17,7 @@ struct ProcsOptions {
   // For babeld and bird, in seconds.
   double hello_s = 1;
   double update_s = 60;
+  std::string extra;  // more configuration, which follows the settings of the radio interface
 };
 
 void add_procs_options(CLI::App& command, ProcsOptions& options);
