@@ -32,12 +32,12 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool newly_barred = barred && phone->withdrawn != frame.address;
   if (newly_barred) withdraw(*phone, *frame.address);
   if (!held) want_lease(*phone);
-  if (solicits || newly_barred) schedule(mac, *phone, context_.now);
+  if (solicits || newly_barred) schedule(mac, *phone, 0s);
   if (held && needs_renewal(*held)) request(*phone, {.phone = mac, .address = held->address, .in_use = true});
 }
 
 void Advertiser::refresh(Mac mac) {
-  if (Phone* phone = track(mac, kMaxPhones)) schedule(mac, *phone, context_.now);
+  if (Phone* phone = track(mac, kMaxPhones)) schedule(mac, *phone, 0s);
 }
 
 void Advertiser::probe(Mac mac) {
@@ -47,18 +47,6 @@ void Advertiser::probe(Mac mac) {
   context_.host.send_access(target ? neighbour_solicitation(mac, *target) : echo_request(mac));
 }
 
-Time Advertiser::poll() {
-  while (!timers_.empty() && timers_.begin()->first <= context_.now) {
-    const Mac mac = timers_.begin()->second;
-    if (const auto held = authority_.hosted(mac)) {
-      serve_hosted(mac, phones_.at(mac), *held);
-    } else {
-      serve_unhosted(mac, phones_.at(mac));
-    }
-  }
-  return timers_.empty() ? kNever : timers_.begin()->first;
-}
-
 Advertiser::Phone* Advertiser::track(Mac mac, size_t limit) {
   if (const auto found = phones_.find(mac); found != phones_.end()) return &found->second;
   if (phones_.size() >= limit) {
@@ -66,14 +54,15 @@ Advertiser::Phone* Advertiser::track(Mac mac, size_t limit) {
     return nullptr;
   }
   Phone& phone = phones_[mac];
-  schedule(mac, phone, context_.now);
+  schedule(mac, phone, 0s);
   return &phone;
 }
 
-void Advertiser::schedule(Mac mac, Phone& phone, Time due) {
-  timers_.erase({phone.due, mac});
-  phone.due = due;
-  timers_.emplace(due, mac);
+void Advertiser::schedule(Mac mac, Phone& phone, Duration delay) {
+  context_.after(phone.timer, delay, [this, mac] {
+    const auto held = authority_.hosted(mac);
+    return held ? serve_hosted(mac, phones_.at(mac), *held) : serve_unhosted(mac, phones_.at(mac));
+  });
 }
 
 void Advertiser::want_lease(Phone& phone) const {
@@ -96,7 +85,7 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
   // Several advertisements fit in any lifetime, so one or two may be lost.
   const Duration interval =
       std::clamp<Duration>(Duration(held.remaining) / 4, 1s, context_.random.between(300s, 600s));
-  schedule(mac, phone, context_.now + interval);
+  schedule(mac, phone, interval);
 }
 
 void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
@@ -109,12 +98,11 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);
 
   if (wanted) {
-    schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from : now + kRetry);
+    schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);
     if (now >= phone.wanted_from) request(phone, {.phone = mac});
   } else if (lost) {
-    schedule(mac, phone, now + 1min);  // time to come back and be renumbered
+    schedule(mac, phone, 1min);  // time to come back and be renumbered
   } else {
-    timers_.erase({phone.due, mac});
     phones_.erase(mac);
   }
 }

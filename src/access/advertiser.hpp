@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "access/dhcp_server.hpp"
 #include "access/frame.hpp"
@@ -24,7 +23,6 @@ class Advertiser {
   void refresh(Mac phone);
   // Asks the phone whether it is here.
   void probe(Mac phone);
-  Time poll();
 
  private:
   using Held = Server::Authority::Held;
@@ -37,11 +35,11 @@ class Advertiser {
     Time wanted_from = kNever;  // it has no lease, and has shown that it wants one
     Time wanted_until = Time::min();
     Time quiet_until = Time::min();  // no request before this
-    Time due = kNever;
+    Timer timer;
   };
 
   Phone* track(Mac mac, size_t limit);
-  void schedule(Mac mac, Phone& phone, Time due);
+  void schedule(Mac mac, Phone& phone, Duration delay);
   void want_lease(Phone& phone) const;
   void withdraw(Phone& phone, Ipv4 address) const;
   void serve_hosted(Mac mac, Phone& phone, const Held& held);
@@ -54,8 +52,7 @@ class Advertiser {
   Server::Authority& authority_;
   Guard& guard_;
   const DhcpServer& dhcp_;
-  std::map<Mac, Phone> phones_;  // only poll() erases, so the Authority may call back at any time
-  std::set<std::pair<Time, Mac>> timers_;
+  std::map<Mac, Phone> phones_;  // only its own timer erases one, so the Authority may call back at any time
 };
 
 }  // namespace tidemesh::access

@@ -40,8 +40,6 @@ class Server::Parts {
     if (frame.source6 && advertiser_) on_ipv6(frame);
   }
 
-  Time poll() { return advertiser_ ? advertiser_->poll() : kNever; }
-
   void ask(Mac phone, Ipv4 address) {
     context_.host.send_access(arp_request(pool().gateway(), phone, address));
     if (advertiser_) advertiser_->probe(phone);
@@ -85,7 +83,6 @@ Server::Server(Context& context, Authority& authority)
 Server::~Server() = default;
 
 void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, frame); }
-Time Server::poll() { return parts_->poll(); }
 
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) {
   parts_->dhcp().grant(phone, address, lease);

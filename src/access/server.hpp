@@ -55,7 +55,6 @@ class Server {
   ~Server();
 
   void on_frame(Time arrived, Bytes frame);
-  Time poll();
 
   void grant(Mac phone, Ipv4 address, Seconds lease);
   void refuse(Mac phone);

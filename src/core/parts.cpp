@@ -77,7 +77,7 @@ void Router::Parts::advance_readiness() {
 Time Router::Parts::poll() {
   speaker.poll();
   advance_readiness();
-  Time next = std::min({table.poll(), audit.poll(), server.poll()});
+  Time next = std::min(table.poll(), audit.poll());
   context.timers.run(context.now);
   next = std::min(next, mesh.poll());
   routes.poll();

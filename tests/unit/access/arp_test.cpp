@@ -81,7 +81,7 @@ TEST_F(ArpTest, IsSilentOnIpv6WithoutAPoolForIt) {
   server.on_hosting(phone(1), address(9));
   EXPECT_THAT(hear(solicit_router(phone(1))), IsEmpty());
   EXPECT_THAT(seen, ElementsAre(Seen{phone(1), std::nullopt, Sighting::arrival}));
-  EXPECT_EQ(server.poll(), kNever);
+  EXPECT_EQ(context.timers.next(), kNever);
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   }
   std::vector<Buffer> wait(Duration duration) {
     const Time end = context.now + duration;
-    for (Time next = server.poll(); next <= end; next = server.poll()) context.now = next;
+    while (context.timers.next() <= end) context.timers.run(context.now = context.timers.next());
     context.now = end;
     return std::exchange(sent, {});
   }

@@ -88,7 +88,7 @@ TEST_F(NdTest, RepeatsItselfButNeverPromisesMoreThanTheLease) {
 TEST_F(NdTest, ForgetsAPhoneThatRoamsAwayWithoutDeprecatingItsPrefix) {
   host(9);
   EXPECT_THAT(stop_hosting(9), IsEmpty());
-  EXPECT_EQ(server.poll(), kNever);
+  EXPECT_EQ(context.timers.next(), kNever);
 }
 
 TEST_F(NdTest, DeprecatesTheOldPrefixAfterARenumbering) {
@@ -125,7 +125,7 @@ TEST_F(NdTest, KeepsAskingForAWhileIfNoLeaseComes) {
   hear(solicit_router(phone(1)));
   wait(1min);
   EXPECT_THAT(requests, SizeIs(7));
-  EXPECT_EQ(server.poll(), kNever);
+  EXPECT_EQ(context.timers.next(), kNever);
 }
 
 TEST_F(NdTest, LeavesADualStackPhoneToDhcp) {
