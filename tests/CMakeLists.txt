@@ -22,3 +22,7 @@ endforeach()
 add_executable(bench_babel_links bench/babel_links.cpp)
 target_include_directories(bench_babel_links PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(bench_babel_links PRIVATE tidemesh_core GTest::gtest)
+
+if(TIDEMESH_FUZZ)
+  add_subdirectory(fuzz)
+endif()

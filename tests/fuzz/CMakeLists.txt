@@ -1,0 +1,27 @@
+# cmake -G Ninja -B build-fuzz -DCMAKE_CXX_COMPILER=clang++ -DTIDEMESH_FUZZ=ON
+# ninja -C build-fuzz fuzzers && ctest --test-dir build-fuzz -L fuzz -j3
+set(TIDEMESH_FUZZ_SECONDS 20 CACHE STRING "How long ctest runs each fuzzer")
+
+add_library(fuzz_support STATIC recording.cpp script.cpp subject.cpp)
+target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fuzz_support PUBLIC tidemesh_core)
+
+add_executable(fuzz_seeds seeds.cpp)
+target_link_libraries(fuzz_seeds PRIVATE fuzz_support)
+add_custom_target(fuzzers DEPENDS fuzz_seeds)
+
+set(corpus ${PROJECT_BINARY_DIR}/corpus)
+add_test(NAME fuzz.seeds COMMAND fuzz_seeds ${corpus})
+set_tests_properties(fuzz.seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus)
+
+foreach(name access mesh store)
+  add_executable(fuzz_${name} ${name}.cpp)
+  target_link_libraries(fuzz_${name} PRIVATE fuzz_support)
+  target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers fuzz_${name})
+  # A whole router has so many features that the entropic schedule's books take half of the time.
+  add_test(NAME fuzz.${name} WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
+    COMMAND fuzz_${name} -max_total_time=${TIDEMESH_FUZZ_SECONDS} -max_len=4096 -timeout=20 -malloc_limit_mb=64
+            -entropic=0 ${corpus}/${name})
+  set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz FIXTURES_REQUIRED corpus)
+endforeach()

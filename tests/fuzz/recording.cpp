@@ -1,0 +1,131 @@
+#include "fuzz/recording.hpp"
+
+#include <cassert>
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "babel/wire.hpp"
+#include "support/phone_frames.hpp"
+
+namespace tidemesh::fuzz {
+namespace {
+
+using namespace access::test;
+using access::DhcpType;
+
+// Enough for firm leases, even with two away.
+constexpr uint8_t kRouters = 12;
+
+// A star round router 2, with one more link between routers 0 and 1.
+class Mesh {
+ public:
+  explicit Mesh(Mode mode) {
+    for (uint8_t number = 0; number < kRouters; ++number) {
+      routers_.emplace_back(mode, number);
+      if (number != 2) link(number, 2, true);
+    }
+    link(0, 1, true);
+  }
+
+  void link(uint8_t a, uint8_t b, bool up) {
+    for (const auto& ends : {std::pair(a, b), std::pair(b, a)}) {
+      if (up) links_.insert(ends);
+      if (!up) links_.erase(ends);
+    }
+  }
+
+  void apply(uint8_t router, Step step) {
+    routers_[router].apply(step);
+    if (router != 0) return;
+    for (; unrecorded_ >= 200ms; unrecorded_ -= 200ms) steps_.push_back({.kind = Step::Kind::idle, .who = 2});
+    step.after_ms = std::exchange(unrecorded_, {}) / 1ms;
+    steps_.push_back(std::move(step));
+  }
+
+  void hear(uint8_t router, Buffer frame) {
+    apply(router, {.kind = Step::Kind::mended_frame, .bytes = std::move(frame)});
+    run(150ms);
+  }
+
+  void run(Duration duration) {
+    constexpr Duration kTick = 2ms;
+    for (; duration > 0ms; duration -= kTick) {
+      for (Subject& router : routers_) router.advance(kTick);
+      unrecorded_ += kTick;
+      for (uint8_t number = 0; number < kRouters; ++number) serve(number);
+    }
+  }
+
+  void run_until(bool (*done)(const Router& recorded)) {
+    for (int turns = 0; !done(routers_[0].router()); ++turns) {
+      assert(turns < 100 && "the recording must reach the end of its story");
+      run(100ms);
+    }
+  }
+
+  Recording finish() { return {std::move(steps_), routers_[0].disk()}; }
+
+ private:
+  void serve(uint8_t number) {
+    if (routers_[number].saving()) apply(number, {.kind = Step::Kind::saved});
+    for (const auto& packet : routers_[number].take_packets()) {
+      const bool multicast = packet.to == babel::kAllRouters;
+      const auto kind = multicast ? Step::Kind::multicast : Step::Kind::unicast;
+      for (const auto& [from, to] : links_) {
+        if (from != number || (!multicast && packet.to != link_local(to))) continue;
+        if (!random_.chance(0.05)) apply(to, {.kind = kind, .who = number, .bytes = packet.bytes});
+      }
+    }
+  }
+
+  std::deque<Subject> routers_;
+  std::set<std::pair<uint8_t, uint8_t>> links_;
+  Random random_{1};
+  Duration unrecorded_{};
+  std::vector<Step> steps_;
+};
+
+Buffer request(uint16_t number, uint32_t index) {
+  return naming(DhcpType::request, phone(number), address(index)).frame();
+}
+
+Buffer arrive(uint16_t number, uint32_t index) { return arp(1, phone(number), address(index), kGateway); }
+
+Recording record(Mode mode) {
+  Mesh mesh(mode);
+  mesh.apply(5, {.kind = Step::Kind::uplink, .who = 1});
+  mesh.run_until([](const Router& router) { return router.status().ready; });
+  mesh.run(1s);
+
+  // Leases, roams to, from and past router 0, and endings.
+  for (uint8_t number = 0; number < 5; ++number) mesh.hear(number, request(number, 10 + number));
+  for (const uint8_t router : {1, 0, 4, 0}) mesh.hear(router, arrive(0, 10));
+  for (const uint8_t router : {1, 6}) mesh.hear(router, arrive(3, 13));
+  mesh.hear(0, Dhcp{.type = DhcpType::request, .from = phone(0), .ciaddr = address(10)}.frame());
+  mesh.hear(1, Dhcp{.type = DhcpType::release, .from = phone(1), .ciaddr = address(11)}.frame());
+  mesh.hear(2, naming(DhcpType::decline, phone(2), address(12)).frame());
+
+  // A split with one address granted on both sides, then catch-up and the conflict.
+  for (const uint8_t leaf : {0, 1}) mesh.link(leaf, 2, false);
+  mesh.run(1500ms);
+  mesh.hear(0, request(20, 20));
+  mesh.hear(3, request(21, 20));
+  mesh.hear(7, arrive(4, 14));
+  mesh.run(500ms);
+  mesh.link(0, 2, true);
+  mesh.run_until(
+      [](const Router& router) { return std::ranges::any_of(router.conflicts(), &ConflictView::settled); });
+  mesh.run(1s);
+  return mesh.finish();
+}
+
+}  // namespace
+
+const Recording& recording(Mode mode) {
+  static std::map<Mode, Recording> made;
+  if (!made.contains(mode)) made[mode] = record(mode);
+  return made[mode];
+}
+
+}  // namespace tidemesh::fuzz

@@ -1,0 +1,98 @@
+// Writes the fuzzers' first inputs into FOLDER/access, FOLDER/mesh and FOLDER/store.
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "fuzz/recording.hpp"
+#include "store/log.hpp"
+#include "support/phone_frames.hpp"
+
+namespace tidemesh::fuzz {
+namespace {
+
+using Seeds = std::vector<Buffer>;
+
+Seeds access_seeds() {
+  using namespace access::test;
+  using enum access::DhcpType;
+  const Mac mac = phone(1);
+  const Options options{{52, {3}}, {54, bytes_of(kGateway.value)}, {57, {5, 0}}, {61, {1, 2, 3}}, {80, {}}};
+  const Seeds frames{
+      Dhcp{.type = discover, .broadcast = true}.frame(),
+      Dhcp{.type = discover, .options = options}.frame(),
+      naming(request, phone(2), address(9)).frame(),
+      naming(decline, mac, address(9)).frame(),
+      Dhcp{.type = request, .ciaddr = address(9)}.frame(),
+      Dhcp{.type = release, .ciaddr = address(9)}.frame(),
+      Dhcp{.type = inform, .ciaddr = address(9)}.frame(),
+      arp(1, mac, address(9), kGateway),
+      arp(1, phone(2), address(8), address(9)),
+      arp(2, mac, address(9), kGateway, kGatewayMac),
+      udp(phone(2), address(9), kGateway, 53, {}),
+      solicit_router(phone(2)),
+      solicit_neighbour(mac, address6(9), kGatewayLinkLocal),
+      answer_solicitation(mac),
+      ping6(phone(2), address6(9)),
+  };
+  const Step lease{.kind = Step::Kind::mended_frame, .bytes = naming(request, mac, address(9)).frame()};
+  const Step pause{.kind = Step::Kind::idle, .who = 15};
+  Seeds seeds;
+  for (const Buffer& frame : frames) {
+    const Step step{.kind = Step::Kind::mended_frame, .bytes = frame};
+    for (const auto& steps : {std::vector{step}, std::vector{lease, pause, step, pause, pause, step}}) {
+      Writer seed;
+      write_script(seed, steps);
+      seeds.push_back(seed.take());
+    }
+  }
+  return seeds;
+}
+
+Seeds mesh_seeds() {
+  Seeds seeds;
+  for (const Mode mode : {Mode::anchored, Mode::plain, Mode::authenticated}) {
+    const std::span<const Step> steps = recording(mode).steps;
+    for (size_t first = 0; first < steps.size(); ++first) {
+      Writer seed;
+      seed.u8(static_cast<uint8_t>(mode)).u16(first);
+      write_script(seed,
+                   steps.subspan(first, std::min<size_t>(first % 4 == 0 ? 6 : 1, steps.size() - first)));
+      seeds.push_back(seed.take());
+    }
+  }
+  return seeds;
+}
+
+Seeds store_seeds() {
+  const Buffer& file = recording(Mode::anchored).disk;
+  Writer entries;
+  entries.u8(1);
+  for (const Bytes entry : store::read(file).entries) entries.u8(entry.size()).put(entry);
+  return {Writer().u8(0).put(file).take(), entries.take()};
+}
+
+void save(const std::filesystem::path& folder, const Seeds& seeds) {
+  std::filesystem::create_directories(folder);
+  for (size_t i = 0; i < seeds.size(); ++i) {
+    std::ofstream file;
+    file.exceptions(std::ios::failbit | std::ios::badbit);
+    file.open(folder / fmt::format("seed-{}", i), std::ios::binary);
+    file << std::string(seeds[i].begin(), seeds[i].end()) << std::flush;
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::fuzz
+
+int main(int argc, char** argv) try {
+  using namespace tidemesh::fuzz;
+  if (argc != 2) throw std::invalid_argument("usage: fuzz_seeds FOLDER");
+  const std::filesystem::path folder = argv[1];
+  save(folder / "access", access_seeds());
+  save(folder / "mesh", mesh_seeds());
+  save(folder / "store", store_seeds());
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}
