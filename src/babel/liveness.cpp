@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "base/random.hpp"
+
 namespace tidemesh::babel {
 namespace {
 
 constexpr uint32_t kFullSpeedKbps = 250;
 constexpr Duration kVouchLifetime = 7s;
 constexpr double kMostExtraProbes = 9;
-constexpr int kLapseProbes = 25;
+constexpr int kLapseProbes = 50;
 
 }  // namespace
 
@@ -77,7 +79,10 @@ Liveness::Action Liveness::poll(Time now) {
       lapsed(now) && !doubted_ && now < heard_ + timing_.silence * 2 ? kLapseProbes : patience();
   if (probes_ >= limit) return Action::give_up;
   ++probes_;
-  next_step_ = now + (probes_ < limit ? timing_.probe : std::max(timing_.probe, round_trip() * 5 / 4));
+  // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
+  Random jitter(now.time_since_epoch().count());
+  next_step_ = now + (probes_ < limit ? jitter.between(timing_.probe * 3 / 4, timing_.probe * 5 / 4)
+                                      : std::max(timing_.probe, round_trip() * 5 / 4));
   return Action::probe;
 }
 

@@ -17,7 +17,8 @@ constexpr Centiseconds kAdvertisedIhuInterval{600};
 constexpr Duration kRetractionTime = 600ms;
 // A packet that waited this long, or a link that was not watched for this long, proves nothing.
 constexpr Duration kLongStall = 2s;
-constexpr Duration kNeighbourMemory = 60s;
+// A link that heals after a long split comes back at its old cost, so routes move only once.
+constexpr Duration kNeighbourMemory = 1h;
 constexpr Duration kStrangerMemory = 10s;
 constexpr size_t kMaxStrangers = 16;
 constexpr size_t kMaxQueuedChunks = 1024;
@@ -155,7 +156,7 @@ Neighbour* Neighbours::find_or_add(const NextHop& at) {
     if (neighbour.at == at) return &neighbour;
   }
   if (table_.size() == kMaxNeighbours) {
-    forget_if([&](const Neighbour& old) { return !old.up() && context_.now - old.last_packet > 1s; });
+    forget_if([&](const Neighbour& old) { return !old.up() && context_.now - old.link.heard() > 1s; });
   }
   const auto free = std::ranges::find(by_id_, nullptr);
   if (free == by_id_.end()) {
