@@ -7,7 +7,8 @@
 
 #include "world/record.hpp"
 
-// Judges a run from its scenario and its record (docs/promises.md). Nothing here shares logic with the router.
+// Judges a run from its scenario and its record (docs/promises.md). Nothing here shares logic with the
+// router.
 namespace tidemesh::lab {
 
 enum class Check : uint8_t {
@@ -84,12 +85,13 @@ struct Verdict {
   std::vector<Violation> violations;  // in order of time
   std::string void_because;
 
-  Samples handover, hard_handover, handover_floor, reroute, dhcp, lease_known, merge, merge_sync, catch_up, loop;
+  Samples handover, hard_handover, handover_floor, reroute, dhcp, lease_known, merge, merge_sync, catch_up,
+      loop;
   Samples reached;  // from each association or new address until the first probe came
   ControlShare control_share;
   uint64_t merge_route_flaps = 0;
   std::optional<Spread> memory_mb, cpu_share, disk_mb_per_day;
-  double peak_roams_per_s = 0;                // over 5 s
+  double peak_roams_per_s = 0;                 // over 5 s
   std::optional<double> breaking_roams_per_s;  // in the 5 s before a promise first broke
 
   std::map<std::string_view, uint64_t> seen;  // how often the run met each situation

@@ -93,7 +93,8 @@ PhoneIndex Crowd::add_resident(RouterIndex router, bool departed) {
 }
 
 void Crowd::at(Duration t, std::function<void()> action) {
-  if (t < scenario_.length) agenda_.emplace(std::chrono::ceil<std::chrono::milliseconds>(t), std::move(action));
+  if (t < scenario_.length)
+    agenda_.emplace(std::chrono::ceil<std::chrono::milliseconds>(t), std::move(action));
 }
 
 void Crowd::play() {
@@ -117,7 +118,8 @@ PhoneIndex Crowd::someone_at(RouterIndex router) {
 }
 
 void Crowd::arrive(RouterIndex router) {
-  for (int attempt = 0; attempt < kAttempts && !powered_[router]; ++attempt) router = next_[router].draw(random_);
+  for (int attempt = 0; attempt < kAttempts && !powered_[router]; ++attempt)
+    router = next_[router].draw(random_);
   const PhoneIndex phone = add_resident(kNone);
   join(phone, router);
   wander(phone, random_.between(120s, 300s));

@@ -35,7 +35,8 @@ class Surveyor {
         width_(count * kSquareMetresPerRouter / length_),
         components_(count) {
     const int canals = count < 100 ? 0 : static_cast<int>(length_ / 1450);
-    for (int i = 1; i <= canals; ++i) canals_.push_back(length_ * (i + uniform(random, -0.2, 0.2)) / (canals + 1));
+    for (int i = 1; i <= canals; ++i)
+      canals_.push_back(length_ * (i + uniform(random, -0.2, 0.2)) / (canals + 1));
   }
 
   void draw() {
@@ -69,7 +70,8 @@ class Surveyor {
       const RouterSpec spot{.x = uniform(random_, 0, length_), .y = uniform(random_, 0, width_)};
       const auto wet = [&](double canal) { return std::abs(spot.x - canal) < kCanalWidth / 2; };
       const auto close = [&](const RouterSpec& other) { return metres_between(spot, other) < 30; };
-      if (std::ranges::any_of(canals_, wet) || (attempt < 10 && std::ranges::any_of(routers_, close))) continue;
+      if (std::ranges::any_of(canals_, wet) || (attempt < 10 && std::ranges::any_of(routers_, close)))
+        continue;
       return place(spot.x, spot.y);
     }
   }
@@ -80,7 +82,8 @@ class Surveyor {
   }
 
   bool same_bank(RouterIndex a, RouterIndex b) const {
-    return std::ranges::lower_bound(canals_, routers_[a].x) == std::ranges::lower_bound(canals_, routers_[b].x);
+    return std::ranges::lower_bound(canals_, routers_[a].x) ==
+           std::ranges::lower_bound(canals_, routers_[b].x);
   }
 
   // Rooftops are lampposts too, and also see a few other rooftops much further off.
@@ -117,7 +120,8 @@ class Surveyor {
     }
     std::ranges::sort(paths);
     for (const auto& [cost, pair] : paths) {
-      if (components_.find_set(pair.first) != components_.find_set(pair.second)) link(pair.first, pair.second);
+      if (components_.find_set(pair.first) != components_.find_set(pair.second))
+        link(pair.first, pair.second);
     }
     for (const auto& [cost, pair] : paths) {
       if (pairs_.size() >= degree_ * count_ / 2 || cost > kLamppostRange) break;
@@ -144,7 +148,8 @@ std::vector<RouterIndex> all_routers(const Scenario& scenario) {
 }
 
 // The largest connected piece of what is left without `group`.
-std::vector<RouterIndex> largest_piece_outside(const Scenario& scenario, const std::vector<RouterIndex>& group) {
+std::vector<RouterIndex> largest_piece_outside(const Scenario& scenario,
+                                               const std::vector<RouterIndex>& group) {
   Scenario rest{.routers = scenario.routers, .links = scenario.links};
   for (const RouterIndex router : group) rest.routers[router].up = false;
   const Truth truth(rest);
@@ -161,7 +166,9 @@ double metres_between(const RouterSpec& a, const RouterSpec& b) {
 
 LinkSpec draw_link(RouterIndex a, RouterIndex b, Random& random) {
   const bool poor = random.chance(0.2);
-  const auto loss = [&] { return rounded(poor ? uniform(random, 0.2, 0.3) : uniform(random, 0.01, 0.1), 1000); };
+  const auto loss = [&] {
+    return rounded(poor ? uniform(random, 0.2, 0.3) : uniform(random, 0.01, 0.1), 1000);
+  };
   return {.ends = {a, b}, .delay = 100us * (10 + random.below(31)), .loss = {loss(), loss()}};
 }
 
@@ -180,7 +187,8 @@ void draw_district(Scenario& scenario, Shape shape, uint32_t routers, Random& ra
     Surveyor(scenario, shape, routers, random).draw();
     const Truth truth(scenario);
     const uint32_t across = std::ranges::max(truth.hops_from(truth.members(0).back()));
-    if (shape != Shape::strip || across <= 59 * std::sqrt(routers / 1200.0) + (routers < 1000 ? 10 : 0)) return;
+    if (shape != Shape::strip || across <= 59 * std::sqrt(routers / 1200.0) + (routers < 1000 ? 10 : 0))
+      return;
   }
 }
 

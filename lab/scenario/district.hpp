@@ -24,7 +24,9 @@ std::vector<LinkIndex> border_of(const Scenario& scenario, const std::vector<Rou
 std::vector<RouterIndex> routers_around(const Scenario& scenario, RouterIndex centre, size_t count);
 
 double metres_between(const RouterSpec& a, const RouterSpec& b);
-inline double uniform(Random& random, double low, double high) { return low + (high - low) * random.fraction(); }
+inline double uniform(Random& random, double low, double high) {
+  return low + (high - low) * random.fraction();
+}
 
 template <typename Range>
 auto pick(const Range& range, Random& random) {

@@ -44,7 +44,8 @@ Fields::Fields(const std::string& line) {
   try {
     object = json::parse(line);
   } catch (const json::parse_error& error) {
-    throw BadInput(fmt::format("not valid JSON at column {}; each line is one whole UTF-8 object", error.byte));
+    throw BadInput(
+        fmt::format("not valid JSON at column {}; each line is one whole UTF-8 object", error.byte));
   } catch (const json::out_of_range&) {
     throw BadInput("a number is too large");
   }

@@ -126,7 +126,8 @@ class Workloads {
   void unload(Duration from, Duration to) {
     for (uint32_t i = 0; i < phones_ / 3; ++i) {
       const size_t first = random_.below(terminal_.size());
-      const size_t rank = random_.chance(0.4) ? std::min<size_t>(first, random_.below(terminal_.size())) : first;
+      const size_t rank =
+          random_.chance(0.4) ? std::min<size_t>(first, random_.below(terminal_.size())) : first;
       const PhoneIndex phone = crowd_.add_resident(terminal_[rank]);
       crowd_.at(random_.between(from, to), [this, phone] { crowd_.roam(phone); });
     }
@@ -148,7 +149,8 @@ class Workloads {
   // Each upset is two changes. A fifth of them befall the same few links, which therefore flap.
   void upset_links(size_t count) {
     std::vector<Duration> times(count);
-    std::ranges::generate(times, [this] { return random_.between(1s, std::max<Duration>(1s, scenario_.length)); });
+    std::ranges::generate(times,
+                          [this] { return random_.between(1s, std::max<Duration>(1s, scenario_.length)); });
     std::ranges::sort(times);
     std::vector<LinkIndex> flappers(1 + routers_ / 300);
     std::ranges::generate(flappers, [this] { return random_.below(scenario_.links.size()); });
@@ -158,7 +160,8 @@ class Workloads {
       LinkIndex link = flap ? pick(flappers, random_) : random_.below(busy_until.size());
       if (busy_until[link] > t) link = random_.below(busy_until.size());
       if (busy_until[link] > t) continue;
-      const Duration back = busy_until[link] = t + (flap ? random_.between(300ms, 3s) : random_.between(1s, 20s));
+      const Duration back = busy_until[link] =
+          t + (flap ? random_.between(300ms, 3s) : random_.between(1s, 20s));
       const auto [a, b] = scenario_.links[link].ends;
       if (flap || random_.chance(0.75)) {
         watch(t, a, b);
@@ -201,7 +204,8 @@ class Workloads {
   // Few long flows would meet any one fault, so each fault gets a short flow across it.
   void watch(Duration t, RouterIndex a, RouterIndex b) {
     crowd_.at(t - 500ms, [this, a, b] {
-      if (const PhoneIndex peer = crowd_.someone_at(b); peer != kNone) crowd_.flow(crowd_.someone_at(a), peer, 4s);
+      if (const PhoneIndex peer = crowd_.someone_at(b); peer != kNone)
+        crowd_.flow(crowd_.someone_at(a), peer, 4s);
     });
   }
 
@@ -247,9 +251,9 @@ struct Workload {
 
 Scenario generate(const GenerateOptions& options) {
   const std::vector<Workload> workloads{
-      {"day", &Workloads::day, 120},           {"ferry", &Workloads::ferry, 50},
-      {"arrivals", &Workloads::arrivals, 50},  {"split", &Workloads::split, options.cut_seconds + 45},
-      {"churn", &Workloads::churn, 90},        {"storm", &Workloads::storm, 50},
+      {"day", &Workloads::day, 120},          {"ferry", &Workloads::ferry, 50},
+      {"arrivals", &Workloads::arrivals, 50}, {"split", &Workloads::split, options.cut_seconds + 45},
+      {"churn", &Workloads::churn, 90},       {"storm", &Workloads::storm, 50},
       {"demo", &Workloads::demo, 60, 60, 25}};
   const auto workload = std::ranges::find(workloads, options.workload, &Workload::name);
   if (workload == workloads.end()) {
@@ -273,7 +277,8 @@ Scenario generate(const GenerateOptions& options) {
          scenario.phones.size() > Pool{scenario.pool}.size() / 4 * 3) {
     --scenario.pool.length;
   }
-  if (options.ipv6) scenario.ipv6 = parse_prefix(scenario.pool.length < 14 ? "2001:db8::/44" : "2001:db8::/46");
+  if (options.ipv6)
+    scenario.ipv6 = parse_prefix(scenario.pool.length < 14 ? "2001:db8::/44" : "2001:db8::/46");
   return scenario;
 }
 

@@ -21,14 +21,16 @@ using nlohmann::json;
 const json* property(const json& object, const char* key, int depth = 2) {
   if (object.contains(key) && !object[key].is_null()) return &object[key];
   for (const char* inner : {"properties", "location"}) {
-    const json* found = depth > 0 && object.contains(inner) ? property(object[inner], key, depth - 1) : nullptr;
+    const json* found =
+        depth > 0 && object.contains(inner) ? property(object[inner], key, depth - 1) : nullptr;
     if (found != nullptr) return found;
   }
   return nullptr;
 }
 
 std::string name(const json& object, const char* key) {
-  if (!object.contains(key) || !object[key].is_primitive()) throw BadInput(fmt::format("\"{}\" is missing", key));
+  if (!object.contains(key) || !object[key].is_primitive())
+    throw BadInput(fmt::format("\"{}\" is missing", key));
   return object[key].is_string() ? object[key].dump() : json(object[key].dump()).dump();
 }
 

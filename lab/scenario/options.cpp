@@ -35,7 +35,9 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   command.add_option("--cut-seconds", options.cut_seconds, "split: how long the cut lasts")
       ->check(CLI::Range(1.0, 1e5))
       ->capture_default_str();
-  command.add_option("--peak-rate", options.peak_rate, "churn: roams a second at the top (a fifth of the phones)")
+  command
+      .add_option("--peak-rate", options.peak_rate,
+                  "churn: roams a second at the top (a fifth of the phones)")
       ->check(CLI::Range(1.0, 1e5));
 }
 

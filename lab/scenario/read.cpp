@@ -35,7 +35,8 @@ std::optional<Prefix> read_pool(Fields& fields) {
 LinkChange read_qualities(Fields& fields) {
   LinkChange change;
   if (const json* loss = fields.find("loss")) {
-    if (!loss->is_array() || loss->size() != 2) refuse("\"loss\" must be a list of two, one for each direction");
+    if (!loss->is_array() || loss->size() != 2)
+      refuse("\"loss\" must be a list of two, one for each direction");
     change.loss = {as_number((*loss)[0], "loss", 0, 1), as_number((*loss)[1], "loss", 0, 1)};
   }
   change.kbps = fields.whole("kbps", 1, 100'000'000);
@@ -108,7 +109,8 @@ class Reader {
     if (scenario_.routers.empty()) refuse("no router is declared");
     for (PhoneIndex phone = 0; phone < phones_.size(); ++phone) {
       line_ = phones_[phone].first_line;
-      if (!phones_[phone].exists) refuse("phone {} is not declared and never joins", scenario_.phones[phone].id);
+      if (!phones_[phone].exists)
+        refuse("phone {} is not declared and never joins", scenario_.phones[phone].id);
     }
   }
 
@@ -123,7 +125,8 @@ class Reader {
     const auto ipv6 = parse_prefix(fields.text("ipv6"));
     const int longest = 64 - std::countr_zero(Pool{scenario_.pool}.size());
     if (!ipv6 || ipv6->v4 || ipv6->length > longest) {
-      refuse("\"ipv6\" must be an IPv6 prefix, /{} or wider, to give each address of the pool a /64", longest);
+      refuse("\"ipv6\" must be an IPv6 prefix, /{} or wider, to give each address of the pool a /64",
+             longest);
     }
     scenario_.ipv6 = ipv6;
   }
@@ -175,7 +178,8 @@ class Reader {
     Step step{.t = from_seconds(as_number(fields.need("t"), "t", 0, to_seconds(scenario_.length))),
               .verb = static_cast<Verb>(fields.word("do", kVerbWords))};
     if (last_t_ && step.t < *last_t_) {
-      refuse("events must be in order of time, and t={} follows t={}", to_seconds(step.t), to_seconds(*last_t_));
+      refuse("events must be in order of time, and t={} follows t={}", to_seconds(step.t),
+             to_seconds(*last_t_));
     }
     last_t_ = step.t;
     if (step.verb == Verb::flow || step.verb == Verb::sleep || step.verb == Verb::bounce) {
@@ -223,7 +227,8 @@ class Reader {
     step.to = router(fields.need("at"), "at");
     if (const json* other = fields.find("mac_of")) {
       PhoneIndex original = phone(*other, "mac_of");
-      if (!phones_[original].exists) refuse("\"mac_of\" names a phone that is not declared and has not joined");
+      if (!phones_[original].exists)
+        refuse("\"mac_of\" names a phone that is not declared and has not joined");
       if (scenario_.phones[original].mac_of != kNone) original = scenario_.phones[original].mac_of;
       PhoneSpec& spec = scenario_.phones[step.phone];
       if (phones_[step.phone].exists && spec.mac_of != original) {
@@ -262,11 +267,14 @@ class Reader {
 
   // A router that is already in the state asked for is left out of the step.
   void read_router_step(Fields& fields, Step& step) {
-    const auto [at_start, at_any_time] = std::pair(std::span(kDiskWords).first(static_cast<size_t>(Disk::ok)),
-                                                   std::span(kDiskWords).subspan(static_cast<size_t>(Disk::ok)));
+    const auto [at_start, at_any_time] =
+        std::pair(std::span(kDiskWords).first(static_cast<size_t>(Disk::ok)),
+                  std::span(kDiskWords).subspan(static_cast<size_t>(Disk::ok)));
     if (step.verb == Verb::kill) step.power = fields.flag("power", true);
-    if (step.verb == Verb::start && fields.has("disk")) step.disk = static_cast<Disk>(fields.word("disk", at_start));
-    if (step.verb == Verb::disk) step.disk = static_cast<Disk>(at_start.size() + fields.word("state", at_any_time));
+    if (step.verb == Verb::start && fields.has("disk"))
+      step.disk = static_cast<Disk>(fields.word("disk", at_start));
+    if (step.verb == Verb::disk)
+      step.disk = static_cast<Disk>(at_start.size() + fields.word("state", at_any_time));
     if (step.verb == Verb::clock) {
       step.offset = from_seconds(as_number(fields.need("offset_s"), "offset_s", -1e10, 1e10));
     }

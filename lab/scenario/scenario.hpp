@@ -131,7 +131,9 @@ struct Scenario {
   std::vector<Step> steps;
   std::vector<Expectation> expectations;
 
-  const Prefix& pool_of(RouterIndex router) const { return routers[router].pool ? *routers[router].pool : pool; }
+  const Prefix& pool_of(RouterIndex router) const {
+    return routers[router].pool ? *routers[router].pool : pool;
+  }
 };
 
 // These throw BadInput.

@@ -71,8 +71,8 @@ void Truth::apply(const Change& change) {
 void Truth::refresh(LinkIndex index) {
   const LinkSpec& spec = links_[index];
   const auto [a, b] = spec.ends;
-  const bool alike =
-      scenario_->pool_of(a) == scenario_->pool_of(b) && scenario_->routers[a].key == scenario_->routers[b].key;
+  const bool alike = scenario_->pool_of(a) == scenario_->pool_of(b) &&
+                     scenario_->routers[a].key == scenario_->routers[b].key;
   const bool usable = alike && spec.up && spec.loss[0] < 1 && spec.loss[1] < 1 && running(a) && running(b) &&
                       bounces_[a] == 0 && bounces_[b] == 0;
   if (usable != usable_[index]) ++epoch_;
@@ -168,7 +168,8 @@ std::optional<Duration> Truth::least_delay(RouterIndex from, RouterIndex to) con
     if (std::exchange(distance_[here], 0) == 0) continue;
     queue_.push_back(here);
     for (const Edge& edge : edges_[here]) {
-      if (usable_[edge.link] && distance_[edge.to] != 0) frontier.emplace(delay + links_[edge.link].delay, edge.to);
+      if (usable_[edge.link] && distance_[edge.to] != 0)
+        frontier.emplace(delay + links_[edge.link].delay, edge.to);
     }
   }
   forget_spread();

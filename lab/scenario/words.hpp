@@ -10,9 +10,9 @@
 // How files spell the scenario's enumerations and times.
 namespace tidemesh::lab {
 
-inline constexpr auto kVerbWords =
-    std::to_array<std::string_view>({"join", "roam", "leave", "flow", "sleep", "decline", "cut", "mend",
-                                     "degrade", "kill", "start", "pause", "resume", "clock", "disk", "bounce"});
+inline constexpr auto kVerbWords = std::to_array<std::string_view>(
+    {"join", "roam", "leave", "flow", "sleep", "decline", "cut", "mend", "degrade", "kill", "start", "pause",
+     "resume", "clock", "disk", "bounce"});
 inline constexpr auto kDiskWords =
     std::to_array<std::string_view>({"kept", "empty", "old", "torn", "corrupt", "ok", "full", "read-only"});
 

@@ -1,0 +1,269 @@
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "checks/knowledge.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+// From coming back until the NAK: a deauthentication, a second to associate again, and a retry.
+constexpr Duration kTimeToRefuse = 3s;
+
+// Two holds of one address that overlap in time.
+class Conflict {
+ public:
+  Conflict(Inquiry& inquiry, const Hold& older, const Hold& newer)
+      : inquiry_(inquiry),
+        timeline_(inquiry.timeline),
+        holds_{&older, &newer},
+        address_(older.address),
+        arose_(newer.begin()),
+        over_(std::min({older.end, newer.end, inquiry.end})) {}
+
+  void check() {
+    inquiry_.checked(Check::conflict_settled);
+    inquiry_.saw("duplicates");
+    inquiry_.verdict.duplicates.push_back(
+        {address_,
+         arose_,
+         over_,
+         {holds_[0]->phone, holds_[1]->phone},
+         {holds_[0]->acks.front()->router, holds_[1]->acks.front()->router}});
+    if (std::ranges::all_of(moments(), [this](Duration t) { return holds_at(t); })) check_outcome();
+    if (waited_) inquiry_.saw("revocations_waited");
+  }
+
+ private:
+  template <typename... Args>
+  bool fail(Duration t, fmt::format_string<Args...> format, Args&&... args) {
+    inquiry_.violate(Check::conflict_settled, t, "{} and {} share {} since t={:.3f}: {}",
+                     inquiry_.phone(holds_[0]->phone), inquiry_.phone(holds_[1]->phone), to_string(address_),
+                     to_seconds(arose_), fmt::format(format, std::forward<Args>(args)...));
+    return false;
+  }
+
+  // Those at which something may fall due while both phones still hold the address.
+  std::set<Duration> moments() const {
+    const Duration first = arose_ + kMergeLimit;
+    std::set<Duration> found{first, over_ - 1us};
+    for (const Duration t : timeline_.checkpoints(first, over_)) found.insert(t);
+    for (const Hold* hold : holds_) {
+      for (const Stay& stay : inquiry_.ledger.stays(hold->phone)) {
+        found.insert({stay.begin + kTimeToRefuse, stay.begin + kMergeLimit});
+      }
+      for (const Sight* ack : hold->acks) found.insert(ack->t);
+    }
+    std::erase_if(found, [&](Duration t) { return t < first || t >= over_; });
+    return found;
+  }
+
+  // A phone takes its claim with it across a split.
+  std::vector<bool> must_know(const Hold& hold, Duration t) const {
+    std::vector<bool> must = must_hold(inquiry_, hold, t);
+    const Stay* stay = inquiry_.served(hold.phone, t - kMergeLimit, t);
+    if (stay == nullptr || !inquiry_.belongs(address_, stay->router)) return must;
+    for (RouterIndex router = 0; router < must.size(); ++router) {
+      must[router] = must[router] || timeline_.bound(stay->router, router, t);
+    }
+    return must;
+  }
+
+  // The routers that have had their ten seconds with both claims.
+  std::vector<RouterIndex> due_at(Duration t) const {
+    const std::vector<bool> first = must_know(*holds_[0], t);
+    const std::vector<bool> second = must_know(*holds_[1], t);
+    std::vector<RouterIndex> due;
+    for (RouterIndex router = 0; router < first.size(); ++router) {
+      const Spell* spell = timeline_.spell_at(router, t);
+      if (first[router] && second[router] && spell != nullptr && spell->settled <= t &&
+          spell->begin + kMergeLimit <= t) {
+        due.push_back(router);
+      }
+    }
+    return due;
+  }
+
+  // The party that the router last said had lost, or null.
+  const Hold* loser_at(RouterIndex router, Duration t) const {
+    const Spell* spell = timeline_.spell_at(router, t);
+    const Hold* loser = nullptr;
+    bool final = false;
+    for (const TableEvent* event : inquiry_.said.about(address_, router)) {
+      if (event->t > t || spell == nullptr || event->t < spell->booted || final) continue;
+      for (const Hold* hold : holds_) {
+        const PhoneIndex phone = inquiry_.ledger.identity(hold->phone);
+        const bool revoked =
+            event->kind == EventKind::revoked && event->phone == phone && event->t >= hold->begin();
+        if (revoked || (event->kind == EventKind::conflict && event->other == phone)) loser = hold;
+        final = final || revoked;
+      }
+    }
+    return loser;
+  }
+
+  bool reported(Duration t) const {
+    return inquiry_.said.first(address_, [&](const TableEvent& event) {
+      return event.kind == EventKind::conflict && event.t <= t &&
+             (event.other == inquiry_.ledger.identity(holds_[0]->phone) ||
+              event.other == inquiry_.ledger.identity(holds_[1]->phone));
+    }) != nullptr;
+  }
+
+  bool third_party() const {
+    return inquiry_.said.first(address_, [&](const TableEvent& event) {
+      return event.kind == EventKind::conflict && event.phone != holds_[0]->phone &&
+             event.phone != holds_[1]->phone;
+    }) != nullptr;
+  }
+
+  bool agree(const std::vector<RouterIndex>& routers, Duration t) {
+    std::map<RouterIndex, std::pair<RouterIndex, const Hold*>> first_word;  // by fragment
+    for (const RouterIndex router : routers) {
+      const Hold* loser = loser_at(router, t);
+      // One that started after the loser's lease had ended need never hear of it.
+      if (loser == nullptr && timeline_.spell_at(router, t)->booted < arose_) {
+        return fail(t, "{} has named no winner", inquiry_.router(router));
+      }
+      if (loser == nullptr) continue;
+      const auto [other, its_loser] =
+          first_word.try_emplace(timeline_.fragment(router, t), router, loser).first->second;
+      if (its_loser != loser && timeline_.bound(router, other, t) && !third_party()) {
+        return fail(t, "{} says that {} lost, and {} that {} did", inquiry_.router(router),
+                    inquiry_.phone(loser->phone), inquiry_.router(other), inquiry_.phone(its_loser->phone));
+      }
+    }
+    return true;
+  }
+
+  // A firm lease is revoked only by ten routers, which have ten seconds from when they are ten.
+  bool may_wait(const Hold& loser, RouterIndex router, Duration t) const {
+    if (std::ranges::none_of(loser.acks, [&](const Sight* ack) { return inquiry_.ledger.firm(*ack); }))
+      return false;
+    size_t sure = 0;
+    for (RouterIndex other = 0; other < inquiry_.scenario.routers.size() && sure < kQuorum; ++other) {
+      sure += timeline_.bound(router, other, t) && timeline_.together(router, other, t - kMergeLimit, t);
+    }
+    return sure < kQuorum || timeline_.hit_near(router, kQuorum, t - kReachLimit, t);
+  }
+
+  bool refused(const Hold& hold, const std::vector<RouterIndex>& due, Duration t) {
+    const Sight& ack = hold.ack_at(t);
+    const Stay* stay = inquiry_.served(hold.phone, ack.t == t ? t : t - kTimeToRefuse, t);
+    if (stay == nullptr || !std::ranges::binary_search(due, stay->router)) return true;
+    if (loser_at(stay->router, t) != &hold) return true;
+    if (may_wait(hold, stay->router, t)) return waited_ = true;
+    return fail(t, "{} lost, and {} {}", inquiry_.phone(hold.phone), inquiry_.router(stay->router),
+                ack.t == t ? "acknowledged it again" : "has not refused it");
+  }
+
+  bool holds_at(Duration t) {
+    const std::vector<RouterIndex> due = due_at(t);
+    if (due.empty() || !inquiry_.said.given()) return true;
+    if (!reported(t))
+      return fail(t, "no router has reported it, though {} must know both", inquiry_.router(due[0]));
+    return agree(due, t) && refused(*holds_[0], due, t) && refused(*holds_[1], due, t);
+  }
+
+  // Most conflicts end with a NAK well before anything falls due.
+  void check_outcome() {
+    const auto was_refused = [](const Hold* hold) {
+      return hold->ending != nullptr && hold->ending->saw == Saw::nak;
+    };
+    const Hold* loser = holds_[holds_[1]->end < holds_[0]->end];
+    if (!was_refused(loser) || !inquiry_.said.given() || !inquiry_.belongs(address_, loser->ending->router))
+      return;
+    inquiry_.saw("losers_refused");
+    const RouterIndex judge = loser->ending->router;
+    const Duration t = std::min(loser->end + kMergeLimit, inquiry_.end);
+    if (!reported(t)) {
+      fail(t, "{} was refused, and no router reported why", inquiry_.phone(loser->phone));
+      return;
+    }
+    const Hold* winner = holds_[loser == holds_[0]];
+    if (was_refused(winner) && !third_party() &&
+        timeline_.together(judge, winner->ending->router, loser->end - kMergeLimit, winner->end)) {
+      fail(winner->end, "both were refused");
+      return;
+    }
+    std::vector<RouterIndex> routers;
+    for (RouterIndex router = 0; router < inquiry_.scenario.routers.size(); ++router) {
+      if (timeline_.together(judge, router, t - kMergeLimit, t) && timeline_.bound(judge, router, t) &&
+          loser_at(router, t) != nullptr) {
+        routers.push_back(router);
+      }
+    }
+    if (t == loser->end + kMergeLimit) agree(routers, t);
+  }
+
+  Inquiry& inquiry_;
+  const Timeline& timeline_;
+  std::array<const Hold*, 2> holds_;
+  Ipv4 address_;
+  Duration arose_;
+  Duration over_;
+  bool waited_ = false;
+};
+
+// Two phones with one MAC address stand still at different routers.
+void check_clones(Inquiry& inquiry, const Hold& hold, const Stay& one, const Stay& other, Duration from,
+                  Duration to) {
+  const Duration due = from + kMergeLimit;
+  if (due >= to || one.router == other.router || !inquiry.timeline.bound(one.router, other.router, from))
+    return;
+  if (!inquiry.timeline.together(one.router, other.router, from, to)) return;
+  inquiry.checked(Check::conflict_settled);
+  inquiry.saw("clones");
+  const auto reports = [&](const TableEvent& event) {
+    return event.kind == EventKind::clone && event.t <= due;
+  };
+  if (inquiry.said.first(hold.address, reports) == nullptr) {
+    inquiry.violate(
+        Check::conflict_settled, due, "{} is at {} and at {} since t={:.3f}, and no router reports a clone",
+        inquiry.lease(hold), inquiry.router(one.router), inquiry.router(other.router), to_seconds(from));
+    return;
+  }
+  RouterIndex place = kNone;
+  for (const TableEvent* event : inquiry.said.about(hold.address, one.router)) {
+    if (event->kind != EventKind::location || std::exchange(place, event->at) == event->at) continue;
+    if (event->t <= due || event->t >= to ||
+        !inquiry.timeline.faults(event->t - kMergeLimit, event->t).empty())
+      continue;
+    inquiry.violate(Check::conflict_settled, event->t,
+                    "{} and its clone have not settled: the route moves to {}", inquiry.lease(hold),
+                    inquiry.router(event->at));
+    return;
+  }
+}
+
+void check_shared_mac(Inquiry& inquiry, const Hold& first, const Hold& second) {
+  if (!inquiry.said.given()) return;
+  for (const Stay& one : inquiry.ledger.stays(first.phone)) {
+    for (const Stay& other : inquiry.ledger.stays(second.phone)) {
+      const Duration from = std::max({one.begin, other.begin, first.begin(), second.begin()});
+      const Duration to = std::min({one.end, other.end, first.end, second.end, inquiry.end});
+      const bool awake =
+          !inquiry.ledger.slept(first.phone, from, to) && !inquiry.ledger.slept(second.phone, from, to);
+      if (awake) check_clones(inquiry, first, one, other, from, to);
+    }
+  }
+}
+
+}  // namespace
+
+void check_conflicts(Inquiry& inquiry) {
+  const Ledger& ledger = inquiry.ledger;
+  for (const Hold* newer : ledger.all_holds()) {
+    for (const Hold* older : ledger.holds_of(newer->address)) {
+      if (std::pair(older->begin(), older->phone) >= std::pair(newer->begin(), newer->phone)) continue;
+      if (older->end <= newer->begin()) continue;
+      if (ledger.identity(older->phone) == ledger.identity(newer->phone)) {
+        check_shared_mac(inquiry, *older, *newer);
+      } else if (!ledger.cloned(older->phone, older->end) && !ledger.cloned(newer->phone, newer->end)) {
+        Conflict(inquiry, *older, *newer).check();
+      }
+    }
+  }
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,82 @@
+#include "checks/handover.hpp"
+
+#include <algorithm>
+
+#include "checks/obligation.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr Duration kSilence = 200ms;
+constexpr Duration kStaysUp = 1s;
+constexpr uint32_t kNearHops = 5;
+
+struct Sampled {
+  const Series* series;
+  const Stay* stay;
+};
+
+// It depends on the scenario alone, never on how the roam went.
+bool is_hard(const Inquiry& inquiry, const Truth& truth, const RoamGap& roam, RouterIndex source) {
+  const Timeline& timeline = inquiry.timeline;
+  return truth.hops(roam.from, roam.to, kNearHops) == kNone || !timeline.bound(roam.from, roam.to, roam.t) ||
+         !timeline.bound(source, roam.to, roam.t) ||
+         timeline.path_hit(std::array{source, roam.from, roam.to}, roam.t - kReachLimit, roam.t + kStaysUp);
+}
+
+}  // namespace
+
+const Stay* stay_of_roam(const Inquiry& inquiry, const Series& series) {
+  for (const Sight* sight : inquiry.ledger.sights(series.phone)) {
+    if (sight->saw == Saw::associated && sight->step == series.step)
+      return inquiry.ledger.stay_at(series.phone, sight->t);
+  }
+  return nullptr;
+}
+
+Duration handover_gap(std::span<const Probe> probes, const Stay& stay) {
+  std::vector<Duration> arrivals;
+  for (const Probe& probe : probes) {
+    if (probe.to != stay.router || probe.arrived < stay.begin || probe.arrived >= stay.end) continue;
+    arrivals.push_back(probe.arrived);
+  }
+  std::ranges::sort(arrivals);
+  // After this moment a silence is the prober's, not the mesh's.
+  const Duration watched = std::min(stay.end, probes.back().sent);
+  Duration up = kLost;
+  for (size_t i = 0; i < arrivals.size(); ++i) {
+    up = std::min(up, arrivals[i]);
+    if (arrivals[i] >= up + kStaysUp) break;
+    const Duration next = i + 1 < arrivals.size() ? arrivals[i + 1] : watched;
+    if (std::min(next, up + kStaysUp + kSilence) - arrivals[i] > kSilence) up = kLost;
+  }
+  if (up != kLost) return up - stay.begin;
+  return watched - stay.begin < kReachLimit ? std::max<Duration>(0s, watched - stay.begin) : kLost;
+}
+
+void measure_handovers(Inquiry& inquiry) {
+  std::vector<Sampled> sampled;
+  for (const Series& series : inquiry.record.series) {
+    if (series.kind != Series::Kind::handover || series.upstream || series.probes.empty()) continue;
+    const Stay* stay = stay_of_roam(inquiry, series);
+    if (stay != nullptr && series.probes.back().sent >= stay->begin) sampled.push_back({&series, stay});
+  }
+  std::ranges::stable_sort(sampled, {}, [](const Sampled& one) { return one.stay->begin; });
+  Truth truth(inquiry.scenario);
+  Verdict& verdict = inquiry.verdict;
+  for (const auto [series, stay] : sampled) {
+    const Hold* hold = inquiry.ledger.hold_at(series->phone, stay->begin);
+    const RouterIndex from = previous_router(inquiry.ledger, series->phone, *stay);
+    const RouterIndex source = std::ranges::lower_bound(series->probes, stay->begin, {}, &Probe::sent)->from;
+    if (hold == nullptr || from == kNone || source == kNone) continue;
+    if (address_in_doubt(inquiry, *hold, *stay, stay->begin + kStaysUp)) continue;
+    truth.advance(stay->begin);
+    RoamGap roam{stay->begin, handover_gap(series->probes, *stay), series->phone, from, stay->router};
+    roam.hard = is_hard(inquiry, truth, roam, source);
+    (roam.hard ? verdict.hard_handover : verdict.handover).add(roam.gap);
+    if (!roam.hard) verdict.handover_floor.add(2 * truth.least_delay(roam.from, roam.to).value_or(0s));
+    verdict.roams.push_back(roam);
+  }
+}
+
+}  // namespace tidemesh::lab

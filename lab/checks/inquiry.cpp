@@ -1,0 +1,110 @@
+#include "checks/inquiry.hpp"
+
+#include <algorithm>
+
+namespace tidemesh::lab {
+namespace {
+
+// The situations that a run counts, so that a scenario can insist on meeting its subject.
+constexpr auto kSituations = std::to_array<std::string_view>({"roams",
+                                                              "roams_probed",
+                                                              "roams_over_2s",
+                                                              "roams_moved_on",
+                                                              "outages_excused",
+                                                              "new_leases",
+                                                              "renewals",
+                                                              "firm_acks",
+                                                              "tentative_acks",
+                                                              "promotions",
+                                                              "small_fragment_acks",
+                                                              "small_firm_renewals",
+                                                              "unanswered",
+                                                              "pool_full",
+                                                              "addresses_reused",
+                                                              "leases_survived",
+                                                              "crossings",
+                                                              "naks",
+                                                              "deauths",
+                                                              "releases",
+                                                              "expiries",
+                                                              "declines",
+                                                              "duplicates",
+                                                              "losers_refused",
+                                                              "revocations_waited",
+                                                              "clones",
+                                                              "merges",
+                                                              "starts",
+                                                              "problems",
+                                                              "false_alarms",
+                                                              "loops_from_roams",
+                                                              "queue_drops"});
+
+// The phone left in the middle of DHCP, so a router may have granted it a lease that it never heard of.
+bool left_an_exchange(const Ledger& ledger, PhoneIndex phone, Duration t) {
+  bool asking = false;
+  for (const Sight* sight : ledger.sights(phone)) {
+    if (sight->t > t) break;
+    if (asking && (sight->saw == Saw::left || sight->saw == Saw::deauth || sight->saw == Saw::discover))
+      return true;
+    asking = sight->saw == Saw::discover || (asking && sight->saw != Saw::ack);
+  }
+  return asking;
+}
+
+}  // namespace
+
+Inquiry::Inquiry(const Scenario& given, const Record& observed)
+    : scenario(given),
+      record(observed),
+      end(given.length + observed.tail),
+      ledger(given, observed),
+      timeline(given, [this](Duration t) { return ledger.leases_at(t); }),
+      said(given, observed) {
+  for (const std::string_view situation : kSituations) verdict.seen[situation] = 0;
+}
+
+std::string Inquiry::router(RouterIndex index) const {
+  return index < scenario.routers.size() ? fmt::format("router {}", scenario.routers[index].id) : "no router";
+}
+
+std::string Inquiry::phone(PhoneIndex index) const {
+  return index < scenario.phones.size() ? fmt::format("phone {}", scenario.phones[index].id) : "no phone";
+}
+
+std::string Inquiry::lease(const Hold& hold) const {
+  return fmt::format("{} ({})", phone(hold.phone), to_string(hold.address));
+}
+
+const Stay* Inquiry::served(PhoneIndex index, Duration from, Duration to) const {
+  const Stay* stay = ledger.stay_at(index, to);
+  const bool well = stay != nullptr && stay->begin <= from && !ledger.slept(index, from, to) &&
+                    timeline.settled(stay->router, from, to) && timeline.disk_works(stay->router, from, to);
+  return well ? stay : nullptr;
+}
+
+bool Inquiry::belongs(Ipv4 address, RouterIndex index) const {
+  return scenario.pool_of(index).contains(Prefix::of(address, 32));
+}
+
+bool Inquiry::contested(const Hold& hold, Duration t) const {
+  const auto rivals = ledger.rivals(hold);
+  if (std::ranges::any_of(rivals, [t](const Hold* rival) { return rival->begin() <= t; })) return true;
+  // No other phone believed in its claim, but routers could not always know that. They must have said so.
+  const PhoneIndex self = ledger.identity(hold.phone);
+  return said.first(hold.address, [&](const TableEvent& event) {
+    if (event.kind != EventKind::conflict || event.t > t || (event.phone != self && event.other != self)) {
+      return false;
+    }
+    const PhoneIndex rival = event.phone == self ? event.other : event.phone;
+    if (rival >= scenario.phones.size()) return false;
+    // A lease that it gave up, or a claim made for it across a split, may still have been running.
+    const auto lingers = [&](const Hold* other) {
+      return ledger.identity(other->phone) == rival && other->begin() <= t && event.t > other->begin() &&
+             hold.begin() < expiry_of(*other->acks.back()) + ledger.tentative_length() + kMergeLimit;
+    };
+    return std::ranges::any_of(ledger.holds_of(hold.address), lingers) ||
+           left_an_exchange(ledger, rival, t) || ledger.cloned(rival, t);
+  }) != nullptr;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,78 @@
+#include "checks/obligation.hpp"
+
+#include <algorithm>
+
+#include "checks/knowledge.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+// The phone walked across a split that has just healed, so the far side brings a rival location.
+bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
+  const Timeline& timeline = inquiry.timeline;
+  const Duration since = t - timeline.merge_limit();
+  for (const Merge& merge : timeline.merges()) {
+    if (merge.t <= since || merge.t > t) continue;
+    for (const Stay& earlier : inquiry.ledger.stays(phone)) {
+      if (earlier.begin >= stay.begin || earlier.end < 0s) continue;
+      // The old router may be dead by now, and its news live on in its neighbours.
+      const bool told =
+          timeline.together(earlier.router, stay.router, earlier.end, earlier.end + kKnownLimit);
+      if (!told && timeline.fragment(merge.sides[0][0], merge.t) == timeline.fragment(stay.router, merge.t))
+        return true;
+    }
+  }
+  // A router that resumes brings back what it knew, too.
+  return std::ranges::any_of(inquiry.ledger.stays(phone), [&](const Stay& earlier) {
+    const Spell* spell = timeline.spell_at(earlier.router, t);
+    return earlier.begin < stay.begin && spell != nullptr && spell->booted < spell->begin &&
+           t < spell->settled &&
+           !timeline.together(earlier.router, stay.router, earlier.begin,
+                              std::min(earlier.end + kKnownLimit, t));
+  });
+}
+
+}  // namespace
+
+RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
+  return &stay == ledger.stays(phone).data() ? kNone : (&stay - 1)->router;
+}
+
+Duration findable_from(const Hold& hold, const Stay& stay) {
+  // One that joins has no address in use until its ACK.
+  const auto ack = std::ranges::lower_bound(hold.acks, stay.begin, {}, &Sight::t);
+  const bool asked =
+      !stay.roamed && ack != hold.acks.end() && (*ack)->asking != Asking::renew && (*ack)->t < stay.end;
+  return std::max(asked ? (*ack)->t : stay.begin, hold.begin());
+}
+
+bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
+  const Timeline& timeline = inquiry.timeline;
+  if (inquiry.ledger.cloned(hold.phone, t) || !inquiry.belongs(hold.address, stay.router)) return true;
+  if (inquiry.ledger.slept(hold.phone, stay.begin, stay.begin)) return true;
+  if (!timeline.disk_works(stay.router, t - kReachLimit, t) && !holds_or_must(inquiry, hold, stay.router, t))
+    return true;
+  if (!inquiry.contested(hold, t)) return false;
+  // The loser is conflict_settled's business. The winner is owed its packets ten seconds after its own
+  // router has heard of the conflict.
+  bool doubt = false;
+  for (const TableEvent* event : inquiry.said.about(hold.address)) {
+    if (event->t > t || event->kind != EventKind::conflict) continue;
+    if (timeline.fragment(event->router, event->t) != timeline.fragment(stay.router, event->t) &&
+        timeline.fragment(event->router, t) != timeline.fragment(stay.router, t)) {
+      continue;
+    }
+    doubt = doubt || event->other == hold.phone || event->t + kMergeLimit > t;
+  }
+  return doubt || !inquiry.said.given();
+}
+
+bool owed(const Inquiry& inquiry, PhoneIndex phone, Duration t) {
+  const Stay* stay = inquiry.ledger.stay_at(phone, t);
+  const Hold* hold = inquiry.ledger.hold_at(phone, t);
+  return stay != nullptr && hold != nullptr && findable_from(*hold, *stay) + kReachLimit <= t &&
+         inquiry.timeline.settled(stay->router, t, t) && !address_in_doubt(inquiry, *hold, *stay, t) &&
+         !location_in_doubt(inquiry, phone, *stay, t);
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,170 @@
+#include <algorithm>
+
+#include "checks/handover.hpp"
+#include "checks/obligation.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+// Links lose frames by themselves. It takes this many probes in a row to show an outage, and once delivery
+// has begun they must also span this long.
+constexpr size_t kFewestLost = 5;
+constexpr Duration kShortestOutage = 1s;
+
+// For each roam, how long its slowest series waited for a first packet.
+using Waits = boost::unordered_flat_map<const Stay*, Duration>;
+
+// The probes of one series that were sent during one stay with one address.
+class Stretch {
+ public:
+  Stretch(Inquiry& inquiry, Waits& waits, const Series& series, const Hold& hold, const Stay& stay,
+          std::span<const Probe> probes)
+      : inquiry_(inquiry),
+        waits_(waits),
+        series_(series),
+        hold_(hold),
+        stay_(stay),
+        probes_(probes),
+        findable_(findable_from(hold, stay)) {}
+
+  void check() {
+    const bool from_the_start = probes_.front().sent < findable_ + 500ms;
+    const bool arrival = series_.kind == Series::Kind::arrival || series_.kind == Series::Kind::handover;
+    const auto first =
+        std::ranges::find_if(probes_, [](const Probe& probe) { return probe.arrived != kLost; });
+    if (first != probes_.end() || probes_.back().sent >= findable_ + kReachLimit) {
+      inquiry_.checked(Check::roam_reached);
+    }
+    if (arrival && stay_.roamed && !series_.upstream && findable_ == stay_.begin) count_roam(first);
+    for (auto lost = probes_.begin(); lost != probes_.end();) {
+      const auto next =
+          std::find_if(lost, probes_.end(), [](const Probe& probe) { return probe.arrived != kLost; });
+      const Duration over = next != probes_.end() ? next->arrived : probes_.back().sent + 1us;
+      const bool leading = lost == probes_.begin() && from_the_start;
+      const Duration due =
+          std::max(findable_ + kReachLimit, leading ? kLongAgo : lost->sent + kShortestOutage);
+      if (static_cast<size_t>(next - lost) >= kFewestLost && over > due && !excused({lost, next}, due, over))
+        return;
+      lost = next + (next != probes_.end());
+    }
+  }
+
+ private:
+  void count_roam(std::span<const Probe>::iterator first) {
+    const Duration waited = (first != probes_.end() ? first->arrived : probes_.back().sent) - findable_;
+    if (first == probes_.end() && waited < kReachLimit) return;
+    Duration& worst = waits_[&stay_];
+    worst = std::max(worst, first != probes_.end() ? waited : kLost);
+  }
+
+  // The routers at the other end. The mesh may choose any uplink that is nearly the nearest.
+  std::vector<RouterIndex> far_ends(const Probe& probe, Duration t) const {
+    if (!series_.upstream) return {probe.from};
+    if (series_.end == Series::End::phone) {
+      const bool steady =
+          series_.peer != kNone && owed(inquiry_, series_.peer, t) &&
+          inquiry_.ledger.stay_at(series_.peer, t)->begin + kReachLimit + kShortestOutage <= t;
+      return steady ? std::vector{inquiry_.ledger.stay_at(series_.peer, t)->router}
+                    : std::vector<RouterIndex>();
+    }
+    const std::vector<uint32_t> now = inquiry_.timeline.hops_from(stay_.router, t, t);
+    const std::vector<uint32_t> lately = inquiry_.timeline.hops_from(stay_.router, t - kReachLimit, t);
+    uint32_t nearest = kNone;
+    for (RouterIndex router = 0; router < now.size(); ++router) {
+      if (inquiry_.scenario.routers[router].uplink) nearest = std::min(nearest, now[router]);
+    }
+    std::vector<RouterIndex> uplinks;
+    for (RouterIndex router = 0; router < now.size() && nearest != kNone; ++router) {
+      if (inquiry_.scenario.routers[router].uplink && lately[router] <= nearest + 2)
+        uplinks.push_back(router);
+    }
+    return uplinks;
+  }
+
+  bool broken_at(const Probe& first, const Probe& probe, Duration t) const {
+    const Timeline& timeline = inquiry_.timeline;
+    if (!owed(inquiry_, series_.phone, t)) return false;
+    std::vector<RouterIndex> routers = far_ends(probe, t);
+    const auto bound = [&](RouterIndex far) { return far != kNone && timeline.bound(far, stay_.router, t); };
+    if (std::ranges::none_of(routers, bound)) return false;
+    routers.push_back(stay_.router);
+    if (first.from != kNone && first.from != probe.from) routers.push_back(first.from);
+    // Until the news has spread, packets still go by the old router.
+    const RouterIndex old = previous_router(inquiry_.ledger, series_.phone, stay_);
+    if (old != kNone && !series_.upstream && t < stay_.begin + kReachLimit + kKnownLimit)
+      routers.push_back(old);
+    return !timeline.path_hit(routers, t - kReachLimit, t);
+  }
+
+  // Looks for a moment of the outage at which no allowance was running.
+  bool excused(std::span<const Probe> lost, Duration due, Duration over) {
+    Duration looked = kLongAgo;
+    for (size_t i = kFewestLost - 1; i < lost.size(); ++i) {
+      const Duration t = std::max(due, lost[i].sent);
+      if (t >= over || t < looked + 200ms || (i + 1 < lost.size() && lost[i + 1].sent <= t)) continue;
+      looked = t;
+      if (!broken_at(lost.front(), lost[i], t)) continue;
+      describe(lost, lost[i], t, over);
+      return false;
+    }
+    inquiry_.saw("outages_excused");
+    return true;
+  }
+
+  void describe(std::span<const Probe> lost, const Probe& probe, Duration t, Duration over) {
+    const std::string far = !series_.upstream                   ? "from " + inquiry_.router(probe.from)
+                            : series_.end == Series::End::phone ? "to " + inquiry_.phone(series_.peer)
+                                                                : "to the internet";
+    inquiry_.violate(
+        Check::roam_reached, t,
+        "{}, at {} since t={:.3f} (before that {}), lost every {} packet {} from t={:.3f} {} t={:.3f}{}",
+        inquiry_.lease(hold_), inquiry_.router(stay_.router), to_seconds(stay_.begin),
+        inquiry_.router(previous_router(inquiry_.ledger, series_.phone, stay_)),
+        series_.ipv6 ? "IPv6" : "IPv4", far, to_seconds(lost.front().sent),
+        &lost.back() == &probes_.back() ? "to the last probe at" : "until", to_seconds(over),
+        probe.stranger == kNone ? "" : "; " + inquiry_.phone(probe.stranger) + " got them");
+  }
+
+  Inquiry& inquiry_;
+  Waits& waits_;
+  const Series& series_;
+  const Hold& hold_;
+  const Stay& stay_;
+  std::span<const Probe> probes_;
+  Duration findable_;
+};
+
+void check_series(Inquiry& inquiry, Waits& waits, const Series& series) {
+  for (auto first = series.probes.begin(); first != series.probes.end();) {
+    const Stay* stay = inquiry.ledger.stay_at(series.phone, first->sent);
+    const Hold* hold = inquiry.ledger.hold_at(series.phone, first->sent);
+    if (stay == nullptr || hold == nullptr) {
+      ++first;
+      continue;
+    }
+    const auto last = std::ranges::lower_bound(first, series.probes.end(), std::min(stay->end, hold->end), {},
+                                               &Probe::sent);
+    // A sampled roam's first probes belong to the stay before it.
+    const bool lead_in = series.kind == Series::Kind::handover && stay != stay_of_roam(inquiry, series);
+    if (!lead_in) Stretch(inquiry, waits, series, *hold, *stay, {first, last}).check();
+    first = last;
+  }
+}
+
+}  // namespace
+
+void check_reach(Inquiry& inquiry) {
+  Waits waits;
+  for (const Series& series : inquiry.record.series) check_series(inquiry, waits, series);
+  for (const auto& [stay, wait] : waits) {
+    inquiry.verdict.reached.add(wait);
+    if (wait > kReachLimit) inquiry.saw("roams_over_2s");
+  }
+  const size_t roams = std::ranges::count(inquiry.scenario.steps, Verb::roam, &Step::verb);
+  inquiry.saw("roams", roams);
+  inquiry.saw("roams_probed", waits.size());
+  inquiry.saw("roams_moved_on", roams - waits.size());
+  measure_handovers(inquiry);
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,133 @@
+#include <algorithm>
+#include <set>
+
+#include "checks/obligation.hpp"
+#include "world/engine.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+// Routers end a lease a few seconds apart.
+constexpr Seconds kAboutToExpire = 10s;
+
+struct Claim {
+  Mac phone;
+  LeaseView::State state;
+  bool holder;
+  uint32_t granted;
+  uint32_t renewed;
+  bool operator==(const Claim&) const = default;
+};
+
+// What must be the same at every router, for one address.
+struct Entry {
+  std::vector<Claim> claims;
+  RouterId location;
+  uint32_t version = 0;
+  bool expiring = false;
+};
+
+Entry entry_of(std::span<const LeaseView> leases) {
+  Entry entry;
+  for (const LeaseView& lease : leases) {
+    if (!live(lease)) continue;
+    entry.claims.push_back({lease.phone, lease.state, lease.holder, lease.granted, lease.renewed});
+    entry.expiring = entry.expiring || lease.remaining < kAboutToExpire;
+    if (lease.location)
+      std::tie(entry.location, entry.version) = std::tie(lease.location->router, lease.location->version);
+  }
+  return entry;
+}
+
+std::string describe(const Inquiry& inquiry, const Entry& entry) {
+  std::string text;
+  for (const Claim& claim : entry.claims) {
+    text += fmt::format("{} {}{}, granted {}, renewed {}; ", inquiry.phone(number_of(claim.phone)),
+                        claim.state == LeaseView::State::firm ? "firm" : "tentative",
+                        claim.holder ? "" : " (beaten)", claim.granted, claim.renewed);
+  }
+  if (text.empty()) return "no live lease";
+  return text + (entry.location == RouterId{}
+                     ? "no location"
+                     : fmt::format("at {} ({}), version {}", inquiry.router(router_of(entry.location)),
+                                   to_string(entry.location), entry.version));
+}
+
+// News of the address began within the last five seconds, and may still be on its way.
+bool in_flux(const Inquiry& inquiry, Ipv4 address) {
+  const Duration since = inquiry.end - kKnownLimit;
+  std::set<std::tuple<EventKind, PhoneIndex, uint32_t>> old;
+  for (const TableEvent* event : inquiry.said.about(address)) {
+    if (event->t < since) old.emplace(event->kind, event->phone, event->version);
+  }
+  const auto holds = inquiry.ledger.holds_of(address);
+  const bool moving = std::ranges::any_of(holds, [&](const Hold* hold) {
+    return inquiry.ledger.stays(hold->phone).back().begin >= since || hold->acks.back()->t >= since ||
+           inquiry.ledger.cloned(hold->phone, since);
+  });
+  return std::ranges::any_of(inquiry.said.about(address), [&](const TableEvent* event) {
+    return event->t >= since && (moving || event->kind != EventKind::location) &&
+           !old.contains({event->kind, event->phone, event->version});
+  });
+}
+
+void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
+  inquiry.checked(Check::tables_equal);
+  for (const TableDump* table : {&one, &other}) {
+    for (const LeaseView& lease : table->leases) {
+      if (!live(lease) || passed.contains(lease.address)) continue;
+      const Entry first = entry_of(inquiry.said.leases(one.router, lease.address));
+      const Entry second = entry_of(inquiry.said.leases(other.router, lease.address));
+      const bool equal = first.claims == second.claims && first.location == second.location &&
+                         first.version == second.version;
+      if (equal || first.expiring || second.expiring) continue;
+      passed.insert(lease.address);
+      if (in_flux(inquiry, lease.address)) continue;
+      inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
+                      to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
+                      inquiry.router(other.router), describe(inquiry, second));
+    }
+  }
+}
+
+// A phone that has stood still for ten seconds is where the tables say.
+void check_location(Inquiry& inquiry, const Hold& hold) {
+  const Duration since = inquiry.end - kMergeLimit;
+  const Stay* stay = inquiry.served(hold.phone, since, inquiry.end);
+  if (stay == nullptr || hold.begin() > since || hold.end < inquiry.end + kKnownLimit) return;
+  if (!owed(inquiry, hold.phone, inquiry.end)) return;
+  inquiry.checked(Check::conflict_settled);
+  for (const TableDump& table : inquiry.record.tables) {
+    const Entry entry = entry_of(inquiry.said.leases(table.router, hold.address));
+    if (entry.location != RouterId{} && router_of(entry.location) == stay->router) continue;
+    if (!inquiry.timeline.bound(stay->router, table.router, inquiry.end)) continue;
+    if (inquiry.timeline.path_hit(std::array{stay->router, table.router}, inquiry.end - kReachLimit,
+                                  inquiry.end))
+      continue;
+    inquiry.violate(Check::conflict_settled, table.t,
+                    "{} is at {} since t={:.3f}, and at the end {} has [{}]", inquiry.lease(hold),
+                    inquiry.router(stay->router), to_seconds(stay->begin), inquiry.router(table.router),
+                    describe(inquiry, entry));
+    return;
+  }
+}
+
+}  // namespace
+
+void check_tables(Inquiry& inquiry) {
+  const Timeline& timeline = inquiry.timeline;
+  std::map<RouterIndex, const TableDump*> firsts;  // by fragment
+  std::set<Ipv4> passed;
+  for (const TableDump& table : inquiry.record.tables) {
+    if (!timeline.settled(table.router, inquiry.end - kKnownLimit, inquiry.end)) continue;
+    const TableDump& first =
+        *firsts.try_emplace(timeline.fragment(table.router, inquiry.end), &table).first->second;
+    if (&first != &table && timeline.bound(first.router, table.router, inquiry.end))
+      compare(inquiry, first, table, passed);
+  }
+  for (const Hold* hold : inquiry.ledger.all_holds()) {
+    if (inquiry.said.covers(hold->address)) check_location(inquiry, *hold);
+  }
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,46 @@
+#include "checks/testimony.hpp"
+
+#include <algorithm>
+
+namespace tidemesh::lab {
+
+Testimony::Testimony(const Scenario& scenario, const Record& record)
+    : record_(record),
+      given_(!record.tables.empty() || !record.table_events.empty()),
+      notices_(scenario.routers.size()),
+      tables_(scenario.routers.size()) {
+  for (const TableEvent& event : record.table_events) events_[event.address.value].push_back(&event);
+  for (auto& [address, events] : events_) {
+    // Sorting a copy of the keys keeps the sort in the cache.
+    std::vector<std::pair<RouterIndex, const TableEvent*>> keyed;
+    keyed.reserve(events.size());
+    for (const TableEvent* event : events) keyed.emplace_back(event->router, event);
+    std::ranges::sort(keyed);
+    std::ranges::transform(keyed, events.begin(), [](const auto& pair) { return pair.second; });
+  }
+  for (const Notice& notice : record.notices) notices_[notice.router].push_back(&notice);
+  for (const TableDump& table : record.tables) tables_[table.router] = &table;
+}
+
+Testimony::Events Testimony::about(Ipv4 address) const {
+  const auto found = events_.find(address.value);
+  return found == events_.end() ? Events() : found->second;
+}
+
+Testimony::Events Testimony::about(Ipv4 address, RouterIndex router) const {
+  return std::ranges::equal_range(about(address), router, {}, &TableEvent::router);
+}
+
+Duration Testimony::ready(RouterIndex router, Duration from, Duration to) const {
+  for (const Notice* notice : notices_[router]) {
+    if (notice->kind == EventKind::ready && from <= notice->t && notice->t <= to) return notice->t;
+  }
+  return kLost;
+}
+
+std::span<const LeaseView> Testimony::leases(RouterIndex router, Ipv4 address) const {
+  if (tables_[router] == nullptr) return {};
+  return std::ranges::equal_range(tables_[router]->leases, address, {}, &LeaseView::address);
+}
+
+}  // namespace tidemesh::lab

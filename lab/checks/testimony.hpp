@@ -1,0 +1,54 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+
+#include "world/record.hpp"
+
+namespace tidemesh::lab {
+
+// What the routers said, arranged by address and by router.
+class Testimony {
+ public:
+  using Events = std::span<const TableEvent* const>;
+
+  Testimony(const Scenario& scenario, const Record& record);
+
+  // Other routing daemons say nothing.
+  bool given() const { return given_; }
+  bool covers(Ipv4 address) const { return given_ && record_.sampled(address); }
+
+  // By router, and then by time.
+  Events about(Ipv4 address) const;
+  Events about(Ipv4 address, RouterIndex router) const;
+  // The earliest, at any router, or null.
+  template <typename Test>
+  const TableEvent* first(Ipv4 address, Test test) const {
+    const TableEvent* found = nullptr;
+    for (const TableEvent* event : about(address)) {
+      if (test(*event) && (found == nullptr || event->t < found->t)) found = event;
+    }
+    return found;
+  }
+
+  std::span<const Notice* const> notices(RouterIndex router) const { return notices_[router]; }
+  // The router's first `ready` in that time, or kLost.
+  Duration ready(RouterIndex router, Duration from, Duration to) const;
+
+  // Null if the router was not running at the end.
+  const TableDump* table(RouterIndex router) const { return tables_[router]; }
+  std::span<const LeaseView> leases(RouterIndex router, Ipv4 address) const;
+
+ private:
+  const Record& record_;
+  bool given_;
+  boost::unordered_flat_map<uint32_t, std::vector<const TableEvent*>> events_;
+  std::vector<std::vector<const Notice*>> notices_;
+  std::vector<const TableDump*> tables_;
+};
+
+inline bool live(const LeaseView& lease) {
+  return lease.state == LeaseView::State::firm || lease.state == LeaseView::State::tentative;
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,289 @@
+#include "checks/timeline.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+namespace tidemesh::lab {
+namespace {
+
+// The merge limit is stated for the table of the full split workload, and grows with a larger one.
+constexpr size_t kStatedLeases = 80'000;
+
+template <typename Items, typename Key>
+auto between(const Items& items, Duration after, Duration until, Key key) {
+  return std::span(std::ranges::upper_bound(items, after, {}, key),
+                   std::ranges::upper_bound(items, std::max(after, until), {}, key));
+}
+
+}  // namespace
+
+Timeline::Timeline(const Scenario& scenario, const std::function<size_t(Duration)>& leases_at)
+    : scenario_(scenario),
+      graph_(scenario),
+      merge_limit_(kMergeLimit * std::max(kStatedLeases, leases_at(scenario.length)) / kStatedLeases),
+      routers_(scenario.routers.size()),
+      toggles_(scenario.links.size()) {
+  follow_routers(leases_at);
+  follow_links();
+  std::set<Duration> changes{kLongAgo};
+  std::set<Duration> checkpoints;
+  for (const Fault& fault : faults_) changes.insert(fault.t);
+  for (const Router& router : routers_) {
+    for (const Spell& spell : router.spells) {
+      changes.insert({spell.begin, spell.settled, spell.end});
+      if (spell.begin == kLongAgo) continue;
+      checkpoints.insert({spell.settled, spell.settled + kReachLimit, spell.settled + kKnownLimit});
+    }
+  }
+  changes.erase(kForever);
+  for (const Duration t : changes) {
+    add_era(running_, t, [&](RouterIndex router) { return spell_at(router, t) != nullptr; });
+    add_era(settled_, t, [&](RouterIndex router) { return settled(router, t, t); });
+  }
+  for (size_t era = 1; era < running_.size(); ++era) find_merges(running_[era - 1], running_[era]);
+  for (const Merge& merge : merges_) checkpoints.insert(merge.t + merge_limit_);
+  checkpoints_.assign(checkpoints.begin(), checkpoints.end());
+}
+
+void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) {
+  for (RouterIndex index = 0; index < routers_.size(); ++index) {
+    if (scenario_.routers[index].up) routers_[index].spells.emplace_back();
+  }
+  for (const Step& step : scenario_.steps) {
+    const bool begins = step.verb == Verb::start || step.verb == Verb::resume;
+    const Duration allowance = begins ? 5s + 250us * static_cast<int64_t>(leases_at(step.t)) : 0s;
+    for (const RouterIndex index : step.routers) {
+      auto& [spells, kills, disks] = routers_[index];
+      if (step.verb == Verb::start || step.verb == Verb::disk) disks.emplace_back(step.t, step.disk);
+      if (step.verb == Verb::kill) kills.push_back(step.t);
+      if (begins) {
+        const Duration booted = step.verb == Verb::start || spells.empty() ? step.t : spells.back().booted;
+        spells.push_back({step.t, kForever, step.t + allowance, booted});
+      } else if ((step.verb == Verb::kill || step.verb == Verb::pause) && !spells.empty()) {
+        spells.back().end = std::min(spells.back().end, step.t);
+      }
+    }
+  }
+}
+
+void Timeline::follow_links() {
+  Truth truth(scenario_);
+  for (Duration t = kLongAgo; t != kForever; t = truth.next_change()) {
+    truth.advance(t);
+    for (LinkIndex link = 0; link < toggles_.size(); ++link) {
+      if (truth.usable(link) == (toggles_[link].size() % 2 == 1)) continue;
+      toggles_[link].push_back(t);
+      if (t != kLongAgo)
+        faults_.push_back({t, link, truth.usable(link) ? Fault::Kind::up : Fault::Kind::down});
+    }
+  }
+  // A kill and a start at one instant leave the links usable, and still hit them.
+  for (const Step& step : scenario_.steps) {
+    const auto hit = [&](LinkIndex link) {
+      if (usable_throughout(link, step.t - 1us, step.t))
+        faults_.push_back({step.t, link, Fault::Kind::changed});
+    };
+    if (step.verb == Verb::degrade) std::ranges::for_each(step.links, hit, &LinkChange::link);
+    if (step.verb != Verb::start) continue;
+    for (const RouterIndex router : step.routers)
+      std::ranges::for_each(edges(router), hit, &Truth::Edge::link);
+  }
+  std::ranges::stable_sort(faults_, {}, &Fault::t);
+}
+
+void Timeline::add_era(Eras& eras, Duration t, const std::function<bool(RouterIndex)>& counts) const {
+  Era era{t, std::vector<RouterIndex>(routers_.size(), kNone), std::vector<uint32_t>(routers_.size())};
+  std::vector<RouterIndex> open;
+  for (RouterIndex first = 0; first < routers_.size(); ++first) {
+    const auto reach = [&](RouterIndex router) {
+      if (era.fragment[router] != kNone || !counts(router)) return;
+      era.fragment[router] = first;
+      ++era.size[first];
+      open.push_back(router);
+    };
+    for (reach(first); !open.empty();) {
+      const RouterIndex here = open.back();
+      open.pop_back();
+      for (const Truth::Edge& edge : edges(here)) {
+        if (usable_throughout(edge.link, t, t)) reach(edge.to);
+      }
+    }
+  }
+  if (eras.empty() || eras.back().fragment != era.fragment) eras.push_back(std::move(era));
+}
+
+void Timeline::find_merges(const Era& before, const Era& after) {
+  std::map<RouterIndex, std::map<RouterIndex, std::vector<RouterIndex>>> pieces;
+  for (RouterIndex router = 0; router < routers_.size(); ++router) {
+    if (before.fragment[router] == kNone || after.fragment[router] == kNone) continue;
+    pieces[after.fragment[router]][before.fragment[router]].push_back(router);
+  }
+  for (auto& [name, sides] : pieces) {
+    if (sides.size() < 2) continue;
+    Merge& merge = merges_.emplace_back(Merge{.t = after.begin});
+    for (auto& [old_name, side] : sides) merge.sides.push_back(std::move(side));
+    std::ranges::stable_sort(merge.sides, std::greater(), std::ranges::size);
+  }
+}
+
+Timeline::Eras::const_iterator Timeline::era_at(const Eras& eras, Duration t) {
+  return std::prev(std::ranges::upper_bound(eras, std::max(t, kLongAgo), {}, &Era::begin));
+}
+
+std::span<const Timeline::Era> Timeline::eras_in(const Eras& eras, Duration from, Duration to) {
+  return {era_at(eras, std::min(from, to)), std::next(era_at(eras, to))};
+}
+
+const Spell* Timeline::spell_at(RouterIndex router, Duration t) const {
+  const auto all = spells(router);
+  const auto spell = std::ranges::upper_bound(all, t, {}, &Spell::end);
+  return spell != all.end() && spell->begin <= t ? &*spell : nullptr;
+}
+
+bool Timeline::settled(RouterIndex router, Duration from, Duration to) const {
+  const Spell* spell = spell_at(router, to);
+  return spell != nullptr && spell->settled <= from;
+}
+
+Duration Timeline::next_kill(RouterIndex router, Duration t) const {
+  const auto kill = std::ranges::upper_bound(routers_[router].kills, t);
+  return kill == routers_[router].kills.end() ? kForever : *kill;
+}
+
+bool Timeline::disk_kept(RouterIndex router, Duration from, Duration to) const {
+  return std::ranges::none_of(routers_[router].disks, [&](const auto& change) {
+    const auto [t, disk] = change;
+    return from < t && t <= to &&
+           (disk == Disk::empty || disk == Disk::corrupt || (disk == Disk::old && from >= 0s));
+  });
+}
+
+bool Timeline::disk_works(RouterIndex router, Duration from, Duration to) const {
+  bool works = true;
+  for (const auto& [t, disk] : routers_[router].disks) {
+    if (disk < Disk::ok || t > to) continue;
+    works = disk == Disk::ok && (works || t <= from);
+  }
+  return works;
+}
+
+size_t Timeline::largest_size(RouterIndex router, Duration from, Duration to) const {
+  uint32_t largest = 0;
+  for (const Era& era : eras_in(running_, from, to)) {
+    if (era.fragment[router] != kNone) largest = std::max(largest, era.size[era.fragment[router]]);
+  }
+  return largest;
+}
+
+bool Timeline::together(RouterIndex a, RouterIndex b, Duration from, Duration to) const {
+  return std::ranges::all_of(eras_in(running_, from, to), [&](const Era& era) {
+    return era.fragment[a] != kNone && era.fragment[a] == era.fragment[b];
+  });
+}
+
+bool Timeline::bound(RouterIndex a, RouterIndex b, Duration t) const {
+  const auto apart = [&](const Era& era) {
+    return era.fragment[a] != era.fragment[b] && era.fragment[a] != kNone && era.fragment[b] != kNone;
+  };
+  if (!settled(a, t, t) || !settled(b, t, t)) return false;
+  if (a == b) return true;
+  if (std::ranges::any_of(eras_in(settled_, t - kReachLimit, t), apart)) return false;
+  if (together(a, b, t - merge_limit_, t)) return true;
+  // One of them started lately. That is no merge, but it shares the allowance of a merge in its fragment.
+  const RouterIndex name = fragment(a, t);
+  return std::ranges::none_of(between(merges_, t - merge_limit_, t, &Merge::t), [&](const Merge& merge) {
+    return std::ranges::any_of(merge.sides, [&](const auto& side) {
+      return std::ranges::any_of(side, [&](RouterIndex router) { return fragment(router, t) == name; });
+    });
+  });
+}
+
+std::span<const Duration> Timeline::checkpoints(Duration after, Duration until) const {
+  return between(checkpoints_, after, until, std::identity());
+}
+
+bool Timeline::usable_throughout(LinkIndex link, Duration from, Duration to) const {
+  const auto& toggles = toggles_[link];
+  const auto next = std::ranges::upper_bound(toggles, from);
+  return (next - toggles.begin()) % 2 == 1 && (next == toggles.end() || *next > to);
+}
+
+bool Timeline::usable_sometime(LinkIndex link, Duration from, Duration to) const {
+  const auto& toggles = toggles_[link];
+  const auto next = std::ranges::upper_bound(toggles, from);
+  return (next - toggles.begin()) % 2 == 1 || (next != toggles.end() && *next <= to);
+}
+
+std::vector<uint32_t> Timeline::hops_from(RouterIndex router, Duration from, Duration to) const {
+  std::vector<uint32_t> hops(routers_.size(), kNone);
+  std::vector<RouterIndex> queue{router};
+  hops[router] = 0;
+  for (size_t next = 0; next < queue.size(); ++next) {
+    for (const Truth::Edge& edge : edges(queue[next])) {
+      if (hops[edge.to] != kNone || !usable_sometime(edge.link, from, to)) continue;
+      hops[edge.to] = hops[queue[next]] + 1;
+      queue.push_back(edge.to);
+    }
+  }
+  return hops;
+}
+
+std::span<const Fault> Timeline::faults(Duration after, Duration until) const {
+  return between(faults_, after, until, &Fault::t);
+}
+
+bool Timeline::path_hit(std::span<const RouterIndex> routers, Duration after, Duration until) const {
+  const auto recent = faults(after, until);
+  if (recent.empty()) return false;
+  // A route may be a detour round an earlier fault, so the slack is over the longest of the shortest paths.
+  std::vector<std::array<std::vector<uint32_t>, 3>> hops;
+  for (const RouterIndex router : routers) {
+    hops.push_back(
+        {hops_from(router, after, until), hops_from(router, after, after), hops_from(router, until, until)});
+  }
+  for (size_t a = 0; a < routers.size(); ++a) {
+    for (size_t b = 0; b < a; ++b) {
+      uint64_t direct = 0;
+      for (const auto& moment : hops[a]) {
+        if (moment[routers[b]] != kNone) direct = std::max<uint64_t>(direct, moment[routers[b]]);
+      }
+      const auto on_path = [&](const Fault& fault) {
+        const auto [u, v] = scenario_.links[fault.link].ends;
+        const auto via = [&](RouterIndex x, RouterIndex y) {
+          return uint64_t{1} + hops[a][0][x] + hops[b][0][y];
+        };
+        return std::min(via(u, v), via(v, u)) <= direct + std::max<uint64_t>(2, direct / 5);
+      };
+      if (direct > 0 && std::ranges::any_of(recent, on_path)) return true;
+    }
+  }
+  return false;
+}
+
+bool Timeline::hit_near(RouterIndex router, size_t count, Duration after, Duration until) const {
+  const auto recent = faults(after, until);
+  if (recent.empty()) return false;
+  const std::vector<uint32_t> hops = hops_from(router, after, until);
+  std::vector<uint32_t> ranked = hops;
+  std::ranges::sort(ranked);
+  const uint32_t radius = ranked[std::min(count, ranked.size() - 1)];
+  return std::ranges::any_of(recent, [&](const Fault& fault) {
+    const auto [u, v] = scenario_.links[fault.link].ends;
+    return std::min(hops[u], hops[v]) < radius;
+  });
+}
+
+Duration Timeline::flood_deadline(RouterIndex a, RouterIndex b, Duration due) const {
+  Duration last = kLongAgo;
+  for (const Fault& fault : faults(due - kKnownLimit, kForever)) {
+    if (fault.t > due) break;
+    if (fault.kind != Fault::Kind::down || std::exchange(last, fault.t) == fault.t) continue;
+    const Duration before = fault.t - 1us;
+    if (hops_from(a, fault.t, fault.t)[b] > hops_from(a, before, before)[b]) due = fault.t + kKnownLimit;
+  }
+  return due;
+}
+
+}  // namespace tidemesh::lab

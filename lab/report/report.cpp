@@ -1,0 +1,175 @@
+#include "report/report.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "scenario/words.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr double kInfinite = 1e9;
+constexpr size_t kSlowestRoams = 20;
+
+double milliseconds(Duration time) { return time == kLost ? kInfinite : to_ms(time); }
+
+Json json_of(const Samples& samples) {
+  const auto at = [&](double share) {
+    const auto value = samples.percentile(share);
+    return value ? Json(milliseconds(*value)) : Json();
+  };
+  return {{"samples", samples.values.size()}, {"p50", at(0.5)}, {"p99", at(0.99)}, {"max", at(1)}};
+}
+
+Json json_of(const std::optional<Spread>& spread) {
+  return spread ? Json{{"mean", spread->mean}, {"max", spread->max}} : Json();
+}
+
+Json json_of(const Scenario& scenario, const ControlShare& share) {
+  Json json{{"steady", share.steady}, {"worst", share.worst}};
+  if (share.steady_link == kNone) return json;
+  const auto [a, b] = scenario.links[share.steady_link].ends;
+  json["steady_link"] = {scenario.routers[a].id, scenario.routers[b].id};
+  json["steady_t"] = to_seconds(share.steady_t);
+  return json;
+}
+
+Json slowest_roams(const Scenario& scenario, std::vector<RoamGap> roams, bool hard) {
+  std::erase_if(roams, [hard](const RoamGap& roam) { return roam.hard != hard; });
+  std::ranges::stable_sort(roams, std::greater(), &RoamGap::gap);
+  roams.resize(std::min(roams.size(), kSlowestRoams));
+  Json list = Json::array();
+  for (const RoamGap& roam : roams) {
+    list.push_back({{"t", to_seconds(roam.t)},
+                    {"phone", scenario.phones[roam.phone].id},
+                    {"from", scenario.routers[roam.from].id},
+                    {"to", scenario.routers[roam.to].id},
+                    {"gap_ms", milliseconds(roam.gap)}});
+  }
+  return list;
+}
+
+void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict) {
+  report["handover_ms"] = json_of(verdict.handover);
+  report["handover_floor_ms"] = json_of(verdict.handover_floor);
+  report["hard_handover_ms"] = json_of(verdict.hard_handover);
+  report["reached_ms"] = json_of(verdict.reached);
+  report["reroute_ms"] = json_of(verdict.reroute);
+  report["dhcp_ms"] = json_of(verdict.dhcp);
+  report["lease_known_ms"] = json_of(verdict.lease_known);
+  report["merge_ms"] = json_of(verdict.merge);
+  report["merge_sync_ms"] = json_of(verdict.merge_sync);
+  report["catch_up_ms"] = json_of(verdict.catch_up);
+  report["loop_ms"] = json_of(verdict.loop);
+  report["control_share"] = json_of(scenario, verdict.control_share);
+  report["merge_route_flaps"] = verdict.merge_route_flaps;
+  report["memory_mb"] = json_of(verdict.memory_mb);
+  report["cpu_share"] = json_of(verdict.cpu_share);
+  report["disk_mb_per_day"] = json_of(verdict.disk_mb_per_day);
+  report["roams_per_s"] = {
+      {"peak", verdict.peak_roams_per_s},
+      {"at_first_break", verdict.breaking_roams_per_s ? Json(*verdict.breaking_roams_per_s) : Json()}};
+  report["seen"] = verdict.seen;
+}
+
+void write_history(std::ostream& out, const Scenario& scenario, const Record& record) {
+  static constexpr auto kWords = std::to_array<std::string_view>(
+      {"associated", "left", "ack", "nak", "deauth", "released", "expired", "reached"});
+  std::string line;
+  for (const Sight& sight : record.sights) {
+    if (sight.saw > Saw::reached) continue;
+    line.clear();
+    const auto end = std::back_inserter(line);
+    fmt::format_to(end, R"({{"t": {:.6f}, "phone": {}, "saw": "{}")", to_seconds(sight.t),
+                   scenario.phones[sight.phone].id, kWords[static_cast<size_t>(sight.saw)]);
+    if (sight.router != kNone) fmt::format_to(end, R"(, "router": {})", scenario.routers[sight.router].id);
+    if (sight.address != Ipv4{}) fmt::format_to(end, R"(, "address": "{}")", to_string(sight.address));
+    if (sight.saw == Saw::ack) fmt::format_to(end, R"(, "lease_s": {})", sight.lease_s);
+    if (sight.saw == Saw::ack || sight.saw == Saw::nak) {
+      fmt::format_to(end, R"(, "asked_t": {:.6f})", to_seconds(sight.asked));
+    }
+    out << line << "}\n";
+  }
+}
+
+template <typename Write>
+void write_file(const std::string& path, Write write) {
+  std::ofstream out(path);
+  write(out);
+  out.close();
+  if (!out) throw BadInput(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
+}
+
+}  // namespace
+
+Json report_of(const Scenario& scenario, const Record& record, const Verdict& verdict) {
+  Json report{{"scenario", scenario.name},
+              {"engine", record.engine},
+              {"routers", scenario.routers.size()},
+              {"phones", scenario.phones.size()},
+              {"seconds", to_seconds(scenario.length)},
+              {"seed", scenario.seed},
+              {"void", !verdict.void_because.empty()}};
+  if (!verdict.void_because.empty()) report["void_because"] = verdict.void_because;
+  for (size_t index = 0; index < kCheckNames.size(); ++index) {
+    report[index < kPromises ? "promises" : "other_checks"][std::string(kCheckNames[index])] = {
+        {"checked", verdict.tallies[index].checked}, {"violations", verdict.tallies[index].violations}};
+  }
+  add_figures(report, scenario, verdict);
+  report["address_sample"] = record.sample;
+  if (record.lag) report["lag"] = {{"p99_ms", to_ms(record.lag->p99)}, {"max_ms", to_ms(record.lag->max)}};
+  std::map<std::string, uint64_t> counters;
+  for (const TableDump& table : record.tables) {
+    for (const auto& [name, count] : table.counters) counters[name] += count;
+  }
+  report["counters"] = counters;
+  report["slowest_handovers"] = slowest_roams(scenario, verdict.roams, false);
+  report["slowest_hard_handovers"] = slowest_roams(scenario, verdict.roams, true);
+  Json& violations = report["violations"] = Json::array();
+  for (const Violation& violation : verdict.violations) {
+    violations.push_back(
+        {{"check", name_of(violation.check)}, {"t", to_seconds(violation.t)}, {"detail", violation.detail}});
+  }
+  return report;
+}
+
+void check_expectations(const Scenario& scenario, const Record& record, Verdict& verdict) {
+  if (scenario.expectations.empty()) return;
+  std::map<std::string, double> figures;
+  const Json flat = report_of(scenario, record, verdict).flatten();
+  for (const auto& [pointer, value] : flat.items()) {
+    std::string path = pointer.substr(1);
+    std::ranges::replace(path, '/', '.');
+    if (value.is_number()) figures[path] = value.get<double>();
+  }
+  for (const auto& [figure, at_least, at_most] : scenario.expectations) {
+    ++verdict.tally(Check::expectations).checked;
+    const auto miss = [&, &figure = figure](const std::string& how) {
+      verdict.violate(Check::expectations, scenario.length + record.tail, fmt::format("{} {}", figure, how));
+    };
+    const auto found = figures.find(figure);
+    if (found == figures.end()) {
+      miss("is not a number in the report");
+    } else if (at_least && found->second < *at_least) {
+      miss(fmt::format("is {}, and at least {} was expected", found->second, *at_least));
+    } else if (at_most && found->second > *at_most) {
+      miss(fmt::format("is {}, and at most {} was expected", found->second, *at_most));
+    }
+  }
+}
+
+void write_report(const std::string& folder, const Scenario& scenario, const Record& record,
+                  const Verdict& verdict) {
+  write_file(folder + "/report.json", [&](std::ostream& out) {
+    out << report_of(scenario, record, verdict).dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
+  });
+  write_file(folder + "/history.jsonl", [&](std::ostream& out) { write_history(out, scenario, record); });
+}
+
+}  // namespace tidemesh::lab

@@ -1,0 +1,147 @@
+#include <fmt/ostream.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "report/report.hpp"
+#include "scenario/words.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr size_t kViolationsShown = 5;  // of each check
+
+std::string text_of(std::optional<Duration> time) {
+  if (!time) return "-";
+  if (*time == kLost) return "never";
+  return *time < 1s ? fmt::format("{:.1f} ms", to_ms(*time)) : fmt::format("{:.2f} s", to_seconds(*time));
+}
+
+// The measured figure that goes with a promise.
+std::string evidence(Check check, const Verdict& verdict) {
+  const auto& seen = verdict.seen;
+  switch (check) {
+    case Check::lease_saved:
+      return fmt::format("{} new leases; {} checked after their granter died", seen.at("new_leases"),
+                         seen.at("leases_survived"));
+    case Check::lease_known:
+      return fmt::format("known everywhere in {} at most", text_of(verdict.lease_known.percentile(1)));
+    case Check::address_kept:
+      return fmt::format("through {} roams and {} renewals", seen.at("roams"), seen.at("renewals"));
+    case Check::roam_reached:
+      return fmt::format("{} roams probed, {} over 2 s; {} moved on first", seen.at("roams_probed"),
+                         seen.at("roams_over_2s"), seen.at("roams_moved_on"));
+    case Check::no_long_loop:
+      if (verdict.loop.values.empty()) return "no loop";
+      return fmt::format("{} loops, the longest {}", verdict.loop.values.size(),
+                         text_of(verdict.loop.percentile(1)));
+    case Check::conflict_settled:
+      return fmt::format("{} duplicates, {} losers refused", seen.at("duplicates"),
+                         seen.at("losers_refused"));
+    case Check::small_fragment:
+      return fmt::format("{} ACKs in small fragments, {} tentative in all, {} promoted",
+                         seen.at("small_fragment_acks"), seen.at("tentative_acks"), seen.at("promotions"));
+    default:
+      return "";
+  }
+}
+
+void print_checks(std::ostream& out, const Verdict& verdict) {
+  constexpr auto kRow = "{:<18}{:<13}{:>9}  {}\n";
+  fmt::print(out, kRow, "Promise", "Verdict", "Checked", "Measured");
+  for (size_t index = 0; index < kCheckNames.size(); ++index) {
+    const auto [checked, violations] = verdict.tallies[index];
+    if (index >= kPromises && violations == 0) continue;
+    const std::string word = violations > 0 ? fmt::format("BROKEN x{}", violations)
+                             : checked > 0  ? "held"
+                                            : "not tested";
+    fmt::print(out, kRow, kCheckNames[index], word, checked, evidence(static_cast<Check>(index), verdict));
+  }
+}
+
+void print_target(std::ostream& out, std::string_view figure, const std::string& measured,
+                  std::string_view target, bool met, const std::string& note = "") {
+  fmt::print(out, "{:<24}{:>10}  {:<10}{:<8}{}\n", figure, measured, target, met ? "met" : "MISSED", note);
+}
+
+void print_times(std::ostream& out, const Verdict& verdict) {
+  const auto row = [&](std::string_view figure, const Samples& samples, double share, Duration limit,
+                       const std::string& more = "") {
+    const auto value = samples.percentile(share);
+    if (!value) return;
+    print_target(out, figure, text_of(value),
+                 limit < 1s ? fmt::format("{} ms", to_ms(limit)) : fmt::format("{} s", to_seconds(limit)),
+                 *value <= limit,
+                 fmt::format("{} samples, median {}{}", samples.values.size(),
+                             text_of(samples.percentile(0.5)), more));
+  };
+  row("handover p99", verdict.handover, 0.99, 50ms,
+      ", floor " + text_of(verdict.handover_floor.percentile(0.99)));
+  row("hard handover p99", verdict.hard_handover, 0.99, 1s);
+  row("reroute p99", verdict.reroute, 0.99, 1s);
+  row("DHCP p99", verdict.dhcp, 0.99, 250ms);
+  row("lease known, max", verdict.lease_known, 1, 2500ms);
+  row("merge, max", verdict.merge, 1, 5s);
+  row("tables in sync, max", verdict.merge_sync, 1, 10s);
+  row("catch-up, median", verdict.catch_up, 0.5, 8s);
+  row("loop, max", verdict.loop, 1, 100ms);
+}
+
+void print_costs(std::ostream& out, const Scenario& scenario, const Verdict& verdict) {
+  const auto count = [&](std::string_view figure, uint64_t value) {
+    print_target(out, figure, std::to_string(value), "0", value == 0);
+  };
+  const auto share = [&](std::string_view figure, double value, double limit) {
+    print_target(out, figure, fmt::format("{:.1f}%", 100 * value), fmt::format("{:.0f}%", 100 * limit),
+                 value <= limit);
+  };
+  const auto megabytes = [&](std::string_view figure, double value, double limit) {
+    print_target(out, figure, fmt::format("{:.1f} MB", value), fmt::format("{:.0f} MB", limit),
+                 value <= limit);
+  };
+  count("loops from roams", verdict.seen.at("loops_from_roams"));
+  if (verdict.seen.at("merges") > 0) count("merge route flaps", verdict.merge_route_flaps);
+  share("control share, steady", verdict.control_share.steady,
+        scenario.name == "day" || scenario.name == "split" ? 0.05 : 0.15);
+  share("control share, worst", verdict.control_share.worst, 0.5);
+  // The target is 16 MB at 60,000 leases and 24 MB at 140,000.
+  if (verdict.memory_mb)
+    megabytes("memory, max", verdict.memory_mb->max, std::max(16.0, 10 + scenario.phones.size() / 1e4));
+  if (verdict.cpu_share) share("CPU, max", verdict.cpu_share->max, 0.02);
+  if (verdict.disk_mb_per_day) megabytes("flash a day, mean", verdict.disk_mb_per_day->mean, 50);
+}
+
+void print_violations(std::ostream& out, const Verdict& verdict) {
+  std::array<size_t, kCheckNames.size()> shown{};
+  for (const Violation& violation : verdict.violations) {
+    if (++shown[static_cast<size_t>(violation.check)] > kViolationsShown) continue;
+    fmt::print(out, "t={:.3f} {}: {}\n", to_seconds(violation.t), name_of(violation.check), violation.detail);
+  }
+  if (std::ranges::max(shown) > kViolationsShown) out << "report.json describes more.\n";
+  if (verdict.breaking_roams_per_s) {
+    fmt::print(out, "A promise first broke at {:.0f} roams a second; the peak was {:.0f}.\n",
+               *verdict.breaking_roams_per_s, verdict.peak_roams_per_s);
+  }
+}
+
+}  // namespace
+
+void print_summary(std::ostream& out, const Scenario& scenario, const Record& record,
+                   const Verdict& verdict) {
+  // The name is the user's text, so it is printed with its control characters escaped.
+  fmt::print(out, "{} on {}: {} routers, {} phones, {} s\n\n", nlohmann::json(scenario.name).dump(),
+             record.engine, scenario.routers.size(), scenario.phones.size(), to_seconds(scenario.length));
+  print_checks(out, verdict);
+  fmt::print(out, "\n{:<24}{:>10}  {}\n", "Figure", "Measured", "Target");
+  print_times(out, verdict);
+  print_costs(out, scenario, verdict);
+  out << '\n';
+  print_violations(out, verdict);
+  if (!verdict.void_because.empty()) {
+    fmt::print(out, "VOID: {}\n", verdict.void_because);
+  } else {
+    out << (verdict.violations.empty() ? "Every promise held.\n" : "FAILED\n");
+  }
+}
+
+}  // namespace tidemesh::lab
