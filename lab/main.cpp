@@ -1,7 +1,9 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "checks/checks.hpp"
 #include "procs/procs.hpp"
+#include "report/report.hpp"
 #include "scenario/generate.hpp"
 #include "sim/simulator.hpp"
 #include "world/options.hpp"
@@ -42,26 +44,11 @@ int execute(RunCommand& run) {
   if (!options.out.empty()) make_folder(options.out);
   const Record record =
       run.engine == "sim" ? simulate(scenario, options) : run_procs(scenario, options, run.procs);
-  std::map<std::string, uint64_t> tally;
-  for (const Series& series : record.series) {
-    const std::string name = "series of kind " + std::to_string(static_cast<int>(series.kind));
-    ++tally[name];
-    tally[name + ", unanswered"] +=
-        std::ranges::all_of(series.probes, [](auto& p) { return p.arrived == kLost; });
-  }
-  for (const Sight& sight : record.sights)
-    ++tally["sights of kind " + std::to_string(static_cast<int>(sight.saw))];
-  for (const TableDump& table : record.tables) {
-    ++tally["tables of " + std::to_string(table.live_leases) + " leases and " +
-            std::to_string(table.routers) + " routers"];
-    for (const auto& [name, count] : table.counters) tally[name] += count;
-  }
-  for (const auto& [name, count] : tally) std::cout << name << ": " << count << '\n';
-  for (const std::string& crash : record.crashes) std::cout << crash << '\n';
-  std::cout << "loops: " << record.loops.size() << "\nwarm-up: " << record.warm_up / 1ms
-            << " ms, complete: " << record.warmed_up << "\nwall: " << record.wall_seconds
-            << " s\nThe promises are not checked yet.\n";
-  return kFailed;
+  Verdict verdict = check(scenario, record);
+  check_expectations(scenario, record, verdict);
+  if (!options.out.empty()) write_report(options.out, scenario, record, verdict);
+  print_summary(std::cout, scenario, record, verdict);
+  return verdict.exit_status();
 }
 
 int dispatch(int argc, char** argv) {
