@@ -28,6 +28,7 @@ class ProcsEngine : public Engine {
  public:
   ProcsEngine(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs)
       : scenario_(scenario),
+        progress_(options.progress),
         world_(scenario, options, choose_shards(scenario, options), *this),
         unfinished_(scenario.routers.size()) {
     std::set<RouterIndex> wrong_clocks;
@@ -100,6 +101,7 @@ class ProcsEngine : public Engine {
   void fail(const std::exception_ptr& error);
 
   const Scenario& scenario_;
+  bool progress_;
   Sandbox sandbox_;
   World world_;
   std::optional<Registrar> registrar_;  // for babeld and bird
@@ -210,7 +212,16 @@ Record ProcsEngine::run() {
   }
   LagMeter lag;
   for (const Carrier& carrier : carriers_) lag.add(carrier.lag());
-  record.lag = lag.verdict(cpu.waiting / std::max<int64_t>(cpu.turns, 1));
+  const Duration wait = cpu.waiting / std::max<int64_t>(cpu.turns, 1);
+  record.lag = lag.verdict(wait);
+  if (progress_) {
+    const std::chrono::duration<double> span = scenario_.length + record.tail;
+    fmt::print(stderr, "daemons: {:.1f} cores, {:.0f} wake-ups a second, {:.2f} ms mean wait for a core\n",
+               cpu.running / span, cpu.turns / span.count(), wait / 1.0ms);
+    fmt::print(stderr, "lab: {} threads, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
+               carriers_.size(), lag.frames() / span.count(), record.lag->p99 / 1.0ms,
+               record.lag->max / 1.0ms);
+  }
   return record;
 }
 

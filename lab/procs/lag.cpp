@@ -17,8 +17,10 @@ void LagMeter::add(const LagMeter& other) {
   tick(other.max_);
 }
 
+uint64_t LagMeter::frames() const { return std::accumulate(buckets_.begin(), buckets_.end(), uint64_t{0}); }
+
 Duration LagMeter::p99() const {
-  uint64_t spare = std::accumulate(buckets_.begin(), buckets_.end(), uint64_t{0}) / 100;
+  uint64_t spare = frames() / 100;
   for (size_t i = buckets_.size(); i > 0; --i) {
     if (buckets_[i - 1] > spare) return i == buckets_.size() ? max_ : std::min<Duration>(max_, kBucket * i);
     spare -= buckets_[i - 1];

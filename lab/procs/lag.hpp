@@ -19,6 +19,7 @@ class LagMeter {
   void tick(Duration late) { max_ = std::max(max_, late); }
   void add(const LagMeter& other);
 
+  uint64_t frames() const;
   Lag verdict(Duration cpu_wait) const;
 
  private:
