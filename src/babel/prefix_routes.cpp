@@ -165,6 +165,11 @@ void PrefixRoutes::drain() {
   select_all();
 }
 
+bool PrefixRoutes::reaches(const Prefix& prefix) const {
+  const auto index = table_.find(prefix);
+  return index && table_[*index].installed == Installed::route;
+}
+
 // Each prefix has a seqno of its own, so that a request for one phone does not flood all the others.
 void PrefixRoutes::originate(Index index, bool new_seqno) {
   Destination& destination = table_[index];

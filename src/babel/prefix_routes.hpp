@@ -19,6 +19,7 @@ class PrefixRoutes {
   void announce(const Prefix& prefix);
   void retract(const Prefix& prefix);
   void drain();
+  bool reaches(const Prefix& prefix) const;
 
   void poll();
   Time flush();

@@ -83,6 +83,8 @@ void Speaker::announce(const Prefix& prefix) { parts_->routes.announce(prefix); 
 
 void Speaker::retract(const Prefix& prefix) { parts_->routes.retract(prefix); }
 
+bool Speaker::reaches(const Prefix& prefix) const { return parts_->routes.reaches(prefix); }
+
 void Speaker::send(NeighbourId neighbour, Bytes message) {
   parts_->neighbours.send(neighbour, message_chunk(message));
 }

@@ -48,6 +48,8 @@ class Speaker {
 
   void announce(const Prefix& prefix);
   void retract(const Prefix& prefix);
+  // Whether a route to exactly this prefix is installed, through some neighbour.
+  bool reaches(const Prefix& prefix) const;
 
   void send(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message);

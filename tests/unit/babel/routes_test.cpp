@@ -103,6 +103,7 @@ TEST(Routes, ARetractedPrefixIsHeldUntilAcknowledgedThenForgotten) {
   Net net = pair();
   net[0].speaker.announce(phone(1));
   net.run(100ms);
+  EXPECT_TRUE(net[1].speaker.reaches(phone(1)));
   net.wire(0, 1).up = false;
   net[0].speaker.retract(phone(1));
   net.run(100ms);
@@ -112,6 +113,7 @@ TEST(Routes, ARetractedPrefixIsHeldUntilAcknowledgedThenForgotten) {
   EXPECT_EQ(net[0].downs, 0);
   EXPECT_TRUE(net.host(0).prefixes.empty());
   EXPECT_TRUE(net.host(1).prefixes.empty());
+  EXPECT_FALSE(net[1].speaker.reaches(phone(1)));
 }
 
 TEST(Routes, ReorderedUpdatesLeaveNothingStale) {
