@@ -22,8 +22,7 @@ struct Offers {
   bool shunned(Anchor anchor) const { return draining && of(anchor).metric != 0; }
 };
 
-// A perfect link costs 32 and one that loses 30% each way about 48, so that one poor hop beats two good
-// ones, 130 hops fit 16 bits, and each hop leaves room for a discount.
-constexpr uint16_t hop_cost(uint16_t babel_cost) { return std::min(16 + babel_cost / 16, 400); }
+// A perfect link costs 32 and the worst 250, so 260 hops fit 16 bits and each hop leaves room for discounts.
+constexpr uint16_t hop_cost(uint16_t babel_cost) { return std::clamp(babel_cost / 2, 1, 250); }
 
 }  // namespace tidemesh::mesh

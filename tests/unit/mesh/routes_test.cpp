@@ -1,0 +1,190 @@
+#include <gtest/gtest.h>
+
+#include "unit/mesh/node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+using End = MeshNetwork::Path::End;
+
+bool connects(MeshNetwork& net, Duration limit) {
+  for (const Time end = net.now() + limit; net.now() < end && !net.connected();) net.run(10ms);
+  return net.connected();
+}
+
+void settle(MeshNetwork& net) {
+  net.run(15s);
+  ASSERT_TRUE(net.connected());
+}
+
+TEST(Routes, TakeShortestPaths) {
+  MeshNetwork net(30);
+  net.grid(3);
+  settle(net);
+  const auto apart = [](int a, int b) -> size_t { return std::abs(a / 3 - b / 3) + std::abs(a % 3 - b % 3); };
+  EXPECT_TRUE(net.every_pair([&](size_t a, size_t b) { return net.follow(a, b).hops == apart(a, b); }));
+  EXPECT_EQ(net.peek(0).mesh.reachable(), 30);
+  EXPECT_EQ(net.peek(0).mesh.routes().size(), 30);
+}
+
+TEST(Routes, NameTheNearestFirst) {
+  MeshNetwork net(6);
+  net.line();
+  settle(net);
+  const mesh::Mesh& mesh = net.peek(0).mesh;
+  const auto nearest = mesh.nearest(3);
+  ASSERT_EQ(nearest.size(), 3);
+  for (size_t i = 0; i < 3; ++i) EXPECT_EQ(mesh.id_of(nearest[i]), net.context(i + 1).id);
+  EXPECT_EQ(mesh.nearest(100).size(), 5);
+}
+
+TEST(Routes, SpanOneHundredAndFortyPoorHops) {
+  MeshNetwork net(141);
+  net.line({.loss = 0.3});
+  settle(net);
+  EXPECT_EQ(net.follow(0, 140).hops, 140);
+}
+
+TEST(Routes, RepairWithNoSeqnoRequestOrRetraction) {
+  MeshNetwork net(40);
+  net.grid(2);
+  settle(net);
+  net.cut(20, 22);
+  EXPECT_TRUE(connects(net, 1s));
+  EXPECT_GT(net.counted("mesh.searches"), 0);
+  EXPECT_EQ(net.counted("mesh.retractions"), 0);
+  EXPECT_EQ(net.counted("mesh.seqno_requests"), 0);
+}
+
+TEST(Routes, FallBackOnSeqnosWhenTheDetourIsTooLong) {
+  MeshNetwork net(70);
+  net.ring();
+  settle(net);
+  net.cut(0, 1);
+  EXPECT_TRUE(connects(net, 3s));
+  EXPECT_GT(net.counted("mesh.seqno_requests"), 0);
+}
+
+TEST(Routes, ReturnToTheShortestPathAfterARepair) {
+  MeshNetwork net(12);
+  net.ring();
+  settle(net);
+  net.cut(0, 1);
+  net.run(5s);
+  EXPECT_EQ(net.follow(0, 1).hops, 11);
+  net.mend(0, 1);
+  net.run(5s);
+  EXPECT_EQ(net.follow(0, 1).hops, 1);
+  net.run(130s);
+  EXPECT_TRUE(net.every_pair([&](size_t a, size_t b) { return net.follow(a, b).hops <= 6; }));
+}
+
+TEST(Routes, RetractADeadRouterEverywhere) {
+  MeshNetwork net(60);
+  net.grid(3, {.loss = 0.1});
+  settle(net);
+  net.kill(4);
+  net.run(1500ms);
+  for (size_t i = 5; i < net.size(); ++i) EXPECT_EQ(net.peek(i).mesh.reachable(), 59) << i;
+  EXPECT_TRUE(net.connected());
+}
+
+TEST(Routes, MergeOverAnotherLinkWithoutMovingExistingRoutes) {
+  MeshNetwork net(36);
+  net.grid(3);
+  settle(net);
+  for (size_t i = 15; i < 18; ++i) net.cut(i, i + 3);
+  net.run(10s);
+  EXPECT_EQ(net.peek(0).mesh.reachable(), 18);
+  EXPECT_EQ(net.peek(35).mesh.reachable(), 18);
+  const uint64_t moved = net.counted("mesh.voluntary_changes");
+  net.link(0, 35);
+  EXPECT_TRUE(connects(net, 2s));
+  net.run(10s);
+  EXPECT_EQ(net.counted("mesh.voluntary_changes"), moved);
+}
+
+TEST(Routes, StayStillOnLossyLinks) {
+  MeshNetwork net(20);
+  net.grid(4, {.loss = 0.2});
+  net.run(60s);
+  const uint64_t before = net.sum([&](size_t i) { return net.peek(i).next_hop_changes; });
+  net.run(300s);
+  const uint64_t after = net.sum([&](size_t i) { return net.peek(i).next_hop_changes; });
+  EXPECT_LT(after - before, 20 * 19 / 10);
+}
+
+TEST(Routes, KeepAWorkingNextHopWhileTheBetterOneIsBehind) {
+  MeshNetwork net(5);
+  net.line();
+  settle(net);
+  net[0].behind = true;
+  net.link(0, 4);
+  net.run(10s);
+  EXPECT_EQ(net.follow(0, 4).hops, 4);
+  net[0].behind = false;
+  net.run(3s);
+  EXPECT_EQ(net.follow(0, 4).hops, 1);
+}
+
+TEST(Routes, LeaveALinkThatTurnsBad) {
+  MeshNetwork net(4);
+  net.ring();
+  settle(net);
+  net.wire(0, 1).loss = net.wire(1, 0).loss = 0.6;
+  EXPECT_TRUE(net.run_until([&] { return net.follow(0, 1).hops == 3; }, 30s));
+}
+
+TEST(Routes, GoRoundADrainingRouterWithNoGap) {
+  MeshNetwork net(21);
+  net.grid(3);
+  settle(net);
+  net[10].mesh.drain();
+  EXPECT_FALSE(net.run_until([&] { return !net.connected(); }, 1s));
+  net.kill(10);
+  EXPECT_TRUE(net.connected());
+}
+
+// Does one random thing to a grid that is three routers high.
+void upset(MeshNetwork& net, Random& random) {
+  const size_t a = random.below(net.size() - 3);
+  const size_t b = a % 3 != 2 && random.chance(0.4) ? a + 1 : a + 3;
+  const uint64_t what = random.below(10);
+  if (what < 4) return net.cut(a, b);
+  if (what < 7) return net.mend(a, b);
+  if (!net.running(a)) return net.start(a);
+  if (what == 7) return net.kill(a);
+  if (what == 8) return net.pause(a);
+  net.wire(a, b).loss = random.fraction() / 2;
+}
+
+class RandomFaults : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaults, NeverMakeALoopAndAlwaysHeal) {
+  MeshNetwork net(15, GetParam());
+  const Wire wire{.loss = 0.15, .jitter = 8ms};
+  net.grid(3, wire);
+  Random random(GetParam());
+  const auto loops = [&] {
+    return !net.every_pair([&](size_t a, size_t b) { return net.follow(a, b).end != End::loops; });
+  };
+  for (int fault = 0; fault < 60; ++fault) {
+    upset(net, random);
+    for (size_t i = 0; i < net.size(); ++i) {
+      if (net.running(i) && random.chance(0.3)) net[i].step();
+      if (net.running(i) && random.chance(0.2)) net.resume(i);
+    }
+    ASSERT_FALSE(net.run_until(loops, random.between(0ms, 600ms))) << "after fault " << fault;
+    ASSERT_EQ(net.breaches(), 0);
+  }
+  net.grid(3, wire);
+  for (size_t i = 0; i < net.size(); ++i) net.running(i) ? net.resume(i) : net.start(i);
+  ASSERT_FALSE(net.run_until(loops, 6s));
+  EXPECT_TRUE(net.connected());
+  EXPECT_TRUE(net.counts_agree());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace tidemesh::test

@@ -1,0 +1,249 @@
+#include <gtest/gtest.h>
+
+#include "unit/mesh/node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+using News = mesh::Mesh::Listener::News;
+
+// The share of 2 Mbit/s that crosses from router 0 to `to` while time runs.
+double share_during(MeshNetwork& net, size_t to, Duration time) {
+  const uint64_t before = net.wire(0, to).bytes;
+  net.run(time);
+  return (net.wire(0, to).bytes - before) / (250'000 * std::chrono::duration<double>(time).count());
+}
+
+uint32_t count_at(MeshNetwork& net, size_t router) { return net.peek(router).count_of(net.context(0).id); }
+
+TEST(Stream, DeliversEverythingInOrderDespiteLossAndReordering) {
+  MeshNetwork net(5);
+  net.line({.loss = 0.3, .jitter = 40ms});
+  net.run(5s);
+  for (int i = 0; i < 2000; ++i) {
+    net[i % 5].step(1 + i % 40);
+    net.run(5ms);
+  }
+  net.run(3s);
+  EXPECT_TRUE(net.counts_agree());
+  EXPECT_EQ(net.breaches(), 0);
+  EXPECT_GT(net.counted("mesh.repairs"), 100);
+}
+
+TEST(Stream, NumbersWrap) {
+  MeshNetwork net(2);
+  net.line({.loss = 0.2});
+  net.run(3s);
+  while (net.context(0).counters["mesh.batches"] < 66'000) {
+    net[0].step();
+    net.run(50ms);
+  }
+  net.run(2s);
+  EXPECT_TRUE(net.counts_agree());
+  EXPECT_EQ(net.breaches() + net.counted("mesh.sessions_broken"), 0);
+}
+
+TEST(Stream, RecoversALostLastBatch) {
+  MeshNetwork net(2);
+  net.line();
+  net.run(10s);
+  for (const uint32_t steps : {1, 100}) {
+    net.cut(0, 1);
+    net[0].step(steps);
+    net.run(1ms);
+    net.mend(0, 1);
+    EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 100ms));
+    net.run(1s);
+  }
+}
+
+TEST(Stream, BatchesLiveNewsButNotUrgentNews) {
+  MeshNetwork net(2);
+  net.line({.delay = 1ms, .jitter = 0ms});
+  net.run(10s);
+  for (const auto& [priority, arrives] : {std::pair{News::live, false}, {News::urgent, true}}) {
+    net[0].priority = priority;
+    net[0].step();
+    net.run(3ms);
+    EXPECT_TRUE(net.counts_agree());
+    net[0].step();
+    net.run(5ms);
+    EXPECT_EQ(net.counts_agree(), arrives);
+    net.run(1s);
+  }
+}
+
+TEST(Stream, KeepsToItsShareOfALossyLink) {
+  for (const auto& [priority, low, high] : {std::tuple{News::bulk, 0.42, 0.5}, {News::live, 0.65, 0.8}}) {
+    MeshNetwork net(2);
+    net.line({.loss = 0.3});
+    net.run(20s);
+    net[0].priority = priority;
+    net[0].step(1'000'000);
+    const double share = share_during(net, 1, 5s);
+    EXPECT_GT(share, low);
+    EXPECT_LT(share, high);
+    EXPECT_EQ(net.counted("mesh.sessions"), 2);
+  }
+}
+
+TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
+  MeshNetwork net(3);
+  net.link(0, 1);
+  net.link(0, 2, {.loss = 0.1, .kbps = 300});
+  net.run(10s);
+  net[0].priority = News::bulk;
+  net[0].step(60'000);
+  EXPECT_TRUE(net.run_until([&] { return count_at(net, 2) == 60'000; }, 25s));
+  EXPECT_EQ(net.counted("mesh.sessions"), 4);
+  net.wire(0, 2).kbps = 2000;
+  net.run(10s);
+  net[0].step(1'000'000);
+  EXPECT_GT(share_during(net, 1, 2s), 0.35);
+}
+
+TEST(Session, StartsAgainWhenItFallsOutOfTheRing) {
+  MeshNetwork net(3);
+  net.link(0, 1);
+  net.link(0, 2, {.kbps = 300});
+  net.run(10s);
+  net[0].step(300'000);
+  EXPECT_TRUE(net.run_until([&] { return count_at(net, 1) == 300'000; }, 12s));
+  net.run(20s);
+  EXPECT_GT(net.counted("mesh.sessions"), 4);
+  EXPECT_TRUE(net.counts_agree());
+  EXPECT_EQ(net.breaches(), 0);
+}
+
+// Router 0 is made to know many routers, so that its rows take several pages.
+void keep_strangers(MeshNetwork& net, uint64_t count) {
+  for (uint64_t i = 1; i <= count; ++i) {
+    net[0].kept.insert({i});
+    net[0].mesh.intern({i});
+  }
+  net.run(6s);
+}
+
+TEST(Session, MissesNoChangeToARowThatRacesWithBatches) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    MeshNetwork net(81, seed);
+    for (size_t i = 2; i < net.size(); ++i) net.link(i / 4 == 0 ? 0 : i / 4 + 1, i);
+    net.run(3s);
+    net.link(0, 1, {.loss = 0.3, .jitter = 60ms});
+    for (int i = 0; i < 1500; ++i) {
+      net[i % 81].step();
+      net.run(2ms);
+    }
+    net.run(3s);
+    EXPECT_EQ(net.peek(1).synced.size(), 1);
+    EXPECT_TRUE(net.counts_agree());
+    EXPECT_EQ(net.breaches(), 0);
+  }
+}
+
+TEST(Session, FetchesSlowlyFromANeighbourThatIsReachableAnyway) {
+  MeshNetwork net(3);
+  net.line();
+  keep_strangers(net, 1200);
+  net.run(10s);
+  net.link(0, 2);
+  EXPECT_LT(share_during(net, 2, 5s), 0.015);
+  EXPECT_EQ(net.follow(2, 0).hops, 1);
+  net.run(40s);
+  EXPECT_EQ(net.peek(2).synced.size(), 2);
+}
+
+TEST(Session, FetchesAtOnceFromANeighbourThatJoinsAFragment) {
+  MeshNetwork net(2);
+  keep_strangers(net, 1200);
+  net.run(10s);
+  net.link(0, 1);
+  EXPECT_TRUE(net.run_until([&] { return net.peek(1).synced.size() == 1; }, 2s));
+  EXPECT_EQ(net.peek(1).mesh.known().size(), 1202);
+}
+
+TEST(Session, FetchesAheadWhenTheOtherWayFails) {
+  MeshNetwork net(4);
+  net.link(0, 1);
+  net.link(1, 2);
+  keep_strangers(net, 1200);
+  net.link(0, 3);
+  net.run(15s);
+  net.link(0, 2);
+  net.run(2s);
+  net.kill(1);
+  net.run(1s);
+  EXPECT_TRUE(net.connected());
+}
+
+TEST(Anchors, AreForgottenAfterTenIdleMinutesAndTheirNumbersReused) {
+  MeshNetwork net(4);
+  net.line();
+  net.run(5s);
+  const RouterId dead = net.context(3).id;
+  const auto number = net.peek(0).mesh.find(dead);
+  net.kill(3);
+  net.run(9min);
+  EXPECT_EQ(net.peek(0).mesh.find(dead), number);
+  net.run(2min);
+  for (size_t i = 0; i < 3; ++i) EXPECT_EQ(net.peek(i).mesh.known().size(), 3);
+  net.start(3);
+  net[3].step();
+  net.run(3s);
+  EXPECT_EQ(net.peek(0).mesh.find(net.context(3).id), number);
+  EXPECT_TRUE(net.connected() && net.counts_agree());
+}
+
+TEST(Anchors, ComeBackAfterOnlySomeRoutersForgotThem) {
+  MeshNetwork net(5);
+  net.line();
+  net.run(5s);
+  net[2].kept.insert(net.context(4).id);
+  net.cut(3, 4);
+  net.run(12min);
+  EXPECT_FALSE(net.peek(0).mesh.find(net.context(4).id));
+  net.mend(3, 4);
+  net.run(3s);
+  EXPECT_TRUE(net.connected());
+  EXPECT_EQ(net.breaches(), 0);
+}
+
+TEST(Anchors, AreBounded) {
+  MeshNetwork net(1);
+  for (uint64_t i = 1; i < kMaxAnchors; ++i) ASSERT_EQ(net[0].mesh.intern({i}), i);
+  EXPECT_FALSE(net[0].mesh.intern({kMaxAnchors}));
+  EXPECT_EQ(net[0].mesh.intern({7}), 7);
+  EXPECT_EQ(net.host(0).problems.size(), 1);
+}
+
+TEST(Messages, ReachANeighbourOrAnyRouter) {
+  MeshNetwork net(6);
+  net.line();
+  net.run(5s);
+  const Buffer payload(mesh::kMaxPayload, 7);
+  mesh::Mesh& mesh = net[0].mesh;
+  const Anchor far = mesh.find(net.context(5).id).value_or(kSelf);
+  mesh.send_routed(far, payload);
+  mesh.send_direct(mesh.next_hop(far).value_or(0), payload);
+  net.run(100ms);
+  EXPECT_EQ(net.peek(5).routed, (std::vector{std::pair{net.context(0).id, payload}}));
+  EXPECT_EQ(net.peek(1).direct, std::vector<Buffer>{payload});
+  EXPECT_TRUE(net.peek(1).routed.empty());
+}
+
+TEST(Messages, ThatAreMalformedAreCountedAndChangeNothing) {
+  MeshNetwork net(2);
+  net.line();
+  net.run(5s);
+  const NeighbourId neighbour = *net.peek(0).synced.begin();
+  const std::vector<Buffer> bad{{}, {200}, {0, 1}, {2}, {3, 0, 1}, {4}, {5, 0, 0, 1}, {6, 0, 0, 0}, {8, 1, 2}};
+  for (const Buffer& message : bad) net[0].mesh.on_message(neighbour, message, false);
+  EXPECT_EQ(net.counted("mesh.malformed"), bad.size());
+  net[1].step();
+  net.run(100ms);
+  EXPECT_TRUE(net.connected() && net.counts_agree());
+  EXPECT_EQ(net.counted("mesh.sessions"), 2);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
