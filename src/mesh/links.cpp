@@ -23,21 +23,26 @@ constexpr std::chrono::duration<double> kRecovery = 2s;
 void Links::send(NeighbourId neighbour, Bytes message) {
   const auto budget = budgets_.find(neighbour);
   if (budget == budgets_.end()) return;
-  charge(budget->second, message.size(), 1 / std::max(speaker_.delivery(neighbour), 1 / kMaxTries));
+  charge(budget->second, message.size(), speaker_.delivery(neighbour));
   speaker_.send(neighbour, message);
 }
 
 void Links::multicast(Bytes message) {
   if (budgets_.empty()) return;
-  for (auto& [neighbour, budget] : budgets_) charge(budget, message.size(), 1);
+  for (auto& [neighbour, budget] : budgets_) charge(budget, message.size(), std::nullopt);
   speaker_.multicast(message);
 }
 
-void Links::charge(Budget& budget, size_t message, double tries) {
+void Links::charge(Budget& budget, size_t message, std::optional<double> unicast_delivery) {
+  const double tries = 1 / std::max(unicast_delivery.value_or(1), 1 / kMaxTries);
   const Time now = context_.now;
   const double seconds = (message + kFrameOverhead) * tries / (context_.settings.link_kbps * 125.0);
-  if (budget.live.available(now) > -kMaxDebt) budget.live.spend(now, seconds);
-  if (budget.bulk.available(now) > -kMaxDebt) budget.bulk.spend(now, seconds * slowdown(budget));
+  const auto spend = [&](TokenBucket& bucket, double amount) {
+    if (bucket.available(now) > -kMaxDebt) bucket.spend(now, amount);
+  };
+  spend(budget.live, seconds);
+  spend(budget.bulk, seconds * slowdown(budget));
+  if (unicast_delivery) spend(budget.unicast, seconds * slowdown(budget));
   if (message > babel::kMaxMessage / 2 && now >= budget.last_large + kBulkTurn) budget.last_large = now;
 }
 
@@ -57,7 +62,8 @@ void Links::on_congestion(NeighbourId neighbour) {
 }
 
 Time Links::repair_ready_at(NeighbourId neighbour) const {
-  return budgets_.at(neighbour).live.ready_at(context_.now, 0);
+  const Budget& budget = budgets_.at(neighbour);
+  return std::max(budget.live.ready_at(context_.now, 0), budget.unicast.ready_at(context_.now, 0));
 }
 
 Time Links::bulk_ready_at(const Budget& budget) const {

@@ -35,13 +35,14 @@ class Links {
   struct Budget {
     TokenBucket live{0.75, 0.04};
     TokenBucket bulk{0.46, 0.02};
-    Time last_large;  // when a message of bulk size last went
+    TokenBucket unicast{0.6, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
+    Time last_large;                 // when a message of bulk size last went
     Time congested;
     double slowdown = 1;  // as of `congested`
   };
 
   double slowdown(const Budget& budget) const;
-  void charge(Budget& budget, size_t message, double tries);
+  void charge(Budget& budget, size_t message, std::optional<double> unicast_delivery);
   Time bulk_ready_at(const Budget& budget) const;
 
   Context& context_;

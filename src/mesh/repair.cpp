@@ -17,6 +17,8 @@ constexpr Duration kRequestDelay = 80ms;
 constexpr Duration kRequestRetry = 250ms;
 constexpr uint8_t kMaxRequestDoublings = 5;
 
+constexpr uint32_t kMuchShorter = 64;
+
 // Pleas this close together are echoes of one search.
 constexpr Duration kEcho = 35ms;
 constexpr Duration kPleaLifetime = 500ms;
@@ -70,6 +72,16 @@ void Routes::continue_search(Anchor anchor) {
     if (search.round < kMaxRequestDoublings) ++search.round;
   }
   timers_.emplace(search.due, anchor, Task::search);
+}
+
+// The link to the next hop has got worse. A much shorter route need not wait for a new seqno to be feasible.
+void Routes::seek_shorter(Anchor anchor) {
+  const uint32_t present = offers_.at(routes_[anchor].via.value()).metric(anchor);
+  const auto shorter = best(anchor, [&](NeighbourId, const Offers& offers) {
+    return offers.metric(anchor) + kMuchShorter <= present;
+  });
+  if (shorter && !improvement(anchor))
+    publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, 0);
 }
 
 void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth) {

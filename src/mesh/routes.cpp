@@ -52,9 +52,10 @@ void Routes::on_cost_changed(NeighbourId neighbour) {
   Offers& offers = offers_.at(neighbour);
   const uint16_t cost = hop_cost(speaker_.cost(neighbour));
   if (std::abs(cost - offers.cost) < kCostStep) return;
-  offers.cost = cost;
+  const bool worse = std::exchange(offers.cost, cost) < cost;
   for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
     if (!offers.of(anchor).retraction()) select(anchor);
+    if (worse && routes_[anchor].via == neighbour) seek_shorter(anchor);
   }
 }
 

@@ -86,6 +86,7 @@ class Routes {
   void starve(Anchor anchor, bool retracted);
   void start_search(Anchor anchor, Duration delay);
   void continue_search(Anchor anchor);
+  void seek_shorter(Anchor anchor);
   std::optional<NeighbourId> detour(Anchor anchor) const;
   bool grant_pleas(Anchor anchor, Distance& distance);
   void pass_on_wish(Anchor anchor);

@@ -16,14 +16,17 @@ void print_spread(std::string_view name, std::vector<double> samples) {
   if (samples.empty()) return;
   std::ranges::sort(samples);
   const auto at = [&](double share) { return samples[share * (samples.size() - 1)]; };
-  fmt::print("{:<16} n {:<8} p50 {:<8.4g} p90 {:<8.4g} p99 {:<8.4g} max {:.4g}\n", name, samples.size(), at(0.5),
-             at(0.9), at(0.99), at(1));
+  fmt::print("{:<16} n {:<8} p50 {:<8.4g} p90 {:<8.4g} p99 {:<8.4g} max {:.4g}\n", name, samples.size(),
+             at(0.5), at(0.9), at(0.99), at(1));
 }
 
 class Bench {
  public:
   Bench(const lab::Scenario& scenario, double rate)
-      : scenario_(scenario), net_(scenario.routers.size(), scenario.seed), rate_(rate), random_(scenario.seed) {
+      : scenario_(scenario),
+        net_(scenario.routers.size(), scenario.seed),
+        rate_(rate),
+        random_(scenario.seed) {
     for (const lab::LinkSpec& link : scenario.links) {
       net_.link(link.ends[0], link.ends[1], {.delay = link.delay, .jitter = link.jitter, .up = link.up});
       for (const int end : {0, 1}) wire(link, end).loss = link.loss[end];
@@ -135,7 +138,8 @@ class Bench {
       if (!seasoned(from)) continue;
       const auto hops = hops_from(from);
       for (size_t to = 0; to < net_.size(); ++to) {
-        if (hops[to] != 0 && net_.reaches(from, to)) ratios.push_back(1.0 * net_.follow(from, to).hops / hops[to]);
+        if (hops[to] != 0 && net_.reaches(from, to))
+          ratios.push_back(1.0 * net_.follow(from, to).hops / hops[to]);
       }
     }
     return ratios;
@@ -191,13 +195,13 @@ int main(int argc, char** argv) try {
   using namespace tidemesh;
   const std::vector<std::string> args(argv + 1, argv + argc);
   if (args.size() < 4) throw std::invalid_argument("give WORKLOAD ROUTERS SECONDS ROAMS_PER_SECOND");
-  const lab::Scenario scenario =
-      lab::generate({.workload = args[0],
-                     .routers = std::stoul(args[1]),
-                     .phones = 100,
-                     .seconds = std::stod(args[2]),
-                     .seed = args.size() > 4 ? std::stoul(args[4]) : 1,
-                     .shape = args.size() > 5 && args[5] == "sparse" ? lab::Shape::sparse : lab::Shape::strip});
+  const lab::Scenario scenario = lab::generate(
+      {.workload = args[0],
+       .routers = std::stoul(args[1]),
+       .phones = 100,
+       .seconds = std::stod(args[2]),
+       .seed = args.size() > 4 ? std::stoul(args[4]) : 1,
+       .shape = args.size() > 5 && args[5] == "sparse" ? lab::Shape::sparse : lab::Shape::strip});
   test::Bench(scenario, std::stod(args[3])).run();
 } catch (const std::exception& error) {
   std::fprintf(stderr, "bench_mesh: %s\n", error.what());

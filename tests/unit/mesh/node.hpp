@@ -59,7 +59,9 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   }
   void on_rival_origin(const Prefix&) override {}
 
-  void on_session_opened(NeighbourId neighbour) override { breaches += !views_.try_emplace(neighbour).second; }
+  void on_session_opened(NeighbourId neighbour) override {
+    breaches += !views_.try_emplace(neighbour).second;
+  }
   void on_session_synced(NeighbourId neighbour) override { breaches += !synced.insert(neighbour).second; }
   void on_session_closed(NeighbourId neighbour) override {
     for (const auto& [anchor, count] : views_.at(neighbour)) breaches += mesh.next_hop(anchor) == neighbour;

@@ -236,7 +236,8 @@ TEST(Messages, ThatAreMalformedAreCountedAndChangeNothing) {
   net.line();
   net.run(5s);
   const NeighbourId neighbour = *net.peek(0).synced.begin();
-  const std::vector<Buffer> bad{{}, {200}, {0, 1}, {2}, {3, 0, 1}, {4}, {5, 0, 0, 1}, {6, 0, 0, 0}, {8, 1, 2}};
+  const std::vector<Buffer> bad{{},  {200},        {0, 1},       {2},      {3, 0, 1},
+                                {4}, {5, 0, 0, 1}, {6, 0, 0, 0}, {8, 1, 2}};
   for (const Buffer& message : bad) net[0].mesh.on_message(neighbour, message, false);
   EXPECT_EQ(net.counted("mesh.malformed"), bad.size());
   net[1].step();
