@@ -60,7 +60,7 @@ class Router::Parts final : babel::Speaker::Listener,
     flood.read_row(neighbour, anchor, in);
   }
   News news() const override { return flood.news(); }
-  void write_batch(Writer& out, size_t room, size_t /*bulk_room*/) override { flood.write_batch(out, room); }
+  void write_batch(Writer& out, size_t room) override { flood.write_batch(out, room); }
   void read_batch(NeighbourId neighbour, Reader& in) override { flood.read_batch(neighbour, in); }
   bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
     return routes.up_to_date(neighbour, anchor);

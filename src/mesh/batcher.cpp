@@ -29,11 +29,7 @@ Time Batcher::due() {
   if (routes_urgent()) at = std::min(at, urgent_at(urgent_routes_));
   const News news = listener_.news();
   if (news == News::urgent) at = std::min(at, urgent_at(urgent_news_));
-  if (news >= News::live) at = std::min(at, left_over_ >= News::live ? last_ : last_ + kBatchInterval);
-  if (news == News::bulk) {
-    const Time earliest = left_over_ == News::none ? last_ + kBatchInterval : last_;
-    at = std::min(at, std::max(earliest, links_.bulk_ready_at()));
-  }
+  if (news != News::none) at = std::min(at, left_over_ ? last_ : last_ + kBatchInterval);
   return at > context_.now ? at : links_.live_ready_at();
 }
 
@@ -48,15 +44,14 @@ void Batcher::send() {
   const size_t room = std::min(kRoom - entries.size(), kMaxPayload);
   bool stuck = false;
   if (news != News::none && held_.empty() && !publisher_.owes_definitions() && room >= kLeastUsefulRoom) {
-    const bool bulk = links_.bulk_ready_at() <= now;
-    listener_.write_batch(held_, room, bulk ? room : 0);
+    listener_.write_batch(held_, room);
     assert(held_.size() <= room);
-    stuck = held_.empty() && (bulk || news != News::bulk);
+    stuck = held_.empty();
   }
   const bool release = !publisher_.owes_definitions() && entries.size() + held_.size() <= kRoom;
 
   last_ = now;
-  left_over_ = stuck ? News::none : listener_.news();
+  left_over_ = !stuck && listener_.news() != News::none;
   if (!publisher_.has_routine()) routine_at_ = kNever;
   if (entries.size() == 0 && (held_.empty() || !release) && !drain_unsaid_) return;
 

@@ -37,7 +37,7 @@ class Batcher {
   Writer held_;  // the listener's news, until the anchors that it names are defined
   Time last_ = context_.now - kBatchInterval;
   Time routine_at_ = kNever;
-  News left_over_ = News::none;  // what the last batch had no room for
+  bool left_over_ = false;  // the last batch had no room for all the news
   TokenBucket urgent_routes_{50, 40};
   TokenBucket urgent_news_{50, 20};
   bool draining_ = false;

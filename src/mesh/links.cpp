@@ -40,10 +40,11 @@ void Links::charge(Budget& budget, size_t message, std::optional<double> unicast
   const auto spend = [&](TokenBucket& bucket, double amount) {
     if (bucket.available(now) > -kMaxDebt) bucket.spend(now, amount);
   };
-  spend(budget.live, seconds);
+  spend(budget.live, seconds * least_slowdown());
   spend(budget.bulk, seconds * slowdown(budget));
   if (unicast_delivery) spend(budget.unicast, seconds * slowdown(budget));
-  if (message > babel::kMaxMessage / 2 && now >= budget.last_large + kBulkTurn) budget.last_large = now;
+  if (unicast_delivery && message > babel::kMaxMessage / 2 && now >= budget.last_large + kBulkTurn)
+    budget.last_large = now;
 }
 
 // The share of the link in use grows back steadily, and is whole again within kRecovery for each halving.
@@ -51,6 +52,16 @@ double Links::slowdown(const Budget& budget) const {
   if (budget.slowdown == 1) return 1;
   const double rounds = (context_.now - budget.congested) / kRecovery;
   return std::max(1.0, budget.slowdown / (1 + rounds * rounds));
+}
+
+// Batches go to everyone, so they slow down only as far as the best link needs.
+double Links::least_slowdown() const {
+  double least = kMaxSlowdown;
+  for (const auto& [neighbour, budget] : budgets_) {
+    least = std::min(least, slowdown(budget));
+    if (least == 1) break;
+  }
+  return least;
 }
 
 void Links::on_congestion(NeighbourId neighbour) {
@@ -66,15 +77,13 @@ Time Links::repair_ready_at(NeighbourId neighbour) const {
   return std::max(budget.live.ready_at(context_.now, 0), budget.unicast.ready_at(context_.now, 0));
 }
 
-Time Links::bulk_ready_at(const Budget& budget) const {
+Time Links::bulk_ready_at(NeighbourId neighbour) const {
+  const auto found = budgets_.find(neighbour);
+  if (found == budgets_.end()) return kNever;
+  const Budget& budget = found->second;
   const Time turn = budget.last_large + std::chrono::ceil<Duration>(kBulkTurn * slowdown(budget));
   return std::max(budget.live.ready_at(context_.now, kRepairReserve),
                   std::min(budget.bulk.ready_at(context_.now, 0), turn));
-}
-
-Time Links::bulk_ready_at(NeighbourId neighbour) const {
-  const auto budget = budgets_.find(neighbour);
-  return budget == budgets_.end() ? kNever : bulk_ready_at(budget->second);
 }
 
 Time Links::live_ready_at() const {
@@ -82,12 +91,6 @@ Time Links::live_ready_at() const {
   for (const auto& [neighbour, budget] : budgets_) {
     ready = std::max(ready, budget.live.ready_at(context_.now, kRepairReserve));
   }
-  return ready;
-}
-
-Time Links::bulk_ready_at() const {
-  Time ready = context_.now;
-  for (const auto& [neighbour, budget] : budgets_) ready = std::max(ready, bulk_ready_at(budget));
   return ready;
 }
 

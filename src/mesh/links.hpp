@@ -26,9 +26,8 @@ class Links {
 
   Time repair_ready_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
-  // These two are for a multicast, which crosses every link.
+  // For a multicast, which crosses every link.
   Time live_ready_at() const;
-  Time bulk_ready_at() const;
 
  private:
   // Tokens are seconds of the link's time.
@@ -42,8 +41,8 @@ class Links {
   };
 
   double slowdown(const Budget& budget) const;
+  double least_slowdown() const;
   void charge(Budget& budget, size_t message, std::optional<double> unicast_delivery);
-  Time bulk_ready_at(const Budget& budget) const;
 
   Context& context_;
   babel::Speaker& speaker_;

@@ -195,7 +195,6 @@ Time Mesh::Parts::poll() {
     for (const Anchor anchor : missed) session.need(anchor);
     due = std::min(due, session.poll());
   }
-  // Pages go before bulk batches, which would otherwise take all the room.
   if (!fetches.empty()) due = std::min(due, serve_fetches());
   due = std::min(due, batcher.poll());
   return std::min(due, outbox.poll());

@@ -33,10 +33,10 @@ class Mesh {
     virtual void write_row(Anchor anchor, Writer& out) = 0;
     virtual void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) = 0;
 
-    enum class News : uint8_t { none, bulk, live, urgent };
+    enum class News : uint8_t { none, live, urgent };
     virtual News news() const = 0;
-    // Appends at most `room` bytes, and no bulk news once `bulk_room` are used.
-    virtual void write_batch(Writer& out, size_t room, size_t bulk_room) = 0;
+    // Appends at most `room` bytes. If news() then says that more is left, that goes as soon as it can.
+    virtual void write_batch(Writer& out, size_t room) = 0;
     virtual void read_batch(NeighbourId neighbour, Reader& in) = 0;
 
     // False if the neighbour lacks host routes to that anchor which this router has installed. A working

@@ -54,6 +54,7 @@ class Bench {
     size_t from;
     size_t to;
     std::optional<Time> broken;
+    std::vector<size_t> path;  // when it last worked
   };
 
   size_t any_router() { return random_.below(net_.size()); }
@@ -72,6 +73,7 @@ class Bench {
       for (const int end : {0, 1}) {
         Wire& changed = wire(scenario_.links[change.link], end);
         if (step.verb != lab::Verb::degrade) changed.up = step.verb == lab::Verb::mend;
+        upset_.push_back(scenario_.links[change.link].ends[end]);
         if (change.loss) changed.loss = (*change.loss)[end];
       }
     }
@@ -116,7 +118,16 @@ class Bench {
 
   // While there is truly no way, an outage does not count.
   void probe() {
+    std::vector<bool> changed(net_.size());
+    for (size_t i = 0; i < net_.size(); ++i) {
+      changed[i] = !net_.running(i) ||
+                   std::exchange(changes_[i], net_.peek(i).next_hop_changes) != net_.peek(i).next_hop_changes;
+    }
+    for (const size_t router : std::exchange(upset_, {})) changed[router] = true;
     for (Flow& flow : flows_) {
+      if (!flow.path.empty() && std::ranges::none_of(flow.path, [&](size_t i) { return changed[i]; }))
+        continue;
+      flow.path.clear();
       if (!seasoned(flow.from) || !seasoned(flow.to)) {
         flow.broken.reset();
       } else if (!net_.reaches(flow.from, flow.to)) {
@@ -125,9 +136,12 @@ class Bench {
           flow.to = flow.from;
           flow.broken.reset();
         }
-      } else if (flow.broken) {
-        outages_.push_back((net_.now() - *flow.broken) / 1.0ms);
+      } else {
+        if (flow.broken) outages_.push_back((net_.now() - *flow.broken) / 1.0ms);
         flow.broken.reset();
+        flow.path = {flow.from};
+        while (const auto hop = net_.next(flow.path.back(), net_.context(flow.to).id))
+          flow.path.push_back(*hop);
       }
     }
   }
@@ -181,6 +195,8 @@ class Bench {
   double owed_ = 0;
   Random random_;
   std::vector<Flow> flows_;
+  std::vector<size_t> upset_;
+  std::map<size_t, size_t> changes_;
   std::map<RouterId, std::vector<Time>> born_;
   std::vector<double> outages_;
   std::vector<double> spread_;

@@ -18,11 +18,11 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   static constexpr size_t kBytesPerStep = 5;
 
   MeshNode(Context& context, const Key& entropy)
-      : speaker(context, *this, entropy), mesh(context, speaker, *this) {}
+      : speaker(context, *this, entropy), mesh(context, speaker, *this), context_(context) {}
 
   Time poll() {
     speaker.poll();
-    const Time due = mesh.poll();
+    const Time due = std::min(mesh.poll(), pour());
     return std::min(due, speaker.flush());
   }
 
@@ -35,7 +35,8 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   babel::Speaker speaker;
   mesh::Mesh mesh;
   News priority = News::live;
-  bool behind = false;  // makes every neighbour look out of date
+  bool behind = false;   // makes every neighbour look out of date
+  bool pouring = false;  // sends every neighbour as much bulk as it may
   std::set<RouterId> kept;
   std::function<void(RouterId, uint32_t)> on_count;
 
@@ -76,12 +77,11 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   }
 
   News news() const override { return untold_.empty() ? News::none : priority; }
-  void write_batch(Writer& out, size_t room, size_t bulk_room) override {
+  void write_batch(Writer& out, size_t room) override {
     constexpr size_t kHead = 8;
-    const size_t limit = priority == News::bulk ? bulk_room : room;
-    while (!untold_.empty() && out.size() + kHead + kBytesPerStep <= limit) {
+    while (!untold_.empty() && out.size() + kHead + kBytesPerStep <= room) {
       Counter& counter = own_[untold_.front()];
-      const size_t fit = std::min<size_t>((limit - out.size() - kHead) / kBytesPerStep, 127);
+      const size_t fit = std::min<size_t>((room - out.size() - kHead) / kBytesPerStep, 127);
       const uint32_t steps = std::min<size_t>(counter.count - counter.told, fit);
       mesh.write_anchor(out, untold_.front());
       out.varint(counter.told).varint(steps).zeros(steps * kBytesPerStep);
@@ -123,6 +123,16 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
     for (auto& [neighbour, view] : views_) view.erase(anchor);
   }
 
+  Time pour() {
+    Time due = kNever;
+    if (!pouring) return due;
+    for (const NeighbourId neighbour : synced) {
+      while (mesh.bulk_ready_at(neighbour) <= context_.now)
+        mesh.send_direct(neighbour, Buffer(mesh::kMaxPayload));
+      due = std::min(due, mesh.bulk_ready_at(neighbour));
+    }
+    return due;
+  }
   static Buffer copy(Reader& in) {
     const Bytes bytes = in.rest();
     return {bytes.begin(), bytes.end()};
@@ -138,6 +148,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
     if (on_count) on_count(mesh.id_of(anchor), count);
   }
 
+  const Context& context_;
   boost::unordered_flat_map<Anchor, Counter> own_;
   std::map<NeighbourId, boost::unordered_flat_map<Anchor, uint32_t>> views_;
   std::deque<Anchor> untold_;

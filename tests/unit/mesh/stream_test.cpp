@@ -74,12 +74,12 @@ TEST(Stream, BatchesLiveNewsButNotUrgentNews) {
 }
 
 TEST(Stream, KeepsToItsShareOfALossyLink) {
-  for (const auto& [priority, low, high] : {std::tuple{News::bulk, 0.42, 0.5}, {News::live, 0.65, 0.8}}) {
+  for (const auto& [bulk, low, high] : {std::tuple{true, 0.42, 0.5}, {false, 0.65, 0.8}}) {
     MeshNetwork net(2);
     net.line({.loss = 0.3});
     net.run(20s);
-    net[0].priority = priority;
-    net[0].step(1'000'000);
+    net[0].pouring = bulk;
+    net[0].step(bulk ? 1 : 1'000'000);
     const double share = share_during(net, 1, 5s);
     EXPECT_GT(share, low);
     EXPECT_LT(share, high);
@@ -92,14 +92,17 @@ TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
   net.link(0, 1);
   net.link(0, 2, {.loss = 0.1, .kbps = 300});
   net.run(10s);
-  net[0].priority = News::bulk;
-  net[0].step(60'000);
-  EXPECT_TRUE(net.run_until([&] { return count_at(net, 2) == 60'000; }, 25s));
+  net[0].pouring = true;
+  for (int i = 0; i < 500; ++i) {
+    net[0].step();
+    net.run(20ms);
+  }
+  EXPECT_GT(share_during(net, 1, 1s), 0.4);
+  EXPECT_EQ(count_at(net, 2), 500);
   EXPECT_EQ(net.counted("mesh.sessions"), 4);
   net.wire(0, 2).kbps = 2000;
   net.run(10s);
-  net[0].step(1'000'000);
-  EXPECT_GT(share_during(net, 1, 2s), 0.35);
+  EXPECT_GT(share_during(net, 2, 2s), 0.3);  // not quite all: Babel still thinks the link lossy
 }
 
 TEST(Session, StartsAgainWhenItFallsOutOfTheRing) {
