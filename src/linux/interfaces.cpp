@@ -34,7 +34,8 @@ std::string ipv6_setting(const std::string& link, std::string_view name) {
 void allow_any_path(Undo& undo, const std::string& link) {
   undo.set_sysctl(ipv4_setting(link, "rp_filter"), "0");
   undo.set_sysctl(ipv4_setting(link, "send_redirects"), "0");
-  undo.set_sysctl(ipv4_setting(link, "forwarding"), "1");
+  // An interface with no role, or no guard yet, must not forward.
+  if (link != "all") undo.set_sysctl(ipv4_setting(link, "forwarding"), "1");
 }
 
 }  // namespace
@@ -143,7 +144,8 @@ void Interfaces::set_up_hub() {
   // The kernel checks a packet's size before the program picks its interface.
   uint32_t mtu = ETH_DATA_LEN;
   for (const Link& link : links_) {
-    if (std::ranges::count(roles_.mesh, link.name) != 0) mtu = std::clamp<uint32_t>(link.mtu, 1280, mtu);
+    if (link.name != roles_.access && std::ranges::count(roles_.mesh, link.name) == 0) continue;
+    mtu = std::clamp<uint32_t>(link.mtu, 1280, mtu);
   }
   if (hub.mtu != mtu) netlink.require(change_link(hub.index).number(IFLA_MTU, mtu), "cannot set the MTU");
   if (hub.index == hub_ && hub.enabled && !went_down_.contains(hub_)) return;
@@ -219,10 +221,17 @@ void Interfaces::set_up_access() {
   kernel_.undo.set_mac(*link, kGatewayMac);
   access_ = link->index;
   publish(kernel_.programs.tables().access, access_);
+  std::set<int> ports;
   // Frames from one port to another would pass no guard.
   for (const Link& port : links_) {
-    if (port.bridge == access_) kernel_.undo.isolate(port);
+    if (port.bridge != access_) continue;
+    kernel_.undo.isolate(port);
+    ports.insert(port.index);
+    if (ports_.contains(port.index)) continue;
+    kernel_.undo.note_programs(port);
+    kernel_.programs.attach_port(port.index);
   }
+  ports_ = ports;
   ensure_address(*link, Prefix::of(kernel_.pool.gateway(), 32), 32);
   // The kernel never speaks from this one, but joins its multicast group.
   if (kernel_.pool.ipv6 && link->up) ensure_address(*link, Prefix::of(kGatewayLinkLocal, 128), 64);

@@ -62,6 +62,7 @@ class Interfaces {
   std::vector<std::optional<MeshLink>> mesh_;
   int hub_ = 0;
   int access_ = 0;
+  std::set<int> ports_;  // of the access bridge, once guarded
   Time due_;
   std::string last_errors_;
 };

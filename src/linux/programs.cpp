@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <cstdio>
 #include <cstring>
 
 asm(".pushsection .rodata\n"
@@ -70,6 +71,9 @@ bpf::PrefixKey key_of(const Prefix& prefix) {
 }  // namespace
 
 Programs::Programs(const Pool& pool) {
+  libbpf_set_print([](libbpf_print_level level, const char* format, va_list values) {
+    return level == LIBBPF_WARN ? std::vfprintf(stderr, format, values) : 0;
+  });
   const std::unique_ptr<bpf_object, void (*)(bpf_object*)> object(
       bpf_object__open_mem(tidemesh_bpf_start, tidemesh_bpf_end - tidemesh_bpf_start, nullptr),
       bpf_object__close);
@@ -88,6 +92,7 @@ Programs::Programs(const Pool& pool) {
   own_addresses_ = keep(bpf_map__fd(map("own_addresses")));
   copy_access_ = program("copy_access");
   access_in_ = program("access_in");
+  port_in_ = program("port_in");
   mesh_in_ = program("mesh_in");
   mesh_out_ = program("mesh_out");
   hub_out_ = program("hub_out");
@@ -104,6 +109,8 @@ void Programs::attach_mesh(int link) const {
 }
 
 void Programs::attach_access(int link) const { attach(access_in_, link, BPF_TC_INGRESS); }
+
+void Programs::attach_port(int link) const { attach(port_in_, link, BPF_TC_INGRESS); }
 
 void Programs::attach_hub(int link) const { attach(hub_out_, link, BPF_TC_EGRESS); }
 

@@ -19,6 +19,7 @@ class Programs {
   // Each replaces what an earlier daemon attached, with no gap.
   void attach_mesh(int link) const;
   void attach_access(int link) const;
+  void attach_port(int link) const;  // of an access bridge
   void attach_hub(int link) const;
   static void detach(int link);
   const Fd& access_filter() const { return copy_access_; }
@@ -37,6 +38,7 @@ class Programs {
   Fd own_addresses_;
   Fd copy_access_;
   Fd access_in_;
+  Fd port_in_;
   Fd mesh_in_;
   Fd mesh_out_;
   Fd hub_out_;

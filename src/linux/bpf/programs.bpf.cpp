@@ -153,6 +153,18 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   return guard_management(frame, packet);
 }
 
+// A bridge gives frames for 01:80:c2:00:00:0x to the port's own stack, where access_in would not see them.
+// hostapd needs those that are not IP.
+extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
+  __u32 start = 0;
+  if (!load(frame, 0, start) || start != swapped(0x0180c200U)) return kPass;
+  Packet packet;
+  const bool arp = frame->protocol == swapped<__u16>(ETH_P_ARP);
+  const bool tagged =
+      frame->protocol == swapped<__u16>(ETH_P_8021Q) || frame->protocol == swapped<__u16>(ETH_P_8021AD);
+  return arp || tagged || packet.read(frame, ETH_HLEN) ? drop(not_for_phones) : kPass;
+}
+
 INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
   Sender& sender = tables.senders[sender_slot(frame->ifindex, packet.source)];
   const __u64 mac = mac_at(frame, ETH_ALEN);

@@ -2,6 +2,7 @@
 
 from .network import Link, Network
 from .node import Node, Process
+from .packets import Capture
 from .phone import Phone
 from .router import BUILD, GATEWAY, GATEWAY_MAC, KEY, POOL, SOURCE, Router
 from .transfer import Transfer
@@ -9,5 +10,5 @@ from .waiting import holds_for, wait_for
 
 __all__ = [
     "BUILD", "GATEWAY", "GATEWAY_MAC", "KEY", "POOL", "SOURCE",
-    "Link", "Network", "Node", "Phone", "Process", "Router", "Transfer", "holds_for", "wait_for",
+    "Capture", "Link", "Network", "Node", "Phone", "Process", "Router", "Transfer", "holds_for", "wait_for",
 ]

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from .node import Node
+from .packets import Capture, octets, udp_packet
 from .router import GATEWAY, GATEWAY_MAC, Router
 from .waiting import wait_for
 
@@ -17,10 +18,6 @@ ip address add "$ip/$mask" dev "$interface"
 ip route replace default via "$router" dev "$interface" onlink
 echo "bound $ip"
 """
-
-
-def _octets(mac: str) -> bytes:
-    return bytes.fromhex(mac.replace(":", ""))
 
 
 class Phone(Node):
@@ -48,10 +45,10 @@ class Phone(Node):
             self.ask_for_gateway()
 
     def ask_for_gateway(self) -> None:
-        request = struct.pack("!HHBBH6s4s6s4s", 1, 0x0800, 6, 4, 1, _octets(self.mac),
+        request = struct.pack("!HHBBH6s4s6s4s", 1, 0x0800, 6, 4, 1, octets(self.mac),
                               socket.inet_aton(self.address), bytes(6), socket.inet_aton(GATEWAY))
         with self.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as link:
-            link.sendto(request, ("wlan0", 0x0806, 0, 0, _octets(GATEWAY_MAC)))
+            link.sendto(request, ("wlan0", 0x0806, 0, 0, octets(GATEWAY_MAC)))
 
     def lease(self, renew: bool = False) -> str:
         """Gets an address with udhcpc, which then exits unless it is to renew the lease."""
@@ -64,3 +61,13 @@ class Phone(Node):
             client.wait()
         self.address = str(bound[0])
         return self.address
+
+    def address6(self) -> str:
+        """Waits for the kernel to make one from a router advertisement."""
+        found = wait_for(f"an IPv6 address for {self.name}", lambda: re.findall(
+            r"inet6 (\S+)/", self.run("ip -6 address show dev wlan0 scope global -tentative")))
+        return str(found[0])
+
+    def send_udp(self, source: str, destination: str, payload: bytes, port: int = 9, ttl: int = 64) -> None:
+        """One hand-made packet, through the gateway."""
+        Capture(self).send(GATEWAY_MAC, self.mac, *udp_packet(source, destination, payload, port, ttl))

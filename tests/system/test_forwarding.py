@@ -1,0 +1,158 @@
+"""What the kernel does with phones' packets, under each back end."""
+
+import signal
+from dataclasses import dataclass
+from typing import Any
+
+import pytest
+
+from rig import GATEWAY, Capture, Network, Phone, Router, holds_for, wait_for
+
+POOL6 = "2001:db8::/46"
+UNUSED = "100.67.255.200"
+SERVER = "198.51.100.2"
+
+
+@pytest.fixture(params=["anchored-bpf", "anchored-netlink", "plain-bpf", "plain-netlink"])
+def mode(request: pytest.FixtureRequest) -> dict[str, Any]:
+    routes, forwarding = request.param.split("-")
+    return {"routes": routes, "forwarding": forwarding, "ipv6": POOL6}
+
+
+@dataclass
+class Street:
+    routers: list[Router]
+    near: Phone
+    far: Phone
+
+    def wait_until_connected(self) -> None:
+        self.near.wait_to_ping(self.far.address)
+        self.near.wait_to_ping(self.far.address6())
+
+
+def populate(net: Network, routers: list[Router]) -> Street:
+    net.start(*routers)
+    street = Street(routers, net.phone("near", routers[0]), net.phone("far", routers[-1]))
+    for phone in [street.near, street.far]:
+        phone.lease()
+        phone.address6()
+    street.wait_until_connected()
+    return street
+
+
+def add_upstream(net: Network, router: Router) -> Capture:
+    """Returns the view of the server at the far end."""
+    server = net.node(f"isp-{router.name}")
+    net.wire(router, "wan0", server, "eth0")
+    server.run(f"ip address add {SERVER}/24 dev eth0")
+    server.run("ip route add default via 198.51.100.1")
+    router.run("ip address add 198.51.100.1/24 dev wan0")
+    router.run(f"ip route add default via {SERVER}")
+    return Capture(server, "eth0")
+
+
+def test_both_families_follow_a_phone_that_roams(net: Network, mode: dict[str, Any]) -> None:
+    street = populate(net, net.line(3, **mode))
+    assert street.near.pings(GATEWAY)
+    for router in street.routers:
+        street.far.roam(router)
+        street.wait_until_connected()
+
+
+def test_forwarding_outlasts_the_daemon(net: Network, mode: dict[str, Any]) -> None:
+    street = populate(net, net.line(3, **mode))
+    for number in [signal.SIGSTOP, signal.SIGKILL]:
+        for router in street.routers:
+            router.daemon.send(number)
+        holds_for("both families pass", lambda: street.near.pings(street.far.address)
+                  and street.near.pings(street.far.address6()), 2)
+
+
+def test_a_new_daemon_uses_nothing_that_the_last_one_left(net: Network, mode: dict[str, Any]) -> None:
+    first, second = net.line(2, **mode)
+    street = populate(net, [first, second])
+    for router in street.routers:
+        router.kill()
+    first.start()
+    first.wait_ready()
+    street.near.wait_to_ping(GATEWAY)
+    assert not street.near.pings(street.far.address)
+    assert not street.near.pings(street.far.address6())
+    assert street.far.address not in first.run("ip route show table all")
+    assert first.run("ip rule").count("lookup 116") == 1
+    assert first.run("tc filter show dev br-guest ingress").count("direct-action") == 1
+    second.start()
+    street.far.wait_to_ping(street.near.address)
+
+
+def test_a_packet_leaves_by_the_radio_it_came_in_on_with_no_chatter(net: Network, mode: dict[str, Any]) -> None:
+    west, middle, east = routers = [net.router(name, True, **mode) for name in ["west", "middle", "east"]]
+    net.radio(*routers)
+    net.air.run("ip -batch -", stdin="link set dev ch-west type bridge_slave isolated on\n"
+                                     "link set dev ch-east type bridge_slave isolated on\n")
+    for router in routers:
+        router.sysctl("net.ipv4.conf.all.rp_filter", 1)
+    radio = Capture(middle, "mesh0")
+    populate(net, routers)
+    types = {frame.icmp_type for frame in radio.frames() if frame.outgoing}
+    assert {8, 128} <= types, "the pings did not cross the middle router"
+    redirects_and_discovery = {5, 135, 136, 137}
+    assert not types & redirects_and_discovery
+
+
+def test_the_ttl_is_raised_once_and_traceroute_still_works(net: Network, mode: dict[str, Any]) -> None:
+    street = populate(net, net.line(3, **mode))
+    near, far = street.near, street.far
+    arrivals = Capture(far)
+    for source, destination in [(near.address, far.address), (near.address6(), far.address6())]:
+        for sent, expected in [(64, 252), (32, 252), (31, 28)]:
+            payload = f"{source} sent {sent}".encode()
+            near.send_udp(source, destination, payload, ttl=sent)
+            assert arrivals.wait_for(payload).ttl == expected
+        assert "exceeded" in near.attempt(f"ping -n -c1 -W5 -t2 {destination}").stdout
+
+
+def test_an_unused_address_is_dropped_in_silence(net: Network, mode: dict[str, Any]) -> None:
+    first, second = net.line(2, **mode)
+    upstream = add_upstream(net, first)
+    first.configure(uplink="wan0")
+    near = populate(net, [first, second]).near
+    near.wait_to_ping(SERVER)
+    answers = Capture(near)
+    near.send_udp(near.address, UNUSED, b"lost")
+    near.send_udp(near.address6(), "2001:db8:3:ffc8::9", b"lost")
+    assert near.pings(SERVER)
+    assert not upstream.received(b"lost")
+    assert not answers.received(b"lost"), "an ICMP error quoted the packet"
+    assert first.ctl("status")["counters"]["kernel_no_route"] >= 2
+
+
+def test_routes_return_with_their_interface(net: Network, mode: dict[str, Any]) -> None:
+    street = populate(net, net.line(3, **mode))
+    middle = street.routers[1]
+    middle.run("ip -batch -", stdin="link set dev to-r2 down\nlink set dev to-r2 up\n")
+    street.wait_until_connected()
+    middle.run("ip link delete tidemesh0")
+    street.wait_until_connected()
+
+
+def test_an_uplink_is_used_only_while_its_upstream_answers(net: Network, mode: dict[str, Any]) -> None:
+    west, middle, east = net.line(3, **mode)
+    views = {router: add_upstream(net, router) for router in [west, middle, east]}
+    west.configure(uplink="wan0")
+    east.configure(uplink="wan0")
+    near = populate(net, [west, middle, east]).near
+
+    def leaves_by(router: Router, payload: bytes) -> bool:
+        near.send_udp(near.address, "203.0.113.9", payload)
+        return bool(views[router].received(payload))
+
+    wait_for("the nearer uplink to be used", lambda: leaves_by(west, b"first"))
+    west.nft('table ip dead {\nchain in {\ntype filter hook input priority 0\niifname "wan0" drop\n}\n}\n')
+    wait_for("the other uplink to be used", lambda: leaves_by(east, b"second"))
+    assert west.ctl("status")["uplink"] is False
+    west.nft("delete table ip dead")
+    wait_for("the first uplink to return", lambda: leaves_by(west, b"third"))
+    west.run(f"ip route delete default via {SERVER}")
+    wait_for("the other uplink to be used again", lambda: leaves_by(east, b"fourth"))
+    assert not views[middle].received(bytes([203, 0, 113, 9])), "a router's own default route carried phones"

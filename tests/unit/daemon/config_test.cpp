@@ -1,0 +1,173 @@
+#include "daemon/config.hpp"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+namespace tidemesh::shell {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const std::string kKey(64, 'a');
+const std::string kSmallest = "pool = '100.64.0.0/14'\nkey_file = 'key'\nmesh = ['mesh0']\n";
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() {
+    std::filesystem::create_directories(folder_);
+    write("key", kKey + "\n");
+  }
+  ~ConfigTest() override { std::filesystem::remove_all(folder_); }
+
+  std::string write(const std::string& name, const std::string& text) const {
+    std::ofstream(folder_ + name) << text;
+    return folder_ + name;
+  }
+  Config read(const std::string& text) const { return read_config(write("c.toml", text)); }
+  // Without the folder.
+  std::string error_in(const std::string& text) const {
+    try {
+      read(text);
+    } catch (const ConfigError& error) {
+      return std::string(error.what()).substr(folder_.size());
+    }
+    return "accepted";
+  }
+
+  const std::string folder_ = testing::TempDir() + "tidemesh-config-" + std::to_string(getpid()) + "/";
+};
+
+TEST_F(ConfigTest, TheSmallestFileHasSafeDefaults) {
+  const Config config = read(kSmallest);
+  EXPECT_EQ(to_string(config.settings.pool.gateway()), "100.64.0.1");
+  ASSERT_EQ(config.settings.keys.size(), 1);
+  EXPECT_THAT(config.settings.keys[0], testing::Each(0xaa));
+  EXPECT_EQ(config.settings.routes, Settings().routes);
+  EXPECT_FALSE(config.log_movements);
+  EXPECT_FALSE(config.metrics_listen);
+  EXPECT_TRUE(config.open_ports.empty());
+}
+
+TEST_F(ConfigTest, ReadsEveryKey) {
+  const Config config = read(kSmallest + R"(
+      ipv6 = "2001:db8::/46"
+      access = "br-guest"
+      authentication = true
+      mac_algorithm = "HMAC-SHA256"
+      routes = "anchored"
+      forwarding = "netlink"
+      lease_s = 600
+      dns = ["100.64.0.1", "2001:db8:ff::53"]
+      portal = "https://portal.example/api"
+      open_ports = [443]
+      link_kbps = 5000
+      hostapd = ["/run/a"]
+      uplink = "wan0"
+      uplink_check = ["192.0.2.1"]
+      uplink_interval_ms = 1000
+      state_dir = "state"
+      control_socket = "/run/c"
+      metrics_listen = "[::1]:9641"
+      log_movements = true
+      drain_ms = 0)");
+  const Settings& settings = config.settings;
+  EXPECT_EQ(settings.pool.ipv6, parse_prefix("2001:db8::/46"));
+  EXPECT_EQ(settings.mac_algorithm, MacAlgorithm::hmac_sha256);
+  EXPECT_EQ(settings.routes, RouteMode::anchored);
+  EXPECT_EQ(settings.lease, 600s);
+  EXPECT_THAT(settings.dns, ElementsAre(settings.pool.gateway()));
+  EXPECT_THAT(settings.dns6, ElementsAre(parse_ipv6("2001:db8:ff::53")));
+  EXPECT_EQ(settings.portal, "https://portal.example/api");
+  EXPECT_EQ(settings.link_kbps, 5000);
+  EXPECT_EQ(config.interfaces.access, "br-guest");
+  EXPECT_EQ(config.interfaces.uplink, "wan0");
+  EXPECT_EQ(config.forwarding, BackEnd::netlink);
+  EXPECT_THAT(config.open_ports, ElementsAre(443, 53));
+  EXPECT_THAT(config.hostapd, testing::Optional(ElementsAre("/run/a")));
+  EXPECT_THAT(config.uplink_check.targets, ElementsAre(parse_prefix("192.0.2.1/32")));
+  EXPECT_EQ(config.uplink_check.interval, 1s);
+  EXPECT_EQ(config.state_dir, folder_ + "state");
+  EXPECT_EQ(config.control_socket, "/run/c");
+  EXPECT_EQ(config.metrics_listen,
+            (Endpoint{Prefix::of(Ipv6{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}}, 128), 9641}));
+  EXPECT_TRUE(config.log_movements);
+  EXPECT_EQ(config.drain, 0s);
+}
+
+TEST_F(ConfigTest, ABadLineIsNamedWithItsCause) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"acess = 'x'", R"(unknown key "acess")"},
+      {"access = br0", "parsing"},
+      {"mesh = ['again']", "redefine"},
+      {"access = 'mesh0'", "another use"},
+      {"access = '../all'", "not an interface name"},
+      {"access = ''", "empty"},
+      {"access = \"a\\nb\"", "control characters"},
+      {"ipv6 = '2001:db8::/48'", "/46 or wider"},
+      {"ipv6 = '10.0.0.0/8'", "not a prefix"},
+      {"ipv6 = 'fe80::/16'", "reserved"},
+      {"lease_s = 0", "from 4 to"},
+      {"lease_s = 60.5", "whole number"},
+      {"lease_s = '60'", "whole number"},
+      {"routes = 'fast'", R"("plain" or "anchored")"},
+      {"dns = '9.9.9.9'", "must be a list"},
+      {"dns = ['dns.example']", "not an IP address"},
+      {"open_ports = [1, 2, 3, 4, 5, 6, 7, 8, 9]", "the most is 8"},
+      {"portal = 'portal.example'", "URI"},
+      {"uplink_check = []", "must name"},
+      {"metrics_listen = '9641'", "an address and a port"},
+      {"metrics_listen = '::1:9641'", "an address and a port"},
+      {"metrics_listen = '127.0.0.1:70000'", "an address and a port"},
+      {"control_socket = '/" + std::string(96, 'x') + "'", "longer than"},
+      {"log_movements = 'no'", "true or false"}};
+  for (const auto& [line, cause] : cases) {
+    EXPECT_THAT(error_in(kSmallest + line), testing::AllOf(StartsWith("c.toml:4: "), HasSubstr(cause)))
+        << line;
+  }
+}
+
+TEST_F(ConfigTest, RefusesAPoolThatCannotWork) {
+  for (const std::string pool :
+       {"100.64.0.1/14", "100.64.0.0/31", "100.64.0.0", "0.0.0.0/0", "127.1.0.0/16"}) {
+    EXPECT_THAT(error_in("pool = '" + pool + "'"), StartsWith("c.toml:1: pool: ")) << pool;
+  }
+  EXPECT_THAT(error_in(""), HasSubstr("pool is missing"));
+}
+
+TEST_F(ConfigTest, AuthenticationIsOffOnlyWhenAsked) {
+  const std::string keyless = "pool = '10.0.0.0/24'\nmesh = ['mesh0']\n";
+  EXPECT_THAT(error_in(keyless), HasSubstr("key_file is missing"));
+  EXPECT_THAT(error_in(keyless + "key_file = 'absent'"), HasSubstr("No such file"));
+  EXPECT_THAT(error_in(kSmallest + "authentication = false"), HasSubstr("remove one"));
+  EXPECT_TRUE(read(keyless + "authentication = false").settings.keys.empty());
+  write("key", "# none yet\n");
+  EXPECT_THAT(error_in(kSmallest), HasSubstr("holds no key"));
+}
+
+TEST_F(ConfigTest, ABadKeyIsNamedButNotShown) {
+  for (const std::string& key : {kKey + "a", kKey.substr(1), "g" + kKey.substr(1), "-" + kKey.substr(1)}) {
+    write("key", kKey + "\n" + key);
+    EXPECT_EQ(error_in(kSmallest), "key:2: a key must be 64 hex digits");
+  }
+}
+
+TEST_F(ConfigTest, ReadsFilesAsWindowsSavesThem) {
+  write("key", "\xef\xbb\xbf" + std::string(64, 'A') + " # old\r\n\r\n  " + std::string(64, 'b'));
+  const Config config =
+      read("\xef\xbb\xbfpool = '10.0.0.0/24'\r\n\r\nkey_file = 'key'\r\nmesh = ['mesh0']\r\n");
+  EXPECT_THAT(config.settings.keys, ElementsAre(testing::Each(0xaa), testing::Each(0xbb)));
+  EXPECT_THAT(error_in("\xff\xfe!"), HasSubstr("UTF-16"));
+}
+
+TEST_F(ConfigTest, SaysWhichChangeNeedsARestart) {
+  const Config old = read(kSmallest);
+  EXPECT_EQ(needs_restart(old, read(kSmallest + "lease_s = 60\nhostapd = []")), std::nullopt);
+  EXPECT_EQ(needs_restart(old, read(kSmallest + "access = 'br0'")), "access");
+}
+
+}  // namespace
+}  // namespace tidemesh::shell
