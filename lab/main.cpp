@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "checks/checks.hpp"
+#include "explore/explore.hpp"
 #include "procs/procs.hpp"
 #include "report/report.hpp"
 #include "scenario/generate.hpp"
@@ -59,12 +60,17 @@ int dispatch(int argc, char** argv) {
   add_generate_options(*generate_command, workload);
   RunCommand run;
   declare(*app.add_subcommand("run", "Run a scenario, and check every promise"), run);
+  ExploreOptions exploration;
+  CLI::App* explore_command =
+      app.add_subcommand("explore", "Simulate random districts and faults, and shrink failures");
+  add_explore_options(*explore_command, exploration);
 
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
+  if (explore_command->parsed()) return explore(exploration, std::cout) ? 0 : kFailed;
   if (!generate_command->parsed()) return execute(run);
   write_scenario(std::cout, generate(workload));
   if (!std::cout.flush()) throw BadInput("cannot write the scenario to standard output");

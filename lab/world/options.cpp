@@ -33,12 +33,18 @@ void add_trace_options(CLI::App& command, RunOptions& options) {
 
 }  // namespace
 
-void add_run_options(CLI::App& command, RunOptions& options) {
-  const auto set_routes = [&options](const std::string& name) {
-    options.routes = name == "plain" ? RouteMode::plain : RouteMode::anchored;
+void add_routes_option(CLI::App& command, const std::function<void(RouteMode)>& set, std::string_view usual) {
+  const auto read = [set](const std::string& name) {
+    set(name == "plain" ? RouteMode::plain : RouteMode::anchored);
   };
-  command.add_option_function<std::string>("--routes", set_routes, "The routers' host routes (anchored)")
+  command
+      .add_option_function<std::string>("--routes", read, fmt::format("The routers' host routes ({})", usual))
       ->transform(CLI::IsMember({"anchored", "plain"}, CLI::ignore_case));
+}
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  add_routes_option(
+      command, [&options](RouteMode mode) { options.routes = mode; }, "anchored");
   command.add_option("--threads", options.threads, "Of the lab itself (by the district's size)")
       ->check(CLI::Range(1, 256));
   command

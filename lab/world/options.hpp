@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "world/world.hpp"
 
 namespace CLI {
@@ -10,6 +12,7 @@ namespace tidemesh::lab {
 
 // Declares the arguments of `tidemesh-lab run` that both engines take.
 void add_run_options(CLI::App& command, RunOptions& options);
+void add_routes_option(CLI::App& command, const std::function<void(RouteMode)>& set, std::string_view usual);
 
 // With its parents. Throws BadInput if it cannot be made, or cannot be written to.
 void make_folder(const std::string& path);

@@ -231,31 +231,44 @@ void Prober::send_upstream(Task& task) {
   Shard& shard = phone_.site().shard();
   Series& series = task.series;
   if (phone_.asleep() || (series.kind != Kind::flow && !shard.truth().running(here()))) return;
-  PhoneIndex peer = series.peer;
-  if (series.kind != Kind::flow && shard.truth().nearest_uplink(here()) == kNone) {
-    if (series.kind == Kind::background) return;
-    peer = any_peer();
-    if (peer == kNone) return;
-    if (task.sent == 0) series.end = End::phone;
-    if (task.sent == 0) series.ipv6 = false;
-  }
+  if (series.kind != Kind::flow && !aim_upstream(task)) return;
+  const PhoneIndex peer = series.peer;
   const Ipv4 to = peer == kNone ? kInternetIpv4 : shard.address_of(peer);
   if (to == Ipv4{}) return;
   const Datagram datagram = record(task, now(), here(), peer);
-  if (series.ipv6 && peer == kNone) return phone_.stack().send(kInternetIpv6, datagram, bytes_of(task));
+  if (series.ipv6) return phone_.stack().send(kInternetIpv6, datagram, bytes_of(task));
   phone_.stack().send(to, datagram, bytes_of(task));
 }
 
+// At the internet host, or with no uplink at another phone. Returns false if there is nothing to aim at.
+bool Prober::aim_upstream(Task& task) {
+  Series& series = task.series;
+  const bool uplink = phone_.site().shard().truth().nearest_uplink(here()) != kNone;
+  if (series.kind == Kind::background) return uplink;
+  if (series.peer == kNone ? uplink : good_peer(series.peer)) return true;
+  // A series has one end, so it starts afresh.
+  const PhoneIndex peer = uplink ? kNone : any_peer();
+  if (!uplink && peer == kNone) return false;
+  series = {series.phone, series.kind, uplink ? End::internet : End::phone, true, false, series.step, peer};
+  task.number = kNone;
+  task.sent = 0;
+  return true;
+}
+
 // One that has stood in this fragment for a while.
-PhoneIndex Prober::any_peer() {
+bool Prober::good_peer(PhoneIndex peer) const {
   Shard& shard = phone_.site().shard();
   const Duration t = shard.elapsed();
+  const Ipv4 address = shard.address_of(peer);
+  if (address == Ipv4{} || address == phone_.stack().address() || !plan_.present(peer, t)) return false;
+  const RouterIndex router = plan_.keeper(peer, t);
+  return router == plan_.keeper(peer, t - kPromise) && shard.truth().together(here(), router);
+}
+
+PhoneIndex Prober::any_peer() {
   for (int tries = 0; tries < 16; ++tries) {
     const PhoneIndex peer = phone_.random().below(plan_.scripts.size());
-    const Ipv4 address = shard.address_of(peer);
-    if (address == Ipv4{} || address == phone_.stack().address() || !plan_.present(peer, t)) continue;
-    const RouterIndex router = plan_.keeper(peer, t);
-    if (router == plan_.keeper(peer, t - kPromise) && shard.truth().together(here(), router)) return peer;
+    if (good_peer(peer)) return peer;
   }
   return kNone;
 }

@@ -55,6 +55,8 @@ class Prober {
   void send_upstream(Task& task);
   RouterIndex source_for(Task& task);
   RouterIndex uplink_for(RouterIndex router);
+  bool aim_upstream(Task& task);
+  bool good_peer(PhoneIndex peer) const;
   PhoneIndex any_peer();
   Datagram record(Task& task, Time when, RouterIndex from, PhoneIndex receiver);
   size_t bytes_of(const Task& task) const;

@@ -78,7 +78,7 @@ struct Series {
   bool upstream = false;
   bool ipv6 = false;
   uint32_t step = kNone;    // the roam, join or flow, if there is one
-  PhoneIndex peer = kNone;  // of a flow between phones
+  PhoneIndex peer = kNone;  // if the end is a phone
   std::vector<Probe> probes;
 };
 
