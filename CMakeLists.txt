@@ -51,6 +51,10 @@ if(TIDEMESH_LAB)
   add_subdirectory(lab)
 endif()
 
+if(TIDEMESH_DAEMON)
+  add_subdirectory(packaging)
+endif()
+
 if(TIDEMESH_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 find_package(Threads REQUIRED)
 
 file(GLOB LAB_SOURCES CONFIGURE_DEPENDS
-  scenario/*.cpp world/*.cpp checks/*.cpp report/*.cpp sim/*.cpp explore/*.cpp procs/*.cpp)
+  scenario/*.cpp world/*.cpp checks/*.cpp report/*.cpp html/*.cpp sim/*.cpp explore/*.cpp procs/*.cpp)
 add_library(tidemesh_lab STATIC ${LAB_SOURCES})
 target_include_directories(tidemesh_lab PUBLIC .)
 target_link_libraries(tidemesh_lab PUBLIC tidemesh_core nlohmann_json::nlohmann_json CLI11::CLI11 Threads::Threads)
@@ -19,6 +19,23 @@ add_dependencies(tidemesh_lab wall_clock)
 set(WALL_CLOCK_LIBRARY ${CMAKE_CURRENT_BINARY_DIR}/libwall_clock.so)
 set_source_files_properties(procs/wall_clock.cpp PROPERTIES
   OBJECT_DEPENDS ${WALL_CLOCK_LIBRARY} COMPILE_DEFINITIONS WALL_CLOCK_LIBRARY="${WALL_CLOCK_LIBRARY}")
+
+# The report's page is compiled in, so that the installed program needs no other file.
+function(read_assets variable)
+  foreach(name ${ARGN})
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS html/assets/${name})
+    file(READ html/assets/${name} text)
+    string(APPEND all "${text}")
+  endforeach()
+  set(${variable} "${all}" PARENT_SCOPE)
+endfunction()
+read_assets(STYLE page.css)
+read_assets(SCRIPT common.js map.js charts.js page.js)
+read_assets(PAGE page.html)
+set(RUN "@RUN@")
+string(CONFIGURE "${PAGE}" PAGE @ONLY)
+file(CONFIGURE OUTPUT generated/page.inc CONTENT "R\"page(@PAGE@)page\"\n" @ONLY)
+target_include_directories(tidemesh_lab PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(tidemesh-lab main.cpp)
 target_link_libraries(tidemesh-lab PRIVATE tidemesh_lab)

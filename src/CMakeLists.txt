@@ -4,13 +4,14 @@ find_package(CLI11 REQUIRED)
 pkg_check_modules(LINUX REQUIRED IMPORTED_TARGET libmnl libbpf libcap)
 find_path(TOML_INCLUDE toml++/toml.h REQUIRED)
 
-# The BPF programs, for the byte order of the machine that will run them.
+# The BPF programs, for the byte order of the machine that will run them. MIPS's kernel headers ask for it by
+# a name of their own.
 find_program(BPF_COMPILER NAMES clang++ REQUIRED)
 find_path(KERNEL_INCLUDE asm/types.h REQUIRED)
 if(CMAKE_CXX_BYTE_ORDER STREQUAL BIG_ENDIAN)
-  set(bpf_target bpfeb)
+  set(bpf_target bpfeb -D__MIPSEB__)
 else()
-  set(bpf_target bpfel)
+  set(bpf_target bpfel -D__MIPSEL__)
 endif()
 set(bpf_source ${CMAKE_CURRENT_SOURCE_DIR}/linux/bpf/programs.bpf.cpp)
 set(bpf_object ${CMAKE_CURRENT_BINARY_DIR}/programs.bpf.o)

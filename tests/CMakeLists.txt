@@ -37,3 +37,11 @@ endif()
 if(TIDEMESH_FUZZ)
   add_subdirectory(fuzz)
 endif()
+
+# The one test of the daemon itself that also runs cross-built.
+if(TIDEMESH_DAEMON)
+  configure_file(../packaging/tidemesh.toml example/tidemesh.toml COPYONLY)
+  string(REPEAT "0123456789abcdef" 4 key)
+  file(GENERATE OUTPUT example/key CONTENT "${key}\n" FILE_PERMISSIONS OWNER_READ OWNER_WRITE)
+  add_test(NAME example_configuration COMMAND tidemeshd --config example/tidemesh.toml --check)
+endif()

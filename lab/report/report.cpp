@@ -7,6 +7,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "html/page.hpp"
 #include "scenario/words.hpp"
 
 namespace tidemesh::lab {
@@ -170,6 +171,7 @@ void write_report(const std::string& folder, const Scenario& scenario, const Rec
     out << report_of(scenario, record, verdict).dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
   });
   write_file(folder + "/history.jsonl", [&](std::ostream& out) { write_history(out, scenario, record); });
+  write_file(folder + "/report.html", [&](std::ostream& out) { write_page(out, scenario, record, verdict); });
 }
 
 }  // namespace tidemesh::lab

@@ -52,19 +52,20 @@ def test_an_association_moves_the_route(net: Network) -> None:
     peer.wait_to_ping(phone.address)
 
 
-def test_a_deauthenticated_phone_is_no_longer_hosted_but_keeps_its_lease(net: Network) -> None:
-    router, neighbour = net.line(2)
-    net.start(router, neighbour)
-    point = AccessPoint(router)
-    phone = quiet_phone(net, "phone", point)
+def test_a_deauthenticated_phone_comes_back_elsewhere_with_its_address(net: Network) -> None:
+    old, new = net.line(2)
+    net.start(old, new)
+    old_point, new_point = AccessPoint(old), AccessPoint(new)
+    phone, peer = quiet_phone(net, "phone", old_point), quiet_phone(net, "peer", old_point)
     address = phone.address
-    assert router.ctl("status")["phones"] == 1
 
     phone.leave()
-    point.command("deauthenticate", phone)
-    wait_for("the router to let go", lambda: not router.ctl("status")["phones"])
-    phone.associate(neighbour)
+    old_point.command("deauthenticate", phone)
+    wait_for("hostapd to report it", lambda: old_point.has_dropped(phone))
+    roam_by_hostapd(phone, new_point)
     assert phone.lease() == address
+    peer.wait_to_ping(address)
+    assert old.ctl("status")["phones"] == 1
 
 
 def test_only_the_loser_of_a_conflict_is_deauthenticated(net: Network) -> None:

@@ -1,0 +1,140 @@
+"""report.html in headless Chromium, from runs in the simulator."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any, Iterator, Mapping
+
+import pytest
+from selenium.webdriver import Chrome, ChromeOptions, Keys
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.remote.webelement import WebElement
+from selenium.webdriver.support.select import Select
+
+from rig import BUILD
+
+Line = Mapping[str, object]
+
+# Four routers in a row, cut in the middle from 5 s to 15 s. The pool is so small that both halves grant the
+# same addresses meanwhile.
+SPLIT: list[Line] = [
+    {"scenario": "split", "seconds": 30, "pool": "100.64.0.0/28"},
+    *({"router": 10 + at, "x": 100 * at, "y": 40 * (at % 2), "uplink": at == 0} for at in range(4)),
+    *({"link": [10 + at, 11 + at]} for at in range(3)),
+    {"phone": 77, "at": 10},
+    {"t": 2, "do": "roam", "phone": 77, "to": 11},
+    {"t": 5, "do": "cut", "links": [[11, 12]]},
+    *({"t": 8, "do": "join", "phone": phone, "at": 10 + 3 * (phone % 2)} for phone in range(20)),
+    {"t": 15, "do": "mend", "links": [[11, 12]]},
+]
+
+COUNT_PIXELS = r"""
+const [canvas, name] = arguments;
+const wanted = colour(name).match(/\w\w/g).map((part) => parseInt(part, 16));
+const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+let count = 0;
+for (let at = 0; at < data.length; at += 4) count += wanted.every((v, i) => Math.abs(v - data[at + i]) < 4);
+return count;
+"""
+
+
+class Page:
+    def __init__(self, browser: Chrome, folder: Path) -> None:
+        self.browser = browser
+        self.folder = folder
+
+    def open(self, scenario: list[Line]) -> Any:
+        """Runs the scenario, opens its page, and returns report.json."""
+        path, out = self.folder / "scenario.jsonl", self.folder / "out"
+        path.write_text("".join(json.dumps(line) + "\n" for line in scenario))
+        done = subprocess.run([BUILD / "tidemesh-lab", "run", path, "--engine", "sim", "--out", out])
+        assert done.returncode in (0, 1)
+        # Away from the other outputs, to show that it needs none.
+        self.browser.get((out / "report.html").rename(self.folder / "report.html").as_uri())
+        return json.loads((out / "report.json").read_text())
+
+    def __getitem__(self, name: str) -> WebElement:
+        return self.browser.find_element(By.ID, name)
+
+    def slide_to(self, second: int) -> None:
+        self["time"].send_keys(Keys.HOME + Keys.RIGHT * second)
+
+    def pixels(self, canvas: str, colour: str) -> int:
+        """How many have one of the style sheet's colours."""
+        return int(self.browser.execute_script(COUNT_PIXELS, self[canvas], colour))
+
+
+@pytest.fixture
+def page(tmp_path: Path) -> Iterator[Page]:
+    options = ChromeOptions()
+    options.binary_location = shutil.which("chromium") or "chromium"
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    for flag in ["--headless", "--disable-gpu", "--window-size=1300,1200", "--disable-background-networking",
+                 "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage"]:
+        options.add_argument(flag)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    with Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options) as browser:
+        yield Page(browser, tmp_path)
+        # Script errors land here, and so does any request that the page's own policy refused.
+        assert browser.get_log("browser") == []
+
+
+def test_the_verdict_is_that_of_report_json(page: Page) -> None:
+    report = page.open(SPLIT)
+    assert page["verdict"].text == "Every promise held"
+    assert not page["trouble"].is_displayed()
+    for name, result in report["promises"].items():
+        checked = result["checked"]
+        assert (f"held, {checked:,} check" if checked else "never came up") in page[name].text
+
+
+def test_a_failed_run_says_why(page: Page) -> None:
+    # A link that takes 6 s to cross still joins its two routers, but no lease can cross it in 5 s.
+    page.open([{"scenario": "slow", "seconds": 15}, {"router": 0}, {"router": 1}, {"link": [0, 1]},
+               {"phone": 1, "at": 0}, {"t": 1, "do": "degrade", "links": [[0, 1]], "delay_ms": 6000},
+               {"t": 2, "do": "join", "phone": 2, "at": 1}])
+    assert page["verdict"].text == "Failed"
+    assert "broken" in page["lease_known"].text
+    assert "lease_known" in page["violations"].text
+
+
+def test_the_slider_shows_the_split_and_its_conflicts(page: Page) -> None:
+    page.open(SPLIT)
+    page.slide_to(1)
+    assert page["moment"].text == "1 phone · 1 fragment · 0 routers and 0 links down · 0 conflicts"
+    assert page.pixels("map", "router") > 0 and page.pixels("map", "down") == 0
+
+    page.slide_to(12)
+    assert page["moment"].text.startswith("21 phones · 2 fragments · 0 routers and 1 link down")
+    assert page.pixels("map", "down") > 0 and page.pixels("map", "conflict") > 0
+
+    page.slide_to(29)
+    assert page["moment"].text == "21 phones · 1 fragment · 0 routers and 0 links down · 0 conflicts"
+    assert page.pixels("map", "conflict") == 0
+
+
+def test_the_charts_show_data_and_faults(page: Page) -> None:
+    page.open(SPLIT)
+    for chart in ["gaps", "shares"]:
+        for colour in ["near", "bad", "good"]:
+            assert page.pixels(chart, colour) > 0, (chart, colour)
+
+
+def test_a_journey_leads_to_its_moment(page: Page) -> None:
+    page.open(SPLIT)
+    phones = Select(page["phone"])
+    next(option for option in phones.options if option.text.startswith("Phone 77")).click()
+    roam = next(row for row in page["journey"].find_elements(By.TAG_NAME, "li") if "router 11" in row.text)
+    roam.find_element(By.TAG_NAME, "button").click()
+    assert page["clock"].text == "2 s"
+
+
+def test_scenario_text_stays_text(page: Page) -> None:
+    name = "</script><!--<script><b id=bold>é & @RUN@ @SCRIPT@</b>"
+    page.open([{"scenario": name, "seconds": 1}, {"router": 0}])
+    assert page["name"].text == name
+    assert page.browser.find_elements(By.ID, "bold") == []
