@@ -35,7 +35,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       audit(context, table, flood, readiness, mesh),
       store(context, boot.disk),
       allocator(context, table, mesh),
-      quorum(context, table, readiness, mesh),
+      quorum(context, table, readiness, allocator, mesh),
       witness(context, table, audit, store, mesh),
       conflicts(context, table, readiness, quorum, mesh),
       granter(context, table, readiness, {allocator, quorum, store, witness, conflicts}, server,

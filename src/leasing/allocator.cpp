@@ -8,27 +8,27 @@ namespace {
 using table::Claim;
 
 constexpr size_t kMaxReserved = 4096;
-constexpr Duration kReservation = 5s;
 
 constexpr size_t kMaxTiedUpByPhone = 8;
 constexpr size_t kMaxRecordsOfPhone = 64;
 
 constexpr uint32_t kMaxArcSearch = 1024;
-constexpr uint32_t kRandomTries = 64;
-constexpr Duration kArcLife = 1s;
+constexpr size_t kFewestLenders = 16;
+constexpr size_t kTriesAtEachDistance = 4;
+constexpr Duration kRingLife = 1s;
 // Searching a whole pool is slow, so a failure is believed for this long.
 constexpr Duration kFullLife = 500ms;
 
 }  // namespace
 
 Allocator::Allocator(Context& context, const table::Table& table, const mesh::Mesh& mesh)
-    : context_(context), table_(table), mesh_(mesh), arc_stale_(context.now), full_until_(context.now) {}
+    : context_(context), table_(table), mesh_(mesh), ring_stale_(context.now), full_until_(context.now) {}
 
-void Allocator::set_aside(Mac phone, Ipv4 address) {
+void Allocator::set_aside(Mac phone, Ipv4 address, Duration how_long) {
   std::erase_if(reserved_, [&](const auto& entry) {
     return entry.second.until <= context_.now || (entry.second.phone == phone && phone != Mac{});
   });
-  if (reserved_.size() < kMaxReserved) reserved_[address] = {phone, context_.now + kReservation};
+  if (reserved_.size() < kMaxReserved) reserved_[address] = {phone, context_.now + how_long};
 }
 
 bool Allocator::set_aside_for_other(Mac phone, Ipv4 address) const {
@@ -89,16 +89,31 @@ std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) 
   return std::nullopt;
 }
 
-Allocator::Arc Allocator::own_arc() {
-  if (context_.now < arc_stale_) return arc_;
+const Allocator::Ring& Allocator::ring() {
+  if (context_.now < ring_stale_) return ring_;
+  ring_.clear();
+  for (const RouterId id : mesh_.known()) ring_.emplace_back(point(id), id);
+  std::ranges::sort(ring_);
+  ring_stale_ = context_.now + kRingLife;
+  return ring_;
+}
+
+Allocator::Arc Allocator::arc_of(Anchor anchor) {
   const uint32_t size = context_.settings.pool.size();
-  const auto point = [&](RouterId id) { return static_cast<uint32_t>(mix(id.value) % size); };
-  arc_ = {point(context_.id), size};
-  for (const RouterId id : mesh_.known()) {
-    if (id != context_.id) arc_.size = std::min(arc_.size, (point(id) - arc_.first) % size);
+  const RouterId id = mesh_.id_of(anchor);
+  const auto next = std::ranges::upper_bound(ring(), std::pair(point(id), id));
+  return {point(id), (next == ring_.end() ? ring_.front().first + size : next->first) - point(id)};
+}
+
+Anchor Allocator::steward(Ipv4 address) {
+  const std::pair at(context_.settings.pool.index(address), RouterId{UINT64_MAX});
+  const auto after = std::ranges::upper_bound(ring(), at);
+  for (size_t back = 1; back <= ring_.size(); ++back) {
+    const auto anchor =
+        mesh_.find(ring_[(after - ring_.begin() + ring_.size() - back) % ring_.size()].second);
+    if (anchor && (*anchor == kSelf || mesh_.next_hop(*anchor))) return *anchor;
   }
-  arc_stale_ = context_.now + kArcLife;
-  return arc_;
+  return kSelf;
 }
 
 std::optional<Ipv4> Allocator::free_address(Mac phone) {
@@ -112,9 +127,17 @@ std::optional<Ipv4> Allocator::free_address(Mac phone) {
     }
     return std::nullopt;
   };
+  auto found = search(arc_of(kSelf), kMaxArcSearch, &Allocator::unused);
+  // The lender must confirm, so a near one is quicker.
+  for (size_t circle = kFewestLenders; !found && circle < 2 * mesh_.reachable(); circle *= 2) {
+    const std::vector<Anchor> lenders = mesh_.nearest(circle);
+    for (size_t i = 0; !found && !lenders.empty() && i < kTriesAtEachDistance; ++i) {
+      found =
+          search(arc_of(lenders[context_.random.below(lenders.size())]), kMaxArcSearch, &Allocator::unused);
+    }
+  }
   const Arc whole{0, pool.size()};
-  auto found = search(own_arc(), kMaxArcSearch, &Allocator::unused);
-  for (uint32_t i = 0; !found && i < kRandomTries; ++i) found = search(whole, 1, &Allocator::unused);
+  if (!found) found = search(whole, kMaxArcSearch, &Allocator::unused);
   return found ? found : search(whole, whole.size, &Allocator::available);
 }
 
@@ -125,7 +148,9 @@ std::optional<Ipv4> Allocator::choose(Mac phone, std::optional<Ipv4> wish) {
       context_.count("refused_too_many_addresses");
       return std::nullopt;
     }
-    if (context_.now >= full_until_) {
+    if (wish && available(phone, *wish)) {
+      address = wish;
+    } else if (context_.now >= full_until_) {
       address = free_address(phone);
       if (!address) full_until_ = context_.now + kFullLife;
     }

@@ -9,17 +9,21 @@ namespace tidemesh::leasing {
 
 // Chooses addresses. Each router's id hashes to a point in the pool, and it draws from the arc that runs
 // from there to the next router's point. The two sides of a split remember the same routers, so they
-// draw from different arcs. When its arc is full, a router takes any free address.
+// draw from different arcs. When its arc is full, a router borrows from those of routers
+// nearby, and in the end takes any free address.
 class Allocator {
  public:
   Allocator(Context& context, const table::Table& table, const mesh::Mesh& mesh);
 
   // The phone's own address if it has one, or else a free one, which is then set aside for a few seconds.
   std::optional<Ipv4> choose(Mac phone, std::optional<Ipv4> wish);
-  void set_aside(Mac phone, Ipv4 address);
+  void set_aside(Mac phone, Ipv4 address, Duration how_long = 5s);
   bool set_aside_for_other(Mac phone, Ipv4 address) const;
   // Another router knows of a claim on it that has not got here yet.
   void avoid(Ipv4 address) { set_aside({}, address); }
+
+  // The router that has the last word on who gets the address, so that two cannot both borrow it.
+  Anchor steward(Ipv4 address);
 
   // False once one phone has tied up its share of the pool or the table.
   bool may_claim_another(Mac phone) const;
@@ -36,18 +40,22 @@ class Allocator {
     uint32_t size = 0;
   };
 
+  using Ring = std::vector<std::pair<uint32_t, RouterId>>;  // by point
+
   std::optional<Ipv4> own_address(Mac phone, std::optional<Ipv4> wish) const;
   bool available(Mac phone, Ipv4 address) const;
   bool unused(Mac phone, Ipv4 address) const;
-  Arc own_arc();
+  uint32_t point(RouterId id) const { return mix(id.value) % context_.settings.pool.size(); }
+  const Ring& ring();
+  Arc arc_of(Anchor anchor);
   std::optional<Ipv4> free_address(Mac phone);
 
   Context& context_;
   const table::Table& table_;
   const mesh::Mesh& mesh_;
   std::map<Ipv4, Reservation> reserved_;  // at most kMaxReserved
-  Arc arc_;
-  Time arc_stale_;
+  Ring ring_;
+  Time ring_stale_;
   Time full_until_;
 };
 

@@ -111,9 +111,12 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   if (standing.own && (standing.own->firm() || !unopposed)) return save(ticket, renewal(*standing.own));
   if (outcome != Quorum::Outcome::rival)
     return grant(unopposed ? Claim::State::firm : Claim::State::tentative);
+  context_.count("grants_opposed");
   helpers_.allocator.avoid(address);
   if (!exchange->request.address) return begin(ticket);
+  const bool in_use = exchange->request.in_use;
   exchanges_.erase(ticket.phone);
+  if (!in_use) server_.refuse(ticket.phone);
 }
 
 Seconds Granter::length(Claim::State state) const {

@@ -14,13 +14,15 @@ constexpr size_t kMaxRounds = 2048;
 
 constexpr Duration kFirstRetry = 60ms;
 constexpr Duration kLongestRetry = 250ms;
+constexpr Duration kStewardWait = 700ms;
+constexpr Duration kClaimArrives = 1500ms;
 constexpr Duration kDeadline = 4s;
 
 }  // namespace
 
 Quorum::Quorum(Context& context, const table::Table& table, const table::Readiness& readiness,
-               mesh::Mesh& mesh)
-    : context_(context), table_(table), readiness_(readiness), mesh_(mesh) {}
+               Allocator& allocator, mesh::Mesh& mesh)
+    : context_(context), table_(table), readiness_(readiness), allocator_(allocator), mesh_(mesh) {}
 
 void Quorum::gather(std::optional<Grant> grant, Done done) {
   if (!within_reach() || rounds_.size() == kMaxRounds) return done(Outcome::too_few);
@@ -29,8 +31,14 @@ void Quorum::gather(std::optional<Grant> grant, Done done) {
   round.grant = grant;
   round.done = std::move(done);
   round.deadline = context_.now + kDeadline;
+  const bool unclaimed = grant && !table_.standing(grant->phone, grant->address).own;
+  const Anchor steward = unclaimed ? allocator_.steward(grant->address) : kSelf;
+  if (steward != kSelf) {
+    round.candidates.emplace_back(mesh_.id_of(steward), Answer::none);
+    round.steward_awaited = context_.now + kStewardWait;
+  }
   for (const Anchor anchor : mesh_.nearest(kCandidates)) {
-    round.candidates.emplace_back(mesh_.id_of(anchor), Answer::none);
+    if (anchor != steward) round.candidates.emplace_back(mesh_.id_of(anchor), Answer::none);
   }
   ask(nonce, kFirstRetry);
 }
@@ -38,6 +46,7 @@ void Quorum::gather(std::optional<Grant> grant, Done done) {
 void Quorum::ask(uint32_t nonce, Duration interval) {
   Round& round = rounds_.at(nonce);
   if (context_.now >= round.deadline || !within_reach()) return finish(nonce, Outcome::too_few);
+  if (confirmed(round)) return finish(nonce, Outcome::confirmed);
   Writer out = message(Topic::confirm);
   out.u32(nonce);
   if (round.grant) out.u32(round.grant->address.value).put(round.grant->phone.bytes);
@@ -54,16 +63,32 @@ void Quorum::finish(uint32_t nonce, Outcome outcome) {
   done(outcome);
 }
 
+size_t Quorum::count(const Round& round, Answer answer) {
+  return std::ranges::count(round.candidates, answer, &std::pair<RouterId, Answer>::second);
+}
+
+bool Quorum::confirmed(const Round& round) const {
+  return count(round, Answer::yes) >= kOthers &&
+         (round.candidates.front().second != Answer::none || context_.now >= round.steward_awaited);
+}
+
+Quorum::Answer Quorum::answer_for(const Grant& grant) {
+  const table::Standing standing = table_.standing(grant.phone, grant.address);
+  if (standing.contested()) return Answer::rival;
+  if (standing.own) return Answer::yes;
+  if (allocator_.set_aside_for_other(grant.phone, grant.address)) return Answer::rival;
+  allocator_.set_aside(grant.phone, grant.address, kClaimArrives);
+  return Answer::yes;
+}
+
 void Quorum::on_confirm(RouterId from, Reader& in) {
   const uint32_t nonce = in.u32();
-  Answer answer = readiness_.ready() ? Answer::yes : Answer::not_ready;
-  if (!in.empty()) {
-    const Grant grant{{in.u32()}, {in.array<6>()}};
-    if (answer == Answer::yes && table_.standing(grant.phone, grant.address).contested())
-      answer = Answer::rival;
-  }
+  std::optional<Grant> grant;
+  if (!in.empty()) grant = {{in.u32()}, {in.array<6>()}};
   const auto asker = mesh_.find(from);
   if (!in.ok() || !asker) return;
+  Answer answer = Answer::not_ready;
+  if (readiness_.ready()) answer = grant ? answer_for(*grant) : Answer::yes;
   mesh_.send_routed(*asker, message(Topic::confirmed).u32(nonce).u8(static_cast<uint8_t>(answer)).bytes());
 }
 
@@ -77,11 +102,9 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
   if (candidate == candidates.end()) return;
   if (answer == Answer::rival) return finish(nonce, Outcome::rival);
   candidate->second = answer;
-  const auto count = [&](Answer wanted) -> size_t {
-    return std::ranges::count(candidates, wanted, &std::pair<RouterId, Answer>::second);
-  };
-  if (count(Answer::yes) >= kOthers) return finish(nonce, Outcome::confirmed);
-  if (count(Answer::yes) + count(Answer::none) < kOthers) finish(nonce, Outcome::too_few);
+  if (confirmed(round->second)) return finish(nonce, Outcome::confirmed);
+  if (count(round->second, Answer::yes) + count(round->second, Answer::none) < kOthers)
+    finish(nonce, Outcome::too_few);
 }
 
 }  // namespace tidemesh::leasing

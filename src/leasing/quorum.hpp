@@ -1,5 +1,6 @@
 #pragma once
 
+#include "leasing/allocator.hpp"
 #include "table/readiness.hpp"
 
 namespace tidemesh::leasing {
@@ -13,13 +14,14 @@ class Quorum {
   enum class Outcome : uint8_t { confirmed, too_few, rival };
   using Done = std::function<void(Outcome)>;
 
-  // What is to be granted. A router that has another phone's claim on the address does not confirm.
+  // What is to be granted. A router does not confirm if another phone has the address, or is about to.
   struct Grant {
     Ipv4 address;
     Mac phone;
   };
 
-  Quorum(Context& context, const table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh);
+  Quorum(Context& context, const table::Table& table, const table::Readiness& readiness, Allocator& allocator,
+         mesh::Mesh& mesh);
 
   bool within_reach() const { return mesh_.reachable() >= kRouters; }
   // Calls `done` once, perhaps before it returns.
@@ -36,17 +38,22 @@ class Quorum {
     Done done;
     // Fixed at the start, so that routers which join later cannot make up the number.
     std::vector<std::pair<RouterId, Answer>> candidates;
+    Time steward_awaited = Time::min();  // until then, the first candidate must answer
     size_t asked = 0;
     Time deadline;
     Timer retry;
   };
 
   void ask(uint32_t nonce, Duration interval);
+  Answer answer_for(const Grant& grant);
+  static size_t count(const Round& round, Answer answer);
+  bool confirmed(const Round& round) const;
   void finish(uint32_t nonce, Outcome outcome);
 
   Context& context_;
   const table::Table& table_;
   const table::Readiness& readiness_;
+  Allocator& allocator_;
   mesh::Mesh& mesh_;
   std::map<uint32_t, Round> rounds_;  // at most kMaxRounds
   uint32_t next_nonce_ = 0;

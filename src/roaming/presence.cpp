@@ -20,6 +20,7 @@ constexpr Duration kFirstAsk = 200ms;
 constexpr Duration kLongestAsk = 1s;
 constexpr Duration kAskBriefly = 700ms;
 constexpr Duration kAskWhileAsleep = 2min;
+constexpr Duration kLetGo = 2s;
 // A location that is older than this when it arrives has come across a split, and may be long out of date.
 constexpr Duration kRecent = 3s;
 constexpr uint8_t kMaxReclaims = 2;
@@ -98,13 +99,20 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   station.seen = std::max(station.seen, arrived);
   if (how == Sighting::arrival) station.reclaims = 0;
   station.ask.cancel();
+  station.let_go.cancel();
   helpers_.clones.on_sighting(phone, how);
   review(phone, station);
 }
 
+// The report may be minutes late, and the phone back by now.
+void Presence::on_disconnected(Mac phone) {
+  if (!address_hosted(phone)) return;
+  suspect(phone, kLetGo);
+  context_.after(stations_.at(phone).let_go, kLetGo, [=, this] { stop_hosting(phone, stations_.at(phone)); });
+}
+
 void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
-  // A disconnection may be reported minutes late, and a route to an absent phone harms nobody.
-  if (event == StationEvent::disconnected) return;
+  if (event == StationEvent::disconnected) return on_disconnected(phone);
   if (event == StationEvent::connected) return on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
   if (address_hosted(phone)) return;
   // Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
@@ -233,7 +241,8 @@ void Presence::review(Mac phone, Station& station) {
 
 void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
   const Ipv4 address = *station.address;
-  if (standing.barred() && context_.now >= station.quiet_until) {
+  if (standing.barred() && (address != station.ousted_from || context_.now >= station.quiet_until)) {
+    station.ousted_from = address;
     station.quiet_until = context_.now + kDeauthenticationGap;
     context_.count("deauthentications");
     context_.host.deauthenticate(phone);
@@ -250,7 +259,7 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   if (!in_use || station.adopt.due() == kNever) {
     use(phone, station, std::nullopt);
     if (leased_address(phone)) review_after(phone, station, 0s);
-  } else if (standing.contested()) {
+  } else if (standing.contested() || (!station.hosted && hosted_.contains(address))) {
     stop_hosting(phone, station);
   } else {
     host(phone, station);
@@ -281,6 +290,8 @@ void Presence::announce(Mac phone, Station& station) {
   if (const auto other = hosted_.find(address); other != hosted_.end() && other->second != phone) {
     const Mac ousted = other->second;
     stop_hosting(ousted, stations_.at(ousted));
+    // Or its last frame would win the address straight back.
+    stations_.at(ousted).seen = Time::min();
   }
   const Location before = table_.location(address);
   const bool arriving = !std::exchange(station.hosted, true);

@@ -48,17 +48,20 @@ class Presence {
     Time seen = Time::min();  // the last sighting since it was displaced
     Time displaced = Time::min();
     Time ask_until = Time::min();
-    Time quiet_until = Time::min();  // no deauthentication before then
+    Ipv4 ousted_from;
+    Time quiet_until = Time::min();  // no second deauthentication for that address before then
     Time adopt_after = Time::min();
     Timer review;
     Timer ask;
     Timer adopt;
+    Timer let_go;
   };
 
   Station& station(Mac phone);
   bool fresh(const Station& station) const;
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
+  void on_disconnected(Mac phone);
   void review_after(Mac phone, Station& station, Duration delay);
   void review(Mac phone, Station& station);
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);

@@ -37,20 +37,8 @@ void Audit::expect(const Claim& record, Duration wait) {
 }
 
 std::vector<Claim> Audit::records_in(Slice slice) const {
-  const Pool& pool = context_.settings.pool;
-  std::vector<Claim> records;
-  const auto add = [&](const Claim& record) {
-    if (record.until - kRest > context_.now && pool.index(record.address) % slice.count == slice.number) {
-      records.push_back(record);
-    }
-  };
-  if (table_.claims().size() < 4 * (pool.size() / slice.count)) {
-    table_.claims().for_each(add);
-  } else {
-    for (uint32_t index = slice.number; index < pool.size(); index += slice.count) {
-      std::ranges::for_each(table_.claims().at(pool.at(index)), add);
-    }
-  }
+  std::vector<Claim> records = table_.claims().slice(slice.number, slice.count);
+  std::erase_if(records, [&](const Claim& record) { return record.until - kRest <= context_.now; });
   return records;
 }
 
@@ -70,7 +58,7 @@ void Audit::on_digest(NeighbourId neighbour, Reader& in) {
   const Slice slice{in.varint(), in.varint()};
   Digest difference{};
   for (uint32_t& part : difference) part = in.u32();
-  if (slice.number >= slice.count || slice.count > Claims::kMaxRecords) in.fail();
+  if (slice.number >= slice.count || !std::has_single_bit(slice.count)) in.fail();
   // While the two are far apart, the logs are what mends it.
   if (!in.ok() || table_.claims().size() > size_t{4} * kSliceRecords * slice.count) return;
 

@@ -20,7 +20,6 @@ class Audit {
   static constexpr size_t kParts = 16;
   using Digest = std::array<uint32_t, kParts>;
 
-  // Every address whose index is `number` modulo `count`.
   struct Slice {
     uint32_t number = 0;
     uint32_t count = 1;

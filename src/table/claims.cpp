@@ -33,6 +33,17 @@ const Claim* Claims::find(Ipv4 address, LogId log, Mark seq) const {
   return nullptr;
 }
 
+std::vector<Claim> Claims::slice(uint32_t number, uint32_t count) const {
+  std::vector<Claim> found;
+  const auto& heads = heads_[kByAddress];
+  for (size_t head = number % heads.size(); head < heads.size(); head += count) {
+    for (uint32_t i = heads[head]; i != kEnd; i = entries_[i].next[kByAddress]) {
+      if (mix(entries_[i].claim.address.value) % count == number) found.push_back(entries_[i].claim);
+    }
+  }
+  return found;
+}
+
 bool Claims::covers(const Claim& record) const {
   return std::ranges::any_of(at(record.address), [&](const Claim& held) {
     if (!held.same_claim(record)) return false;
