@@ -37,3 +37,11 @@ phone, and solicits the link-local address from then on.
 A dual-stack phone solicits and starts DHCP together. If the solicitation were served first, an INIT-REBOOT for an
 older address would make a second lease. So a solicitation waits 1 s, and then for any open DHCP exchange. An IPv6-only
 phone pays that second once, when it first joins.
+
+That was not enough. A system test showed that a phone with two addresses makes its router switch between them, and
+there were two ways left to get there:
+
+- A phone crosses a split and solicits. Its own address is adopted only after 2.5 s, so the solicitation won a new lease
+  first. A solicitation now waits while the router is hosting the phone at any address.
+- DHCP starts more than 1 s late, and asks for an old address. If the phone got its lease here by soliciting, that
+  request now gets a NAK, and the DISCOVER that follows is offered the lease that it has.

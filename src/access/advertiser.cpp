@@ -36,8 +36,21 @@ void Advertiser::on_frame(const Frame& frame) {
   if (held && needs_renewal(*held)) request(*phone, {.phone = mac, .address = held->address, .in_use = true});
 }
 
-void Advertiser::refresh(Mac mac) {
+void Advertiser::on_granted(Mac mac) {
   if (Phone* phone = track(mac, kMaxPhones)) schedule(mac, *phone, 0s);
+}
+
+void Advertiser::on_hosting(Mac mac, bool hosting) {
+  Phone* phone = track(mac, kMaxPhones);
+  if (!phone) return;
+  phone->hosting = hosting;
+  schedule(mac, *phone, 0s);
+}
+
+std::optional<Ipv4> Advertiser::solicited_lease(Mac mac) const {
+  const auto found = phones_.find(mac);
+  const auto held = found != phones_.end() && found->second.solicited ? authority_.hosted(mac) : std::nullopt;
+  return held ? std::optional(held->address) : std::nullopt;
 }
 
 void Advertiser::probe(Mac mac) {
@@ -89,6 +102,8 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
 }
 
 void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
+  // The address that it came with is about to be its lease. Asking for one now would make two.
+  if (phone.hosting) return schedule(mac, phone, 1s);
   const Time now = context_.now;
   // If the phone still holds the address, it has only roamed away.
   const auto last = std::exchange(phone.advertised, std::nullopt);
@@ -131,7 +146,9 @@ bool Advertiser::needs_renewal(const Held& held) const {
 void Advertiser::request(Phone& phone, const LeaseRequest& request) {
   if (context_.now < phone.quiet_until || dhcp_.busy(request.phone)) return;
   phone.quiet_until = context_.now + kRetry;
-  if (guard_.admit_claim(request.phone, request.address)) authority_.request(request);
+  if (!guard_.admit_claim(request.phone, request.address)) return;
+  if (!request.address) phone.solicited = true;
+  authority_.request(request);
 }
 
 }  // namespace tidemesh::access

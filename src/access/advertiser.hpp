@@ -19,8 +19,10 @@ class Advertiser {
 
   // Takes every fresh IPv6 frame.
   void on_frame(const Frame& frame);
-  // The phone's lease or hosting has changed.
-  void refresh(Mac phone);
+  void on_granted(Mac phone);
+  void on_hosting(Mac phone, bool hosting);
+  // The phone's lease, if it was got here by a solicitation.
+  std::optional<Ipv4> solicited_lease(Mac phone) const;
   // Asks the phone whether it is here.
   void probe(Mac phone);
 
@@ -35,6 +37,8 @@ class Advertiser {
     Time wanted_from = kNever;  // it has no lease, and has shown that it wants one
     Time wanted_until = Time::min();
     Time quiet_until = Time::min();  // no request before this
+    bool hosting = false;    // true a little before it has a lease, if it arrives with an unknown address
+    bool solicited = false;  // a lease was requested for it
     Timer timer;
   };
 

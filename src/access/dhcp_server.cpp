@@ -10,7 +10,7 @@ constexpr Duration kExchangeLifetime = 10s;
 DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)
     : context_(context), authority_(authority), guard_(guard), next_sweep_(context.now) {}
 
-void DhcpServer::on_message(const DhcpMessage& message) {
+void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> solicited) {
   const Mac phone = message.chaddr;
   const auto named = if_leasable(message.ciaddr ? message.ciaddr : message.requested);
   if (!busy(phone) && !guard_.admit_exchange(phone, named)) return;
@@ -23,7 +23,7 @@ void DhcpServer::on_message(const DhcpMessage& message) {
     case DhcpType::discover:
       return on_discover(message);
     case DhcpType::request:
-      return on_request(message);
+      return on_request(message, solicited);
     case DhcpType::decline:
       return on_ending(message, if_leasable(message.requested));
     case DhcpType::release:
@@ -49,15 +49,17 @@ void DhcpServer::on_discover(const DhcpMessage& message) {
   }
 }
 
-void DhcpServer::on_request(const DhcpMessage& message) {
+void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> solicited) {
   // SELECTING and INIT-REBOOT name the address in an option, RENEWING and REBINDING in ciaddr.
   const auto address = message.requested ? message.requested : message.ciaddr;
   if (!address) return context_.count("access_bad_dhcp");
   const LeaseRequest request{
       .phone = message.chaddr, .address = address, .in_use = address == message.ciaddr};
-  if (!if_leasable(address)) {
+  // After a NAK it is offered the lease that it has.
+  const bool second_lease = solicited && !request.in_use && authority_.holder(*address) != request.phone;
+  if (!if_leasable(address) || second_lease) {
     exchanges_.erase(request.phone);
-    context_.count("dhcp_wrong_network");
+    context_.count(second_lease ? "dhcp_second_leases" : "dhcp_wrong_network");
     return send(message, {.type = DhcpType::nak}, "dhcp_naks");
   }
   if (guard_.admit_claim(request.phone, address) && remember(message, request)) authority_.request(request);

@@ -15,7 +15,8 @@ class DhcpServer {
 
   DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
 
-  void on_message(const DhcpMessage& message);
+  // `solicited`: the lease that the phone has already got through IPv6, without knowing its IPv4 address.
+  void on_message(const DhcpMessage& message, std::optional<Ipv4> solicited);
   void grant(Mac phone, Ipv4 address, Seconds lease);
   void refuse(Mac phone);
 
@@ -31,7 +32,7 @@ class DhcpServer {
   };
 
   void on_discover(const DhcpMessage& message);
-  void on_request(const DhcpMessage& message);
+  void on_request(const DhcpMessage& message, std::optional<Ipv4> solicited);
   void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
   bool remember(const DhcpMessage& message, const std::optional<LeaseRequest>& request);
   const Exchange* find(Mac phone) const;

@@ -35,7 +35,9 @@ class Server::Parts {
     authority_.on_sighting(frame.phone, frame.address, frame.how, arrived);
     if (context_.now - arrived > kMaxFrameAge) return context_.count("access_stale");
 
-    if (const auto* dhcp = std::get_if<DhcpMessage>(&frame.message)) dhcp_.on_message(*dhcp);
+    if (const auto* dhcp = std::get_if<DhcpMessage>(&frame.message)) {
+      dhcp_.on_message(*dhcp, advertiser_ ? advertiser_->solicited_lease(frame.phone) : std::nullopt);
+    }
     if (const auto* arp = std::get_if<ArpMessage>(&frame.message)) on_arp(frame, *arp);
     if (frame.source6 && advertiser_) on_ipv6(frame);
   }
@@ -45,11 +47,16 @@ class Server::Parts {
     if (advertiser_) advertiser_->probe(phone);
   }
 
-  void refresh(Mac phone) {
-    if (advertiser_) advertiser_->refresh(phone);
+  void grant(Mac phone, Ipv4 address, Seconds lease) {
+    dhcp_.grant(phone, address, lease);
+    if (advertiser_) advertiser_->on_granted(phone);
   }
 
-  DhcpServer& dhcp() { return dhcp_; }
+  void refuse(Mac phone) { dhcp_.refuse(phone); }
+
+  void on_hosting(Mac phone, bool hosting) {
+    if (advertiser_) advertiser_->on_hosting(phone, hosting);
+  }
 
  private:
   const Pool& pool() const { return context_.settings.pool; }
@@ -84,14 +91,10 @@ Server::~Server() = default;
 
 void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, frame); }
 
-void Server::grant(Mac phone, Ipv4 address, Seconds lease) {
-  parts_->dhcp().grant(phone, address, lease);
-  parts_->refresh(phone);
-}
-
-void Server::refuse(Mac phone) { parts_->dhcp().refuse(phone); }
+void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }
+void Server::refuse(Mac phone) { parts_->refuse(phone); }
 void Server::ask(Mac phone, Ipv4 address) { parts_->ask(phone, address); }
-void Server::on_hosting(Mac phone, Ipv4 /*address*/) { parts_->refresh(phone); }
-void Server::on_not_hosting(Mac phone, Ipv4 /*address*/) { parts_->refresh(phone); }
+void Server::on_hosting(Mac phone, Ipv4 /*address*/) { parts_->on_hosting(phone, true); }
+void Server::on_not_hosting(Mac phone, Ipv4 /*address*/) { parts_->on_hosting(phone, false); }
 
 }  // namespace tidemesh::access

@@ -50,6 +50,13 @@ class Phone(Node):
         with self.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as link:
             link.sendto(request, ("wlan0", 0x0806, 0, 0, octets(GATEWAY_MAC)))
 
+    def claim(self, address: str, router: Router) -> None:
+        """Gets a chosen address as a phone from across a split does: by using it."""
+        self.address = address
+        self.ask_for_gateway()
+        wait_for(f"{router.name} to adopt {address}", lambda: (address, self.mac) in [
+            (held["address"], held["phone"]) for held in router.ctl("leases")])
+
     def lease(self, renew: bool = False) -> str:
         """Gets an address with udhcpc, which then exits unless it is to renew the lease."""
         script = self.write("udhcpc.sh", UDHCPC_SCRIPT, 0o700)

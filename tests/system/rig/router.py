@@ -75,6 +75,11 @@ class Router(Node):
         return any(lease["address"] == address and lease["location"] and lease["location"]["here"]
                    for lease in self.ctl("leases"))
 
+    def wait_for_winner(self) -> str:
+        """The MAC address that wins the first conflict."""
+        (winner, *_) = wait_for("a conflict", lambda: [str(found["winner"]) for found in self.ctl("conflicts")])
+        return winner
+
     def describe(self) -> str:
         parts = [super().describe()]
         if self._daemon and self._daemon.running():

@@ -139,6 +139,25 @@ TEST_F(NdTest, LeavesADualStackPhoneToDhcp) {
   EXPECT_EQ(until_renewal(2000s), 2000s);
 }
 
+TEST_F(NdTest, WaitsForTheAddressThatAPhoneCameWithToBeAdopted) {
+  server.on_hosting(phone(1), address(9));
+  hear(solicit_router(phone(1)));
+  EXPECT_THAT(wait(2500ms), IsEmpty());
+  lease(phone(1), address(9));
+  EXPECT_THAT(prefixes_in(only(wait(1s))), SizeIs(1));
+  EXPECT_THAT(requests, IsEmpty());
+}
+
+TEST_F(NdTest, RefusesALateRequestThatWouldMakeASecondLease) {
+  hear(solicit_router(phone(1)));
+  wait(1s);
+  host(9);
+  hear(naming(DhcpType::request, phone(1), address(5)).frame());
+  EXPECT_EQ(context.counters["dhcp_naks"], 1);
+  hear(naming(DhcpType::request, phone(1), address(9)).frame());
+  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}, LeaseRequest{phone(1), address(9)}));
+}
+
 TEST_F(NdTest, RenewsForAPhoneThatAnswersOnceDhcpWouldHave) {
   for (const Seconds length : {120s, 3600s}) {
     host(9, length);
