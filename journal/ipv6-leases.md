@@ -45,3 +45,9 @@ there were two ways left to get there:
   first. A solicitation now waits while the router is hosting the phone at any address.
 - DHCP starts more than 1 s late, and asks for an old address. If the phone got its lease here by soliciting, that
   request now gets a NAK, and the DISCOVER that follows is offered the lease that it has.
+
+## A wrong guess
+
+The first version deprecated a conflict loser's prefix and waited for it to solicit. Linux does not: it still has a
+router, so it sat with no usable address for the whole of a 30 s test. The router now probes the loser, and takes its
+answer as a request for a lease.

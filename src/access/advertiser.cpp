@@ -24,15 +24,19 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool solicits = message && message->type == Icmpv6Type::router_solicitation;
   const bool barred = frame.address && authority_.barred(mac, *frame.address);
   const auto held = authority_.hosted(mac);
-  if (!held && !solicits && !barred) return;
+  const auto known = phones_.find(mac);
+  const bool awaited = frame.how == Sighting::answer && known != phones_.end() && known->second.withdrawn;
+  if (!held && frame.how != Sighting::arrival && !barred && !awaited) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
 
   if (link_local(*frame.source6)) phone->link_local = frame.source6;
   const bool newly_barred = barred && phone->withdrawn != frame.address;
   if (newly_barred) withdraw(*phone, *frame.address);
-  if (!held) want_lease(*phone);
-  if (solicits || newly_barred) schedule(mac, *phone, 0s);
+  const bool newly_wanted = !held && context_.now >= phone->wanted_until;
+  if (newly_wanted) phone->wanted_from = context_.now + kDhcpHeadStart;
+  if (!held) phone->wanted_until = context_.now + kWantLifetime;
+  if (solicits || newly_barred || newly_wanted) schedule(mac, *phone, 0s);
   if (held && needs_renewal(*held)) request(*phone, {.phone = mac, .address = held->address, .in_use = true});
 }
 
@@ -78,11 +82,6 @@ void Advertiser::schedule(Mac mac, Phone& phone, Duration delay) {
   });
 }
 
-void Advertiser::want_lease(Phone& phone) const {
-  if (context_.now >= phone.wanted_until) phone.wanted_from = context_.now + kDhcpHeadStart;
-  phone.wanted_until = context_.now + kWantLifetime;
-}
-
 void Advertiser::withdraw(Phone& phone, Ipv4 address) const {
   phone.withdrawn = address;
   phone.withdrawn_until = context_.now + kAdvertisedLifetime;
@@ -111,6 +110,8 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   if (lost) withdraw(phone, *last);
   const bool wanted = now < phone.wanted_until;
   if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);
+  // A phone does not solicit when its prefix is deprecated, so the loser of a conflict has to be asked.
+  if (lost && authority_.holder(*last)) probe(mac);
 
   if (wanted) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);

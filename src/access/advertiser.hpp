@@ -44,7 +44,6 @@ class Advertiser {
 
   Phone* track(Mac mac, size_t limit);
   void schedule(Mac mac, Phone& phone, Duration delay);
-  void want_lease(Phone& phone) const;
   void withdraw(Phone& phone, Ipv4 address) const;
   void serve_hosted(Mac mac, Phone& phone, const Held& held);
   void serve_unhosted(Mac mac, Phone& phone);

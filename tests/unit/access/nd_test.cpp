@@ -94,12 +94,31 @@ TEST_F(NdTest, ForgetsAPhoneThatRoamsAwayWithoutDeprecatingItsPrefix) {
 TEST_F(NdTest, DeprecatesTheOldPrefixAfterARenumbering) {
   host(9);
   holders[address(9)] = phone(2);
-  const Buffer withdrawal = only(stop_hosting(9));
+  const Buffer withdrawal = stop_hosting(9).at(0);
   EXPECT_THAT(prefixes_in(withdrawal), ElementsAre(Advertised{9, 0, 0}));
   EXPECT_NE(field(withdrawal, kIcmp + 6, 2), 0);
   wait(5s);
   EXPECT_THAT(prefixes_in(only(host(10))), ElementsAre(Advertised{10, 3600, 2700}, Advertised{9, 0, 0}));
   EXPECT_THAT(prefixes_in(only(host(9))), ElementsAre(Advertised{9, 3600, 2700}, Advertised{10, 0, 0}));
+}
+
+TEST_F(NdTest, RenumbersAnIdleLoserIfItAnswers) {
+  host(9);
+  holders[address(9)] = phone(2);
+  EXPECT_EQ(type_of(stop_hosting(9).at(1)), Icmpv6Type::echo_request);
+  wait(5s);
+  EXPECT_THAT(requests, IsEmpty());
+  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
+  wait(1s);
+  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
+}
+
+TEST_F(NdTest, OnlyDeprecatesAPrefixThatWasReleased) {
+  host(9);
+  holders.clear();
+  EXPECT_THAT(prefixes_in(only(stop_hosting(9))), ElementsAre(Advertised{9, 0, 0}));
+  EXPECT_THAT(wait(1h), IsEmpty());
+  EXPECT_THAT(requests, IsEmpty());
 }
 
 TEST_F(NdTest, RenumbersAPhoneThatArrivesWithALostPrefix) {
