@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "explore/children.hpp"
+#include "explore/draw.hpp"
+#include "explore/shrink.hpp"
+#include "scenario/words.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Draw, MeetsEveryVerbEveryDiskAndTheSizesThatMatter) {
+  std::set<Verb> verbs;
+  std::set<Disk> disks;
+  std::set<size_t> sizes;
+  for (uint64_t seed = 1; seed <= 1000; ++seed) {
+    const Scenario scenario = draw_scenario(seed, 80);
+    sizes.insert(scenario.routers.size());
+    for (const Step& step : scenario.steps) {
+      verbs.insert(step.verb);
+      disks.insert(step.disk);
+    }
+  }
+  EXPECT_EQ(verbs.size(), kVerbWords.size());
+  EXPECT_EQ(disks.size(), kDiskWords.size());
+  EXPECT_THAT(sizes, testing::IsSupersetOf({2, 9, 10, 19, 20}));
+  EXPECT_GT(*sizes.rbegin(), 70);
+}
+
+TEST(Shrink, LeavesOnlyWhatTheFailureNeeds) {
+  const auto fails = [](const Scenario& scenario) {
+    return std::ranges::count(scenario.steps, Verb::roam, &Step::verb) > 0 &&
+           std::ranges::count(scenario.steps, Verb::cut, &Step::verb) > 0;
+  };
+  uint64_t seed = 1;
+  while (!fails(draw_scenario(seed, 80)) || draw_scenario(seed, 80).routers.size() < 15) ++seed;
+  const Scenario small = shrink(draw_scenario(seed, 80), fails, 1000);
+  EXPECT_TRUE(fails(small));
+  EXPECT_EQ(small.phones.size(), 1);
+  EXPECT_EQ(small.links.size(), 1);
+  EXPECT_LE(small.steps.size(), 3);
+  EXPECT_LE(small.routers.size(), 4);
+}
+
+TEST(Children, ADeathIsAResultLikeAnyOther) {
+  std::array<Ending, 3> endings;
+  const auto job = [](size_t index) -> std::string {
+    if (index == 1) throw std::runtime_error("thrown");
+    if (index == 2 && std::fputs("first\nlast words\n", stderr) >= 0) std::abort();
+    return "fine";
+  };
+  run_in_children(endings.size(), 2, job, [&](size_t index, const Ending& ending) { endings.at(index) = ending; });
+  EXPECT_THAT(endings[0], testing::FieldsAre(true, "fine"));
+  EXPECT_THAT(endings[1], testing::FieldsAre(false, HasSubstr("thrown")));
+  EXPECT_THAT(endings[2], testing::FieldsAre(false, "Aborted last words"));
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
