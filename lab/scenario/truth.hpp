@@ -37,6 +37,7 @@ class Truth {
 
   RouterState state(RouterIndex router) const { return states_[router]; }
   bool running(RouterIndex router) const { return states_[router] == RouterState::running; }
+  bool radio_up(RouterIndex router) const { return bounces_[router] == 0; }
   const LinkSpec& link(LinkIndex index) const { return links_[index]; }
   // It works both ways, between two running routers that have the same pool and key.
   bool usable(LinkIndex index) const { return usable_[index]; }

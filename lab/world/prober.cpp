@@ -204,7 +204,7 @@ RouterIndex Prober::source_for(Task& task) {
     const auto members = truth.members(target);
     task.place = members[phone_.random().below(members.size())];
   }
-  return task.place;
+  return truth.radio_up(task.place) ? task.place : kNone;
 }
 
 void Prober::send_downstream(Task& task) {
@@ -220,7 +220,11 @@ void Prober::send_downstream(Task& task) {
                 .destination = address,
                 .source6 = kInternetIpv6,
                 .ttl = static_cast<uint8_t>(by_wire ? 64 : 255)};
-  if (header.v6) header.destination6 = address_in(plan_.pool.subnet_of(address), phone_.mac());
+  // A phone that has formed no address is probed at the one that it should have.
+  if (header.v6) {
+    header.destination6 =
+        phone_.stack().address6().value_or(address_in(plan_.pool.subnet_of(address), phone_.mac()));
+  }
   const Time when = now() + plan_.lookahead;
   Buffer frame = datagram_frame(header, record(task, when, source, phone_.index()), bytes_of(task));
   phone_.site().post(source, when,

@@ -28,6 +28,7 @@ class Stack : DhcpClient::Listener {
   const DhcpClient& dhcp() const { return dhcp_; }
   // Zero if it holds none.
   Ipv4 address() const { return dhcp_.lease() ? dhcp_.lease()->address : Ipv4{}; }
+  const std::optional<Ipv6>& address6() const { return address6_; }
 
   // What a phone does after a roam: one ARP request, to the gateway.
   void greet_gateway();

@@ -53,7 +53,8 @@ TEST(Children, ADeathIsAResultLikeAnyOther) {
     if (index == 2 && std::fputs("first\nlast words\n", stderr) >= 0) std::abort();
     return "fine";
   };
-  run_in_children(endings.size(), 2, job, [&](size_t index, const Ending& ending) { endings.at(index) = ending; });
+  run_in_children(endings.size(), 2, job,
+                  [&](size_t index, const Ending& ending) { endings.at(index) = ending; });
   EXPECT_THAT(endings[0], testing::FieldsAre(true, "fine"));
   EXPECT_THAT(endings[1], testing::FieldsAre(false, HasSubstr("thrown")));
   EXPECT_THAT(endings[2], testing::FieldsAre(false, "Aborted last words"));

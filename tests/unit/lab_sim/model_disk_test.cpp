@@ -28,7 +28,9 @@ TEST(ModelDisk, AnUnsyncedAppendIsLostTornOrWhole) {
   EXPECT_EQ(after_power_cuts(false), (std::set<Buffer>{{1}, {1, 2}, {1, 2, 3}}));
 }
 
-TEST(ModelDisk, AReplacementIsAllOrNothing) { EXPECT_EQ(after_power_cuts(true), (std::set<Buffer>{{1}, {2, 3}})); }
+TEST(ModelDisk, AReplacementIsAllOrNothing) {
+  EXPECT_EQ(after_power_cuts(true), (std::set<Buffer>{{1}, {2, 3}}));
+}
 
 TEST(ModelDisk, FailsWhileReadOnlyAndCanGoBackToTimeZero) {
   ModelDisk disk(1);

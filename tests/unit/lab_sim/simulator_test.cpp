@@ -15,14 +15,18 @@ namespace {
 std::vector<std::string> lines_of(const Record& record) {
   std::vector<std::string> lines;
   const auto add = [&](const auto&... fields) { lines.push_back((fmt::format("{} ", fields) + ...)); };
-  for (const Sight& s : record.sights) add("sight", s.t.count(), s.phone, s.router, static_cast<int>(s.saw), s.address.value);
-  for (const TableEvent& e : record.table_events) add("event", e.t.count(), e.router, static_cast<int>(e.kind), e.address.value, e.version);
+  for (const Sight& s : record.sights)
+    add("sight", s.t.count(), s.phone, s.router, static_cast<int>(s.saw), s.address.value);
+  for (const TableEvent& e : record.table_events)
+    add("event", e.t.count(), e.router, static_cast<int>(e.kind), e.address.value, e.version);
   for (const Notice& notice : record.notices) add("notice", notice.t.count(), notice.router, notice.detail);
   for (const Loop& loop : record.loops) add("loop", loop.first.count(), loop.last.count(), loop.router);
   for (const Series& series : record.series) {
-    for (const Probe& p : series.probes) add("probe", series.phone, p.sent.count(), p.arrived.count(), p.from, p.to);
+    for (const Probe& p : series.probes)
+      add("probe", series.phone, p.sent.count(), p.arrived.count(), p.from, p.to);
   }
-  for (const Path& path : record.paths) add("path", path.series, path.probe, fmt::to_string(fmt::join(path.routers, " ")));
+  for (const Path& path : record.paths)
+    add("path", path.series, path.probe, fmt::to_string(fmt::join(path.routers, " ")));
   for (const auto& link : record.links) {
     for (const LinkUse& use : link) add("link", fmt::to_string(fmt::join(use.control_bytes, " ")));
   }
@@ -55,10 +59,14 @@ size_t delivered_after(const std::string& fault) {
 {"link": [0, 1]}
 {"phone": 0, "at": 1}
 {"t": 0, "do": "flow", "phone": 0, "seconds": 3}
-{"t": 1, "routers": [1], )" + fault + "}");
+{"t": 1, "routers": [1], )" +
+                          fault + "}");
   const Record record = simulate(read_scenario(file, "test"), {});
-  const auto flow = std::ranges::find_if(record.series, [](const Series& series) { return series.kind == Series::Kind::flow && series.upstream; });
-  return std::ranges::count_if(flow->probes, [](const Probe& probe) { return probe.sent >= 1s && probe.arrived != kLost; });
+  const auto flow = std::ranges::find_if(record.series, [](const Series& series) {
+    return series.kind == Series::Kind::flow && series.upstream;
+  });
+  return std::ranges::count_if(flow->probes,
+                               [](const Probe& probe) { return probe.sent >= 1s && probe.arrived != kLost; });
 }
 
 TEST(Simulator, AKernelForwardsWithoutItsDaemonButNotWithoutPower) {

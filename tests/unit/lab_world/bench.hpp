@@ -70,7 +70,7 @@ class Bench : Engine {
     void hear(Time now, Bytes frame) {
       context_.now = now;
       server_.on_frame(now, frame);
-      server_.poll();
+      context_.timers.run(now);
     }
 
    private:
