@@ -54,7 +54,7 @@ std::vector<Choice> choose(const Scenario& scenario, const Record& record, const
   return choices;
 }
 
-std::string describe(const Scenario& scenario, const Sight& sight, Duration associated) {
+std::string describe(const Scenario& scenario, const Sight& sight) {
   const auto router = [&] { return scenario.routers.at(sight.router).id; };
   const std::string address = to_string(sight.address);
   switch (sight.saw) {
@@ -63,7 +63,7 @@ std::string describe(const Scenario& scenario, const Sight& sight, Duration asso
     case Saw::left:
       return fmt::format("left router {}", router());
     case Saw::reached:
-      return fmt::format("first probe arrived, {} after associating", gap_text(sight.t - associated));
+      return "got its first probe there";
     case Saw::discover:
       return "asked for an address";
     case Saw::ack:
@@ -83,15 +83,18 @@ std::string describe(const Scenario& scenario, const Sight& sight, Duration asso
   return {};
 }
 
-nlohmann::json tell(const Scenario& scenario, std::span<const Sight> sights) {
+nlohmann::json tell(const Scenario& scenario, const Verdict& verdict, std::span<const Sight> sights) {
   auto told = nlohmann::json::array();
-  Duration associated{};
   for (const Sight& sight : sights.first(std::min(sights.size(), kMostSights))) {
-    nlohmann::json line{{"t", to_seconds(sight.t)}, {"text", describe(scenario, sight, associated)}};
+    nlohmann::json line{{"t", to_seconds(sight.t)}};
+    std::string text = describe(scenario, sight);
     if (sight.saw == Saw::associated) {
-      associated = sight.t;
       line["router"] = sight.router;
+      for (const RoamGap& roam : std::ranges::equal_range(verdict.roams, sight.t, {}, &RoamGap::t)) {
+        if (roam.phone == sight.phone) text += ", handover gap " + gap_text(roam.gap);
+      }
     }
+    line["text"] = text;
     told.push_back(std::move(line));
   }
   return told;
@@ -109,7 +112,7 @@ nlohmann::json journeys(const Scenario& scenario, const Record& record, const Ve
   auto all = nlohmann::json::array();
   for (const auto& [phone, why] : choices) {
     all.push_back({{"title", fmt::format("Phone {} ({})", scenario.phones[phone].id, why)},
-                   {"sights", tell(scenario, sights[phone])}});
+                   {"sights", tell(scenario, verdict, sights[phone])}});
   }
   return all;
 }

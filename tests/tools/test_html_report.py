@@ -89,7 +89,7 @@ def test_the_verdict_is_that_of_report_json(page: Page) -> None:
     assert not page["trouble"].is_displayed()
     for name, result in report["promises"].items():
         checked = result["checked"]
-        assert (f"held, {checked:,} check" if checked else "never came up") in page[name].text
+        assert (f"held {checked:,} time" if checked else "never came up") in page[name].text
 
 
 def test_a_failed_run_says_why(page: Page) -> None:
@@ -129,6 +129,7 @@ def test_a_journey_leads_to_its_moment(page: Page) -> None:
     phones = Select(page["phone"])
     next(option for option in phones.options if option.text.startswith("Phone 77")).click()
     roam = next(row for row in page["journey"].find_elements(By.TAG_NAME, "li") if "router 11" in row.text)
+    assert "handover gap" in roam.text
     roam.find_element(By.TAG_NAME, "button").click()
     assert page["clock"].text == "2 s"
 

@@ -2,7 +2,7 @@
 
 const FRAGMENT_COLOURS = [colour("router"), "#ffc857", "#b79cff", "#8fe388", "#ff9f80", "#e6e6e6"];
 const LOAD_COLOURS = [[36, 67, 94], [47, 159, 174], [242, 209, 91], [255, 138, 61]];
-const MAP_MARGIN = 18;
+const MAP_MARGIN = 22;
 const MOST_STRETCH = 3;
 
 function loadColour(linkLevel) {

@@ -54,7 +54,7 @@ function showVerdict() {
 
 function promiseCard([key, [title, meaning]]) {
   const { checked, violations } = report.promises[key];
-  let [tone, outcome] = ["held", `\u2713 held, ${counted(checked, "check")}`];
+  let [tone, outcome] = ["held", `\u2713 held ${counted(checked, "time")}`];
   if (!checked) [tone, outcome] = ["untested", "never came up"];
   if (violations) [tone, outcome] = ["broken", `\u2717 broken, ${number(violations)} of ${number(checked)}`];
   if (report.void) [tone, outcome] = ["void", "no verdict"];
