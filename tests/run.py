@@ -51,10 +51,10 @@ class Stage:
         if not self.attempt(*argv):
             raise StepFailed(argv[0])
 
-    def build(self, folder: Path, *options: Argument) -> None:
+    def build(self, folder: Path, *options: Argument, target: str = "all") -> None:
         self.step("cmake", "-G", "Ninja", "-B", folder, "-DTIDEMESH_TESTS=ON",
                   *["-DTIDEMESH_WERROR=ON"] * self.werror, *options)
-        self.step("cmake", "--build", folder, "--parallel", CORES)
+        self.step("cmake", "--build", folder, "--parallel", CORES, "--target", target)
 
     def tests(self, junit_option: str, *argv: Argument) -> None:
         """Runs a test program and counts its cases. One that ran nothing, or failed unexplained, fails."""
@@ -96,7 +96,8 @@ def sanitized(stage: Stage) -> None:
 
 def fuzz(stage: Stage) -> None:
     """a short libFuzzer run on each parser"""
-    stage.build(BUILD / "fuzz", "-DCMAKE_CXX_COMPILER=clang++", "-DTIDEMESH_FUZZ=ON", "-DTIDEMESH_LAB=OFF")
+    stage.build(BUILD / "fuzz", "-DCMAKE_CXX_COMPILER=clang++", "-DTIDEMESH_FUZZ=ON", "-DTIDEMESH_LAB=OFF",
+                target="fuzzers")
     stage.ctest(BUILD / "fuzz", "--label-regex", "fuzz")
 
 

@@ -27,7 +27,7 @@ define Package/tidemesh
   SUBMENU:=Routing and Redirection
   TITLE:=Mesh router that lets phones keep their address while they roam
   DEPENDS:=@IPV6 +libstdcpp +libatomic +libfmt +libnettle +libb2 +zlib +libmnl +libcap +libbpf \
-	+kmod-sched-core +kmod-sched-bpf +kmod-veth $(BPF_DEPENDS)
+	+kmod-sched-core +kmod-sched-bpf $(BPF_DEPENDS)
 endef
 
 define Package/tidemesh/conffiles
