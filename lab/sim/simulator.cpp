@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <barrier>
+#include <algorithm>
 #include <thread>
 
+#include "sim/crew.hpp"
 #include "sim/machine.hpp"
 #include "sim/table_watch.hpp"
 #include "world/log.hpp"
@@ -12,12 +13,14 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr size_t kRoutersPerThread = 40;
+constexpr size_t kRoutersPerThread = 36;
+// More shards than threads let the threads even out each window's work.
+constexpr uint32_t kShardsPerThread = 4;
 
 uint32_t threads_for(const Scenario& scenario, const RunOptions& options) {
   if (options.tracing()) return 1;  // so that the lines come in order
   if (options.threads != 0) return options.threads;
-  return std::min<size_t>(std::thread::hardware_concurrency(), scenario.routers.size() / kRoutersPerThread);
+  return std::clamp<size_t>(scenario.routers.size() / kRoutersPerThread, 1, std::thread::hardware_concurrency());
 }
 
 // The shards run in lock step, through windows no longer than the world's lookahead, so nothing that one does
@@ -27,11 +30,10 @@ class Simulator : Engine {
  public:
   Simulator(const Scenario& scenario, const RunOptions& options)
       : scenario_(scenario),
-        world_(scenario, options, threads_for(scenario, options), *this),
+        threads_(threads_for(scenario, options)),
+        world_(scenario, options, threads_ == 1 ? 1 : threads_ * kShardsPerThread, *this),
         check_interval_(world_.sample() == 1 ? 1ms : 10ms),
-        lanes_(world_.shards(), Lane{TableWatch(world_.sample())}),
-        window_done_(world_.shards(), Planner{this}),
-        check_done_(world_.shards()) {
+        lanes_(world_.shards(), Lane{TableWatch(world_.sample())}) {
     for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
       machines_.push_back(std::make_unique<Machine>(scenario, options, world_,
                                                     lanes_[world_.shard_of(router)].watch, router));
@@ -40,12 +42,7 @@ class Simulator : Engine {
   }
 
   Record run() {
-    {
-      std::vector<std::jthread> threads;
-      for (uint32_t shard = 1; shard < world_.shards(); ++shard)
-        threads.emplace_back([this, shard] { work(shard); });
-      work(0);
-    }
+    work_in_rounds(threads_, world_.shards(), [this](uint32_t shard) { work(shard); }, [this] { return plan(); });
     return take_record();
   }
 
@@ -54,10 +51,6 @@ class Simulator : Engine {
   struct alignas(64) Lane {
     TableWatch watch;
     Time next_due;
-  };
-  struct Planner {
-    Simulator* simulator;
-    void operator()() const noexcept { simulator->plan_window(); }
   };
 
   void apply(Time now, RouterIndex router, const Step& step) override { machines_[router]->apply(now, step); }
@@ -74,16 +67,12 @@ class Simulator : Engine {
 
   void work(uint32_t shard) {
     Lane& lane = lanes_[shard];
-    while (!finished_) {
-      lane.next_due = world_.advance(shard, window_last_);
-      window_done_.arrive_and_wait();
-      if (!check_at_) continue;
-      lane.watch.check(*check_at_, kernels_, world_.truth(*check_at_ - 1us, shard));
-      check_done_.arrive_and_wait();
-    }
+    if (check_at_) return lane.watch.check(*check_at_, kernels_, world_.truth(*check_at_ - 1us, shard));
+    lane.next_due = world_.advance(shard, window_last_);
   }
 
-  void plan_window() {
+  // The next round is a check of the tables, or else a window. Returns false at the end.
+  bool plan() {
     const Time start = std::ranges::min_element(lanes_, {}, &Lane::next_due)->next_due;
     check_at_.reset();
     if (start >= next_check_) {
@@ -91,7 +80,7 @@ class Simulator : Engine {
       next_check_ = start + check_interval_ - start.time_since_epoch() % check_interval_;
     }
     window_last_ = std::min(start + world_.lookahead(), next_check_) - 1us;
-    finished_ = world_.finished(0);
+    return !world_.finished(0);
   }
 
   Record take_record() {
@@ -115,18 +104,16 @@ class Simulator : Engine {
   }
 
   const Scenario& scenario_;
+  const uint32_t threads_;
   World world_;
   const Duration check_interval_;
   std::vector<Lane> lanes_;
   std::vector<std::unique_ptr<Machine>> machines_;
   std::vector<const Kernel*> kernels_;
-  std::barrier<Planner> window_done_;
-  std::barrier<> check_done_;
 
   Time window_last_;
   Time next_check_;
   std::optional<Time> check_at_;
-  bool finished_ = false;
 };
 
 }  // namespace
