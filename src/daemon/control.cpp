@@ -173,6 +173,7 @@ Control::Reply Control::monitor(const Json& request) {
 
 void Control::publish(const Event& event) {
   const bool sampled = event.kind >= EventKind::lease && event.kind <= EventKind::location;
+  bool crowded = false;
   for (const std::weak_ptr<Monitor>& each : monitors_) {
     const std::shared_ptr<Monitor> monitor = each.lock();
     if (!monitor || (monitor->kinds & bit_of(event.kind)) == 0) continue;
@@ -186,8 +187,10 @@ void Control::publish(const Event& event) {
     Json line = event;
     line["t"] = seconds(now);
     monitor->lines += line_of(line);
-    if (monitor->lines.size() > kMaxUnsent / 8) oldest_unsent_ = {};
+    crowded |= monitor->lines.size() > kMaxUnsent / 16;
   }
+  // Catching up can make thousands of events before the next poll.
+  if (crowded) socket_.wake();
 }
 
 Time Control::poll(Time now) {
