@@ -160,7 +160,7 @@ void Router::Parts::on_claim_merged(const Claim& record) {
   context.host.report({.kind = event_for(record),
                        .address = record.address,
                        .phone = record.phone,
-                       .version = record.renewed,
+                       .version = std::max(record.renewed, record.ended_at),
                        .firm = record.firm()});
   if (record.recalled) readiness.on_recalled_claim();
   if (record.ended()) store.note(record);

@@ -31,6 +31,11 @@ void Allocator::set_aside(Mac phone, Ipv4 address, Duration how_long) {
   if (reserved_.size() < kMaxReserved) reserved_[address] = {phone, context_.now + how_long};
 }
 
+bool Allocator::offered(Mac phone, Ipv4 address) const {
+  const auto found = reserved_.find(address);
+  return found != reserved_.end() && found->second.phone == phone && found->second.until > context_.now;
+}
+
 bool Allocator::set_aside_for_other(Mac phone, Ipv4 address) const {
   const auto found = reserved_.find(address);
   return found != reserved_.end() && found->second.phone != phone && found->second.until > context_.now;
@@ -51,7 +56,7 @@ bool Allocator::resting(Mac phone, Ipv4 address) const {
   return std::ranges::any_of(table_.claims().at(address), [&](const Claim& record) {
     if (record.until <= context_.now || record.live(context_.now)) return false;
     if (record.state == Claim::State::declined) return true;
-    return record.phone != phone && (!record.ended() || table_.clock().since(record.renewed) < table::kRest);
+    return record.phone != phone && (!record.ended() || table_.clock().since(record.ended_at) < table::kRest);
   });
 }
 

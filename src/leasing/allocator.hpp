@@ -18,9 +18,10 @@ class Allocator {
   // The phone's own address if it has one, or else a free one, which is then set aside for a few seconds.
   std::optional<Ipv4> choose(Mac phone, std::optional<Ipv4> wish);
   void set_aside(Mac phone, Ipv4 address, Duration how_long = 5s);
+  bool offered(Mac phone, Ipv4 address) const;
   bool set_aside_for_other(Mac phone, Ipv4 address) const;
   // Another router knows of a claim on it that has not got here yet.
-  void avoid(Ipv4 address) { set_aside({}, address); }
+  void avoid(Ipv4 address) { set_aside({}, address, 1s); }
 
   // The router that has the last word on who gets the address, so that two cannot both borrow it.
   Anchor steward(Ipv4 address);

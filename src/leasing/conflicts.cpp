@@ -39,7 +39,7 @@ void Conflicts::on_claims_changed(Ipv4 address) {
   // The revocation may have overtaken the claim that it ended.
   for (const Claim& record : records) {
     if (record.state == Claim::State::revoked && record.phone != winner->phone &&
-        winner->granted <= record.renewed) {
+        winner->granted <= record.ended_at) {
       report(address, winner->phone, record.phone);
     }
   }

@@ -78,10 +78,20 @@ Granter::Exchange* Granter::resume(Ticket ticket) {
   if (exchange == nullptr) return nullptr;
   const Verdict verdict = judge(*exchange);
   if (verdict == Verdict::proceed) return exchange;
-  const bool named = exchange->request.address.has_value();
+  const auto named = exchange->request.address;
   exchanges_.erase(ticket.phone);
-  if (verdict == Verdict::refuse && named) server_.refuse(ticket.phone);
+  if (verdict == Verdict::refuse && named) refuse(ticket.phone, *named);
   return nullptr;
+}
+
+// A phone that asks for another's address, unprompted, has a lease on it from across a split.
+void Granter::refuse(Mac phone, Ipv4 address) {
+  const Standing standing = table_.standing(phone, address);
+  if (standing.contested() && !standing.barred() && !helpers_.allocator.offered(phone, address) &&
+      helpers_.allocator.may_claim_another(phone)) {
+    table_.publish(table_.new_claim(phone, address, Claim::State::revoked, context_.settings.lease));
+  }
+  server_.refuse(phone);
 }
 
 void Granter::begin(Ticket ticket) {

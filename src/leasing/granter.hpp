@@ -48,6 +48,7 @@ class Granter {
   Verdict judge(const Exchange& exchange);
   Verdict judge_new_claim(const Exchange& exchange, const table::Standing& standing) const;
   Exchange* resume(Ticket ticket);
+  void refuse(Mac phone, Ipv4 address);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
   void save(Ticket ticket, const Claim& record);

@@ -34,11 +34,11 @@ void Quorum::gather(std::optional<Grant> grant, Done done) {
   const bool unclaimed = grant && !table_.standing(grant->phone, grant->address).own;
   const Anchor steward = unclaimed ? allocator_.steward(grant->address) : kSelf;
   if (steward != kSelf) {
-    round.candidates.emplace_back(mesh_.id_of(steward), Answer::none);
+    round.candidates.push_back({mesh_.id_of(steward)});
     round.steward_awaited = context_.now + kStewardWait;
   }
   for (const Anchor anchor : mesh_.nearest(kCandidates)) {
-    if (anchor != steward) round.candidates.emplace_back(mesh_.id_of(anchor), Answer::none);
+    if (anchor != steward) round.candidates.push_back({mesh_.id_of(anchor)});
   }
   ask(nonce, kFirstRetry);
 }
@@ -48,12 +48,17 @@ void Quorum::ask(uint32_t nonce, Duration interval) {
   if (context_.now >= round.deadline || !within_reach()) return finish(nonce, Outcome::too_few);
   if (confirmed(round)) return finish(nonce, Outcome::confirmed);
   Writer out = message(Topic::confirm);
-  out.u32(nonce);
+  out.u32(nonce).u8(round.attempts++);
   if (round.grant) out.u32(round.grant->address.value).put(round.grant->phone.bytes);
-  round.asked = std::min(round.candidates.size(), std::max(kFirstAsked, round.asked + kAskedMore));
-  for (const auto& [id, answer] : std::span(round.candidates).first(round.asked)) {
-    const auto anchor = mesh_.find(id);
-    if (answer == Answer::none && anchor) mesh_.send_routed(*anchor, out.bytes());
+  if (!round.proved) {
+    round.asked = std::min(round.candidates.size(), std::max(kFirstAsked, round.asked + kAskedMore));
+  }
+  // Answers to different attempts may come from before a cut and after a mend, so nine must answer one.
+  // Asking everyone every time would add to the congestion that usually causes a retry.
+  const bool all_again = !round.proved && count(round, Answer::yes) >= kOthers;
+  for (const Candidate& candidate : std::span(round.candidates).first(round.proved ? 1 : round.asked)) {
+    const auto anchor = mesh_.find(candidate.id);
+    if ((all_again || candidate.answer == Answer::none) && anchor) mesh_.send_routed(*anchor, out.bytes());
   }
   context_.after(round.retry, interval, [=, this] { ask(nonce, std::min(interval * 3 / 2, kLongestRetry)); });
 }
@@ -64,44 +69,54 @@ void Quorum::finish(uint32_t nonce, Outcome outcome) {
 }
 
 size_t Quorum::count(const Round& round, Answer answer) {
-  return std::ranges::count(round.candidates, answer, &std::pair<RouterId, Answer>::second);
+  return std::ranges::count(round.candidates, answer, &Candidate::answer);
 }
 
 bool Quorum::confirmed(const Round& round) const {
-  return count(round, Answer::yes) >= kOthers &&
-         (round.candidates.front().second != Answer::none || context_.now >= round.steward_awaited);
+  return round.proved &&
+         (round.candidates.front().answer != Answer::none || context_.now >= round.steward_awaited);
 }
 
 Quorum::Answer Quorum::answer_for(const Grant& grant) {
   const table::Standing standing = table_.standing(grant.phone, grant.address);
   if (standing.contested()) return Answer::rival;
   if (standing.own) return Answer::yes;
-  if (allocator_.set_aside_for_other(grant.phone, grant.address)) return Answer::rival;
-  allocator_.set_aside(grant.phone, grant.address, kClaimArrives);
-  return Answer::yes;
+  if (!allocator_.set_aside_for_other(grant.phone, grant.address)) {
+    allocator_.set_aside(grant.phone, grant.address, kClaimArrives);
+    return Answer::yes;
+  }
+  // If any router could object, two requests that crossed would both be refused.
+  return allocator_.steward(grant.address) == kSelf ? Answer::rival : Answer::yes;
 }
 
 void Quorum::on_confirm(RouterId from, Reader& in) {
   const uint32_t nonce = in.u32();
+  const uint8_t attempt = in.u8();
   std::optional<Grant> grant;
   if (!in.empty()) grant = {{in.u32()}, {in.array<6>()}};
   const auto asker = mesh_.find(from);
   if (!in.ok() || !asker) return;
   Answer answer = Answer::not_ready;
   if (readiness_.ready()) answer = grant ? answer_for(*grant) : Answer::yes;
-  mesh_.send_routed(*asker, message(Topic::confirmed).u32(nonce).u8(static_cast<uint8_t>(answer)).bytes());
+  mesh_.send_routed(
+      *asker, message(Topic::confirmed).u32(nonce).u8(attempt).u8(static_cast<uint8_t>(answer)).bytes());
 }
 
 void Quorum::on_confirmed(RouterId from, Reader& in) {
   const uint32_t nonce = in.u32();
+  const size_t attempt = in.u8() % Candidate{}.attempts.size();
   const auto answer = static_cast<Answer>(in.u8());
   const auto round = rounds_.find(nonce);
   if (!in.ok() || round == rounds_.end() || context_.now >= round->second.deadline) return;
   auto& candidates = round->second.candidates;
-  const auto candidate = std::ranges::find(candidates, from, &std::pair<RouterId, Answer>::first);
+  const auto candidate = std::ranges::find(candidates, from, &Candidate::id);
   if (candidate == candidates.end()) return;
   if (answer == Answer::rival) return finish(nonce, Outcome::rival);
-  candidate->second = answer;
+  candidate->answer = answer;
+  candidate->attempts[attempt] = answer == Answer::yes;
+  const size_t together =
+      std::ranges::count_if(candidates, [&](const Candidate& c) { return c.attempts[attempt]; });
+  if (together >= kOthers) round->second.proved = true;
   if (confirmed(round->second)) return finish(nonce, Outcome::confirmed);
   if (count(round->second, Answer::yes) + count(round->second, Answer::none) < kOthers)
     finish(nonce, Outcome::too_few);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "leasing/allocator.hpp"
 #include "table/readiness.hpp"
 
@@ -33,13 +35,20 @@ class Quorum {
  private:
   enum class Answer : uint8_t { none, yes, not_ready, rival };
 
+  struct Candidate {
+    RouterId id;
+    Answer answer = Answer::none;
+    std::bitset<32> attempts;  // those that it said yes to
+  };
   struct Round {
     std::optional<Grant> grant;
     Done done;
     // Fixed at the start, so that routers which join later cannot make up the number.
-    std::vector<std::pair<RouterId, Answer>> candidates;
+    std::vector<Candidate> candidates;
     Time steward_awaited = Time::min();  // until then, the first candidate must answer
     size_t asked = 0;
+    uint8_t attempts = 0;
+    bool proved = false;
     Time deadline;
     Timer retry;
   };

@@ -54,6 +54,7 @@ void Store::load(Bytes file) {
   }
   for (auto& [record, until] : loaded) {
     record.until = epoch_ + until;
+    if (record.ended()) record.ended_at = record.renewed;
     if (record.until > context_.now) keep(record);
   }
 }

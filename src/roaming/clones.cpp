@@ -64,7 +64,7 @@ void Clones::on_sighting(Mac phone, access::Sighting how) {
   });
   if (const auto yielded = yielded_.find(phone); yielded != yielded_.end()) {
     yielded->second.here = context_.now;
-    if (how == access::Sighting::arrival) yielded_.erase(yielded);
+    if (how == access::Sighting::arrival && !yielded->second.proved) yielded_.erase(yielded);
   }
 }
 

@@ -126,8 +126,11 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
 void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   use(phone, station, address);
-  // It left in the middle of the exchange, or it has only lost a conflict.
-  if (station.seen == Time::min() || !table_.standing(phone, address).holds()) return review(phone, station);
+  // It left in the middle of the exchange, or has a lease but no right to the route.
+  if (station.seen == Time::min() || !table_.standing(phone, address).holds() ||
+      helpers_.clones.giving_way(phone)) {
+    return review(phone, station);
+  }
   // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
   if (!station.hosted || table_.age(table_.location(address)) > 2s) announce(phone, station);
   review(phone, station);
@@ -185,9 +188,14 @@ bool Presence::earlier_self(Anchor anchor) const {
 }
 
 void Presence::on_caught_up() {
-  for (const auto& [phone, station] : stations_) {
+  for (auto& [phone, station] : stations_) {
+    const auto address = station.address ? station.address : leased_address(phone);
+    // It showed itself while this router could not act, and nowhere since. It may be asleep by now.
+    if (address && station.seen > context_.now - table_.clock().since(table_.location(*address).version)) {
+      station.seen = context_.now;
+    }
     if (station.hosted) {
-      review_after(phone, stations_.at(phone), 0s);
+      review_after(phone, station, 0s);
     } else {
       suspect(phone, kAskBriefly);
     }
@@ -248,7 +256,7 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
     context_.host.deauthenticate(phone);
   }
   const bool just_ended = standing.ending && standing.ending->ended() &&
-                          table_.clock().since(standing.ending->renewed) < kAdoptionWait;
+                          table_.clock().since(standing.ending->ended_at) < kAdoptionWait;
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
   if (in_use && fresh(station) && context_.now >= station.adopt_after &&
       helpers_.allocator.may_claim_another(phone)) {
@@ -270,8 +278,13 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
 void Presence::adopt(Mac phone, Ipv4 address) {
   const Standing standing = table_.standing(phone, address);
   if (standing.own || standing.barred()) return;
-  if (!readiness_.ready() || (standing.contested() && !readiness_.settled())) {
-    return context_.after(stations_.at(phone).adopt, kLoserReview, [=, this] { adopt(phone, address); });
+  Station& station = stations_.at(phone);
+  // It is about to lose the address, so it must still be here, and not back where its lease is good.
+  const bool gone = standing.contested() && station.seen < context_.now - 2 * kLoserReview;
+  if (gone && context_.now > station.adopt_after) return;
+  if (gone) server_.ask(phone, address);
+  if (gone || !readiness_.ready() || (standing.contested() && !readiness_.settled())) {
+    return context_.after(station.adopt, kLoserReview, [=, this] { adopt(phone, address); });
   }
   context_.count("adoptions");
   table_.publish(table_.new_claim(phone, address, Claim::State::tentative, context_.settings.lease));

@@ -13,7 +13,7 @@ void keep_better(std::optional<Claim>& best, const Claim& claim) {
 
 std::strong_ordering compare_records(const Claim& a, const Claim& b) {
   const auto key = [](const Claim& c) {
-    return std::tuple(c.state == Claim::State::revoked, c.renewed, c.state, !c.recalled);
+    return std::tuple(c.state == Claim::State::revoked, c.renewed, c.state, !c.recalled, c.ended_at);
   };
   return key(a) <=> key(b);
 }
@@ -23,6 +23,11 @@ bool may_replace(const Claim& later, const Claim& earlier) {
   if (earlier.firm() && !later.firm()) return false;
   // Downtime has stretched a recalled lifetime, so it proves nothing.
   return earlier.recalled || (!later.recalled && later.until >= earlier.until);
+}
+
+bool voids(const Claim& revocation, const Claim& older) {
+  return revocation.state == Claim::State::revoked && revocation.address == older.address &&
+         revocation.phone == older.phone && revocation.granted > older.granted;
 }
 
 bool outranks(const Claim& a, const Claim& b) {

@@ -20,7 +20,8 @@ struct Claim {
   Time until;  // when the record is freed; a lease ends kRest before
   Ipv4 address;
   Stamp granted = 0;
-  Stamp renewed = 0;
+  Stamp renewed = 0;  // an ending has that of the last renewal that it ends
+  Stamp ended_at = 0;
   Mac phone;
   State state = State::tentative;
   bool recalled = false;  // read from a disk, and the phone has not been seen since
@@ -40,10 +41,14 @@ inline Time until_for(Time now, Seconds lease) { return now + lease + kMargin + 
 // Orders the records of one claim, alike on every router. Equal means that they are copies.
 std::strong_ordering compare_records(const Claim& a, const Claim& b);
 
-// Whether `earlier` may be dropped, given a record that is later in that order. Stamps from two sides
+// Whether `earlier` may be dropped, given a record that is no earlier in that order. Stamps from two sides
 // of a split need not follow real time, so a renewal never displaces one that would outlive it.
 // The relation is transitive, which is what makes merging independent of order.
 bool may_replace(const Claim& later, const Claim& earlier);
+
+// A phone that has been refused an address has lost its older claims on it too, even those unknown to
+// the router that refused it. Left standing, they would evict the winner for nothing.
+bool voids(const Claim& revocation, const Claim& older);
 
 // The winner rule for live claims on one address.
 bool outranks(const Claim& a, const Claim& b);

@@ -46,14 +46,14 @@ std::vector<Claim> Claims::slice(uint32_t number, uint32_t count) const {
 
 bool Claims::covers(const Claim& record) const {
   return std::ranges::any_of(at(record.address), [&](const Claim& held) {
-    if (!held.same_claim(record)) return false;
+    if (!held.same_claim(record)) return voids(held, record);
     const auto order = compare_records(held, record);
     return order == 0 || (order > 0 && may_replace(held, record));
   });
 }
 
 bool Claims::supersedes(const Entry& a, const Entry& b) const {
-  if (!a.claim.same_claim(b.claim)) return false;
+  if (!a.claim.same_claim(b.claim)) return voids(a.claim, b.claim);
   auto order = compare_records(a.claim, b.claim);
   if (order == 0) {
     // If two routers kept different copies, a third could be told by each to skip the other's.

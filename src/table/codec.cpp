@@ -62,6 +62,7 @@ void Codec::write_claim(Writer& out, const Claim& claim) const {
   out.u8(static_cast<uint8_t>(claim.state) | (claim.recalled ? kRecalled : 0) | (renewed ? kRenewed : 0));
   write_stamp(out, claim.granted);
   if (renewed) write_stamp(out, claim.renewed);
+  if (claim.ended()) write_stamp(out, claim.ended_at);
   // Rounding up means that travel can lengthen a lifetime but never shorten it.
   out.varint(std::chrono::ceil<Ticks>(std::max(claim.until, now_) - now_).count());
 }
@@ -75,6 +76,7 @@ Claim Codec::read_claim(Reader& in) const {
   claim.recalled = (flags & kRecalled) != 0;
   claim.granted = read_stamp(in);
   claim.renewed = (flags & kRenewed) != 0 ? read_stamp(in) : claim.granted;
+  if (claim.ended()) claim.ended_at = read_stamp(in);
   claim.until = now_ + Ticks(in.varint());
   if (claim.state > Claim::State::revoked) in.fail();
   return claim;

@@ -24,7 +24,7 @@ struct Run {
 // A read that meets a bad value fails the Reader.
 class Codec {
  public:
-  static constexpr size_t kMaxRecordSize = 32;
+  static constexpr size_t kMaxRecordSize = 36;
   static constexpr size_t kMaxRunOverhead = 24;
 
   static Codec start_writing(const Context& context, const Clock& clock, Writer& out);

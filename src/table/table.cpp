@@ -143,7 +143,8 @@ void Table::publish(const Claim& record) {
 Claim Table::new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const {
   Stamp stamp = clock_.now();
   for (const Claim& record : claims_.at(address)) stamp = std::max(stamp, record.granted + 1);
-  return {until_for(context_.now, lease), address, stamp, stamp, phone, state};
+  return {until_for(context_.now, lease),         address, stamp, stamp,
+          state > Claim::State::firm ? stamp : 0, phone,   state};
 }
 
 Move Table::publish_location(Ipv4 address, Stamp above) {
@@ -161,7 +162,7 @@ ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration 
     Claim& ending = endings.emplace_back(record);
     ending.state = how;
     ending.recalled = false;
-    ending.renewed = clock_.after(record.renewed);
+    ending.ended_at = clock_.now();
     ending.until = std::max(record.until, context_.now + at_least);
   }
   for (const Claim& ending : endings) publish(ending);

@@ -26,6 +26,7 @@ struct Life : test::RecordingHost {
             context.settings.pool.at(2 + number),
             7,
             9,
+            0,
             Mac{{2, 0, 0, 0, 0, 1}},
             Claim::State::firm};
   }
@@ -101,7 +102,6 @@ TEST(Store, AReleaseRidesWithTheNextWrite) {
   Claim record = life.lease(0);
   ASSERT_TRUE(life.sync({record}));
   record.state = Claim::State::released;
-  ++record.renewed;
   life.store.note(record);
   life.context.timers.run(life.context.now);
   EXPECT_EQ(life.syncs, 1);

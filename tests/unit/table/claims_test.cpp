@@ -16,7 +16,7 @@ constexpr Ipv4 kAddress{0x64400005};
 Mac phone(uint8_t number) { return {{2, 0, 0, 0, 0, number}}; }
 
 Claim claim(uint8_t number, Claim::State state, Stamp granted, Stamp renewed = 0, Seconds lease = 1h) {
-  return {until_for(kNow, lease), kAddress, granted, std::max(granted, renewed), phone(number), state};
+  return {until_for(kNow, lease), kAddress, granted, std::max(granted, renewed), 0, phone(number), state};
 }
 
 Claims empty_table() {
@@ -110,6 +110,13 @@ TEST(Merge, RivalsStandSideBySide) {
 TEST(Merge, ARevocationOutlastsLaterRenewals) {
   const Claims claims = merged({{claim(1, revoked, 10, 20), {1}, 1}, {claim(1, firm, 10, 99), {2}, 1}});
   EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow).barred());
+}
+
+TEST(Merge, AReleaseEndsOnlyTheRenewalsThatItKnew) {
+  const Sourced release{claim(1, released, 10, 20), {1}, 1};
+  EXPECT_FALSE(
+      Standing(merged({release, {claim(1, firm, 10, 20), {2}, 1}}).at(kAddress), phone(1), kNow).own);
+  EXPECT_TRUE(Standing(merged({release, {claim(1, firm, 10, 21), {2}, 1}}).at(kAddress), phone(1), kNow).own);
 }
 
 TEST(Merge, ARenewalWithALaggingStampIsNotShortened) {
