@@ -45,3 +45,8 @@ if(TIDEMESH_DAEMON)
   file(GENERATE OUTPUT example/key CONTENT "${key}\n" FILE_PERMISSIONS OWNER_READ OWNER_WRITE)
   add_test(NAME example_configuration COMMAND tidemeshd --config example/tidemesh.toml --check)
 endif()
+
+if(TIDEMESH_LAB)
+  add_subdirectory(scenarios)
+  add_subdirectory(broken)
+endif()

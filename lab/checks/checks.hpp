@@ -87,7 +87,7 @@ struct Verdict {
 
   Samples handover, hard_handover, handover_floor, reroute, dhcp, lease_known, merge, merge_sync, catch_up,
       loop;
-  Samples reached;  // from each association or new address until the first probe came
+
   ControlShare control_share;
   uint64_t merge_route_flaps = 0;
   std::optional<Spread> memory_mb, cpu_share, disk_mb_per_day;

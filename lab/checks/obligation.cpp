@@ -32,6 +32,26 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
   });
 }
 
+// Asleep, it sends nothing, and an access point that still lists it reports nothing.
+bool came_back_unseen(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
+  return ledger.slept(phone, stay.begin, stay.begin) &&
+         std::ranges::any_of(ledger.stays(phone), [&](const Stay& earlier) {
+           return earlier.router == stay.router && earlier.begin < stay.begin;
+         });
+}
+
+// The phone has met a rival for its address less than ten seconds ago, so routers need not have spoken yet.
+bool newly_rivalled(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
+  return std::ranges::any_of(inquiry.ledger.rivals(hold), [&](const Hold* rival) {
+    if (rival->begin() > t || std::max({rival->begin(), hold.begin(), stay.begin}) + kMergeLimit <= t)
+      return false;
+    const Stay* there = inquiry.ledger.stay_at(rival->phone, t);
+    return inquiry.timeline.together(stay.router, there != nullptr ? there->router : rival->ack_at(t).router,
+                                     t, t) ||
+           holds_or_must(inquiry, *rival, stay.router, std::min(t, rival->end - kKnownLimit));
+  });
+}
+
 }  // namespace
 
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
@@ -49,13 +69,13 @@ Duration findable_from(const Hold& hold, const Stay& stay) {
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   if (inquiry.ledger.cloned(hold.phone, t) || !inquiry.belongs(hold.address, stay.router)) return true;
-  if (inquiry.ledger.slept(hold.phone, stay.begin, stay.begin)) return true;
+  if (came_back_unseen(inquiry.ledger, hold.phone, stay)) return true;
   if (!timeline.disk_works(stay.router, t - kReachLimit, t) && !holds_or_must(inquiry, hold, stay.router, t))
     return true;
   if (!inquiry.contested(hold, t)) return false;
   // The loser is conflict_settled's business. The winner is owed its packets ten seconds after its own
   // router has heard of the conflict.
-  bool doubt = false;
+  bool doubt = newly_rivalled(inquiry, hold, stay, t);
   for (const TableEvent* event : inquiry.said.about(hold.address)) {
     if (event->t > t || event->kind != EventKind::conflict) continue;
     if (timeline.fragment(event->router, event->t) != timeline.fragment(stay.router, event->t) &&

@@ -53,6 +53,7 @@ class Stretch {
   void count_roam(std::span<const Probe>::iterator first) {
     const Duration waited = (first != probes_.end() ? first->arrived : probes_.back().sent) - findable_;
     if (first == probes_.end() && waited < kReachLimit) return;
+    if (waited > kReachLimit && address_in_doubt(inquiry_, hold_, stay_, findable_ + kReachLimit)) return;
     Duration& worst = waits_[&stay_];
     worst = std::max(worst, first != probes_.end() ? waited : kLost);
   }
@@ -156,10 +157,7 @@ void check_series(Inquiry& inquiry, Waits& waits, const Series& series) {
 void check_reach(Inquiry& inquiry) {
   Waits waits;
   for (const Series& series : inquiry.record.series) check_series(inquiry, waits, series);
-  for (const auto& [stay, wait] : waits) {
-    inquiry.verdict.reached.add(wait);
-    if (wait > kReachLimit) inquiry.saw("roams_over_2s");
-  }
+  for (const auto& [stay, wait] : waits) inquiry.saw("roams_over_2s", wait > kReachLimit);
   const size_t roams = std::ranges::count(inquiry.scenario.steps, Verb::roam, &Step::verb);
   inquiry.saw("roams", roams);
   inquiry.saw("roams_probed", waits.size());

@@ -60,7 +60,7 @@ void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict)
   report["handover_ms"] = json_of(verdict.handover);
   report["handover_floor_ms"] = json_of(verdict.handover_floor);
   report["hard_handover_ms"] = json_of(verdict.hard_handover);
-  report["reached_ms"] = json_of(verdict.reached);
+
   report["reroute_ms"] = json_of(verdict.reroute);
   report["dhcp_ms"] = json_of(verdict.dhcp);
   report["lease_known_ms"] = json_of(verdict.lease_known);

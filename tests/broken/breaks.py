@@ -1,0 +1,144 @@
+"""Breaks the router on purpose, to show that the lab's checks can fail.
+
+Each break replaces a few words in a copy of one source file. The copies are linked into a lab of their own,
+which turns on the break that TIDEMESH_BREAK names. The shipped sources hold none of this.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+TESTS = Path(__file__).resolve().parents[1]
+SOURCES = TESTS.parent / "src"
+
+
+@dataclass(frozen=True)
+class Break:
+    name: str
+    check: str  # that must catch it
+    says: str  # in its description of a violation
+    scenario: str
+    file: str
+    old: str  # occurs once in the file
+    new: str  # in which OLD stands for `old`, and BROKEN is true while the break is on
+
+
+BREAKS = [
+    Break("ack_before_a_neighbour_saves", "lease_saved", "lacks", "granter-lost-after-ack", "leasing/witness.cpp",
+          "if (searches_.size() == kMaxSearches)", "if (BROKEN) return done(true); OLD"),
+    Break("ack_before_saving", "lease_saved", "lacks", "power-cut", "leasing/store.cpp",
+          "if (foreign_ ||", "if (BROKEN) return done(true); OLD"),
+    Break("grant_a_taken_address", "lease_saved", "granted", "full-pool", "table/claim.cpp",
+          "if (own) ending.reset();", "if (BROKEN) rival.reset(); OLD"),
+    Break("drop_flooded_leases", "lease_known", "lacks", "reordering", "table/claims.cpp",
+          "bool superseded = false;", "OLD if (BROKEN && log.origin > 8) return false;"),
+    Break("shorten_flooded_leases", "lease_known", "ends it before", "reordering", "table/claims.cpp",
+          "const Entry fresh{.claim = record,",
+          "Claim cut = record; if (BROKEN && log.origin > 8) cut.until -= 10min; const Entry fresh{.claim = cut,"),
+    Break("refuse_a_reconnection", "address_kept", "with no conflict", "restart-kept-disk", "leasing/granter.cpp",
+          "if (exchanges_.size() == kMaxExchanges)",
+          "if (BROKEN && request.address && table_.standing(phone, *request.address).own)"
+          " return server_.refuse(phone); OLD"),
+    Break("ignore_renewals", "address_kept", "ran out", "expiry-and-reuse", "leasing/granter.cpp",
+          "const Mac phone = request.phone;", "OLD if (BROKEN && request.in_use) return;"),
+    Break("ignore_a_returning_phone", "roam_reached", "lost every", "there-and-back", "roaming/presence.cpp",
+          "if (station.hosted || !fresh(station)", "if (BROKEN && station.beaten != 0) return; OLD"),
+    Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
+          "if (event == StationEvent::disconnected)",
+          "if (const auto address = leased_address(phone); BROKEN && address && event == StationEvent::disconnected)"
+          " helpers_.routes.stop_delivering(*address); OLD"),
+    Break("no_feasibility_test", "no_long_loop", "looped", "ring-cut", "mesh/routes.cpp",
+          "const Distance own = routes_[anchor].distance;", "OLD if (BROKEN) return offers.reaches(anchor);"),
+    Break("winner_by_arrival_order", "conflict_settled", "says that", "firm-clash-in-small-fragment",
+          "table/claim.cpp",
+          "for (const Claim& record : records) {\n    if (record.live(now)) {",
+          "Stamp place = 1000; for (Claim record : records) { if (record.live(now)) {"
+          " if (BROKEN) record.granted = --place;"),
+    Break("settle_in_silence", "conflict_settled", "reported", "duplicate-after-merge", "leasing/conflicts.cpp",
+          'context_.count("conflicts");', "OLD if (BROKEN) return;"),
+    Break("leave_the_loser_connected", "conflict_settled", "has not refused", "duplicate-after-merge",
+          "roaming/presence.cpp", "context_.host.deauthenticate(phone);", "if (!BROKEN) OLD"),
+    Break("clones_fight_on", "conflict_settled", "clone", "cloned-mac", "roaming/presence.cpp",
+          "station.reclaims++ <= kMaxReclaims", "BROKEN || OLD"),
+    Break("stale_fragment_count", "small_fragment", "a firm lease in a fragment of", "join-just-after-cut",
+          "leasing/quorum.cpp", "const uint32_t nonce = next_nonce_++;",
+          "if (BROKEN) return done(Outcome::confirmed); OLD"),
+    Break("revoke_without_ten", "small_fragment", "revoked the firm lease", "firm-clash-in-small-fragment",
+          "leasing/conflicts.cpp", "loser.firm() && !proved", "OLD && !BROKEN"),
+    Break("never_promote", "small_fragment", "did not promote", "promotion", "leasing/granter.cpp",
+          "standing.own->firm() || !unopposed", "BROKEN || OLD"),
+    Break("drop_flooded_locations", "tables_equal", "version", "reordering", "table/table.cpp",
+          "if (move.is(before)) return;", "OLD if (BROKEN && before.known() && move.anchor > 9) return;"),
+]
+
+PRELUDE = """#include <cstdlib>
+#include <string_view>
+[[maybe_unused]] static bool broken(std::string_view name) {
+  const char* chosen = std::getenv("TIDEMESH_BREAK");
+  return chosen != nullptr && name == chosen;
+}
+"""
+
+
+def source_of(file: str) -> str:
+    path = SOURCES / file
+    return path.read_text() if path.exists() else ""
+
+
+def applies(one: Break) -> bool:
+    return source_of(one.file).count(one.old) == 1
+
+
+def write_copies(folder: Path) -> None:
+    """A break that no longer applies is left out here, so that it fails its own test and not the build."""
+    for file in {one.file for one in BREAKS}:
+        text = source_of(file)
+        for one in BREAKS:
+            if one.file == file and applies(one):
+                text = text.replace(one.old, one.new.replace("BROKEN", f'broken("{one.name}")').replace("OLD", one.old))
+        copy = folder / file
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        if not copy.exists() or copy.read_text() != PRELUDE + text:
+            copy.write_text(PRELUDE + text)
+
+
+def violations(lab: Path, scenario: str, name: str) -> tuple[int, list[dict[str, str]]]:
+    with tempfile.TemporaryDirectory() as out:
+        argv = [str(lab), "run", str(TESTS / "scenarios" / f"{scenario}.jsonl"), "--engine", "sim", "--out", out]
+        status = subprocess.run(argv, env={**os.environ, "TIDEMESH_BREAK": name}).returncode
+        return status, json.loads(Path(out, "report.json").read_text())["violations"]
+
+
+def try_break(one: Break, lab: Path) -> None:
+    if not applies(one):
+        sys.exit(f"src/{one.file} no longer has exactly one `{one.old}`: update {one.name} in {__file__}")
+    if violations(lab, one.scenario, "")[0] != 0:
+        sys.exit(f"{one.scenario} fails with no break, so it shows nothing about {one.name}")
+    status, found = violations(lab, one.scenario, one.name)
+    if status != 1 or not any(seen["check"] == one.check and one.says in seen["detail"] for seen in found):
+        sys.exit(f"{one.check} did not catch {one.name}: no violation says '{one.says}'")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    action = parser.add_mutually_exclusive_group(required=True)
+    action.add_argument("--list", choices=["name", "file"], help="print that field of each, as a CMake list")
+    action.add_argument("--copy-to", type=Path, help="write the altered sources there")
+    action.add_argument("--try", dest="name", choices=[one.name for one in BREAKS], help="run one break")
+    parser.add_argument("--lab", type=Path, help="the lab that was built from the altered sources")
+    arguments = parser.parse_args()
+    if arguments.list:
+        print(";".join(sorted({getattr(one, arguments.list) for one in BREAKS})), end="")
+    elif arguments.copy_to:
+        write_copies(arguments.copy_to)
+    else:
+        try_break(next(one for one in BREAKS if one.name == arguments.name), arguments.lab)
+
+
+if __name__ == "__main__":
+    main()

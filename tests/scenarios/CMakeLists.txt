@@ -1,0 +1,5 @@
+file(GLOB scenarios CONFIGURE_DEPENDS *.jsonl)
+foreach(scenario ${scenarios})
+  get_filename_component(name ${scenario} NAME_WLE)
+  add_test(NAME scenario.${name} COMMAND tidemesh-lab run ${scenario} --engine sim --threads 1)
+endforeach()
