@@ -17,6 +17,7 @@ struct Site {
   RouterIndex router = 0;
   bool uplink = false;
   bool wrong_clock = false;  // at some time
+  std::optional<int> cpu;
   Settings settings;
   fs::path folder;
 

@@ -85,6 +85,7 @@ void Caretaker::post(Mailbox::Job job) {
 
 void Caretaker::run() {
   try {
+    if (site_.cpu) pin_thread(*site_.cpu);
     while (!stopped_) wait_for_work();
   } catch (...) {
     listener_.failed(std::current_exception());

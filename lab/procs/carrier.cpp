@@ -8,9 +8,6 @@
 namespace tidemesh::lab::procs {
 namespace {
 
-// The thread wakes on a tick, not for each frame. Nobody then has to wake it, which costs more than the
-// frame.
-constexpr Duration kTick = 200us;
 // A router that sends without end must not hold up the frames that are due.
 constexpr int kReadsPerTick = 16;
 constexpr size_t kMaxFrame = 2048;
@@ -25,25 +22,33 @@ void run_before_daemons() {
 
 }  // namespace
 
-Carrier::Carrier(World& world, uint32_t shard, Time epoch)
+Carrier::Carrier(World& world, uint32_t shard, Time epoch, Duration tick)
     : world_(world),
       shard_(shard),
       epoch_(epoch),
+      tick_(tick),
       epoll_(must(epoll_create1(EPOLL_CLOEXEC), "make an epoll")) {}
 
+// The thread wakes on a tick, not for each frame: to wake it would cost more than the frame does.
 void Carrier::run(const std::function<bool()>& done) {
   run_before_daemons();
   for (Time due = now(); !done(); sleep_until(epoch_ + due.time_since_epoch())) {
     const Time woke = now();
-    measuring_ = woke >= world_.origin(shard_).value_or(kNever) && !world_.finished(shard_);
+    set_measuring(woke >= world_.origin(shard_).value_or(kNever) && !world_.finished(shard_));
     if (measuring_) lag_.tick(woke - due);
     mailbox_.run_jobs();
     world_.advance(shard_, woke);
     // The kernel forwards inside write(), so a packet that was just delivered goes on in the same tick.
     for (int round = 0; round < kReadsPerTick && read_once(); ++round) continue;
-    due = woke + kTick;
+    due = woke + tick_;
   }
+  set_measuring(false);
   mailbox_.run_jobs();
+}
+
+void Carrier::set_measuring(bool measuring) {
+  if (std::exchange(measuring_, measuring) != measuring)
+    cpu_used_ = cpu_time(CLOCK_THREAD_CPUTIME_ID) - cpu_used_;
 }
 
 // Takes one message from each descriptor that has any, which spares the read that would find nothing.

@@ -15,7 +15,7 @@ namespace tidemesh::lab::procs {
 class Carrier {
  public:
   // `epoch` is the World's Time{} on CLOCK_MONOTONIC.
-  Carrier(World& world, uint32_t shard, Time epoch);
+  Carrier(World& world, uint32_t shard, Time epoch, Duration tick);
 
   // Returns once `done` holds, having run all that was posted before.
   void run(const std::function<bool()>& done);
@@ -30,6 +30,7 @@ class Carrier {
 
   // From time 0 to the end of the tail.
   const LagMeter& lag() const { return lag_; }
+  Duration cpu_used() const { return cpu_used_; }
 
  private:
   // A router's descriptors, by Port, and then hostapd's.
@@ -39,16 +40,19 @@ class Carrier {
     Hostapd hostapd;
   };
 
+  void set_measuring(bool measuring);
   bool read_once();
 
   World& world_;
   uint32_t shard_;
   Time epoch_;
+  Duration tick_;
   Fd epoll_;
   Mailbox mailbox_;
   std::unordered_map<RouterIndex, Plug> plugs_;
   bool measuring_ = false;
   LagMeter lag_;
+  Duration cpu_used_{};
 };
 
 }  // namespace tidemesh::lab::procs

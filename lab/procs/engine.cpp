@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <deque>
 #include <set>
@@ -13,14 +12,21 @@ namespace tidemesh::lab {
 namespace procs {
 namespace {
 
-constexpr size_t kRoutersPerShard = 64;
+constexpr size_t kRoutersPerShard = 40;
+constexpr size_t kRoutersPerBusyCore = 16;
 
-// Most of the machine is left to the daemons.
-uint32_t choose_shards(const Scenario& scenario, const RunOptions& options) {
+// A wake-up on another core costs several times one on the same core. But pinned runs cannot avoid each
+// other, so only one that fills the machine is pinned.
+std::vector<int> choose_pins(const Scenario& scenario, const ProcsOptions& procs) {
+  std::vector<int> cpus = allowed_cpus();
+  if (!procs.pin.value_or(scenario.routers.size() >= kRoutersPerBusyCore * cpus.size())) cpus.clear();
+  return cpus;
+}
+
+uint32_t choose_shards(const Scenario& scenario, const RunOptions& options, size_t pins) {
   if (options.threads != 0) return options.threads;
-  cpu_set_t cpus;
-  must(sched_getaffinity(0, sizeof cpus, &cpus), "count the processors");
-  return std::clamp<size_t>(scenario.routers.size() / kRoutersPerShard, 1, std::max(1, CPU_COUNT(&cpus) / 2));
+  if (pins != 0) return pins;
+  return std::min(1 + scenario.routers.size() / kRoutersPerShard, (allowed_cpus().size() + 1) / 2);
 }
 
 // Joins the World to the threads: a Carrier for each shard, and a Caretaker for each router.
@@ -29,7 +35,9 @@ class ProcsEngine : public Engine {
   ProcsEngine(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs)
       : scenario_(scenario),
         progress_(options.progress),
-        world_(scenario, options, choose_shards(scenario, options), *this),
+        tick_(procs.tick_us),
+        pins_(choose_pins(scenario, procs)),
+        world_(scenario, options, choose_shards(scenario, options, pins_.size()), *this),
         unfinished_(scenario.routers.size()) {
     std::set<RouterIndex> wrong_clocks;
     for (const Step& step : scenario.steps) {
@@ -41,6 +49,7 @@ class ProcsEngine : public Engine {
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
                    .wrong_clock = wrong_clocks.contains(router),
+                   .cpu = cpu_of(world_.shard_of(router)),
                    .settings = settings_of(scenario, options, router),
                    .folder = fs::path(Sandbox::kRoot) / std::to_string(scenario.routers[router].id)};
       post.caretaker.emplace(post.site, sandbox_,
@@ -93,15 +102,21 @@ class ProcsEngine : public Engine {
   };
 
   Carrier& carrier_of(RouterIndex router) { return carriers_[world_.shard_of(router)]; }
+  std::optional<int> cpu_of(uint32_t shard) const {
+    return pins_.empty() ? std::nullopt : std::optional(pins_[shard % pins_.size()]);
+  }
   Caretaker::Listener listener_for(RouterIndex router);
   bool serve_for_peer(Time now, RouterIndex router, Bytes frame);
   void move_route(Mac phone, RouterIndex to);
   void carry(uint32_t shard);
+  void add_costs(Record& record) const;
   void note_crash(RouterIndex router, const std::string& how);
   void fail(const std::exception_ptr& error);
 
   const Scenario& scenario_;
   bool progress_;
+  Duration tick_;
+  std::vector<int> pins_;
   Sandbox sandbox_;
   World world_;
   std::optional<Registrar> registrar_;  // for babeld and bird
@@ -182,6 +197,7 @@ void ProcsEngine::fail(const std::exception_ptr& error) {
 
 // Frames go on while the tables are dumped, or the routers would lose their neighbours first.
 void ProcsEngine::carry(uint32_t shard) try {
+  if (const auto cpu = cpu_of(shard)) pin_thread(*cpu);
   carriers_[shard].run([&] { return stop_ || world_.finished(shard); });
   for (Post& post : posts_) {
     if (!stop_ && world_.shard_of(post.site.router) == shard) post.caretaker->finish(post.running_at_end);
@@ -193,7 +209,8 @@ void ProcsEngine::carry(uint32_t shard) try {
 
 Record ProcsEngine::run() {
   epoch_ = monotonic_now();
-  for (uint32_t shard = 0; shard < world_.shards(); ++shard) carriers_.emplace_back(world_, shard, epoch_);
+  for (uint32_t shard = 0; shard < world_.shards(); ++shard)
+    carriers_.emplace_back(world_, shard, epoch_, tick_);
   {
     std::vector<std::jthread> threads;
     for (uint32_t shard = 0; shard < world_.shards(); ++shard)
@@ -205,24 +222,30 @@ Record ProcsEngine::run() {
   record.engine = "procs";
   record.wall_seconds = (monotonic_now() - epoch_) / 1.0s;
   record.crashes = crashes_;
-  CpuUse cpu;
+  add_costs(record);
+  return record;
+}
+
+void ProcsEngine::add_costs(Record& record) const {
+  CpuUse daemons;
   for (const Post& post : posts_) {
     record.resources.push_back(post.caretaker->usage().resources);
-    cpu += post.caretaker->usage().cpu;
+    daemons += post.caretaker->usage().cpu;
   }
   LagMeter lag;
-  for (const Carrier& carrier : carriers_) lag.add(carrier.lag());
-  const Duration wait = cpu.waiting / std::max<int64_t>(cpu.turns, 1);
-  record.lag = lag.verdict(wait);
-  if (progress_) {
-    const std::chrono::duration<double> span = scenario_.length + record.tail;
-    fmt::print(stderr, "daemons: {:.1f} cores, {:.0f} wake-ups a second, {:.2f} ms mean wait for a core\n",
-               cpu.running / span, cpu.turns / span.count(), wait / 1.0ms);
-    fmt::print(stderr, "lab: {} threads, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
-               carriers_.size(), lag.frames() / span.count(), record.lag->p99 / 1.0ms,
-               record.lag->max / 1.0ms);
+  Duration carrying{};
+  for (const Carrier& carrier : carriers_) {
+    lag.add(carrier.lag());
+    carrying += carrier.cpu_used();
   }
-  return record;
+  const Duration wait = daemons.waiting / std::max<int64_t>(daemons.turns, 1);
+  record.lag = lag.verdict(wait);
+  if (!progress_) return;
+  const std::chrono::duration<double> span = scenario_.length + record.tail;
+  fmt::print(stderr, "daemons: {:.2f} cores, {:.0f} wake-ups a second, {:.2f} ms mean wait for a core\n",
+             daemons.running / span, daemons.turns / span.count(), wait / 1.0ms);
+  fmt::print(stderr, "lab: {:.2f} cores, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
+             carrying / span, lag.frames() / span.count(), record.lag->p99 / 1.0ms, record.lag->max / 1.0ms);
 }
 
 std::string ProcsEngine::logs() const {

@@ -125,13 +125,12 @@ std::string Process::read_proc(const std::string& name) const {
 
 CpuUse Process::cpu_use() const {
   clockid_t clock{};
-  timespec used{};
-  if (clock_getcpuclockid(pid_, &clock) == 0) clock_gettime(clock, &used);
+  const Duration running = clock_getcpuclockid(pid_, &clock) == 0 ? cpu_time(clock) : Duration{};
   int64_t ran_ns = 0;
   int64_t waited_ns = 0;
   int64_t turns = 0;
   std::istringstream(read_proc("schedstat")) >> ran_ns >> waited_ns >> turns;
-  return {Seconds(used.tv_sec) + Duration(used.tv_nsec / 1000), Duration(waited_ns / 1000), turns};
+  return {running, Duration(waited_ns / 1000), turns};
 }
 
 uint64_t Process::peak_resident_bytes() const { return number_after(read_proc("status"), "VmHWM:") * 1024; }

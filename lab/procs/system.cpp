@@ -1,6 +1,7 @@
 #include "procs/system.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -38,6 +39,29 @@ void sleep_until(Time time) {
   const int64_t micros = time.time_since_epoch().count();
   const timespec until{.tv_sec = micros / 1'000'000, .tv_nsec = micros % 1'000'000 * 1000};
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+}
+
+std::vector<int> allowed_cpus() {
+  cpu_set_t set;
+  must(sched_getaffinity(0, sizeof set, &set), "list the processors");
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+void pin_thread(int cpu) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  CPU_SET(cpu, &set);
+  must(sched_setaffinity(0, sizeof set, &set), "pin a thread");
+}
+
+Duration cpu_time(clockid_t clock) {
+  timespec used{};
+  clock_gettime(clock, &used);
+  return Seconds(used.tv_sec) + Duration(used.tv_nsec / 1000);
 }
 
 std::string read_file(const fs::path& path) {

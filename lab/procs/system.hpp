@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -38,6 +39,12 @@ int must(long result, std::string_view what);
 // CLOCK_MONOTONIC, which the daemons share.
 Time monotonic_now();
 void sleep_until(Time time);
+
+// The processors that this thread may use.
+std::vector<int> allowed_cpus();
+// Threads and processes that it starts later stay there too.
+void pin_thread(int cpu);
+Duration cpu_time(clockid_t clock);
 
 // Empty if the file is missing.
 std::string read_file(const fs::path& path);
