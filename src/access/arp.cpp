@@ -37,7 +37,7 @@ bool gateway_answers(const ArpMessage& message, bool unicast, const Pool& pool,
   if (const auto holder = authority.holder(message.target)) return *holder != message.sender_mac;
   // The table may lag. A phone that is refreshing its cache would fail open connections if it got no
   // answer. One that asks for the first time holds its packet and asks again.
-  return unicast;
+  return unicast || authority.routed(message.target);
 }
 
 Buffer arp_reply(const ArpMessage& request) {

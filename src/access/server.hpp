@@ -43,6 +43,8 @@ class Server {
     // The phone has lost that address, so the gateway does not answer it.
     virtual bool barred(Mac phone, Ipv4 address) const = 0;
     virtual std::optional<Mac> holder(Ipv4 address) const = 0;
+    // Leases do not cross a stock Babel router, but the routes to them do.
+    virtual bool routed(Ipv4) const { return false; }
     struct Held {
       Ipv4 address;
       Seconds remaining;

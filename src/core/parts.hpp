@@ -90,6 +90,9 @@ class Router::Parts final : babel::Speaker::Listener,
   void decline(Mac phone, Ipv4 address) override { granter.decline(phone, address); }
   bool barred(Mac phone, Ipv4 address) const override { return table.standing(phone, address).barred(); }
   std::optional<Mac> holder(Ipv4 address) const override;
+  bool routed(Ipv4 address) const override {
+    return table.location(address).known() || speaker.reaches(Prefix::of(address, 32));
+  }
   std::optional<Held> hosted(Mac phone) const override;
 
   void advance_readiness();

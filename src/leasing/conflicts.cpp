@@ -17,15 +17,14 @@ Conflicts::Conflicts(Context& context, table::Table& table, const table::Readine
                      const mesh::Mesh& mesh)
     : context_(context), table_(table), readiness_(readiness), quorum_(quorum), mesh_(mesh) {}
 
-// A claim that is known only from a disk has probably ended unseen, and is no conflict until its phone shows
-// up.
+// Between claims that are known only from disks, there is no telling which had ended before the power went.
 std::vector<Claim> Conflicts::losers(Ipv4 address) const {
   const table::ClaimList records = table_.claims().at(address);
   std::vector<Claim> found;
   for (const Claim& record : records) {
     const table::Standing standing(records, record.phone, context_.now);
     const bool listed = std::ranges::count(found, record.phone, &Claim::phone) > 0;
-    if (standing.loses() && !standing.own->recalled && !listed) found.push_back(*standing.own);
+    if (standing.loses() && standing.contested() && !listed) found.push_back(*standing.own);
   }
   return found;
 }

@@ -64,7 +64,12 @@ Granter::Verdict Granter::judge_new_claim(const Exchange& exchange, const Standi
 Granter::Verdict Granter::judge(const Exchange& exchange) {
   if (!readiness_.ready()) return Verdict::wait;
   const auto standing = [&] { return table_.standing(exchange.request.phone, exchange.address); };
-  if (const auto own = standing().own; own && own->recalled) table_.revive(*own);
+  if (const Standing first = standing(); first.own && first.own->recalled) {
+    // A disk may hold a claim that was never acknowledged, so only a phone that is using it can evict
+    // another.
+    if (first.contested() && !exchange.request.in_use) return Verdict::refuse;
+    table_.revive(*first.own);
+  }
   if (standing().loses()) helpers_.conflicts.settle(exchange.address);
   const Standing now = standing();
   if (!now.own) return judge_new_claim(exchange, now);

@@ -31,6 +31,7 @@ constexpr Duration kDeauthenticationGap = 30s;
 
 // A lease that is only on its way has arrived by then.
 constexpr Duration kAdoptionWait = 2500ms;
+constexpr Duration kContestWait = 1s;
 constexpr Duration kAdoptionGap = 10s;
 
 }  // namespace
@@ -215,7 +216,9 @@ void Presence::review_after(Mac phone, Station& station, Duration delay) {
   context_.after(station.review, delay, [=, this] {
     Station& due = stations_.at(phone);
     const Time latest = std::max({due.seen, due.displaced, due.ask_until});
-    const bool in_conflict = due.address && table_.standing(phone, *due.address).loses();
+    // A loser is kept until it has been thrown off, however long it has been silent.
+    const bool in_conflict = due.address && !table_.standing(phone, *due.address).holds() &&
+                             !table_.claims().at(*due.address).empty();
     const bool done_with = !due.hosted && !in_conflict && readiness_.caught_up() &&
                            latest < context_.now - kRemember && due.adopt.due() == kNever;
     if (done_with) return static_cast<void>(stations_.erase(phone));
@@ -228,8 +231,7 @@ void Presence::review(Mac phone, Station& station) {
     if (!station.address) use(phone, station, leased_address(phone));
     if (station.address) {
       Standing standing = table_.standing(phone, *station.address);
-      if (standing.own && standing.own->recalled && fresh(station) &&
-          (station.sent_from_it || !standing.contested())) {
+      if (standing.own && standing.own->recalled && fresh(station) && station.sent_from_it) {
         table_.revive(*standing.own);
         standing = table_.standing(phone, *station.address);
       }
@@ -262,7 +264,8 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
       helpers_.allocator.may_claim_another(phone)) {
     // It has come from across a split, or outrun its lease.
     station.adopt_after = context_.now + kAdoptionGap;
-    context_.after(station.adopt, kAdoptionWait, [=, this] { adopt(phone, address); });
+    context_.after(station.adopt, standing.contested() ? kContestWait : kAdoptionWait,
+                   [=, this] { adopt(phone, address); });
   }
   if (!in_use || station.adopt.due() == kNever) {
     use(phone, station, std::nullopt);
