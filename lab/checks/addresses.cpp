@@ -15,7 +15,7 @@ void check_expiry(Inquiry& inquiry, const Hold& hold) {
   const Stay* stay = inquiry.served(hold.phone, from, hold.end);
   if (stay == nullptr || hold.end - from < kTimeToRenew || !inquiry.belongs(hold.address, stay->router))
     return;
-  if (inquiry.timeline.hit_near(stay->router, 1, hold.end - 2 * kTimeToRenew, hold.end)) return;
+  if (!inquiry.could_grant(stay->router, from - kReachLimit, hold.end)) return;
   inquiry.violate(Check::address_kept, hold.end, "the lease of {} ran out at {}, unanswered since t={:.3f}",
                   inquiry.lease(hold), inquiry.router(stay->router), to_seconds(from));
 }

@@ -55,11 +55,8 @@ bool settled_and_large(const Inquiry& inquiry, const Sight& ack) {
             timeline.together(ack.router, router, ack.asked, ack.t) &&
             timeline.disk_works(router, ack.asked - kReachLimit, ack.t);
   }
-  if (sure < kQuorum || timeline.hit_near(ack.router, kQuorum, ack.asked - kReachLimit, ack.t)) return false;
-  // It may have asked a neighbour that cannot save the lease.
-  return std::ranges::none_of(timeline.edges(ack.router), [&](const Truth::Edge& edge) {
-    return !timeline.disk_works(edge.to, ack.asked - kReachLimit, ack.t);
-  });
+  return sure == kQuorum && !timeline.hit_near(ack.router, kQuorum, ack.asked - kReachLimit, ack.t) &&
+         inquiry.could_grant(ack.router, ack.asked - kReachLimit, ack.t);
 }
 
 void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight* before) {
@@ -137,10 +134,7 @@ void check_unanswered(Inquiry& inquiry, const Sight& discover) {
   if (stay == nullptr || inquiry.ledger.declines(discover.phone) ||
       inquiry.ledger.cloned(discover.phone, due))
     return;
-  if (inquiry.timeline.hit_near(stay->router, 1, discover.t, due)) return;
-  for (const Truth::Edge& edge : inquiry.timeline.edges(stay->router)) {
-    if (!inquiry.timeline.disk_works(edge.to, discover.t, due)) return;
-  }
+  if (!inquiry.could_grant(stay->router, discover.t, due)) return;
   const uint64_t pool = uint64_t{1} << (32 - inquiry.scenario.pool_of(stay->router).length);
   const bool roomy = inquiry.ledger.all_holds().size() + inquiry.scenario.phones.size() + 3 < pool;
   if (roomy || surely_free(inquiry, stay->router, discover.t) > 0) {

@@ -82,6 +82,11 @@ const Stay* Inquiry::served(PhoneIndex index, Duration from, Duration to) const 
   return well ? stay : nullptr;
 }
 
+bool Inquiry::could_grant(RouterIndex index, Duration from, Duration to) const {
+  const auto works = [&](const Truth::Edge& edge) { return timeline.disk_works(edge.to, from, to); };
+  return !timeline.hit_near(index, 1, from, to) && std::ranges::all_of(timeline.edges(index), works);
+}
+
 bool Inquiry::belongs(Ipv4 address, RouterIndex index) const {
   return scenario.pool_of(index).contains(Prefix::of(address, 32));
 }

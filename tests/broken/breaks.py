@@ -29,8 +29,8 @@ class Break:
 
 
 BREAKS = [
-    Break("ack_before_a_neighbour_saves", "lease_saved", "lacks", "granter-lost-after-ack", "leasing/witness.cpp",
-          "if (searches_.size() == kMaxSearches)", "if (BROKEN) return done(true); OLD"),
+    Break("ack_before_a_neighbour_saves", "lease_saved", "lacks", "power-cut-and-lost-disk",
+          "leasing/witness.cpp", "if (searches_.size() == kMaxSearches)", "if (BROKEN) return done(true); OLD"),
     Break("ack_before_saving", "lease_saved", "lacks", "power-cut", "leasing/store.cpp",
           "if (foreign_ ||", "if (BROKEN) return done(true); OLD"),
     Break("grant_a_taken_address", "lease_saved", "granted", "full-pool", "table/claim.cpp",
@@ -39,9 +39,10 @@ BREAKS = [
           "bool superseded = false;", "OLD if (BROKEN && log.origin > 8) return false;"),
     Break("shorten_flooded_leases", "lease_known", "ends it before", "reordering", "table/claims.cpp",
           "const Entry fresh{.claim = record,",
-          "Claim cut = record; if (BROKEN && log.origin > 8) cut.until -= 10min; const Entry fresh{.claim = cut,"),
-    Break("refuse_a_reconnection", "address_kept", "with no conflict", "restart-kept-disk", "leasing/granter.cpp",
-          "if (exchanges_.size() == kMaxExchanges)",
+          "Claim cut = record; if (BROKEN && log.origin > 8) cut.until -= 10min;"
+          " const Entry fresh{.claim = cut,"),
+    Break("refuse_a_reconnection", "address_kept", "with no conflict", "restart-kept-disk",
+          "leasing/granter.cpp", "if (exchanges_.size() == kMaxExchanges)",
           "if (BROKEN && request.address && table_.standing(phone, *request.address).own)"
           " return server_.refuse(phone); OLD"),
     Break("ignore_renewals", "address_kept", "ran out", "expiry-and-reuse", "leasing/granter.cpp",
@@ -50,7 +51,8 @@ BREAKS = [
           "if (station.hosted || !fresh(station)", "if (BROKEN && station.beaten != 0) return; OLD"),
     Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
           "if (event == StationEvent::disconnected)",
-          "if (const auto address = leased_address(phone); BROKEN && address && event == StationEvent::disconnected)"
+          "if (const auto address = leased_address(phone);"
+          " BROKEN && address && event == StationEvent::disconnected)"
           " helpers_.routes.stop_delivering(*address); OLD"),
     Break("no_feasibility_test", "no_long_loop", "looped", "ring-cut", "mesh/routes.cpp",
           "const Distance own = routes_[anchor].distance;", "OLD if (BROKEN) return offers.reaches(anchor);"),
@@ -100,7 +102,8 @@ def write_copies(folder: Path) -> None:
         text = source_of(file)
         for one in BREAKS:
             if one.file == file and applies(one):
-                text = text.replace(one.old, one.new.replace("BROKEN", f'broken("{one.name}")').replace("OLD", one.old))
+                new = one.new.replace("BROKEN", f'broken("{one.name}")').replace("OLD", one.old)
+                text = text.replace(one.old, new)
         copy = folder / file
         copy.parent.mkdir(parents=True, exist_ok=True)
         if not copy.exists() or copy.read_text() != PRELUDE + text:
@@ -109,7 +112,8 @@ def write_copies(folder: Path) -> None:
 
 def violations(lab: Path, scenario: str, name: str) -> tuple[int, list[dict[str, str]]]:
     with tempfile.TemporaryDirectory() as out:
-        argv = [str(lab), "run", str(TESTS / "scenarios" / f"{scenario}.jsonl"), "--engine", "sim", "--out", out]
+        file = TESTS / "scenarios" / f"{scenario}.jsonl"
+        argv = [str(lab), "run", str(file), "--engine", "sim", "--out", out]
         status = subprocess.run(argv, env={**os.environ, "TIDEMESH_BREAK": name}).returncode
         return status, json.loads(Path(out, "report.json").read_text())["violations"]
 
