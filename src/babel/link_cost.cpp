@@ -10,16 +10,27 @@ constexpr double kWindow = 256;  // Hellos
 constexpr int kLongestGap = 16;
 constexpr double kSigmas = 3;
 constexpr double kLeastChange = 0.05;
+constexpr double kResidualWeight = 10;
 
 constexpr Duration kFirstDamping = 10s;
 constexpr Duration kFlapMemory = 60s;
+
+// The chance that a unicast frame is lost after four tries.
+double residual_loss(double delivery) {
+  const double twice = (1 - delivery) * (1 - delivery);
+  return twice * twice;
+}
 
 }  // namespace
 
 double delivery_of(uint16_t rxcost) { return 256.0 / std::max<uint16_t>(rxcost, 256); }
 
+// Retries hide moderate loss, so the root of ETX keeps paths short. Loss that retries do not hide is dear.
 uint16_t link_cost(uint16_t rxcost, uint16_t txcost) {
-  return std::lround(std::min<double>(kMinCost / (delivery_of(rxcost) * delivery_of(txcost)), kMaxCost));
+  const double in = delivery_of(rxcost);
+  const double out = delivery_of(txcost);
+  const double penalty = 1 + kResidualWeight * (residual_loss(in) + residual_loss(out));
+  return std::lround(std::min<double>(kMinCost * penalty / std::sqrt(in * out), kMaxCost));
 }
 
 void HelloHistory::on_hello(uint16_t seqno) {
