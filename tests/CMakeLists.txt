@@ -34,6 +34,13 @@ if(TIDEMESH_LAB)
   target_link_libraries(bench_mesh PRIVATE tidemesh_lab)
 endif()
 
+# A fixed batch of the explorer, in parts that run side by side.
+if(TIDEMESH_LAB)
+  foreach(first RANGE 1 351 50)
+    add_test(NAME explore.from_${first} COMMAND tidemesh-lab explore --first ${first} --seeds 50 --jobs 1 --shrink 0)
+  endforeach()
+endif()
+
 if(TIDEMESH_FUZZ)
   add_subdirectory(fuzz)
 endif()

@@ -16,8 +16,8 @@ uint32_t draw_size(Random& random) {
   const double roll = random.fraction();
   if (roll < 0.30) return 2 + random.below(7);
   if (roll < 0.55) return 9 + random.below(4);
-  if (roll < 0.85) return 13 + random.below(10);  // room for fragments of 9 and 10 on one side or both
-  if (roll < 0.97) return 23 + random.below(18);
+  if (roll < 0.85) return 13 + random.below(12);  // room for fragments of 9 and 10 on one side or both
+  if (roll < 0.97) return 25 + random.below(16);
   return 41 + random.below(40);
 }
 

@@ -18,9 +18,10 @@ class Storyteller {
     using Story = void (Storyteller::*)(Duration);
     using S = Storyteller;
     static constexpr auto kStories = std::to_array<Story>(
-        {&S::walk, &S::dash, &S::dash, &S::crowd, &S::comeback, &S::clone, &S::quirk, &S::split, &S::split,
-         &S::split, &S::kill_after_ack, &S::kill_after_roam, &S::restart, &S::power_cut, &S::pause,
-         &S::one_way, &S::flap, &S::bad_disk, &S::nuisance});
+        {&S::walk,     &S::dash,      &S::dash,  &S::crowd,   &S::comeback,       &S::clone,
+         &S::quirk,    &S::split,     &S::split, &S::split,   &S::kill_after_ack, &S::kill_after_roam,
+         &S::restart,  &S::power_cut, &S::pause, &S::one_way, &S::flap,           &S::bad_disk,
+         &S::nuisance, &S::firm_clash});
     // Stories that begin together trip over each other the most.
     Duration t = between(0s, 3s);
     for (uint64_t count = 1 + random_.below(8); count > 0; --count) {
@@ -130,6 +131,24 @@ class Storyteller {
     if (random_.chance(0.1)) return;
     change(t + length, Verb::mend, {pick(border, random_)});
     if (random_.chance(0.7)) change(t + length + brief(5s), Verb::mend, border);
+  }
+
+  // Both halves grant firm leases, which then meet in a fragment too small to revoke one.
+  void firm_clash(Duration t) {
+    const size_t all = scenario_.routers.size();
+    const Routers half = routers_around(scenario_, pick(std::array<size_t, 2>{0, all - 1}, random_), all / 2);
+    const std::vector<LinkIndex> border = border_of(scenario_, half);
+    if (border.empty()) return;
+    change(t, Verb::cut, border);
+    const LinkIndex bridge = pick(border, random_);
+    const std::array<RouterIndex, 2> ends = scenario_.links[bridge].ends;
+    for (int joins = 0; joins < 10; ++joins) newcomer(t + between(1s, 2s), ends[joins % 2]);
+    Routers island = routers_around(scenario_, ends[0], 1 + random_.below(std::min<size_t>(all, 8)));
+    if (std::ranges::count(island, ends[1]) == 0) island.push_back(ends[1]);
+    const std::vector<LinkIndex> shore = border_of(scenario_, island);
+    change(t + 3s, Verb::cut, shore);
+    change(t + 3s + brief(2s), Verb::mend, {bridge});
+    if (random_.chance(0.7)) change(t + between(6s, 25s), Verb::mend, shore);
   }
 
   void kill_after_ack(Duration t) {
