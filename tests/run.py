@@ -54,7 +54,7 @@ class Stage:
     def build(self, folder: Path, *options: Argument, target: str = "all") -> None:
         self.step("cmake", "-G", "Ninja", "-B", folder, "-DTIDEMESH_TESTS=ON",
                   *["-DTIDEMESH_WERROR=ON"] * self.werror, *options)
-        self.step("cmake", "--build", folder, "--parallel", CORES, "--target", target)
+        self.step("cmake", "--build", folder, "--parallel", CORES, "--target", target, "--", "--quiet")
 
     def tests(self, junit_option: str, *argv: Argument) -> None:
         """Runs a test program and counts its cases. One that ran nothing, or failed unexplained, fails."""
