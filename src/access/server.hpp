@@ -44,7 +44,7 @@ class Server {
     virtual bool barred(Mac phone, Ipv4 address) const = 0;
     virtual std::optional<Mac> holder(Ipv4 address) const = 0;
     // Leases do not cross a stock Babel router, but the routes to them do.
-    virtual bool routed(Ipv4) const { return false; }
+    virtual bool routed(Ipv4 address) const = 0;
     struct Held {
       Ipv4 address;
       Seconds remaining;

@@ -57,8 +57,8 @@ class Mesh {
     }
   }
 
-  void run_until(bool (*done)(const Router& recorded)) {
-    for (int turns = 0; !done(routers_[0].router()); ++turns) {
+  void run_until(uint8_t router, bool (*done)(const Router&)) {
+    for (int turns = 0; !done(routers_[router].router()); ++turns) {
       assert(turns < 100 && "the recording must reach the end of its story");
       run(100ms);
     }
@@ -95,7 +95,7 @@ Buffer arrive(uint16_t number, uint32_t index) { return arp(1, phone(number), ad
 Recording record(Mode mode) {
   Mesh mesh(mode);
   mesh.apply(5, {.kind = Step::Kind::uplink, .who = 1});
-  mesh.run_until([](const Router& router) { return router.status().ready; });
+  mesh.run_until(0, [](const Router& router) { return router.status().ready; });
   mesh.run(1s);
 
   // Leases, roams to, from and past router 0, and endings.
@@ -112,11 +112,22 @@ Recording record(Mode mode) {
   mesh.hear(0, request(20, 20));
   mesh.hear(3, request(21, 20));
   mesh.hear(7, arrive(4, 14));
-  mesh.run(500ms);
+  for (const uint8_t side : {0, 3}) {
+    mesh.run_until(side, [](const Router& router) { return !router.leases(address(20), 1).empty(); });
+  }
   mesh.link(0, 2, true);
-  mesh.run_until(
-      [](const Router& router) { return std::ranges::any_of(router.conflicts(), &ConflictView::settled); });
-  mesh.run(1s);
+  mesh.run_until(0, [](const Router& router) {
+    return std::ranges::any_of(router.conflicts(), &ConflictView::settled);
+  });
+
+  // One MAC address at two routers at once, and then a neighbour's clean stop.
+  for (int round = 0; round < 6; ++round) {
+    for (const uint8_t router : {0, 3}) {
+      mesh.hear(router, arp(2, phone(0), address(10), kGateway, kGatewayMac));
+    }
+  }
+  mesh.apply(1, {.kind = Step::Kind::drain});
+  mesh.run(500ms);
   return mesh.finish();
 }
 

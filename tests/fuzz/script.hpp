@@ -16,6 +16,7 @@ struct Step {
     interface,     // up if `who` is odd
     uplink,        // likewise
     idle,          // for `who` tenths of a second
+    drain,
     count,
   };
 

@@ -68,6 +68,9 @@ void Subject::apply(const Step& step) {
     case Step::Kind::uplink:
       router_.on_uplink(now_, odd);
       break;
+    case Step::Kind::drain:
+      router_.drain(now_);
+      break;
     default:
       return advance(step.who * 100ms);
   }

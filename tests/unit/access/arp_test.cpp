@@ -35,6 +35,11 @@ TEST_F(ArpTest, ConfirmsAnUnknownAddressButDoesNotIntroduceIt) {
   EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5), kGatewayMac)), SizeIs(1));
 }
 
+TEST_F(ArpTest, StandsInForAnAddressThatHasOnlyARoute) {
+  routes.insert(address(5));
+  EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5))), ElementsAre(from_gateway(2, address(5))));
+}
+
 TEST_F(ArpTest, NeverLooksLikeADuplicateAddress) {
   holders = {{address(5), phone(2)}, {address(6), phone(1)}};
   EXPECT_THAT(hear(arp(1, phone(1), {}, address(5))), IsEmpty());

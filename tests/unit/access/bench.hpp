@@ -59,6 +59,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   std::optional<Mac> holder(Ipv4 held) const override {
     return holders.contains(held) ? std::optional(holders.at(held)) : std::nullopt;
   }
+  bool routed(Ipv4 target) const override { return routes.contains(target); }
   std::optional<Held> hosted(Mac mac) const override {
     if (!hosting.contains(mac)) return std::nullopt;
     const auto [held, ends] = hosting.at(mac);
@@ -70,6 +71,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   std::map<Ipv4, Mac> holders;
   std::map<Mac, std::pair<Ipv4, Time>> hosting;
   std::set<std::pair<Mac, Ipv4>> bars;
+  std::set<Ipv4> routes;
 
   std::vector<Seen> seen;
   std::vector<LeaseRequest> requests;
