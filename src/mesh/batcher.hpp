@@ -2,11 +2,9 @@
 
 #include "mesh/publisher.hpp"
 #include "mesh/stream.hpp"
+#include "mesh/tempo.hpp"
 
 namespace tidemesh::mesh {
-
-// The least time between batches of live news.
-inline constexpr Duration kBatchInterval = 30ms;
 
 // Decides when a batch goes, and fills it with route changes and the listener's news.
 class Batcher {
@@ -21,8 +19,6 @@ class Batcher {
   Time poll();
 
  private:
-  using News = Mesh::Listener::News;
-
   bool routes_urgent() const { return publisher_.has_urgent() || !held_.empty() || drain_unsaid_; }
   Time urgent_at(const TokenBucket& allowance) const;
   Time due();
@@ -35,9 +31,9 @@ class Batcher {
   Mesh::Listener& listener_;
 
   Writer held_;  // the listener's news, until the anchors that it names are defined
-  Time last_ = context_.now - kBatchInterval;
+  Tempo tempo_{context_.now};
   Time routine_at_ = kNever;
-  bool left_over_ = false;  // the last batch had no room for all the news
+  bool left_over_ = false;  // the last batch had no room for all that was waiting
   TokenBucket urgent_routes_{50, 40};
   TokenBucket urgent_news_{50, 20};
   bool draining_ = false;

@@ -21,33 +21,45 @@ constexpr std::chrono::duration<double> kRecovery = 2s;
 }  // namespace
 
 void Links::send(NeighbourId neighbour, Bytes message) {
-  const auto budget = budgets_.find(neighbour);
-  if (budget == budgets_.end()) return;
-  charge(budget->second, message.size(), speaker_.delivery(neighbour));
+  const auto found = budgets_.find(neighbour);
+  if (found == budgets_.end()) return;
+  Budget& budget = found->second;
+  charge(budget, unicast_time(neighbour, message));
+  if (message.size() > babel::kMaxMessage / 2 && context_.now >= budget.last_large + kBulkTurn) {
+    budget.last_large = context_.now;
+  }
+  speaker_.send(neighbour, message);
+}
+
+void Links::repair(NeighbourId neighbour, Bytes message) {
+  Budget& budget = budgets_.at(neighbour);
+  const double seconds = unicast_time(neighbour, message);
+  charge(budget, seconds);
+  budget.repairs.spend(context_.now, seconds * slowdown(budget));
   speaker_.send(neighbour, message);
 }
 
 void Links::multicast(Bytes message) {
   if (budgets_.empty()) return;
-  for (auto& [neighbour, budget] : budgets_) charge(budget, message.size(), std::nullopt);
+  for (auto& [neighbour, budget] : budgets_) charge(budget, frame_time(message));
   speaker_.multicast(message);
 }
 
-void Links::charge(Budget& budget, size_t message, std::optional<double> unicast_delivery) {
-  const double tries = 1 / std::max(unicast_delivery.value_or(1), 1 / kMaxTries);
-  const Time now = context_.now;
-  const double seconds = (message + kFrameOverhead) * tries / (context_.settings.link_kbps * 125.0);
-  const auto spend = [&](TokenBucket& bucket, double amount) {
-    if (bucket.available(now) > -kMaxDebt) bucket.spend(now, amount);
-  };
-  spend(budget.live, seconds * least_slowdown());
-  spend(budget.bulk, seconds * slowdown(budget));
-  if (unicast_delivery) spend(budget.unicast, seconds * slowdown(budget));
-  if (unicast_delivery && message > babel::kMaxMessage / 2 && now >= budget.last_large + kBulkTurn)
-    budget.last_large = now;
+double Links::frame_time(Bytes message) const {
+  return (message.size() + kFrameOverhead) / (context_.settings.link_kbps * 125.0);
 }
 
-// The share of the link in use grows back steadily, and is whole again within kRecovery for each halving.
+double Links::unicast_time(NeighbourId neighbour, Bytes message) const {
+  return frame_time(message) / std::max(speaker_.delivery(neighbour), 1 / kMaxTries);
+}
+
+void Links::charge(Budget& budget, double seconds) {
+  const Time now = context_.now;
+  if (budget.live.available(now) > -kMaxDebt) budget.live.spend(now, seconds * least_slowdown());
+  if (budget.bulk.available(now) > -kMaxDebt) budget.bulk.spend(now, seconds * slowdown(budget));
+}
+
+// It fades slowly at first, and is gone within eight seconds.
 double Links::slowdown(const Budget& budget) const {
   if (budget.slowdown == 1) return 1;
   const double rounds = (context_.now - budget.congested) / kRecovery;
@@ -74,7 +86,7 @@ void Links::on_congestion(NeighbourId neighbour) {
 
 Time Links::repair_ready_at(NeighbourId neighbour) const {
   const Budget& budget = budgets_.at(neighbour);
-  return std::max(budget.live.ready_at(context_.now, 0), budget.unicast.ready_at(context_.now, 0));
+  return std::max(budget.live.ready_at(context_.now, 0), budget.repairs.ready_at(context_.now, 0));
 }
 
 Time Links::bulk_ready_at(NeighbourId neighbour) const {

@@ -19,6 +19,7 @@ class Links {
   void remove(NeighbourId neighbour) { budgets_.erase(neighbour); }
 
   void send(NeighbourId neighbour, Bytes message);
+  void repair(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message);
 
   // The neighbour keeps losing repairs, so the link is slower than it is said to be.
@@ -34,15 +35,17 @@ class Links {
   struct Budget {
     TokenBucket live{0.75, 0.04};
     TokenBucket bulk{0.46, 0.02};
-    TokenBucket unicast{0.6, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
-    Time last_large;                 // when a message of bulk size last went
+    TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
+    Time last_large;                  // when a message of bulk size last went
     Time congested;
     double slowdown = 1;  // as of `congested`
   };
 
   double slowdown(const Budget& budget) const;
   double least_slowdown() const;
-  void charge(Budget& budget, size_t message, std::optional<double> unicast_delivery);
+  double frame_time(Bytes message) const;
+  double unicast_time(NeighbourId neighbour, Bytes message) const;
+  void charge(Budget& budget, double seconds);
 
   Context& context_;
   babel::Speaker& speaker_;

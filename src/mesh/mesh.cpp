@@ -64,8 +64,10 @@ class Mesh::Parts {
 void Mesh::Parts::open(NeighbourId neighbour, RouterId id) {
   const auto anchor = anchors.find(id);
   const bool hurried = context.now < context.started + kStarting || !anchor || !routes.settled(*anchor);
-  sessions.try_emplace(neighbour, Session::Shared{context, links, anchors, routes, listener}, neighbour, id,
-                       hurried);
+  const Session::Shared shared{context, links, anchors, routes, listener};
+  Session& session = sessions.try_emplace(neighbour, shared, neighbour, id, hurried).first->second;
+  // Handovers need the shortest paths to these.
+  for (const Anchor near : routes.nearest(Session::kMaxNamed)) session.need(near);
   routes.add(neighbour, id);
   context.count("mesh.sessions");
   listener.on_session_opened(neighbour);

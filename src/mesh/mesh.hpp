@@ -33,7 +33,10 @@ class Mesh {
     virtual void write_row(Anchor anchor, Writer& out) = 0;
     virtual void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) = 0;
 
-    enum class News : uint8_t { none, live, urgent };
+    struct News {
+      size_t items = 0;  // in any steady unit
+      bool urgent = false;
+    };
     virtual News news() const = 0;
     // Appends at most `room` bytes. If news() then says that more is left, that goes as soon as it can.
     virtual void write_batch(Writer& out, size_t room) = 0;

@@ -16,6 +16,12 @@ constexpr Duration kYoung = 3s;
 constexpr Duration kYoungHold = 30ms;
 constexpr Duration kHold = 1s;
 
+// Routes that come several at once, or come back, mean a merge. Tables are then catching up along the next
+// hops, so for a while only a much better one is worth a move.
+constexpr Duration kMergeSpacing = 1s;
+constexpr Duration kCalm = 15s;
+constexpr uint32_t kCalmHysteresis = 128;
+
 bool worth_saying(uint16_t advertised, uint16_t metric, bool young) {
   return metric + kHysteresis + advertised / (young ? 32U : 8U) <= advertised;
 }
@@ -136,7 +142,10 @@ void Routes::advertise(Anchor anchor) {
   const Offers& offers = offers_.at(route.via.value());
   const bool gained = !std::exchange(route.advertised, true);
   if (gained) {
-    route.gained = context_.now;
+    if (!route.distance.retraction() || context_.now < last_gain_ + kMergeSpacing) {
+      calm_until_ = context_.now + kCalm;
+    }
+    route.gained = last_gain_ = context_.now;
     ++reachable_;
   }
   const Distance actual{offers.of(anchor).seqno, static_cast<uint16_t>(offers.metric(anchor))};
@@ -170,6 +179,13 @@ void Routes::review(Anchor anchor) {
   routes_[anchor].in_review = false;
   const auto better = improvement(anchor);
   if (!better) return;
+  const Offers& present = offers_.at(routes_[anchor].via.value());
+  if (context_.now < calm_until_ && settled(anchor) && !present.shunned(anchor) &&
+      offers_.at(*better).metric(anchor) + std::min(kCalmHysteresis, present.metric(anchor) / 3) >
+          present.metric(anchor)) {
+    routes_[anchor].in_review = true;
+    return timers_.emplace(calm_until_, anchor, Task::review);
+  }
   if (listener_.up_to_date(*better, anchor)) {
     context_.count(settled(anchor) ? "mesh.voluntary_changes" : "mesh.early_changes");
     from_next_hop_.erase(anchor);

@@ -107,6 +107,8 @@ class Routes {
   std::vector<Anchor> missed_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Time refresh_at_;
+  Time last_gain_;
+  Time calm_until_;
   Time expire_at_ = kNever;
   bool draining_ = false;
 };

@@ -10,11 +10,12 @@ constexpr Duration kLongestReminder = 2s;
 constexpr size_t kMaxRequested = 64;
 constexpr Duration kLongestRetry = 500ms;
 // Unicast is rarely lost this many times running, unless a queue is overflowing.
-constexpr uint8_t kCongestedAfter = 2;
+constexpr uint8_t kStrugglingAfter = 2;
 
 }  // namespace
 
 void Outbox::send(Bytes batch, Duration reminder) {
+  for (auto& [neighbour, repairs] : repairs_) repairs.repaired.reset(next_ % kRingSize);
   ring_[next_++ % kRingSize] = Buffer(batch.begin(), batch.end());
   links_.multicast(batch);
   reminder_ = reminder;
@@ -28,13 +29,15 @@ const Buffer* Outbox::find(Sequence sequence) const {
 }
 
 bool Outbox::on_request(NeighbourId neighbour, Reader& in) {
-  const bool congested = in.u8() != 0;
+  const bool struggling = in.u8() != 0;
   if (in.empty() || in.size() % sizeof(Sequence) != 0) return false;
-  if (congested) links_.on_congestion(neighbour);
-  auto& wanted = wanted_[neighbour];
+  auto& [wanted, repaired] = repairs_[neighbour];
   while (!in.empty() && wanted.size() < kRingSize) {
     const Sequence sequence = in.u16();
-    if (std::ranges::find(wanted, sequence) == wanted.end()) wanted.push_back(sequence);
+    if (std::ranges::find(wanted, sequence) != wanted.end()) continue;
+    wanted.push_back(sequence);
+    // Only a repair that was sent and lost says anything about the link.
+    if (struggling && repaired[sequence % kRingSize]) links_.on_congestion(neighbour);
   }
   return true;
 }
@@ -54,10 +57,12 @@ void Outbox::remind() {
 Time Outbox::poll() {
   if (remind_at_ <= context_.now) remind();
   Time due = remind_at_;
-  for (auto& [neighbour, wanted] : wanted_) {
+  for (auto& [neighbour, repairs] : repairs_) {
+    auto& wanted = repairs.wanted;
     while (!wanted.empty() && links_.repair_ready_at(neighbour) <= context_.now) {
       if (const Buffer* batch = find(wanted.front())) {
-        links_.send(neighbour, *batch);
+        links_.repair(neighbour, *batch);
+        repairs.repaired.set(wanted.front() % kRingSize);
         context_.count("mesh.repairs");
         wanted.pop_front();
       } else {
@@ -100,7 +105,7 @@ std::optional<Buffer> Inbox::take() {
 Time Inbox::poll() {
   Time due = kNever;
   Writer missing;
-  bool congested = false;
+  bool struggling = false;
   size_t considered = 0;
   for (size_t i = 0; i < window_.size() && considered < kMaxRequested; ++i) {
     Slot& slot = window_[i];
@@ -108,7 +113,7 @@ Time Inbox::poll() {
     ++considered;
     if (slot.ask_at <= context_.now) {
       if (slot.asked == 0) slot.first_asked = context_.now;
-      congested |= slot.asked >= kCongestedAfter;
+      struggling |= slot.asked >= kStrugglingAfter;
       slot.ask_at = context_.now + std::min((2 * round_trip_ + 10ms) * (1 << slot.asked), kLongestRetry);
       slot.asked = std::min(slot.asked + 1, 6);
       missing.u16(next_ + i);
@@ -116,7 +121,7 @@ Time Inbox::poll() {
     due = std::min(due, slot.ask_at);
   }
   if (!missing.empty()) {
-    links_.send(neighbour_, begin(Message::request).u8(congested).put(missing.bytes()).bytes());
+    links_.send(neighbour_, begin(Message::request).u8(struggling).put(missing.bytes()).bytes());
   }
   return due;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <deque>
 #include <map>
 
@@ -23,10 +24,15 @@ class Outbox {
   void send(Bytes batch, Duration reminder);
 
   bool on_request(NeighbourId neighbour, Reader& in);  // false if malformed
-  void remove(NeighbourId neighbour) { wanted_.erase(neighbour); }
+  void remove(NeighbourId neighbour) { repairs_.erase(neighbour); }
   Time poll();
 
  private:
+  struct Repairs {
+    std::deque<Sequence> wanted;
+    std::bitset<kRingSize> repaired;  // by place in the ring
+  };
+
   const Buffer* find(Sequence sequence) const;
   void remind();
 
@@ -34,7 +40,7 @@ class Outbox {
   Links& links_;
   std::array<Buffer, kRingSize> ring_;
   Sequence next_ = 0;
-  std::map<NeighbourId, std::deque<Sequence>> wanted_;
+  std::map<NeighbourId, Repairs> repairs_;
   Time remind_at_ = kNever;
   Duration reminder_{};
   unsigned reminders_ = 0;

@@ -87,9 +87,9 @@ void Flood::queue(LogId log) {
 }
 
 mesh::Mesh::Listener::News Flood::news() const {
-  using enum mesh::Mesh::Listener::News;
-  if (std::ranges::all_of(queues_, [](const auto& queue) { return queue.empty(); })) return none;
-  return urgent_ ? urgent : live;
+  size_t logs = 0;
+  for (const auto& queue : queues_) logs += queue.size();
+  return {logs, urgent_};
 }
 
 // True once all of the log has been written.

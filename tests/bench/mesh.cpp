@@ -36,7 +36,7 @@ class Bench {
   }
 
   void run() {
-    net_.run(40s);
+    net_.run(12s);
     print_spread("stretch", stretches());
     for (size_t i = 0; i < net_.size(); ++i) net_.context(i).counters.clear();
     auto step = scenario_.steps.begin();

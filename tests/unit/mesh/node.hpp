@@ -34,7 +34,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
 
   babel::Speaker speaker;
   mesh::Mesh mesh;
-  News priority = News::live;
+  bool urgent = false;
   bool behind = false;   // makes every neighbour look out of date
   bool pouring = false;  // sends every neighbour as much bulk as it may
   std::set<RouterId> kept;
@@ -76,7 +76,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
     adopt(anchor);
   }
 
-  News news() const override { return untold_.empty() ? News::none : priority; }
+  News news() const override { return {untold_.size(), urgent}; }
   void write_batch(Writer& out, size_t room) override {
     constexpr size_t kHead = 8;
     while (!untold_.empty() && out.size() + kHead + kBytesPerStep <= room) {

@@ -1,11 +1,10 @@
 #include <gtest/gtest.h>
 
+#include "mesh/tempo.hpp"
 #include "unit/mesh/node.hpp"
 
 namespace tidemesh::test {
 namespace {
-
-using News = mesh::Mesh::Listener::News;
 
 // The share of 2 Mbit/s that crosses from router 0 to `to` while time runs.
 double share_during(MeshNetwork& net, size_t to, Duration time) {
@@ -57,20 +56,22 @@ TEST(Stream, RecoversALostLastBatch) {
   }
 }
 
-TEST(Stream, BatchesLiveNewsButNotUrgentNews) {
+TEST(Stream, BatchesBusyNewsButNotLoneOrUrgentNews) {
   MeshNetwork net(2);
   net.line({.delay = 1ms, .jitter = 0ms});
   net.run(10s);
-  for (const auto& [priority, arrives] : {std::pair{News::live, false}, {News::urgent, true}}) {
-    net[0].priority = priority;
-    net[0].step();
-    net.run(3ms);
-    EXPECT_TRUE(net.counts_agree());
+  const auto arrives_soon = [&] {
     net[0].step();
     net.run(5ms);
-    EXPECT_EQ(net.counts_agree(), arrives);
-    net.run(1s);
-  }
+    return net.counts_agree();
+  };
+  EXPECT_TRUE(arrives_soon());
+  for (int i = 0; i < 1000; ++i) arrives_soon();
+  const uint64_t before = net.context(0).counters["mesh.batches"];
+  for (int i = 0; i < 1000; ++i) arrives_soon();
+  EXPECT_NEAR(net.context(0).counters["mesh.batches"] - before, 5s / mesh::kBatchInterval, 5);
+  net[0].urgent = true;
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(arrives_soon());
 }
 
 TEST(Stream, KeepsToItsShareOfALossyLink) {

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.hpp"
+
+namespace tidemesh::mesh {
+
+// The mean time between batches of live news, while there is plenty of it.
+inline constexpr Duration kBatchInterval = 50ms;
+
+// Chooses the moments for live batches. One goes when its items have waited long enough in total, so a
+// large batch that is crossing the district is passed on almost at once, and sweeps up what was waiting
+// for it. How long is enough adjusts itself to keep the mean interval.
+class Tempo {
+ public:
+  explicit Tempo(Time now) : last_(now - kLongestGap), looked_(now) {}
+
+  Time last() const { return last_; }
+
+  // When the next batch is due, given how many items are waiting now.
+  Time due(Time now, size_t waiting) {
+    waited_ += waiting_ * (now - looked_);
+    looked_ = now;
+    waiting_ = waiting;
+    if (waiting == 0) return kNever;
+    const Time enough = now + std::chrono::ceil<Duration>((patience_ - waited_) / waiting_);
+    return std::clamp(enough, last_ + kShortestGap, last_ + kLongestGap);
+  }
+
+  // A batch that was urgent, or the rest of a full one, is not `chosen` here.
+  void on_batch(Time now, bool chosen) {
+    // Rational, since exp() may differ between machines in its last bit.
+    const double gap = std::min<double>(1.0 * (now - last_) / kBatchInterval, 2 / kGain);
+    if (chosen)
+      patience_ =
+          std::clamp<Span>(patience_ * (1 + kGain) / (1 + kGain * gap), kLeastPatience, kMostPatience);
+    last_ = now;
+    waited_ = {};
+    waiting_ = 0;
+  }
+
+ private:
+  using Span = std::chrono::duration<double, std::micro>;
+
+  static constexpr Duration kShortestGap = 5ms;
+  static constexpr Duration kLongestGap = 3 * kBatchInterval;
+  static constexpr Duration kLeastPatience = 2ms;
+  static constexpr Duration kMostPatience = 20s;
+  static constexpr double kGain = 0.2;
+
+  Time last_;
+  Time looked_;
+  double waiting_ = 0;
+  Span waited_{};
+  Span patience_ = kLeastPatience;
+};
+
+}  // namespace tidemesh::mesh
