@@ -32,16 +32,20 @@ endif()
 find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 find_package(Boost 1.81 REQUIRED)
-find_package(ZLIB REQUIRED)
-pkg_check_modules(CRYPTO REQUIRED IMPORTED_TARGET nettle libb2)
+# Shared libraries would take 4 MB of the 16 that a router may use.
+include(CMakeDependentOption)
+cmake_dependent_option(TIDEMESH_STATIC "Link tidemeshd statically" ON
+  "NOT TIDEMESH_SANITIZE;NOT CMAKE_CROSSCOMPILING" OFF)
+add_compile_options(-ffunction-sections -fdata-sections)
+pkg_check_modules(CORE REQUIRED nettle libb2 zlib)
 
 # The protocol core: no I/O, clock, threads or globals.
 file(GLOB CORE_SOURCES CONFIGURE_DEPENDS
   src/base/*.cpp src/store/*.cpp src/babel/*.cpp src/mesh/*.cpp src/table/*.cpp src/leasing/*.cpp src/roaming/*.cpp
   src/access/*.cpp src/core/*.cpp)
 add_library(tidemesh_core STATIC ${CORE_SOURCES})
-target_include_directories(tidemesh_core PUBLIC src)
-target_link_libraries(tidemesh_core PUBLIC fmt::fmt Boost::headers PkgConfig::CRYPTO ZLIB::ZLIB)
+target_include_directories(tidemesh_core PUBLIC src ${CORE_INCLUDE_DIRS})
+target_link_libraries(tidemesh_core PUBLIC fmt::fmt-header-only Boost::headers ${CORE_LDFLAGS})
 
 if(TIDEMESH_DAEMON)
   add_subdirectory(src)

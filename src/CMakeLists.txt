@@ -1,7 +1,7 @@
 find_package(Threads REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
-pkg_check_modules(LINUX REQUIRED IMPORTED_TARGET libmnl libbpf libcap)
+pkg_check_modules(LINUX REQUIRED libbpf libcap)
 find_path(TOML_INCLUDE toml++/toml.h REQUIRED)
 
 # The BPF programs, for the byte order of the machine that will run them. MIPS's kernel headers ask for it by
@@ -26,12 +26,19 @@ set_source_files_properties(linux/programs.cpp PROPERTIES
 file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
-target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE})
+target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE} ${LINUX_INCLUDE_DIRS})
 target_compile_definitions(tidemesh_shell PUBLIC TIDEMESH_VERSION="${PROJECT_VERSION}" PRIVATE TOML_ENABLE_FORMATTERS=0)
-target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json PkgConfig::LINUX Threads::Threads)
+target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json ${LINUX_LDFLAGS}
+  Threads::Threads)
+# JSON and TOML are large and seldom run.
+set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
+  daemon/daemon.cpp PROPERTIES COMPILE_OPTIONS -Os)
 
 add_executable(tidemeshd daemon/main.cpp)
-target_link_libraries(tidemeshd PRIVATE tidemesh_shell)
+target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)
+if(TIDEMESH_STATIC)
+  target_link_libraries(tidemeshd PRIVATE -static-pie ${LINUX_STATIC_LDFLAGS} -Wl,-z,now)
+endif()
 
 add_executable(tidemeshctl ctl/main.cpp ctl/tables.cpp)
 target_link_libraries(tidemeshctl PRIVATE tidemesh_shell CLI11::CLI11)

@@ -6,34 +6,33 @@ namespace {
 constexpr size_t kBatchBytes = 16384;
 
 // The errno in an NLMSG_ERROR or NLMSG_DONE.
-int error_in(const nlmsghdr& message) { return -*static_cast<const int*>(mnl_nlmsg_get_payload(&message)); }
+int error_in(const nlmsghdr& message) { return -*static_cast<const int*>(NLMSG_DATA(&message)); }
 
 }  // namespace
 
 Request& Request::bytes(uint16_t type, Bytes value) {
-  static constexpr uint8_t kNothing = 0;
-  if (!mnl_attr_put_check(message(), bytes_.size(), type, value.size(),
-                          value.empty() ? &kNothing : value.data())) {
+  if (message()->nlmsg_len + RTA_SPACE(value.size()) > bytes_.size())
     fail(EMSGSIZE, "cannot build a netlink request");
-  }
+  auto* attribute = reinterpret_cast<rtattr*>(&bytes_[message()->nlmsg_len]);
+  *attribute = {static_cast<uint16_t>(RTA_LENGTH(value.size())), type};
+  std::ranges::copy(value, static_cast<uint8_t*>(RTA_DATA(attribute)));
+  message()->nlmsg_len += RTA_SPACE(value.size());
   return *this;
 }
 
 Request& Request::nest(uint16_t type, const std::function<void(Request&)>& fill) {
-  nlattr* start = mnl_attr_nest_start(message(), type);
-  fill(*this);
-  mnl_attr_nest_end(message(), start);
+  const uint32_t start = message()->nlmsg_len;
+  fill(bytes(type | NLA_F_NESTED, {}));
+  reinterpret_cast<rtattr*>(&bytes_[start])->rta_len = message()->nlmsg_len - start;
   return *this;
 }
 
 Bytes Attributes::bytes(uint16_t type) const {
-  const uint8_t* end = all_.data() + all_.size();
-  for (const auto* attribute = reinterpret_cast<const nlattr*>(all_.data());
-       mnl_attr_ok(attribute, end - reinterpret_cast<const uint8_t*>(attribute));
-       attribute = mnl_attr_next(attribute)) {
-    if (mnl_attr_get_type(attribute) != type) continue;
-    return {static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)),
-            mnl_attr_get_payload_len(attribute)};
+  int left = all_.size();
+  for (const auto* attribute = reinterpret_cast<const rtattr*>(all_.data()); RTA_OK(attribute, left);
+       attribute = RTA_NEXT(attribute, left)) {
+    if ((attribute->rta_type & NLA_TYPE_MASK) != type) continue;
+    return {static_cast<const uint8_t*>(RTA_DATA(attribute)), static_cast<size_t>(RTA_PAYLOAD(attribute))};
   }
   return {};
 }
@@ -78,11 +77,12 @@ bool Netlink::drain(const Handler& each) {
   alignas(nlmsghdr) std::array<uint8_t, kBatchBytes> buffer;
   bool whole = true;
   while (true) {
-    int size = recv(fd_.get(), buffer.data(), buffer.size(), 0);
+    const ssize_t size = recv(fd_.get(), buffer.data(), buffer.size(), 0);
     if (size < 0 && errno != ENOBUFS) return whole;
     if (size < 0) whole = false;
-    for (const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data()); mnl_nlmsg_ok(message, size);
-         message = mnl_nlmsg_next(message, &size)) {
+    int64_t left = size;
+    for (const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data()); NLMSG_OK(message, left);
+         message = NLMSG_NEXT(message, left)) {
       each(*message);
     }
   }
