@@ -10,6 +10,7 @@ namespace tidemesh::os {
 namespace {
 
 constexpr size_t kMaxConnections = 16;
+constexpr int kBacklog = 128;
 constexpr size_t kMaxRequest = 4096;
 constexpr Duration kRequestTime = 5s;
 // For a client that has stopped reading a list.
@@ -24,7 +25,7 @@ bool hung_up(const Fd& socket) {
 
 StreamServer::StreamServer(EventLoop& loop, Fd listener, std::string_view terminator, Handler handler)
     : loop_(loop), listener_(std::move(listener)), terminator_(terminator), handler_(std::move(handler)) {
-  check(listen(listener_.get(), kMaxConnections), "cannot listen");
+  check(listen(listener_.get(), kBacklog), "cannot listen");
   loop_.watch(listener_, [this] { accept(); });
 }
 
