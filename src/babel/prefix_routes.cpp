@@ -321,10 +321,9 @@ void PrefixRoutes::sweep() {
   const auto expired = [now = uptime()](const auto& entry) { return entry.expires < now; };
   table_.for_each([&](Index index) {
     Destination& destination = table_[index];
-    const auto old = std::remove_if(destination.sources.begin(), destination.sources.end(), expired);
-    const bool aged = old != destination.sources.end();
-    destination.sources.erase(old, destination.sources.end());
-    std::erase_if(destination.routes, expired) > 0 || aged ? select(index) : settle(index);
+    const size_t gone =
+        std::erase_if(destination.sources, expired) + std::erase_if(destination.routes, expired);
+    gone > 0 ? select(index) : settle(index);
   });
 }
 

@@ -36,8 +36,7 @@ void Destination::advertise(RouterId id, Distance distance, RouterId self, Uptim
 
   Source* source = source_of(id);
   if (!source && sources.size() == kMaxSources) {
-    sources.erase(std::min_element(sources.begin(), sources.end(),
-                                   [](const Source& a, const Source& b) { return a.expires < b.expires; }));
+    sources.erase(std::ranges::min_element(sources, {}, &Source::expires));
   }
   if (!source) source = &sources.emplace_back(Source{id, distance});
   if (strictly_better(distance, source->feasibility)) source->feasibility = distance;

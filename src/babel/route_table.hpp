@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
@@ -60,7 +59,7 @@ struct Destination {
   NeighbourSet urgent = 0;  // those in whose urgent queue, or bulk queue, it stands
   NeighbourSet bulk = 0;
   std::vector<Route> routes;
-  boost::container::small_vector<Source, 1> sources;
+  std::vector<Source> sources;
 };
 
 // Numbers the destinations densely. Numbers and references stay valid until erase().

@@ -1,0 +1,43 @@
+# Failure detection against false alarms
+
+A reroute has one second, and a cut link gives no signal. Babel's defaults take 6 to 14 s. A district has 3,600 links, a
+fifth of which lose 20 to 30% of attempts, so even one false alarm an hour on each bad link is one every five seconds.
+
+## Settings tried
+
+`bench_babel_links`, with `Timing` and `kMostExtraProbes` changed for each row, on the link code of dba492f. The link
+loses 30% of attempts each way. Times are median / p99 of 2,000 cuts, and false alarms are counted over 100 hours.
+
+| Hello, ms | Silence, ms | Probes | Dead, ms | False alarms | The same, with no retries | Idle bytes a second |
+|---|---|---|---|---|---|---|
+| 100 | 420 | none | 382 / 422 | 42,149 | 41,838 | 1,198 |
+| 100 | 220 | 3, 40 ms apart | 306 / 352 | 0 | 17,059 | 1,372 |
+| 100 | 220 | 5, 40 ms apart | 386 / 436 | 0 | 1,366 | 1,372 |
+| **100** | **220** | **5 to 14, 40 ms apart** | **392 / 518** | **0** | **1** | **1,372** |
+| 50 | 110 | 5 to 14, 20 ms apart | 198 / 267 | 0 | 3 | 2,729 |
+| 200 | 440 | 5 to 14, 40 ms apart | 580 / 706 | 0 | 10 | 693 |
+
+Hellos alone cannot do it. Probes can, because unicast is retried: one round trip fails 1.6% of the time, where one Hello
+fails 30%. They add 15% to a bad link's idle traffic.
+
+Hellos every 50 ms halve the time, but double the idle packets, to 1.1% of a 2 Mbit/s link out of a budget of 5%. They
+also leave less room for a process that is scheduled late. 100 ms leaves half of the second for finding a new route.
+
+One link for 100 hours is only 100 s of a whole district, so a zero here is weak evidence. By arithmetic, five failed
+round trips in a row have a chance of 1e-9, and a bad link falls silent about once in two seconds.
+
+## What went wrong on the way
+
+- **Five probes assume retries.** A link without them, or with a full queue, fails half of its round trips. The first
+  remedy remembered the worst recent silence and let it fade in seconds, which still gave 31 false alarms in 20 hours.
+  Following the share of silences that one probe did not end gave 1 in 100 hours.
+- **A full queue swallowed the IHUs**, so a neighbour that was heard all the time seemed not to hear us. A router that
+  really stops hearing says so, so this check is only a backstop, and now allows 50 probes.
+- **Probes locked to a steady flow.** With a packet every 5 ms filling the queue, even 100 probes in a row failed. We
+  first took that for chance, and raised the count. Probes exactly 40 ms apart met the queue at the same phase each time,
+  and jitter cured it.
+
+## What is left
+
+A link with 200 ms of delay takes 1.4 s to give up. One that loses 50% with no retries still fails falsely about once in
+three hours.
