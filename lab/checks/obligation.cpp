@@ -32,12 +32,21 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
   });
 }
 
-// Asleep, it sends nothing, and an access point that still lists it reports nothing.
-bool came_back_unseen(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
-  return ledger.slept(phone, stay.begin, stay.begin) &&
-         std::ranges::any_of(ledger.stays(phone), [&](const Stay& earlier) {
-           return earlier.router == stay.router && earlier.begin < stay.begin;
-         });
+// Asleep, it sends nothing. Only its association shows it, if the access point did not still list it, and
+// that names an address only to a router that has its lease.
+bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay) {
+  const auto listed = [&](const Stay& earlier) {
+    return earlier.router == stay.router && earlier.begin < stay.begin;
+  };
+  return inquiry.ledger.slept(hold.phone, stay.begin, stay.begin) &&
+         (std::ranges::any_of(inquiry.ledger.stays(hold.phone), listed) ||
+          !holds_or_must(inquiry, hold, stay.router, stay.begin + kReachLimit));
+}
+
+// It has just brought an unknown lease across a split, and routers will find that the address is taken.
+bool crossed_into_conflict(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
+  const Duration due = stay.begin + kMergeLimit;
+  return t < due && inquiry.contested(hold, due) && !holds_or_must(inquiry, hold, stay.router, stay.begin);
 }
 
 // The phone has met a rival for its address less than ten seconds ago, so routers need not have spoken yet.
@@ -69,7 +78,7 @@ Duration findable_from(const Hold& hold, const Stay& stay) {
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   if (inquiry.ledger.cloned(hold.phone, t) || !inquiry.belongs(hold.address, stay.router)) return true;
-  if (came_back_unseen(inquiry.ledger, hold.phone, stay)) return true;
+  if (came_unseen(inquiry, hold, stay) || crossed_into_conflict(inquiry, hold, stay, t)) return true;
   if (!timeline.disk_works(stay.router, t - kReachLimit, t) && !holds_or_must(inquiry, hold, stay.router, t))
     return true;
   if (!inquiry.contested(hold, t)) return false;

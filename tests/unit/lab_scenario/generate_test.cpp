@@ -1,0 +1,119 @@
+#include "scenario/generate.hpp"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "scenario/truth.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+std::string text_of(const GenerateOptions& options) {
+  std::ostringstream out;
+  write_scenario(out, generate(options));
+  return out.str();
+}
+
+size_t count(const Scenario& scenario, Verb verb) {
+  return std::ranges::count(scenario.steps, verb, &Step::verb);
+}
+
+TEST(Generate, DrawsTheStatedDistrict) {
+  const Scenario scenario = generate({.workload = "day", .seconds = 1, .seed = 3});
+  const Truth truth(scenario);
+  ASSERT_EQ(truth.members(0).size(), 1200);
+  EXPECT_EQ(scenario.links.size(), 3600);
+  EXPECT_THAT(std::ranges::max(truth.hops_from(truth.members(0).back())), AllOf(Ge(35), Le(60)));
+  EXPECT_EQ(std::ranges::count(scenario.routers, true, &RouterSpec::uplink), 24);
+  const auto poor = [](const LinkSpec& link) { return link.loss[0] >= 0.2; };
+  EXPECT_NEAR(std::ranges::count_if(scenario.links, poor), 720, 80);
+  std::vector<int> phones(1200);
+  for (const PhoneSpec& phone : scenario.phones) {
+    if (phone.at != kNone) ++phones[phone.at];
+  }
+  EXPECT_GE(std::ranges::max(phones), 300);
+}
+
+TEST(Generate, WritesEveryWorkloadAsAValidFileThatItsSeedRepeats) {
+  for (const char* workload : {"day", "ferry", "arrivals", "split", "churn", "storm", "demo"}) {
+    for (const uint32_t routers : {2, 40}) {
+      const GenerateOptions options{.workload = workload, .routers = routers, .phones = 90, .ipv6 = true};
+      const std::string text = text_of(options);
+      std::istringstream in(text);
+      EXPECT_EQ(read_scenario(in, workload).routers.size(), routers);
+      EXPECT_EQ(text_of(options), text);
+    }
+  }
+}
+
+TEST(Generate, RoamsMostlyOneOrTwoHopsEveryFewMinutes) {
+  const Scenario scenario = generate({.workload = "split", .routers = 300, .phones = 3000, .seconds = 210});
+  const Truth graph(scenario);
+  std::vector<RouterIndex> places(scenario.phones.size());
+  std::ranges::transform(scenario.phones, places.begin(), &PhoneSpec::at);
+  double far = 0;
+  for (const Step& step : scenario.steps) {
+    if (step.verb == Verb::roam) far += graph.hops(places[step.phone], step.to) > 2;
+    if (step.to != kNone) places[step.phone] = step.to;
+  }
+  EXPECT_THAT(count(scenario, Verb::roam), AllOf(Ge(3000), Le(3600)));
+  EXPECT_NEAR(far / count(scenario, Verb::roam), 0.01, 0.006);
+}
+
+TEST(Generate, MovesAThirdOfThePhonesInTheFerrysHalfMinute) {
+  const Scenario scenario = generate({.workload = "ferry", .routers = 120});
+  std::set<PhoneIndex> moved;
+  for (const Step& step : scenario.steps) {
+    if (step.t >= 10s && step.t <= 40s && step.phone < 2000) moved.insert(step.phone);
+  }
+  EXPECT_GE(moved.size(), 1995);
+}
+
+TEST(Generate, CutsAtTheShareAndHealsTheLinksAskedFor) {
+  const Scenario scenario =
+      generate({.workload = "split", .phones = 0, .split_share = 0.8, .heal_links = 50, .cut_seconds = 30});
+  Truth truth(scenario);
+  truth.advance(20s);
+  std::set<RouterIndex> fragments;
+  for (RouterIndex router = 0; router < 1200; ++router) fragments.insert(truth.fragment(router));
+  ASSERT_EQ(fragments.size(), 2);
+  EXPECT_NEAR(std::max<double>(truth.members(0).size(), 1200 - truth.members(0).size()), 960, 40);
+  EXPECT_EQ(scenario.steps[1].links.size(), 50);
+  truth.advance(40s);
+  EXPECT_EQ(truth.members(0).size(), 1200);
+}
+
+Scenario imported(const std::string& name, const std::string& json) {
+  const auto path = std::filesystem::path(testing::TempDir()) / (name + std::to_string(getpid()));
+  std::ofstream(path) << json;
+  const std::shared_ptr<void> remove(nullptr, [&](void*) { std::filesystem::remove(path); });
+  return generate({.workload = "storm", .topology = path});
+}
+
+TEST(NetJson, TakesPositionsUplinksAndEtx) {
+  const Scenario scenario = imported("good", R"({"type": "NetworkGraph", "metric": "ETX", "nodes": [
+      {"id": "a", "properties": {"location": {"lat": 60, "lng": 10}}},
+      {"id": "b", "properties": {"location": {"lat": 60, "lng": 10.002}, "uplink": true}}],
+    "links": [{"source": "a", "target": "b", "cost": 4}, {"source": "b", "target": "a", "cost": 4}]})");
+  ASSERT_EQ(scenario.links.size(), 1);
+  EXPECT_THAT(scenario.links[0].loss, testing::Each(0.5));
+  EXPECT_EQ(scenario.routers[1].x, 111);
+  EXPECT_TRUE(scenario.routers[1].uplink && !scenario.routers[0].uplink);
+}
+
+TEST(NetJson, NamesALinkToAnUnknownNode) {
+  EXPECT_THAT(
+      [] { imported("bad", R"({"nodes": [{"id": "a"}], "links": [{"source": "a", "target": "z"}]})"); },
+      testing::ThrowsMessage<BadInput>(testing::HasSubstr(R"(links[0]: "z" is not among the nodes)")));
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
