@@ -105,7 +105,7 @@ void PrefixRoutes::on_update(const Neighbour& neighbour, const Update& update) {
     destination.routes.erase(destination.routes.begin() + (route - destination.routes.data()));
   }
   select(*index);
-  if (rival) listener_.on_rival_origin(*update.prefix);
+  if (rival) listener_.on_rival_origin(*update.prefix, update.origin);
 }
 
 void PrefixRoutes::on_route_request(Advertiser& advertiser, const RouteRequest& request) {

@@ -30,7 +30,7 @@ class Speaker {
     virtual void on_cost_changed(NeighbourId neighbour) = 0;
     virtual void on_message(NeighbourId neighbour, Bytes message, bool multicast) = 0;
     // Another router has begun to announce a prefix that this one announces.
-    virtual void on_rival_origin(const Prefix& prefix) = 0;
+    virtual void on_rival_origin(const Prefix& prefix, RouterId origin) = 0;
   };
 
   Speaker(Context& context, Listener& listener, const std::array<uint8_t, 32>& entropy);

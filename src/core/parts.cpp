@@ -41,7 +41,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       granter(context, table, readiness, {allocator, quorum, store, witness, conflicts}, server,
               [this](Mac phone, Ipv4 address) { presence.on_granted(phone, address); }),
       routes(context, table, flood, mesh, speaker),
-      handover(context, table, routes, mesh,
+      handover(context, table, flood, mesh,
                [this](Ipv4 address, table::Stamp version) { presence.on_displaced(address, version); }),
       clones(context, table, mesh, server, [this](Mac phone) { presence.suspect(phone, 0s); }),
       presence(context, table, readiness, mesh, {routes, handover, clones, allocator, conflicts}, server),
@@ -95,8 +95,8 @@ void Router::Parts::on_neighbour_down(NeighbourId neighbour) {
   mesh.on_neighbour_down(neighbour);
 }
 
-void Router::Parts::on_rival_origin(const Prefix& prefix) {
-  if (prefix.v4 && prefix.length == 32) presence.on_rival_route(prefix.ipv4());
+void Router::Parts::on_rival_origin(const Prefix& prefix, RouterId origin) {
+  if (prefix.v4 && prefix.length == 32) presence.on_rival_route(prefix.ipv4(), origin);
 }
 
 void Router::Parts::on_session_closed(NeighbourId neighbour) {

@@ -50,7 +50,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_message(NeighbourId neighbour, Bytes bytes, bool multicast) override {
     mesh.on_message(neighbour, bytes, multicast);
   }
-  void on_rival_origin(const Prefix& prefix) override;
+  void on_rival_origin(const Prefix& prefix, RouterId origin) override;
 
   void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
   void on_session_synced(NeighbourId neighbour) override { flood.on_session_synced(neighbour); }
@@ -68,7 +68,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_next_hop_changed(Anchor anchor) override;
   void on_direct(NeighbourId neighbour, Reader& in) override;
   void on_routed(RouterId from, Reader& in) override;
-  bool in_use(Anchor anchor) const override { return table.has_records(anchor) || routes.in_use(anchor); }
+  bool in_use(Anchor anchor) const override { return table.has_records(anchor); }
   void on_forgotten(Anchor anchor) override;
 
   void on_claim_merged(const table::Claim& record) override;

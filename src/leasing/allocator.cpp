@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace tidemesh::leasing {
 namespace {
 
@@ -25,10 +27,17 @@ Allocator::Allocator(Context& context, const table::Table& table, const mesh::Me
     : context_(context), table_(table), mesh_(mesh), ring_stale_(context.now), full_until_(context.now) {}
 
 void Allocator::set_aside(Mac phone, Ipv4 address, Duration how_long) {
-  std::erase_if(reserved_, [&](const auto& entry) {
-    return entry.second.until <= context_.now || (entry.second.phone == phone && phone != Mac{});
-  });
-  if (reserved_.size() < kMaxReserved) reserved_[address] = {phone, context_.now + how_long};
+  if (context_.now >= next_prune_) {
+    std::erase_if(reserved_, [&](const auto& entry) { return entry.second.until <= context_.now; });
+    std::erase_if(last_reserved_, [&](const auto& entry) { return !offered(entry.first, entry.second); });
+    next_prune_ = context_.now + 1s;
+  }
+  if (std::max(reserved_.size(), last_reserved_.size()) >= kMaxReserved) return;
+  if (phone != Mac{}) {
+    const Ipv4 last = std::exchange(last_reserved_[phone], address);
+    if (offered(phone, last)) reserved_.erase(last);
+  }
+  reserved_[address] = {phone, context_.now + how_long};
 }
 
 bool Allocator::offered(Mac phone, Ipv4 address) const {
@@ -87,10 +96,9 @@ std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) 
     if (kept && (!best || preference(record) > preference(*best))) best = record;
   }
   if (best) return best->address;
-  for (const auto& [address, reservation] : reserved_) {
-    if (reservation.phone == phone && reservation.until > context_.now && available(phone, address))
-      return address;
-  }
+  const auto last = last_reserved_.find(phone);
+  if (last != last_reserved_.end() && offered(phone, last->second) && available(phone, last->second))
+    return last->second;
   return std::nullopt;
 }
 

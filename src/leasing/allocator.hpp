@@ -55,6 +55,8 @@ class Allocator {
   const table::Table& table_;
   const mesh::Mesh& mesh_;
   std::map<Ipv4, Reservation> reserved_;  // at most kMaxReserved
+  std::map<Mac, Ipv4> last_reserved_;     // likewise
+  Time next_prune_ = Time::min();
   Ring ring_;
   Time ring_stale_;
   Time full_until_;

@@ -144,26 +144,37 @@ Claim Granter::renewal(Claim record) const {
   return record;
 }
 
+bool Granter::goes_on(Ticket ticket, bool succeeded) {
+  if (!succeeded && find(ticket) != nullptr) exchanges_.erase(ticket.phone);
+  return resume(ticket) != nullptr;
+}
+
 void Granter::save(Ticket ticket, const Claim& record) {
-  const auto then = [=, this](const auto& next) {
-    return [=, this](bool succeeded) {
-      if (!succeeded && find(ticket) != nullptr) exchanges_.erase(ticket.phone);
-      if (resume(ticket) != nullptr) next();
-    };
-  };
-  helpers_.store.save(record, then([=, this] {
-                        table_.publish(record);
-                        helpers_.witness.find(record, then([=, this] { acknowledge(ticket, record); }));
-                      }));
+  helpers_.store.save(record, [=, this](bool saved) {
+    if (!goes_on(ticket, saved)) return;
+    helpers_.witness.find(record, [=, this](bool kept) {
+      if (goes_on(ticket, kept)) return acknowledge(ticket, record);
+      withdraw(record);
+    });
+  });
+}
+
+// The witness would publish the claim, and it could evict the phone that was really given the address.
+void Granter::withdraw(Claim record) {
+  const Standing standing = table_.standing(record.phone, record.address);
+  if (!standing.rival || standing.own) return;
+  record.state = Claim::State::released;
+  record.ended_at = table_.clock().now();
+  table_.publish(record);
 }
 
 void Granter::acknowledge(Ticket ticket, const Claim& record) {
   exchanges_.erase(ticket.phone);
   // If saving took longer than the margin, the phone would outlast its claim. It asks again.
   const Seconds lease = length(record.state);
-  const bool in_time = record.until - table::kRest >= context_.now + lease;
-  if (!in_time || !table_.standing(ticket.phone, record.address).own)
-    return context_.count("grants_too_late");
+  if (record.until - table::kRest < context_.now + lease) return context_.count("grants_too_late");
+  table_.publish(record);
+  if (!table_.standing(ticket.phone, record.address).own) return;
   context_.count(record.firm() ? "acks_firm" : "acks_tentative");
   on_granted_(ticket.phone, record.address);
   server_.grant(ticket.phone, record.address, lease);

@@ -8,7 +8,7 @@
 namespace tidemesh::leasing {
 
 // Takes a phone's request to an answer: confirmation by ten routers if the lease is to become firm, then
-// this router's disk, then the table and a witness's disk, and only then the ACK.
+// this router's disk, then a witness's, and only then the table and the ACK.
 class Granter {
  public:
   // Called just before each ACK.
@@ -51,6 +51,8 @@ class Granter {
   void refuse(Mac phone, Ipv4 address);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
+  bool goes_on(Ticket ticket, bool succeeded);
+  void withdraw(Claim record);
   void save(Ticket ticket, const Claim& record);
   void acknowledge(Ticket ticket, const Claim& record);
   Seconds length(Claim::State state) const;

@@ -4,6 +4,8 @@ namespace tidemesh::roaming {
 namespace {
 
 constexpr size_t kMaxUnderWay = 512;
+// A neighbour that is further behind than this gets the location by pulling it.
+constexpr table::Mark kMaxCarried = 64;
 constexpr Duration kMaxWait = 500ms;
 // The interval doubles. By the time it passes the last, the flood has got there.
 constexpr Duration kFirstRetry = 30ms;
@@ -11,32 +13,40 @@ constexpr Duration kLastRetry = 500ms;
 
 }  // namespace
 
-Handover::Handover(Context& context, table::Table& table, HostRoutes& routes, mesh::Mesh& mesh,
+Handover::Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
                    OnBeaten on_beaten)
-    : context_(context), table_(table), routes_(routes), mesh_(mesh), on_beaten_(std::move(on_beaten)) {}
+    : context_(context), table_(table), flood_(flood), mesh_(mesh), on_beaten_(std::move(on_beaten)) {}
 
-void Handover::send(Topic topic, mesh::NeighbourId neighbour, const Notice& notice) {
-  Writer out = message(topic);
+void Handover::write_move(const table::Codec& codec, Writer& out, const Move& move) const {
+  codec.write_address(out, move.address);
+  codec.write_stamp(out, move.version);
+  out.u64(mesh_.id_of(move.anchor).value).varint(move.seq);
+}
+
+std::optional<Move> Handover::read_move(const table::Codec& codec, Reader& in) const {
+  Move move{.address = codec.read_address(in), .version = codec.read_stamp(in)};
+  const auto anchor = mesh_.find({in.u64()});
+  move.seq = in.varint();
+  if (!in.ok() || !anchor) return std::nullopt;
+  move.anchor = *anchor;
+  return move;
+}
+
+// The location travels as the tail of its log, so it is installed, and floods on, like any other.
+void Handover::send(mesh::NeighbourId neighbour, const Notice& notice, table::Mark from) {
+  Writer out = message(Topic::handover);
   const table::Codec codec = table_.start_writing(out);
-  codec.write_address(out, notice.move.address);
-  codec.write_stamp(out, notice.move.version);
-  out.u64(mesh_.id_of(notice.move.anchor).value).varint(notice.move.seq);
+  write_move(codec, out, notice.move);
+  const table::LogId log{notice.move.anchor, table::kLocations};
+  const table::Mark mark = table_.mark(log);
+  table_.read(log, from <= mark && mark - from <= kMaxCarried ? from : mark, kMaxCarried, run_);
+  codec.write_run(out, run_, mesh::kMaxPayload / 2);
   if (notice.old_router) out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
   mesh_.send_direct(neighbour, out.bytes());
 }
 
-std::optional<Handover::Notice> Handover::read(Reader& in) {
-  const table::Codec codec = table_.start_reading(in);
-  Notice notice{.move = {.address = codec.read_address(in), .version = codec.read_stamp(in)}};
-  const auto anchor = mesh_.find({in.u64()});
-  notice.move.seq = in.varint();
-  if (!in.empty()) {
-    notice.old_router = mesh_.find({in.u64()});
-    notice.hops_left = in.u8();
-  }
-  if (!in.ok() || !anchor) return std::nullopt;
-  notice.move.anchor = *anchor;
-  return notice;
+void Handover::send(mesh::NeighbourId neighbour, const Notice& notice) {
+  send(neighbour, notice, flood_.heard(neighbour, {notice.move.anchor, table::kLocations}));
 }
 
 void Handover::tell_origin(Topic topic, const Move& move, table::Stamp version) {
@@ -67,14 +77,15 @@ void Handover::pass_on(const Notice& notice, Location before) {
   Anchor toward = *notice.old_router;
   if (toward == kSelf) {
     const Location now = table_.location(notice.move.address);
-    if (!notice.move.is(now)) return tell_origin(Topic::outdated, notice.move, now.version);
+    if (!notice.move.is(now))
+      return tell_origin(Topic::outdated, notice.move, std::max(now.version, notice.move.version));
     // The phone has outrun the flood, and been at a third router in between.
     const bool moved_on = before.known() && before.anchor != kSelf && before.anchor != notice.move.anchor;
     if (!moved_on) return tell_origin(Topic::handed_over, notice.move, notice.move.version);
     toward = before.anchor;
   }
   if (const auto next_hop = mesh_.next_hop(toward)) {
-    send(Topic::handover, *next_hop, {notice.move, toward, static_cast<uint8_t>(notice.hops_left - 1)});
+    send(*next_hop, {notice.move, toward, static_cast<uint8_t>(notice.hops_left - 1)});
   }
 }
 
@@ -83,37 +94,49 @@ Handover::Waiting* Handover::wait_for(const Notice& notice) {
   std::erase_if(waiting_, [&](const auto& entry) { return entry.second.until <= context_.now; });
   if (!next_hop || waiting_.size() == kMaxUnderWay) return nullptr;
   context_.count("handover_detours");
-  send(Topic::ask_installed, *next_hop, {notice.move});
+  Writer out = message(Topic::ask_installed);
+  write_move(table_.start_writing(out), out, notice.move);
+  mesh_.send_direct(*next_hop, out.varint(table_.mark({notice.move.anchor, table::kLocations})).bytes());
   Waiting& waiting =
       waiting_.try_emplace(notice.move, Waiting{notice, {}, context_.now + kMaxWait}).first->second;
   if (notice.old_router) waiting.notice = notice;
   return &waiting;
 }
 
-void Handover::install(const Notice& notice) {
-  const Location before = table_.location(notice.move.address);
-  if (!installed(notice.move) && !routes_.install_early(notice.move)) return;
+void Handover::on_installed(const Notice& notice, Location before) {
   pass_on(notice, before);
   const auto node = waiting_.extract(notice.move);
   if (!node) return;
   if (!notice.old_router) pass_on(node.mapped().notice, before);
   for (size_t asker = 0; asker < babel::kMaxNeighbours; ++asker) {
-    if (node.mapped().askers[asker]) send(Topic::handover, asker, {notice.move});
+    if (node.mapped().askers[asker] && std::ranges::count(flood_.neighbours(), asker) > 0)
+      send(asker, {notice.move});
   }
 }
 
 void Handover::on_handover(mesh::NeighbourId neighbour, Reader& in) {
-  const auto notice = read(in);
-  if (!notice) return;
-  if (installed(notice->move) || mesh_.next_hop(notice->move.anchor) == neighbour) return install(*notice);
-  if (notice->old_router) wait_for(*notice);
+  const table::Codec codec = table_.start_reading(in);
+  const auto move = read_move(codec, in);
+  if (!move) return;
+  Notice notice{*move};
+  codec.read_run(in, run_);
+  if (!in.empty()) {
+    notice.old_router = mesh_.find({in.u64()});
+    notice.hops_left = in.u8();
+  }
+  if (!in.ok()) return;
+  const Location before = table_.location(move->address);
+  flood_.take(neighbour, move->anchor, run_);
+  if (installed(*move)) return on_installed(notice, before);
+  if (notice.old_router) wait_for(notice);
 }
 
 void Handover::on_ask_installed(mesh::NeighbourId neighbour, Reader& in) {
-  const auto notice = read(in);
-  if (!notice) return;
-  if (installed(notice->move)) return send(Topic::handover, neighbour, {notice->move});
-  if (Waiting* waiting = wait_for({notice->move})) waiting->askers.set(neighbour);
+  const auto move = read_move(table_.start_reading(in), in);
+  const table::Mark from = in.varint();
+  if (!move || !in.ok()) return;
+  if (installed(*move)) return send(neighbour, {*move}, from);
+  if (Waiting* waiting = wait_for({*move})) waiting->askers.set(neighbour);
 }
 
 void Handover::on_handed_over(Reader& in) {

@@ -4,9 +4,12 @@
 
 #include "base/token_bucket.hpp"
 #include "core/topic.hpp"
-#include "roaming/host_routes.hpp"
+#include "table/flood.hpp"
 
 namespace tidemesh::roaming {
+
+using table::Location;
+using table::Move;
 
 // Express handover: carries a new location to the old router at once, ahead of the flood.
 //
@@ -18,7 +21,7 @@ class Handover {
   // Told that a location published here has lost to one of this version, which the flood may never bring.
   using OnBeaten = std::function<void(Ipv4 address, table::Stamp version)>;
 
-  Handover(Context& context, table::Table& table, HostRoutes& routes, mesh::Mesh& mesh, OnBeaten on_beaten);
+  Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh, OnBeaten on_beaten);
 
   void begin(const Move& move, Anchor old_router);
   // The table has refused a location.
@@ -45,22 +48,25 @@ class Handover {
     Timer retry;
   };
 
-  void send(Topic topic, mesh::NeighbourId neighbour, const Notice& notice);
-  std::optional<Notice> read(Reader& in);
+  void send(mesh::NeighbourId neighbour, const Notice& notice, table::Mark from);
+  void send(mesh::NeighbourId neighbour, const Notice& notice);
+  void write_move(const table::Codec& codec, Writer& out, const Move& move) const;
+  std::optional<Move> read_move(const table::Codec& codec, Reader& in) const;
   void tell_origin(Topic topic, const Move& move, table::Stamp version);
-  bool installed(const Move& move) const { return !table_.beats(move, table_.location(move.address)); }
+  bool installed(const Move& move) const { return table_.mark({move.anchor, table::kLocations}) >= move.seq; }
   Waiting* wait_for(const Notice& notice);
   void repeat(const Notice& notice, Duration interval);
-  void install(const Notice& notice);
+  void on_installed(const Notice& notice, Location before);
   void pass_on(const Notice& notice, Location before);
 
   Context& context_;
   table::Table& table_;
-  HostRoutes& routes_;
+  table::Flood& flood_;
   mesh::Mesh& mesh_;
   OnBeaten on_beaten_;
   std::map<Move, Waiting> waiting_;        // at most kMaxUnderWay
   std::map<Ipv4, Unanswered> unanswered_;  // at most kMaxUnderWay
+  table::Run run_;
   TokenBucket complaints_{20, 20};
 };
 

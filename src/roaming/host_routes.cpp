@@ -1,11 +1,6 @@
 #include "roaming/host_routes.hpp"
 
 namespace tidemesh::roaming {
-namespace {
-
-constexpr size_t kMaxEarly = 1024;
-
-}  // namespace
 
 HostRoutes::HostRoutes(Context& context, table::Table& table, const table::Flood& flood, mesh::Mesh& mesh,
                        babel::Speaker& speaker)
@@ -34,21 +29,9 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
 }
 
-bool HostRoutes::install_early(const Move& move) {
-  std::erase_if(early_, [&](const Move& old) {
-    return old.seq <= table_.mark({old.anchor, table::kLocations}) || !in_force(old);
-  });
-  if (early_.size() == kMaxEarly) return false;
-  early_.push_back(move);
-  table_.merge(move);
-  return true;
-}
-
 bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {
   const table::LogId log{anchor, table::kLocations};
-  const table::Mark heard = flood_.heard(neighbour, log);
-  return heard >= table_.mark(log) &&
-         std::ranges::none_of(early_, [&](const Move& m) { return m.anchor == anchor && m.seq > heard; });
+  return flood_.heard(neighbour, log) >= table_.mark(log);
 }
 
 table::Mark HostRoutes::vouched(Anchor anchor) const {
@@ -58,10 +41,7 @@ table::Mark HostRoutes::vouched(Anchor anchor) const {
 
 void HostRoutes::on_next_hop_changed(Anchor anchor) {
   if (!anchored() || anchor == kSelf) return;
-  const table::Mark mark = vouched(anchor);
-  std::vector<Move> unsafe = table_.moves_after(anchor, mark);
-  std::ranges::copy_if(early_, std::back_inserter(unsafe),
-                       [&](const Move& m) { return m.anchor == anchor && m.seq > mark && in_force(m); });
+  const std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor));
   if (unsafe.empty()) return;
   context_.count("host_routes_held", unsafe.size());
   for (const Move& move : unsafe) context_.host.forwarding().drop_host(move.address);
@@ -70,10 +50,6 @@ void HostRoutes::on_next_hop_changed(Anchor anchor) {
   // Latest first, so that poll() releases them from the back.
   std::ranges::sort(held, std::greater{}, &Move::seq);
   held.erase(std::unique(held.begin(), held.end()), held.end());
-}
-
-bool HostRoutes::in_use(Anchor anchor) const {
-  return std::ranges::any_of(early_, [&](const Move& m) { return m.anchor == anchor && in_force(m); });
 }
 
 void HostRoutes::poll() {

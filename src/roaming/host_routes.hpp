@@ -22,12 +22,9 @@ class HostRoutes {
   void stop_delivering(Ipv4 address);
 
   void on_moved(Ipv4 address, Location after);
-  // Installs a location that the next hop has vouched for ahead of the log. False if there is no room.
-  bool install_early(const Move& move);
 
   bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;
   void on_next_hop_changed(Anchor anchor);
-  bool in_use(Anchor anchor) const;
   void poll();
 
  private:
@@ -41,7 +38,6 @@ class HostRoutes {
   const table::Flood& flood_;
   mesh::Mesh& mesh_;
   babel::Speaker& speaker_;
-  std::vector<Move> early_;                   // at most kMaxEarly
   std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version
 };
 

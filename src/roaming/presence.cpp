@@ -13,6 +13,8 @@ constexpr size_t kMaxStations = 8192;
 
 // An older frame may have sat in a queue while the phone moved on.
 constexpr Duration kFresh = 200ms;
+// Clocks tick coarsely, and each is a little behind those that it hears.
+constexpr Duration kClockSkew = 750ms;
 // A phone that is not hosted is remembered this long, in case its lease is on the way.
 constexpr Duration kRemember = 12s;
 
@@ -21,6 +23,7 @@ constexpr Duration kLongestAsk = 1s;
 constexpr Duration kAskBriefly = 700ms;
 constexpr Duration kAskWhileAsleep = 2min;
 constexpr Duration kLetGo = 2s;
+constexpr Duration kRivalWait = 500ms;
 // A location that is older than this when it arrives has come across a split, and may be long out of date.
 constexpr Duration kRecent = 3s;
 constexpr uint8_t kMaxReclaims = 2;
@@ -57,7 +60,16 @@ Presence::Station& Presence::station(Mac phone) {
   return stations_[phone];
 }
 
-bool Presence::fresh(const Station& station) const { return station.seen >= context_.now - kFresh; }
+bool Presence::fresh(const Station& station) const {
+  return station.seen >= std::max(context_.now - kFresh, station.displaced);
+}
+
+// A version says when the phone was seen, so an old sighting still beats an older location. That keeps
+// the route of a phone that fell asleep while this router was paused, starting or cut off.
+bool Presence::seen_last_here(const Station& station) const {
+  const table::Stamp version = std::max(station.beaten, table_.location(*station.address).version);
+  return fresh(station) || station.seen > context_.now - table_.clock().since(version) + kClockSkew;
+}
 
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   const auto found = stations_.find(phone);
@@ -84,8 +96,10 @@ void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
 
 void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
   Station& station = this->station(phone);
-  if (arrived < context_.now - kFresh || arrived < station.displaced) {
+  station.seen = std::max(station.seen, arrived);
+  if (arrived < std::max(context_.now - kFresh, station.displaced)) {
     if (!station.address) use(phone, station, address);
+    if (address && address == station.address) station.sent_from_it = true;
     return suspect(phone, kAskBriefly);
   }
   // A stray frame from an address that is not the phone's must not cost it the one that is.
@@ -97,7 +111,6 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     use(phone, station, address);
     station.sent_from_it = true;
   }
-  station.seen = std::max(station.seen, arrived);
   if (how == Sighting::arrival) station.reclaims = 0;
   station.ask.cancel();
   station.let_go.cancel();
@@ -105,11 +118,17 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   review(phone, station);
 }
 
+void Presence::let_go(Mac phone) {
+  Station& station = stations_.at(phone);
+  stop_hosting(phone, station);
+  station.seen = Time::min();
+}
+
 // The report may be minutes late, and the phone back by now.
 void Presence::on_disconnected(Mac phone) {
   if (!address_hosted(phone)) return;
   suspect(phone, kLetGo);
-  context_.after(stations_.at(phone).let_go, kLetGo, [=, this] { stop_hosting(phone, stations_.at(phone)); });
+  context_.after(stations_.at(phone).let_go, kLetGo, [=, this] { let_go(phone); });
 }
 
 void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
@@ -128,7 +147,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   use(phone, station, address);
   // It left in the middle of the exchange, or has a lease but no right to the route.
-  if (station.seen == Time::min() || !table_.standing(phone, address).holds() ||
+  if (station.seen <= station.displaced || !table_.standing(phone, address).holds() ||
       helpers_.clones.giving_way(phone)) {
     return review(phone, station);
   }
@@ -171,17 +190,20 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
   Station& station = stations_.at(phone);
   stop_hosting(phone, station);
   station.beaten = version;
-  station.seen = Time::min();
   station.displaced = context_.now;
   suspect(phone, table_.clock().since(version) < kRecent ? kAskBriefly : kAskWhileAsleep);
 }
 
 // The table does not cross stock Babel routers, but a route from another origin does.
-void Presence::on_rival_route(Ipv4 address) {
+void Presence::on_rival_route(Ipv4 address, RouterId origin) {
   const auto host = hosted_.find(address);
-  if (host != hosted_.end() && !fresh(stations_.at(host->second))) {
-    on_displaced(address, table_.clock().after(table_.location(address).version));
-  }
+  if (host == hosted_.end()) return;
+  const Mac phone = host->second;
+  suspect(phone, kAskBriefly);
+  context_.after(stations_.at(phone).let_go, kRivalWait, [=, this] {
+    const auto anchor = mesh_.find(origin);
+    if (!anchor || !mesh_.next_hop(*anchor)) let_go(phone);
+  });
 }
 
 bool Presence::earlier_self(Anchor anchor) const {
@@ -190,11 +212,6 @@ bool Presence::earlier_self(Anchor anchor) const {
 
 void Presence::on_caught_up() {
   for (auto& [phone, station] : stations_) {
-    const auto address = station.address ? station.address : leased_address(phone);
-    // It showed itself while this router could not act, and nowhere since. It may be asleep by now.
-    if (address && station.seen > context_.now - table_.clock().since(table_.location(*address).version)) {
-      station.seen = context_.now;
-    }
     if (station.hosted) {
       review_after(phone, station, 0s);
     } else {
@@ -231,7 +248,7 @@ void Presence::review(Mac phone, Station& station) {
     if (!station.address) use(phone, station, leased_address(phone));
     if (station.address) {
       Standing standing = table_.standing(phone, *station.address);
-      if (standing.own && standing.own->recalled && fresh(station) && station.sent_from_it) {
+      if (standing.own && standing.own->recalled && station.sent_from_it && seen_last_here(station)) {
         table_.revive(*standing.own);
         standing = table_.standing(phone, *station.address);
       }
@@ -260,7 +277,7 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   const bool just_ended = standing.ending && standing.ending->ended() &&
                           table_.clock().since(standing.ending->ended_at) < kAdoptionWait;
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
-  if (in_use && fresh(station) && context_.now >= station.adopt_after &&
+  if (in_use && seen_last_here(station) && context_.now >= station.adopt_after &&
       helpers_.allocator.may_claim_another(phone)) {
     // It has come from across a split, or outrun its lease.
     station.adopt_after = context_.now + kAdoptionGap;
@@ -294,7 +311,8 @@ void Presence::adopt(Mac phone, Ipv4 address) {
 }
 
 void Presence::host(Mac phone, Station& station) {
-  if (station.hosted || !fresh(station) || helpers_.clones.giving_way(phone)) return;
+  if (station.hosted || !seen_last_here(station) || helpers_.clones.giving_way(phone))
+    return;
   if (station.displaced < context_.now - kRemember) station.reclaims = 0;
   if (station.reclaims++ <= kMaxReclaims) return announce(phone, station);
   station.reclaims = 0;
@@ -304,10 +322,7 @@ void Presence::host(Mac phone, Station& station) {
 void Presence::announce(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
   if (const auto other = hosted_.find(address); other != hosted_.end() && other->second != phone) {
-    const Mac ousted = other->second;
-    stop_hosting(ousted, stations_.at(ousted));
-    // Or its last frame would win the address straight back.
-    stations_.at(ousted).seen = Time::min();
+    let_go(other->second);
   }
   const Location before = table_.location(address);
   const bool arriving = !std::exchange(station.hosted, true);
@@ -315,7 +330,7 @@ void Presence::announce(Mac phone, Station& station) {
     hosted_[address] = phone;
     helpers_.routes.deliver(address, phone);
   }
-  const Move move = table_.publish_location(address, station.beaten);
+  const Move move = table_.publish_location(address, station.beaten, context_.now - station.seen);
   if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
   if (arriving) server_.on_hosting(phone, address);
 }

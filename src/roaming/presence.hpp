@@ -5,6 +5,7 @@
 #include "leasing/conflicts.hpp"
 #include "roaming/clones.hpp"
 #include "roaming/handover.hpp"
+#include "roaming/host_routes.hpp"
 
 namespace tidemesh::roaming {
 
@@ -32,7 +33,7 @@ class Presence {
   void on_claims_changed(const table::Claim& record);
   // Another router's location for the address has won. `version` is that location's.
   void on_displaced(Ipv4 address, table::Stamp version);
-  void on_rival_route(Ipv4 address);
+  void on_rival_route(Ipv4 address, RouterId origin);
   void on_caught_up();
 
   size_t hosted() const { return hosted_.size(); }
@@ -45,7 +46,7 @@ class Presence {
     bool sent_from_it = false;
     uint8_t reclaims = 0;  // routes taken back since it last arrived
     table::Stamp beaten = 0;
-    Time seen = Time::min();  // the last sighting since it was displaced
+    Time seen = Time::min();
     Time displaced = Time::min();
     Time ask_until = Time::min();
     Ipv4 ousted_from;
@@ -59,8 +60,10 @@ class Presence {
 
   Station& station(Mac phone);
   bool fresh(const Station& station) const;
+  bool seen_last_here(const Station& station) const;
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
+  void let_go(Mac phone);
   void on_disconnected(Mac phone);
   void review_after(Mac phone, Station& station, Duration delay);
   void review(Mac phone, Station& station);

@@ -19,6 +19,9 @@ class Clock {
   explicit Clock(const Context& context) : context_(context), epoch_(context.started - Ticks(1)) {}
 
   Stamp now() const { return std::chrono::floor<Ticks>(context_.now - epoch_).count(); }
+  Stamp ago(Duration age) const {
+    return std::max<int64_t>(0, now() - std::chrono::floor<Ticks>(age).count());
+  }
   Stamp after(Stamp earlier) const { return std::max(now(), earlier + 1); }
   Duration since(Stamp stamp) const { return Ticks(int64_t{now()} - stamp); }
   void observe(Stamp reading) { epoch_ = std::min<Time>(epoch_, context_.now - Ticks(reading)); }

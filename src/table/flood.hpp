@@ -36,6 +36,8 @@ class Flood {
   mesh::Mesh::Listener::News news() const;
   void write_batch(Writer& out, size_t room);
   void read_batch(NeighbourId neighbour, Reader& in);
+  // False if the run was of no use, or may not be taken from that neighbour.
+  bool take(NeighbourId neighbour, Anchor origin, const Run& run);
   void take_pulled(NeighbourId neighbour, Anchor origin, const Run& run);
 
   const std::vector<NeighbourId>& neighbours() const { return open_; }
@@ -54,7 +56,6 @@ class Flood {
 
   bool usable(NeighbourId neighbour, LogId log) const;
   void note(NeighbourId neighbour, LogId log, Mark mark);
-  bool take(NeighbourId neighbour, Anchor origin, const Run& run);
   void queue(LogId log);
   bool write_log(const Codec& codec, Writer& out, LogId log, size_t limit);
 

@@ -147,9 +147,10 @@ Claim Table::new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds leas
           state > Claim::State::firm ? stamp : 0, phone,   state};
 }
 
-Move Table::publish_location(Ipv4 address, Stamp above) {
+Move Table::publish_location(Ipv4 address, Stamp above, Duration age) {
   const LogId log{kSelf, kLocations};
-  const Move move{address, clock_.after(std::max(above, location(address).version)), kSelf, mark(log) + 1};
+  const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
+  const Move move{address, version, kSelf, mark(log) + 1};
   add(log, {move.seq, address, move.version});
   observer_.on_published(log.lane);
   return move;

@@ -28,7 +28,6 @@ class Table {
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
   Location location(Ipv4 address) const { return locations_.get(context_.settings.pool.index(address)); }
   Seconds age(Location location) const;
-  bool beats(const Move& move, Location location) const;
 
   Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark : 0; }
   // The locations at that anchor that are in force and come after `mark` in its log.
@@ -43,12 +42,11 @@ class Table {
   }
   // A first record, with a stamp that is later than any rival's.
   Claim new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const;
-  Move publish_location(Ipv4 address, Stamp above);
+  // `age` is how long ago the phone was seen.
+  Move publish_location(Ipv4 address, Stamp above, Duration age = {});
   // Ends every claim that the phone has on the address, and returns the endings.
   ClaimList end_claims(Mac phone, Ipv4 address, Claim::State how, Duration at_least);
 
-  // Takes a location ahead of its log.
-  void merge(const Move& move);
   // The run must not start beyond mark(). Records up to mark() are skipped.
   void append(Anchor origin, const Run& run);
   // Fills `run` with at most `limit` of the records after `from`.
@@ -77,6 +75,8 @@ class Table {
   uint16_t uptime() const;
   std::span<const Entry> entries_after(LogId log, Mark mark) const;
   bool needed(LogId log, const Entry& entry) const;
+  bool beats(const Move& move, Location location) const;
+  void merge(const Move& move);
   void compact(LogId log);
   void add(LogId log, const Run::Record& record);
   void free_unleased_locations(Anchor origin);

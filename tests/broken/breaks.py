@@ -48,7 +48,7 @@ BREAKS = [
     Break("ignore_renewals", "address_kept", "ran out", "expiry-and-reuse", "leasing/granter.cpp",
           "const Mac phone = request.phone;", "OLD if (BROKEN && request.in_use) return;"),
     Break("ignore_a_returning_phone", "roam_reached", "lost every", "there-and-back", "roaming/presence.cpp",
-          "if (station.hosted || !fresh(station)", "if (BROKEN && station.beaten != 0) return; OLD"),
+          "if (station.hosted || !seen_last_here(station)", "if (BROKEN && station.beaten != 0) return; OLD"),
     Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
           "if (event == StationEvent::disconnected)",
           "if (const auto address = leased_address(phone);"

@@ -27,7 +27,7 @@ struct Node : babel::Speaker::Listener {
     EXPECT_TRUE(up.contains(neighbour));
     (multicast ? multicasts : unicasts).emplace_back(message.begin(), message.end());
   }
-  void on_rival_origin(const Prefix& prefix) override { rivals.push_back(prefix); }
+  void on_rival_origin(const Prefix& prefix, RouterId) override { rivals.push_back(prefix); }
 
   babel::Speaker speaker;
   std::map<babel::NeighbourId, RouterId> up;

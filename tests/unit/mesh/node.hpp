@@ -58,7 +58,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   void on_message(NeighbourId neighbour, Bytes message, bool multicast) override {
     mesh.on_message(neighbour, message, multicast);
   }
-  void on_rival_origin(const Prefix&) override {}
+  void on_rival_origin(const Prefix&, RouterId) override {}
 
   void on_session_opened(NeighbourId neighbour) override {
     breaches += !views_.try_emplace(neighbour).second;
