@@ -21,6 +21,11 @@ bool for_daemon(const Packet& packet) {
          (udp && udp->destination_port == kDhcpServerPort);
 }
 
+constexpr size_t kIpStart = 14;
+// The IPv6 version and traffic class.
+constexpr std::array<uint8_t, 2> kRoutineStart{0x60 | kRoutineTrafficClass >> 4, (kRoutineTrafficClass & 0xf)
+                                                                                     << 4};
+
 }  // namespace
 
 Machine::Machine(const Scenario& scenario, const RunOptions& options, World& world, TableWatch& watch,
@@ -35,6 +40,9 @@ Machine::Machine(const Scenario& scenario, const RunOptions& options, World& wor
 template <class Inputs>
 void Machine::run(const Inputs& inputs) {
   try {
+    for (const auto& [arrived, frame] : routine_) hear(arrived, Port::radio, frame);
+    routine_.clear();
+    last_run_ = now_;
     inputs();
     const Time due = daemon_->poll(clock());
     poll_at_ = due == kNever ? kNever : std::max(due - clock_offset_, now_ + kLeastSleep);
@@ -107,6 +115,7 @@ void Machine::start(Disk disk) {
 }
 
 void Machine::stop() {
+  routine_.clear();
   daemon_.reset();
   disk_.interrupt();
   paused_ = false;
@@ -179,6 +188,12 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
 
 void Machine::listen(Port port, Bytes frame) {
   if (!daemon_) return;
+  if (!paused_ && port == Port::radio && std::ranges::equal(frame.subspan(kIpStart, 2), kRoutineStart)) {
+    // The daemon looks for these each time that it has slept for kRoutineWait.
+    routine_.emplace_back(clock(), Buffer(frame.begin(), frame.end()));
+    poll_at_ = std::min(poll_at_, now_ + kRoutineWait - (now_ - last_run_) % kRoutineWait);
+    return arm();
+  }
   if (!paused_) return run([&] { hear(clock(), port, frame); });
   if (queued_.at(static_cast<size_t>(port))++ >= kSocketQueue) return;
   backlog_.emplace_back([this, arrived = clock(), port, copy = Buffer(frame.begin(), frame.end())] {
@@ -193,14 +208,16 @@ void Machine::hear(Time arrived, Port port, Bytes frame) {
                           parse_udp(packet).value().payload);
 }
 
-void Machine::send_mesh(InterfaceId /*interface*/, const Ipv6& to, Bytes packet) {
+void Machine::send_mesh(InterfaceId /*interface*/, const Ipv6& to, Bytes packet, Urgency urgency) {
   const Packet header{.to = to.bytes[0] == 0xff ? kBabelMac : radio_mac(router_of(to)),
                       .from = radio_mac(index_),
                       .v6 = true,
                       .source6 = link_local(radio_mac(index_)),
                       .destination6 = to,
                       .ttl = 1};
-  world_.transmit(now_, index_, Port::radio, udp_frame(header, {kBabelPort, kBabelPort, packet}, false));
+  Buffer frame = udp_frame(header, {kBabelPort, kBabelPort, packet}, false);
+  if (urgency == Urgency::routine) std::ranges::copy(kRoutineStart, frame.begin() + kIpStart);
+  world_.transmit(now_, index_, Port::radio, frame);
 }
 
 void Machine::save(Bytes bytes, bool replace) {

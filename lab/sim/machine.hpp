@@ -33,7 +33,7 @@ class Machine : Host {
   using Input = std::function<void()>;
 
   Forwarding& forwarding() override { return kernel_; }
-  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) override;
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override { world_.transmit(now_, index_, Port::access, frame); }
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
   void save(Bytes bytes, bool replace) override;
@@ -65,8 +65,10 @@ class Machine : Host {
   bool powered_ = false;
   bool radio_up_ = true;
   bool paused_ = false;
-  std::vector<Input> backlog_;      // of a paused daemon
-  std::array<size_t, 2> queued_{};  // frames in it, by Port
+  std::vector<Input> backlog_;                    // of a paused daemon
+  std::array<size_t, 2> queued_{};                // frames in it, by Port
+  std::vector<std::pair<Time, Buffer>> routine_;  // unread multicasts, with their times of arrival
+  Time last_run_;
   Time poll_at_ = kNever;
   Time armed_ = kNever;
   Time scenario_end_ = kNever;

@@ -17,14 +17,14 @@ Interface::Interface(Context& context, Nonces& nonces, InterfaceId id, const Ipv
       signer_(context.settings, nonces),
       hello_seqno_(context.random.next()) {}
 
-void Interface::send(const Ipv6& to, const Chunks& chunks) {
+void Interface::send(const Ipv6& to, const Chunks& chunks, Urgency urgency) {
   auto next = chunks.begin();
   do {
     Writer body;
     if (to == kAllRouters) write(body, Hello{.seqno = hello_seqno_++, .interval = kAdvertisedHelloInterval});
     if (next != chunks.end()) body.put(*next++);
     while (next != chunks.end() && body.size() + next->size() <= signer_.room()) body.put(*next++);
-    context_.host.send_mesh(id_, to, signer_.seal(address_, to, body.bytes()));
+    context_.host.send_mesh(id_, to, signer_.seal(address_, to, body.bytes()), urgency);
   } while (next != chunks.end());
 }
 

@@ -16,9 +16,10 @@ class Interface {
   InterfaceId id() const { return id_; }
   const Ipv6& address() const { return address_; }
 
-  void send(const Ipv6& to, const Chunks& chunks);
+  void send(const Ipv6& to, const Chunks& chunks, Urgency urgency);
 
   Chunks multicast;
+  Urgency multicast_urgency = Urgency::routine;
   Time hello_due;
   Time ihus_due;
 

@@ -257,12 +257,14 @@ void Neighbours::send(NeighbourId id, Buffer chunk) {
   if (Neighbour* neighbour = by_id_.at(id)) enqueue(neighbour->queue, std::move(chunk));
 }
 
-void Neighbours::multicast(const Buffer& chunk) {
+void Neighbours::multicast(const Buffer& chunk, Urgency urgency) {
   for (Interface& interface : interfaces_) {
     const bool wanted = std::ranges::any_of(table_, [&](const Neighbour& neighbour) {
       return neighbour.up() && neighbour.tidemesh && neighbour.at.interface == interface.id();
     });
-    if (wanted) enqueue(interface.multicast, chunk);
+    if (!wanted) continue;
+    enqueue(interface.multicast, chunk);
+    interface.multicast_urgency = std::max(interface.multicast_urgency, urgency);
   }
 }
 
@@ -296,7 +298,7 @@ void Neighbours::flush_unicast(Neighbour& neighbour) {
     neighbour.queue.insert(neighbour.queue.begin(), chunk.take());
   }
   if (neighbour.queue.empty()) return;
-  find_interface(neighbour.at.interface)->send(neighbour.at.address, neighbour.queue);
+  find_interface(neighbour.at.interface)->send(neighbour.at.address, neighbour.queue, Urgency::urgent);
   neighbour.queue.clear();
 }
 
@@ -319,7 +321,8 @@ void Neighbours::flush_multicast(Interface& interface) {
     write(chunk, identity_);
     interface.multicast.insert(interface.multicast.begin(), chunk.take());
   }
-  interface.send(kAllRouters, interface.multicast);
+  interface.send(kAllRouters, interface.multicast,
+                 std::exchange(interface.multicast_urgency, Urgency::routine));
   interface.multicast.clear();
   interface.hello_due = now + context_.random.between(timing_.hello * 9 / 10, timing_.hello);
 }

@@ -48,7 +48,7 @@ class Neighbours {
 
   void send(NeighbourId id, Buffer chunk);
   // On each interface that has a working tidemesh neighbour.
-  void multicast(const Buffer& chunk);
+  void multicast(const Buffer& chunk, Urgency urgency);
   // Until this time, every Hello comes with a retraction of all routes.
   Time retracting_until() const { return retracting_until_; }
 

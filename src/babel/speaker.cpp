@@ -89,7 +89,9 @@ void Speaker::send(NeighbourId neighbour, Bytes message) {
   parts_->neighbours.send(neighbour, message_chunk(message));
 }
 
-void Speaker::multicast(Bytes message) { parts_->neighbours.multicast(message_chunk(message)); }
+void Speaker::multicast(Bytes message, Urgency urgency) {
+  parts_->neighbours.multicast(message_chunk(message), urgency);
+}
 
 NextHop Speaker::next_hop(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);

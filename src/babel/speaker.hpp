@@ -52,7 +52,7 @@ class Speaker {
   bool reaches(const Prefix& prefix) const;
 
   void send(NeighbourId neighbour, Bytes message);
-  void multicast(Bytes message);
+  void multicast(Bytes message, Urgency urgency = Urgency::routine);
 
   NextHop next_hop(NeighbourId neighbour) const;
   uint16_t cost(NeighbourId neighbour) const;

@@ -4,6 +4,7 @@
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
+#include "base/time.hpp"
 #include "core/event.hpp"
 
 namespace tidemesh {
@@ -43,6 +44,13 @@ class Forwarding {
   virtual void forget_prefix(const Prefix& prefix) = 0;
 };
 
+// Waking for every neighbour's every multicast would be most of a router's work. So the shell that receives
+// a routine packet may leave it unread until it wakes for something else, or for this long.
+enum class Urgency : uint8_t { routine, urgent };
+inline constexpr Duration kRoutineWait = 25ms;
+// Marks a routine multicast on the wire: DSCP 51, for local use, with the precedence of network control.
+inline constexpr int kRoutineTrafficClass = 0xcc;
+
 // Everything that the core does to the world. No method may call back into the router.
 class Host {
  public:
@@ -51,7 +59,7 @@ class Host {
   virtual Forwarding& forwarding() = 0;
 
   // One UDP datagram from and to port 6696. `to` is a neighbour's link-local address, or ff02::1:6.
-  virtual void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) = 0;
+  virtual void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) = 0;
   // One whole Ethernet frame.
   virtual void send_access(Bytes frame) = 0;
   virtual void deauthenticate(Mac phone) = 0;

@@ -84,13 +84,15 @@ void Daemon::run() {
   if (access_ && interfaces_.access() == 0) os::log("waiting for {}", config_.interfaces.access);
   do {
     loop_.wait(poll());
+    mesh_.read_routine();
+    loop_.run_handlers();
   } while (os::now() < stop_at_);
   kernel_.netlink.flush();
 }
 
 Time Daemon::poll() {
   const Time now = os::now();
-  Time due = std::min(stop_at_, interfaces_.poll(now));
+  Time due = std::min({stop_at_, now + kRoutineWait, interfaces_.poll(now)});
   if (uplink_) due = std::min(due, uplink_->poll(now));
   due = std::min(due, router_.poll(os::now()));
   kernel_.netlink.flush();
@@ -98,8 +100,8 @@ Time Daemon::poll() {
   return std::min(due, control_.poll(now));
 }
 
-void Daemon::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) {
-  if (!mesh_.send(interface, to, packet)) ++unsent_mesh_;
+void Daemon::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
+  if (!mesh_.send(interface, to, packet, urgency)) ++unsent_mesh_;
 }
 
 void Daemon::send_access(Bytes frame) {

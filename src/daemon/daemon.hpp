@@ -20,7 +20,7 @@ class Daemon final : Host, os::Interfaces::Listener {
 
  private:
   Forwarding& forwarding() override { return *kernel_.forwarding; }
-  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) override;
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override;
   void deauthenticate(Mac phone) override;
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }

@@ -21,7 +21,6 @@ void EventLoop::forget(const Fd& fd) {
 }
 
 void EventLoop::wait(Time deadline) {
-  std::array<epoll_event, 64> events;
   int count = 0;
   // Resuming after a pause interrupts the wait. The inputs must still be read before the timers run.
   do {
@@ -29,10 +28,13 @@ void EventLoop::wait(Time deadline) {
     const int64_t micros = std::min<Duration>(std::max(deadline, start) - start, 1h).count();
     const timespec timeout{static_cast<time_t>(micros / 1'000'000),
                            static_cast<long>(micros % 1'000'000 * 1000)};
-    count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
+    count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &timeout, nullptr);
   } while (count < 0 && errno == EINTR);
+  ready_ = check(count, "cannot wait for input");
+}
 
-  for (const epoll_event& event : std::span(events).first(check(count, "cannot wait for input"))) {
+void EventLoop::run_handlers() {
+  for (const epoll_event& event : std::span(events_).first(ready_)) {
     const auto found = handlers_.find(event.data.fd);
     if (found == handlers_.end()) continue;
     const Handler handler = found->second;

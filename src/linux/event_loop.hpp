@@ -20,13 +20,17 @@ class EventLoop {
   void set_events(const Fd& fd, uint32_t events);
   void forget(const Fd& fd);
 
-  // Sleeps until there is input or `deadline` comes, and runs the handlers.
+  // Sleeps until there is input or `deadline` comes.
   void wait(Time deadline);
+  // Those for which the last wait found input.
+  void run_handlers();
 
  private:
   void control(int operation, const Fd& fd, uint32_t events);
 
   Fd epoll_;
+  std::array<epoll_event, 64> events_{};
+  size_t ready_ = 0;
   std::map<int, Handler> handlers_;
 };
 

@@ -1,5 +1,6 @@
 #include "linux/mesh_socket.hpp"
 
+#include <linux/filter.h>
 #include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 
@@ -15,6 +16,19 @@ sockaddr_in6 babel_at(const Ipv6& address) {
           .sin6_addr = std::bit_cast<in6_addr>(address)};
 }
 
+void attach_filter(const Fd& socket, int option, std::vector<sock_filter> program) {
+  set_option(socket, SOL_SOCKET, option, sock_fprog{static_cast<uint16_t>(program.size()), program.data()});
+}
+
+void accept_only(const Fd& socket, Urgency urgency) {
+  const uint32_t routine = urgency == Urgency::routine ? UINT32_MAX : 0;
+  attach_filter(socket, SO_ATTACH_FILTER,
+                {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF)),
+                 BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),
+                 BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0x600 | kRoutineTrafficClass, 0, 1),
+                 BPF_STMT(BPF_RET | BPF_K, routine), BPF_STMT(BPF_RET | BPF_K, ~routine)});
+}
+
 }  // namespace
 
 DatagramSocket bind_babel_port() {
@@ -26,19 +40,36 @@ DatagramSocket bind_babel_port() {
 
 MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink, NextHops& next_hops,
                        Handler handler)
-    : socket_(socket), netlink_(netlink), next_hops_(next_hops), handler_(std::move(handler)) {
-  const Fd& fd = socket_.fd();
-  set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
-  set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
-  set_option(fd, IPPROTO_IPV6, IPV6_UNICAST_HOPS, 1);
-  set_option(fd, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_CLASS_CS6);
-  set_option(fd, SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);
-  loop.watch(fd, [this] { socket_.receive([this](const Datagram& datagram) { on_datagram(datagram); }); });
+    : urgent_(socket),
+      routine_(AF_INET6, SOCK_DGRAM),
+      netlink_(netlink),
+      next_hops_(next_hops),
+      handler_(std::move(handler)) {
+  set_option(routine_.fd(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  for (const DatagramSocket* each : {&urgent_, &routine_}) {
+    const Fd& fd = each->fd();
+    set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
+    set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+    set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
+    set_option(fd, IPPROTO_IPV6, IPV6_UNICAST_HOPS, 1);
+    set_option(fd, IPPROTO_IPV6, IPV6_TCLASS, each == &routine_ ? kRoutineTrafficClass : IPTOS_CLASS_CS6);
+    set_option(fd, SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);
+    accept_only(fd, each == &routine_ ? Urgency::routine : Urgency::urgent);
+  }
+  check(bind_to(routine_.fd(), babel_at({})), "cannot share UDP port 6696");
+  // Multicast is offered to both sockets, and unicast to the one that this picks: the first.
+  attach_filter(routine_.fd(), SO_ATTACH_REUSEPORT_CBPF, {BPF_STMT(BPF_RET | BPF_K, 0)});
+  loop.watch(urgent_.fd(), [this] { read(urgent_); });
 }
 
+void MeshSocket::read(DatagramSocket& socket) {
+  socket.receive([this](const Datagram& datagram) { on_datagram(datagram); });
+}
+
+// A socket hears every group that another has joined.
 void MeshSocket::set_membership(int option, const MeshLink& link) {
   const ipv6_mreq group{std::bit_cast<in6_addr>(kBabelGroup), static_cast<unsigned>(link.index)};
-  if (setsockopt(socket_.fd().get(), IPPROTO_IPV6, option, &group, sizeof group) < 0 &&
+  if (setsockopt(urgent_.fd().get(), IPPROTO_IPV6, option, &group, sizeof group) < 0 &&
       option == IPV6_JOIN_GROUP) {
     log("cannot join Babel's multicast group: {}", std::strerror(errno));
   }
@@ -64,13 +95,13 @@ void MeshSocket::on_datagram(const Datagram& datagram) {
   handler_(datagram.arrived, from, std::bit_cast<Ipv6>(datagram.to.ipi6_addr), datagram.bytes);
 }
 
-bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet) {
+bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
   const std::optional<MeshLink>& link = next_hops_.link(interface);
   if (!link) return false;
   if (to != kBabelGroup) next_hops_.prepare({interface, to});
   netlink_.flush();
   const in6_pktinfo from{std::bit_cast<in6_addr>(link->address), static_cast<unsigned>(link->index)};
-  return send_from(socket_.fd(), from, babel_at(to), packet);
+  return send_from((urgency == Urgency::routine ? routine_ : urgent_).fd(), from, babel_at(to), packet);
 }
 
 }  // namespace tidemesh::os

@@ -9,6 +9,7 @@ namespace tidemesh::os {
 // Babel's UDP port. Holding it also keeps a second daemon out of the network namespace.
 DatagramSocket bind_babel_port();
 
+// Routine multicasts go to a second socket, which wakes nobody.
 class MeshSocket {
  public:
   using Handler = std::function<void(Time arrived, const NextHop& from, const Ipv6& to, Bytes packet)>;
@@ -16,13 +17,17 @@ class MeshSocket {
   MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink, NextHops& next_hops, Handler handler);
 
   void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
-  bool send(InterfaceId interface, const Ipv6& to, Bytes packet);
+  bool send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency);
+  // At least every kRoutineWait. It goes before the handlers, since an urgent packet may build on these.
+  void read_routine() { read(routine_); }
 
  private:
+  void read(DatagramSocket& socket);
   void on_datagram(const Datagram& datagram);
   void set_membership(int option, const MeshLink& link);
 
-  DatagramSocket& socket_;
+  DatagramSocket& urgent_;
+  DatagramSocket routine_;
   Netlink& netlink_;
   NextHops& next_hops_;
   Handler handler_;

@@ -63,7 +63,8 @@ void Batcher::send() {
   if (!std::exchange(drain_unsaid_, false) && empty) return;
 
   const Duration reminder = news.items > 0 || for_routes ? kLiveReminder : kRoutineReminder;
-  outbox_.send(batch.bytes(), urgent ? kUrgentReminder : reminder);
+  outbox_.send(batch.bytes(), urgent ? kUrgentReminder : reminder,
+               urgent ? Urgency::urgent : Urgency::routine);
   context_.count("mesh.batches");
   context_.count("mesh.route_bytes", entries.size());
 }

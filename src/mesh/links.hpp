@@ -20,7 +20,7 @@ class Links {
 
   void send(NeighbourId neighbour, Bytes message);
   void repair(NeighbourId neighbour, Bytes message);
-  void multicast(Bytes message);
+  void multicast(Bytes message, Urgency urgency);
 
   // The neighbour keeps losing repairs, so the link is slower than it is said to be.
   void on_congestion(NeighbourId neighbour);

@@ -14,10 +14,11 @@ constexpr uint8_t kStrugglingAfter = 2;
 
 }  // namespace
 
-void Outbox::send(Bytes batch, Duration reminder) {
+void Outbox::send(Bytes batch, Duration reminder, Urgency urgency) {
   for (auto& [neighbour, repairs] : repairs_) repairs.repaired.reset(next_ % kRingSize);
   ring_[next_++ % kRingSize] = Buffer(batch.begin(), batch.end());
-  links_.multicast(batch);
+  links_.multicast(batch, urgency);
+  urgency_ = urgency;
   reminder_ = reminder;
   reminders_ = 0;
   remind_at_ = context_.now + reminder;
@@ -45,12 +46,13 @@ bool Outbox::on_request(NeighbourId neighbour, Reader& in) {
 void Outbox::remind() {
   const Buffer& last = *find(next_ - 1);
   if (reminders_ < 2 && last.size() <= kRepeatable) {
-    links_.multicast(last);
+    links_.multicast(last, urgency_);
   } else {
-    links_.multicast(begin(Message::mark).u16(next_).bytes());
+    links_.multicast(begin(Message::mark).u16(next_).bytes(), urgency_);
   }
   context_.count("mesh.reminders");
   if (++reminders_ > 1) reminder_ = std::min(2 * reminder_, kLongestReminder);
+  if (reminder_ > kRoutineWait / 2) urgency_ = Urgency::routine;
   remind_at_ = context_.now + reminder_;
 }
 

@@ -21,7 +21,7 @@ class Outbox {
   Sequence next() const { return next_; }
   // `batch` carries the number next(). Unless another follows within `reminder`, neighbours are reminded
   // of it, at growing intervals, since a lost last batch leaves no gap to notice.
-  void send(Bytes batch, Duration reminder);
+  void send(Bytes batch, Duration reminder, Urgency urgency = Urgency::routine);
 
   bool on_request(NeighbourId neighbour, Reader& in);  // false if malformed
   void remove(NeighbourId neighbour) { repairs_.erase(neighbour); }
@@ -44,6 +44,7 @@ class Outbox {
   Time remind_at_ = kNever;
   Duration reminder_{};
   unsigned reminders_ = 0;
+  Urgency urgency_ = Urgency::routine;  // of the last batch
 };
 
 // One neighbour's batches, from a given number on.

@@ -110,7 +110,7 @@ void Subject::inspect() const {
 
 std::vector<Subject::Packet> Subject::take_packets() { return std::exchange(packets_, {}); }
 
-void Subject::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) {
+void Subject::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency) {
   assert(interface == 0 && packet.size() <= kMaxDatagram);
   packets_.push_back({to, Buffer(packet.begin(), packet.end())});
 }

@@ -35,7 +35,7 @@ class Subject : private IdleHost {
  private:
   void poll();
 
-  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) override;
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency) override;
   void send_access(Bytes frame) override;
   void save(Bytes bytes, bool replace) override;
   void deliver_host(Ipv4 address, Mac phone) override;

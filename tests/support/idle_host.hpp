@@ -8,7 +8,7 @@ namespace tidemesh {
 class IdleHost : public Host, public Forwarding {
  public:
   Forwarding& forwarding() override { return *this; }
-  void send_mesh(InterfaceId, const Ipv6&, Bytes) override {}
+  void send_mesh(InterfaceId, const Ipv6&, Bytes, Urgency) override {}
   void send_access(Bytes) override {}
   void deauthenticate(Mac) override {}
   void save(Bytes, bool) override {}

@@ -46,7 +46,7 @@ struct Packet {
 class RecordingHost : public Host, public Forwarding {
  public:
   Forwarding& forwarding() override { return *this; }
-  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet) override {
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency) override {
     outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end())});
   }
   void send_access(Bytes) override {}
