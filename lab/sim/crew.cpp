@@ -55,8 +55,8 @@ class Crew {
   const std::function<void(uint32_t)>& task_;
   const std::function<bool()>& plan_;
   std::vector<Claim> claims_;
-  alignas(64) std::atomic<uint32_t> undone_;
-  alignas(64) std::atomic<uint32_t> round_ = 1;
+  std::atomic<uint32_t> undone_;
+  std::atomic<uint32_t> round_ = 1;
   std::atomic<bool> over_ = false;
 };
 

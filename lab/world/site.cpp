@@ -68,12 +68,9 @@ void Site::report(const Event& event) {
         shard_.log().notices.emplace_back(Notice{t, index_, kind, std::string(event.detail)}));
     return;
   }
-  if (kind == EventKind::location && !shard_.origin() && shard_.now() - busy_told_ >= 500ms) {
-    busy_told_ = shard_.now();
-    tell_conductor(letters::Progress::busy);
-  }
   const bool rare = kind == EventKind::conflict || kind == EventKind::clone || kind == EventKind::revoked;
   const bool kept = rare || event.address.value % shard_.plan().sample == 0;
+  if (kept && kind == EventKind::location && !shard_.origin()) on_located(event.address);
   if (!kept && !shard_.tracer().active()) return;
   const TableEvent entry{t,
                          index_,
@@ -86,6 +83,14 @@ void Site::report(const Event& event) {
                          event.firm};
   shard_.tracer().on_table_event(entry);
   if (kept) shard_.log().table_events.push_back(entry);
+}
+
+// Renewals repeat locations for ever, so only an address's first shows that the warm-up's news is still
+// spreading.
+void Site::on_located(Ipv4 address) {
+  if (!located_.insert(address).second || shard_.now() - busy_told_ < 500ms) return;
+  busy_told_ = shard_.now();
+  tell_conductor(letters::Progress::busy);
 }
 
 void Site::on(letters::Frame& frame) {
@@ -166,6 +171,7 @@ void Site::on(letters::Admit& /*admit*/) {
 
 void Site::on(letters::Begin& begin) {
   const Plan& plan = shard_.plan();
+  located_.clear();
   post(begin.origin, letters::EngineWake{kBeginToken});
   for (const uint32_t step : plan.router_steps[index_]) {
     post(begin.origin + plan.scenario.steps[step].t, letters::RouterStep{step});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "world/access_point.hpp"
 #include "world/letter.hpp"
 #include "world/phone.hpp"
@@ -46,6 +48,7 @@ class Site {
   void on(letters::Begin& begin);
 
  private:
+  void on_located(Ipv4 address);
   uint64_t stamp() { return uint64_t{index_} << 40 | letters_written_++; }
 
   Shard& shard_;
@@ -53,6 +56,7 @@ class Site {
   uint64_t letters_written_ = 0;
   bool powered_ = false;
   uint32_t bounces_ = 0;
+  std::set<Ipv4> located_;  // in the warm-up
   Time busy_told_;
   Radio radio_;
   AccessPoint access_point_;

@@ -67,10 +67,10 @@ class Bench : Engine {
           context_(settings_of(bench.scenario, bench.options_, index), *this, {}, index, Time{}),
           server_(context_, *this) {}
 
-    void hear(Time now, Bytes frame) {
-      context_.now = now;
-      server_.on_frame(now, frame);
-      context_.timers.run(now);
+    void hear(Time at, Bytes frame) {
+      context_.now = at;
+      server_.on_frame(at, frame);
+      context_.timers.run(at);
     }
 
    private:
@@ -104,6 +104,7 @@ class Bench : Engine {
     void release(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     bool barred(Mac, Ipv4) const override { return false; }
+    bool routed(Ipv4) const override { return false; }
     std::optional<Mac> holder(Ipv4 address) const override { return bench_.holder(address); }
     std::optional<Held> hosted(Mac phone) const override {
       const auto lease = bench_.leases_.find(phone);
