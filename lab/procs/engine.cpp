@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kRoutersPerShard = 40;
 constexpr size_t kRoutersPerBusyCore = 16;
+constexpr uint32_t kTickUs = 200;
+constexpr uint32_t kPinnedTickUs = 500;
 
 // A wake-up on another core costs several times one on the same core. But pinned runs cannot avoid each
 // other, so only one that fills the machine is pinned.
@@ -35,8 +37,8 @@ class ProcsEngine : public Engine {
   ProcsEngine(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs)
       : scenario_(scenario),
         progress_(options.progress),
-        tick_(procs.tick_us),
         pins_(choose_pins(scenario, procs)),
+        tick_(procs.tick_us.value_or(pins_.empty() ? kTickUs : kPinnedTickUs)),
         world_(scenario, options, choose_shards(scenario, options, pins_.size()), *this),
         unfinished_(scenario.routers.size()) {
     std::set<RouterIndex> wrong_clocks;
@@ -115,8 +117,8 @@ class ProcsEngine : public Engine {
 
   const Scenario& scenario_;
   bool progress_;
-  Duration tick_;
   std::vector<int> pins_;
+  Duration tick_;
   Sandbox sandbox_;
   World world_;
   std::optional<Registrar> registrar_;  // for babeld and bird

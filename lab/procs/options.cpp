@@ -13,7 +13,8 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
   add("--forwarding", options.forwarding, "tidemeshd's back end")->check(CLI::IsMember({"bpf", "netlink"}));
   add("--pin", options.pin,
       "Keep each thread of the lab and its routers on one core (from 16 routers a core)");
-  add("--tick-us", options.tick_us, "Microseconds between the lab's looks at its TAPs")
+  add("--tick-us", options.tick_us,
+      "Microseconds between the lab's looks at its TAPs (200, or 500 if pinned)")
       ->check(CLI::Range(20, 5000));
   add("--peer-hello", options.hello_s, "Seconds between the Hellos of babeld or bird")
       ->check(CLI::Range(0.01, 60.0));

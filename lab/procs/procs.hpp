@@ -15,7 +15,7 @@ struct ProcsOptions {
   std::string daemon = "tidemeshd";  // or babeld, or bird
   std::string forwarding;            // empty: tidemeshd's default
   std::optional<bool> pin;  // each shard and its daemons to one core; by default, if the machine is full
-  uint32_t tick_us = 200;
+  std::optional<uint32_t> tick_us;
   // For babeld and bird, in seconds.
   double hello_s = 1;
   double update_s = 60;

@@ -109,10 +109,9 @@ class Tidemeshd : public Daemon {
     const Time when{std::chrono::round<Duration>(std::chrono::duration<double>(line.at("t").get<double>()))};
     // The daemon may have become ready before the lab connected.
     const bool greeting = line.contains("monitoring");
-    if (greeting && line.at("ready") != true) return;
+    if (greeting && (ready_ || line.at("ready") != true)) return;
     const Event event = greeting ? Event{.kind = EventKind::ready} : line.get<Event>();
-    // It is ready again each time that it has fallen behind, but the lab wants only the first.
-    if (event.kind == EventKind::ready && std::exchange(ready_, true)) return;
+    ready_ |= event.kind == EventKind::ready;
     report(when, event);
   }
 
