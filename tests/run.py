@@ -33,6 +33,7 @@ class Stage:
 
     name: str
     werror: bool
+    jobs: int  # compilers or tests at once
     passed: int = 0
     skipped: int = 0
     failures: dict[str, str] = field(default_factory=dict)
@@ -54,7 +55,7 @@ class Stage:
     def build(self, folder: Path, *options: Argument, target: str = "all") -> None:
         self.step("cmake", "-G", "Ninja", "-B", folder, "-DTIDEMESH_TESTS=ON",
                   *["-DTIDEMESH_WERROR=ON"] * self.werror, *options)
-        self.step("cmake", "--build", folder, "--parallel", CORES, "--target", target, "--", "--quiet")
+        self.step("cmake", "--build", folder, "--parallel", self.jobs, "--target", target, "--", "--quiet")
 
     def tests(self, junit_option: str, *argv: Argument) -> None:
         """Runs a test program and counts its cases. One that ran nothing, or failed unexplained, fails."""
@@ -72,8 +73,8 @@ class Stage:
             raise StepFailed(argv[0])
 
     def ctest(self, folder: Path, *options: Argument) -> None:
-        self.tests("--output-junit", "ctest", "--test-dir", folder, "--parallel", CORES, "--timeout", 1800,
-                   "--output-on-failure", "--test-output-size-failed", 20000, *options)
+        self.tests("--output-junit", "ctest", "--test-dir", folder, "--parallel", self.jobs,
+                   "--timeout", 1800, "--output-on-failure", "--test-output-size-failed", 20000, *options)
 
     def pytest(self, workers: int, *options: Argument, root: bool = False) -> None:
         sudo = ["sudo", "--"] if root and os.geteuid() != 0 else []
@@ -143,8 +144,8 @@ BUSY: list[Work] = [sanitized, tools, mips, arm64, fuzz, unit]  # the longest fi
 REAL_TIME: list[Work] = [system, procs]
 
 
-def run(work: Work, werror: bool) -> Stage:
-    stage = Stage(work.__name__, werror)
+def run(work: Work, werror: bool, jobs: int) -> Stage:
+    stage = Stage(work.__name__, werror, jobs)
     stage.log.parent.mkdir(parents=True, exist_ok=True)
     stage.log.write_text("")
     print(f"{stage.name}: started, log in {stage.log.relative_to(SOURCE)}", flush=True)
@@ -172,12 +173,15 @@ def main() -> int:
     if unknown := [name for name in chosen if name not in names]:
         parser.error(f"no stage is called {unknown[0]}; there are {', '.join(names)}")
 
-    stages = [run(build, options.werror)]
+    stages = [run(build, options.werror, CORES)]
     if not stages[0].failures:
-        for group, at_once in [(BUSY, max(CORES // 8, 1)), (REAL_TIME, 1)]:
-            with ThreadPoolExecutor(at_once) as pool:
-                stages += pool.map(lambda work: run(work, options.werror),
-                                   [work for work in group if work.__name__ in chosen])
+        busy = [work for work in BUSY if work.__name__ in chosen]
+        # A stage often waits on one long job, so together they ask for twice the cores that there are.
+        at_once = max(min(CORES // 8, len(busy)), 1)
+        jobs = min(2 * CORES // at_once, CORES)
+        with ThreadPoolExecutor(at_once) as pool:
+            stages += pool.map(lambda work: run(work, options.werror, jobs), busy)
+        stages += [run(work, options.werror, CORES) for work in REAL_TIME if work.__name__ in chosen]
     failures = [f"{stage.name}: {name}" for stage in stages for name in stage.failures]
     for failure in failures:
         print("FAILED", failure)

@@ -15,7 +15,7 @@ def install(prefix: Path) -> None:
     with tempfile.TemporaryDirectory() as clone:
         for command in [["git", "clone", "--quiet", SOURCE.as_uri(), "."],
                         ["cmake", "-G", "Ninja", "-B", "build", "-DTIDEMESH_TESTS=OFF"],
-                        ["cmake", "--build", "build", "--parallel", str(len(os.sched_getaffinity(0)))],
+                        ["cmake", "--build", "build", "--parallel", str(min(len(os.sched_getaffinity(0)), 12))],
                         ["cmake", "--install", "build", "--prefix", str(prefix)]]:
             subprocess.run(command, cwd=clone, check=True)
 
