@@ -205,6 +205,16 @@ class Conflict {
   bool waited_ = false;
 };
 
+// A phone that shares the hold's address came or went in the ten seconds up to `t`.
+bool stirred(const Ledger& ledger, const Hold& hold, Duration t) {
+  const auto lately = [t](Duration moment) { return t - kMergeLimit < moment && moment <= t; };
+  return std::ranges::any_of(ledger.holds_of(hold.address), [&](const Hold* other) {
+    return lately(other->end) || ledger.slept(other->phone, t - kMergeLimit, t) ||
+           std::ranges::any_of(ledger.stays(other->phone),
+                               [&](const Stay& stay) { return lately(stay.begin) || lately(stay.end); });
+  });
+}
+
 // Two phones with one MAC address stand still at different routers.
 void check_clones(Inquiry& inquiry, const Hold& hold, const Stay& one, const Stay& other, Duration from,
                   Duration to) {
@@ -226,7 +236,7 @@ void check_clones(Inquiry& inquiry, const Hold& hold, const Stay& one, const Sta
   RouterIndex place = kNone;
   for (const TableEvent* event : inquiry.said.about(hold.address, one.router)) {
     if (event->kind != EventKind::location || std::exchange(place, event->at) == event->at) continue;
-    if (event->t <= due || event->t >= to ||
+    if (event->t <= due || event->t >= to || stirred(inquiry.ledger, hold, event->t) ||
         !inquiry.timeline.faults(event->t - kMergeLimit, event->t).empty())
       continue;
     inquiry.violate(Check::conflict_settled, event->t,

@@ -34,8 +34,12 @@ void Ledger::take(Phone& phone, const Sight& sight) {
   phone.sights.push_back(&sight);
   if (sight.saw == Saw::associated || sight.saw == Saw::left || sight.saw == Saw::deauth) {
     if (!phone.stays.empty()) phone.stays.back().end = std::min(phone.stays.back().end, sight.t);
-    const bool roamed = sight.step != kNone && scenario_.steps[sight.step].verb == Verb::roam;
-    if (sight.saw == Saw::associated) phone.stays.push_back({sight.router, sight.t, kLost, roamed});
+    const auto by = [&](Verb verb) {
+      return sight.step != kNone && scenario_.steps[sight.step].verb == verb;
+    };
+    if (by(Verb::join) || sight.saw == Saw::deauth) phone.asked_again = sight.t;
+    if (sight.saw == Saw::associated)
+      phone.stays.push_back({sight.router, sight.t, kLost, by(Verb::roam), phone.asked_again});
     return;
   }
   if (sight.saw == Saw::reached || sight.saw == Saw::discover) return;

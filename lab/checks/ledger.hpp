@@ -12,7 +12,8 @@ struct Stay {
   RouterIndex router = 0;
   Duration begin{};
   Duration end = kLost;
-  bool roamed = false;  // it came by a roam
+  bool roamed = false;     // it came by a roam
+  Duration asked_again{};  // its last join or deauthentication, after which it waits for an ACK
 };
 
 // An unbroken time for which a phone, present or not, believed that an address was its own.
@@ -64,6 +65,7 @@ class Ledger {
     std::vector<Hold> holds;
     std::vector<std::pair<Duration, Duration>> naps;
     Duration cloned = kLost;
+    Duration asked_again = Duration::min();
     bool declines = false;
   };
 

@@ -68,11 +68,8 @@ RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& 
 }
 
 Duration findable_from(const Hold& hold, const Stay& stay) {
-  // One that joins has no address in use until its ACK.
-  const auto ack = std::ranges::lower_bound(hold.acks, stay.begin, {}, &Sight::t);
-  const bool asked =
-      !stay.roamed && ack != hold.acks.end() && (*ack)->asking != Asking::renew && (*ack)->t < stay.end;
-  return std::max(asked ? (*ack)->t : stay.begin, hold.begin());
+  const auto ack = std::ranges::lower_bound(hold.acks, stay.asked_again, {}, &Sight::t);
+  return ack == hold.acks.end() ? -kLongAgo : std::max(stay.begin, (*ack)->t);
 }
 
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {

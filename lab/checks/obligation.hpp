@@ -8,7 +8,7 @@ namespace tidemesh::lab {
 // The router that the phone stood at before this stay, or kNone.
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay);
 
-// When the phone could first be found at this stay with this address.
+// When the phone could first be found at this stay with this address. Far ahead if it never could.
 Duration findable_from(const Hold& hold, const Stay& stay);
 
 // The address may rightly lead elsewhere at `t`: it is shared, or in a conflict that is not yet due, or its
