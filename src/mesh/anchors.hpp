@@ -8,6 +8,8 @@
 
 namespace tidemesh::mesh {
 
+inline constexpr Seconds kForgetAfter = 10min;
+
 // This router's small numbers for the routers that it has heard of.
 class Anchors {
  public:

@@ -13,6 +13,7 @@ constexpr double kMaxDebt = 0.1;
 constexpr double kRepairReserve = 0.01;
 // Bulk gets a turn this often even when live news alone exceeds bulk's share.
 constexpr Duration kBulkTurn = 100ms;
+constexpr size_t kLarge = 128;
 
 constexpr double kMaxSlowdown = 16;
 constexpr Duration kCongestionRound = 200ms;
@@ -25,7 +26,7 @@ void Links::send(NeighbourId neighbour, Bytes message) {
   if (found == budgets_.end()) return;
   Budget& budget = found->second;
   charge(budget, unicast_time(neighbour, message));
-  if (message.size() > babel::kMaxMessage / 2 && context_.now >= budget.last_large + kBulkTurn) {
+  if (message.size() > kLarge && context_.now >= budget.last_large + kBulkTurn) {
     budget.last_large = context_.now;
   }
   speaker_.send(neighbour, message);

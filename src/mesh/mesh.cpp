@@ -10,7 +10,6 @@ namespace {
 
 constexpr uint8_t kHopLimit = 255;
 constexpr Duration kSweepInterval = 5s;
-constexpr Seconds kForgetAfter = 10min;
 // A router this new wants the best routes soon, and its links are expected to be busy.
 constexpr Duration kStarting = 10s;
 
@@ -175,12 +174,12 @@ bool Mesh::Parts::on_routed(Reader& in) {
 void Mesh::Parts::sweep() {
   for (Anchor anchor = 1; anchor < anchors.end(); ++anchor) {
     if (!anchors.exists(anchor)) continue;
+    const bool expired = routes.expire(anchor);
     if (routes.next_hop(anchor) || listener.in_use(anchor)) {
       anchors.touch(anchor);
       publisher.define(anchor);
-    } else if (anchors.idle(anchor) >= kForgetAfter) {
+    } else if (expired && anchors.idle(anchor) >= kForgetAfter) {
       publisher.retire(anchor);
-      routes.forget(anchor);
       if (anchors.held(anchor) || !publisher.retired(anchor)) continue;
       listener.on_forgotten(anchor);
       anchors.forget(anchor);

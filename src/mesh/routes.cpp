@@ -107,8 +107,11 @@ std::optional<NeighbourId> Routes::improvement(Anchor anchor) const {
   const auto via = routes_[anchor].via;
   if (!via) return std::nullopt;
   const Offers& present = offers_.at(*via);
+  const uint32_t metric = present.metric(anchor);
+  const bool calm = calm_until_ != kNever && settled(anchor);
+  const uint32_t margin = calm ? std::clamp(metric / 3, kHysteresis, kCalmHysteresis) : kHysteresis;
   return best(anchor, [&](NeighbourId, const Offers& offers) {
-    return (present.shunned(anchor) || offers.metric(anchor) + kHysteresis <= present.metric(anchor)) &&
+    return (present.shunned(anchor) || offers.metric(anchor) + margin <= metric) &&
            feasible(offers, anchor) && !offers.shunned(anchor);
   });
 }
@@ -145,7 +148,7 @@ void Routes::advertise(Anchor anchor) {
     if (!route.distance.retraction() || context_.now < last_gain_ + kMergeSpacing) {
       calm_until_ = context_.now + kCalm;
     }
-    route.gained = last_gain_ = context_.now;
+    route.since = last_gain_ = context_.now;
     ++reachable_;
   }
   const Distance actual{offers.of(anchor).seqno, static_cast<uint16_t>(offers.metric(anchor))};
@@ -162,6 +165,7 @@ void Routes::advertise(Anchor anchor) {
 
 void Routes::retract(Anchor anchor) {
   if (!std::exchange(routes_[anchor].advertised, false)) return;
+  routes_[anchor].since = context_.now;
   --reachable_;
   missed_.push_back(anchor);
   publisher_.advertise(anchor, {}, true);
@@ -179,13 +183,6 @@ void Routes::review(Anchor anchor) {
   routes_[anchor].in_review = false;
   const auto better = improvement(anchor);
   if (!better) return;
-  const Offers& present = offers_.at(routes_[anchor].via.value());
-  if (context_.now < calm_until_ && settled(anchor) && !present.shunned(anchor) &&
-      offers_.at(*better).metric(anchor) + std::min(kCalmHysteresis, present.metric(anchor) / 3) >
-          present.metric(anchor)) {
-    routes_[anchor].in_review = true;
-    return timers_.emplace(calm_until_, anchor, Task::review);
-  }
   if (listener_.up_to_date(*better, anchor)) {
     context_.count(settled(anchor) ? "mesh.voluntary_changes" : "mesh.early_changes");
     from_next_hop_.erase(anchor);
@@ -200,14 +197,23 @@ void Routes::raise_seqno(bool urgent) {
   refresh_at_ = context_.now + context_.random.between(kRefreshMin, kRefreshMax);
 }
 
-void Routes::forget(Anchor anchor) {
-  if (anchor < routes_.size()) routes_[anchor].distance = {};
+bool Routes::expire(Anchor anchor) {
+  if (anchor >= routes_.size() || routes_[anchor].distance.retraction()) return true;
+  Route& route = routes_[anchor];
+  if (route.advertised || context_.now < route.since + kForgetAfter) return false;
+  route.distance = {};
+  select(anchor);
+  return route.distance.retraction();
 }
 
 Time Routes::poll() {
   const Time now = context_.now;
   if (refresh_at_ <= now) raise_seqno(false);
   if (expire_at_ <= now) expire_pleas();
+  if (calm_until_ <= now) {
+    calm_until_ = kNever;
+    for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) consider_review(anchor);
+  }
   while (!timers_.empty() && std::get<Time>(timers_.top()) <= now) {
     const auto [at, anchor, task] = timers_.top();
     timers_.pop();
@@ -217,7 +223,8 @@ Time Routes::poll() {
       continue_search(anchor);
     }
   }
-  return std::min({refresh_at_, expire_at_, timers_.empty() ? kNever : std::get<Time>(timers_.top())});
+  return std::min(
+      {refresh_at_, expire_at_, calm_until_, timers_.empty() ? kNever : std::get<Time>(timers_.top())});
 }
 
 std::optional<NeighbourId> Routes::next_hop(Anchor anchor) const {
@@ -225,7 +232,7 @@ std::optional<NeighbourId> Routes::next_hop(Anchor anchor) const {
 }
 
 bool Routes::settled(Anchor anchor) const {
-  return next_hop(anchor) && context_.now - routes_[anchor].gained >= kYoung;
+  return next_hop(anchor) && context_.now - routes_[anchor].since >= kYoung;
 }
 
 std::vector<Anchor> Routes::nearest(size_t count) const {

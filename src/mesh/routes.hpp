@@ -31,8 +31,8 @@ class Routes {
   void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth);
   void on_wish(Anchor anchor, Distance bound);
 
-  // Drops the feasibility distance of an anchor that has long had no route.
-  void forget(Anchor anchor);
+  // Drops the feasibility distance of an anchor that has long had no route. True if it has none now.
+  bool expire(Anchor anchor);
   Time poll();
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
@@ -46,7 +46,7 @@ class Routes {
 
  private:
   struct Route {
-    Time gained;
+    Time since;         // it was gained, or retracted
     Distance distance;  // the feasibility distance, or a retraction if there is none
     std::optional<NeighbourId> via;
     bool advertised = false;
@@ -108,7 +108,7 @@ class Routes {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Time refresh_at_;
   Time last_gain_;
-  Time calm_until_;
+  Time calm_until_ = kNever;  // or never, if routes are not being kept calm
   Time expire_at_ = kNever;
   bool draining_ = false;
 };

@@ -5,8 +5,8 @@ namespace {
 
 using Kind = Entry::Kind;
 
-// About half a percent of a 2 Mbit/s link.
-constexpr Duration kSlowPageGap = 1s;
+// Under half a percent of a lossy 2 Mbit/s link.
+constexpr Duration kSlowPageGap = 2s;
 constexpr Duration kFetchRetry = 60ms;
 constexpr uint8_t kMaxFetchDoublings = 3;
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/tempo.hpp"
+#include "mesh/wire.hpp"
 #include "unit/mesh/node.hpp"
 
 namespace tidemesh::test {
@@ -153,7 +154,7 @@ TEST(Session, FetchesSlowlyFromANeighbourThatIsReachableAnyway) {
   net.link(0, 2);
   EXPECT_LT(share_during(net, 2, 5s), 0.015);
   EXPECT_EQ(net.follow(2, 0).hops, 1);
-  net.run(40s);
+  net.run(60s);
   EXPECT_EQ(net.peek(2).synced.size(), 2);
 }
 
@@ -233,6 +234,20 @@ TEST(Messages, ReachANeighbourOrAnyRouter) {
   EXPECT_EQ(net.peek(5).routed, (std::vector{std::pair{net.context(0).id, payload}}));
   EXPECT_EQ(net.peek(1).direct, std::vector<Buffer>{payload});
   EXPECT_TRUE(net.peek(1).routed.empty());
+}
+
+TEST(Messages, StopAtTheirHopLimit) {
+  MeshNetwork net(4);
+  net.line();
+  net.run(5s);
+  for (const uint8_t hops : {2, 3}) {
+    Writer message = mesh::begin(mesh::Message::routed);
+    message.u8(hops).u64(net.context(3).id.value).u64(7);
+    net[0].mesh.on_message(*net.peek(0).synced.begin(), message.bytes(), false);
+    net.run(100ms);
+    EXPECT_EQ(net.peek(3).routed.size(), hops - 2);
+  }
+  EXPECT_EQ(net.counted("mesh.routed_dropped"), 1);
 }
 
 TEST(Messages, ThatAreMalformedAreCountedAndChangeNothing) {
