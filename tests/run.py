@@ -91,7 +91,9 @@ def unit(stage: Stage) -> None:
 
 def sanitized(stage: Stage) -> None:
     """the same under AddressSanitizer and UndefinedBehaviorSanitizer"""
-    stage.build(BUILD / "sanitized", "-DTIDEMESH_SANITIZE=address,undefined")
+    # GCC warns falsely about instrumented code, and takes far longer over it at -O2.
+    stage.build(BUILD / "sanitized", "-DTIDEMESH_SANITIZE=address,undefined", "-DTIDEMESH_WERROR=OFF",
+                "-DCMAKE_BUILD_TYPE=Debug", "-DCMAKE_CXX_FLAGS_DEBUG=-O1 -g1")
     stage.ctest(BUILD / "sanitized")
 
 
