@@ -26,6 +26,7 @@ void Links::send(NeighbourId neighbour, Bytes message) {
   if (found == budgets_.end()) return;
   Budget& budget = found->second;
   charge(budget, unicast_time(neighbour, message));
+  budget.last_unicast = context_.now;
   if (message.size() > kLarge && context_.now >= budget.last_large + kBulkTurn) {
     budget.last_large = context_.now;
   }
@@ -36,6 +37,7 @@ void Links::repair(NeighbourId neighbour, Bytes message) {
   Budget& budget = budgets_.at(neighbour);
   const double seconds = unicast_time(neighbour, message);
   charge(budget, seconds);
+  budget.last_unicast = context_.now;
   budget.repairs.spend(context_.now, seconds * slowdown(budget));
   speaker_.send(neighbour, message);
 }

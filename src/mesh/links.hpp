@@ -22,6 +22,11 @@ class Links {
   void repair(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message, Urgency urgency);
 
+  // A unicast to the neighbour is about to leave, so another would share its headers.
+  bool frame_going(NeighbourId neighbour) const {
+    return budgets_.at(neighbour).last_unicast == context_.now;
+  }
+
   // The neighbour keeps losing repairs, so the link is slower than it is said to be.
   void on_congestion(NeighbourId neighbour);
 
@@ -37,6 +42,7 @@ class Links {
     TokenBucket bulk{0.46, 0.02};
     TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
     Time last_large;                  // when a message of bulk size last went
+    Time last_unicast;
     Time congested;
     double slowdown = 1;  // as of `congested`
   };

@@ -3,12 +3,12 @@
 #include <cassert>
 
 #include "mesh/batcher.hpp"
+#include "mesh/courier.hpp"
 #include "mesh/session.hpp"
 
 namespace tidemesh::mesh {
 namespace {
 
-constexpr uint8_t kHopLimit = 255;
 constexpr Duration kSweepInterval = 5s;
 // A router this new wants the best routes soon, and its links are expected to be busy.
 constexpr Duration kStarting = 10s;
@@ -25,12 +25,12 @@ class Mesh::Parts {
         publisher(anchors, listener),
         routes(context, speaker, anchors, publisher, listener),
         outbox(context, links),
-        batcher(context, links, outbox, publisher, listener) {}
+        batcher(context, links, outbox, publisher, listener),
+        courier(context, links, anchors, routes, listener) {}
 
   void open(NeighbourId neighbour, RouterId id);
   void close(NeighbourId neighbour);
   bool dispatch(NeighbourId neighbour, Session& session, Bytes message);
-  void route(Anchor to, uint8_t hops_left, RouterId from, Bytes payload);
   Time poll();
 
   Context& context;
@@ -41,6 +41,7 @@ class Mesh::Parts {
   Routes routes;
   Outbox outbox;
   Batcher batcher;
+  Courier courier;
   std::map<NeighbourId, Session> sessions;
 
   // A neighbour's request for a page, until the link has room for it.
@@ -52,7 +53,6 @@ class Mesh::Parts {
 
  private:
   bool on_fetch(NeighbourId neighbour, Reader& in);
-  bool on_routed(Reader& in);
   void send_page(NeighbourId neighbour, const Fetch& fetch);
   Time serve_fetches();
   void sweep();
@@ -98,7 +98,7 @@ bool Mesh::Parts::dispatch(NeighbourId neighbour, Session& session, Bytes messag
     case Message::fetch:
       return on_fetch(neighbour, in);
     case Message::routed:
-      return on_routed(in);
+      return courier.on_bundle(neighbour, in);
     case Message::direct:
       listener.on_direct(neighbour, in);
       return true;
@@ -146,29 +146,6 @@ Time Mesh::Parts::serve_fetches() {
   return due;
 }
 
-void Mesh::Parts::route(Anchor to, uint8_t hops_left, RouterId from, Bytes payload) {
-  const auto via = routes.next_hop(to);
-  if (!via || hops_left == 0) return context.count("mesh.routed_dropped");
-  Writer message = begin(Message::routed);
-  links.send(*via,
-             message.u8(hops_left - 1).u64(anchors.id_of(to).value).u64(from.value).put(payload).bytes());
-}
-
-bool Mesh::Parts::on_routed(Reader& in) {
-  const uint8_t hops_left = in.u8();
-  const auto to = anchors.find({in.u64()});
-  const RouterId from{in.u64()};
-  if (!in.ok() || in.size() > kMaxPayload) return false;
-  if (to == kSelf) {
-    listener.on_routed(from, in);
-  } else if (to) {
-    route(*to, hops_left, from, in.rest());
-  } else {
-    context.count("mesh.routed_dropped");
-  }
-  return true;
-}
-
 // An idle anchor is first taken out of the neighbours' dictionaries, and forgotten once it is out of all
 // of theirs too. Until then one of them may name it.
 void Mesh::Parts::sweep() {
@@ -198,7 +175,8 @@ Time Mesh::Parts::poll() {
   }
   if (!fetches.empty()) due = std::min(due, serve_fetches());
   due = std::min(due, batcher.poll());
-  return std::min(due, outbox.poll());
+  due = std::min(due, outbox.poll());
+  return std::min(due, courier.poll());
 }
 
 Mesh::Mesh(Context& context, babel::Speaker& speaker, Listener& listener)
@@ -208,6 +186,7 @@ Mesh::~Mesh() = default;
 
 void Mesh::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   parts_->links.add(neighbour);
+  parts_->courier.add(neighbour, id);
   parts_->open(neighbour, id);
 }
 
@@ -216,6 +195,7 @@ void Mesh::on_neighbour_down(NeighbourId neighbour) {
   parts_->outbox.remove(neighbour);
   parts_->fetches.erase(neighbour);
   parts_->close(neighbour);
+  parts_->courier.remove(neighbour);
 }
 
 void Mesh::on_cost_changed(NeighbourId neighbour) {
@@ -286,7 +266,7 @@ void Mesh::send_direct(NeighbourId neighbour, Bytes payload) {
 
 void Mesh::send_routed(Anchor to, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
-  parts_->route(to, kHopLimit, parts_->context.id, payload);
+  parts_->courier.send(to, payload);
 }
 
 Time Mesh::bulk_ready_at(NeighbourId neighbour) const { return parts_->links.bulk_ready_at(neighbour); }

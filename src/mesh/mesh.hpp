@@ -83,7 +83,7 @@ class Mesh {
   std::vector<Anchor> nearest(size_t count) const;  // other routers with a route, nearest first
   std::vector<RouteView> routes() const;
 
-  // These go at the next flush, as unicast, and may be lost.
+  // Both are unicast, and may be lost. A routed message may wait 15 ms at each busy link.
   void send_direct(NeighbourId neighbour, Bytes payload);
   void send_routed(Anchor to, Bytes payload);
   // When the link's control budget will have room for a whole bulk message to that neighbour.

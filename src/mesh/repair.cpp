@@ -54,12 +54,13 @@ void Routes::continue_search(Anchor anchor) {
   Search& search = found->second;
   const Route& route = routes_[anchor];
   const auto asked = best(anchor, kAnyNeighbour);
-  if (route.advertised && search.round < kRounds.size()) {
+  if (asked && route.advertised && search.round < kRounds.size()) {
     if (search.round == 0) missed_.push_back(anchor);
     context_.count(search.round == 0 ? "mesh.searches" : "mesh.wider_searches");
     publisher_.ask(anchor, Entry::Kind::search, route.distance, kRounds[search.round].depth);
     search.due = context_.now + kRounds[search.round++].wait;
   } else if (route.via || !asked) {
+    if (!route.via) retract(anchor);
     searches_.erase(found);
     return;
   } else if (route.advertised) {

@@ -89,6 +89,17 @@ TEST(Routes, RetractADeadRouterEverywhere) {
   EXPECT_TRUE(net.connected());
 }
 
+TEST(Routes, AreRetractedWhenTheLastNeighbourGoesDuringASearch) {
+  MeshNetwork net(3);
+  net.line();
+  settle(net);
+  net.cut(0, 1);
+  net.run(250ms);
+  net.cut(1, 2);
+  net.run(3s);
+  EXPECT_EQ(net.peek(1).mesh.reachable(), 1);
+}
+
 TEST(Routes, MergeOverAnotherLinkWithoutMovingExistingRoutes) {
   MeshNetwork net(36);
   net.grid(3);
@@ -186,6 +197,7 @@ TEST_P(RandomFaults, NeverMakeALoopAndAlwaysHeal) {
   ASSERT_FALSE(net.run_until(loops, 6s));
   EXPECT_TRUE(net.connected());
   EXPECT_TRUE(net.counts_agree());
+  for (size_t i = 0; i < net.size(); ++i) EXPECT_EQ(net.peek(i).mesh.reachable(), net.size());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::Range<uint64_t>(1, 9));

@@ -236,13 +236,35 @@ TEST(Messages, ReachANeighbourOrAnyRouter) {
   EXPECT_TRUE(net.peek(1).routed.empty());
 }
 
+TEST(Messages, ShareFramesOnABusyLink) {
+  MeshNetwork net(4);
+  net.line();
+  net.run(5s);
+  const uint64_t before = net.wire(1, 2).bytes;
+  for (int i = 0; i < 1000; ++i) {
+    mesh::Mesh& mesh = net[i % 2].mesh;
+    mesh.send_routed(mesh.find(net.context(2 + i / 2 % 2).id).value_or(kSelf),
+                     Buffer{static_cast<uint8_t>(i % 4)});
+    net.run(1ms);
+  }
+  net.run(60ms);
+  EXPECT_LT(net.wire(1, 2).bytes - before, 25'000);
+  for (const size_t to : {2, 3}) {
+    EXPECT_EQ(net.peek(to).routed.size(), 500);
+    for (const auto& [from, payload] : net.peek(to).routed) {
+      EXPECT_EQ(from, net.context(payload.at(0) % 2).id);
+      EXPECT_EQ(to, 2 + payload.at(0) / 2);
+    }
+  }
+}
+
 TEST(Messages, StopAtTheirHopLimit) {
   MeshNetwork net(4);
   net.line();
   net.run(5s);
   for (const uint8_t hops : {2, 3}) {
     Writer message = mesh::begin(mesh::Message::routed);
-    message.u8(hops).u64(net.context(3).id.value).u64(7);
+    message.varint(1).u8(hops).u64(net.context(3).id.value);
     net[0].mesh.on_message(*net.peek(0).synced.begin(), message.bytes(), false);
     net.run(100ms);
     EXPECT_EQ(net.peek(3).routed.size(), hops - 2);
