@@ -55,7 +55,7 @@ Seeds mesh_seeds() {
     const std::span<const Step> steps = recording(mode).steps;
     for (size_t first = 0; first < steps.size(); ++first) {
       Writer seed;
-      seed.u8(static_cast<uint8_t>(mode)).u16(first);
+      seed.u8(static_cast<uint8_t>(mode)).u16(first).u32(0);
       write_script(seed,
                    steps.subspan(first, std::min<size_t>(first % 4 == 0 ? 6 : 1, steps.size() - first)));
       seeds.push_back(seed.take());
