@@ -1,5 +1,7 @@
 #include "leasing/quorum.hpp"
 
+#include <utility>
+
 #include "core/topic.hpp"
 
 namespace tidemesh::leasing {
@@ -10,12 +12,13 @@ constexpr size_t kCandidates = 32;
 // Asking more than are needed hides a lost packet or a dead router. Each retry widens the circle.
 constexpr size_t kFirstAsked = kOthers + 2;
 constexpr size_t kAskedMore = 4;
-constexpr size_t kMaxRounds = 2048;
+constexpr size_t kMaxWaiting = 2048;
 
-constexpr Duration kFirstRetry = 60ms;
+// Requests that come closer together share a round, so a crowd cannot fill the links with confirmations.
+constexpr Duration kRoundGap = 70ms;
+constexpr Duration kFirstRetry = 90ms;
 constexpr Duration kLongestRetry = 250ms;
 constexpr Duration kStewardWait = 700ms;
-constexpr Duration kClaimArrives = 1500ms;
 constexpr Duration kDeadline = 4s;
 
 }  // namespace
@@ -25,38 +28,55 @@ Quorum::Quorum(Context& context, const table::Table& table, const table::Readine
     : context_(context), table_(table), readiness_(readiness), allocator_(allocator), mesh_(mesh) {}
 
 void Quorum::gather(std::optional<Grant> grant, Done done) {
-  if (!within_reach() || rounds_.size() == kMaxRounds) return done(Outcome::too_few);
+  if (!within_reach() || waiting_.size() == kMaxWaiting) return done(Outcome::too_few);
+  waiting_.push_back({grant, std::move(done)});
+  round_timer_.set(context_.timers, std::max(context_.now, next_round_), [this] { begin_round(); });
+}
+
+std::vector<Quorum::Candidate> Quorum::candidates(const std::vector<Petition>& petitions) {
+  std::vector<Candidate> found;
+  const auto add = [&](Anchor anchor, bool steward) {
+    const RouterId id = mesh_.id_of(anchor);
+    if (anchor != kSelf && std::ranges::count(found, id, &Candidate::id) == 0) found.push_back({id, steward});
+  };
+  for (const auto& [grant, done] : petitions) {
+    if (grant && !table_.standing(grant->phone, grant->address).own)
+      add(allocator_.steward(grant->address), true);
+  }
+  for (const Anchor anchor : mesh_.nearest(kCandidates)) add(anchor, false);
+  return found;
+}
+
+void Quorum::begin_round() {
   const uint32_t nonce = next_nonce_++;
   Round& round = rounds_[nonce];
-  round.grant = grant;
-  round.done = std::move(done);
-  round.deadline = context_.now + kDeadline;
-  const bool unclaimed = grant && !table_.standing(grant->phone, grant->address).own;
-  const Anchor steward = unclaimed ? allocator_.steward(grant->address) : kSelf;
-  if (steward != kSelf) {
-    round.candidates.push_back({mesh_.id_of(steward)});
-    round.steward_awaited = context_.now + kStewardWait;
+  for (; !waiting_.empty() && round.petitions.size() < kMaxPetitions; waiting_.pop_front()) {
+    round.petitions.push_back(std::move(waiting_.front()));
   }
-  for (const Anchor anchor : mesh_.nearest(kCandidates)) {
-    if (anchor != steward) round.candidates.push_back({mesh_.id_of(anchor)});
-  }
+  round.candidates = candidates(round.petitions);
+  round.began = context_.now;
+  next_round_ = context_.now + kRoundGap;
+  if (!waiting_.empty()) context_.after(round_timer_, kRoundGap, [this] { begin_round(); });
   ask(nonce, kFirstRetry);
 }
 
 void Quorum::ask(uint32_t nonce, Duration interval) {
   Round& round = rounds_.at(nonce);
-  if (context_.now >= round.deadline || !within_reach()) return finish(nonce, Outcome::too_few);
+  if (context_.now - round.began >= kDeadline || !within_reach()) return finish(nonce, Outcome::too_few);
   if (confirmed(round)) return finish(nonce, Outcome::confirmed);
   Writer out = message(Topic::confirm);
   out.u32(nonce).u8(round.attempts++);
-  if (round.grant) out.u32(round.grant->address.value).put(round.grant->phone.bytes);
-  if (!round.proved) {
-    round.asked = std::min(round.candidates.size(), std::max(kFirstAsked, round.asked + kAskedMore));
+  for (const Petition& petition : round.petitions) {
+    const Grant grant = petition.grant.value_or(Grant{});
+    out.u32(grant.address.value).put(grant.phone.bytes);
   }
+  const size_t stewards = std::ranges::count(round.candidates, true, &Candidate::steward);
+  const size_t wider = std::max({kFirstAsked, stewards, round.asked + kAskedMore});
+  round.asked = round.proved ? stewards : std::min(round.candidates.size(), wider);
   // Answers to different attempts may come from before a cut and after a mend, so nine must answer one.
   // Asking everyone every time would add to the congestion that usually causes a retry.
   const bool all_again = !round.proved && count(round, Answer::yes) >= kOthers;
-  for (const Candidate& candidate : std::span(round.candidates).first(round.proved ? 1 : round.asked)) {
+  for (const Candidate& candidate : std::span(round.candidates).first(round.asked)) {
     const auto anchor = mesh_.find(candidate.id);
     if ((all_again || candidate.answer == Answer::none) && anchor) mesh_.send_routed(*anchor, out.bytes());
   }
@@ -64,8 +84,10 @@ void Quorum::ask(uint32_t nonce, Duration interval) {
 }
 
 void Quorum::finish(uint32_t nonce, Outcome outcome) {
-  const Done done = std::move(rounds_.extract(nonce).mapped().done);
-  done(outcome);
+  const std::vector<Petition> petitions = std::move(rounds_.extract(nonce).mapped().petitions);
+  for (const Petition& petition : petitions) {
+    if (petition.done) petition.done(outcome);
+  }
 }
 
 size_t Quorum::count(const Round& round, Answer answer) {
@@ -73,53 +95,58 @@ size_t Quorum::count(const Round& round, Answer answer) {
 }
 
 bool Quorum::confirmed(const Round& round) const {
+  const auto awaited = [](const Candidate& c) { return c.steward && c.answer == Answer::none; };
   return round.proved &&
-         (round.candidates.front().answer != Answer::none || context_.now >= round.steward_awaited);
+         (context_.now - round.began >= kStewardWait || std::ranges::none_of(round.candidates, awaited));
 }
 
-Quorum::Answer Quorum::answer_for(const Grant& grant) {
+bool Quorum::objects(const Grant& grant) {
+  if (!context_.settings.pool.leasable(grant.address)) return false;
   const table::Standing standing = table_.standing(grant.phone, grant.address);
-  if (standing.contested()) return Answer::rival;
-  if (standing.own) return Answer::yes;
-  if (!allocator_.set_aside_for_other(grant.phone, grant.address)) {
-    allocator_.set_aside(grant.phone, grant.address, kClaimArrives);
-    return Answer::yes;
-  }
+  if (standing.contested() || standing.own) return standing.contested();
   // If any router could object, two requests that crossed would both be refused.
-  return allocator_.steward(grant.address) == kSelf ? Answer::rival : Answer::yes;
+  if (allocator_.set_aside_for_other(grant.phone, grant.address))
+    return allocator_.steward(grant.address) == kSelf;
+  allocator_.set_aside(grant.phone, grant.address);
+  return false;
 }
 
 void Quorum::on_confirm(RouterId from, Reader& in) {
-  const uint32_t nonce = in.u32();
-  const uint8_t attempt = in.u8();
-  std::optional<Grant> grant;
-  if (!in.empty()) grant = {{in.u32()}, {in.array<6>()}};
+  Writer out = message(Topic::confirmed);
+  out.put(in.take(5));
+  std::vector<Grant> grants;
+  while (!in.empty() && grants.size() < kMaxPetitions) grants.push_back({{in.u32()}, {in.array<6>()}});
   const auto asker = mesh_.find(from);
   if (!in.ok() || !asker) return;
-  Answer answer = Answer::not_ready;
-  if (readiness_.ready()) answer = grant ? answer_for(*grant) : Answer::yes;
-  mesh_.send_routed(
-      *asker, message(Topic::confirmed).u32(nonce).u8(attempt).u8(static_cast<uint8_t>(answer)).bytes());
+  if (readiness_.ready()) {
+    std::bitset<kMaxPetitions> objections;
+    for (size_t i = 0; i < grants.size(); ++i) objections[i] = objects(grants[i]);
+    out.varint(objections.to_ulong());
+  }
+  mesh_.send_routed(*asker, out.bytes());
 }
 
 void Quorum::on_confirmed(RouterId from, Reader& in) {
   const uint32_t nonce = in.u32();
   const size_t attempt = in.u8() % Candidate{}.attempts.size();
-  const auto answer = static_cast<Answer>(in.u8());
-  const auto round = rounds_.find(nonce);
-  if (!in.ok() || round == rounds_.end() || context_.now >= round->second.deadline) return;
-  auto& candidates = round->second.candidates;
-  const auto candidate = std::ranges::find(candidates, from, &Candidate::id);
-  if (candidate == candidates.end()) return;
-  if (answer == Answer::rival) return finish(nonce, Outcome::rival);
+  const Answer answer = in.empty() ? Answer::not_ready : Answer::yes;
+  const std::bitset<kMaxPetitions> objections = answer == Answer::yes ? in.varint() : 0;
+  const auto found = rounds_.find(nonce);
+  if (!in.ok() || found == rounds_.end() || context_.now - found->second.began >= kDeadline) return;
+  Round& round = found->second;
+  const auto candidate = std::ranges::find(round.candidates, from, &Candidate::id);
+  if (candidate == round.candidates.end()) return;
+
+  for (size_t i = 0; i < round.petitions.size(); ++i) {
+    if (objections[i] && round.petitions[i].done) std::exchange(round.petitions[i].done, {})(Outcome::rival);
+  }
   candidate->answer = answer;
   candidate->attempts[attempt] = answer == Answer::yes;
   const size_t together =
-      std::ranges::count_if(candidates, [&](const Candidate& c) { return c.attempts[attempt]; });
-  if (together >= kOthers) round->second.proved = true;
-  if (confirmed(round->second)) return finish(nonce, Outcome::confirmed);
-  if (count(round->second, Answer::yes) + count(round->second, Answer::none) < kOthers)
-    finish(nonce, Outcome::too_few);
+      std::ranges::count_if(round.candidates, [&](const Candidate& c) { return c.attempts[attempt]; });
+  if (together >= kOthers) round.proved = true;
+  if (confirmed(round)) return finish(nonce, Outcome::confirmed);
+  if (count(round, Answer::yes) + count(round, Answer::none) < kOthers) finish(nonce, Outcome::too_few);
 }
 
 }  // namespace tidemesh::leasing

@@ -16,7 +16,7 @@ class Quorum {
   enum class Outcome : uint8_t { confirmed, too_few, rival };
   using Done = std::function<void(Outcome)>;
 
-  // What is to be granted. A router does not confirm if another phone has the address, or is about to.
+  // What is to be granted. A router objects if another phone has the address, or is about to.
   struct Grant {
     Ipv4 address;
     Mac phone;
@@ -33,28 +33,35 @@ class Quorum {
   void on_confirmed(RouterId from, Reader& in);
 
  private:
-  enum class Answer : uint8_t { none, yes, not_ready, rival };
+  static constexpr size_t kMaxPetitions = 32;  // in one round
 
+  enum class Answer : uint8_t { none, yes, not_ready };
+
+  struct Petition {
+    std::optional<Grant> grant;
+    Done done;  // empty once it has been called
+  };
   struct Candidate {
     RouterId id;
+    bool steward = false;
     Answer answer = Answer::none;
     std::bitset<32> attempts;  // those that it said yes to
   };
   struct Round {
-    std::optional<Grant> grant;
-    Done done;
-    // Fixed at the start, so that routers which join later cannot make up the number.
+    std::vector<Petition> petitions;
+    // Fixed at the start, so that routers which join later cannot make up the number. Stewards come first.
     std::vector<Candidate> candidates;
-    Time steward_awaited = Time::min();  // until then, the first candidate must answer
     size_t asked = 0;
     uint8_t attempts = 0;
     bool proved = false;
-    Time deadline;
+    Time began;
     Timer retry;
   };
 
+  void begin_round();
+  std::vector<Candidate> candidates(const std::vector<Petition>& petitions);
   void ask(uint32_t nonce, Duration interval);
-  Answer answer_for(const Grant& grant);
+  bool objects(const Grant& grant);
   static size_t count(const Round& round, Answer answer);
   bool confirmed(const Round& round) const;
   void finish(uint32_t nonce, Outcome outcome);
@@ -64,7 +71,10 @@ class Quorum {
   const table::Readiness& readiness_;
   Allocator& allocator_;
   mesh::Mesh& mesh_;
-  std::map<uint32_t, Round> rounds_;  // at most kMaxRounds
+  std::deque<Petition> waiting_;  // at most kMaxWaiting
+  Time next_round_ = Time::min();
+  Timer round_timer_;
+  std::map<uint32_t, Round> rounds_;  // at most kDeadline / kRoundGap
   uint32_t next_nonce_ = 0;
 };
 

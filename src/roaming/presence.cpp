@@ -27,14 +27,18 @@ constexpr Duration kRivalWait = 500ms;
 // A location that is older than this when it arrives has come across a split, and may be long out of date.
 constexpr Duration kRecent = 3s;
 constexpr uint8_t kMaxReclaims = 2;
+// By then the phone has shown which of its leases it is using, and is not given the prefix of another.
+constexpr Duration kGuessStands = 500ms;
 
 constexpr Duration kLoserReview = 250ms;
 // Phones shun an access point that throws them off again and again.
+constexpr Duration kFirstDeauthenticationGap = 4s;
 constexpr Duration kDeauthenticationGap = 30s;
 
 // A lease that is only on its way has arrived by then.
 constexpr Duration kAdoptionWait = 2500ms;
 constexpr Duration kContestWait = 1s;
+constexpr Duration kJustNow = 20ms;
 constexpr Duration kAdoptionGap = 10s;
 
 }  // namespace
@@ -91,7 +95,7 @@ void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
   station.address = address;
   station.sent_from_it = false;
   station.beaten = 0;
-  station.adopt.cancel();
+  station.unleased_since = kNever;
 }
 
 void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
@@ -102,10 +106,11 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     if (address && address == station.address) station.sent_from_it = true;
     return suspect(phone, kAskBriefly);
   }
-  // A stray frame from an address that is not the phone's must not cost it the one that is.
-  if (address && station.hosted && address != station.address && !table_.standing(phone, *address).own &&
-      context_.now < station.adopt_after) {
-    address.reset();
+  // A stray frame, or one from a deprecated prefix, must not cost the phone the address that it is using.
+  if (address && station.hosted && station.sent_from_it && address != station.address &&
+      (how == Sighting::traffic ||
+       (context_.now < station.adopt_after && !table_.standing(phone, *address).own))) {
+    return doubt(phone, kRivalWait);
   }
   if (address) {
     use(phone, station, address);
@@ -124,15 +129,16 @@ void Presence::let_go(Mac phone) {
   station.seen = Time::min();
 }
 
-// The report may be minutes late, and the phone back by now.
-void Presence::on_disconnected(Mac phone) {
-  if (!address_hosted(phone)) return;
-  suspect(phone, kLetGo);
-  context_.after(stations_.at(phone).let_go, kLetGo, [=, this] { let_go(phone); });
+// Lets the phone go unless it answers in time.
+void Presence::doubt(Mac phone, Duration patience) {
+  if (!address_hosted(phone) || stations_.at(phone).let_go.due() != kNever) return;
+  suspect(phone, patience);
+  context_.after(stations_.at(phone).let_go, patience, [=, this] { let_go(phone); });
 }
 
 void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
-  if (event == StationEvent::disconnected) return on_disconnected(phone);
+  // The report may be minutes late, and the phone back by now.
+  if (event == StationEvent::disconnected) return doubt(phone, kLetGo);
   if (event == StationEvent::connected) return on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
   if (address_hosted(phone)) return;
   // Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
@@ -236,8 +242,8 @@ void Presence::review_after(Mac phone, Station& station, Duration delay) {
     // A loser is kept until it has been thrown off, however long it has been silent.
     const bool in_conflict = due.address && !table_.standing(phone, *due.address).holds() &&
                              !table_.claims().at(*due.address).empty();
-    const bool done_with = !due.hosted && !in_conflict && readiness_.caught_up() &&
-                           latest < context_.now - kRemember && due.adopt.due() == kNever;
+    const bool done_with =
+        !due.hosted && !in_conflict && readiness_.caught_up() && latest < context_.now - kRemember;
     if (done_with) return static_cast<void>(stations_.erase(phone));
     review(phone, due);
   });
@@ -252,8 +258,10 @@ void Presence::review(Mac phone, Station& station) {
         table_.revive(*standing.own);
         standing = table_.standing(phone, *station.address);
       }
+      if (standing.own) station.unleased_since = kNever;
       if (standing.holds()) {
         host(phone, station);
+        review_after(phone, station, standing.own->until - table::kRest - context_.now);
       } else if (standing.loses()) {
         stop_hosting(phone, station);
         helpers_.conflicts.settle(*station.address);
@@ -266,53 +274,63 @@ void Presence::review(Mac phone, Station& station) {
   if (!station.hosted) review_after(phone, station, kRemember);
 }
 
-void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
+void Presence::throw_off(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
-  if (standing.barred() && (address != station.ousted_from || context_.now >= station.quiet_until)) {
-    station.ousted_from = address;
-    station.quiet_until = context_.now + kDeauthenticationGap;
-    context_.count("deauthentications");
-    context_.host.deauthenticate(phone);
-  }
-  const bool just_ended = standing.ending && standing.ending->ended() &&
-                          table_.clock().since(standing.ending->ended_at) < kAdoptionWait;
-  const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
-  if (in_use && seen_last_here(station) && context_.now >= station.adopt_after &&
-      helpers_.allocator.may_claim_another(phone)) {
-    // It has come from across a split, or outrun its lease.
-    station.adopt_after = context_.now + kAdoptionGap;
-    context_.after(station.adopt, standing.contested() ? kContestWait : kAdoptionWait,
-                   [=, this] { adopt(phone, address); });
-  }
-  if (!in_use || station.adopt.due() == kNever) {
-    use(phone, station, std::nullopt);
-    if (leased_address(phone)) review_after(phone, station, 0s);
-  } else if (standing.contested() || (!station.hosted && hosted_.contains(address))) {
-    stop_hosting(phone, station);
-  } else {
-    host(phone, station);
-  }
+  const bool again = std::exchange(station.ousted_from, address) == address;
+  if (again && context_.now < station.quiet_until) return;
+  const Duration quiet = again ? kDeauthenticationGap : kFirstDeauthenticationGap;
+  station.quiet_until = context_.now + quiet;
+  context_.count("deauthentications");
+  context_.host.deauthenticate(phone);
+  // It may have been away just then, and come back in the quiet time.
+  context_.after(station.remind, quiet, [=, this] { server_.ask(phone, address); });
 }
 
-// How long the phone was promised is unknown, so the claim lasts as long as any lease could.
-void Presence::adopt(Mac phone, Ipv4 address) {
-  const Standing standing = table_.standing(phone, address);
-  if (standing.own || standing.barred()) return;
-  Station& station = stations_.at(phone);
-  // It is about to lose the address, so it must still be here, and not back where its lease is good.
-  const bool gone = standing.contested() && station.seen < context_.now - 2 * kLoserReview;
-  if (gone && context_.now > station.adopt_after) return;
-  if (gone) server_.ask(phone, address);
-  if (gone || !readiness_.ready() || (standing.contested() && !readiness_.settled())) {
-    return context_.after(station.adopt, kLoserReview, [=, this] { adopt(phone, address); });
+void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
+  const auto& ending = standing.ending;
+  if (ending && !ending->ended() && !standing.rival && station.seen < ending->until - table::kRest) {
+    // It may have renewed across a split. The address is resting, so the route can stay while it is asked.
+    if (std::exchange(station.sent_from_it, false) || station.ask_until < ending->until - table::kRest) {
+      suspect(phone, kAskBriefly);
+    }
+    if (station.hosted) return;
   }
+  if (standing.barred()) throw_off(phone, station);
+  const bool just_ended = ending && ending->ended() && table_.clock().since(ending->ended_at) < kAdoptionWait;
+  const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
+  if (in_use && station.unleased_since == kNever && seen_last_here(station) &&
+      context_.now >= station.adopt_after && helpers_.allocator.may_claim_another(phone)) {
+    station.unleased_since = context_.now;
+    station.adopt_after = context_.now + kAdoptionGap;
+  }
+  if (in_use && station.unleased_since != kNever && station.seen > context_.now - kRemember) {
+    return adopt(phone, station, standing);
+  }
+  use(phone, station, std::nullopt);
+  if (leased_address(phone)) review_after(phone, station, 0s);
+}
+
+// The phone has come from across a split, or outrun its lease.
+void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
+  const Ipv4 address = *station.address;
+  const bool contested = standing.contested();
+  if (contested) {
+    stop_hosting(phone, station);
+  } else if (!hosted_.contains(address)) {
+    host(phone, station);
+  }
+  const Time due = station.unleased_since + (contested ? kContestWait : kAdoptionWait);
+  review_after(phone, station, due > context_.now ? due - context_.now : kLoserReview);
+  if (context_.now < due || !readiness_.ready() || (contested && !readiness_.settled())) return;
+  // It is about to lose the address for good, so it must be here, and not back where its lease is known.
+  if (contested && station.seen < context_.now - kJustNow) return server_.ask(phone, address);
   context_.count("adoptions");
+  // How long the phone was promised is unknown, so the claim lasts as long as any lease could.
   table_.publish(table_.new_claim(phone, address, Claim::State::tentative, context_.settings.lease));
 }
 
 void Presence::host(Mac phone, Station& station) {
-  if (station.hosted || !seen_last_here(station) || helpers_.clones.giving_way(phone))
-    return;
+  if (station.hosted || !seen_last_here(station) || helpers_.clones.giving_way(phone)) return;
   if (station.displaced < context_.now - kRemember) station.reclaims = 0;
   if (station.reclaims++ <= kMaxReclaims) return announce(phone, station);
   station.reclaims = 0;
@@ -332,13 +350,17 @@ void Presence::announce(Mac phone, Station& station) {
   }
   const Move move = table_.publish_location(address, station.beaten, context_.now - station.seen);
   if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
-  if (arriving) server_.on_hosting(phone, address);
+  if (!arriving) return;
+  context_.after(station.welcome, station.sent_from_it ? 0s : kGuessStands,
+                 [=, this] { server_.on_hosting(phone, address); });
 }
 
 void Presence::stop_hosting(Mac phone, Station& station) {
   if (!std::exchange(station.hosted, false)) return;
   hosted_.erase(*station.address);
   helpers_.routes.stop_delivering(*station.address);
+  station.welcome.cancel();
+  station.let_go.cancel();
   server_.on_not_hosting(phone, *station.address);
   review_after(phone, station, 0s);
 }

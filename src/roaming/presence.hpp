@@ -51,11 +51,13 @@ class Presence {
     Time ask_until = Time::min();
     Ipv4 ousted_from;
     Time quiet_until = Time::min();  // no second deauthentication for that address before then
+    Time unleased_since = kNever;    // it has been sending from `address` with no lease that is known here
     Time adopt_after = Time::min();
     Timer review;
     Timer ask;
-    Timer adopt;
     Timer let_go;
+    Timer remind;
+    Timer welcome;
   };
 
   Station& station(Mac phone);
@@ -64,11 +66,12 @@ class Presence {
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
   void let_go(Mac phone);
-  void on_disconnected(Mac phone);
+  void doubt(Mac phone, Duration patience);
   void review_after(Mac phone, Station& station, Duration delay);
   void review(Mac phone, Station& station);
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);
-  void adopt(Mac phone, Ipv4 address);
+  void throw_off(Mac phone, Station& station);
+  void adopt(Mac phone, Station& station, const table::Standing& standing);
   void host(Mac phone, Station& station);
   void announce(Mac phone, Station& station);
   void stop_hosting(Mac phone, Station& station);

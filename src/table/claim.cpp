@@ -5,7 +5,11 @@
 namespace tidemesh::table {
 namespace {
 
-void keep_better(std::optional<Claim>& best, const Claim& claim) {
+// Once a phone has been seen with an address, all its claims on it count as seen.
+void keep_better(std::optional<Claim>& best, Claim claim, const ClaimList& records, Time now) {
+  claim.recalled = claim.recalled && std::ranges::none_of(records, [&](const Claim& other) {
+                     return other.phone == claim.phone && !other.recalled && other.live(now);
+                   });
   if (!best || outranks(claim, *best)) best = claim;
 }
 
@@ -41,7 +45,7 @@ bool outranks(const Claim& a, const Claim& b) {
 Standing::Standing(const ClaimList& records, Mac phone, Time now) {
   for (const Claim& record : records) {
     if (record.live(now)) {
-      keep_better(record.phone == phone ? own : rival, record);
+      keep_better(record.phone == phone ? own : rival, record, records, now);
     } else if (record.phone == phone && (!ending || compare_records(record, *ending) > 0)) {
       ending = record;
     }
@@ -52,7 +56,7 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
 std::optional<Claim> holder(const ClaimList& records, Time now) {
   std::optional<Claim> best;
   for (const Claim& record : records) {
-    if (record.live(now)) keep_better(best, record);
+    if (record.live(now)) keep_better(best, record, records, now);
   }
   return best;
 }

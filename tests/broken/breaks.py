@@ -68,7 +68,7 @@ BREAKS = [
     Break("clones_fight_on", "conflict_settled", "clone", "cloned-mac", "roaming/presence.cpp",
           "station.reclaims++ <= kMaxReclaims", "BROKEN || OLD"),
     Break("stale_fragment_count", "small_fragment", "a firm lease in a fragment of", "join-just-after-cut",
-          "leasing/quorum.cpp", "const uint32_t nonce = next_nonce_++;",
+          "leasing/quorum.cpp", "waiting_.push_back({grant, std::move(done)});",
           "if (BROKEN) return done(Outcome::confirmed); OLD"),
     Break("revoke_without_ten", "small_fragment", "revoked the firm lease", "firm-clash-in-small-fragment",
           "leasing/conflicts.cpp", "loser.firm() && !proved", "OLD && !BROKEN"),
