@@ -35,11 +35,12 @@ Distance tightened(Distance bound) {
 void Routes::starve(Anchor anchor, bool retracted) {
   const bool hope = best(anchor, kAnyNeighbour).has_value();
   // Whoever retracted has searched this part of the tree already.
-  const bool first = routes_[anchor].advertised && !retracted;
-  if (routes_[anchor].advertised || !hope) searches_.erase(anchor);
-  retract(anchor);
+  if (retracted || !hope) {
+    if (routes_[anchor].advertised || !hope) searches_.erase(anchor);
+    retract(anchor);
+  }
   if (hope && !searches_.contains(anchor))
-    start_search(anchor, first ? 0ms : kRequestDelay);
+    start_search(anchor, routes_[anchor].advertised ? 0ms : kRequestDelay);
 }
 
 void Routes::start_search(Anchor anchor, Duration delay) {
