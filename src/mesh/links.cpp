@@ -42,8 +42,10 @@ void Links::repair(NeighbourId neighbour, Bytes message) {
   speaker_.send(neighbour, message);
 }
 
-void Links::multicast(Bytes message, Urgency /*urgency*/) {
-  for (const auto& [neighbour, budget] : budgets_) send(neighbour, message);
+void Links::multicast(Bytes message, Urgency urgency) {
+  if (budgets_.empty()) return;
+  for (auto& [neighbour, budget] : budgets_) charge(budget, frame_time(message));
+  speaker_.multicast(message, urgency);
 }
 
 double Links::frame_time(Bytes message) const {
