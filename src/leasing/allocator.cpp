@@ -140,8 +140,17 @@ std::optional<Ipv4> Allocator::free_address(Mac phone) {
     }
     return std::nullopt;
   };
+  auto found = search(arc_of(kSelf), kMaxArcSearch, &Allocator::unused);
+  // The lender must confirm, so a near one is quicker.
+  for (size_t circle = kFewestLenders; !found && circle < 2 * mesh_.reachable(); circle *= 2) {
+    const std::vector<Anchor> lenders = mesh_.nearest(circle);
+    for (size_t i = 0; !found && !lenders.empty() && i < kTriesAtEachDistance; ++i) {
+      found =
+          search(arc_of(lenders[context_.random.below(lenders.size())]), kMaxArcSearch, &Allocator::unused);
+    }
+  }
   const Arc whole{0, pool.size()};
-  const auto found = search(whole, kMaxArcSearch, &Allocator::unused);
+  if (!found) found = search(whole, kMaxArcSearch, &Allocator::unused);
   return found ? found : search(whole, whole.size, &Allocator::available);
 }
 

@@ -33,12 +33,16 @@ void Quorum::gather(std::optional<Grant> grant, Done done) {
   round_timer_.set(context_.timers, std::max(context_.now, next_round_), [this] { begin_round(); });
 }
 
-std::vector<Quorum::Candidate> Quorum::candidates(const std::vector<Petition>& /*petitions*/) {
+std::vector<Quorum::Candidate> Quorum::candidates(const std::vector<Petition>& petitions) {
   std::vector<Candidate> found;
   const auto add = [&](Anchor anchor, bool steward) {
     const RouterId id = mesh_.id_of(anchor);
     if (anchor != kSelf && std::ranges::count(found, id, &Candidate::id) == 0) found.push_back({id, steward});
   };
+  for (const auto& [grant, done] : petitions) {
+    if (grant && !table_.standing(grant->phone, grant->address).own)
+      add(allocator_.steward(grant->address), true);
+  }
   for (const Anchor anchor : mesh_.nearest(kCandidates)) add(anchor, false);
   return found;
 }
