@@ -31,7 +31,8 @@ void declare(CLI::App& command, RunCommand& run) {
       ->transform(CLI::IsMember({"procs", "sim"}, CLI::ignore_case));
   command.add_option("--out", run.options.out,
                      "The folder for the report; without it, only a summary is printed");
-  command.add_option("--seed", run.seed, "In place of the scenario's own")->check(CLI::NonNegativeNumber);
+  command.add_option("--seed", run.seed, "In place of the scenario's own")
+      ->check(CLI::Range(int64_t{0}, INT64_MAX));
   command.add_flag("--quiet", run.quiet, "Show no progress");
   add_run_options(command, run.options);
   add_procs_options(command, run.procs);
@@ -41,6 +42,7 @@ int execute(RunCommand& run) {
   Scenario scenario = read_scenario_file(run.scenario);
   scenario.seed = run.seed.value_or(scenario.seed);
   RunOptions& options = run.options;
+  check_options(scenario, options);
   options.progress = !run.quiet;
   if (!options.out.empty()) make_folder(options.out);
   const Record record =

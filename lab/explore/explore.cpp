@@ -161,7 +161,7 @@ class Explorer {
 
 void add_explore_options(CLI::App& command, ExploreOptions& options) {
   command.option_defaults()->always_capture_default();
-  command.add_option("--first", options.first, "The first seed")->check(CLI::NonNegativeNumber);
+  command.add_option("--first", options.first, "The first seed")->check(CLI::Range(int64_t{0}, INT64_MAX));
   command.add_option("--seeds", options.seeds, "How many to try")->check(CLI::Range(1, 1'000'000'000));
   command.add_option("--jobs", options.jobs, "Seeds at a time; 0 is one for each core")
       ->check(CLI::Range(0, 1024));

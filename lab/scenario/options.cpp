@@ -14,7 +14,7 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   command.add_option("--phones", options.phones, "Resident phones (50 a router; demo 25)")
       ->check(CLI::Range(0, 700'000));
   command.add_option("--seed", options.seed, "Decides the district, the events and the run")
-      ->check(CLI::NonNegativeNumber)
+      ->check(CLI::Range(int64_t{0}, INT64_MAX))
       ->capture_default_str();
   command.add_option("--seconds", options.seconds, "Length of the run")->check(CLI::Range(1.0, 1e6));
   command.add_option("--departed", options.departed, "Leases of phones that have gone before the run")

@@ -21,11 +21,6 @@ bool for_daemon(const Packet& packet) {
          (udp && udp->destination_port == kDhcpServerPort);
 }
 
-constexpr size_t kIpStart = 14;
-// The IPv6 version and traffic class.
-constexpr std::array<uint8_t, 2> kRoutineStart{0x60 | kRoutineTrafficClass >> 4, (kRoutineTrafficClass & 0xf)
-                                                                                     << 4};
-
 }  // namespace
 
 Machine::Machine(const Scenario& scenario, const RunOptions& options, World& world, TableWatch& watch,
@@ -188,7 +183,7 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
 
 void Machine::listen(Port port, Bytes frame) {
   if (!daemon_) return;
-  if (!paused_ && port == Port::radio && std::ranges::equal(frame.subspan(kIpStart, 2), kRoutineStart)) {
+  if (!paused_ && port == Port::radio && parse_packet(frame).value().traffic_class == kRoutineTrafficClass) {
     // The daemon looks for these each time that it has slept for kRoutineWait.
     routine_.emplace_back(clock(), Buffer(frame.begin(), frame.end()));
     poll_at_ = std::min(poll_at_, now_ + kRoutineWait - (now_ - last_run_) % kRoutineWait);
@@ -209,15 +204,15 @@ void Machine::hear(Time arrived, Port port, Bytes frame) {
 }
 
 void Machine::send_mesh(InterfaceId /*interface*/, const Ipv6& to, Bytes packet, Urgency urgency) {
-  const Packet header{.to = to.bytes[0] == 0xff ? kBabelMac : radio_mac(router_of(to)),
-                      .from = radio_mac(index_),
-                      .v6 = true,
-                      .source6 = link_local(radio_mac(index_)),
-                      .destination6 = to,
-                      .ttl = 1};
-  Buffer frame = udp_frame(header, {kBabelPort, kBabelPort, packet}, false);
-  if (urgency == Urgency::routine) std::ranges::copy(kRoutineStart, frame.begin() + kIpStart);
-  world_.transmit(now_, index_, Port::radio, frame);
+  const Packet header{
+      .to = to.bytes[0] == 0xff ? kBabelMac : radio_mac(router_of(to)),
+      .from = radio_mac(index_),
+      .v6 = true,
+      .source6 = link_local(radio_mac(index_)),
+      .destination6 = to,
+      .ttl = 1,
+      .traffic_class = static_cast<uint8_t>(urgency == Urgency::routine ? kRoutineTrafficClass : 0)};
+  world_.transmit(now_, index_, Port::radio, udp_frame(header, {kBabelPort, kBabelPort, packet}, false));
 }
 
 void Machine::save(Bytes bytes, bool replace) {

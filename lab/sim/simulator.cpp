@@ -20,7 +20,8 @@ constexpr uint32_t kShardsPerThread = 4;
 uint32_t threads_for(const Scenario& scenario, const RunOptions& options) {
   if (options.tracing()) return 1;  // so that the lines come in order
   if (options.threads != 0) return options.threads;
-  return std::clamp<size_t>(scenario.routers.size() / kRoutersPerThread, 1, std::thread::hardware_concurrency());
+  return std::clamp<size_t>(scenario.routers.size() / kRoutersPerThread, 1,
+                            std::thread::hardware_concurrency());
 }
 
 // The shards run in lock step, through windows no longer than the world's lookahead, so nothing that one does
@@ -42,7 +43,8 @@ class Simulator : Engine {
   }
 
   Record run() {
-    work_in_rounds(threads_, world_.shards(), [this](uint32_t shard) { work(shard); }, [this] { return plan(); });
+    work_in_rounds(
+        threads_, world_.shards(), [this](uint32_t shard) { work(shard); }, [this] { return plan(); });
     return take_record();
   }
 

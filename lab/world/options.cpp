@@ -12,7 +12,10 @@ namespace tidemesh::lab {
 namespace {
 
 void add_seconds(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
-  const auto set = [&value](double seconds) { value = from_seconds(seconds); };
+  const auto set = [&value, name](double seconds) {
+    if (std::isnan(seconds)) throw CLI::ValidationError(name, "must be a number");
+    value = from_seconds(seconds);
+  };
   command.add_option_function<double>(name, set, fmt::format("{} ({})", help, value / 1s))
       ->check(CLI::Range(0.0, 3600.0));
 }
@@ -55,7 +58,19 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->capture_default_str();
   add_seconds(command, "--settle", options.settle, "Seconds for routes to converge in the warm-up");
   add_seconds(command, "--tail", options.tail, "Seconds for deadlines to pass after the end");
+  command.add_flag("--dense-probes", options.dense_probes,
+                   "Probe sampled roams every 10 ms even once they are reached");
   add_trace_options(command, options);
+}
+
+void check_options(const Scenario& scenario, const RunOptions& options) {
+  const auto require = [](const auto& specs, std::optional<uint64_t> id, std::string_view what) {
+    if (id && std::ranges::none_of(specs, [&](const auto& spec) { return spec.id == id; })) {
+      throw BadInput(fmt::format("--trace-{0}: the scenario has no {0} {1}", what, *id));
+    }
+  };
+  require(scenario.routers, options.trace_router, "router");
+  require(scenario.phones, options.trace_phone, "phone");
 }
 
 void make_folder(const std::string& path) {

@@ -14,6 +14,9 @@ namespace tidemesh::lab {
 void add_run_options(CLI::App& command, RunOptions& options);
 void add_routes_option(CLI::App& command, const std::function<void(RouteMode)>& set, std::string_view usual);
 
+// Throws BadInput if they name something that the scenario lacks.
+void check_options(const Scenario& scenario, const RunOptions& options);
+
 // With its parents. Throws BadInput if it cannot be made, or cannot be written to.
 void make_folder(const std::string& path);
 

@@ -46,7 +46,7 @@ Buffer ip_frame(const Packet& header, Protocol protocol, size_t length) {
   set_ttl(frame, header.v6, header.ttl);
   uint8_t* ip = &frame[kEthernetHeader];
   if (header.v6) {
-    ip[0] = 0x60;
+    store_big_u16(ip, 0x6000 | header.traffic_class << 4);
     store_big_u16(ip + 4, length);
     ip[6] = static_cast<uint8_t>(protocol);
     std::ranges::copy(header.source6.bytes, ip + 8);
@@ -90,6 +90,7 @@ std::optional<Packet> parse_packet(Bytes frame) {
     total = kIpv6Header + load_big_u16(&ip[4]);
     packet.protocol = Protocol{ip[6]};
     packet.ttl = ip[7];
+    packet.traffic_class = load_big_u16(ip.data()) >> 4;
     packet.source6 = load<Ipv6>(&ip[8]);
     packet.destination6 = load<Ipv6>(&ip[24]);
   }

@@ -25,6 +25,7 @@ struct Packet {
   Ipv6 destination6;
   Protocol protocol = Protocol::udp;
   uint8_t ttl = 64;
+  uint8_t traffic_class = 0;  // IPv6 only
   Bytes payload;
 
   // IPv6 that never leaves its link, as all routing traffic is.
