@@ -342,12 +342,14 @@ void Presence::announce(Mac phone, Station& station) {
   if (const auto other = hosted_.find(address); other != hosted_.end() && other->second != phone) {
     let_go(other->second);
   }
+  const Location before = table_.location(address);
   const bool arriving = !std::exchange(station.hosted, true);
   if (arriving) {
     hosted_[address] = phone;
     helpers_.routes.deliver(address, phone);
   }
-  table_.publish_location(address, station.beaten, context_.now - station.seen);
+  const Move move = table_.publish_location(address, station.beaten, context_.now - station.seen);
+  if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
   if (!arriving) return;
   context_.after(station.welcome, station.sent_from_it ? 0s : kGuessStands,
                  [=, this] { server_.on_hosting(phone, address); });
