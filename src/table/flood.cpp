@@ -52,11 +52,7 @@ Mark Flood::heard(NeighbourId neighbour, LogId log) const {
   return log.origin < heard_[neighbour].size() ? heard_[neighbour][log.origin][log.lane] : 0;
 }
 
-// With no route to a router, its locations forward nothing and so cannot loop.
-bool Flood::usable(NeighbourId neighbour, LogId log) const {
-  return log.origin != kSelf &&
-         (log.lane != kLocations || mesh_.next_hop(log.origin).value_or(neighbour) == neighbour);
-}
+bool Flood::usable(NeighbourId /*neighbour*/, LogId log) const { return log.origin != kSelf; }
 
 bool Flood::offers(NeighbourId neighbour, LogId log) const {
   return usable(neighbour, log) && heard(neighbour, log) > table_.mark(log);
