@@ -36,7 +36,7 @@ bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {
 
 table::Mark HostRoutes::vouched(Anchor anchor) const {
   const auto next_hop = mesh_.next_hop(anchor);
-  return next_hop ? table_.mark({anchor, table::kLocations}) : UINT32_MAX;
+  return next_hop ? flood_.heard(*next_hop, {anchor, table::kLocations}) : UINT32_MAX;
 }
 
 void HostRoutes::on_next_hop_changed(Anchor anchor) {

@@ -52,7 +52,11 @@ Mark Flood::heard(NeighbourId neighbour, LogId log) const {
   return log.origin < heard_[neighbour].size() ? heard_[neighbour][log.origin][log.lane] : 0;
 }
 
-bool Flood::usable(NeighbourId /*neighbour*/, LogId log) const { return log.origin != kSelf; }
+// With no route to a router, its locations forward nothing and so cannot loop.
+bool Flood::usable(NeighbourId neighbour, LogId log) const {
+  return log.origin != kSelf &&
+         (log.lane != kLocations || mesh_.next_hop(log.origin).value_or(neighbour) == neighbour);
+}
 
 bool Flood::offers(NeighbourId neighbour, LogId log) const {
   return usable(neighbour, log) && heard(neighbour, log) > table_.mark(log);
