@@ -15,8 +15,10 @@ constexpr size_t kMaxTiedUpByPhone = 8;
 constexpr size_t kMaxRecordsOfPhone = 64;
 
 constexpr uint32_t kMaxArcSearch = 1024;
+constexpr uint32_t kRandomTries = 256;
 constexpr size_t kFewestLenders = 16;
-constexpr size_t kTriesAtEachDistance = 4;
+constexpr size_t kTriesAtEachDistance = 6;
+constexpr uint32_t kSmallestLent = 32;
 constexpr Duration kRingLife = 1s;
 // Searching a whole pool is slow, so a failure is believed for this long.
 constexpr Duration kFullLife = 500ms;
@@ -141,16 +143,17 @@ std::optional<Ipv4> Allocator::free_address(Mac phone) {
     return std::nullopt;
   };
   auto found = search(arc_of(kSelf), kMaxArcSearch, &Allocator::unused);
-  // The lender must confirm, so a near one is quicker.
+  // The lender must confirm, so a near one is quicker. Single draws keep borrowers from all finding an
+  // arc's last few addresses.
   for (size_t circle = kFewestLenders; !found && circle < 2 * mesh_.reachable(); circle *= 2) {
     const std::vector<Anchor> lenders = mesh_.nearest(circle);
     for (size_t i = 0; !found && !lenders.empty() && i < kTriesAtEachDistance; ++i) {
-      found =
-          search(arc_of(lenders[context_.random.below(lenders.size())]), kMaxArcSearch, &Allocator::unused);
+      const Arc arc = arc_of(lenders[context_.random.below(lenders.size())]);
+      if (arc.size >= kSmallestLent) found = search(arc, 1, &Allocator::unused);
     }
   }
   const Arc whole{0, pool.size()};
-  if (!found) found = search(whole, kMaxArcSearch, &Allocator::unused);
+  for (uint32_t i = 0; !found && i < kRandomTries; ++i) found = search(whole, 1, &Allocator::unused);
   return found ? found : search(whole, whole.size, &Allocator::available);
 }
 

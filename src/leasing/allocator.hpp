@@ -21,7 +21,9 @@ class Allocator {
   bool offered(Mac phone, Ipv4 address) const;
   bool set_aside_for_other(Mac phone, Ipv4 address) const;
   // Another router knows of a claim on it that has not got here yet.
-  void avoid(Ipv4 address) { set_aside({}, address, 1s); }
+  void avoid(Mac phone, Ipv4 address) {
+    if (!set_aside_for_other(phone, address)) set_aside({}, address, 1s);
+  }
 
   // The router that has the last word on who gets the address, so that two cannot both borrow it.
   Anchor steward(Ipv4 address);

@@ -127,7 +127,7 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   if (outcome != Quorum::Outcome::rival)
     return grant(unopposed ? Claim::State::firm : Claim::State::tentative);
   context_.count("grants_opposed");
-  helpers_.allocator.avoid(address);
+  helpers_.allocator.avoid(ticket.phone, address);
   if (!exchange->request.address) return begin(ticket);
   const bool in_use = exchange->request.in_use;
   exchanges_.erase(ticket.phone);
@@ -153,8 +153,7 @@ void Granter::save(Ticket ticket, const Claim& record) {
   helpers_.store.save(record, [=, this](bool saved) {
     if (!goes_on(ticket, saved)) return;
     helpers_.witness.find(record, [=, this](bool kept) {
-      if (goes_on(ticket, kept)) return acknowledge(ticket, record);
-      withdraw(record);
+      if (!goes_on(ticket, kept) || !acknowledge(ticket, record)) withdraw(record);
     });
   });
 }
@@ -162,22 +161,29 @@ void Granter::save(Ticket ticket, const Claim& record) {
 // The witness would publish the claim, and it could evict the phone that was really given the address.
 void Granter::withdraw(Claim record) {
   const Standing standing = table_.standing(record.phone, record.address);
-  if (!standing.rival || standing.own) return;
+  const auto retry = exchanges_.find(record.phone);
+  if (standing.own || record.renewed != record.granted ||
+      (retry != exchanges_.end() && retry->second.address == record.address))
+    return;
   record.state = Claim::State::released;
   record.ended_at = table_.clock().now();
   table_.publish(record);
 }
 
-void Granter::acknowledge(Ticket ticket, const Claim& record) {
+bool Granter::acknowledge(Ticket ticket, const Claim& record) {
   exchanges_.erase(ticket.phone);
   // If saving took longer than the margin, the phone would outlast its claim. It asks again.
   const Seconds lease = length(record.state);
-  if (record.until - table::kRest < context_.now + lease) return context_.count("grants_too_late");
+  if (record.until - table::kRest < context_.now + lease) {
+    context_.count("grants_too_late");
+    return false;
+  }
   table_.publish(record);
-  if (!table_.standing(ticket.phone, record.address).own) return;
+  if (!table_.standing(ticket.phone, record.address).own) return false;
   context_.count(record.firm() ? "acks_firm" : "acks_tentative");
   on_granted_(ticket.phone, record.address);
   server_.grant(ticket.phone, record.address, lease);
+  return true;
 }
 
 void Granter::release(Mac phone, Ipv4 address) {

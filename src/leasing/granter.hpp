@@ -54,7 +54,7 @@ class Granter {
   bool goes_on(Ticket ticket, bool succeeded);
   void withdraw(Claim record);
   void save(Ticket ticket, const Claim& record);
-  void acknowledge(Ticket ticket, const Claim& record);
+  bool acknowledge(Ticket ticket, const Claim& record);
   Seconds length(Claim::State state) const;
   Claim renewal(Claim record) const;
 
