@@ -39,7 +39,6 @@ constexpr Duration kDeauthenticationGap = 30s;
 constexpr Duration kAdoptionWait = 2500ms;
 constexpr Duration kContestWait = 1s;
 constexpr Duration kJustNow = 20ms;
-constexpr Duration kAdoptionGap = 10s;
 
 }  // namespace
 
@@ -107,9 +106,8 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     return suspect(phone, kAskBriefly);
   }
   // A stray frame, or one from a deprecated prefix, must not cost the phone the address that it is using.
-  if (address && station.hosted && station.sent_from_it && address != station.address &&
-      (how == Sighting::traffic ||
-       (context_.now < station.adopt_after && !table_.standing(phone, *address).own))) {
+  if (how == Sighting::traffic && address && station.hosted && station.sent_from_it &&
+      address != station.address) {
     return doubt(phone, kRivalWait);
   }
   if (address) {
@@ -197,7 +195,9 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
   stop_hosting(phone, station);
   station.beaten = version;
   station.displaced = context_.now;
-  suspect(phone, table_.clock().since(version) < kRecent ? kAskBriefly : kAskWhileAsleep);
+  const Duration age = table_.clock().since(version);
+  const bool surely_gone = age < kRecent && station.seen < context_.now - age - kClockSkew;
+  suspect(phone, surely_gone ? kAskBriefly : kAskWhileAsleep);
 }
 
 // The table does not cross stock Babel routers, but a route from another origin does.
@@ -299,9 +299,9 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   const bool just_ended = ending && ending->ended() && table_.clock().since(ending->ended_at) < kAdoptionWait;
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
   if (in_use && station.unleased_since == kNever && seen_last_here(station) &&
-      context_.now >= station.adopt_after && helpers_.allocator.may_claim_another(phone)) {
+      helpers_.allocator.may_claim_another(phone) && station.adoptions.try_spend(context_.now)) {
     station.unleased_since = context_.now;
-    station.adopt_after = context_.now + kAdoptionGap;
+    if (!standing.rival) helpers_.allocator.set_aside(phone, *station.address);
   }
   if (in_use && station.unleased_since != kNever && station.seen > context_.now - kRemember) {
     return adopt(phone, station, standing);
@@ -340,7 +340,9 @@ void Presence::host(Mac phone, Station& station) {
 void Presence::announce(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
   if (const auto other = hosted_.find(address); other != hosted_.end() && other->second != phone) {
-    let_go(other->second);
+    const Mac ousted = other->second;
+    let_go(ousted);
+    suspect(ousted, kAskBriefly);
   }
   const Location before = table_.location(address);
   const bool arriving = !std::exchange(station.hosted, true);

@@ -52,7 +52,7 @@ class Presence {
     Ipv4 ousted_from;
     Time quiet_until = Time::min();  // no second deauthentication for that address before then
     Time unleased_since = kNever;    // it has been sending from `address` with no lease that is known here
-    Time adopt_after = Time::min();
+    TokenBucket adoptions{0.1, 4};
     Timer review;
     Timer ask;
     Timer let_go;
