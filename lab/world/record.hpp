@@ -54,10 +54,9 @@ struct Probe {
 // either does. None is sent from outside the phone's fragment, or while its router is not running.
 struct Series {
   enum class Kind : uint8_t {
-    // A sampled roam. Probes go every 10 ms from 50 ms before the phone leaves, and every 50 ms while they
-    // keep
-    // arriving at the new router, until they have done so for over a second. After 2 s of failure they thin
-    // out.
+    // A sampled roam. Probes go every 10 ms from just before the phone leaves, until they have kept arriving
+    // at the
+    // new router for over a second. After 2 s of failure they thin out. See also RunOptions::light_probes.
     handover,
     // These two go every 200 ms until one arrives, and thin out after 3 s.
     arrival,     // starts 300 ms after an association with an address, or after the ACK of a new address
