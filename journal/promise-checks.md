@@ -62,7 +62,7 @@ A build flag in the router would have put wrong code in the shipped source. A pa
 cost a link each. Instead `tests/broken/breaks.py` writes copies of a few files with every fault behind a run-time switch,
 and one extra lab is linked from them. A fault whose anchor text has moved fails its own test, not the build.
 
-Three faults went uncaught at first, and rightly, since the promise still held:
+Three faults went uncaught in the scenarios first chosen for them, and rightly, since the promise still held:
 
 - **A winner by arrival order**, in two large fragments. The sides disagreed for 4 s, then one revoked first, and a
   revocation is final. The fault shows only in a small fragment, where nobody may revoke.

@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace tidemesh::lab {
+namespace {
+
+// Clang 14 cannot compile the subrange that std::ranges::equal_range returns.
+template <typename Items, typename Key, typename Projection>
+auto equal_span(const Items& items, Key key, Projection projection) {
+  return std::span(std::ranges::lower_bound(items, key, {}, projection),
+                   std::ranges::upper_bound(items, key, {}, projection));
+}
+
+}  // namespace
 
 Testimony::Testimony(const Scenario& scenario, const Record& record)
     : record_(record),
@@ -28,7 +38,7 @@ Testimony::Events Testimony::about(Ipv4 address) const {
 }
 
 Testimony::Events Testimony::about(Ipv4 address, RouterIndex router) const {
-  return std::ranges::equal_range(about(address), router, {}, &TableEvent::router);
+  return equal_span(about(address), router, &TableEvent::router);
 }
 
 Duration Testimony::ready(RouterIndex router, Duration from, Duration to) const {
@@ -40,7 +50,7 @@ Duration Testimony::ready(RouterIndex router, Duration from, Duration to) const 
 
 std::span<const LeaseView> Testimony::leases(RouterIndex router, Ipv4 address) const {
   if (tables_[router] == nullptr) return {};
-  return std::ranges::equal_range(tables_[router]->leases, address, {}, &LeaseView::address);
+  return equal_span(tables_[router]->leases, address, &LeaseView::address);
 }
 
 }  // namespace tidemesh::lab

@@ -69,8 +69,9 @@ class Workloads {
     double due = 0;
     size_t turn = 0;
     for (Duration t = 0s; phones_ > 0 && to_seconds(t) < end * 5 / 6; t += 1ms) {
-      for (due += peak * std::min(1.0, to_seconds(t) * 1.5 / end) / 1000; due >= 1; --due) {
-        crowd_.at(t, [this, phone = turn++ % phones_] { crowd_.roam(phone, false); });
+      due += peak * std::min(1.0, to_seconds(t) * 1.5 / end) / 1000;
+      for (; turn < static_cast<size_t>(due); ++turn) {
+        crowd_.at(t, [this, phone = turn % phones_] { crowd_.roam(phone, false); });
       }
     }
   }
