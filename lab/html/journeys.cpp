@@ -90,8 +90,8 @@ nlohmann::json tell(const Scenario& scenario, const Verdict& verdict, std::span<
     std::string text = describe(scenario, sight);
     if (sight.saw == Saw::associated) {
       line["router"] = sight.router;
-      for (const RoamGap& roam : std::ranges::equal_range(verdict.roams, sight.t, {}, &RoamGap::t)) {
-        if (roam.phone == sight.phone) text += ", handover gap " + gap_text(roam.gap);
+      for (const RoamGap& roam : verdict.roams) {
+        if (roam.phone == sight.phone && roam.t == sight.t) text += ", handover gap " + gap_text(roam.gap);
       }
     }
     line["text"] = text;

@@ -54,10 +54,10 @@ class Chart {
     const taken = [];
     for (const fault of [...run.faults].sort((a, b) => b.size - a.size).slice(0, LABELLED_FAULTS)) {
       const [x, y] = this.point(fault.t, 1);
-      strokeLines(pen, [[this.point(fault.t, 0), [x, y - 3]]], tone(fault), 1, [3, 3]);
       const half = pen.measureText(fault.label).width / 2 + 3;
       if (taken.some(([at, reach]) => Math.abs(at - x) < reach + half)) continue;
       taken.push([x, half]);
+      strokeLines(pen, [[this.point(fault.t, 0), [x, y - 3]]], tone(fault), 1, [3, 3]);
       pen.fillStyle = tone(fault);
       pen.fillText(fault.label, Math.min(x, this.canvas.clientWidth - half), y - 12);
     }

@@ -1,13 +1,13 @@
 // The district at one moment. Drag to pan.
 
-const FRAGMENT_COLOURS = [colour("router"), "#ffc857", "#b79cff", "#8fe388", "#ff9f80", "#e6e6e6"];
+const FRAGMENT_COLOURS = [colour("router"), "#c3a6ff", "#8fe388", "#ffe9a8", "#ff9f80", "#e6e6e6"];
 const LOAD_COLOURS = [[36, 67, 94], [47, 159, 174], [242, 209, 91], [255, 138, 61]];
 const MAP_MARGIN = 22;
 const MOST_STRETCH = 3;
 
 function loadColour(linkLevel) {
   const halfRate = LEVELS * Math.SQRT1_2;
-  const position = Math.min(linkLevel / halfRate, 0.999) * (LOAD_COLOURS.length - 1);
+  const position = Math.min(linkLevel / halfRate, 0.999) ** 1.4 * (LOAD_COLOURS.length - 1);
   const [from, to] = LOAD_COLOURS.slice(Math.floor(position));
   return `rgb(${from.map((part, index) => part + (to[index] - part) * (position % 1))})`;
 }
@@ -88,7 +88,7 @@ class DistrictMap {
     this.drawTrail(pen);
   }
 
-  // One stroke for each level, the busiest on top.
+  // The busiest go on top. A stroke for each link is quicker than one long path for each colour.
   drawLinks(pen) {
     const levels = this.frame[this.layer];
     const lines = Array.from({ length: LEVELS + 1 }, () => []);
@@ -96,7 +96,10 @@ class DistrictMap {
     run.links.forEach(([a, b], index) => {
       (levels[index] === DOWN ? down : lines[level(levels, index)]).push([this.points[a], this.points[b]]);
     });
-    lines.forEach((group, at) => strokeLines(pen, group, loadColour(at), (0.5 + this.radius / 16) * (1 + at / 25)));
+    lines.forEach((group, at) => {
+      const [style, width] = [loadColour(at), (0.5 + this.radius / 16) * (1 + at / 25)];
+      for (const line of group) strokeLines(pen, [line], style, width);
+    });
     strokeLines(pen, down, colour("down"), 1, [2, 3]);
   }
 

@@ -1,0 +1,40 @@
+# Real networks in tests that leave nothing behind
+
+The system tests run real DHCP clients, hostapd, babeld and BIRD as root. Those rewrite `/etc/resolv.conf`, keep state in
+`/var`, and outlive a test that is killed. Several checkouts also test on one machine at once.
+
+## Hosts
+
+`ip netns add` was ruled out without a trial: its names are global, and only a clean-up step removes them, which a killed
+test never reaches. Each host is instead a set of unnamed namespaces (network, process, mount, host name) whose process 1
+is `cat`, reading a pipe from the test. However the test ends, the kernel closes the pipe, `cat` exits, and every process
+in the host is killed. `/etc` and `/var` are overlays on a private `/run`, so programs run with their default paths, and
+the defaults get tested. `tests/system/test_rig.py` kills a test and checks all this.
+
+`nsenter --pid` forks, so a signal would reach `nsenter` and not the daemon. The rig joins the process namespace itself,
+just for the fork, and so holds the daemon's real process id.
+
+## Roams and loss
+
+Moving a veth end to another namespace takes it down, which tells both kernels, and a real silent roam tells neither. So a
+phone's far end is a port in a third namespace, and moves between bridges there. Loss is an nftables `numgen` rule on
+ingress, since not every kernel has netem. Offloads are off, so that a loss is of one frame and not of a 64 kB segment.
+
+## A test that was wrong
+
+The first hostapd test expected a router to stop hosting a phone when hostapd reports a disconnection. The router ignores
+those on purpose, because they can come minutes late. The test now checks what is promised: the phone comes back at another
+router, keeps its address and is reached there, and the old router lets go.
+
+## Cross-building
+
+Debian 12 has arm64 libraries, but its MIPS ports are little-endian; for big-endian MIPS it has only the compiler and the C
+and C++ libraries. Multiarch would also change the machine's own package state. Both targets therefore build ten libraries
+from Debian's sources into a folder, by one script: 2.7 minutes of CPU for each target, once. The core's tests passed on both
+at the first try. Two things did not: MIPS's kernel headers refuse to compile for BPF unless `__MIPSEB__` is defined, and
+under qemu-user 7.2 the daemon stops at a socket option that the emulator lacks, so only `--check` runs there.
+
+## Sanitizers and warnings
+
+With `-O2 -fsanitize=address,undefined -Werror`, GCC 12 fails on false `maybe-uninitialized` warnings inside `<regex>`.
+That build alone does not treat warnings as errors.
