@@ -13,6 +13,10 @@ void keep_better(std::optional<Claim>& best, Claim claim, const ClaimList& recor
   if (!best || outranks(claim, *best)) best = claim;
 }
 
+bool ends_later(const Claim& a, const Claim& b) {
+  return a.ended() || b.ended() ? compare_records(a, b) > 0 : a.until > b.until;
+}
+
 }  // namespace
 
 std::strong_ordering compare_records(const Claim& a, const Claim& b) {
@@ -46,7 +50,7 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
   for (const Claim& record : records) {
     if (record.live(now)) {
       keep_better(record.phone == phone ? own : rival, record, records, now);
-    } else if (record.phone == phone && (!ending || compare_records(record, *ending) > 0)) {
+    } else if (record.phone == phone && (!ending || ends_later(record, *ending))) {
       ending = record;
     }
   }
