@@ -1,0 +1,58 @@
+# Ordered host routes, and express handover
+
+## The problem
+
+Every roam changes the origin of a route, which Babel's feasibility condition does not cover (RFC 8966 §2.7). The
+rule that closes the gap is to install a version only once the next hop has it. The questions were how a router
+learns what its next hop has, for 60,000 addresses, and whether the rule is worth its delay.
+
+## How a router knows what its next hop has
+
+| Option | Why not |
+|---|---|
+| A bit for each neighbour in each location | 8 more bytes an address, a scan of the table at each change of next hop, and a second message ("now installed") for every roam that is passed on before it is installed |
+| Flood on arrival, and send each router's *installed* mark later | 13 bytes a roam in place of 9, and a table of what is known but not installed |
+| **Take a router's locations only from the next hop toward it** | Chosen |
+
+The first two were weighed on paper only. With the third, knowing and installing are one thing, and a neighbour's
+mark in a log says all there is to say. Five of the six copies of a roam that a router hears are skipped without
+touching the table. A change of next hop compares two numbers.
+
+The starting design said that a record which cannot be installed yet must still spread. That turned out not to be
+needed: the next hop's own chain brings it, unless there is no route at all, and then a location forwards nothing and
+is taken from anyone.
+
+## What ordering costs, and what express handover gains
+
+`generate ferry --routers 300 --seed 11` and `--seed 12` in the simulator, about 9,400 roams each. Probes slowed to
+50 ms once they were arriving, which lowers p99 by a few milliseconds in every row.
+
+| Rule | Commit | Gap p50 | Gap p99 | Far roams, worst | Loops | Longest | Busiest link |
+|---|---|---|---|---|---|---|---|
+| On arrival, express | `b3018d6` | 12.5, 11.2 ms | 27.8, 30.3 ms | 122, 199 ms | 435, 368 | 110 ms | 3.8, 4.5% |
+| Ordered, no express | `2ed5e96` | 35.5, 32.5 ms | 140, 131 ms | 478, 372 ms | 0 | | 3.3% |
+| **Ordered, express** | | 12.4, 11.2 ms | 30.4, 32.2 ms | 139, 256 ms | 0 | | 3.7, 4.4% |
+
+Link delays alone would give a p99 of 12 to 13 ms. Ordering costs 2 ms at p99, and without it one roam in 25 loops.
+Express handover is worth 100 ms, for under 1% of a link.
+
+Each router on the way holds the notice until it has installed it, asking its own next hop where the paths differ.
+The alternative was to rush the notice to the old router and install on a second and third pass. Holding needs one
+pass when paths are symmetric: on a 100-router ferry, 2,338 roams needed 162 questions.
+
+## Wrong guesses
+
+- **A location can be installed ahead of its log.** The first version did so, and kept a list of such locations. The
+  explorer cut the new router off 22 ms after a roam. The routers on the express path had a location that no log would
+  ever carry, and the tables stayed unequal. Now the notice carries the tail of the log, usually one record. The list
+  went, and the flood gets a start from every router on the path.
+- **A version is a count of moves.** A counter needs the last value, and a router that is behind, or has restarted, or
+  reuses an address, does not have it. Versions are now readings of the logical clock. They take one byte relative to
+  the batch's own reading, and after a merge the later move wins, not the phone's longer walk.
+- **Only a fresh frame may justify a route.** A phone that spoke to a paused or starting router and then slept had no
+  route until it woke. Since a version says when the phone was seen, an old sighting can safely beat an older location.
+
+## A limit that remains
+
+The logical clock ticks every 250 ms. If a phone associates at two routers within one tick and then ignores ARP,
+nothing can tell which came second, and it may have no route until it next sends a frame.

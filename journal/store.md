@@ -1,0 +1,32 @@
+# The lease file
+
+## The problem
+
+Each ACK needs a sync on two routers. An ordinary day has 63 grants and renewals a second, so one 4 kB page for each
+sync comes to 36 MB a router a day, against a budget of 50.
+
+## Options
+
+Bytes written for each synced record, over 2,000 commits to a table of 200 rows (SQLite 3.40, `synchronous=full`,
+counted from `/proc/self/io`). SQLite was measured by itself and never built into the router.
+
+| Store | Bytes a commit | A day |
+|---|---|---|
+| SQLite, rollback journal | 16,928 | about 150 MB |
+| SQLite, write-ahead log | 4,139, which touch two pages since frames are not aligned | about 72 MB |
+| **Append-only file** | 33, which touch one page | 33.8 MB, measured on a full-size `day` in the simulator |
+
+SQLite's log also needs shared writable mappings, which JFFS2 refuses. And a file that the core only appends to can be
+torn by the simulator at any byte.
+
+## Choices within it
+
+- A router writes only what it granted or witnessed, about 200 entries. The whole table on every disk would cost 600 times
+  the wear. After a power cut the district puts the table together again from 1,200 small files.
+- A witness is asked one at a time. Asking two at once would hide a lost packet, for half as much wear again.
+- Releases ride with the next write. Losing one only reserves an address for longer.
+- The file has its own clock, which moves only when something is written. A router with no phones would then recall long-gone
+  leases, so it rewrites the file once they have expired.
+- The first write after a start replaces the file. That is simpler than finding where a torn tail begins.
+
+[store-framing.md](store-framing.md) covers the checksums.
