@@ -24,6 +24,11 @@ foreach(suite ${SUITES})
     NO_PRETTY_VALUES)
 endforeach()
 
+if(TIDEMESH_DAEMON)
+  add_executable(bench_forwarding bench/forwarding.cpp)
+  target_link_libraries(bench_forwarding PRIVATE tidemesh_shell)
+endif()
+
 add_executable(bench_babel_links bench/babel_links.cpp)
 target_include_directories(bench_babel_links PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(bench_babel_links PRIVATE tidemesh_core GTest::gtest)

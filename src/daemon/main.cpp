@@ -37,9 +37,11 @@ int run(const std::string& path, bool check, bool clean) {
 }  // namespace
 
 int main(int argc, char** argv) try {
+#ifdef __GLIBC__
   // The store's thread needs no heap of its own, and a table that has grown gives its old pages back.
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, 64 << 10);
+#endif
 
   const std::array<option, 6> options{{{"config", required_argument, nullptr, 'c'},
                                        {"check", no_argument, nullptr, 'k'},

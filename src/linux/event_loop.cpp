@@ -1,5 +1,8 @@
 #include "linux/event_loop.hpp"
 
+#include <linux/time_types.h>
+#include <sys/syscall.h>
+
 namespace tidemesh::os {
 
 EventLoop::EventLoop() : epoll_(check(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll set")) {}
@@ -26,9 +29,9 @@ void EventLoop::wait(Time deadline) {
   do {
     const Time start = now();
     const int64_t micros = std::min<Duration>(std::max(deadline, start) - start, 1h).count();
-    const timespec timeout{static_cast<time_t>(micros / 1'000'000),
-                           static_cast<long>(micros % 1'000'000 * 1000)};
-    count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &timeout, nullptr);
+    const __kernel_timespec timeout{micros / 1'000'000, micros % 1'000'000 * 1000};
+    // musl has no wrapper for it.
+    count = syscall(SYS_epoll_pwait2, epoll_.get(), events_.data(), events_.size(), &timeout, nullptr, 0);
   } while (count < 0 && errno == EINTR);
   ready_ = check(count, "cannot wait for input");
 }

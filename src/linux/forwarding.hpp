@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/routes.hpp"
+#include "linux/undo.hpp"
 
 namespace tidemesh::os {
 
@@ -14,6 +15,7 @@ class KernelForwarding : public Forwarding {
     Programs& programs;
     NextHops& next_hops;
     Routes& routes;
+    Undo& undo;
   };
 
   void deliver_host(Ipv4 address, Mac phone) final;

@@ -9,7 +9,10 @@ uint32_t object_id(Anchor anchor) { return uint32_t{kProtocol} << 24 | anchor; }
 
 class NetlinkForwarding final : public KernelForwarding {
  public:
-  explicit NetlinkForwarding(const Parts& parts) : KernelForwarding(parts), entries_(parts.pool.size()) {}
+  explicit NetlinkForwarding(const Parts& parts) : KernelForwarding(parts), entries_(parts.pool.size()) {
+    // Or each change of a nexthop object walks the whole table, to announce the routes that use it.
+    parts.undo.set_sysctl("ipv4/nexthop_compat_mode", "0");
+  }
 
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override {
     anchors_[anchor] = via;

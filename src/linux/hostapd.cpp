@@ -12,6 +12,7 @@ constexpr Duration kPing = 1s;
 constexpr int kMissedPings = 3;
 // Events can be lost, and hostapd silently detaches a listener that was slow.
 constexpr Duration kRelist = 30s;
+constexpr size_t kMaxUnsent = 1024;
 constexpr int kMaxStations = 2007;  // 802.11's limit
 
 }  // namespace
@@ -43,19 +44,29 @@ void Hostapd::close() {
   send("DETACH");
   loop_.forget(socket_->fd());
   socket_.reset();
+  unsent_.clear();
   unlink(own_path_.c_str());
   attached_ = broken_ = false;
   unanswered_ = 0;
 }
 
-void Hostapd::send(std::string_view command) {
-  if (!socket_ || ::send(socket_->fd().get(), command.data(), command.size(), 0) >= 0 || errno == EAGAIN)
-    return;
-  broken_ = true;
-  due_ = {};
+void Hostapd::send(std::string command) {
+  if (socket_ && unsent_.size() < kMaxUnsent) unsent_.push_back(std::move(command));
+  flush();
+}
+
+// hostapd's socket may hold as few as ten commands, and a merge can throw off more phones than that.
+void Hostapd::flush() {
+  for (; !unsent_.empty() && !broken_; unsent_.pop_front()) {
+    if (::send(socket_->fd().get(), unsent_.front().data(), unsent_.front().size(), 0) >= 0) continue;
+    if (errno == EAGAIN) return;
+    broken_ = true;
+    due_ = {};
+  }
 }
 
 Time Hostapd::poll(Time now) {
+  flush();
   if (now < due_) return due_;
   if (broken_ || unanswered_ >= kMissedPings) {
     if (attached_) log("lost hostapd at {}", path_);
@@ -88,6 +99,7 @@ void Hostapd::on_message(Time arrived, std::string_view text) {
     listed_ = 0;
     return send("STA-FIRST");
   }
+  if (lines[0] == "FAIL") next_listing_ = {};  // the last station listed has just gone
   const std::optional<Mac> station = parse_mac(lines[0]);
   if (!station) return;
   // A station that was thrown off stays listed for some seconds.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "core/router.hpp"
@@ -27,7 +28,8 @@ class Hostapd {
  private:
   void open();
   void close();
-  void send(std::string_view command);
+  void send(std::string command);
+  void flush();
   void on_message(Time arrived, std::string_view text);
   void on_event(Time arrived, std::string_view text);
 
@@ -36,6 +38,7 @@ class Hostapd {
   const std::string own_path_;
   const Handler handler_;
   std::optional<DatagramSocket> socket_;
+  std::deque<std::string> unsent_;
   bool attached_ = false;
   bool broken_ = false;
   bool listing_wanted_ = false;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "linux/forwarding.hpp"
-#include "linux/undo.hpp"
 
 namespace tidemesh::os {
 
@@ -15,7 +14,7 @@ struct Kernel {
         undo(undo_path, netlink),
         next_hops(netlink, programs),
         routes(netlink, next_hops, pool),
-        forwarding(make_forwarding({pool, netlink, programs, next_hops, routes})) {
+        forwarding(make_forwarding({pool, netlink, programs, next_hops, routes, undo})) {
     routes.start();
   }
 

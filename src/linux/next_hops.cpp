@@ -1,6 +1,12 @@
 #include "linux/next_hops.hpp"
 
 namespace tidemesh::os {
+namespace {
+
+// A packet's MAC address is not authenticated, so one that is still in use is not given up for another.
+constexpr Duration kMacHold = 5s;
+
+}  // namespace
 
 void NextHops::set_link(InterfaceId interface, const std::optional<MeshLink>& link) {
   links_.at(interface) = link;
@@ -62,7 +68,9 @@ void NextHops::learn(Entry& entry) {
         std::bit_cast<Ipv6>(sender.address) != entry.hop.address)
       return;
     const Mac mac{std::to_array(sender.mac)};
-    if (entry.mac == mac) return;
+    if (entry.mac == mac) entry.confirmed = entry.heard;
+    if (entry.mac && entry.heard - entry.confirmed < kMacHold) return;
+    entry.confirmed = entry.heard;
     entry.mac = mac;
     std::ranges::copy(own->mac->bytes, std::ranges::copy(mac.bytes, hop.macs).out);
     netlink_.queue(add_neighbour(own->index, entry.hop.address, mac));

@@ -35,6 +35,7 @@ class NextHops {
     NextHop hop;
     std::optional<Mac> mac;
     Time heard;
+    Time confirmed;  // last heard from that MAC address
     bool routed = false;
   };
 

@@ -53,7 +53,7 @@ void Undo::set_sysctl(const std::string& name, const std::string& value) {
 }
 
 void Undo::set_mac(const Link& link, const Mac& mac) {
-  if (!link.mac) fail(EINVAL, "not an Ethernet interface");
+  if (!link.mac) fail(EINVAL, link.name + " is not an Ethernet interface");
   if (link.mac == mac) return;
   note({"mac", link.name, to_string(*link.mac)});
   netlink_.require(change_link(link.index).bytes(IFLA_ADDRESS, mac.bytes), "cannot set the MAC address");

@@ -1,5 +1,6 @@
 #include "linux/uplink.hpp"
 
+#include <linux/pkt_sched.h>
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 
@@ -29,6 +30,7 @@ Uplink::Uplink(EventLoop& loop, Netlink& netlink, std::function<void(bool)> on_c
   ICMP6_FILTER_SETPASS(ICMP6_ECHO_REPLY, &filter);
   set_option(icmp6_.fd(), IPPROTO_ICMPV6, ICMP6_FILTER, filter);
   for (DatagramSocket* socket : {&icmp_, &icmp6_}) {
+    set_option(socket->fd(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);  // a busy uplink is not a dead one
     loop.watch(socket->fd(), [this, socket] {
       socket->receive([&](const Datagram& datagram) { on_icmp(socket == &icmp_, datagram.bytes); });
     });

@@ -1,12 +1,19 @@
 """What the kernel does with phones' packets, under each back end."""
 
+import contextlib
+import fcntl
+import os
+import select
 import signal
+import struct
+import threading
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Iterator
 
 import pytest
 
 from rig import GATEWAY, Capture, Network, Phone, Router, holds_for, wait_for
+from rig.packets import udp_packet
 
 POOL6 = "2001:db8::/46"
 UNUSED = "100.67.255.200"
@@ -49,6 +56,60 @@ def add_upstream(net: Network, router: Router) -> Capture:
     router.run("ip address add 198.51.100.1/24 dev wan0")
     router.run(f"ip route add default via {SERVER}")
     return Capture(server, "eth0")
+
+
+@contextlib.contextmanager
+def tunnel(a: Router, b: Router, mtu: int) -> Iterator[None]:
+    """A mesh link with no link-layer header, like WireGuard's."""
+    set_interface, tun_with_bare_packets = 0x400454CA, 0x1001
+    ends = []
+    for router in [a, b]:
+        with router.inside():
+            ends.append(os.open("/dev/net/tun", os.O_RDWR))
+        fcntl.ioctl(ends[-1], set_interface, struct.pack("16sH22x", b"tun0", tun_with_bare_packets))
+        router.run(f"ip link set tun0 mtu {mtu} addrgenmode none")
+        router.mesh.append("tun0")
+    for router in [a, b]:
+        router.run("ip link set tun0 up")
+    done = threading.Event()
+
+    def carry() -> None:
+        while not done.is_set():
+            for end in select.select(ends, [], [], 0.1)[0]:
+                with contextlib.suppress(OSError):
+                    os.write(ends[1 - ends.index(end)], os.read(end, 2000))
+
+    carrier = threading.Thread(target=carry)
+    carrier.start()
+    try:
+        yield
+    finally:
+        done.set()
+        carrier.join()
+        for end in ends:
+            os.close(end)
+
+
+def test_a_narrow_tunnel_carries_phones_and_tells_them_its_size(net: Network, mode: dict[str, Any]) -> None:
+    first, second = net.line(2, **mode)
+    third = net.router("third", **mode)
+    with tunnel(second, third, mtu=1400):
+        street = populate(net, [first, second, third])
+        for address in [street.far.address, street.far.address6()]:
+            assert "1400" in street.near.attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
+
+
+def test_a_forged_packet_does_not_divert_a_neighbours_traffic(net: Network) -> None:
+    first, second = net.line(2, ipv6=POOL6)
+    street = populate(net, [first, second])
+    link_local = first.ctl("neighbours")[0]["at"]["address"]
+    second.kill()
+    forgery = udp_packet(link_local, "ff02::1:6", b"\x2a\x02\0\0", port=6696, ttl=1)
+    Capture(second, "to-r0").send("33:33:00:01:00:06", "02:00:00:00:0b:ad", *forgery)
+    wait_for("the forgery to be counted", lambda: first.ctl("status")["counters"].get("babel_no_mac"))
+    assert link_local in (neighbours := first.run("ip neighbour")) and "0b:ad" not in neighbours
+    second.start()
+    street.wait_until_connected()
 
 
 def test_both_families_follow_a_phone_that_roams(net: Network, mode: dict[str, Any]) -> None:

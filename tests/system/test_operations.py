@@ -34,7 +34,7 @@ def reload(router: Router, outcome: str = "reloaded", **settings: object) -> Non
 
 
 def kernel_state(router: Router) -> str:
-    settings = router.attempt("sysctl --all --pattern ^net.ipv[46].(conf|ip_forward)").stdout
+    settings = router.attempt("sysctl --all --pattern ^net.ipv[46].(conf|ip_forward|nexthop)").stdout
     questions = ["ip -brief link", "ip -brief address", "ip route show table all", "ip rule", "ip -6 rule",
                  "ip nexthop", "ip neighbour show nud permanent", "tc filter show dev br-guest ingress",
                  "tc filter show dev to-r1 ingress", "tc filter show dev to-r1 egress"]
