@@ -74,7 +74,8 @@ std::string format_status(const Json& status) {
                           "leases", "phones", "conflicts", "behind"}) {
     rows.push_back({key, cell(status.at(key))});
   }
-  rows.push_back({"disk", status.at("disk_error") == "" ? "ok" : cell(status.at("disk_error"))});
+  const std::string disk_error = status.at("disk_error");
+  rows.push_back({"disk", disk_error.empty() ? "ok" : disk_error});
   if (!status.at("uplink").is_null())
     rows.push_back({"upstream", status.at("uplink") ? "working" : "failed"});
   for (const Json& each : status.at("interfaces")) {

@@ -59,7 +59,8 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   out.gauge("phones", "Phones hosted here.", status["phones"]);
   out.gauge("conflicts", "Conflicts not yet settled.", status["conflicts"]);
   out.gauge("logs_behind", "Logs that a neighbour has more of.", status["behind"]);
-  out.gauge("disk_failing", "1 while leases cannot be saved.", status["disk_error"] != "");
+  out.gauge("disk_failing", "1 while leases cannot be saved.",
+            !status["disk_error"].get<std::string>().empty());
   if (!status["uplink"].is_null())
     out.gauge("uplink_working", "1 while the upstream passes its check.", status["uplink"]);
 

@@ -17,7 +17,7 @@ Request route_request(const RouteKey& key, uint8_t type) {
                      .rtm_dst_len = key.prefix.length,
                      .rtm_table = key.table,
                      .rtm_protocol = kProtocol,
-                     .rtm_scope = adding ? RT_SCOPE_UNIVERSE : RT_SCOPE_NOWHERE,
+                     .rtm_scope = static_cast<uint8_t>(adding ? RT_SCOPE_UNIVERSE : RT_SCOPE_NOWHERE),
                      .rtm_type = type};
   return Request(adding ? RTM_NEWROUTE : RTM_DELROUTE, adding ? kReplace : 0, header)
       .bytes(RTA_DST, address_of(key.prefix))

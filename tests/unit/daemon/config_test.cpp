@@ -2,8 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <filesystem>
-#include <fstream>
+#include "unit/daemon/folder.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -15,18 +14,10 @@ using testing::StartsWith;
 const std::string kKey(64, 'a');
 const std::string kSmallest = "pool = '100.64.0.0/14'\nkey_file = 'key'\nmesh = ['mesh0']\n";
 
-class ConfigTest : public testing::Test {
+class ConfigTest : public FolderTest {
  protected:
-  ConfigTest() {
-    std::filesystem::create_directories(folder_);
-    write("key", kKey + "\n");
-  }
-  ~ConfigTest() override { std::filesystem::remove_all(folder_); }
+  ConfigTest() { write("key", kKey + "\n"); }
 
-  std::string write(const std::string& name, const std::string& text) const {
-    std::ofstream(folder_ + name) << text;
-    return folder_ + name;
-  }
   Config read(const std::string& text) const { return read_config(write("c.toml", text)); }
   // Without the folder.
   std::string error_in(const std::string& text) const {
@@ -37,8 +28,6 @@ class ConfigTest : public testing::Test {
     }
     return "accepted";
   }
-
-  const std::string folder_ = testing::TempDir() + "tidemesh-config-" + std::to_string(getpid()) + "/";
 };
 
 TEST_F(ConfigTest, TheSmallestFileHasSafeDefaults) {
@@ -150,7 +139,7 @@ TEST_F(ConfigTest, AuthenticationIsOffOnlyWhenAsked) {
 
 TEST_F(ConfigTest, ABadKeyIsNamedButNotShown) {
   for (const std::string& key : {kKey + "a", kKey.substr(1), "g" + kKey.substr(1), "-" + kKey.substr(1)}) {
-    write("key", kKey + "\n" + key);
+    write("key", fmt::format("{}\n{}", kKey, key));
     EXPECT_EQ(error_in(kSmallest), "key:2: a key must be 64 hex digits");
   }
 }
