@@ -17,11 +17,12 @@ constexpr Duration kMaxPatience = 3s;
 // Live news may use the whole budget of a link, and catch-up must still end.
 constexpr Duration kMaxServingGap = 60ms;
 
-constexpr size_t kMaxRunRecords = 200;
+constexpr size_t kMaxRunRecords = 300;
+constexpr uint8_t kBriefPlease = 0x80;
 
 // Most of a long gap has been superseded, so it says little about size.
-size_t expected_bytes(Lane lane, Mark gap) {
-  return 14 + std::min<size_t>(gap, 64) * (lane == kLocations ? 6 : 17);
+size_t expected_bytes(Lane lane, bool brief, Mark gap) {
+  return 14 + std::min<size_t>(gap, 64) * (lane == kLocations ? 4 : brief ? 6 : 14);
 }
 
 }  // namespace
@@ -50,11 +51,19 @@ bool CatchUp::offered(LogId log) const {
   return std::ranges::any_of(flood_.neighbours(), [&](NeighbourId n) { return flood_.offers(n, log); });
 }
 
+// A phone renews at half time, so after a shorter split the claims that were renewed are still here.
+bool CatchUp::wants_brief(LogId log) const {
+  if (log.lane != kRenewals || brief_failed_.contains(log.origin)) return false;
+  const Stamp since = table_.absences().since(log.origin).value_or(0);
+  return since != 0 && table_.clock().since(since) < context_.settings.lease / 2;
+}
+
 void CatchUp::drop_satisfied() {
   for (auto& queue : wanted_) {
     behind_ -=
         std::erase_if(queue, [&](LogId log) { return !(is_behind_[log.origin][log.lane] = offered(log)); });
   }
+  if (behind_ == 0) brief_failed_.clear();
 }
 
 bool CatchUp::ask(NeighbourId neighbour) {
@@ -66,7 +75,7 @@ bool CatchUp::ask(NeighbourId neighbour) {
     std::erase_if(queue, [&](LogId log) {
       if (bytes >= kRequestBytes || request.logs.size() == kMaxRequestLogs) return false;
       if (!flood_.offers(neighbour, log)) return false;
-      bytes += expected_bytes(log.lane, flood_.heard(neighbour, log) - table_.mark(log));
+      bytes += expected_bytes(log.lane, wants_brief(log), flood_.heard(neighbour, log) - table_.mark(log));
       request.logs.push_back(log);
       return true;
     });
@@ -75,8 +84,10 @@ bool CatchUp::ask(NeighbourId neighbour) {
 
   Writer out = message(Topic::pull);
   out.u8(next_number_++);
-  for (const LogId log : request.logs)
-    out.u64(mesh_.id_of(log.origin).value).u8(log.lane).varint(table_.mark(log));
+  for (const LogId log : request.logs) {
+    out.u64(mesh_.id_of(log.origin).value).u8(log.lane | (wants_brief(log) ? kBriefPlease : 0));
+    out.varint(table_.mark(log));
+  }
   mesh_.send_direct(neighbour, out.bytes());
   Asking& asking = asking_.try_emplace(neighbour, Asking{.patience = kFirstPatience}).first->second;
   if (asking.requests.empty()) asking.deadline = context_.now + asking.patience;
@@ -99,8 +110,9 @@ void CatchUp::on_pulled(NeighbourId neighbour, Reader& in) {
   const Codec codec = table_.start_reading(in);
   while (!in.empty()) {
     const auto origin = mesh_.find({in.u64()});
-    codec.read_run(in, run_);
+    const bool whole = codec.read_run(in, run_, &table_.claims());
     if (!in.ok() || !origin) continue;
+    if (!whole && brief_failed_.insert(*origin).second) context_.count("brief_pulls_failed");
     if (run_.lane != kLocations && !run_.records.empty()) last_pulled_claims_ = context_.now;
     context_.count("records_pulled", run_.records.size());
     flood_.take_pulled(neighbour, *origin, run_);
@@ -139,7 +151,9 @@ Time CatchUp::poll_asking() {
 void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
   Order order{.number = in.u8()};
   while (!in.empty()) {
-    const Item item{.origin = {in.u64()}, .lane = static_cast<Lane>(in.u8()), .from = in.varint()};
+    const RouterId origin{in.u64()};
+    const uint8_t log = in.u8();
+    const Item item{origin, static_cast<Lane>(log & ~kBriefPlease), (log & kBriefPlease) != 0, in.varint()};
     if (item.lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
     order.items.push_back(item);
   }
@@ -164,7 +178,8 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
     }
     table_.read({*origin, item.lane}, item.from, kMaxRunRecords, run_);
     out.u64(item.origin.value);
-    item.from = codec.write_run(out, run_, mesh::kMaxPayload - out.size());
+    item.from =
+        codec.write_run(out, run_, mesh::kMaxPayload - out.size(), item.brief ? &table_.claims() : nullptr);
   }
   if (order.items.empty()) {
     out.patch(2, 1, 1);

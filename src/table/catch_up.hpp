@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "table/flood.hpp"
 
@@ -34,6 +35,7 @@ class CatchUp {
   struct Item {
     RouterId origin;
     Lane lane = kGrants;
+    bool brief = false;
     Mark from = 0;
   };
   struct Order {
@@ -46,6 +48,7 @@ class CatchUp {
   };
 
   bool offered(LogId log) const;
+  bool wants_brief(LogId log) const;
   void drop_satisfied();
   bool ask(NeighbourId neighbour);
   void finish(Asking& asking, size_t requests);
@@ -61,6 +64,7 @@ class CatchUp {
   std::array<std::deque<LogId>, kLanes.size()> wanted_;
   std::map<NeighbourId, Asking> asking_;
   std::vector<std::array<bool, kLanes.size()>> is_behind_;  // by anchor
+  std::set<Anchor> brief_failed_;                           // until nothing is behind
   size_t behind_ = 0;
   bool worth_asking_ = false;
   uint8_t next_number_ = 0;

@@ -33,6 +33,15 @@ const Claim* Claims::find(Ipv4 address, LogId log, Mark seq) const {
   return nullptr;
 }
 
+const Claim* Claims::youngest(Ipv4 address) const {
+  const Claim* found = nullptr;
+  for (uint32_t i = first(kByAddress, address.value); i != kEnd; i = entries_[i].next[kByAddress]) {
+    const Claim& claim = entries_[i].claim;
+    if (claim.address == address && (found == nullptr || claim.granted > found->granted)) found = &claim;
+  }
+  return found;
+}
+
 std::vector<Claim> Claims::slice(uint32_t number, uint32_t count) const {
   std::vector<Claim> found;
   const auto& heads = heads_[kByAddress];

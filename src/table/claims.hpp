@@ -21,6 +21,8 @@ class Claims {
   ClaimList at(Ipv4 address) const;
   ClaimList of(Mac phone) const;
   const Claim* find(Ipv4 address, LogId log, Mark seq) const;
+  // A record of the claim on the address that was granted last, live or not.
+  const Claim* youngest(Ipv4 address) const;
   // One of `count` parts of the table, the same on every router. `count` is a power of two.
   std::vector<Claim> slice(uint32_t number, uint32_t count) const;
   // Whether that record, a copy of it or a later one is here.

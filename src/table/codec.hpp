@@ -1,6 +1,6 @@
 #pragma once
 
-#include "table/claim.hpp"
+#include "table/claims.hpp"
 #include "table/locations.hpp"
 
 namespace tidemesh::table {
@@ -38,14 +38,28 @@ class Codec {
   void write_claim(Writer& out, const Claim& claim) const;
   Claim read_claim(Reader& in) const;
 
-  // Writes as much of the run as fits `room`, and returns the mark that it reached.
-  Mark write_run(Writer& out, const Run& run, size_t room) const;
-  void read_run(Reader& in, Run& run) const;
+  // Writes as much of the run as fits `room`, and returns the mark that it reached. Given `shared` claims,
+  // which the reader is thought to have too, a record of an address's youngest claim is brief: it leaves
+  // out the phone and the grant stamp.
+  Mark write_run(Writer& out, const Run& run, size_t room, const Claims* shared = nullptr) const;
+  // False if `shared` could not fill in the brief records. The run is then empty.
+  bool read_run(Reader& in, Run& run, const Claims* shared = nullptr) const;
 
  private:
+  // Each record of a run is written as its difference from the last.
+  struct Last {
+    Stamp stamp = 0;
+    uint32_t term = (1h + kMargin + kRest) / Ticks(1);  // from the renewal until the record is freed
+    uint8_t flags = static_cast<uint8_t>(Claim::State::firm);
+  };
+
   Codec(const Context& context, Stamp reading);
-  void write_record(Writer& out, Lane lane, const Run::Record& record) const;
-  Run::Record read_record(Reader& in, Lane lane, Mark seq) const;
+  void write_terms(Writer& out, const Claim& claim, Last& last) const;
+  Claim read_terms(Reader& in, Ipv4 address, Last& last) const;
+  void write_lone_record(Writer& out, Lane lane, const Run::Record& record) const;
+  Run::Record read_lone_record(Reader& in, Lane lane, Mark seq) const;
+  Mark write_records(Writer& out, const Run& run, size_t limit, const Claims* shared) const;
+  bool read_records(Reader& in, Run& run, const Claims* shared) const;
 
   const Pool& pool_;
   Time now_;

@@ -38,6 +38,7 @@ bool Flood::joining() const {
 }
 
 void Flood::on_next_hop_changed(Anchor anchor) {
+  table_.absences().on_route(anchor, mesh_.next_hop(anchor).has_value());
   const LogId log{anchor, kLocations};
   if (std::ranges::any_of(open_, [&](NeighbourId n) { return offers(n, log); })) on_behind_(log, false);
 }
@@ -74,6 +75,7 @@ void Flood::write_row(Anchor anchor, Writer& out) const {
 void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
   const Marks marks{in.varint(), in.varint(), in.varint()};
   if (!in.ok()) return;
+  table_.absences().on_heard_of(anchor);
   for (const Lane lane : kLanes) {
     note(neighbour, {anchor, lane}, marks[lane]);
     if (offers(neighbour, {anchor, lane})) on_behind_({anchor, lane}, false);

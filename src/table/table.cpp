@@ -21,6 +21,7 @@ Table::Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& 
       id_of_(std::move(id_of)),
       observer_(observer),
       clock_(context),
+      absences_(clock_),
       claims_(id_of_),
       locations_(context.settings.pool),
       logs_(1),
@@ -132,9 +133,10 @@ void Table::append(Anchor origin, const Run& run) {
 }
 
 void Table::publish(const Claim& record) {
-  // After a split, the other side may never have heard of a young claim, so its renewals cannot wait.
-  const bool routine =
-      !record.ended() && !record.recalled && clock_.since(record.granted) > context_.settings.lease * 2 / 5;
+  // A renewal takes the place of its grant, so it can wait only if everyone has the claim. Some router
+  // is nearly always dead, and that looks like a split, so old claims are taken to be known.
+  const Stamp known = std::max(absences_.horizon(), clock_.ago(context_.settings.lease * 2 / 5));
+  const bool routine = !record.ended() && !record.recalled && record.granted < known;
   const LogId log{kSelf, routine ? kRenewals : kGrants};
   add(log, {.seq = mark(log) + 1, .address = record.address, .claim = record});
   observer_.on_published(log.lane);
@@ -173,6 +175,11 @@ ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration 
 bool Table::has_records(Anchor origin) const {
   return origin < logs_.size() &&
          std::ranges::any_of(logs_[origin], [](const Log& log) { return !log.entries.empty(); });
+}
+
+void Table::forget(Anchor origin) {
+  grown(logs_, origin) = {};
+  absences_.forget(origin);
 }
 
 void Table::free_unleased_locations(Anchor origin) {

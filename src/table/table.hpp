@@ -1,6 +1,6 @@
 #pragma once
 
-#include "table/claims.hpp"
+#include "table/absences.hpp"
 #include "table/codec.hpp"
 
 namespace tidemesh::table {
@@ -24,6 +24,7 @@ class Table {
 
   Clock& clock() { return clock_; }
   const Clock& clock() const { return clock_; }
+  Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
   Location location(Ipv4 address) const { return locations_.get(context_.settings.pool.index(address)); }
@@ -56,7 +57,7 @@ class Table {
   Codec start_reading(Reader& in);
 
   bool has_records(Anchor origin) const;
-  void forget(Anchor origin) { grown(logs_, origin) = {}; }
+  void forget(Anchor origin);
 
   // Frees spent records, a little at a time.
   Time poll();
@@ -85,6 +86,7 @@ class Table {
   std::function<RouterId(Anchor)> id_of_;
   Observer& observer_;
   Clock clock_;
+  Absences absences_;
   Claims claims_;
   Locations locations_;
   std::vector<std::array<Log, kLanes.size()>> logs_;  // by anchor
