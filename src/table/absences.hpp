@@ -12,11 +12,11 @@ class Absences {
   explicit Absences(const Clock& clock) : clock_(clock) {}
 
   void on_heard_of(Anchor anchor) {
-    Absence& absence = grown(by_anchor_, anchor);
+    Absence& absence = grown_to(by_anchor_, anchor);
     if (absence.over == kUnheardOf) absence.over = kOpen;
   }
   void on_route(Anchor anchor, bool reached) {
-    Absence& absence = grown(by_anchor_, anchor);
+    Absence& absence = grown_to(by_anchor_, anchor);
     if (!reached) {
       absence = {since(anchor).value_or(clock_.ago(kSpread)), kOpen};
     } else if (absence.over == kOpen || absence.over == kUnheardOf) {
@@ -24,7 +24,7 @@ class Absences {
       absence.over = clock_.now() + mending / Ticks(1);
     }
   }
-  void forget(Anchor anchor) { grown(by_anchor_, anchor) = {}; }
+  void forget(Anchor anchor) { grown_to(by_anchor_, anchor) = {}; }
 
   // 0 for a router that has never been within reach.
   std::optional<Stamp> since(Anchor anchor) const {

@@ -32,7 +32,7 @@ CatchUp::CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh)
 
 void CatchUp::on_behind(LogId log, bool small) {
   worth_asking_ = true;
-  if (std::exchange(grown(is_behind_, log.origin)[log.lane], true)) return;
+  if (std::exchange(grown_to(is_behind_, log.origin)[log.lane], true)) return;
   ++behind_;
   if (small) {
     wanted_.front().push_front(log);

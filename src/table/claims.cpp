@@ -1,8 +1,7 @@
 #include "table/claims.hpp"
 
-#include <utility>
-
 #include <tuple>
+#include <utility>
 
 namespace tidemesh::table {
 
@@ -16,8 +15,8 @@ uint64_t Claims::key_of(Index index, const Claim& claim) {
 
 ClaimList Claims::collect(Index index, uint64_t key) const {
   ClaimList found;
-  for (uint32_t i = first(index, key); i != kEnd; i = entries_[i].next[index]) {
-    if (key_of(index, entries_[i].claim) == key) found.push_back(entries_[i].claim);
+  for (Position i = first(index, key); i != kEnd; i = entry(i).next[index]) {
+    if (key_of(index, entry(i).claim) == key) found.push_back(entry(i).claim);
   }
   return found;
 }
@@ -26,17 +25,10 @@ ClaimList Claims::at(Ipv4 address) const { return collect(kByAddress, address.va
 
 ClaimList Claims::of(Mac phone) const { return collect(kByPhone, phone.number()); }
 
-const Claim* Claims::find(Ipv4 address, LogId log, Mark seq) const {
-  for (uint32_t i = first(kByAddress, address.value); i != kEnd; i = entries_[i].next[kByAddress]) {
-    if (entries_[i].seq == seq && entries_[i].log == log) return &entries_[i].claim;
-  }
-  return nullptr;
-}
-
 const Claim* Claims::youngest(Ipv4 address) const {
   const Claim* found = nullptr;
-  for (uint32_t i = first(kByAddress, address.value); i != kEnd; i = entries_[i].next[kByAddress]) {
-    const Claim& claim = entries_[i].claim;
+  for (Position i = first(kByAddress, address.value); i != kEnd; i = entry(i).next[kByAddress]) {
+    const Claim& claim = entry(i).claim;
     if (claim.address == address && (found == nullptr || claim.granted > found->granted)) found = &claim;
   }
   return found;
@@ -46,8 +38,8 @@ std::vector<Claim> Claims::slice(uint32_t number, uint32_t count) const {
   std::vector<Claim> found;
   const auto& heads = heads_[kByAddress];
   for (size_t head = number % heads.size(); head < heads.size(); head += count) {
-    for (uint32_t i = heads[head]; i != kEnd; i = entries_[i].next[kByAddress]) {
-      if (mix(entries_[i].claim.address.value) % count == number) found.push_back(entries_[i].claim);
+    for (Position i = heads[head]; i != kEnd; i = entry(i).next[kByAddress]) {
+      if (mix(entry(i).claim.address.value) % count == number) found.push_back(entry(i).claim);
     }
   }
   return found;
@@ -72,61 +64,80 @@ bool Claims::supersedes(const Entry& a, const Entry& b) const {
   return order >= 0 && may_replace(a.claim, b.claim);
 }
 
-bool Claims::merge(const Claim& record, LogId log, Mark seq) {
+std::optional<Claims::Position> Claims::merge(const Claim& record, LogId log, Mark seq) {
   const Entry fresh{.claim = record, .log = log, .seq = seq};
   bool superseded = false;
-  for (uint32_t i = first(kByAddress, record.address.value); i != kEnd;) {
-    const uint32_t next = entries_[i].next[kByAddress];
-    if (supersedes(entries_[i], fresh)) {
+  for (Position i = first(kByAddress, record.address.value); i != kEnd;) {
+    const Position next = entry(i).next[kByAddress];
+    if (supersedes(entry(i), fresh)) {
       superseded = true;
-    } else if (supersedes(fresh, entries_[i])) {
+    } else if (supersedes(fresh, entry(i))) {
       erase(i);
     }
     i = next;
   }
-  if (!superseded) insert(fresh);
-  return !superseded;
+  return superseded ? std::nullopt : std::optional(insert(fresh));
 }
 
-void Claims::insert(const Entry& entry) {
-  if (!free_.empty()) {
-    entries_[free_.back()] = entry;
-    link(free_.back());
-    free_.pop_back();
-    return;
+// Adds one free entry, when there is none.
+void Claims::grow() {
+  if (end_ == heads_[0].size()) {
+    for (auto& heads : heads_) {
+      heads = std::vector<Position>();  // so that the old and the new are never held together
+      heads.assign(size_t{2} * end_, kEnd);
+    }
+    for (Position i = 0; i < end_; ++i) link(i);
   }
-  entries_.push_back(entry);
-  if (entries_.size() <= heads_[0].size()) return link(entries_.size() - 1);
-  for (auto& heads : heads_) heads.assign(heads.size() * 2, kEnd);
-  for (uint32_t i = 0; i < entries_.size(); ++i) link(i);
+  if (end_ % kPageSize == 0) pages_.push_back({std::make_unique<std::array<Entry, kPageSize>>()});
+  entry(end_).next[0] = std::exchange(free_, end_);
+  ++end_;
 }
 
-void Claims::link(uint32_t position) {
-  Entry& entry = entries_[position];
+Claims::Position Claims::insert(const Entry& fresh) {
+  if (free_ == kEnd) grow();
+  const Position position = std::exchange(free_, entry(free_).next[0]);
+  entry(position) = fresh;
+  link(position);
+  ++size_;
+  Time& first_spent = pages_[position / kPageSize].first_spent;
+  first_spent = std::min(first_spent, fresh.claim.until);
+  return position;
+}
+
+void Claims::link(Position position) {
+  Entry& linked = entry(position);
   for (const Index index : {kByAddress, kByPhone}) {
-    entry.next[index] = std::exchange(heads_[index][bucket(key_of(index, entry.claim))], position);
+    linked.next[index] = std::exchange(heads_[index][bucket(key_of(index, linked.claim))], position);
   }
 }
 
-void Claims::erase(uint32_t position) {
-  Entry& entry = entries_[position];
+void Claims::erase(Position position) {
+  Entry& erased = entry(position);
   for (const Index index : {kByAddress, kByPhone}) {
-    uint32_t* link = &heads_[index][bucket(key_of(index, entry.claim))];
-    while (*link != position) link = &entries_[*link].next[index];
-    *link = entry.next[index];
+    Position* link = &heads_[index][bucket(key_of(index, erased.claim))];
+    while (*link != position) link = &entry(*link).next[index];
+    *link = erased.next[index];
   }
-  entry.seq = 0;
-  free_.push_back(position);
+  erased.seq = 0;
+  erased.next[0] = std::exchange(free_, position);
+  --size_;
 }
 
 std::vector<Claim> Claims::sweep(Time now, size_t parts) {
   std::vector<Claim> freed;
-  for (size_t left = (entries_.size() + parts - 1) / parts; left > 0; --left) {
-    if (++swept_ >= entries_.size()) swept_ = 0;
-    const Entry& entry = entries_[swept_];
-    if (entry.seq == 0 || entry.claim.until > now) continue;
-    freed.push_back(entry.claim);
-    erase(swept_);
+  for (size_t number = sweeps_++ % parts; number < pages_.size(); number += parts) {
+    Page& page = pages_[number];
+    if (page.first_spent > now) continue;
+    page.first_spent = kNever;
+    for (Position i = number * kPageSize; i < (number + 1) * kPageSize; ++i) {
+      if (entry(i).seq == 0) continue;
+      if (entry(i).claim.until > now) {
+        page.first_spent = std::min(page.first_spent, entry(i).claim.until);
+      } else {
+        freed.push_back(entry(i).claim);
+        erase(i);
+      }
+    }
   }
   return freed;
 }

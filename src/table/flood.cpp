@@ -1,5 +1,6 @@
 #include "table/flood.hpp"
 
+#include <boost/range/iterator_range_core.hpp>
 #include <utility>
 
 namespace tidemesh::table {
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t kMaxPulledToMulticast = 4;
 
 constexpr size_t kMaxRunRecords = 64;
+// About as many logs as fit one batch.
+constexpr size_t kMaxPrefetched = 100;
 
 // A session that takes longer is being fetched slowly, because it leads nowhere new.
 constexpr Duration kMaxJoin = 2s;
@@ -44,9 +47,9 @@ void Flood::on_next_hop_changed(Anchor anchor) {
 }
 
 void Flood::forget(Anchor anchor) {
-  grown(progress_, anchor) = {};
+  grown_to(progress_, anchor) = {};
   for (auto& queue : queues_) std::erase(queue, anchor);
-  for (const NeighbourId neighbour : open_) grown(heard_[neighbour], anchor) = {};
+  for (const NeighbourId neighbour : open_) grown_to(heard_[neighbour], anchor) = {};
 }
 
 Mark Flood::heard(NeighbourId neighbour, LogId log) const {
@@ -60,11 +63,11 @@ bool Flood::usable(NeighbourId neighbour, LogId log) const {
 }
 
 bool Flood::offers(NeighbourId neighbour, LogId log) const {
-  return usable(neighbour, log) && heard(neighbour, log) > table_.mark(log);
+  return heard(neighbour, log) > table_.mark(log) && usable(neighbour, log);
 }
 
 void Flood::note(NeighbourId neighbour, LogId log, Mark mark) {
-  Mark& known = grown(heard_[neighbour], log.origin)[log.lane];
+  Mark& known = grown_to(heard_[neighbour], log.origin)[log.lane];
   known = std::max(known, mark);
 }
 
@@ -83,7 +86,7 @@ void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
 }
 
 void Flood::queue(LogId log) {
-  if (!std::exchange(grown(progress_, log.origin).queued[log.lane], true)) {
+  if (!std::exchange(grown_to(progress_, log.origin).queued[log.lane], true)) {
     queues_[log.lane].push_back(log.origin);
   }
 }
@@ -106,6 +109,17 @@ bool Flood::write_log(const Codec& codec, Writer& out, LogId log, size_t limit) 
   return progress.sent[log.lane] == mark;
 }
 
+void Flood::prefetch_queued(Lane lane) const {
+  const auto& queue = queues_[lane];
+  const auto soon = boost::make_iterator_range_n(queue.begin(), std::min(queue.size(), kMaxPrefetched));
+  for (const Anchor origin : soon) {
+    table_.prefetch_log({origin, lane});
+    __builtin_prefetch(&progress_[origin]);
+  }
+  for (const Anchor origin : soon) table_.prefetch_tail({origin, lane});
+  for (const Anchor origin : soon) table_.prefetch_last_record({origin, lane});
+}
+
 void Flood::write_batch(Writer& out, size_t room) {
   const size_t limit = out.size() + room;
   const auto fits = [&] { return out.size() + Codec::kMaxRunOverhead + Codec::kMaxRecordSize <= limit; };
@@ -113,6 +127,7 @@ void Flood::write_batch(Writer& out, size_t room) {
   const Codec codec = table_.start_writing(out);
   for (const Lane lane : {kGrants, kRenewals, kLocations}) {
     auto& queue = queues_[lane];
+    if (fits()) prefetch_queued(lane);
     while (!queue.empty() && fits()) {
       const Anchor origin = queue.front();
       queue.pop_front();
@@ -139,13 +154,38 @@ bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
   return true;
 }
 
+// Most runs are old news that another neighbour brought first, so the batch is skimmed for the rest.
 void Flood::read_batch(NeighbourId neighbour, Reader& in) {
   if (in.empty()) return;
   const Codec codec = table_.start_reading(in);
+  struct Skimmed {
+    LogId log;
+    Mark to;
+    Ipv4 address;
+    Reader in;
+  };
+  boost::container::small_vector<Skimmed, 128> runs;
   while (!in.empty()) {
     const auto origin = mesh_.read_anchor(neighbour, in);
+    const Reader start = in;
     codec.read_run(in, run_);
-    if (in.ok() && origin) take(neighbour, *origin, run_);
+    if (!in.ok() || !origin) continue;
+    const Ipv4 address = run_.records.empty() ? context_.settings.pool.at(0) : run_.records[0].address;
+    runs.push_back({{*origin, run_.lane}, run_.to, address, start});
+    __builtin_prefetch(&grown_to(heard_[neighbour], *origin));
+    table_.prefetch_log(runs.back().log);
+  }
+  for (const Skimmed& run : runs) {
+    note(neighbour, run.log, run.to);
+    if (run.to <= table_.mark(run.log)) continue;
+    __builtin_prefetch(&grown_to(progress_, run.log.origin));
+    table_.prefetch_tail(run.log);
+    table_.prefetch_address(run.log.lane, run.address);
+  }
+  for (Skimmed& run : runs) {
+    if (run.to <= table_.mark(run.log) || !usable(neighbour, run.log)) continue;
+    codec.read_run(run.in, run_);
+    take(neighbour, run.log.origin, run_);
   }
 }
 

@@ -57,6 +57,7 @@ class Flood {
   bool usable(NeighbourId neighbour, LogId log) const;
   void note(NeighbourId neighbour, LogId log, Mark mark);
   void queue(LogId log);
+  void prefetch_queued(Lane lane) const;
   bool write_log(const Codec& codec, Writer& out, LogId log, size_t limit);
 
   const Context& context_;

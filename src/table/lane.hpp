@@ -2,9 +2,11 @@
 
 #include <array>
 
-#include "core/host.hpp"
+#include "mesh/anchors.hpp"
 
 namespace tidemesh::table {
+
+using mesh::grown_to;
 
 // Each router appends to three logs of its own. Catch-up takes them in this order.
 enum Lane : uint8_t { kGrants, kLocations, kRenewals };
@@ -19,12 +21,5 @@ struct LogId {
   Lane lane = kGrants;
   bool operator==(const LogId&) const = default;
 };
-
-// The element for an anchor, in a vector that grows as anchors become known.
-template <typename Vector>
-auto& grown(Vector& by_anchor, Anchor anchor) {
-  if (anchor >= by_anchor.size()) by_anchor.resize(anchor + 1);
-  return by_anchor[anchor];
-}
 
 }  // namespace tidemesh::table

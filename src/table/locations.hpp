@@ -37,6 +37,9 @@ class Locations {
     const auto& page = pages_[index / kPageSize];
     return page ? (*page)[index % kPageSize] : Location{};
   }
+  void prefetch(uint32_t index) const {
+    if (const auto& page = pages_[index / kPageSize]) __builtin_prefetch(&(*page)[index % kPageSize]);
+  }
   void set(uint32_t index, Location location) {
     auto& page = pages_[index / kPageSize];
     if (!page) page = std::make_unique<Page>();

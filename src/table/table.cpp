@@ -44,32 +44,23 @@ Codec Table::start_reading(Reader& in) {
   return codec;
 }
 
-std::span<const Table::Entry> Table::entries_after(LogId log, Mark mark) const {
-  if (log.origin >= logs_.size()) return {};
-  const auto& entries = logs_[log.origin][log.lane].entries;
-  // The tail is what is nearly always wanted, and it is the part that is in the cache.
-  const size_t most = std::min<size_t>(entries.size(), std::max(this->mark(log), mark) - mark);
-  const auto tail = std::span(entries).last(most);
-  return {std::ranges::upper_bound(tail, mark, {}, &Entry::seq), tail.end()};
-}
-
 std::vector<Move> Table::moves_after(Anchor anchor, Mark mark) const {
   std::vector<Move> moves;
-  for (const Entry& entry : entries_after({anchor, kLocations}, mark)) {
+  if (mark >= this->mark({anchor, kLocations})) return moves;
+  for (const MoveEntry& entry : logs_[anchor].moves.after(mark)) {
     const Move move{entry.address, entry.version, anchor, entry.seq};
     if (move.is(location(move.address))) moves.push_back(move);
   }
   return moves;
 }
 
-bool Table::needed(LogId log, const Entry& entry) const {
-  if (log.lane != kLocations) return claims_.find(entry.address, log, entry.seq) != nullptr;
+bool Table::needed(Anchor origin, const MoveEntry& entry) const {
   const Location current = location(entry.address);
-  if (current.version == entry.version && current.anchor == log.origin) return true;
+  if (current.version == entry.version && current.anchor == origin) return true;
   // The second test stops a phone that never stands still from keeping its whole trail alive.
   return current.known() && age(current) < kSupersededLocationLife &&
          (clock_.since(entry.version) < 2 * kSupersededLocationLife ||
-          entries_after(log, entry.seq).size() < 16);
+          mark({origin, kLocations}) - entry.seq < 16);
 }
 
 void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
@@ -77,41 +68,81 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
   run.from = from;
   run.to = std::max(from, mark(log));
   run.records.clear();
-  for (const Entry& entry : entries_after(log, from)) {
-    if (run.records.size() == limit) {
-      run.to = entry.seq - 1;
-      break;
+  if (run.to == from) return;
+  const auto has_room = [&](Mark seq) {
+    if (run.records.size() == limit) run.to = seq - 1;
+    return run.records.size() < limit;
+  };
+  if (log.lane == kLocations) {
+    for (const MoveEntry& entry : logs_[log.origin].moves.after(from)) {
+      if (!has_room(entry.seq)) return;
+      if (needed(log.origin, entry)) run.records.push_back({entry.seq, entry.address, entry.version});
     }
-    if (log.lane == kLocations) {
-      if (needed(log, entry)) run.records.push_back({entry.seq, entry.address, entry.version});
-    } else if (const Claim* claim = claims_.find(entry.address, log, entry.seq)) {
-      run.records.push_back({.seq = entry.seq, .address = entry.address, .claim = *claim});
+    return;
+  }
+  for (const ClaimEntry& entry : claim_log(log).after(from)) {
+    if (!has_room(entry.seq)) return;
+    if (const Claim* claim = claims_.find(entry.position, log, entry.seq)) {
+      run.records.push_back({.seq = entry.seq, .address = claim->address, .claim = *claim});
     }
   }
+}
+
+void Table::prefetch_log(LogId log) const {
+  if (log.origin >= logs_.size()) return;
+  __builtin_prefetch(&logs_[log.origin].marks);
+  if (log.lane != kLocations) __builtin_prefetch(&claim_log(log));
+}
+
+void Table::prefetch_tail(LogId log) const {
+  if (log.origin >= logs_.size()) return;
+  if (log.lane == kLocations) return __builtin_prefetch(logs_[log.origin].moves.last());
+  __builtin_prefetch(claim_log(log).last());
+}
+
+void Table::prefetch_last_record(LogId log) const {
+  if (log.lane == kLocations) {
+    if (const MoveEntry* last = logs_[log.origin].moves.last()) prefetch_address(log.lane, last->address);
+  } else if (const ClaimEntry* last = claim_log(log).last()) {
+    claims_.prefetch(last->position);
+  }
+}
+
+void Table::prefetch_address(Lane lane, Ipv4 address) const {
+  if (lane == kLocations) return locations_.prefetch(context_.settings.pool.index(address));
+  claims_.prefetch(address);
 }
 
 void Table::compact(LogId log) {
-  auto& entries = logs_[log.origin][log.lane].entries;
-  std::vector<Entry> kept;
-  std::ranges::copy_if(entries, std::back_inserter(kept), [&](const Entry& e) { return needed(log, e); });
-  entries = std::vector<Entry>();
-  if (kept.empty()) return;
-  entries.reserve(kept.size() + kept.size() / 2 + 4);
-  entries.assign(kept.begin(), kept.end());
+  if (log.lane == kLocations) {
+    auto& moves = logs_[log.origin].moves;
+    for (const MoveEntry& entry : moves.after(0)) prefetch_address(kLocations, entry.address);
+    return moves.compact([&](const MoveEntry& entry) { return needed(log.origin, entry); });
+  }
+  for (const ClaimEntry& entry : claim_log(log).after(0)) claims_.prefetch(entry.position);
+  claim_log(log).compact(
+      [&](const ClaimEntry& entry) { return claims_.find(entry.position, log, entry.seq); });
 }
 
-void Table::add(LogId log, const Run::Record& record) {
-  if (log.lane != kLocations && claims_.size() >= Claims::kMaxRecords) {
+void Table::add(const Move& move) {
+  Logs& logs = logs_[move.anchor];
+  if (logs.moves.full()) compact({move.anchor, kLocations});
+  logs.moves.add({move.seq, move.address, move.version});
+  logs.marks[kLocations] = move.seq;
+  merge(move);
+}
+
+void Table::add(LogId log, Mark seq, const Claim& record) {
+  if (claims_.size() >= Claims::kMaxRecords) {
     return context_.problem("table_full", "the lease table is full, and a record was dropped");
   }
-  Log& own = logs_[log.origin][log.lane];
-  if (own.entries.size() == own.entries.capacity()) compact(log);
-  own.entries.push_back({record.seq, record.address, record.version});
-  own.mark = record.seq;
-  if (log.lane == kLocations) return merge({record.address, record.version, log.origin, record.seq});
-  if (record.claim.until > context_.now && claims_.merge(record.claim, log, record.seq)) {
-    observer_.on_claim_merged(record.claim);
-  }
+  logs_[log.origin].marks[log.lane] = seq;
+  if (record.until <= context_.now) return;
+  const auto position = claims_.merge(record, log, seq);
+  if (!position) return;
+  if (claim_log(log).full()) compact(log);
+  claim_log(log).add({seq, *position});
+  observer_.on_claim_merged(record);
 }
 
 void Table::merge(const Move& move) {
@@ -125,11 +156,17 @@ void Table::merge(const Move& move) {
 
 void Table::append(Anchor origin, const Run& run) {
   const LogId log{origin, run.lane};
-  grown(logs_, origin);
+  grown_to(logs_, origin);
+  for (const Run::Record& record : run.records) prefetch_address(run.lane, record.address);
   for (const Run::Record& record : run.records) {
-    if (record.seq > mark(log)) add(log, record);
+    if (record.seq <= mark(log)) continue;
+    if (run.lane == kLocations) {
+      add({record.address, record.version, origin, record.seq});
+    } else {
+      add(log, record.seq, record.claim);
+    }
   }
-  logs_[origin][run.lane].mark = std::max(mark(log), run.to);
+  logs_[origin].marks[run.lane] = std::max(mark(log), run.to);
 }
 
 void Table::publish(const Claim& record) {
@@ -138,7 +175,7 @@ void Table::publish(const Claim& record) {
   const Stamp known = std::max(absences_.horizon(), clock_.ago(context_.settings.lease * 2 / 5));
   const bool routine = !record.ended() && !record.recalled && record.granted < known;
   const LogId log{kSelf, routine ? kRenewals : kGrants};
-  add(log, {.seq = mark(log) + 1, .address = record.address, .claim = record});
+  add(log, mark(log) + 1, record);
   observer_.on_published(log.lane);
 }
 
@@ -153,7 +190,7 @@ Move Table::publish_location(Ipv4 address, Stamp above, Duration age) {
   const LogId log{kSelf, kLocations};
   const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
   const Move move{address, version, kSelf, mark(log) + 1};
-  add(log, {move.seq, address, move.version});
+  add(move);
   observer_.on_published(log.lane);
   return move;
 }
@@ -173,17 +210,19 @@ ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration 
 }
 
 bool Table::has_records(Anchor origin) const {
-  return origin < logs_.size() &&
-         std::ranges::any_of(logs_[origin], [](const Log& log) { return !log.entries.empty(); });
+  if (origin >= logs_.size()) return false;
+  return !logs_[origin].moves.empty() || !std::ranges::all_of(logs_[origin].claims, &Log<ClaimEntry>::empty);
 }
 
 void Table::forget(Anchor origin) {
-  grown(logs_, origin) = {};
+  grown_to(logs_, origin) = {};
   absences_.forget(origin);
 }
 
 void Table::free_unleased_locations(Anchor origin) {
-  for (const Move& move : moves_after(origin, 0)) {
+  const std::vector<Move> moves = moves_after(origin, 0);
+  for (const Move& move : moves) claims_.prefetch(move.address);
+  for (const Move& move : moves) {
     const Location before = location(move.address);
     if (age(before) < kUnleasedLocationLife || !claims_.at(move.address).empty()) continue;
     locations_.set(context_.settings.pool.index(move.address), {});
@@ -199,8 +238,8 @@ Time Table::poll() {
     swept_origin_ = (swept_origin_ + 1) % std::max<size_t>(logs_.size(), 256);
     if (swept_origin_ >= logs_.size()) continue;
     const auto origin = static_cast<Anchor>(swept_origin_);
-    free_unleased_locations(origin);
     for (const Lane lane : kLanes) compact({origin, lane});
+    free_unleased_locations(origin);
   }
   return next_sweep_ = context_.now + kSweepInterval;
 }

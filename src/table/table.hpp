@@ -2,6 +2,7 @@
 
 #include "table/absences.hpp"
 #include "table/codec.hpp"
+#include "table/log.hpp"
 
 namespace tidemesh::table {
 
@@ -30,7 +31,7 @@ class Table {
   Location location(Ipv4 address) const { return locations_.get(context_.settings.pool.index(address)); }
   Seconds age(Location location) const;
 
-  Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark : 0; }
+  Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin].marks[log.lane] : 0; }
   // The locations at that anchor that are in force and come after `mark` in its log.
   std::vector<Move> moves_after(Anchor anchor, Mark mark) const;
 
@@ -53,6 +54,13 @@ class Table {
   // Fills `run` with at most `limit` of the records after `from`.
   void read(LogId log, Mark from, size_t limit, Run& run) const;
 
+  // The table is far larger than a cache, and waiting for memory is most of what flooding costs. So a
+  // batch first asks for all that it will touch. Each step needs what the one before it fetched.
+  void prefetch_log(LogId log) const;
+  void prefetch_tail(LogId log) const;
+  void prefetch_last_record(LogId log) const;
+  void prefetch_address(Lane lane, Ipv4 address) const;
+
   Codec start_writing(Writer& out) const { return Codec::start_writing(context_, clock_, out); }
   Codec start_reading(Reader& in);
 
@@ -63,23 +71,30 @@ class Table {
   Time poll();
 
  private:
-  struct Entry {
+  struct MoveEntry {
     Mark seq;
     Ipv4 address;
     Stamp version;
   };
-  struct Log {
-    std::vector<Entry> entries;  // in order; at most half as many again as are still needed
-    Mark mark = 0;
+  struct ClaimEntry {
+    Mark seq;
+    Claims::Position position;
+  };
+  struct Logs {
+    Marks marks{};
+    Log<MoveEntry> moves;
+    std::array<Log<ClaimEntry>, 2> claims;  // grants and renewals
   };
 
   uint16_t uptime() const;
-  std::span<const Entry> entries_after(LogId log, Mark mark) const;
-  bool needed(LogId log, const Entry& entry) const;
+  auto& claim_log(LogId log) { return logs_[log.origin].claims[log.lane == kRenewals]; }
+  const auto& claim_log(LogId log) const { return logs_[log.origin].claims[log.lane == kRenewals]; }
+  bool needed(Anchor origin, const MoveEntry& entry) const;
   bool beats(const Move& move, Location location) const;
   void merge(const Move& move);
   void compact(LogId log);
-  void add(LogId log, const Run::Record& record);
+  void add(const Move& move);
+  void add(LogId log, Mark seq, const Claim& record);
   void free_unleased_locations(Anchor origin);
 
   Context& context_;
@@ -89,7 +104,7 @@ class Table {
   Absences absences_;
   Claims claims_;
   Locations locations_;
-  std::vector<std::array<Log, kLanes.size()>> logs_;  // by anchor
+  std::vector<Logs> logs_;  // by anchor
   Time next_sweep_;
   size_t swept_origin_ = 0;
 };

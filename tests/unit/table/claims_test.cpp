@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include <set>
+#include <map>
 
 namespace tidemesh::table {
 namespace {
@@ -83,10 +83,15 @@ TEST(Merge, SurvivorsOfAnyPartStandForThatPart) {
     for (int round = 0; round < 50; ++round) {
       const std::vector<Sourced> records = any_records();
       const auto middle = records.begin() + records.size() / 2;
-      const Claims part = merged({records.begin(), middle});
+      Claims part = empty_table();
+      std::map<Claims::Position, Sourced> placed;
+      for (const Sourced& each : std::span(records.begin(), middle)) {
+        if (const auto position = part.merge(each.record, each.log, each.seq)) placed[*position] = each;
+      }
       std::vector<Sourced> rest(middle, records.end());
-      std::copy_if(records.begin(), middle, std::back_inserter(rest),
-                   [&](const Sourced& s) { return part.find(s.record.address, s.log, s.seq) != nullptr; });
+      for (const auto& [position, each] : placed) {
+        if (part.find(position, each.log, each.seq) != nullptr) rest.push_back(each);
+      }
       RC_ASSERT(answers(merged(records)) == answers(merged(rest)));
     }
   }));
