@@ -17,6 +17,10 @@ constexpr uint8_t kBrief = 0x20;
 constexpr int kIndexBits = std::bit_width(Pool::kMaxSize - 1);
 constexpr uint32_t kLongStep = (1 << (24 - kIndexBits)) - 1;
 
+// One recent location is nearly all that is ever flooded, so it has a shape of its own: this bit, its
+// age and its address share three bytes.
+constexpr uint32_t kFreshMove = 1 << 23;
+
 uint8_t header(Lane lane, Shape shape) { return lane | shape << 2; }
 
 uint8_t flags_of(const Claim& claim, const Claims* shared) {
@@ -60,7 +64,7 @@ Codec::Codec(const Context& context, Stamp reading)
     : pool_(context.settings.pool),
       now_(context.now),
       reading_(reading),
-      address_size_((std::bit_width(pool_.size() - 1) + 7) / 8) {}
+      address_bits_(std::bit_width(pool_.size() - 1)) {}
 
 Codec Codec::start_writing(const Context& context, const Clock& clock, Writer& out) {
   out.varint(clock.now());
@@ -74,11 +78,11 @@ Codec Codec::start_reading(const Context& context, Reader& in) {
 }
 
 void Codec::write_address(Writer& out, Ipv4 address) const {
-  out.number(pool_.index(address), address_size_);
+  out.number(pool_.index(address), (address_bits_ + 7) / 8);
 }
 
 Ipv4 Codec::read_address(Reader& in) const {
-  const Ipv4 address = pool_.at(in.number(address_size_));
+  const Ipv4 address = pool_.at(in.number((address_bits_ + 7) / 8));
   if (!pool_.leasable(address)) in.fail();
   return address;
 }
@@ -135,6 +139,25 @@ Run::Record Codec::read_lone_record(Reader& in, Lane lane, Mark seq) const {
   if (lane == kLocations) return {.seq = seq, .address = read_address(in), .version = read_stamp(in)};
   const Claim claim = read_claim(in);
   return {.seq = seq, .address = claim.address, .claim = claim};
+}
+
+bool Codec::write_fresh_move(Writer& out, const Run& run) const {
+  const uint32_t age = reading_ - run.records.front().version;
+  if (run.lane != kLocations || age >= kFreshMove >> address_bits_) return false;
+  out.number(kFreshMove | age << address_bits_ | pool_.index(run.records.front().address), 3).varint(run.to);
+  return true;
+}
+
+void Codec::read_fresh_move(Reader& in, uint8_t first, Run& run) const {
+  const uint32_t fields = (first << 16 | in.u16()) % kFreshMove;
+  const Run::Record move{.seq = in.varint(),
+                         .address = pool_.at(fields & ((1U << address_bits_) - 1)),
+                         .version = reading_ - (fields >> address_bits_)};
+  if (move.seq == 0 || !pool_.leasable(move.address) || !plausible(move.version)) return in.fail();
+  run.lane = kLocations;
+  run.from = move.seq - 1;
+  run.to = move.seq;
+  run.records.push_back(move);
 }
 
 Mark Codec::write_records(Writer& out, const Run& run, size_t limit, const Claims* shared) const {
@@ -201,6 +224,7 @@ Mark Codec::write_run(Writer& out, const Run& run, size_t room, const Claims* sh
     return run.to;
   }
   if (run.to - run.from == 1 && run.records.size() == 1) {
+    if (write_fresh_move(out, run)) return run.to;
     out.u8(header(run.lane, kOneRecord)).varint(run.to);
     write_lone_record(out, run.lane, run.records.front());
     return run.to;
@@ -211,8 +235,12 @@ Mark Codec::write_run(Writer& out, const Run& run, size_t room, const Claims* sh
 
 bool Codec::read_run(Reader& in, Run& run, const Claims* shared) const {
   const uint8_t first = in.u8();
-  const uint8_t shape = first >> 2;
   run.records.clear();
+  if (first >= kFreshMove >> 16) {
+    read_fresh_move(in, first, run);
+    return true;
+  }
+  const uint8_t shape = first >> 2;
   run.from = run.to = in.varint();
   if ((first & 3) >= kLanes.size() || shape > kRecords || (shape == kOneRecord && run.to == 0)) {
     in.fail();

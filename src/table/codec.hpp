@@ -58,13 +58,15 @@ class Codec {
   Claim read_terms(Reader& in, Ipv4 address, Last& last) const;
   void write_lone_record(Writer& out, Lane lane, const Run::Record& record) const;
   Run::Record read_lone_record(Reader& in, Lane lane, Mark seq) const;
+  bool write_fresh_move(Writer& out, const Run& run) const;
+  void read_fresh_move(Reader& in, uint8_t first, Run& run) const;
   Mark write_records(Writer& out, const Run& run, size_t limit, const Claims* shared) const;
   bool read_records(Reader& in, Run& run, const Claims* shared) const;
 
   const Pool& pool_;
   Time now_;
   Stamp reading_;
-  size_t address_size_;
+  int address_bits_;
 };
 
 }  // namespace tidemesh::table
