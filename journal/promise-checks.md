@@ -51,7 +51,9 @@ The explorer found these. Each blamed a router for something that no router coul
 | A phone crosses a split asleep, so no frame names its address | Not owed packets |
 | A phone reconnects at a router with a full disk and never gets its ACK | Not owed packets before the ACK |
 | A third clone arrives and the route moves | Any clone's move restarts the 10 s |
-| A router learns of a firm lease between a phone's first REQUEST and its retry | What it knew at the first one counts |
+| A router learns of a firm lease between a phone's first REQUEST and its retry | It must have known at both |
+| A sleeping phone associates at two far routers 43 ms apart. With no common clock and no answer, nobody can order them. | Not owed packets |
+| Two phones each walk into the other's fragment and lose there | Both may be refused, if by fragments that were apart |
 
 One was kept strict: a live lease against one known only from a disk, after a power cut. The router stayed silent by
 design. Two phones did share the address, so the router was changed to report it.

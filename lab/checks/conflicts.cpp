@@ -165,6 +165,21 @@ class Conflict {
     return agree(due, t) && refused(*holds_[0], due, t) && refused(*holds_[1], due, t);
   }
 
+  // Two fragments may each revoke the other's phone, and a revocation is final.
+  bool judged_together() const {
+    std::array<std::pair<Duration, RouterIndex>, 2> judges;
+    std::ranges::transform(holds_, judges.begin(), [this](const Hold* hold) {
+      const TableEvent* first = inquiry_.said.first(address_, [hold](const TableEvent& event) {
+        return event.kind == EventKind::revoked && event.phone == hold->phone && hold->covers(event.t);
+      });
+      return first != nullptr ? std::pair(first->t, first->router)
+                              : std::pair(hold->end, hold->ending->router);
+    });
+    std::ranges::sort(judges);
+    return timeline_.together(judges[0].second, judges[1].second, judges[0].first - kMergeLimit,
+                              judges[1].first);
+  }
+
   // Most conflicts end with a NAK well before anything falls due.
   void check_outcome() {
     const auto was_refused = [](const Hold* hold) {
@@ -181,8 +196,7 @@ class Conflict {
       return;
     }
     const Hold* winner = holds_[loser == holds_[0]];
-    if (was_refused(winner) && !third_party() &&
-        timeline_.together(judge, winner->ending->router, loser->end - kMergeLimit, winner->end)) {
+    if (was_refused(winner) && !third_party() && judged_together()) {
       fail(winner->end, "both were refused");
       return;
     }

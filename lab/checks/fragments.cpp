@@ -77,7 +77,8 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
   if (small) inquiry.saw("small_fragment_acks");
   if (small && firm && firm_before) inquiry.saw("small_firm_renewals");
   if (firm || inquiry.contested(hold, ack.t + kMergeLimit) || ledger.cloned(ack.phone, ack.t)) return;
-  if (firm_before && holds_or_must(inquiry, hold, ack.router, ack.asked, true)) {
+  if (firm_before && holds_or_must(inquiry, hold, ack.router, ack.asked, true) &&
+      holds_or_must(inquiry, hold, ack.router, ack.requested, true)) {
     inquiry.violate(Check::small_fragment, ack.t, "{} renewed the firm lease of {} as tentative",
                     inquiry.router(ack.router), inquiry.lease(hold));
   } else if (!small && settled_and_large(inquiry, ack)) {

@@ -33,13 +33,15 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
 }
 
 // Asleep, it sends nothing. Only its association shows it, if the access point did not still list it, and
-// that names an address only to a router that has its lease.
+// that names an address only to a router that has its lease. Nor can it be asked which of two associations
+// in quick succession came last.
 bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay) {
-  const auto listed = [&](const Stay& earlier) {
-    return earlier.router == stay.router && earlier.begin < stay.begin;
+  const auto misleads = [&](const Stay& earlier) {
+    return earlier.begin < stay.begin &&
+           (earlier.router == stay.router || earlier.begin + kReachLimit > stay.begin);
   };
   return inquiry.ledger.slept(hold.phone, stay.begin, stay.begin) &&
-         (std::ranges::any_of(inquiry.ledger.stays(hold.phone), listed) ||
+         (std::ranges::any_of(inquiry.ledger.stays(hold.phone), misleads) ||
           !holds_or_must(inquiry, hold, stay.router, stay.begin + kReachLimit));
 }
 
