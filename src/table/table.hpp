@@ -13,7 +13,7 @@ class Table {
   class Observer {
    public:
     virtual ~Observer() = default;
-    virtual void on_claim_merged(const Claim& record) = 0;
+    virtual void on_claim_merged(const Claim& record, Anchor origin) = 0;
     virtual void on_claim_freed(const Claim& record) = 0;
     // `after` is unknown when the location was freed.
     virtual void on_moved(Ipv4 address, Location before, Location after) = 0;
