@@ -156,7 +156,7 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
   }
 }
 
-void Router::Parts::on_claim_merged(const Claim& record) {
+void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
   context.host.report({.kind = event_for(record),
                        .address = record.address,
                        .phone = record.phone,
@@ -164,11 +164,13 @@ void Router::Parts::on_claim_merged(const Claim& record) {
                        .firm = record.firm()});
   if (record.recalled) readiness.on_recalled_claim();
   if (record.ended()) store.note(record);
+  routes.on_claim_merged(record, origin);
   conflicts.on_claims_changed(record.address);
   presence.on_claims_changed(record);
 }
 
 void Router::Parts::on_claim_freed(const Claim& record) {
+  routes.drop_presumed(record.address);
   if (record.ended() || table.standing(record.phone, record.address).own) return;
   context.host.report({.kind = EventKind::expired, .address = record.address, .phone = record.phone});
   presence.on_claims_changed(record);

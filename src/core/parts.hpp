@@ -71,7 +71,7 @@ class Router::Parts final : babel::Speaker::Listener,
   bool in_use(Anchor anchor) const override { return table.has_records(anchor); }
   void on_forgotten(Anchor anchor) override;
 
-  void on_claim_merged(const table::Claim& record) override;
+  void on_claim_merged(const table::Claim& record, Anchor origin) override;
   void on_claim_freed(const table::Claim& record) override;
   void on_moved(Ipv4 address, table::Location before, table::Location after) override;
   void on_outdated(const table::Move& move, table::Location winner) override {

@@ -83,7 +83,8 @@ bool Allocator::available(Mac phone, Ipv4 address) const {
 
 // An address that was given up is left for its last holder while there are others.
 bool Allocator::unused(Mac phone, Ipv4 address) const {
-  return table_.claims().at(address).empty() && available(phone, address);
+  return !table_.location(address).known() && table_.claims().at(address).empty() &&
+         available(phone, address);
 }
 
 std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) const {

@@ -2,6 +2,12 @@
 
 namespace tidemesh::roaming {
 
+namespace {
+
+constexpr Duration kJustGranted = 3s;
+
+}  // namespace
+
 HostRoutes::HostRoutes(Context& context, table::Table& table, const table::Flood& flood, mesh::Mesh& mesh,
                        babel::Speaker& speaker)
     : context_(context), table_(table), flood_(flood), mesh_(mesh), speaker_(speaker) {}
@@ -27,6 +33,22 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (!anchored()) return;
   if (!after.known()) return context_.host.forwarding().drop_host(address);
   if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
+}
+
+// Claims outrun locations, since they take any path. A new phone is presumed to be at its granter: no
+// route is older than that one, so it is safe to install before the next hop has it.
+void HostRoutes::on_claim_merged(const table::Claim& record, Anchor origin) {
+  if (!anchored() || table_.location(record.address).known()) return;
+  const bool just_granted =
+      !record.ended() && !record.recalled && table_.clock().since(record.granted) < kJustGranted;
+  if (just_granted && origin != kSelf && table_.claims().at(record.address).size() == 1) {
+    return context_.host.forwarding().anchor_host(record.address, origin);
+  }
+  drop_presumed(record.address);
+}
+
+void HostRoutes::drop_presumed(Ipv4 address) {
+  if (anchored() && !table_.location(address).known()) context_.host.forwarding().drop_host(address);
 }
 
 bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {

@@ -21,6 +21,8 @@ class HostRoutes {
   void deliver(Ipv4 address, Mac phone);
   void stop_delivering(Ipv4 address);
 
+  void on_claim_merged(const table::Claim& record, Anchor origin);
+  void drop_presumed(Ipv4 address);
   void on_moved(Ipv4 address, Location after);
 
   bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;

@@ -142,7 +142,7 @@ void Table::add(LogId log, Mark seq, const Claim& record) {
   if (!position) return;
   if (claim_log(log).full()) compact(log);
   claim_log(log).add({seq, *position});
-  observer_.on_claim_merged(record);
+  observer_.on_claim_merged(record, log.origin);
 }
 
 void Table::merge(const Move& move) {

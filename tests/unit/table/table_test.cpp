@@ -16,7 +16,7 @@ struct Replica : Table::Observer {
         table(
             context, [](Anchor anchor) { return RouterId{anchor}; }, *this) {}
 
-  void on_claim_merged(const Claim&) override {}
+  void on_claim_merged(const Claim&, Anchor) override {}
   void on_claim_freed(const Claim&) override { ++freed; }
   void on_moved(Ipv4, Location, Location) override {}
   void on_outdated(const Move&, Location) override { ++outdated; }
