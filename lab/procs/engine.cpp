@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kRoutersPerShard = 40;
 constexpr size_t kRoutersPerBusyCore = 16;
+constexpr size_t kLeasesPerCoreSecond = 27'000;
 constexpr uint32_t kTickUs = 200;
 constexpr uint32_t kPinnedTickUs = 500;
 
@@ -29,6 +30,15 @@ uint32_t choose_shards(const Scenario& scenario, const RunOptions& options, size
   if (options.threads != 0) return options.threads;
   if (pins != 0) return pins;
   return std::min(1 + scenario.routers.size() / kRoutersPerShard, (allowed_cpus().size() + 1) / 2);
+}
+
+// Every router takes in every lease, so the usual rate of admission would overload a full machine.
+RunOptions pace_warm_up(const Scenario& scenario, RunOptions options) {
+  const size_t bearable = kLeasesPerCoreSecond * allowed_cpus().size() / (scenario.routers.size() + 1);
+  if (options.admit_per_s == RunOptions{}.admit_per_s) {
+    options.admit_per_s = std::clamp<size_t>(bearable, 1, options.admit_per_s);
+  }
+  return options;
 }
 
 // Joins the World to the threads: a Carrier for each shard, and a Caretaker for each router.
@@ -265,11 +275,12 @@ std::string ProcsEngine::logs() const {
 Record run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& chosen) {
   procs::require_capacity(scenario.routers.size(), scenario.links.size());
   procs::find_program(chosen.daemon);
+  const RunOptions paced = procs::pace_warm_up(scenario, options);
   Record record;
   std::string logs;
   // The calling thread keeps the machine's own mounts, where the report goes.
   procs::in_new_thread([&] {
-    procs::ProcsEngine engine(scenario, options, chosen);
+    procs::ProcsEngine engine(scenario, paced, chosen);
     record = engine.run();
     logs = engine.logs();
   });
