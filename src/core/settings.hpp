@@ -39,7 +39,7 @@ using Key = std::array<uint8_t, 32>;
 
 struct Settings {
   Pool pool;
-  RouteMode routes = RouteMode::plain;
+  RouteMode routes = RouteMode::anchored;
   std::vector<Key> keys;  // packets are signed with each and accepted under any; none turns RFC 8967 off
   MacAlgorithm mac_algorithm = MacAlgorithm::blake2s128;
   Seconds lease = 1h;
