@@ -104,7 +104,8 @@ def test_interfaces_may_come_late_go_and_come_again(net: Network) -> None:
 def test_clean_restores_the_kernel_even_after_a_crash(net: Network) -> None:
     router, neighbour = net.line(2, ipv6="2001:db8::/46", routes="anchored", forwarding="netlink")
     router.sysctl("net.ipv4.conf.all.rp_filter", 1)
-    wait_for("the bridge's link-local address", lambda: "fe80" in router.run("ip address show dev br-guest"))
+    wait_for("the kernel to give all three interfaces their link-local addresses",
+             lambda: router.run("ip -6 route show table local").count("local fe80") == 3)
     before = kernel_state(router)
     net.start(router, neighbour)
     net.phone("far", neighbour).lease()
@@ -116,7 +117,7 @@ def test_clean_restores_the_kernel_even_after_a_crash(net: Network) -> None:
     router.stop()
     assert kernel_state(router) != before
     router.run(*clean)
-    assert kernel_state(router) == before
+    assert kernel_state(router).splitlines() == before.splitlines()
 
 
 def test_a_second_daemon_is_refused_and_harms_nothing(net: Network) -> None:
