@@ -1,0 +1,84 @@
+# The simulator: exact at any thread count
+
+## The problem
+
+The same links and phones must serve real processes in real time and the core in virtual time. At 1,200 routers
+one thread is too slow for either, yet a failing seed has to repeat exactly, on any machine.
+
+## The design
+
+The unit is a router's site: its outgoing links, its access point, and the phones that stand there. Sites share
+nothing. They send each other letters, which take effect at least one *lookahead* later: the least link delay,
+and 1 ms at most. Each site has its own random stream and numbers its own letters, and letters are opened in order
+of (time, writer, number). None of that mentions shards, so the record is the same however sites are grouped. A
+unit test compares whole records from one thread and from three.
+
+Three things looked as if they needed shared state, and did not:
+
+- **Probing** needs a phone's address at the far end, and word of each arrival. The prober travels with the phone
+  and posts each frame to where it should enter, so it has both at once.
+- **Fragments and uplinks** follow from the scenario, so each shard keeps its own copy.
+- **The end of the warm-up** is decided at router 0's site, from letters.
+
+Only the search for loops in the tables reads other routers. It runs between windows, at fixed virtual times, and
+follows only routes that have changed. It took 1 to 2% of the time at 1,200 routers.
+
+## Barrier or work stealing
+
+`ferry` with 300 routers, 3,000 phones and 10 s, one run each, on 32 virtual cores (AMD EPYC) that other work kept
+at a load of about 60:
+
+| Scheduling | Wall | CPU |
+|---|---|---|
+| One thread | 31.5 s | 30 s |
+| One thread, heap in huge pages | 27.3 s | 27 s |
+| 8 threads, a shard each, `std::barrier` (commit cad1012) | 41.7 s | 52 s |
+| 8 threads, 32 shards, work stealing (kept) | 23.0 s | 53 s |
+
+A barrier waits for every thread a thousand times a virtual second, so one thread that the system has put aside
+stops all. With stealing a window waits only for shards that have been begun. The two were not compared on an idle
+machine. Huge pages are left to the user, because the setting is read before `main` and daemons would inherit it.
+
+## Where the time goes
+
+`ferry` at full size, commit ac2d38a, with each shard's CPU time taken in each window. "Least wall" adds up, over
+the windows, the larger of the slowest shard's time and a 32nd of the total. It leaves out the cost of keeping
+threads in step, so it is a bound and not a measurement.
+
+| Stage | Virtual | CPU | Least wall on 32 cores |
+|---|---|---|---|
+| Routers start and converge | 15 s | 67 s | 3 s |
+| 60,000 residents get leases | 35 s | 1,047 s | 53 s |
+| The ferry | 50 s | 497 s | 33 s |
+| Tail | 10 s | 57 s | 5 s |
+
+The run itself had 8 threads on a machine at a load of 50 to 130, got 3 cores' worth, and took 649 s and 11.9 GB.
+
+We expected the lab's own queue and links to matter. In a profile of the admission they did not appear among the
+top twenty functions: the time is the core's, and mostly in table lookups. Every router takes every lease, and
+each event wakes a different router, whose memory has long left the cache.
+
+Memory is the core's too. 100 routers with 250,000 leases peaked at 3.3 GB, phones included. The model kernel
+takes 2 bytes for each address in the pool, 1 MB there. At that rate 5,000 routers need well over 100 GB, so that
+size was not run.
+
+## Probes that changed what they measured
+
+To keep probes light, a sampled roam's were at first slowed to 50 ms once they arrived. The first arrival is timed
+as finely either way, so we guessed that the gap would not change. It did. The likely cause is that near a ferry
+terminal one phone's probes queue behind another's. `ferry` with 120 routers, p99 of the handover gap:
+
+| Seed | Every 10 ms throughout | Slowed once reached |
+|---|---|---|
+| 1 | 36.0 ms | 32.5 ms |
+| 2 | 40.2 ms | 30.7 ms |
+| 3 | 27.1 ms | 26.5 ms |
+
+Every 10 ms is the gap's definition, so it is the default. The other is `--light-probes`.
+
+## What the lab got wrong
+
+- The warm-up waited for location changes to stop. Every renewal repeats a location, so with 60,000 residents it
+  always ran into its 30 s limit. It now waits until no router hears of a new address.
+- Probes entered at radios that were down, and went to IPv6 addresses worked out from the wrong pool. The
+  explorer's first batch reported both as broken promises.
