@@ -124,7 +124,7 @@ def mips(stage: Stage) -> None:
 
 def tools(stage: Stage) -> None:
     """the HTML report in Chromium, the packages, and the demo run from them"""
-    stage.pytest(min(CORES // 2, 4), "tests", "--ignore", "tests/system")
+    stage.pytest(min(CORES // 2, 4), "tests", "--ignore", "tests/system", "-m", "not lab")
 
 
 def system(stage: Stage) -> None:
@@ -134,7 +134,7 @@ def system(stage: Stage) -> None:
 
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
-    stage.pytest(CORES // 4, "tests/system", "-m", "lab", root=True)
+    stage.pytest(CORES // 3, "tests", "-m", "lab", root=True)
 
 
 def build(stage: Stage) -> None:
