@@ -10,6 +10,8 @@ constexpr size_t kMaxConflicts = 4096;
 // has brought everything, since the winner's release may still be on its way.
 constexpr Duration kStandBy = 4s;
 constexpr Duration kStandByPerRouter = 100ms;
+// The merge that brought the winner may be about to bring a better claim of the loser's.
+constexpr Duration kSecondThoughts = 200ms;
 
 }  // namespace
 
@@ -79,7 +81,8 @@ bool Conflicts::proving(Ipv4 address) const {
 void Conflicts::settle(Ipv4 address) {
   if (!readiness_.ready()) return;
   revoke(address, false);
-  if (losers(address).empty() || proving(address) || !quorum_.within_reach()) return;
+  if (std::ranges::none_of(losers(address), &Claim::firm) || proving(address) || !quorum_.within_reach())
+    return;
   if (!open_.contains(address)) settle_later(address);
   open_[address].proving = true;
   quorum_.gather(std::nullopt, [=, this](Quorum::Outcome outcome) {
@@ -91,6 +94,9 @@ void Conflicts::settle(Ipv4 address) {
 void Conflicts::revoke(Ipv4 address, bool proved) {
   for (const Claim& loser : losers(address)) {
     if (loser.firm() && !proved) continue;
+    const auto report = reports_.find({address, loser.phone});
+    if (!proved && report != reports_.end() && context_.now - report->second.since < kSecondThoughts)
+      continue;
     // Across a split, the loser may have renewed for a whole lease from now.
     table_.end_claims(loser.phone, address, Claim::State::revoked, context_.settings.lease + table::kRest);
   }

@@ -11,7 +11,7 @@ class Conflicts {
             const mesh::Mesh& mesh);
 
   void on_claims_changed(Ipv4 address);
-  // Revokes what it can now: a tentative loser at once, a firm one after ten routers have answered.
+  // Revokes what it can now: a tentative loser after a moment, a firm one after ten routers have answered.
   void settle(Ipv4 address);
   // Whether a firm loser there may be about to be revoked.
   bool proving(Ipv4 address) const;

@@ -68,13 +68,21 @@ Granter::Verdict Granter::judge(const Exchange& exchange) {
     // A disk may hold a claim that was never acknowledged, so only a phone that is using it can evict
     // another.
     if (first.contested() && !exchange.request.in_use) return Verdict::refuse;
-    table_.revive(*first.own);
+    const bool discovering =
+        !exchange.request.address || helpers_.allocator.offered(first.own->phone, exchange.address);
+    if (discovering && !exchange.request.in_use && !helpers_.quorum.within_reach()) {
+      // Nor may such a claim hand a firm lease to a new phone in a small fragment.
+      table_.end_claims(first.own->phone, exchange.address, Claim::State::released, table::kRest);
+    } else {
+      table_.revive(*first.own);
+    }
   }
   if (standing().loses()) helpers_.conflicts.settle(exchange.address);
   const Standing now = standing();
   if (!now.own) return judge_new_claim(exchange, now);
   // A firm loser that cannot be revoked here, for want of ten routers, is renewed like any other.
-  return now.loses() && helpers_.conflicts.proving(exchange.address) ? Verdict::wait : Verdict::proceed;
+  const bool doomed = now.loses() && (!now.own->firm() || helpers_.conflicts.proving(exchange.address));
+  return doomed ? Verdict::wait : Verdict::proceed;
 }
 
 // The table may have changed during any step, so each begins by judging the request again.

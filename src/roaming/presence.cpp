@@ -71,6 +71,7 @@ bool Presence::fresh(const Station& station) const {
 // the route of a phone that fell asleep while this router was paused, starting or cut off.
 bool Presence::seen_last_here(const Station& station) const {
   const table::Stamp version = std::max(station.beaten, table_.location(*station.address).version);
+  if (version == 0) return station.seen > context_.now - kRemember;
   return fresh(station) || station.seen > context_.now - table_.clock().since(version) + kClockSkew;
 }
 
