@@ -40,6 +40,10 @@ class Presence {
   std::optional<Ipv4> address_hosted(Mac phone) const;
 
  private:
+  // A phone that is not hosted is remembered this long, in case its lease is on the way.
+  static constexpr Duration kRemember = 12s;
+  static constexpr Duration kAskBriefly = 700ms;
+
   struct Station {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`

@@ -1,0 +1,161 @@
+#include <utility>
+
+#include "roaming/presence.hpp"
+
+// What is done about a station, given its standing in the table: it is hosted, adopted or thrown off.
+namespace tidemesh::roaming {
+namespace {
+
+using table::Claim;
+using table::Standing;
+
+constexpr uint8_t kMaxReclaims = 2;
+// By then the phone has shown which of its leases it is using, and is not given the prefix of another.
+constexpr Duration kGuessStands = 500ms;
+
+constexpr Duration kLoserReview = 250ms;
+// Phones shun an access point that throws them off again and again.
+constexpr Duration kFirstDeauthenticationGap = 4s;
+constexpr Duration kDeauthenticationGap = 30s;
+
+// A lease that is only on its way has arrived by then.
+constexpr Duration kAdoptionWait = 2500ms;
+constexpr Duration kContestWait = 1s;
+constexpr Duration kJustNow = 20ms;
+
+}  // namespace
+
+void Presence::review_after(Mac phone, Station& station, Duration delay) {
+  if (station.review.due() <= context_.now + delay) return;
+  context_.after(station.review, delay, [=, this] {
+    Station& due = stations_.at(phone);
+    const Time latest = std::max({due.seen, due.displaced, due.ask_until});
+    // A loser is kept until it has been thrown off, however long it has been silent.
+    const bool in_conflict = due.address && !table_.standing(phone, *due.address).holds() &&
+                             !table_.claims().at(*due.address).empty();
+    const bool done_with =
+        !due.hosted && !in_conflict && readiness_.caught_up() && latest < context_.now - kRemember;
+    if (done_with) return static_cast<void>(stations_.erase(phone));
+    review(phone, due);
+  });
+}
+
+void Presence::review(Mac phone, Station& station) {
+  if (readiness_.caught_up()) {
+    if (!station.address) use(phone, station, leased_address(phone));
+    if (station.address) {
+      Standing standing = table_.standing(phone, *station.address);
+      if (standing.own && standing.own->recalled && station.sent_from_it && seen_last_here(station)) {
+        table_.revive(*standing.own);
+        standing = table_.standing(phone, *station.address);
+      }
+      if (standing.own) station.unleased_since = kNever;
+      if (standing.holds()) {
+        host(phone, station);
+        review_after(phone, station, standing.own->until - table::kRest - context_.now);
+      } else if (standing.loses()) {
+        stop_hosting(phone, station);
+        helpers_.conflicts.settle(*station.address);
+        review_after(phone, station, kLoserReview);
+      } else {
+        review_unleased(phone, station, standing);
+      }
+    }
+  }
+  if (!station.hosted) review_after(phone, station, kRemember);
+}
+
+void Presence::throw_off(Mac phone, Station& station) {
+  const Ipv4 address = *station.address;
+  const bool again = std::exchange(station.ousted_from, address) == address;
+  if (again && context_.now < station.quiet_until) return;
+  const Duration quiet = again ? kDeauthenticationGap : kFirstDeauthenticationGap;
+  station.quiet_until = context_.now + quiet;
+  context_.count("deauthentications");
+  context_.host.deauthenticate(phone);
+  // It may have been away just then, and come back in the quiet time.
+  context_.after(station.remind, quiet, [=, this] { server_.ask(phone, address); });
+}
+
+void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
+  const auto& ending = standing.ending;
+  if (ending && !ending->ended() && !standing.rival && station.seen < ending->until - table::kRest) {
+    // It may have renewed across a split. The address is resting, so the route can stay while it is asked.
+    if (std::exchange(station.sent_from_it, false) || station.ask_until < ending->until - table::kRest) {
+      suspect(phone, kAskBriefly);
+    }
+    if (station.hosted) return;
+  }
+  if (standing.barred()) throw_off(phone, station);
+  const bool just_ended = ending && ending->ended() && table_.clock().since(ending->ended_at) < kAdoptionWait;
+  const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
+  if (in_use && station.unleased_since == kNever && seen_last_here(station) &&
+      helpers_.allocator.may_claim_another(phone) && station.adoptions.try_spend(context_.now)) {
+    station.unleased_since = context_.now;
+    if (!standing.rival) helpers_.allocator.set_aside(phone, *station.address);
+  }
+  if (in_use && station.unleased_since != kNever && station.seen > context_.now - kRemember) {
+    return adopt(phone, station, standing);
+  }
+  use(phone, station, std::nullopt);
+  if (leased_address(phone)) review_after(phone, station, 0s);
+}
+
+// The phone has come from across a split, or outrun its lease.
+void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
+  const Ipv4 address = *station.address;
+  const bool contested = standing.contested();
+  if (contested) {
+    stop_hosting(phone, station);
+  } else if (!hosted_.contains(address)) {
+    host(phone, station);
+  }
+  const Time due = station.unleased_since + (contested ? kContestWait : kAdoptionWait);
+  review_after(phone, station, due > context_.now ? due - context_.now : kLoserReview);
+  if (context_.now < due || !readiness_.ready() || (contested && !readiness_.settled())) return;
+  // It is about to lose the address for good, so it must be here, and not back where its lease is known.
+  if (contested && station.seen < context_.now - kJustNow) return server_.ask(phone, address);
+  context_.count("adoptions");
+  // How long the phone was promised is unknown, so the claim lasts as long as any lease could.
+  table_.publish(table_.new_claim(phone, address, Claim::State::tentative, context_.settings.lease));
+}
+
+void Presence::host(Mac phone, Station& station) {
+  if (station.hosted || !seen_last_here(station) || helpers_.clones.giving_way(phone)) return;
+  if (station.displaced < context_.now - kRemember) station.reclaims = 0;
+  if (station.reclaims++ <= kMaxReclaims) return announce(phone, station);
+  station.reclaims = 0;
+  helpers_.clones.give_way(phone, *station.address);
+}
+
+void Presence::announce(Mac phone, Station& station) {
+  const Ipv4 address = *station.address;
+  if (const auto other = hosted_.find(address); other != hosted_.end() && other->second != phone) {
+    const Mac ousted = other->second;
+    let_go(ousted);
+    suspect(ousted, kAskBriefly);
+  }
+  const Location before = table_.location(address);
+  const bool arriving = !std::exchange(station.hosted, true);
+  if (arriving) {
+    hosted_[address] = phone;
+    helpers_.routes.deliver(address, phone);
+  }
+  const Move move = table_.publish_location(address, station.beaten, context_.now - station.seen);
+  if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
+  if (!arriving) return;
+  context_.after(station.welcome, station.sent_from_it ? 0s : kGuessStands,
+                 [=, this] { server_.on_hosting(phone, address); });
+}
+
+void Presence::stop_hosting(Mac phone, Station& station) {
+  if (!std::exchange(station.hosted, false)) return;
+  hosted_.erase(*station.address);
+  helpers_.routes.stop_delivering(*station.address);
+  station.welcome.cancel();
+  station.let_go.cancel();
+  server_.on_not_hosting(phone, *station.address);
+  review_after(phone, station, 0s);
+}
+
+}  // namespace tidemesh::roaming
