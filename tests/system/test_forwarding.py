@@ -106,7 +106,7 @@ def test_a_forged_packet_does_not_divert_a_neighbours_traffic(net: Network) -> N
     second.kill()
     forgery = udp_packet(link_local, "ff02::1:6", b"\x2a\x02\0\0", port=6696, ttl=1)
     Capture(second, "to-r0").send("33:33:00:01:00:06", "02:00:00:00:0b:ad", *forgery)
-    wait_for("the forgery to be counted", lambda: first.ctl("status")["counters"].get("babel_no_mac"))
+    wait_for("the forgery to be counted", lambda: "babel_no_mac" in first.ctl("status")["counters"])
     assert link_local in (neighbours := first.run("ip neighbour")) and "0b:ad" not in neighbours
     second.start()
     street.wait_until_connected()

@@ -10,6 +10,7 @@ from .waiting import wait_for
 
 ARP, IPV4, IPV6 = 0x0806, 0x0800, 0x86DD
 EVERY_PROTOCOL = 3
+SO_RCVBUFFORCE = 33
 
 
 def octets(mac: str) -> bytes:
@@ -43,6 +44,8 @@ class Capture:
 
     def __init__(self, node: Node, interface: str = "wlan0") -> None:
         self._socket = node.socket(socket.AF_PACKET, socket.SOCK_RAW)
+        # Frames wait there until they are asked for, and the usual buffer holds only seconds of Hellos.
+        self._socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
         self._socket.bind((interface, EVERY_PROTOCOL))
         self._socket.setblocking(False)
         self._frames: list[Frame] = []
