@@ -25,6 +25,7 @@ std::string evidence(Check check, const Verdict& verdict) {
       return fmt::format("{} new leases; {} checked after their granter died", seen.at("new_leases"),
                          seen.at("leases_survived"));
     case Check::lease_known:
+      if (verdict.lease_known.values.empty()) return "";
       return fmt::format("known everywhere in {} at most", text_of(verdict.lease_known.percentile(1)));
     case Check::address_kept:
       return fmt::format("through {} roams and {} renewals", seen.at("roams"), seen.at("renewals"));
@@ -118,6 +119,10 @@ void print_violations(std::ostream& out, const Verdict& verdict) {
     fmt::print(out, "t={:.3f} {}: {}\n", to_seconds(violation.t), name_of(violation.check), violation.detail);
   }
   if (std::ranges::max(shown) > kViolationsShown) out << "report.json describes more.\n";
+  if (!verdict.violations.empty() && verdict.seen.at("queue_drops") > 0) {
+    fmt::print(out, "Full link queues dropped {} frames. Flows and probes load the links too.\n",
+               verdict.seen.at("queue_drops"));
+  }
   if (verdict.breaking_roams_per_s) {
     fmt::print(out, "A promise first broke at {:.0f} roams a second; the peak was {:.0f}.\n",
                *verdict.breaking_roams_per_s, verdict.peak_roams_per_s);
