@@ -35,8 +35,6 @@ Prefix Prefix::of(const Ipv6& address, uint8_t length) {
   return shortened({.v4 = false, .bytes = address.bytes}, length);
 }
 
-Ipv4 Prefix::ipv4() const { return {Reader(bytes).u32()}; }
-
 bool Prefix::contains(const Prefix& other) const {
   return other.length >= length && shortened(other, length) == *this;
 }

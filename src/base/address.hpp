@@ -13,12 +13,13 @@ struct Mac {
   std::array<uint8_t, 6> bytes{};
 
   constexpr uint64_t number() const {
-    uint64_t value = 0;
-    for (const uint8_t byte : bytes) value = value << 8 | byte;
-    return value;
+    const uint32_t low = uint32_t{bytes[2]} << 24 | bytes[3] << 16 | bytes[4] << 8 | bytes[5];
+    return uint64_t{bytes[0]} << 40 | uint64_t{bytes[1]} << 32 | low;
   }
   constexpr bool multicast() const { return (bytes[0] & 1) != 0; }
-  auto operator<=>(const Mac&) const = default;
+  // The same order as the default, which calls memcmp.
+  constexpr auto operator<=>(const Mac& other) const { return number() <=> other.number(); }
+  constexpr bool operator==(const Mac& other) const { return number() == other.number(); }
 };
 
 struct Ipv4 {
@@ -39,7 +40,7 @@ struct Prefix {
 
   static Prefix of(Ipv4 address, uint8_t length);
   static Prefix of(const Ipv6& address, uint8_t length);
-  Ipv4 ipv4() const;
+  Ipv4 ipv4() const { return {uint32_t{bytes[0]} << 24 | bytes[1] << 16 | bytes[2] << 8 | bytes[3]}; }
   bool contains(const Prefix& other) const;
   auto operator<=>(const Prefix&) const = default;
 };

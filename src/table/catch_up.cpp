@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kWindow = 3;
 constexpr size_t kRequestBytes = 5000;
 constexpr size_t kMaxRequestLogs = 64;
+// The asker can only guess at sizes. It asks again for the rest, unless it has found a greater need.
+constexpr size_t kMaxAnswerMessages = 6;
 
 constexpr Duration kFirstPatience = 200ms;
 constexpr Duration kMaxPatience = 3s;
@@ -22,7 +24,7 @@ constexpr uint8_t kBriefPlease = 0x80;
 
 // Most of a long gap has been superseded, so it says little about size.
 size_t expected_bytes(Lane lane, bool brief, Mark gap) {
-  return 14 + std::min<size_t>(gap, 64) * (lane == kLocations ? 4 : brief ? 6 : 14);
+  return 14 + std::min<size_t>(gap, 64) * (lane == kLocations || brief ? 4 : 12);
 }
 
 }  // namespace
@@ -63,7 +65,6 @@ void CatchUp::drop_satisfied() {
     behind_ -=
         std::erase_if(queue, [&](LogId log) { return !(is_behind_[log.origin][log.lane] = offered(log)); });
   }
-  if (behind_ == 0) brief_failed_.clear();
 }
 
 bool CatchUp::ask(NeighbourId neighbour) {
@@ -87,6 +88,7 @@ bool CatchUp::ask(NeighbourId neighbour) {
   for (const LogId log : request.logs) {
     out.u64(mesh_.id_of(log.origin).value).u8(log.lane | (wants_brief(log) ? kBriefPlease : 0));
     out.varint(table_.mark(log));
+    if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
   mesh_.send_direct(neighbour, out.bytes());
   Asking& asking = asking_.try_emplace(neighbour, Asking{.patience = kFirstPatience}).first->second;
@@ -181,7 +183,7 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
     item.from =
         codec.write_run(out, run_, mesh::kMaxPayload - out.size(), item.brief ? &table_.claims() : nullptr);
   }
-  if (order.items.empty()) {
+  if (order.items.empty() || ++order.messages == kMaxAnswerMessages) {
     out.patch(2, 1, 1);
     serving.orders.pop_front();
   }

@@ -40,6 +40,7 @@ class CatchUp {
   };
   struct Order {
     uint8_t number = 0;
+    uint8_t messages = 0;
     std::deque<Item> items;
   };
   struct Serving {
@@ -64,7 +65,7 @@ class CatchUp {
   std::array<std::deque<LogId>, kLanes.size()> wanted_;
   std::map<NeighbourId, Asking> asking_;
   std::vector<std::array<bool, kLanes.size()>> is_behind_;  // by anchor
-  std::set<Anchor> brief_failed_;                           // until nothing is behind
+  std::set<Anchor> brief_failed_;                           // until it has been asked for in full
   size_t behind_ = 0;
   bool worth_asking_ = false;
   uint8_t next_number_ = 0;

@@ -13,9 +13,15 @@ constexpr uint8_t kRecalled = 0x08;
 constexpr uint8_t kRenewed = 0x10;
 constexpr uint8_t kBrief = 0x20;
 
-// A record in a run leads with three bytes: its step from the last record, and its address.
-constexpr int kIndexBits = std::bit_width(Pool::kMaxSize - 1);
-constexpr uint32_t kLongStep = (1 << (24 - kIndexBits)) - 1;
+// In a run, a head begins with four bits. They are 0 at the end of the run and kLongHead if the head is
+// spelt out. Otherwise they hold a small step, and the whole head takes four bytes.
+constexpr uint32_t kLongHead = 15;
+constexpr int kPackedBits = 28;
+constexpr int kIndexBits = 20;
+static_assert(Pool::kMaxSize == 1 << kIndexBits);
+// Stamps and terms may fall a little from one record to the next.
+constexpr uint32_t kStampBias = 16;
+constexpr uint32_t kTermBias = 8;
 
 // One recent location is nearly all that is ever flooded, so it has a shape of its own: this bit, its
 // age and its address share three bytes.
@@ -45,6 +51,12 @@ Stamp read_stamp_near(Reader& in, Stamp base) {
   const Stamp stamp = read_difference(in, base);
   if (!plausible(stamp)) in.fail();
   return stamp;
+}
+
+void write_body(Writer& out, const Claim& claim, uint8_t flags) {
+  if ((flags & kBrief) == 0) out.put(claim.phone.bytes);
+  if ((flags & kRenewed) != 0) write_difference(out, claim.granted, claim.renewed);
+  if (claim.ended()) write_difference(out, claim.ended_at, claim.renewed);
 }
 
 // A checksum of what the brief records of a run left out.
@@ -91,42 +103,81 @@ void Codec::write_stamp(Writer& out, Stamp stamp) const { write_difference(out, 
 
 Stamp Codec::read_stamp(Reader& in) const { return read_stamp_near(in, reading_); }
 
-void Codec::write_terms(Writer& out, const Claim& claim, Last& last) const {
-  write_difference(out, claim.renewed, std::exchange(last.stamp, claim.renewed));
-  if ((last.flags & kBrief) == 0) out.put(claim.phone.bytes);
-  if ((last.flags & kRenewed) != 0) write_difference(out, claim.granted, claim.renewed);
-  if (claim.ended()) write_difference(out, claim.ended_at, claim.renewed);
+Codec::Head Codec::head_of(const Claim& claim, const Claims* shared) const {
   // Rounding up means that travel can lengthen a lifetime but never shorten it.
   const uint32_t left = std::chrono::ceil<Ticks>(std::max(claim.until, now_) - now_).count();
-  const uint32_t term = reading_ + left - claim.renewed;
-  write_difference(out, term, std::exchange(last.term, term));
+  return {.address = claim.address,
+          .stamp = claim.renewed,
+          .term = reading_ + left - claim.renewed,
+          .flags = flags_of(claim, shared)};
 }
 
-Claim Codec::read_terms(Reader& in, Ipv4 address, Last& last) const {
-  Claim claim{.address = address,
-              .state = static_cast<Claim::State>(last.flags & kStateMask),
-              .recalled = (last.flags & kRecalled) != 0};
+Claim Codec::read_body(Reader& in, const Head& head) const {
+  Claim claim{.until = now_ + Ticks(head.stamp + head.term - reading_),
+              .address = head.address,
+              .renewed = head.stamp,
+              .state = static_cast<Claim::State>(head.flags & kStateMask),
+              .recalled = (head.flags & kRecalled) != 0};
   if (claim.state > Claim::State::revoked) in.fail();
-  claim.renewed = last.stamp = read_stamp_near(in, last.stamp);
-  if ((last.flags & kBrief) == 0) claim.phone = {in.array<6>()};
-  claim.granted = (last.flags & kRenewed) != 0 ? read_stamp_near(in, claim.renewed) : claim.renewed;
+  if ((head.flags & kBrief) == 0) claim.phone = {in.array<6>()};
+  claim.granted = (head.flags & kRenewed) != 0 ? read_stamp_near(in, claim.renewed) : claim.renewed;
   if (claim.ended()) claim.ended_at = read_stamp_near(in, claim.renewed);
-  last.term = read_difference(in, last.term);
-  claim.until = now_ + Ticks(claim.renewed + last.term - reading_);
   return claim;
 }
 
 void Codec::write_claim(Writer& out, const Claim& claim) const {
-  Last last{.stamp = reading_, .flags = flags_of(claim, nullptr)};
-  write_address(out, claim.address);
-  write_terms(out.u8(last.flags), claim, last);
+  const Head head = head_of(claim, nullptr);
+  write_address(out, head.address);
+  write_stamp(out, head.stamp);
+  write_difference(out.u8(head.flags), head.term, kUsualTerm);
+  write_body(out, claim, head.flags);
 }
 
 Claim Codec::read_claim(Reader& in) const {
-  const Ipv4 address = read_address(in);
-  Last last{.stamp = reading_, .flags = in.u8()};
-  if ((last.flags & kBrief) != 0) in.fail();
-  return read_terms(in, address, last);
+  Head head{.address = read_address(in), .stamp = read_stamp(in), .flags = in.u8()};
+  head.term = read_difference(in, kUsualTerm);
+  if ((head.flags & kBrief) != 0) in.fail();
+  return read_body(in, head);
+}
+
+void Codec::write_head(Writer& out, Lane lane, const Head& head, const Head& last) const {
+  const Mark distance = head.seq - last.seq;
+  const uint32_t later = head.stamp - last.stamp + kStampBias;
+  const uint32_t step = lane == kLocations ? distance : head.term - last.term + kTermBias;
+  const bool alike = lane == kLocations || (distance == 1 && head.flags == last.flags);
+  if (alike && step > 0 && step < kLongHead && later >> (kPackedBits - address_bits_) == 0) {
+    out.u32(step << kPackedBits | later << address_bits_ | pool_.index(head.address));
+    return;
+  }
+  out.number(kLongHead << kIndexBits | pool_.index(head.address), 3).varint(distance);
+  write_difference(out, head.stamp, last.stamp);
+  if (lane != kLocations) write_difference(out.u8(head.flags), head.term, last.term);
+}
+
+// Turns the last head into the next. False at the end of the run.
+bool Codec::read_head(Reader& in, Lane lane, Head& head) const {
+  const uint32_t first = in.u8();
+  const uint32_t step = first >> 4;
+  if (step == 0) return false;
+  Mark distance = 1;
+  if (step == kLongHead) {
+    head.address = pool_.at((first << 16 | in.u16()) % (1 << kIndexBits));
+    distance = in.varint();
+    head.stamp = read_difference(in, head.stamp);
+    if (lane != kLocations) {
+      head.flags = in.u8();
+      head.term = read_difference(in, head.term);
+    }
+  } else {
+    const uint32_t packed = (first << 24 | in.number(3)) % (1 << kPackedBits);
+    head.address = pool_.at(packed & ((1U << address_bits_) - 1));
+    head.stamp += (packed >> address_bits_) - kStampBias;
+    if (lane == kLocations) distance = step;
+    if (lane != kLocations) head.term += step - kTermBias;
+  }
+  const bool overflow = __builtin_add_overflow(head.seq, distance, &head.seq);
+  if (overflow || distance == 0 || !pool_.leasable(head.address) || !plausible(head.stamp)) in.fail();
+  return in.ok();
 }
 
 void Codec::write_lone_record(Writer& out, Lane lane, const Run::Record& record) const {
@@ -161,60 +212,41 @@ void Codec::read_fresh_move(Reader& in, uint8_t first, Run& run) const {
 }
 
 Mark Codec::write_records(Writer& out, const Run& run, size_t limit, const Claims* shared) const {
-  Last last{.stamp = reading_};
-  Mark seq = run.from;
+  Head last{.seq = run.from, .stamp = reading_};
   Mark reached = run.to;
   Names names;
   for (const Run::Record& record : run.records) {
-    if (seq != run.from && out.size() + kMaxRecordSize + kMaxRunOverhead / 2 > limit) {
-      reached = seq;
+    if (last.seq != run.from && out.size() + kMaxRecordSize + kMaxRunOverhead / 2 > limit) {
+      reached = last.seq;
       break;
     }
-    const Mark distance = record.seq - std::exchange(seq, record.seq);
-    const uint8_t flags = run.lane == kLocations ? last.flags : flags_of(record.claim, shared);
-    const uint32_t step = flags == last.flags ? std::min(distance, kLongStep) : kLongStep;
-    out.number(step << kIndexBits | pool_.index(record.address), 3);
-    if (step == kLongStep) out.varint(distance);
-    if (run.lane == kLocations) {
-      write_difference(out, record.version, std::exchange(last.stamp, record.version));
-      continue;
-    }
-    if (step == kLongStep) out.u8(last.flags = flags);
-    write_terms(out, record.claim, last);
-    if ((flags & kBrief) != 0) names.add(record.claim);
+    Head head = run.lane == kLocations ? Head{.address = record.address, .stamp = record.version}
+                                       : head_of(record.claim, shared);
+    head.seq = record.seq;
+    write_head(out, run.lane, head, std::exchange(last, head));
+    if (run.lane != kLocations) write_body(out, record.claim, head.flags);
+    if ((head.flags & kBrief) != 0) names.add(record.claim);
   }
-  out.u8(0).varint(reached - seq);
+  out.u8(0).varint(reached - last.seq);
   if (names.any()) out.u32(names.sum());
   return reached;
 }
 
 bool Codec::read_records(Reader& in, Run& run, const Claims* shared) const {
-  const auto advance = [&](uint32_t distance) {
-    if (__builtin_add_overflow(run.to, distance, &run.to)) in.fail();
-  };
-  Last last{.stamp = reading_};
+  Head head{.seq = run.from, .stamp = reading_};
   Names names;
-  while (const uint8_t first = in.u8()) {
-    const uint32_t lead = first << 16 | in.u16();
-    const uint32_t step = lead >> kIndexBits;
-    const uint32_t distance = step == kLongStep ? in.varint() : step;
-    advance(distance);
-    Run::Record& record = run.records.emplace_back(Run::Record{run.to, pool_.at(lead % Pool::kMaxSize)});
-    if (distance == 0 || !pool_.leasable(record.address)) in.fail();
-    if (run.lane == kLocations) {
-      record.version = last.stamp = read_stamp_near(in, last.stamp);
-      continue;
+  while (read_head(in, run.lane, head)) {
+    run.records.push_back({head.seq, head.address, head.stamp});
+    if (run.lane == kLocations) continue;
+    Claim& claim = run.records.back().claim = read_body(in, head);
+    if ((head.flags & kBrief) == 0) continue;
+    if (const Claim* known = shared != nullptr ? shared->youngest(head.address) : nullptr) {
+      claim.phone = known->phone;
+      claim.granted = known->granted;
     }
-    if (step == kLongStep) last.flags = in.u8();
-    record.claim = read_terms(in, record.address, last);
-    if ((last.flags & kBrief) == 0) continue;
-    if (const Claim* known = shared != nullptr ? shared->youngest(record.address) : nullptr) {
-      record.claim.phone = known->phone;
-      record.claim.granted = known->granted;
-    }
-    names.add(record.claim);
+    names.add(claim);
   }
-  advance(in.varint());
+  if (__builtin_add_overflow(head.seq, in.varint(), &run.to)) in.fail();
   return !names.any() || in.u32() == names.sum();
 }
 

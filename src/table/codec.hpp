@@ -46,16 +46,22 @@ class Codec {
   bool read_run(Reader& in, Run& run, const Claims* shared = nullptr) const;
 
  private:
-  // Each record of a run is written as its difference from the last.
-  struct Last {
-    Stamp stamp = 0;
-    uint32_t term = (1h + kMargin + kRest) / Ticks(1);  // from the renewal until the record is freed
+  static constexpr uint32_t kUsualTerm = (1h + kMargin + kRest) / Ticks(1);
+
+  // The part of a record that is much like the last record's. A location has nothing else.
+  struct Head {
+    Mark seq = 0;
+    Ipv4 address;
+    Stamp stamp = 0;             // the version, or the renewal stamp
+    uint32_t term = kUsualTerm;  // ticks from the renewal until the record is freed
     uint8_t flags = static_cast<uint8_t>(Claim::State::firm);
   };
 
   Codec(const Context& context, Stamp reading);
-  void write_terms(Writer& out, const Claim& claim, Last& last) const;
-  Claim read_terms(Reader& in, Ipv4 address, Last& last) const;
+  Head head_of(const Claim& claim, const Claims* shared) const;
+  Claim read_body(Reader& in, const Head& head) const;
+  void write_head(Writer& out, Lane lane, const Head& head, const Head& last) const;
+  bool read_head(Reader& in, Lane lane, Head& head) const;
   void write_lone_record(Writer& out, Lane lane, const Run::Record& record) const;
   Run::Record read_lone_record(Reader& in, Lane lane, Mark seq) const;
   bool write_fresh_move(Writer& out, const Run& run) const;

@@ -26,24 +26,31 @@ struct Replica : Table::Observer {
   void lease(uint32_t number, Seconds length = 1h) {
     table.publish(table.new_claim(kPhone, address(number), Claim::State::firm, length));
   }
+  void renew(uint32_t number) {
+    Claim record = table.claims().at(address(number))[0];
+    record.renewed = table.clock().now();
+    record.until = until_for(context.now, 1h);
+    table.publish(record);
+  }
   void run(Duration duration) {
     for (const Time end = context.now + duration; context.now < end;)
       context.now = std::min(end, table.poll());
   }
 
   // Copies one of this replica's own logs over the wire, and returns the bytes that it took.
-  size_t send(Replica& to, Lane lane, size_t room = 1100) const {
+  size_t send(Replica& to, Lane lane, size_t room = 1100, bool brief = false) const {
     size_t bytes = 0;
     for (Run run; to.table.mark({1, lane}) < table.mark({kSelf, lane});) {
       Writer out;
       const Codec codec = table.start_writing(out);
       table.read({kSelf, lane}, to.table.mark({1, lane}), 200, run);
-      codec.write_run(out, run, room - out.size());
+      codec.write_run(out, run, room - out.size(), brief ? &table.claims() : nullptr);
       EXPECT_LE(out.size(), room);
       bytes += out.size();
       Reader in(out.bytes());
-      to.table.start_reading(in).read_run(in, run);
+      const bool whole = to.table.start_reading(in).read_run(in, run, &to.table.claims());
       EXPECT_TRUE(in.ok() && in.empty());
+      if (!whole) break;
       to.table.append(1, run);
     }
     return bytes;
@@ -96,6 +103,62 @@ TEST(Table, OnlyWhatStillStandsIsSent) {
   EXPECT_EQ(to.table.location(to.address(0)).version, from.table.location(from.address(0)).version);
 }
 
+TEST(Table, ARenewalOfASharedClaimTakesFourBytes) {
+  Replica from;
+  Replica to;
+  for (uint32_t i = 0; i < 200; ++i) from.lease(i);
+  from.send(to, kGrants);
+  from.run(30min);
+  for (uint32_t i = 0; i < 200; ++i) {
+    from.renew(i);
+    from.run(3s);
+  }
+  EXPECT_LT(from.send(to, kRenewals, 1100, true), 4U * 200 + 20);
+  for (uint32_t i = 0; i < 200; ++i) {
+    const ClaimList records = to.table.claims().at(to.address(i));
+    const Claim original = from.table.claims().at(from.address(i))[0];
+    EXPECT_TRUE(std::ranges::all_of(records, [&](const Claim& c) { return c.same_claim(original); }));
+    EXPECT_TRUE(to.table.claims().covers(original));
+  }
+}
+
+TEST(Table, ABriefRenewalNeverRenewsAnotherClaim) {
+  Replica from;
+  Replica to;
+  to.run(1s);
+  for (const uint32_t i : {0, 1}) {
+    from.lease(i);
+    to.lease(i);
+  }
+  from.run(30min);
+  for (const uint32_t i : {0, 1}) from.renew(i);
+  from.send(to, kRenewals, 1100, true);
+  EXPECT_EQ(to.table.mark({1, kRenewals}), 0U);
+  EXPECT_EQ(to.table.claims().size(), 2U);
+  from.send(to, kRenewals);
+  EXPECT_EQ(to.table.claims().size(), 4U);
+}
+
+TEST(Table, ARenewalWaitsOnlyIfAbsentRoutersHaveTheClaim) {
+  Replica replica;
+  replica.table.absences().on_route(1, true);
+  replica.lease(0);
+  replica.run(1min);
+  replica.table.absences().on_route(1, false);
+  replica.lease(1);
+  replica.run(5min);
+  replica.renew(0);
+  EXPECT_EQ(replica.table.mark({kSelf, kRenewals}), 1U);
+  replica.renew(1);
+  replica.table.absences().on_route(1, true);
+  replica.run(5s);
+  replica.renew(1);
+  EXPECT_EQ(replica.table.mark({kSelf, kRenewals}), 1U);
+  replica.run(1min);
+  replica.renew(1);
+  EXPECT_EQ(replica.table.mark({kSelf, kRenewals}), 2U);
+}
+
 TEST(Table, ALaterMoveWinsWithoutHavingHeardOfTheEarlier) {
   Replica first;
   Replica second;
@@ -120,6 +183,46 @@ TEST(Table, EverythingIsFreedInTime) {
   EXPECT_EQ(replica.freed, 1);
   EXPECT_FALSE(replica.table.location(replica.address(0)).known());
   EXPECT_FALSE(replica.table.has_records(kSelf));
+}
+
+// Differences of every size, so that each field crosses the edge of its short form.
+TEST(Codec, EveryRunSurvivesTheWire) {
+  Replica replica;
+  replica.run(1h);
+  Random random(1);
+  const auto any = [&] { return static_cast<uint32_t>(random.below(1 << random.below(13))); };
+  const auto fields = [](const table::Run::Record& r, Lane lane) {
+    const Claim& c = r.claim;
+    return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, c.until, c.granted, c.renewed,
+                      c.ended_at, c.phone, c.state, c.recalled);
+  };
+  for (int round = 0; round < 5000; ++round) {
+    table::Run run{.lane = kLanes[round % 3], .from = any()};
+    run.to = run.from;
+    for (uint32_t left = random.below(5); left > 0; --left) {
+      table::Run::Record record{run.to += 1 + any() / 8, replica.address(any()),
+                                replica.table.clock().now() + 9 - any()};
+      if (run.lane != kLocations) {
+        const auto state = static_cast<Claim::State>(random.chance(0.8) ? 1 : random.below(5));
+        const Time until =
+            replica.context.now - replica.table.clock().since(record.version) + 1h + Ticks(any());
+        record.claim = {until, record.address, record.version - any(), record.version, 0, kPhone,
+                        state, any() == 3};
+        if (record.claim.ended()) record.claim.ended_at = record.version + any();
+      }
+      run.records.push_back(record);
+    }
+    run.to += any() / 64;
+    Writer out;
+    ASSERT_EQ(replica.table.start_writing(out).write_run(out, run, 1000), run.to);
+    Reader in(out.bytes());
+    table::Run read;
+    ASSERT_TRUE(replica.table.start_reading(in).read_run(in, read) && in.ok() && in.empty());
+    ASSERT_EQ(std::tuple(read.lane, read.from, read.to), std::tuple(run.lane, run.from, run.to));
+    ASSERT_TRUE(std::ranges::equal(read.records, run.records, [&](const auto& a, const auto& b) {
+      return fields(a, run.lane) == fields(b, run.lane);
+    }));
+  }
 }
 
 TEST(Codec, RefusesAnAddressOutsideThePool) {
