@@ -9,6 +9,9 @@ namespace {
 // More pulled records than this are a backlog. Multicasting one would load every link of this router,
 // the one that it came in by included, so the neighbours are left to pull it too.
 constexpr size_t kMaxPulledToMulticast = 4;
+// Records that are still spreading are news, however many. A log that fell to being pulled at one hop
+// would otherwise be pulled at every later one, just when links have no room for pulls.
+constexpr Duration kStillSpreading = 4s;
 
 constexpr size_t kMaxRunRecords = 64;
 // About as many logs as fit one batch.
@@ -190,9 +193,10 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
 }
 
 void Flood::take_pulled(NeighbourId neighbour, Anchor origin, const Run& run) {
-  if (take(neighbour, origin, run) && run.records.size() > kMaxPulledToMulticast) {
-    progress_[origin].mark_only[run.lane] = true;
-  }
+  if (!take(neighbour, origin, run) || run.records.size() <= kMaxPulledToMulticast) return;
+  const Run::Record& oldest = run.records.front();
+  const Stamp stamp = run.lane == kLocations ? oldest.version : oldest.claim.renewed;
+  if (table_.clock().since(stamp) > kStillSpreading) progress_[origin].mark_only[run.lane] = true;
 }
 
 }  // namespace tidemesh::table
