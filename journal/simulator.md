@@ -74,7 +74,9 @@ terminal one phone's probes queue behind another's. `ferry` with 120 routers, p9
 | 2 | 40.2 ms | 30.7 ms |
 | 3 | 27.1 ms | 26.5 ms |
 
-Every 10 ms is the gap's definition, so it is the default. The other is `--light-probes`.
+Every 10 ms is the gap's definition, so it is the default. But in a district of 60 routers every roam is sampled, through one uplink:
+the demo then dropped up to 41,000 frames at full queues, and broke `roam_reached` with its own probes. So an uplink probes at most 20
+roams at a time at the full rate, half a link's worth, and the report counts the rest.
 
 ## What the lab got wrong
 

@@ -123,6 +123,7 @@ Json report_of(const Scenario& scenario, const Record& record, const Verdict& ve
         {"checked", verdict.tallies[index].checked}, {"violations", verdict.tallies[index].violations}};
   }
   add_figures(report, scenario, verdict);
+  report["lightly_probed_roams"] = record.lightly_probed;
   report["address_sample"] = record.sample;
   if (record.lag) report["lag"] = {{"p99_ms", to_ms(record.lag->p99)}, {"max_ms", to_ms(record.lag->max)}};
   std::map<std::string, uint64_t> counters;

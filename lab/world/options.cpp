@@ -58,8 +58,10 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->capture_default_str();
   add_seconds(command, "--settle", options.settle, "Seconds for routes to converge in the warm-up");
   add_seconds(command, "--tail", options.tail, "Seconds for deadlines to pass after the end");
-  command.add_flag("--light-probes", options.light_probes,
-                   "Probe a sampled roam only every 50 ms once it is reached; gaps come out shorter");
+  command
+      .add_option("--full-probes", options.full_probes,
+                  "Sampled roams at a time, for each uplink, whose probes do not slow once they arrive")
+      ->capture_default_str();
   add_trace_options(command, options);
 }
 

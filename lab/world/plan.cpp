@@ -1,7 +1,10 @@
 #include "world/plan.hpp"
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
+#include "scenario/truth.hpp"
 #include "world/channel.hpp"
 #include "world/wire.hpp"
 
@@ -10,6 +13,7 @@ namespace {
 
 constexpr size_t kHandovers = 2000;
 constexpr Duration kBusiestSpan = 30s;
+constexpr Duration kProbedFor = 1100ms;
 constexpr double kMostTableEvents = 4e6;
 // District-wide budgets. Probes from afar share the few links that cross a bridge.
 constexpr double kFarProbesPerSecond = 150;
@@ -112,6 +116,24 @@ void Plan::choose_handovers() {
   roams.resize(std::min(roams.size(), kHandovers));
   std::ranges::sort(roams);
   for (const uint32_t roam : roams) scripts[scenario.steps[roam].phone].handovers.push_back(roam);
+  spare_uplinks(roams);
+}
+
+// In a small district every roam is sampled, through one uplink, and the probes alone would fill its links.
+void Plan::spare_uplinks(const std::vector<uint32_t>& sampled) {
+  Truth truth(scenario);
+  std::map<RouterIndex, std::deque<Duration>> under_way;
+  for (const uint32_t roam : sampled) {
+    const Step& step = scenario.steps[roam];
+    truth.advance(step.t);
+    auto& begun = under_way[truth.nearest_uplink(step.to)];
+    while (!begun.empty() && begun.front() + kProbedFor < step.t) begun.pop_front();
+    if (begun.size() < options.full_probes) {
+      begun.push_back(step.t);
+    } else {
+      lightly_probed.push_back(roam);
+    }
+  }
 }
 
 void Plan::choose_background() {

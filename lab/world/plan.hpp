@@ -33,12 +33,14 @@ struct Plan {
   Duration stay_interval;  // the mean, between one phone's `stay` series
   uint32_t residents = 0;  // at routers that are up
   std::vector<Script> scripts;
+  std::vector<uint32_t> lightly_probed;  // steps, in order
   std::vector<std::vector<uint32_t>> router_steps;
 
  private:
   size_t moves_made(PhoneIndex phone, Duration t) const;
   void read_steps();
   void choose_handovers();
+  void spare_uplinks(const std::vector<uint32_t>& sampled);
   void choose_background();
 
   std::vector<uint32_t> arrivals_;  // in each second

@@ -170,7 +170,7 @@ Duration Prober::interval(const Task& task) const {
   if (series.kind == Kind::handover) {
     // Two lost in a row may be the start of a silence, whose end must be timed closely.
     if (task.last_arrival != kNever && now() - task.last_arrival < 120ms)
-      return plan_.options.light_probes ? 50ms : 10ms;
+      return std::ranges::binary_search(plan_.lightly_probed, series.step) ? 50ms : 10ms;
     const Step& roam = plan_.scenario.steps[series.step];
     if (task.since == kNever) waited = phone_.site().shard().elapsed() - roam.t - roam.dark;
     if (waited < kPromise) return 10ms;

@@ -56,7 +56,7 @@ struct Series {
   enum class Kind : uint8_t {
     // A sampled roam. Probes go every 10 ms from just before the phone leaves, until they have kept arriving
     // at the
-    // new router for over a second. After 2 s of failure they thin out. See also RunOptions::light_probes.
+    // new router for over a second. After 2 s of failure they thin out. See also RunOptions::full_probes.
     handover,
     // These two go every 200 ms until one arrives, and thin out after 3 s.
     arrival,     // starts 300 ms after an association with an address, or after the ACK of a new address
@@ -162,6 +162,7 @@ struct Record {
 
   // Routers' events and dumps cover only the addresses whose value is a multiple of this.
   uint32_t sample = 1;
+  size_t lightly_probed = 0;  // sampled roams beyond RunOptions::full_probes
   bool sampled(Ipv4 address) const { return address.value % sample == 0; }
 
   // These four are in order of time.

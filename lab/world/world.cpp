@@ -81,7 +81,8 @@ Record World::take_record() {
       .tail = parts_->plan.options.tail,
       .warmed_up = parts_->shards[0]->conductor().warmed_up(),
       .wall_seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - parts_->made).count(),
-      .sample = sample()};
+      .sample = sample(),
+      .lightly_probed = parts_->plan.lightly_probed.size()};
   std::vector<Log*> logs;
   logs.reserve(shards());
   for (const auto& shard : parts_->shards) logs.push_back(&shard->log());

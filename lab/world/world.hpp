@@ -21,8 +21,9 @@ struct RunOptions {
   uint32_t admit_per_s = 2000;  // residents that join each second of the warm-up
   Duration settle = 2s;         // for the routes to converge, once every router is ready
   Duration tail = 12s;          // after the scenario's end
-  bool light_probes = false;    // a sampled roam's probes slow to 50 ms while they arrive
-  bool progress = false;        // on standard error
+  // The most sampled roams at a time that one uplink probes every 10 ms even after they are reached.
+  uint32_t full_probes = 20;
+  bool progress = false;  // on standard error
   // Print all that happens at this router, to this phone, or to this address. They are the file's numbers.
   std::optional<uint64_t> trace_router;
   std::optional<uint64_t> trace_phone;
