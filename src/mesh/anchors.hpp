@@ -19,7 +19,7 @@ class Anchors {
   std::optional<Anchor> find(RouterId id) const;
   RouterId id_of(Anchor anchor) const { return slots_.at(anchor).id; }
   // Every anchor is below end(), but not every number below it exists.
-  size_t end() const { return slots_.size(); }
+  Anchor end() const { return slots_.size(); }
   bool exists(Anchor anchor) const { return slots_[anchor].exists; }
 
   // An anchor must outlive its place in every neighbour's dictionary.

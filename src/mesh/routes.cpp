@@ -48,7 +48,7 @@ void Routes::add(NeighbourId neighbour, RouterId id) {
 
 void Routes::remove(NeighbourId neighbour) {
   offers_.at(neighbour).distances.clear();
-  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+  for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (routes_[anchor].via == neighbour) select(anchor);
   }
   offers_.erase(neighbour);
@@ -59,7 +59,7 @@ void Routes::on_cost_changed(NeighbourId neighbour) {
   const uint16_t cost = hop_cost(speaker_.cost(neighbour));
   if (std::abs(cost - offers.cost) < kCostStep) return;
   const bool worse = std::exchange(offers.cost, cost) < cost;
-  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+  for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (!offers.of(anchor).retraction()) select(anchor);
     if (worse && routes_[anchor].via == neighbour) seek_shorter(anchor);
   }
@@ -68,7 +68,7 @@ void Routes::on_cost_changed(NeighbourId neighbour) {
 void Routes::on_draining(NeighbourId neighbour) {
   Offers& offers = offers_.at(neighbour);
   if (std::exchange(offers.draining, true)) return;
-  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+  for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (routes_[anchor].via != neighbour || !offers.shunned(anchor)) continue;
     select(anchor);
     if (routes_[anchor].via == neighbour) start_search(anchor, 0ms);
@@ -212,7 +212,7 @@ Time Routes::poll() {
   if (expire_at_ <= now) expire_pleas();
   if (calm_until_ <= now) {
     calm_until_ = kNever;
-    for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) consider_review(anchor);
+    for (Anchor anchor = 1; anchor < end(); ++anchor) consider_review(anchor);
   }
   while (!timers_.empty() && std::get<Time>(timers_.top()) <= now) {
     const auto [at, anchor, task] = timers_.top();
@@ -237,7 +237,7 @@ bool Routes::settled(Anchor anchor) const {
 
 std::vector<Anchor> Routes::nearest(size_t count) const {
   std::vector<std::pair<uint32_t, Anchor>> ranked;
-  for (Anchor anchor = 1; anchor < routes_.size(); ++anchor) {
+  for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (const auto via = routes_[anchor].via) ranked.emplace_back(offers_.at(*via).metric(anchor), anchor);
   }
   std::vector<Anchor> found(std::min(count, ranked.size()));
@@ -248,7 +248,7 @@ std::vector<Anchor> Routes::nearest(size_t count) const {
 
 std::vector<RouteView> Routes::views() const {
   std::vector<RouteView> views;
-  for (Anchor anchor = 0; anchor < routes_.size(); ++anchor) {
+  for (Anchor anchor = 0; anchor < end(); ++anchor) {
     const Route& route = routes_[anchor];
     if (anchor != kSelf && !route.via) continue;
     views.push_back({.router = anchors_.id_of(anchor),

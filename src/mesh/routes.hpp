@@ -68,6 +68,8 @@ class Routes {
   enum class Task : uint8_t { review, search };
   using Timer = std::tuple<Time, Anchor, Task>;
 
+  Anchor end() const { return routes_.size(); }
+
   // routes.cpp
   bool feasible(const Offers& offers, Anchor anchor) const;
   template <typename Filter>

@@ -1,0 +1,49 @@
+# When to send a batch
+
+## The problem
+
+A host route moves one hop for each batch, and must cross up to 70 hops in 2 s. But a frame's headers take 108
+bytes, and on a link that loses 30% each batch costs more again in requests and repairs. An ordinary day may use 5%
+of a link, and each packet also wakes every neighbour. Short intervals break one limit, and long ones the other.
+
+## The options
+
+All figures are from `bench_mesh ferry 500 7 480`: 500 routers and 480 records of 9 bytes a second, which stands for
+an ordinary day's roams and leases. Spread is the time from a record's birth until a router has it.
+
+**A fixed interval.** A batch goes when the last is that old. Commit 39e119a holds it.
+
+**Total waiting.** A batch goes when the waits of its items add up to a threshold, the rule known from delayed
+acknowledgements. Items that have come far travel together, so they are passed on almost at once, and they take
+along whatever was waiting. The threshold was first a constant, and then adjusted itself to a mean interval.
+
+| Rule | Batches a second | Spread p50 | p99 | Max | Busiest link, 5 s |
+|---|---|---|---|---|---|
+| Fixed, 30 ms | 32.9 | 326 ms | 942 ms | 1,293 ms | 5.3% |
+| Fixed, 50 ms | 19.9 | 511 ms | 1,581 ms | 2,044 ms | 4.4% |
+| Fixed, 70 ms | 14.3 | 761 ms | 2,364 ms | 3,049 ms | 4.1% |
+| Total of 300 ms | 18.6 | 357 ms | 1,054 ms | 1,489 ms | 4.3% |
+| Total of 500 ms | 15.1 | 442 ms | 1,311 ms | 1,803 ms | 4.2% |
+| Self-adjusting, 50 ms (chosen) | 23.5 | 320 ms | 950 ms | 1,572 ms | 4.5% |
+
+At about the same packet rate, total waiting spreads news a third sooner than a fixed interval. A constant
+threshold suits only one load, since it sends more packets as the load grows, and holds a lone item back at every
+hop. The self-adjusting rule's 23.5 includes its start, when the threshold is still rising; over 20 s it was 20.9.
+
+The gain grows with distance. With 1,200 routers and an ordinary day's faults, spread was 1,089 ms at p99 and 1,797 ms
+at worst. The fixed 30 ms took 1,699 ms and 2,296 ms there, with no faults and 1,000 records a second; the chosen rule
+took 1,191 ms and 1,761 ms at 1,200 a second.
+
+The shortest gap hardly matters: 2, 5 and 12 ms gave p99 of 956, 947 and 937 ms.
+
+## Letting routine batches wait for a wake-up
+
+We expected that a router which does not wake for each multicast would lose the whole gain. It loses little, because
+most batches would have waited anyway.
+
+| Longest sleep | Wake-ups a second | Spread p99 |
+|---|---|---|
+| none | 187 | 950 ms |
+| 10 ms | 115 | 980 ms |
+| 20 ms | 84 | 1,055 ms |
+| 50 ms | 60 | 1,225 ms |

@@ -1,0 +1,34 @@
+# Multicast or unicast for batches
+
+## The problem
+
+Multicast is tried once, and a fifth of the links lose 20 to 30% of it. Unicast is tried four times, but must be sent
+to each of about six neighbours. The lab gives every link its own rate, so it hides what that costs on a real
+radio, where they share the air.
+
+## The options
+
+Both were run with `bench_mesh ferry 500 10 480`. Commit ecf1ddf holds unicast.
+
+| Batches go by | Spread p50 | p99 | Max | Link share, median | Busiest | Frames sent a second |
+|---|---|---|---|---|---|---|
+| Multicast, with unicast repair | 328 ms | 958 ms | 1,572 ms | 3.0% | 4.5% | about 48 |
+| Unicast | 286 ms | 842 ms | 1,177 ms | 3.3% | 4.7% | about 150 |
+
+Frames are worked out from the counters: 22.3 batches, 1.5 reminders, 12.1 repairs and as many requests, against
+23.8 batches and reminders to each of six neighbours, and 10 Hellos that no longer have a batch to ride in.
+
+Unicast is 12% quicker, since a loss is made good in a millisecond and not at the next batch. We had guessed that it
+would also use less of a poor link, having no requests, but the Hellos cancel that. Multicast stays: it sends a
+third as many frames, and frames are what cost processor time and air time.
+
+## Slow links
+
+With no acknowledgements, the sender learns of a slow link only from requests. Three versions were needed, each
+tested on a 300 kbit/s link that the router took for 2,000.
+
+1. Repairs shared one budget with batches. The slow neighbour's repairs then used it up, and held back the news for
+   the good neighbour too. Repairs now have a cap of their own.
+2. A batch asked for a third time counted as congestion, and slowed the repairs. Slow repairs were asked for three
+   times, so the link stayed at a sixteenth of its share, 8 kB a second, long after the load had gone.
+3. Now only a repair that was sent, and is asked for again, counts.
