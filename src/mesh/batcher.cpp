@@ -6,6 +6,8 @@ namespace tidemesh::mesh {
 namespace {
 
 constexpr Duration kUrgentGap = 2ms;
+// Past its allowance, what is urgent counts as this many items of live news.
+constexpr size_t kUrgentWeight = 20;
 // How long a routine route change waits for a batch that is going anyway.
 constexpr Duration kRoutineDelay = 250ms;
 
@@ -28,7 +30,9 @@ Time Batcher::due() {
   const Time now = context_.now;
   const auto news = listener_.news();
   if (publisher_.has_routine()) routine_at_ = std::min(routine_at_, now + kRoutineDelay);
-  Time at = std::min(routine_at_, tempo_.due(now, news.items));
+  const bool urgent = routes_urgent() || (news.items > 0 && news.urgent);
+  const size_t items = news.items + (urgent ? kUrgentWeight : 0);
+  Time at = std::min(routine_at_, tempo_.due(now, items));
   if (routes_urgent()) at = std::min(at, urgent_at(urgent_routes_));
   if (news.items > 0 && news.urgent) at = std::min(at, urgent_at(urgent_news_));
   if (left_over_ && (news.items > 0 || routes_urgent())) at = now;

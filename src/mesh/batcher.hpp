@@ -34,8 +34,8 @@ class Batcher {
   Tempo tempo_{context_.now};
   Time routine_at_ = kNever;
   bool left_over_ = false;  // the last batch had no room for all that was waiting
-  TokenBucket urgent_routes_{50, 40};
-  TokenBucket urgent_news_{50, 20};
+  TokenBucket urgent_routes_{15, 24};
+  TokenBucket urgent_news_{4, 10};
   bool draining_ = false;
   bool drain_unsaid_ = false;
 };

@@ -13,7 +13,7 @@ struct Round {
 constexpr std::array kRounds{Round{0, 40ms}, Round{2, 70ms}, Round{8, 140ms}, Round{16, 200ms}};
 
 // After a retraction, the neighbours' routes are probably about to go too.
-constexpr Duration kRequestDelay = 80ms;
+constexpr Duration kRequestDelay = 200ms;
 constexpr Duration kRequestRetry = 250ms;
 constexpr uint8_t kMaxRequestDoublings = 5;
 
@@ -21,6 +21,7 @@ constexpr uint32_t kMuchShorter = 64;
 
 // Pleas this close together are echoes of one search.
 constexpr Duration kEcho = 35ms;
+constexpr Duration kWishRetry = 120ms;
 constexpr Duration kPleaLifetime = 500ms;
 
 // What a next hop must beat for this router to beat `bound`. Nothing beats metric 0 but a newer seqno, so a
@@ -39,8 +40,10 @@ void Routes::starve(Anchor anchor, bool retracted) {
     if (routes_[anchor].advertised || !hope) searches_.erase(anchor);
     retract(anchor);
   }
-  if (hope && !searches_.contains(anchor))
-    start_search(anchor, routes_[anchor].advertised ? 0ms : kRequestDelay);
+  if (!hope || searches_.contains(anchor)) return;
+  const Route& route = routes_[anchor];
+  const bool just_retracted = !route.advertised && context_.now < route.since + 2 * kRequestDelay;
+  start_search(anchor, just_retracted ? kRequestDelay : 0ms);
 }
 
 void Routes::start_search(Anchor anchor, Duration delay) {
@@ -65,7 +68,7 @@ void Routes::continue_search(Anchor anchor) {
     return;
   } else if (route.advertised) {
     retract(anchor);
-    search = {.due = context_.now + kRequestDelay};
+    search = {.due = context_.now};
   } else {
     context_.count("mesh.seqno_requests");
     publisher_.ask(anchor, Entry::Kind::wish, {route.distance.seqno, 0}, tag_of(offers_.at(*asked).id));
@@ -86,9 +89,9 @@ void Routes::seek_shorter(Anchor anchor) {
 }
 
 void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth) {
-  if (next_hop(anchor) != neighbour) return on_wish(anchor, bound);
+  if (next_hop(anchor) != neighbour) return help(anchor, bound);
   if (draining_) return;
-  from_next_hop_[anchor] = {bound, context_.now};
+  from_next_hop_[anchor] = {bound, bound, context_.now};
   from_others_.erase(anchor);
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
@@ -97,7 +100,16 @@ void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uin
   publisher_.ask(anchor, Entry::Kind::search, tightened(bound), depth - 1);
 }
 
-void Routes::on_wish(Anchor anchor, Distance bound) {
+// A wish may reach a router that only shares the tag of the one meant. Wishes must never go uphill, or one
+// would circle until its bound ran out.
+void Routes::on_wish(NeighbourId neighbour, Anchor anchor, Distance bound) {
+  const Distance asker = heard(neighbour, anchor);
+  if (anchor < end() && (asker.retraction() || strictly_better(routes_[anchor].distance, asker))) {
+    help(anchor, bound);
+  }
+}
+
+void Routes::help(Anchor anchor, Distance bound) {
   if (anchor == kSelf) {
     if (!strictly_better(routes_[kSelf].distance, bound)) raise_seqno(true);
     publisher_.advertise(kSelf, routes_[kSelf].distance, true);
@@ -110,13 +122,12 @@ void Routes::on_wish(Anchor anchor, Distance bound) {
   if (strictly_better(routes_[anchor].distance, bound)) {
     return publisher_.advertise(anchor, routes_[anchor].distance, true);
   }
-  const auto [plea, first] = from_others_.try_emplace(anchor, Plea{bound, now});
-  if (strictly_better(bound, plea->second.bound)) {
-    plea->second.bound = bound;
-  } else if (!first && now < plea->second.at + kEcho) {
-    return;
-  }
-  plea->second.at = now;
+  const auto [found, first] = from_others_.try_emplace(anchor, Plea{bound, bound, now});
+  Plea& plea = found->second;
+  if (strictly_better(bound, plea.strictest)) plea.strictest = bound;
+  // One search comes this way many times, a little stricter each time, and any one answer will end it.
+  if (!first && now < plea.at + kWishRetry) return;
+  plea = {plea.strictest, plea.strictest, now};
   expire_at_ = std::min(expire_at_, now + kPleaLifetime);
   advertise(anchor);
   pass_on_wish(anchor);
@@ -146,10 +157,16 @@ bool Routes::grant_pleas(Anchor anchor, Distance& distance) {
   for (auto* pleas : {&from_next_hop_, &from_others_}) {
     const auto plea = pleas->find(anchor);
     if (plea == pleas->end()) continue;
-    const Distance needed = tightened(plea->second.bound);
+    const bool all = strictly_better(heard, tightened(plea->second.strictest));
+    const Distance needed = tightened(all ? plea->second.strictest : plea->second.bound);
     if (!strictly_better(heard, needed)) continue;
     if (strictly_better(needed, distance)) distance = needed;
-    pleas->erase(plea);
+    if (all) {
+      pleas->erase(plea);
+    } else {
+      plea->second.bound = plea->second.strictest;
+      pass_on_wish(anchor);
+    }
     granted = true;
   }
   return granted;

@@ -29,7 +29,7 @@ class Routes {
   // The neighbour wants to be offered something strictly better than `bound`. A search is put to all its
   // neighbours, and spreads `depth` hops among those that route through it.
   void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth);
-  void on_wish(Anchor anchor, Distance bound);
+  void on_wish(NeighbourId neighbour, Anchor anchor, Distance bound);
 
   // Drops the feasibility distance of an anchor that has long had no route. True if it has none now.
   bool expire(Anchor anchor);
@@ -56,6 +56,7 @@ class Routes {
   // A bound that a neighbour asked this router to beat.
   struct Plea {
     Distance bound;
+    Distance strictest;  // of those asked for since; it is taken up once `bound` is met
     Time at;
   };
 
@@ -91,6 +92,7 @@ class Routes {
   void seek_shorter(Anchor anchor);
   std::optional<NeighbourId> detour(Anchor anchor) const;
   bool grant_pleas(Anchor anchor, Distance& distance);
+  void help(Anchor anchor, Distance bound);
   void pass_on_wish(Anchor anchor);
   void expire_pleas();
 

@@ -134,7 +134,7 @@ void Session::apply(const Entry& entry) {
   } else if (entry.kind == Kind::search) {
     routes.on_search(neighbour_, *anchor, distance, entry.scope);
   } else if (for_us) {
-    routes.on_wish(*anchor, distance);
+    routes.on_wish(neighbour_, *anchor, distance);
   }
 }
 

@@ -51,8 +51,9 @@ void Outbox::remind() {
     links_.multicast(begin(Message::mark).u16(next_).bytes(), urgency_);
   }
   context_.count("mesh.reminders");
-  if (++reminders_ > 1) reminder_ = std::min(2 * reminder_, kLongestReminder);
-  if (reminder_ > kRoutineWait / 2) urgency_ = Urgency::routine;
+  ++reminders_;
+  reminder_ = std::min((urgency_ == Urgency::urgent ? 3 : 2) * reminder_, kLongestReminder);
+  if (reminder_ > kRoutineWait) urgency_ = Urgency::routine;
   remind_at_ = context_.now + reminder_;
 }
 

@@ -43,7 +43,7 @@ struct Entry {
   Distance resolve(Distance last) const;
 };
 
-// Names a neighbour in a wish. A clash only makes one more router try to help.
+// Names a neighbour in a wish. A clash may make one more router try to help.
 constexpr uint8_t tag_of(RouterId id) { return id.value; }
 
 // The kind that says `next` most briefly.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "mesh/wire.hpp"
 #include "unit/mesh/node.hpp"
 
 namespace tidemesh::test {
@@ -63,6 +64,22 @@ TEST(Routes, FallBackOnSeqnosWhenTheDetourIsTooLong) {
   net.cut(0, 1);
   EXPECT_TRUE(connects(net, 3s));
   EXPECT_GT(net.counted("mesh.seqno_requests"), 0);
+}
+
+TEST(Routes, FallQuietSoonEvenWhenAllTagsClash) {
+  MeshNetwork net(40);
+  for (size_t i = 0; i < net.size(); ++i) {
+    while (mesh::tag_of(net.context(i).id) != 0) net.start(i);
+  }
+  net.grid(2);
+  settle(net);
+  net.kill(0);
+  net.cut(20, 22);
+  net.run(1500ms);
+  EXPECT_TRUE(net.connected());
+  const uint64_t before = net.counted("mesh.route_bytes");
+  net.run(1s);
+  EXPECT_LT(net.counted("mesh.route_bytes") - before, 10 * net.size());
 }
 
 TEST(Routes, ReturnToTheShortestPathAfterARepair) {
