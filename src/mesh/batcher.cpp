@@ -11,11 +11,6 @@ constexpr size_t kUrgentWeight = 20;
 // How long a routine route change waits for a batch that is going anyway.
 constexpr Duration kRoutineDelay = 250ms;
 
-constexpr Duration kUrgentReminder = 8ms;
-// Just before Babel would send a Hello anyway.
-constexpr Duration kLiveReminder = 90ms;
-constexpr Duration kRoutineReminder = kRoutineDelay + 100ms;
-
 // What is left after the type, the number and the entries' length.
 constexpr size_t kRoom = babel::kMaxMessage - 5;
 constexpr size_t kLeastUsefulRoom = 200;
@@ -42,8 +37,7 @@ Time Batcher::due() {
 void Batcher::send() {
   const Time now = context_.now;
   const auto news = listener_.news();
-  const bool for_routes = routes_urgent();
-  const bool urgent = (for_routes && urgent_routes_.try_spend(now)) ||
+  const bool urgent = (routes_urgent() && urgent_routes_.try_spend(now)) ||
                       (news.items > 0 && news.urgent && urgent_news_.try_spend(now));
 
   EntryWriter entries;
@@ -66,9 +60,7 @@ void Batcher::send() {
   if (!publisher_.has_routine()) routine_at_ = kNever;
   if (!std::exchange(drain_unsaid_, false) && empty) return;
 
-  const Duration reminder = news.items > 0 || for_routes ? kLiveReminder : kRoutineReminder;
-  outbox_.send(batch.bytes(), urgent ? kUrgentReminder : reminder,
-               urgent ? Urgency::urgent : Urgency::routine);
+  outbox_.send(batch.bytes(), urgent ? Urgency::urgent : Urgency::routine);
   context_.count("mesh.batches");
   context_.count("mesh.route_bytes", entries.size());
 }

@@ -6,6 +6,7 @@ namespace {
 // Ethernet, IPv6, UDP, and Babel with authentication and a Hello.
 constexpr size_t kFrameOverhead = 116;
 constexpr double kMaxTries = 4;
+constexpr Duration kNewLink = 15s;
 
 // Overdrafts beyond this are forgiven, or a long overload would be followed by a long silence.
 constexpr double kMaxDebt = 0.1;
@@ -38,6 +39,7 @@ void Links::repair(NeighbourId neighbour, Bytes message) {
   const double seconds = unicast_time(neighbour, message);
   charge(budget, seconds);
   budget.last_unicast = context_.now;
+  ++budget.lost;
   budget.repairs.spend(context_.now, seconds * slowdown(budget));
   speaker_.send(neighbour, message);
 }
@@ -48,12 +50,20 @@ void Links::multicast(Bytes message, Urgency urgency) {
   speaker_.multicast(message, urgency);
 }
 
+void Links::count_batch() {
+  for (auto& [neighbour, budget] : budgets_) ++budget.batches;
+}
+
 double Links::frame_time(Bytes message) const {
   return (message.size() + kFrameOverhead) / (context_.settings.link_kbps * 125.0);
 }
 
 double Links::unicast_time(NeighbourId neighbour, Bytes message) const {
-  return frame_time(message) / std::max(speaker_.delivery(neighbour), 1 / kMaxTries);
+  // Babel's estimate is slow to move, and a new link does its heaviest work in its first seconds.
+  const Budget& budget = budgets_.at(neighbour);
+  double delivery = speaker_.delivery(neighbour);
+  if (context_.now < budget.added + kNewLink) delivery = std::min(delivery, 1 - budget.lost / budget.batches);
+  return frame_time(message) / std::max(delivery, 1 / kMaxTries);
 }
 
 void Links::charge(Budget& budget, double seconds) {

@@ -15,12 +15,14 @@ class Links {
  public:
   Links(Context& context, babel::Speaker& speaker) : context_(context), speaker_(speaker) {}
 
-  void add(NeighbourId neighbour) { budgets_.insert_or_assign(neighbour, Budget()); }
+  void add(NeighbourId neighbour) { budgets_.insert_or_assign(neighbour, Budget{.added = context_.now}); }
   void remove(NeighbourId neighbour) { budgets_.erase(neighbour); }
 
   void send(NeighbourId neighbour, Bytes message);
   void repair(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message, Urgency urgency);
+  // Each repair counts as the loss of one of these.
+  void count_batch();
 
   // A unicast to the neighbour is about to leave, so another would share its headers.
   bool frame_going(NeighbourId neighbour) const {
@@ -38,10 +40,13 @@ class Links {
  private:
   // Tokens are seconds of the link's time.
   struct Budget {
+    Time added;
     TokenBucket live{0.75, 0.04};
-    TokenBucket bulk{0.46, 0.02};
+    TokenBucket bulk{0.45, 0.02};
     TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
     Time last_large;                  // when a message of bulk size last went
+    double batches = 10;              // and how many needed repair; a guess at first
+    double lost = 2;
     Time last_unicast;
     Time congested;
     double slowdown = 1;  // as of `congested`

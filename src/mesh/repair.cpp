@@ -17,6 +17,8 @@ constexpr Duration kRequestDelay = 200ms;
 constexpr Duration kRequestRetry = 250ms;
 constexpr uint8_t kMaxRequestDoublings = 5;
 
+// A discount goes this much further than asked, which meets the same search when it comes from further off.
+constexpr int kSlack = 12;
 constexpr uint32_t kMuchShorter = 64;
 
 // Pleas this close together are echoes of one search.
@@ -150,7 +152,7 @@ std::optional<NeighbourId> Routes::detour(Anchor anchor) const {
   });
 }
 
-// Lowers `distance` just enough for each plea that the next hop's route allows this router to meet.
+// Lowers `distance` for each plea that the next hop's route allows this router to meet.
 bool Routes::grant_pleas(Anchor anchor, Distance& distance) {
   const Distance heard = offers_.at(routes_[anchor].via.value()).of(anchor);
   bool granted = false;
@@ -160,7 +162,9 @@ bool Routes::grant_pleas(Anchor anchor, Distance& distance) {
     const bool all = strictly_better(heard, tightened(plea->second.strictest));
     const Distance needed = tightened(all ? plea->second.strictest : plea->second.bound);
     if (!strictly_better(heard, needed)) continue;
-    if (strictly_better(needed, distance)) distance = needed;
+    if (strictly_better(needed, distance)) {
+      distance.metric = std::max(needed.metric - kSlack, heard.metric + 1);
+    }
     if (all) {
       pleas->erase(plea);
     } else {

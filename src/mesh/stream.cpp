@@ -3,9 +3,13 @@
 namespace tidemesh::mesh {
 namespace {
 
-// A batch this short is its own reminder, which saves the neighbour a round trip.
+// An urgent batch this short is its own reminder, which saves the neighbour a round trip.
 constexpr size_t kRepeatable = 120;
-constexpr Duration kLongestReminder = 2s;
+constexpr Duration kUrgentReminder = 8ms;
+// Just before Babel would send a Hello anyway, so it costs hardly anything.
+constexpr Duration kReminder = 90ms;
+constexpr unsigned kEagerReminders = 16;
+constexpr Duration kIdleReminder = 2s;
 
 constexpr size_t kMaxRequested = 64;
 constexpr Duration kLongestRetry = 500ms;
@@ -14,14 +18,15 @@ constexpr uint8_t kStrugglingAfter = 2;
 
 }  // namespace
 
-void Outbox::send(Bytes batch, Duration reminder, Urgency urgency) {
+void Outbox::send(Bytes batch, Urgency urgency) {
   for (auto& [neighbour, repairs] : repairs_) repairs.repaired.reset(next_ % kRingSize);
   ring_[next_++ % kRingSize] = Buffer(batch.begin(), batch.end());
   links_.multicast(batch, urgency);
+  links_.count_batch();
   urgency_ = urgency;
-  reminder_ = reminder;
+  reminder_ = urgency == Urgency::urgent ? kUrgentReminder : kReminder;
   reminders_ = 0;
-  remind_at_ = context_.now + reminder;
+  remind_at_ = context_.now + reminder_;
 }
 
 const Buffer* Outbox::find(Sequence sequence) const {
@@ -45,14 +50,13 @@ bool Outbox::on_request(NeighbourId neighbour, Reader& in) {
 
 void Outbox::remind() {
   const Buffer& last = *find(next_ - 1);
-  if (reminders_ < 2 && last.size() <= kRepeatable) {
+  if (urgency_ == Urgency::urgent && last.size() <= kRepeatable) {
     links_.multicast(last, urgency_);
   } else {
     links_.multicast(begin(Message::mark).u16(next_).bytes(), urgency_);
   }
   context_.count("mesh.reminders");
-  ++reminders_;
-  reminder_ = std::min((urgency_ == Urgency::urgent ? 3 : 2) * reminder_, kLongestReminder);
+  reminder_ = ++reminders_ < kEagerReminders ? std::min(3 * reminder_, kReminder) : kIdleReminder;
   if (reminder_ > kRoutineWait) urgency_ = Urgency::routine;
   remind_at_ = context_.now + reminder_;
 }

@@ -19,9 +19,9 @@ class Outbox {
   Outbox(Context& context, Links& links) : context_(context), links_(links) {}
 
   Sequence next() const { return next_; }
-  // `batch` carries the number next(). Unless another follows within `reminder`, neighbours are reminded
-  // of it, at growing intervals, since a lost last batch leaves no gap to notice.
-  void send(Bytes batch, Duration reminder, Urgency urgency = Urgency::routine);
+  // `batch` carries the number next(). Until another follows, neighbours are reminded of it, since a lost
+  // last batch leaves no gap to notice.
+  void send(Bytes batch, Urgency urgency = Urgency::routine);
 
   bool on_request(NeighbourId neighbour, Reader& in);  // false if malformed
   void remove(NeighbourId neighbour) { repairs_.erase(neighbour); }

@@ -27,6 +27,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   }
 
   void step(uint32_t count = 1) { raise(kSelf, own_[kSelf].count + count); }
+  bool told_all() const { return untold_.empty(); }
   uint32_t count_of(RouterId id) const {
     const auto anchor = mesh.find(id);
     return anchor && own_.contains(*anchor) ? own_.at(*anchor).count : 0;

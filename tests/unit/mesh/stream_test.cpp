@@ -50,8 +50,10 @@ TEST(Stream, RecoversALostLastBatch) {
   for (const uint32_t steps : {1, 100}) {
     net.cut(0, 1);
     net[0].step(steps);
-    net.run(1ms);
+    ASSERT_TRUE(net.run_until([&] { return net.peek(0).told_all(); }, 20ms));
     net.mend(0, 1);
+    net.run(20ms);
+    EXPECT_FALSE(net.counts_agree());
     EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 100ms));
     net.run(1s);
   }
