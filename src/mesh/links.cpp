@@ -6,6 +6,8 @@ namespace {
 // Ethernet, IPv6, UDP, and Babel with authentication and a Hello.
 constexpr size_t kFrameOverhead = 116;
 constexpr double kMaxTries = 4;
+// Babel reports a change in loss only once it is large.
+constexpr double kLossMargin = 1.15;
 constexpr Duration kNewLink = 15s;
 
 // Overdrafts beyond this are forgiven, or a long overload would be followed by a long silence.
@@ -61,7 +63,7 @@ double Links::frame_time(Bytes message) const {
 double Links::unicast_time(NeighbourId neighbour, Bytes message) const {
   // Babel's estimate is slow to move, and a new link does its heaviest work in its first seconds.
   const Budget& budget = budgets_.at(neighbour);
-  double delivery = speaker_.delivery(neighbour);
+  double delivery = 1 - kLossMargin * (1 - speaker_.delivery(neighbour));
   if (context_.now < budget.added + kNewLink) delivery = std::min(delivery, 1 - budget.lost / budget.batches);
   return frame_time(message) / std::max(delivery, 1 / kMaxTries);
 }
