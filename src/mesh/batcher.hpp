@@ -34,7 +34,7 @@ class Batcher {
   Tempo tempo_{context_.now};
   Time routine_at_ = kNever;
   bool left_over_ = false;  // the last batch had no room for all that was waiting
-  TokenBucket urgent_routes_{15, 24};
+  TokenBucket urgent_routes_{25, 40};
   TokenBucket urgent_news_{4, 10};
   bool draining_ = false;
   bool drain_unsaid_ = false;
