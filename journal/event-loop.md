@@ -40,6 +40,11 @@ The simulator models the wait too. On `storm` with 200 routers and 6,000 phones,
 With real processes, on a 50-router ferry, `perf stat` counted 55 wake-ups and 145 system calls a second in each daemon,
 and 0.58% of a core. Half of that was in the kernel, and the largest item of our own was `malloc`, at 4%.
 
+At full size (`d596d4e`), 1,200 daemons on `ferry` then woke 96 times a second each, and took 10.3 cores in place of 23.
+`storm` still filled the machine just after its cut. At 200 routers, the daemons' CPU rose 2.5 times in the four seconds
+after the faults began, and the rise was in wake-ups and multicast delivery. Netlink, the first suspect, was 0.3% of the
+run.
+
 ## Other choices
 
 - **Routine packets are read first,** since an urgent one may name an anchor that an earlier batch defined.
