@@ -8,7 +8,7 @@ namespace {
 
 // More pulled records than this are a backlog. Multicasting one would load every link of this router,
 // the one that it came in by included, so the neighbours are left to pull it too.
-constexpr size_t kMaxPulledToMulticast = SIZE_MAX;
+constexpr size_t kMaxPulledToMulticast = 4;
 // Records that are still spreading are news, however many. A log that fell to being pulled at one hop
 // would otherwise be pulled at every later one, just when links have no room for pulls.
 constexpr Duration kStillSpreading = 4s;
