@@ -52,10 +52,7 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   void on_rival_origin(const Prefix& prefix, RouterId origin) override;
 
-  void on_session_opened(NeighbourId neighbour) override {
-    flood.on_session_opened(neighbour);
-    catch_up.on_session_opened(neighbour);
-  }
+  void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
   void on_session_synced(NeighbourId neighbour) override { flood.on_session_synced(neighbour); }
   void on_session_closed(NeighbourId neighbour) override;
   void write_row(Anchor anchor, Writer& out) override { flood.write_row(anchor, out); }

@@ -43,15 +43,6 @@ void CatchUp::on_behind(LogId log, bool small) {
   }
 }
 
-// The whole table goes to every new neighbour, unasked, in place of answers to its pulls.
-void CatchUp::on_session_opened(NeighbourId neighbour) {
-  Order order{.dump = true};
-  for (const Lane lane : kLanes) {
-    for (const RouterId origin : mesh_.known()) order.items.push_back({origin, lane});
-  }
-  serving_[neighbour] = {{order}, context_.now + 100ms};
-}
-
 void CatchUp::on_session_closed(NeighbourId neighbour) {
   serving_.erase(neighbour);
   worth_asking_ = true;
@@ -170,7 +161,6 @@ void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
   }
   if (!in.ok()) return;
   Serving& serving = serving_.try_emplace(neighbour, Serving{.overdue = context_.now}).first->second;
-  if (!serving.orders.empty() && serving.orders.front().dump) return;
   if (serving.orders.size() == kWindow) serving.orders.pop_front();
   serving.orders.push_back(std::move(order));
 }
@@ -193,7 +183,7 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
     item.from =
         codec.write_run(out, run_, mesh::kMaxPayload - out.size(), item.brief ? &table_.claims() : nullptr);
   }
-  if (order.items.empty() || (!order.dump && ++order.messages == kMaxAnswerMessages)) {
+  if (order.items.empty() || ++order.messages == kMaxAnswerMessages) {
     out.patch(2, 1, 1);
     serving.orders.pop_front();
   }

@@ -14,7 +14,6 @@ class CatchUp {
   CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh);
 
   void on_behind(LogId log, bool small);
-  void on_session_opened(NeighbourId neighbour);
   void on_session_closed(NeighbourId neighbour);
   void on_pull(NeighbourId neighbour, Reader& in);
   void on_pulled(NeighbourId neighbour, Reader& in);
@@ -42,7 +41,6 @@ class CatchUp {
   struct Order {
     uint8_t number = 0;
     uint8_t messages = 0;
-    bool dump = false;
     std::deque<Item> items;
   };
   struct Serving {
