@@ -33,11 +33,14 @@ full-size workloads with one address in 64 sampled, on one core of a busy machin
 The last row also shows how much the fault rule hides: of 78,994 total outages of 3 s, it excused 9,105, and 69,889 were
 violations.
 
-**Two widths of path.** The lab does not know the path of every probe, so it takes all paths near the shortest. To
-excuse an outage that set should be wide, or a correct router is blamed: two hops or a fifth. The same width, with a 2 s
-look back, first decided which roams were hard. On `day` at 150 routers it called 408 of 2,000 hard, and their median
-was 12.4 ms against 11.6 ms for the rest, so most were ordinary roams that diluted the hard figure. That test now uses
-one hop or a tenth, and 1 s.
+**How wide a path is.** The lab does not know the path of every probe, so it takes all paths near the shortest. The
+first width was two hops or a fifth, for fear of blaming a correct router; the table above used it. It was too wide. On
+`day` at 150 routers it called 408 of 2,000 roams hard, and their median was 12.4 ms against 11.6 ms for the rest, so
+most were ordinary. An audit of the checks found that at full size it excused 58% of all moments for a random source, and
+11% for an uplink. It is now one hop or a tenth.
+
+The same audit showed that "has been in a conflict" excused the winner for ever, and that a fix for one rare case had
+stopped "both were refused" from firing after any merge. Each exemption now names the loser, or a stretch of time.
 
 ## Where the first version was wrong
 

@@ -15,14 +15,14 @@ void check_expiry(Inquiry& inquiry, const Hold& hold) {
   const Stay* stay = inquiry.served(hold.phone, from, hold.end);
   if (stay == nullptr || hold.end - from < kTimeToRenew || !inquiry.belongs(hold.address, stay->router))
     return;
-  if (!inquiry.could_grant(stay->router, from - kReachLimit, hold.end)) return;
+  if (!inquiry.could_grant(stay->router, from - kReachLimit, from + kTimeToRenew)) return;
   inquiry.violate(Check::address_kept, hold.end, "the lease of {} ran out at {}, unanswered since t={:.3f}",
                   inquiry.lease(hold), inquiry.router(stay->router), to_seconds(from));
 }
 
 void check_ending(Inquiry& inquiry, const Hold& hold) {
   if (hold.end > inquiry.end || inquiry.ledger.cloned(hold.phone, hold.end)) return;
-  if (inquiry.contested(hold, hold.end + kLastSecond)) return;
+  if (inquiry.beaten(hold, hold.end + kMergeLimit)) return;
   if (hold.ending == nullptr) return check_expiry(inquiry, hold);
   const Sight& ending = *hold.ending;
   if (ending.saw != Saw::nak && ending.saw != Saw::ack) return;
@@ -40,8 +40,7 @@ void check_revocation(Inquiry& inquiry, const Hold& hold) {
     return event.kind == EventKind::revoked && event.phone == hold.phone && hold.covers(event.t);
   });
   if (revoked == nullptr || (hold.ending != nullptr && hold.ending->saw != Saw::released)) return;
-  if (inquiry.contested(hold, revoked->t + kLastSecond) || inquiry.ledger.cloned(hold.phone, revoked->t))
-    return;
+  if (inquiry.beaten(hold, revoked->t + kMergeLimit) || inquiry.ledger.cloned(hold.phone, revoked->t)) return;
   // News of an earlier lease's end may come late.
   for (const Hold& earlier : inquiry.ledger.holds(hold.phone)) {
     if (earlier.address == hold.address && earlier.end <= hold.begin()) return;

@@ -112,8 +112,9 @@ class Conflict {
 
   bool third_party() const {
     return inquiry_.said.first(address_, [&](const TableEvent& event) {
-      return event.kind == EventKind::conflict && event.phone != holds_[0]->phone &&
-             event.phone != holds_[1]->phone;
+      return event.kind == EventKind::conflict && event.t >= holds_[0]->begin() &&
+             event.t <= std::max(holds_[0]->end, holds_[1]->end) + kMergeLimit &&
+             event.phone != holds_[0]->phone && event.phone != holds_[1]->phone;
     }) != nullptr;
   }
 
@@ -176,8 +177,7 @@ class Conflict {
                               : std::pair(hold->end, hold->ending->router);
     });
     std::ranges::sort(judges);
-    return timeline_.together(judges[0].second, judges[1].second, judges[0].first - kMergeLimit,
-                              judges[1].first);
+    return timeline_.together(judges[0].second, judges[1].second, judges[0].first, judges[1].first);
   }
 
   // Most conflicts end with a NAK well before anything falls due.

@@ -14,16 +14,7 @@ constexpr Duration kRest = 30s;
 // A proof of ten routers may be this old when the revocation that rests on it is announced.
 constexpr Duration kProofAge = 2s;
 
-// The phone may have roamed during the exchange.
-bool small_throughout(const Inquiry& inquiry, const Sight& ack) {
-  return inquiry.timeline.largest_size(ack.router, ack.asked, ack.t) < kQuorum &&
-         std::ranges::none_of(inquiry.ledger.stays(ack.phone), [&](const Stay& stay) {
-           return stay.end >= ack.asked && stay.begin <= ack.t &&
-                  inquiry.timeline.largest_size(stay.router, ack.asked, ack.t) >= kQuorum;
-         });
-}
-
-// The router's lease was firm before the exchange, whether or not the phone still knew that.
+// The lease was firm before the exchange, or another router made it so, whether or not the phone knew that.
 bool was_firm(const Inquiry& inquiry, const Sight& ack) {
   if (!inquiry.said.covers(ack.address)) {
     return std::ranges::any_of(inquiry.ledger.holds_of(ack.address), [&](const Hold* hold) {
@@ -39,7 +30,8 @@ bool was_firm(const Inquiry& inquiry, const Sight& ack) {
         return other.kind == EventKind::lease && other.firm && other.phone == event->phone &&
                other.version == event->version;
       };
-      firm = firm || inquiry.said.first(ack.address, same)->t < ack.asked;
+      const TableEvent& origin = *inquiry.said.first(ack.address, same);
+      firm = firm || origin.t < ack.asked || origin.router != ack.router;
     } else if (event->kind != EventKind::lease && event->kind != EventKind::conflict) {
       firm = false;
     }
@@ -59,11 +51,22 @@ bool settled_and_large(const Inquiry& inquiry, const Sight& ack) {
          inquiry.could_grant(ack.router, ack.asked - kReachLimit, ack.t);
 }
 
+// A router that holds a rival claim confirms nothing, so even the winner waits until the rival has gone.
+bool in_conflict(const Inquiry& inquiry, const Hold& hold, Duration t) {
+  const auto lately = [t](const TableEvent& event) {
+    return event.kind == EventKind::conflict && std::chrono::abs(event.t - t) <= 2 * kMergeLimit;
+  };
+  const auto live = [t](const Hold* rival) { return rival->end > t - kMergeLimit; };
+  return inquiry.beaten(hold, t + kMergeLimit) || (inquiry.contested(hold, t + kMergeLimit) &&
+                                                   (std::ranges::any_of(inquiry.ledger.rivals(hold), live) ||
+                                                    inquiry.said.first(hold.address, lately) != nullptr));
+}
+
 void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight* before) {
   const Ledger& ledger = inquiry.ledger;
   const bool firm = ledger.firm(ack);
   const bool firm_before = before != nullptr && ledger.firm(*before);
-  const bool small = small_throughout(inquiry, ack);
+  const bool small = inquiry.timeline.largest_size(ack.router, ack.asked, ack.t) < kQuorum;
   if (firm && !firm_before && small && !was_firm(inquiry, ack) && !ledger.cloned(ack.phone, ack.t)) {
     inquiry.violate(Check::small_fragment, ack.t, "{} gave {} a firm lease in a fragment of {}",
                     inquiry.router(ack.router), inquiry.lease(hold),
@@ -76,7 +79,7 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
   if (firm && before != nullptr && !firm_before) inquiry.saw("promotions");
   if (small) inquiry.saw("small_fragment_acks");
   if (small && firm && firm_before) inquiry.saw("small_firm_renewals");
-  if (firm || inquiry.contested(hold, ack.t + kMergeLimit) || ledger.cloned(ack.phone, ack.t)) return;
+  if (firm || in_conflict(inquiry, hold, ack.t) || ledger.cloned(ack.phone, ack.t)) return;
   if (firm_before && holds_or_must(inquiry, hold, ack.router, ack.asked, true) &&
       holds_or_must(inquiry, hold, ack.router, ack.requested, true)) {
     inquiry.violate(Check::small_fragment, ack.t, "{} renewed the firm lease of {} as tentative",
@@ -145,7 +148,7 @@ void check_unanswered(Inquiry& inquiry, const Sight& discover) {
   }
   inquiry.saw("pool_full");
   const auto explains = [&](const Notice* notice) {
-    return notice->kind == EventKind::problem && notice->t <= due;
+    return notice->kind == EventKind::problem && notice->t <= due && notice->t >= discover.t - kTimeToServe;
   };
   if (inquiry.said.given() && std::ranges::none_of(inquiry.said.notices(stay->router), explains)) {
     inquiry.violate(Check::small_fragment, due, "{} made {} no offer, and did not report a full pool",

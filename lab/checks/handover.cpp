@@ -16,13 +16,12 @@ struct Sampled {
   const Stay* stay;
 };
 
-// It depends on the scenario alone, never on how the roam went. Paths are drawn narrowly here, since every
-// roam that is wrongly called hard flatters both figures.
+// It depends on the scenario alone, never on how the roam went.
 bool is_hard(const Inquiry& inquiry, const Truth& truth, const RoamGap& roam, RouterIndex source) {
   const Timeline& timeline = inquiry.timeline;
   return truth.hops(roam.from, roam.to, kNearHops) == kNone || !timeline.bound(roam.from, roam.to, roam.t) ||
          !timeline.bound(source, roam.to, roam.t) ||
-         timeline.path_hit(std::array{source, roam.from, roam.to}, roam.t - kStaysUp, roam.t + kStaysUp, 1);
+         timeline.path_hit(std::array{source, roam.from, roam.to}, roam.t - kStaysUp, roam.t + kStaysUp);
 }
 
 }  // namespace

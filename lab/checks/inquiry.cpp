@@ -83,12 +83,24 @@ const Stay* Inquiry::served(PhoneIndex index, Duration from, Duration to) const 
 }
 
 bool Inquiry::could_grant(RouterIndex index, Duration from, Duration to) const {
-  const auto works = [&](const Truth::Edge& edge) { return timeline.disk_works(edge.to, from, to); };
-  return !timeline.hit_near(index, 1, from, to) && std::ranges::all_of(timeline.edges(index), works);
+  const auto usable = [&](const Truth::Edge& edge) { return timeline.usable_sometime(edge.link, from, to); };
+  const auto saves = [&](const Truth::Edge& edge) {
+    return usable(edge) && timeline.disk_works(edge.to, from, to);
+  };
+  const auto edges = timeline.edges(index);
+  return !timeline.hit_near(index, 1, from, to) &&
+         (std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves));
 }
 
 bool Inquiry::belongs(Ipv4 address, RouterIndex index) const {
   return scenario.pool_of(index).contains(Prefix::of(address, 32));
+}
+
+bool Inquiry::beaten(const Hold& hold, Duration t) const {
+  const auto names = [&](const TableEvent& event) {
+    return event.kind == EventKind::conflict && event.other == hold.phone && event.t <= t;
+  };
+  return contested(hold, t) && (!said.given() || said.first(hold.address, names) != nullptr);
 }
 
 bool Inquiry::contested(const Hold& hold, Duration t) const {
@@ -104,11 +116,16 @@ bool Inquiry::contested(const Hold& hold, Duration t) const {
     if (rival >= scenario.phones.size()) return false;
     // A lease that it gave up, or a claim made for it across a split, may still have been running.
     const auto lingers = [&](const Hold* other) {
+      const Duration known = other->end + kKnownLimit;
+      if (other->ending != nullptr && other->ending->saw == Saw::released && known < event.t &&
+          timeline.together(other->ending->router, event.router, other->end - kMergeLimit, event.t)) {
+        return false;
+      }
       return ledger.identity(other->phone) == rival && other->begin() <= t && event.t > other->begin() &&
              hold.begin() < expiry_of(*other->acks.back()) + ledger.tentative_length() + kMergeLimit;
     };
     return std::ranges::any_of(ledger.holds_of(hold.address), lingers) ||
-           left_an_exchange(ledger, rival, t) || ledger.cloned(rival, t);
+           left_an_exchange(ledger, rival, event.t) || ledger.cloned(rival, t);
   }) != nullptr;
 }
 

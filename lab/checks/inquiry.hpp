@@ -29,12 +29,15 @@ struct Inquiry {
 
   // The phone stood awake for all of that time at one router, which had caught up and could write its disk.
   const Stay* served(PhoneIndex index, Duration from, Duration to) const;
-  // Nothing stood in the way of saving a lease there: its links were calm, and its neighbours' disks worked.
+  // Nothing stood in the way of saving a lease there: its links were calm, and a neighbour's disk worked if
+  // it had any.
   bool could_grant(RouterIndex index, Duration from, Duration to) const;
   // The router's pool has the address.
   bool belongs(Ipv4 address, RouterIndex index) const;
   // Another phone had a claim on the address by then that routers could take for a live one.
   bool contested(const Hold& hold, Duration t) const;
+  // It was contested, and a router had named it the loser.
+  bool beaten(const Hold& hold, Duration t) const;
 
   const Scenario& scenario;
   const Record& record;

@@ -107,12 +107,12 @@ Uptake::Uptake(const Inquiry& inquiry, const Sight& ack)
   }
 }
 
-Duration Uptake::at(RouterIndex router, Duration t) const {
+Duration Uptake::at(RouterIndex router, Duration t, Duration since) const {
   const Spell* spell = inquiry_.timeline.spell_at(router, t);
   if (spell == nullptr) return kLost;
   for (const TableEvent* event : inquiry_.said.about(address_, router)) {
-    if (event->kind == EventKind::lease && event->phone == phone_ && event->t >= spell->booted &&
-        event->version >= stamp_ && (event->firm || !firm_)) {
+    if (event->kind == EventKind::lease && event->phone == phone_ &&
+        event->t >= std::max(spell->booted, since) && event->version >= stamp_ && (event->firm || !firm_)) {
       return event->t < inquiry_.timeline.next_kill(router, t) ? event->t : kLost;
     }
   }
@@ -120,7 +120,10 @@ Duration Uptake::at(RouterIndex router, Duration t) const {
 }
 
 bool holds_or_must(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t, bool firm_only) {
-  const auto took = [&](const Sight& ack) { return Uptake(inquiry, ack).at(router, t) <= t; };
+  const auto took = [&](const Sight& ack) {  // A granter that lost its disk may repeat old stamps, so an
+                                             // event from before the exchange proves nothing.
+    return Uptake(inquiry, ack).at(router, t, ack.asked) <= t;
+  };
   return (inquiry.said.covers(hold.address) && any_running_ack(inquiry, hold, t, firm_only, took)) ||
          must_hold(inquiry, hold, t, firm_only)[router];
 }

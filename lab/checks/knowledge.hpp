@@ -24,7 +24,7 @@ class Uptake {
   Uptake(const Inquiry& inquiry, const Sight& ack);
 
   // In the life that the router has at `t`, or kLost.
-  Duration at(RouterIndex router, Duration t) const;
+  Duration at(RouterIndex router, Duration t, Duration since = kLongAgo) const;
 
  private:
   const Inquiry& inquiry_;

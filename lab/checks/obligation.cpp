@@ -7,6 +7,9 @@
 namespace tidemesh::lab {
 namespace {
 
+// An access point lists a station for this long after it has left silently.
+constexpr Duration kListed = 300s;
+
 // The phone walked across a split that has just healed, so the far side brings a rival location.
 bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
@@ -15,9 +18,11 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
     if (merge.t <= since || merge.t > t) continue;
     for (const Stay& earlier : inquiry.ledger.stays(phone)) {
       if (earlier.begin >= stay.begin || earlier.end < 0s) continue;
-      // The old router may be dead by now, and its news live on in its neighbours.
+      // What the old router last announced had reached this one, so no side has anything newer.
       const bool told =
-          timeline.together(earlier.router, stay.router, earlier.end, earlier.end + kKnownLimit);
+          timeline.together(earlier.router, stay.router, earlier.end - kKnownLimit, earlier.end - 1us) &&
+          (earlier.begin + kKnownLimit < earlier.end ||
+           timeline.together(earlier.router, stay.router, earlier.end, earlier.end + kKnownLimit));
       if (!told && timeline.fragment(merge.sides[0][0], merge.t) == timeline.fragment(stay.router, merge.t))
         return true;
     }
@@ -38,7 +43,8 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
 bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay) {
   const auto misleads = [&](const Stay& earlier) {
     return earlier.begin < stay.begin &&
-           (earlier.router == stay.router || earlier.begin + kReachLimit > stay.begin);
+           ((earlier.router == stay.router && earlier.end + kListed > stay.begin) ||
+            earlier.begin + 1s > stay.begin);
   };
   return inquiry.ledger.slept(hold.phone, stay.begin, stay.begin) &&
          (std::ranges::any_of(inquiry.ledger.stays(hold.phone), misleads) ||

@@ -234,8 +234,7 @@ std::span<const Fault> Timeline::faults(Duration after, Duration until) const {
   return between(faults_, after, until, &Fault::t);
 }
 
-bool Timeline::path_hit(std::span<const RouterIndex> routers, Duration after, Duration until,
-                        uint32_t slack) const {
+bool Timeline::path_hit(std::span<const RouterIndex> routers, Duration after, Duration until) const {
   const auto recent = faults(after, until);
   if (recent.empty()) return false;
   // A route may be a detour round an earlier fault, so the slack is over the longest of the shortest paths.
@@ -255,7 +254,7 @@ bool Timeline::path_hit(std::span<const RouterIndex> routers, Duration after, Du
         const auto via = [&](RouterIndex x, RouterIndex y) {
           return uint64_t{1} + hops[a][0][x] + hops[b][0][y];
         };
-        return std::min(via(u, v), via(v, u)) <= direct + std::max<uint64_t>(slack, direct * slack / 10);
+        return std::min(via(u, v), via(v, u)) <= direct + std::max<uint64_t>(1, direct / 10);
       };
       if (direct > 0 && std::ranges::any_of(recent, on_path)) return true;
     }

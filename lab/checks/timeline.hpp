@@ -75,10 +75,9 @@ class Timeline {
 
   // These look at the faults in (after, until].
   std::span<const Fault> faults(Duration after, Duration until) const;
-  // One was on a path between two of the routers that is longer than the shortest by at most `slack` hops,
-  // or a tenth for each of them.
-  bool path_hit(std::span<const RouterIndex> routers, Duration after, Duration until,
-                uint32_t slack = 2) const;
+  // One was on a path between two of the routers that is longer than the shortest by at most one hop or a
+  // tenth.
+  bool path_hit(std::span<const RouterIndex> routers, Duration after, Duration until) const;
   // One was no further from the router than its nearest `count` routers are.
   bool hit_near(RouterIndex router, size_t count, Duration after, Duration until) const;
   // A flood goes by every path, so a fault restarts its deadline only by lengthening the shortest.

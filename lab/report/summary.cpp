@@ -30,8 +30,9 @@ std::string evidence(Check check, const Verdict& verdict) {
     case Check::address_kept:
       return fmt::format("through {} roams and {} renewals", seen.at("roams"), seen.at("renewals"));
     case Check::roam_reached:
-      return fmt::format("{} roams probed, {} over 2 s; {} moved on first", seen.at("roams_probed"),
-                         seen.at("roams_over_2s"), seen.at("roams_moved_on"));
+      return fmt::format("{} roams probed, {} over 2 s, {} moved on first; {} outages excused",
+                         seen.at("roams_probed"), seen.at("roams_over_2s"), seen.at("roams_moved_on"),
+                         seen.at("outages_excused"));
     case Check::no_long_loop:
       if (verdict.loop.values.empty()) return "no loop";
       return fmt::format("{} loops, the longest {}", verdict.loop.values.size(),
