@@ -51,7 +51,7 @@ void Caretaker::begin() {
   post([this] {
     flash_.remember();
     count_usage();
-    usage_.cpu = {};
+    usage_ = {};
     pages_before_ = flash_.pages_synced();
     began_ = monotonic_now();
   });
@@ -60,6 +60,7 @@ void Caretaker::begin() {
 void Caretaker::finish(bool dump) {
   post([this, dump] {
     count_usage();
+    finished_ = true;
     const uint64_t kernel =
         (board_ ? board_->network.table_bytes() : 0) + (process_ ? process_->bpf_bytes() : 0);
     usage_.resources = {.memory_mb = static_cast<double>(peak_resident_ + kernel) / 1e6,
@@ -100,6 +101,7 @@ void Caretaker::wait_for_work() {
   std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), POLLIN}, {wait.fd, POLLIN}}};
   poll(fds.data(), fds.size(), static_cast<int>(wait.limit / 1ms));
 
+  if (monotonic_now() - counted_at_ >= 1s) count_usage();
   if ((fds[1].revents & POLLIN) != 0) flash_.serve_sync(syncs_.get(), kSyncTime);
   if ((fds[1].revents & POLLHUP) != 0) syncs_ = {};
   if (const auto ending = process_ && (wait.fd < 0 || !syncs_) ? process_->ending() : std::nullopt) {
@@ -144,6 +146,7 @@ void Caretaker::start(Disk disk) {
   flash_.prepare(disk, uint64_t{site_.router} << 32 | boots_);
   Command command = daemon_->prepare(*board_);
   command.log = site_.log();
+  counted_at_ = monotonic_now();
   if (clock_) clock_->impose_on(command);
   in_new_thread([&] {
     board_->network.enter();
@@ -163,9 +166,13 @@ void Caretaker::kill() {
 }
 
 void Caretaker::count_usage() {
-  if (!process_) return;
+  if (!process_ || finished_) return;
   const CpuUse now = process_->cpu_use();
-  usage_.cpu += now - counted_;
+  const CpuUse added = now - counted_;
+  const Duration span = std::max<Duration>(1s, monotonic_now() - counted_at_);
+  usage_.cpu += added;
+  usage_.starvation = std::max(usage_.starvation, added.waiting * Duration(1s).count() / span.count());
+  counted_at_ = monotonic_now();
   counted_ = now;
   peak_resident_ = std::max(peak_resident_, process_->peak_resident_bytes());
 }

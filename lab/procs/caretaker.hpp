@@ -28,6 +28,7 @@ class Caretaker {
   struct Usage {
     Resources resources;
     CpuUse cpu;
+    Duration starvation{};  // the longest that it waited for a processor in one second
   };
 
   Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<Daemon> daemon, Listener listener);
@@ -67,6 +68,7 @@ class Caretaker {
 
   // The rest belongs to the thread.
   bool stopped_ = false;
+  bool finished_ = false;
   bool radio_up_ = true;
   uint32_t boots_ = 0;
   std::optional<Board> board_;
@@ -74,6 +76,7 @@ class Caretaker {
   Fd syncs_;
 
   Time began_{};
+  Time counted_at_{};
   uint64_t pages_before_ = 0;
   CpuUse counted_;  // of the present process
   uint64_t peak_resident_ = 0;

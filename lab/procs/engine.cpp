@@ -240,9 +240,11 @@ Record ProcsEngine::run() {
 
 void ProcsEngine::add_costs(Record& record) const {
   CpuUse daemons;
+  Duration starvation{};
   for (const Post& post : posts_) {
     record.resources.push_back(post.caretaker->usage().resources);
     daemons += post.caretaker->usage().cpu;
+    starvation = std::max(starvation, post.caretaker->usage().starvation);
   }
   LagMeter lag;
   Duration carrying{};
@@ -251,11 +253,13 @@ void ProcsEngine::add_costs(Record& record) const {
     carrying += carrier.cpu_used();
   }
   const Duration wait = daemons.waiting / std::max<int64_t>(daemons.turns, 1);
-  record.lag = lag.verdict(wait);
+  record.lag = lag.verdict(wait, starvation);
   if (!progress_) return;
   const std::chrono::duration<double> span = scenario_.length + record.tail;
-  fmt::print(stderr, "daemons: {:.2f} cores, {:.0f} wake-ups a second, {:.2f} ms mean wait for a core\n",
-             daemons.running / span, daemons.turns / span.count(), wait / 1.0ms);
+  fmt::print(stderr,
+             "daemons: {:.2f} cores, {:.0f} wake-ups a second, waits for a core of {:.2f} ms on average "
+             "and {} ms in the worst second\n",
+             daemons.running / span, daemons.turns / span.count(), wait / 1.0ms, starvation / 1ms);
   fmt::print(stderr, "lab: {:.2f} cores, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
              carrying / span, lag.frames() / span.count(), record.lag->p99 / 1.0ms, record.lag->max / 1.0ms);
 }

@@ -28,7 +28,7 @@ Duration LagMeter::p99() const {
   return {};
 }
 
-Lag LagMeter::verdict(Duration cpu_wait) const {
+Lag LagMeter::verdict(Duration cpu_wait, Duration starvation) const {
   Lag lag{.p99 = p99(), .max = max_};
   const auto limit = [&](const char* what, Duration measured, Duration allowed) {
     if (measured <= allowed || !lag.void_because.empty()) return;
@@ -38,6 +38,8 @@ Lag LagMeter::verdict(Duration cpu_wait) const {
   limit("the lab carried 1% of the frames late by", lag.p99, kMaxUsualLag);
   limit("the lab stalled for", lag.max, kMaxStall);
   limit("the machine was too busy: on waking, daemons waited on average", cpu_wait, kMaxCpuWait);
+  limit("the machine was too busy: in one second, a daemon waited for a core for", starvation,
+        kMaxStarvation);
   return lag;
 }
 

@@ -7,9 +7,10 @@
 namespace tidemesh::lab::procs {
 
 // A run is void beyond any of these.
-inline constexpr Duration kMaxUsualLag = 5ms;  // the 99th percentile of frames
-inline constexpr Duration kMaxStall = 100ms;   // any frame or tick
-inline constexpr Duration kMaxCpuWait = 5ms;   // the daemons' mean wait for a processor, for each wake-up
+inline constexpr Duration kMaxUsualLag = 5ms;      // the 99th percentile of frames
+inline constexpr Duration kMaxStall = 100ms;       // any frame or tick
+inline constexpr Duration kMaxCpuWait = 5ms;       // the daemons' mean wait for a processor, for each wake-up
+inline constexpr Duration kMaxStarvation = 500ms;  // any daemon's total wait within one second
 
 // How late frames were handed to routers.
 class LagMeter {
@@ -20,7 +21,7 @@ class LagMeter {
   void add(const LagMeter& other);
 
   uint64_t frames() const;
-  Lag verdict(Duration cpu_wait) const;
+  Lag verdict(Duration cpu_wait, Duration starvation = {}) const;
 
  private:
   static constexpr Duration kBucket = 50us;

@@ -41,12 +41,13 @@ void put_address(nlmsghdr* message, uint16_t type, const Prefix& prefix) {
 
 void put_route(nlmsghdr* message, const Prefix& to, int interface, Bytes gateway) {
   const bool on_link = interface != 0 && gateway.empty();
-  put_header(message, rtmsg{.rtm_family = family_of(to),
-                            .rtm_dst_len = to.length,
-                            .rtm_table = RT_TABLE_MAIN,
-                            .rtm_protocol = RTPROT_STATIC,
-                            .rtm_scope = on_link ? RT_SCOPE_LINK : RT_SCOPE_UNIVERSE,
-                            .rtm_type = interface != 0 ? RTN_UNICAST : RTN_UNREACHABLE});
+  put_header(message,
+             rtmsg{.rtm_family = family_of(to),
+                   .rtm_dst_len = to.length,
+                   .rtm_table = RT_TABLE_MAIN,
+                   .rtm_protocol = RTPROT_STATIC,
+                   .rtm_scope = static_cast<uint8_t>(on_link ? RT_SCOPE_LINK : RT_SCOPE_UNIVERSE),
+                   .rtm_type = static_cast<uint8_t>(interface != 0 ? RTN_UNICAST : RTN_UNREACHABLE)});
   put_address(message, RTA_DST, to);
   if (interface != 0) mnl_attr_put_u32(message, RTA_OIF, interface);
   if (!gateway.empty()) mnl_attr_put(message, RTA_GATEWAY, gateway.size(), gateway.data());

@@ -23,6 +23,7 @@ TEST(Lag, AFewLateFramesAreReportedButDoNotVoid) {
 TEST(Lag, EachLimitVoids) {
   EXPECT_THAT(with_late_frames(11, 6ms).verdict({}).void_because, HasSubstr("1% of the frames"));
   EXPECT_THAT(with_late_frames(0, {}).verdict(6ms).void_because, HasSubstr("too busy"));
+  EXPECT_THAT(with_late_frames(0, {}).verdict(1ms, 501ms).void_because, HasSubstr("in one second"));
   LagMeter idle_shard;
   idle_shard.tick(101ms);
   LagMeter all = with_late_frames(0, {});
