@@ -97,7 +97,9 @@ void Caretaker::run() {
 }
 
 void Caretaker::wait_for_work() {
-  const Daemon::Wait wait = process_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
+  // The dumps load the machine, so what a daemon says after the end is not of the scenario's making.
+  const Daemon::Wait wait =
+      process_ && !finished_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
   std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), POLLIN}, {wait.fd, POLLIN}}};
   poll(fds.data(), fds.size(), static_cast<int>(wait.limit / 1ms));
 
