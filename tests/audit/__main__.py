@@ -1,0 +1,50 @@
+"""Checks tidemesh's promises from outside. Exit status: 0 held, 1 broken, 3 void (the machine was slow)."""
+
+import argparse
+import gc
+import random
+import sys
+import tempfile
+from pathlib import Path
+
+from .checks import judge
+from .history import read_lab_run
+from .record import Record
+from .story import ACTS, perform
+
+MAX_LAG_S = 0.5
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="tests/audit/run", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--routes", choices=["anchored", "plain"], default="anchored")
+    parser.add_argument("--routers", type=int, choices=range(20, 25), default=21)
+    parser.add_argument("--acts", nargs="+", choices=ACTS, help="the faults; by default all, in a seeded order")
+    parser.add_argument("--out", type=Path, help="a new folder with a short path, for the record and the logs")
+    parser.add_argument("--record", type=Path, help="run nothing, and check this record.json")
+    parser.add_argument("--lab", type=Path, nargs=2, metavar=("SCENARIO", "HISTORY"),
+                        help="run nothing, and check what the phones of a lab run saw")
+    options = parser.parse_args()
+    gc.disable()  # A collection over the growing record would stall the phones.
+    if options.lab:
+        record = read_lab_run(*options.lab)
+    elif options.record:
+        record = Record.load(options.record)
+    else:
+        folder = options.out or Path(tempfile.mkdtemp(prefix="tidemesh-audit-", dir="/tmp"))
+        folder.mkdir(exist_ok=True)
+        acts = options.acts or random.Random(options.seed).sample(list(ACTS), len(ACTS))
+        print(f"{' '.join(acts)}; the record will be {folder / 'record.json'}", flush=True)
+        record = perform(folder.resolve(), options.routers, options.routes, options.seed, acts)
+        record.save(folder / "record.json")
+    verdict = judge(record)
+    print(verdict.summary())
+    if record.lag_s > MAX_LAG_S:
+        print(f"void: the phones were held up for {record.lag_s:.2f} s")
+        return 3
+    return 1 if verdict.broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,106 @@
+"""What follows from the phones' sights alone: who held which address, and where they stood."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from .record import Record, Sight
+
+
+@dataclass(eq=False)
+class Hold:
+    """One phone's unbroken belief that an address is its own."""
+
+    phone: int
+    address: str
+    acks: list[Sight]
+    ending: Sight | None = None
+    rivals: list["Hold"] = field(default_factory=list)
+
+    @property
+    def start(self) -> float:
+        return self.acks[0].t
+
+    @property
+    def end(self) -> float:
+        return min(self.acks[-1].t + self.acks[-1].lease_s, self.ending.t if self.ending else math.inf)
+
+    @property
+    def refused(self) -> bool:
+        """In its last second a lease may have run out at the router, which counts from a little earlier."""
+        last = self.acks[-1]
+        return bool(self.ending and self.ending.saw in ("nak", "ack")) and self.end < last.t + last.lease_s - 1
+
+    def acks_before(self, t: float) -> list[Sight]:
+        return [ack for ack in self.acks if ack.t <= t]
+
+    def contested(self, t: float) -> bool:
+        return any(rival.start <= t for rival in self.rivals)
+
+    def __str__(self) -> str:
+        return f"phone {self.phone} ({self.address})"
+
+
+@dataclass
+class Stay:
+    router: int
+    start: float
+    end: float = math.inf
+    online: float = math.inf  # from when it used its address here
+
+
+class Holds:
+    def __init__(self, record: Record) -> None:
+        self.all: list[Hold] = []
+        self.of: dict[int, list[Hold]] = defaultdict(list)
+        self.stays: dict[int, list[Stay]] = defaultdict(list)
+        self.sights: dict[int, list[Sight]] = defaultdict(list)
+        self.unheard = [sight for sight in record.sights if sight.saw == "unheard"]
+        for sight in record.sights:
+            self.sights[sight.phone].append(sight)
+        for sights in self.sights.values():
+            self._follow_leases(sights)
+            self._follow_stays(sights)
+        by_address: dict[str, list[Hold]] = defaultdict(list)
+        for hold in sorted(self.all, key=lambda hold: hold.start):
+            by_address[hold.address].append(hold)
+        self.duplicates = [(a, b) for holds in by_address.values() for a, b in itertools.combinations(holds, 2)
+                           if a.phone != b.phone and b.start < a.end]
+        for a, b in self.duplicates:
+            a.rivals.append(b)
+            b.rivals.append(a)
+
+    def _follow_leases(self, sights: list[Sight]) -> None:
+        hold: Hold | None = None
+        for sight in sights:
+            if hold and sight.saw == "ack" and sight.address == hold.address:
+                hold.acks.append(sight)
+            elif sight.saw in ("ack", "nak", "released", "expired"):
+                if hold:
+                    hold.ending = sight
+                hold = Hold(sight.phone, sight.address, [sight]) if sight.saw == "ack" else None
+                if hold:
+                    self.all.append(hold)
+                    self.of[sight.phone].append(hold)
+
+    def _follow_stays(self, sights: list[Sight]) -> None:
+        stays = self.stays[sights[0].phone]
+        for sight, following in zip(sights, sights[1:] + sights[-1:]):
+            if sight.saw == "associated":
+                reconnects = following.saw == "asked" and following.t - sight.t < 0.01
+                roams = not reconnects and stays and stays[-1].online < math.inf
+                stays.append(Stay(sight.router, sight.t, online=sight.t if roams else math.inf))
+            elif sight.saw == "ack" and stays:
+                stays[-1].online = min(stays[-1].online, sight.t)
+            elif sight.saw in ("left", "deauth") and stays:
+                stays[-1].end = min(stays[-1].end, sight.t)
+
+    def stay(self, phone: int, t: float) -> Stay | None:
+        stays = self.stays[phone]
+        index = bisect.bisect_right(stays, t, key=lambda stay: stay.start)
+        return stays[index - 1] if index and t < stays[index - 1].end else None
+
+    def hold(self, phone: int, t: float) -> Hold | None:
+        return next((hold for hold in self.of[phone] if hold.start <= t < hold.end), None)
