@@ -6,7 +6,7 @@ install(FILES man/tidemeshd.8 man/tidemeshctl.8 DESTINATION ${CMAKE_INSTALL_MAND
 install(FILES man/tidemesh.toml.5 DESTINATION ${CMAKE_INSTALL_MANDIR}/man5)
 install(FILES tidemesh.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES tidemesh.service DESTINATION lib/systemd/system)
-install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(DIRECTORY ../docs TYPE DOC)
 
