@@ -37,8 +37,10 @@ In order. Each is now a scenario in `tests/scenarios` or a unit test, unless the
 |---|---|---|
 | A lease was lost | A phone released, and rejoined elsewhere 28 ms later. The release had a later stamp than the renewal that it had never heard of. | A release ends only the renewals that its router knew. |
 | A firm lease in a fragment of 9 | Answers from before a cut and after a mend, 165 ms apart, were added up. | Nine must answer one request. |
-| A phone was evicted by a lease that nobody held | A claim was published before its witness had answered, and then never acknowledged. | Publish with the ACK, and withdraw what a witness holds if there is none. |
+| A phone was evicted by a lease that nobody held | A claim was published before its witness had answered, and then never acknowledged. | Publish with the ACK. Withdrawing the witness's copy was tried next, and failed when the link was cut; so a witness publishes its copy as known only from a disk. |
 | The same, after a restart | A disk held a claim whose ACK never left, and the phone's retry revived it. | Only a phone that is sending from the address revives a contested claim. |
+| A new firm lease among 7 routers | A phone released, and its DISCOVER outran the release, so the old claim was renewed. | A DISCOVER needs ten routers for a firm lease, whatever the table says. |
+| Both phones lost, in a merge | Two routers each heard part of the story and revoked at once. | Wait 200 ms before revoking. |
 | A silent loser was never thrown off | Its station was forgotten at the moment its claim was revoked. | Keep it until it has been deauthenticated. |
 | Both phones lost | A phone crossed a split, was refused, and renumbered. After the merge its old claim evicted the winner. | A revocation voids the phone's older claims on the address. |
 | A duplicate went unreported | Claims known only from a disk were assumed stale, but the phone was standing at a dead router. | They are reported against a live claim, and lose. |

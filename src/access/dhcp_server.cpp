@@ -39,7 +39,8 @@ void DhcpServer::on_discover(const DhcpMessage& message) {
   const auto wish = if_leasable(message.requested);
   if (message.rapid_commit) {
     // Only offer() can weigh a wish, which may name a lease from the far side of a split.
-    const LeaseRequest request{.phone = phone, .address = wish ? authority_.offer(phone, wish) : wish};
+    const LeaseRequest request{
+        .phone = phone, .address = wish ? authority_.offer(phone, wish) : wish, .discovering = true};
     if (guard_.admit_claim(phone, request.address) && remember(message, request)) authority_.request(request);
     return;
   }
@@ -53,8 +54,10 @@ void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> soli
   // SELECTING and INIT-REBOOT name the address in an option, RENEWING and REBINDING in ciaddr.
   const auto address = message.requested ? message.requested : message.ciaddr;
   if (!address) return context_.count("access_bad_dhcp");
-  const LeaseRequest request{
-      .phone = message.chaddr, .address = address, .in_use = address == message.ciaddr};
+  const LeaseRequest request{.phone = message.chaddr,
+                             .address = address,
+                             .in_use = address == message.ciaddr,
+                             .discovering = message.server_id.has_value() && !message.ciaddr};
   // After a NAK it is offered the lease that it has.
   const bool second_lease = solicited && !request.in_use && authority_.holder(*address) != request.phone;
   if (!if_leasable(address) || second_lease) {

@@ -94,8 +94,8 @@ std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) 
   };
   for (const Claim& record : table_.claims().of(phone)) {
     const table::Standing standing = table_.standing(phone, record.address);
-    const bool kept =
-        standing.own ? standing.holds() || !standing.contested() : available(phone, record.address);
+    const bool kept = standing.own ? !standing.rival || (standing.holds() && !standing.own->recalled)
+                                   : available(phone, record.address);
     if (kept && (!best || preference(record) > preference(*best))) best = record;
   }
   if (best) return best->address;

@@ -18,7 +18,6 @@ class Allocator {
   // The phone's own address if it has one, or else a free one, which is then set aside for a few seconds.
   std::optional<Ipv4> choose(Mac phone, std::optional<Ipv4> wish);
   void set_aside(Mac phone, Ipv4 address, Duration how_long = 5s);
-  bool offered(Mac phone, Ipv4 address) const;
   bool set_aside_for_other(Mac phone, Ipv4 address) const;
   // Another router knows of a claim on it that has not got here yet.
   void avoid(Mac phone, Ipv4 address) {
@@ -45,6 +44,7 @@ class Allocator {
 
   using Ring = std::vector<std::pair<uint32_t, RouterId>>;  // by point
 
+  bool offered(Mac phone, Ipv4 address) const;
   std::optional<Ipv4> own_address(Mac phone, std::optional<Ipv4> wish) const;
   bool available(Mac phone, Ipv4 address) const;
   bool unused(Mac phone, Ipv4 address) const;

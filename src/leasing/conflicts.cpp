@@ -34,6 +34,10 @@ std::vector<Claim> Conflicts::losers(Ipv4 address) const {
 void Conflicts::on_claims_changed(Ipv4 address) {
   const table::ClaimList records = table_.claims().at(address);
   if (records.size() < 2) return;
+  // Each phone may have lost on its own side of a split, and then neither side's winner stands.
+  for (auto it = reports_.lower_bound({address, {}}); it != reports_.end() && it->first.first == address;) {
+    it = table_.standing(it->second.winner, address).barred() ? reports_.erase(it) : std::next(it);
+  }
   const auto winner = table::holder(records, context_.now);
   if (!winner) return;
   reports_.erase({address, winner->phone});

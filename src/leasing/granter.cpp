@@ -67,15 +67,9 @@ Granter::Verdict Granter::judge(const Exchange& exchange) {
   if (const Standing first = standing(); first.own && first.own->recalled) {
     // A disk may hold a claim that was never acknowledged, so only a phone that is using it can evict
     // another.
-    if (first.contested() && !exchange.request.in_use) return Verdict::refuse;
-    const bool discovering =
-        !exchange.request.address || helpers_.allocator.offered(first.own->phone, exchange.address);
-    if (discovering && !exchange.request.in_use && !helpers_.quorum.within_reach()) {
-      // Nor may such a claim hand a firm lease to a new phone in a small fragment.
-      table_.end_claims(first.own->phone, exchange.address, Claim::State::released, table::kRest);
-    } else {
-      table_.revive(*first.own);
-    }
+    if (first.contested() ? !exchange.request.in_use : first.rival && exchange.request.discovering)
+      return Verdict::refuse;
+    if (!exchange.request.discovering) table_.revive(*first.own);
   }
   if (standing().loses()) helpers_.conflicts.settle(exchange.address);
   const Standing now = standing();
@@ -91,16 +85,18 @@ Granter::Exchange* Granter::resume(Ticket ticket) {
   if (exchange == nullptr) return nullptr;
   const Verdict verdict = judge(*exchange);
   if (verdict == Verdict::proceed) return exchange;
-  const auto named = exchange->request.address;
+  const access::LeaseRequest request = exchange->request;
   exchanges_.erase(ticket.phone);
-  if (verdict == Verdict::refuse && named) refuse(ticket.phone, *named);
+  if (verdict == Verdict::refuse && request.address) refuse(request);
   return nullptr;
 }
 
 // A phone that asks for another's address, unprompted, has a lease on it from across a split.
-void Granter::refuse(Mac phone, Ipv4 address) {
+void Granter::refuse(const access::LeaseRequest& request) {
+  const Mac phone = request.phone;
+  const Ipv4 address = *request.address;
   const Standing standing = table_.standing(phone, address);
-  if (standing.contested() && !standing.barred() && !helpers_.allocator.offered(phone, address) &&
+  if (standing.contested() && !standing.barred() && !request.discovering &&
       helpers_.allocator.may_claim_another(phone)) {
     table_.publish(table_.new_claim(phone, address, Claim::State::revoked, context_.settings.lease));
   }
@@ -115,9 +111,10 @@ void Granter::begin(Ticket ticket) {
   exchange.address = *address;
   if (resume(ticket) == nullptr) return;
   const Standing standing = table_.standing(ticket.phone, *address);
-  if (standing.own && (standing.own->firm() || standing.contested()))
+  if (standing.own && ((standing.own->firm() && !exchange.request.discovering) || standing.contested())) {
     return save(ticket, renewal(*standing.own));
-  helpers_.allocator.set_aside(ticket.phone, *address);
+  }
+  if (!standing.own) helpers_.allocator.set_aside(ticket.phone, *address);
   helpers_.quorum.gather(Quorum::Grant{*address, ticket.phone},
                          [=, this](Quorum::Outcome outcome) { on_outcome(ticket, outcome); });
 }
@@ -126,6 +123,11 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   const Exchange* exchange = resume(ticket);
   if (exchange == nullptr) return;
   const Ipv4 address = exchange->address;
+  // The phone may have released its firm lease, or never had the ACK, and then this one would be new.
+  if (const auto own = table_.standing(ticket.phone, address).own;
+      own && own->firm() && exchange->request.discovering && outcome == Quorum::Outcome::too_few) {
+    table_.end_claims(ticket.phone, address, Claim::State::released, table::kRest);
+  }
   const Standing standing = table_.standing(ticket.phone, address);
   const auto grant = [&](Claim::State state) {
     save(ticket, table_.new_claim(ticket.phone, address, state, length(state)));
@@ -147,6 +149,7 @@ Seconds Granter::length(Claim::State state) const {
 }
 
 Claim Granter::renewal(Claim record) const {
+  record.recalled = false;
   record.renewed = table_.clock().after(record.renewed);
   record.until = table::until_for(context_.now, length(record.state));
   return record;
@@ -161,37 +164,21 @@ void Granter::save(Ticket ticket, const Claim& record) {
   helpers_.store.save(record, [=, this](bool saved) {
     if (!goes_on(ticket, saved)) return;
     helpers_.witness.find(record, [=, this](bool kept) {
-      if (!goes_on(ticket, kept) || !acknowledge(ticket, record)) withdraw(record);
+      if (goes_on(ticket, kept)) acknowledge(ticket, record);
     });
   });
 }
 
-// The witness would publish the claim, and it could evict the phone that was really given the address.
-void Granter::withdraw(Claim record) {
-  const Standing standing = table_.standing(record.phone, record.address);
-  const auto retry = exchanges_.find(record.phone);
-  if (standing.own || record.renewed != record.granted ||
-      (retry != exchanges_.end() && retry->second.address == record.address))
-    return;
-  record.state = Claim::State::released;
-  record.ended_at = table_.clock().now();
-  table_.publish(record);
-}
-
-bool Granter::acknowledge(Ticket ticket, const Claim& record) {
+void Granter::acknowledge(Ticket ticket, const Claim& record) {
   exchanges_.erase(ticket.phone);
   // If saving took longer than the margin, the phone would outlast its claim. It asks again.
   const Seconds lease = length(record.state);
-  if (record.until - table::kRest < context_.now + lease) {
-    context_.count("grants_too_late");
-    return false;
-  }
+  if (record.until - table::kRest < context_.now + lease) return context_.count("grants_too_late");
   table_.publish(record);
-  if (!table_.standing(ticket.phone, record.address).own) return false;
+  if (!table_.standing(ticket.phone, record.address).own) return;
   context_.count(record.firm() ? "acks_firm" : "acks_tentative");
   on_granted_(ticket.phone, record.address);
   server_.grant(ticket.phone, record.address, lease);
-  return true;
 }
 
 void Granter::release(Mac phone, Ipv4 address) {

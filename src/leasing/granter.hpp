@@ -48,13 +48,12 @@ class Granter {
   Verdict judge(const Exchange& exchange);
   Verdict judge_new_claim(const Exchange& exchange, const table::Standing& standing) const;
   Exchange* resume(Ticket ticket);
-  void refuse(Mac phone, Ipv4 address);
+  void refuse(const access::LeaseRequest& request);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
   bool goes_on(Ticket ticket, bool succeeded);
-  void withdraw(Claim record);
   void save(Ticket ticket, const Claim& record);
-  bool acknowledge(Ticket ticket, const Claim& record);
+  void acknowledge(Ticket ticket, const Claim& record);
   Seconds length(Claim::State state) const;
   Claim renewal(Claim record) const;
 

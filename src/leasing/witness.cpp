@@ -58,7 +58,10 @@ void Witness::on_keep(RouterId from, Reader& in) {
   if (!in.ok()) return;
   store_.save(record, [=, this](bool saved) {
     if (!saved) return;
-    audit_.expect(record, kFloodWait);
+    // Whether the granter lived to acknowledge it is unknown, so it must evict nobody.
+    Claim from_disk = record;
+    from_disk.recalled = true;
+    audit_.expect(from_disk, kFloodWait);
     if (const auto granter = mesh_.find(from))
       mesh_.send_routed(*granter, message(Topic::kept).u32(nonce).bytes());
   });

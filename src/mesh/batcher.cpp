@@ -60,7 +60,10 @@ void Batcher::send() {
   if (!publisher_.has_routine()) routine_at_ = kNever;
   if (!std::exchange(drain_unsaid_, false) && empty) return;
 
-  outbox_.send(batch.bytes(), urgent ? Urgency::urgent : Urgency::routine);
+  // Where news is rare, waking the neighbours costs little, and no other batch will show up a loss.
+  const bool quiet = news.items > 0 && quiet_.available(now) >= 2;
+  if (news.items > 0) quiet_.try_spend(now);
+  outbox_.send(batch.bytes(), urgent || quiet ? Urgency::urgent : Urgency::routine);
   context_.count("mesh.batches");
   context_.count("mesh.route_bytes", entries.size());
 }

@@ -36,6 +36,7 @@ class Batcher {
   bool left_over_ = false;  // the last batch had no room for all that was waiting
   TokenBucket urgent_routes_{25, 40};
   TokenBucket urgent_news_{4, 10};
+  TokenBucket quiet_{3, 8};  // full while batches are rare
   bool draining_ = false;
   bool drain_unsaid_ = false;
 };

@@ -51,8 +51,8 @@ TEST(Stream, RecoversALostLastBatch) {
     net.cut(0, 1);
     net[0].step(steps);
     ASSERT_TRUE(net.run_until([&] { return net.peek(0).told_all(); }, 20ms));
-    net.mend(0, 1);
     net.run(20ms);
+    net.mend(0, 1);
     EXPECT_FALSE(net.counts_agree());
     EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 100ms));
     net.run(1s);
