@@ -13,8 +13,8 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
     : scenario_(scenario),
       tentative_(std::min<Seconds>(120s, scenario.lease / 2)),
       phones_(scenario.phones.size()) {
-  for (const Sight& sight : record.sights) take(phones_[sight.phone], sight);
   for (const Step& step : scenario.steps) {
+    if (step.verb == Verb::join) phones_[step.phone].joins.push_back(step.t);
     if (step.verb == Verb::sleep) phones_[step.phone].naps.emplace_back(step.t, step.t + step.length);
     if (step.verb == Verb::decline) phones_[step.phone].declines = true;
     if (step.verb == Verb::join && identity(step.phone) != step.phone) {
@@ -22,6 +22,7 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
       cloned = std::min(cloned, step.t);
     }
   }
+  for (const Sight& sight : record.sights) take(phones_[sight.phone], sight);
   for (const Phone& phone : phones_) {
     for (const Hold& hold : phone.holds) {
       all_.push_back(&hold);
@@ -34,12 +35,13 @@ void Ledger::take(Phone& phone, const Sight& sight) {
   phone.sights.push_back(&sight);
   if (sight.saw == Saw::associated || sight.saw == Saw::left || sight.saw == Saw::deauth) {
     if (!phone.stays.empty()) phone.stays.back().end = std::min(phone.stays.back().end, sight.t);
-    const auto by = [&](Verb verb) {
-      return sight.step != kNone && scenario_.steps[sight.step].verb == verb;
-    };
-    if (by(Verb::join) || sight.saw == Saw::deauth) phone.asked_again = sight.t;
+    const bool roamed = sight.step != kNone && scenario_.steps[sight.step].verb == Verb::roam;
+    // A join at a router without power has no sight of its own.
+    const auto later = std::ranges::upper_bound(phone.joins, sight.t);
+    if (later != phone.joins.begin()) phone.asked_again = std::max(phone.asked_again, *std::prev(later));
+    if (sight.saw == Saw::deauth) phone.asked_again = sight.t;
     if (sight.saw == Saw::associated)
-      phone.stays.push_back({sight.router, sight.t, kLost, by(Verb::roam), phone.asked_again});
+      phone.stays.push_back({sight.router, sight.t, kLost, roamed, phone.asked_again});
     return;
   }
   if (sight.saw == Saw::reached || sight.saw == Saw::discover) return;

@@ -64,6 +64,7 @@ class Ledger {
     std::vector<Stay> stays;
     std::vector<Hold> holds;
     std::vector<std::pair<Duration, Duration>> naps;
+    std::vector<Duration> joins;
     Duration cloned = kLost;
     Duration asked_again = Duration::min();
     bool declines = false;
