@@ -103,7 +103,7 @@ class MergeWatch {
     if (stay == nullptr || !std::ranges::binary_search(routers_, stay->router) || routers_.size() < kQuorum)
       return;
     const bool refused = hold.ending != nullptr && hold.ending->saw == Saw::nak;
-    if (refused && hold.end < stay->end + 3s) owners_ = std::max(owners_, hold.end);
+    if (refused && hold.end - 3s < stay->end) owners_ = std::max(owners_, hold.end);
     if (!refused && std::min(stay->end, hold.end) > t_ + kMergeLimit) owners_ = kLost;
   }
 
