@@ -81,10 +81,10 @@ std::optional<Claims::Position> Claims::merge(const Claim& record, LogId log, Ma
 
 // Adds one free entry, when there is none.
 void Claims::grow() {
-  if (end_ == heads_[0].size()) {
+  if (const size_t buckets = heads_[0].size(); end_ == buckets + buckets / 4) {
     for (auto& heads : heads_) {
       heads = std::vector<Position>();  // so that the old and the new are never held together
-      heads.assign(size_t{2} * end_, kEnd);
+      heads.assign(2 * buckets, kEnd);
     }
     for (Position i = 0; i < end_; ++i) link(i);
   }
