@@ -5,7 +5,8 @@ namespace {
 
 constexpr size_t kMaxUnderWay = 512;
 // A neighbour that is further behind than this gets the location by pulling it.
-constexpr table::Mark kMaxCarried = 64;
+constexpr table::Mark kMaxCarried = 200;
+constexpr size_t kFieldsSize = 64;  // of a handover, besides its run
 constexpr Duration kMaxWait = 500ms;
 // The interval doubles. By the time it passes the last, the flood has got there.
 constexpr Duration kFirstRetry = 30ms;
@@ -40,7 +41,7 @@ void Handover::send(mesh::NeighbourId neighbour, const Notice& notice, table::Ma
   const table::LogId log{notice.move.anchor, table::kLocations};
   const table::Mark mark = table_.mark(log);
   table_.read(log, from <= mark && mark - from <= kMaxCarried ? from : mark, kMaxCarried, run_);
-  codec.write_run(out, run_, mesh::kMaxPayload / 2);
+  codec.write_run(out, run_, mesh::kMaxPayload - kFieldsSize);
   if (notice.old_router) out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
   mesh_.send_direct(neighbour, out.bytes());
 }

@@ -29,7 +29,10 @@ const Claim* Claims::youngest(Ipv4 address) const {
   const Claim* found = nullptr;
   for (Position i = first(kByAddress, address.value); i != kEnd; i = entry(i).next[kByAddress]) {
     const Claim& claim = entry(i).claim;
-    if (claim.address == address && (found == nullptr || claim.granted > found->granted)) found = &claim;
+    if (claim.address != address || claim.ended()) continue;
+    if (found == nullptr || std::tie(claim.granted, claim.phone) > std::tie(found->granted, found->phone)) {
+      found = &claim;
+    }
   }
   return found;
 }

@@ -28,7 +28,7 @@ class Claims {
     const Entry& found = entry(position);
     return found.seq == seq && found.log == log ? &found.claim : nullptr;
   }
-  // A record of the claim on the address that was granted last, live or not.
+  // A record of the claim on the address that was granted last, leaving out endings.
   const Claim* youngest(Ipv4 address) const;
   // One of `count` parts of the table, the same on every router. `count` is a power of two.
   std::vector<Claim> slice(uint32_t number, uint32_t count) const;
