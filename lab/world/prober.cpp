@@ -8,7 +8,9 @@ namespace {
 using Kind = Series::Kind;
 using End = Series::End;
 
-constexpr Duration kHandoverLead = 50ms;
+// Probes must be arriving by the time the phone leaves, or their own journey would count as a gap.
+constexpr Duration kLeadFromAfar = 450ms;
+constexpr Duration kLeadFromUplink = 50ms;
 constexpr Duration kSilence = 200ms;
 constexpr Duration kSteady = 1050ms;
 constexpr Duration kArrivalDelay = 300ms;
@@ -61,7 +63,7 @@ void Prober::start_flow(uint32_t step) {
 Time Prober::next_handover() const {
   const auto& roams = plan_.scripts[phone_.index()].handovers;
   if (handovers_begun_ == roams.size()) return kNever;
-  return phone_.site().shard().when(plan_.scenario.steps[roams[handovers_begun_]].t - kHandoverLead);
+  return phone_.site().shard().when(plan_.scenario.steps[roams[handovers_begun_]].t - kLeadFromAfar);
 }
 
 void Prober::start_handover(uint32_t step) {
@@ -69,8 +71,10 @@ void Prober::start_handover(uint32_t step) {
       phone_.site().shard().truth().nearest_uplink(plan_.scenario.steps[step].to) != kNone &&
       !phone_.random().chance(0.2);
   // The ticks must not keep step with the association, or gaps would all be rounded alike.
+  const Time roam = phone_.site().shard().when(plan_.scenario.steps[step].t);
+  const Time first = by_uplink ? std::max(now(), roam - kLeadFromUplink) : now();
   add(Kind::handover, by_uplink ? End::internet : End::place, false, step,
-      now() + phone_.random().between(0ms, 10ms));
+      first + phone_.random().between(0ms, 10ms));
 }
 
 void Prober::start_arrival() {
