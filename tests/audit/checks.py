@@ -1,17 +1,19 @@
 """The promises, each as a function of the record."""
 
 import itertools
+import math
 from collections import Counter, defaultdict
 
 from .holds import Hold, Holds, Stay
 from .record import Record, Sight, Table
-from .truth import MERGE_S, Truth
+from .truth import KNOWN_S, MERGE_S, Truth
 
 QUORUM = 10
 ROAM_S = 2
 SERVED_S = 6  # the manual gives a confirmation 4 s, and a witness 0.9 s more
 REST_S = 10  # before an ended lease's address is used again
 OFFERS = 3  # addresses that may be set aside, which no table shows
+ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
 
 
@@ -43,13 +45,14 @@ class Inquiry:
         self.require = self.verdict.require
         self.tables = [table for table in record.tables
                        if self.truth.healthy(table.router, table.t, table.until)]
-        self.losers = {(found.address, found.loser) for table in record.tables for found in table.conflicts}
+        self._named_loser = {(found.address, found.loser): table.t
+                             for table in reversed(record.tables) for found in table.conflicts}
 
     def firm(self, ack: Sight) -> bool:
         return ack.lease_s == self.record.lease_s
 
-    def lost(self, hold: Hold) -> bool:
-        return (hold.address, hold.phone) in self.losers
+    def lost(self, hold: Hold, by: float = math.inf) -> bool:
+        return self._named_loser.get((hold.address, hold.phone), math.inf) < by
 
     def known(self, router: int, hold: Hold, t: float) -> Sight | None:
         """The latest of the hold's ACKs that the router must know of."""
@@ -87,7 +90,7 @@ def check_tables(case: Inquiry) -> None:
         for hold in case.holds.all:
             if not hold.start < table.t < table.until < hold.end - 1:
                 continue
-            if hold.contested(table.until + FLIGHT_S) and case.lost(hold):
+            if case.lost(hold, table.until + ASKING_S) and has_rival(case, hold, table.router):
                 continue
             ack, row = case.known(table.router, hold, table.t), rows.get((hold.address, hold.phone))
             if ack and table.until < ack.t + ack.lease_s - 1:
@@ -107,7 +110,8 @@ def check_tables(case: Inquiry) -> None:
 def check_grants(case: Inquiry) -> None:
     for hold in case.holds.all:
         ack = hold.acks[0]
-        taken = [rival for rival in hold.rivals if rival.start < ack.t and case.known(ack.router, rival, ack.t)]
+        taken = [rival for rival in hold.rivals if rival.start < ack.t and case.known(ack.router, rival, ack.t)
+                 and not case.lost(rival, ack.t + ASKING_S)]
         case.require("lease_saved.no_second_grant", not taken, ack.t,
                      f"router {ack.router} granted {hold} the address of {[rival.phone for rival in taken]}")
 
@@ -124,7 +128,8 @@ def has_rival(case: Inquiry, hold: Hold, judge: int) -> bool:
             continue
         # Its own earlier loss counts too, since a revocation is final.
         if other.phone != hold.phone or other.rivals and other.refused:
-            if not case.settled(other.ending.router, judge, other.ending.t):
+            if not all(case.settled(other.ending.router, router, other.ending.t)
+                       for router in (judge, other.acks[-1].router)):
                 return True
     return False
 
@@ -155,11 +160,11 @@ def check_reach(case: Inquiry) -> None:
     def owed(phone: int, t: float) -> Stay | None:
         hold = case.holds.hold(phone, t)
         stay = hold and case.standing(hold, t - ROAM_S, t + FLIGHT_S)
-        if not hold or not stay:
+        if not hold or not stay or case.lost(hold, t + ASKING_S) and has_rival(case, hold, stay.router):
             return None
         for rival in hold.rivals:
             unsettled = max(rival.start, hold.start, case.truth.at(t).merged[stay.router]) + MERGE_S
-            if rival.start < t + FLIGHT_S and (t < unsettled or case.lost(hold)):
+            if rival.start < t + FLIGHT_S and t < unsettled:
                 return None
         return stay
 
@@ -225,7 +230,7 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
 
 def has_crossed(case: Inquiry, hold: Hold, rival: Hold) -> bool:
     """The phone took its address to a router that need not know its lease. There it is only a new claim."""
-    return any(not case.known(stay.router, hold, max(stay.start, hold.start))
+    return any(not case.known(stay.router, hold, max(stay.start, hold.start + KNOWN_S + FLIGHT_S))
                for stay in case.holds.stays[hold.phone]
                if stay.end > max(hold.start, rival.start) and stay.start <= hold.end)
 
@@ -239,10 +244,9 @@ def check_refusal(case: Inquiry, loser: Hold, winner: Hold, refusal: Sight) -> N
     if case.firm(loser.acks[-1]):
         case.require("conflict_settled.firm_wins", any(map(case.firm, winner.acks)), refusal.t,
                      f"{loser} was firm, and lost to phone {winner.phone}, which was not")
-        visited = {stay.router for stay in case.holds.stays[loser.phone] if stay.end > winner.start}
-        case.require("small_fragment.firm_not_revoked", not all(
-            case.small(router, max(loser.start, winner.start), refusal.t) for router in visited), refusal.t,
-            f"{loser} was firm, and was refused in a small fragment")
+        case.require("small_fragment.firm_not_revoked",
+                     case.truth.largest_meeting(loser.acks[0], winner.acks[0], refusal.t + FLIGHT_S) >= QUORUM,
+                     refusal.t, f"{loser} was firm, and was refused before ten routers could know of its rival")
 
 
 def check_kinds(case: Inquiry) -> None:
@@ -255,10 +259,11 @@ def check_kinds(case: Inquiry) -> None:
             began = ack.asked_t
             if case.small(ack.router, began, ack.t + FLIGHT_S):
                 if not (before and case.firm(before)):
-                    # A lease that the phone gave up across a split still stands here.
+                    # What was firm here still is, whatever the phone has been told across a split.
                     stands = any(case.firm(old) and case.truth.must_know(ack.router, old, ack.t)
                                  for own in case.holds.of[hold.phone] for old in own.acks
-                                 if own.address == hold.address and own.refused and own is not hold)
+                                 if own.address == hold.address and old.t < ack.t
+                                 and (own is hold or own.refused))
                     case.require("small_fragment.no_new_firm", stands or not case.firm(ack), ack.t, what)
                 elif any(case.firm(old) and case.truth.must_know(ack.router, old, ack.t) for old in hold.acks
                          if old.t < ack.t):
@@ -277,7 +282,9 @@ def check_service(case: Inquiry) -> None:
             last = asks[-1]
             if not asking or last.router < 0 or not case.truth.healthy(last.router, first.t, last.t):
                 continue
-            full = not last.address and last.t - first.t >= SERVED_S and case.record.pool_size - OFFERS <= len(
+            hold = case.holds.hold(phone, last.t)
+            has_one = hold and case.known(last.router, hold, first.t) and not case.lost(hold, last.t)
+            full = not has_one and last.t - first.t >= SERVED_S and case.record.pool_size - OFFERS <= len(
                 {row.address for table in case.tables if table.router == last.router
                  and first.t - REST_S <= table.t <= last.t for row in table.leases})
             case.require("small_fragment.served", last.t - first.t < SERVED_S or full, first.t,

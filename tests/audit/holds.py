@@ -36,9 +36,6 @@ class Hold:
     def acks_before(self, t: float) -> list[Sight]:
         return [ack for ack in self.acks if ack.t <= t]
 
-    def contested(self, t: float) -> bool:
-        return any(rival.start <= t for rival in self.rivals)
-
     def __str__(self) -> str:
         return f"phone {self.phone} ({self.address})"
 

@@ -121,6 +121,19 @@ class Truth:
             due.get(near, math.inf) <= epoch.t for near in epoch.neighbours[router])
         return epoch.t + (CATCH_UP_S if fetches else MERGE_S)
 
+    def largest_meeting(self, a: Sight, b: Sight, until: float) -> int:
+        """The size of the largest fragment that can have heard of both ACKs."""
+        heard = [{a.router}, {b.router}]
+        largest = 0
+        for index in range(self.index(min(a.t, b.t)), self.index(until) + 1):
+            fragment = self.epochs[index].fragment
+            for ack, routers in zip((a, b), heard):
+                if index >= self.index(ack.t):
+                    routers.update(*(fragment[router] for router in routers))
+            if index >= self.index(max(a.t, b.t)):
+                largest = max([largest, *(len(fragment[router]) for router in heard[0] & heard[1])])
+        return largest
+
     def must_know(self, router: int, ack: Sight, t: float) -> bool:
         if not ack.t <= t < ack.t + ack.lease_s:
             return False
