@@ -50,6 +50,10 @@ In order. Each is now a scenario in `tests/scenarios` or a unit test, unless the
 | Clones never settled | Each renewal announced the route again. | Not while giving way. |
 | A phone flipped between two leases | A half-finished exchange left a second lease, and its prefix was advertised on a guess. | Wait 500 ms before advertising a guess, and ask before switching. |
 
+The [independent check](independent-check.md) found three that the lab had excused: INIT-REBOOT after crossing a split was
+refused for an address that was only resting, or only recalled; a lease that its phone had abandoned evicted a live holder; and
+when each phone lost on its own side, the two sides named different winners for good.
+
 The fuzzer found one more: two stations sending from one unleased address ousted each other for ever, inside one call.
 
 ## What cannot be done

@@ -12,6 +12,8 @@ constexpr Duration kStandBy = 4s;
 constexpr Duration kStandByPerRouter = 100ms;
 // The merge that brought the winner may be about to bring a better claim of the loser's.
 constexpr Duration kSecondThoughts = 200ms;
+// Two leases closer together than this may come from one exchange, and then either may be in use.
+constexpr Duration kOneExchange = 2s;
 
 }  // namespace
 
@@ -84,6 +86,7 @@ bool Conflicts::proving(Ipv4 address) const {
 
 void Conflicts::settle(Ipv4 address) {
   if (!readiness_.ready()) return;
+  release_abandoned(address);
   revoke(address, false);
   if (std::ranges::none_of(losers(address), &Claim::firm) || proving(address) || !quorum_.within_reach())
     return;
@@ -93,6 +96,22 @@ void Conflicts::settle(Ipv4 address) {
     if (const auto open = open_.find(address); open != open_.end()) open->second.proving = false;
     if (outcome == Quorum::Outcome::confirmed && readiness_.ready()) revoke(address, true);
   });
+}
+
+// A phone that crossed a split may have taken a new lease there. Its old one must not evict anyone.
+void Conflicts::release_abandoned(Ipv4 address) {
+  const auto winner = table::holder(table_.claims().at(address), context_.now);
+  if (!winner || losers(address).empty()) return;
+  table::Stamp last_here = 0;
+  table::Stamp last_elsewhere = 0;
+  for (const Claim& claim : table_.claims().of(winner->phone)) {
+    if (!claim.live(context_.now) || claim.recalled) continue;
+    table::Stamp& last = claim.address == address ? last_here : last_elsewhere;
+    last = std::max(last, claim.renewed);
+  }
+  if (table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange) {
+    table_.end_claims(winner->phone, address, Claim::State::released, table::kRest);
+  }
 }
 
 void Conflicts::revoke(Ipv4 address, bool proved) {

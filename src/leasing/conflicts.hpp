@@ -31,6 +31,7 @@ class Conflicts {
   std::vector<table::Claim> losers(Ipv4 address) const;
   void report(Ipv4 address, Mac winner, Mac loser);
   void settle_later(Ipv4 address);
+  void release_abandoned(Ipv4 address);
   void revoke(Ipv4 address, bool proved);
 
   Context& context_;

@@ -51,13 +51,15 @@ Granter::Verdict Granter::judge_new_claim(const Exchange& exchange, const Standi
   const Mac phone = exchange.request.phone;
   const Allocator& allocator = helpers_.allocator;
   if (standing.barred() || !context_.settings.pool.leasable(exchange.address)) return Verdict::refuse;
-  if (exchange.request.in_use) {
-    // If the address is taken, the phone's own frames make that a conflict, and the next try is refused.
-    if (standing.contested()) return Verdict::wait;
-  } else if (standing.rival || allocator.set_aside_for_other(phone, exchange.address) ||
-             allocator.resting(phone, exchange.address)) {
-    return readiness_.settled() ? Verdict::refuse : Verdict::wait;
-  }
+  const bool spoken_for = allocator.set_aside_for_other(phone, exchange.address);
+  // A phone that names its address unprompted has a lease on it from across a split, and only a live
+  // holder stands in its way.
+  const bool taken = exchange.request.discovering
+                         ? standing.rival || spoken_for || allocator.resting(phone, exchange.address)
+                         : standing.contested();
+  // The frames of a phone that is using the address make that a conflict, and its next try is refused.
+  if (taken) return readiness_.settled() && !exchange.request.in_use ? Verdict::refuse : Verdict::wait;
+  if (spoken_for && !exchange.request.in_use) return Verdict::wait;
   return allocator.may_claim_another(phone) ? Verdict::proceed : Verdict::wait;
 }
 
@@ -139,9 +141,9 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   context_.count("grants_opposed");
   helpers_.allocator.avoid(ticket.phone, address);
   if (!exchange->request.address) return begin(ticket);
-  const bool in_use = exchange->request.in_use;
+  const bool discovering = exchange->request.discovering;
   exchanges_.erase(ticket.phone);
-  if (!in_use) server_.refuse(ticket.phone);
+  if (discovering) server_.refuse(ticket.phone);
 }
 
 Seconds Granter::length(Claim::State state) const {
