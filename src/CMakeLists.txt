@@ -40,5 +40,11 @@ if(TIDEMESH_STATIC)
   target_link_libraries(tidemeshd PRIVATE -static-pie ${LINUX_STATIC_LDFLAGS} -Wl,-z,now)
 endif()
 
+# The lab sets a router's clock with a preloaded library, which a static program would ignore.
+if(TIDEMESH_LAB)
+  add_executable(tidemeshd-shared daemon/main.cpp)
+  target_link_libraries(tidemeshd-shared PRIVATE tidemesh_shell -Wl,--gc-sections)
+endif()
+
 add_executable(tidemeshctl ctl/main.cpp ctl/tables.cpp)
 target_link_libraries(tidemeshctl PRIVATE tidemesh_shell CLI11::CLI11)

@@ -73,7 +73,9 @@ class ProcsEngine : public Engine {
 
   // Stops the routers side by side, and before anything that their threads use is gone.
   ~ProcsEngine() override {
-    for (Post& post : posts_) post.caretaker->stop();
+    for (Post& post : posts_) {
+      if (post.caretaker) post.caretaker->stop();
+    }
     for (Post& post : posts_) post.caretaker.reset();
   }
 

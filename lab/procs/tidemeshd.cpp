@@ -45,7 +45,10 @@ class Conversation {
 class Tidemeshd : public Daemon {
  public:
   Tidemeshd(const Site& site, const ProcsOptions& options, uint32_t sample)
-      : site_(site), program_(find_program("tidemeshd")), forwarding_(options.forwarding), sample_(sample) {}
+      : site_(site),
+        program_(find_program(site.wrong_clock ? "tidemeshd-shared" : "tidemeshd")),
+        forwarding_(options.forwarding),
+        sample_(sample) {}
 
   Command prepare(Board& /*board*/) override {
     monitor_.reset();
@@ -145,7 +148,7 @@ std::unique_ptr<Daemon> make_tidemeshd(const Site& site, const ProcsOptions& opt
 fs::path find_program(const std::string& name) {
   const fs::path own = fs::read_symlink("/proc/self/exe").parent_path();
   std::vector<fs::path> folders{own, own.parent_path() / "sbin"};
-  if (name != "tidemeshd") folders = {"/usr/local/sbin", "/usr/sbin"};
+  if (!name.starts_with("tidemeshd")) folders = {"/usr/local/sbin", "/usr/sbin"};
   for (const fs::path& folder : folders) {
     if (fs::exists(folder / name)) return folder / name;
   }
