@@ -17,6 +17,7 @@ class Machine : Host {
           RouterIndex index);
 
   const Kernel& kernel() const { return kernel_; }
+  const ModelDisk& disk() const { return disk_; }
   Resources resources() const { return {.synced_pages = pages_at_end_ - pages_at_begin_}; }
   // Empty unless the daemon has thrown an exception.
   const std::string& crash() const { return crash_; }

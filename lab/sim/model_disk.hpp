@@ -26,6 +26,7 @@ class ModelDisk {
   // The file as a starting router finds it.
   const Buffer& mount(Disk how);
 
+  size_t size() const { return file_.size(); }
   uint64_t synced_pages() const { return synced_pages_; }
 
  private:

@@ -162,6 +162,8 @@ TEST(Routes, DrainingMovesTrafficAwayWithNoGap) {
 
 TEST(Routes, SeqnosAndBatchNumbersWrap) {
   Net net = pair();
+  int wraps = 0;
+  uint16_t last = 0;
   for (int round = 0; round < 70000; ++round) {
     net[0].speaker.retract(phone(1));
     net[0].speaker.announce(phone(1));
@@ -169,7 +171,10 @@ TEST(Routes, SeqnosAndBatchNumbersWrap) {
     const RouteView there = net[1].speaker.routes().at(0);
     ASSERT_TRUE(there.via);
     ASSERT_EQ(there.seqno, net[0].speaker.routes().at(0).seqno);
+    wraps += there.seqno < last;
+    last = there.seqno;
   }
+  EXPECT_GE(wraps, 1);
 }
 
 TEST(Routes, SteadyLossChangesNoRoute) {

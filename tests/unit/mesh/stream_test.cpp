@@ -34,7 +34,8 @@ TEST(Stream, NumbersWrap) {
   MeshNetwork net(2);
   net.line({.loss = 0.2});
   net.run(3s);
-  while (net.context(0).counters["mesh.batches"] < 66'000) {
+  // A whole turn, wherever the numbers began.
+  while (net.context(0).counters["mesh.batches"] < std::numeric_limits<mesh::Sequence>::max() + 500U) {
     net[0].step();
     net.run(50ms);
   }
