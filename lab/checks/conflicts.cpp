@@ -9,6 +9,8 @@ namespace {
 
 // From coming back until the NAK: a deauthentication, a second to associate again, and a retry.
 constexpr Duration kTimeToRefuse = 3s;
+// From coming back until that deauthentication.
+constexpr Duration kTimeToThrowOff = 1s;
 
 // Two holds of one address that overlap in time.
 class Conflict {
@@ -50,7 +52,7 @@ class Conflict {
     for (const Duration t : timeline_.checkpoints(first, over_)) found.insert(t);
     for (const Hold* hold : holds_) {
       for (const Stay& stay : inquiry_.ledger.stays(hold->phone)) {
-        found.insert({stay.begin + kTimeToRefuse, stay.begin + kMergeLimit});
+        found.insert({stay.begin + kTimeToThrowOff, stay.begin + kTimeToRefuse, stay.begin + kMergeLimit});
       }
       for (const Sight* ack : hold->acks) found.insert(ack->t);
     }
@@ -148,14 +150,36 @@ class Conflict {
     return sure < kQuorum || timeline_.hit_near(router, kQuorum, t - kReachLimit, t);
   }
 
+  bool thrown_off(const Hold& hold, Duration t) const {
+    return std::ranges::any_of(inquiry_.ledger.sights(hold.phone), [&](const Sight* sight) {
+      return sight->saw == Saw::deauth && arose_ <= sight->t && sight->t <= t;
+    });
+  }
+
   bool refused(const Hold& hold, const std::vector<RouterIndex>& due, Duration t) {
-    const Sight& ack = hold.ack_at(t);
-    const Stay* stay = inquiry_.served(hold.phone, ack.t == t ? t : t - kTimeToRefuse, t);
+    const bool again = hold.ack_at(t).t == t;
+    const bool overdue = again || inquiry_.served(hold.phone, t - kTimeToRefuse, t) != nullptr;
+    const Stay* stay = inquiry_.served(hold.phone, again ? t : t - kTimeToThrowOff, t);
     if (stay == nullptr || !std::ranges::binary_search(due, stay->router)) return true;
-    if (loser_at(stay->router, t) != &hold) return true;
+    if (loser_at(stay->router, t) != &hold || (!overdue && thrown_off(hold, t))) return true;
     if (may_wait(hold, stay->router, t)) return waited_ = true;
+    const char* fault = overdue ? "has not refused it" : "has not deauthenticated it";
     return fail(t, "{} lost, and {} {}", inquiry_.phone(hold.phone), inquiry_.router(stay->router),
-                ack.t == t ? "acknowledged it again" : "has not refused it");
+                again ? "acknowledged it again" : fault);
+  }
+
+  // A NAK that only the phone's own renewal brought about is no substitute for the deauthentication.
+  void check_thrown_off(const Hold& loser) {
+    const Duration since = loser.end - kTimeToThrowOff;
+    const Stay* stay = inquiry_.served(loser.phone, since, loser.end);
+    if (stay == nullptr || loser.ending->asking != Asking::renew || thrown_off(loser, loser.end)) return;
+    const auto revokes = [&](const TableEvent* event) {
+      return event->kind == EventKind::revoked && event->phone == loser.phone && arose_ <= event->t &&
+             event->t <= since && timeline_.settled(stay->router, event->t, loser.end);
+    };
+    if (std::ranges::none_of(inquiry_.said.about(address_, stay->router), revokes)) return;
+    fail(loser.end, "{} lost, and {} has not deauthenticated it", inquiry_.phone(loser.phone),
+         inquiry_.router(stay->router));
   }
 
   bool holds_at(Duration t) {
@@ -189,6 +213,7 @@ class Conflict {
     if (!was_refused(loser) || !inquiry_.said.given() || !inquiry_.belongs(address_, loser->ending->router))
       return;
     inquiry_.saw("losers_refused");
+    check_thrown_off(*loser);
     const RouterIndex judge = loser->ending->router;
     const Duration t = std::min(loser->end + kMergeLimit, inquiry_.end);
     if (!reported(t)) {

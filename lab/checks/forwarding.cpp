@@ -49,12 +49,7 @@ class FlowWatch {
  private:
   Duration sent(const Path& path) const { return series_.probes[path.probe].sent; }
 
-  bool uses(const Path& path, LinkIndex link) const {
-    const auto [a, b] = inquiry_.scenario.links[link].ends;
-    return std::ranges::adjacent_find(path.routers, [a = a, b = b](RouterIndex x, RouterIndex y) {
-             return std::minmax(x, y) == std::minmax(a, b);
-           }) != path.routers.end();
-  }
+  bool uses(const Path& path, LinkIndex link) const { return path.uses(inquiry_.scenario.links[link]); }
 
   // Neither phone moved, so what happened to the flow was the mesh's doing.
   bool steady(Duration from, Duration to) const {
@@ -144,11 +139,8 @@ void count_false_alarms(Inquiry& inquiry) {
 void check_forwarding(Inquiry& inquiry) {
   check_loops(inquiry);
   count_false_alarms(inquiry);
-  const auto& paths = inquiry.record.paths;
-  for (auto first = paths.begin(); first != paths.end();) {
-    const auto last = std::ranges::upper_bound(first, paths.end(), first->series, {}, &Path::series);
-    FlowWatch(inquiry, inquiry.record.series[first->series]).follow({first, last});
-    first = last;
+  for (const Series& series : inquiry.record.series) {
+    if (series.stream()) FlowWatch(inquiry, series).follow(inquiry.paths(series));
   }
 }
 

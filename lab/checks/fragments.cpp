@@ -109,18 +109,34 @@ void check_revocation(Inquiry& inquiry, const Hold& hold) {
                   size);
 }
 
-// How many more addresses there are than phones could be keeping from it. Time that a router spends off does
-// not count against a lease, so after a kill any earlier lease may still stand.
+// Time that a router spends off does not count against a lease, so one that starts by `t` with the hold on
+// its disk, as its granter or a granter's neighbour, may keep it for a whole lease from then.
+Duration last_recalled(const Inquiry& inquiry, const Hold& hold, Duration t) {
+  Duration last = kLongAgo;
+  const auto recall = [&](RouterIndex keeper, const Sight& ack) {
+    for (const Spell& spell : inquiry.timeline.spells(keeper)) {
+      if (ack.t < spell.booted && spell.booted <= t &&
+          inquiry.timeline.disk_kept(keeper, ack.t, spell.booted))
+        last = std::max(last, spell.booted + Seconds(ack.lease_s));
+    }
+  };
+  for (const Sight* ack : hold.acks) {
+    recall(ack->router, *ack);
+    for (const Truth::Edge& edge : inquiry.timeline.edges(ack->router)) recall(edge.to, *ack);
+  }
+  return last;
+}
+
+// How many more addresses there are than phones could be keeping from it.
 int64_t surely_free(const Inquiry& inquiry, RouterIndex router, Duration t) {
-  const auto& steps = inquiry.scenario.steps;
-  const bool killed =
-      std::ranges::any_of(steps, [t](const Step& step) { return step.verb == Verb::kill && step.t < t; });
   int64_t free = (int64_t{1} << (32 - inquiry.scenario.pool_of(router).length)) - 3;
   std::set<Ipv4> taken;
   for (const Hold* hold : inquiry.ledger.all_holds()) {
     const bool released = hold->ending != nullptr && hold->ending->saw == Saw::released;
     const bool told = released && inquiry.timeline.together(router, hold->ending->router, hold->end, t);
-    const Duration over = told ? hold->end : killed ? inquiry.end : expiry_of(*hold->acks.back());
+    const Duration over =
+        told ? hold->end
+             : std::max(expiry_of(*hold->acks.back()), last_recalled(inquiry, *hold, t + kTimeToServe));
     if (hold->begin() <= t + kTimeToServe && over + kRest >= t) taken.insert(hold->address);
   }
   // An offer, or a lease that its phone never heard of, keeps an address too.
@@ -148,7 +164,8 @@ void check_unanswered(Inquiry& inquiry, const Sight& discover) {
   }
   inquiry.saw("pool_full");
   const auto explains = [&](const Notice* notice) {
-    return notice->kind == EventKind::problem && notice->t <= due && notice->t >= discover.t - kTimeToServe;
+    return notice->kind == EventKind::problem && notice->detail.find("is full") != std::string::npos &&
+           notice->t <= due && notice->t >= discover.t - kTimeToServe;
   };
   if (inquiry.said.given() && std::ranges::none_of(inquiry.said.notices(stay->router), explains)) {
     inquiry.violate(Check::small_fragment, due, "{} made {} no offer, and did not report a full pool",

@@ -75,6 +75,10 @@ std::string Inquiry::lease(const Hold& hold) const {
   return fmt::format("{} ({})", phone(hold.phone), to_string(hold.address));
 }
 
+std::span<const Path> Inquiry::paths(const Series& series) const {
+  return std::ranges::equal_range(record.paths, &series - record.series.data(), {}, &Path::series);
+}
+
 const Stay* Inquiry::served(PhoneIndex index, Duration from, Duration to) const {
   const Stay* stay = ledger.stay_at(index, to);
   const bool well = stay != nullptr && stay->begin <= from && !ledger.slept(index, from, to) &&

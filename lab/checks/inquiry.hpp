@@ -27,6 +27,9 @@ struct Inquiry {
   std::string phone(PhoneIndex index) const;
   std::string lease(const Hold& hold) const;
 
+  // Of its traced probes, in order.
+  std::span<const Path> paths(const Series& series) const;
+
   // The phone stood awake for all of that time at one router, which had caught up and could write its disk.
   const Stay* served(PhoneIndex index, Duration from, Duration to) const;
   // Nothing stood in the way of saving a lease there: its links were calm, and a neighbour's disk worked if

@@ -88,13 +88,22 @@ class Stretch {
     std::vector<RouterIndex> routers = far_ends(probe, t);
     const auto bound = [&](RouterIndex far) { return far != kNone && timeline.bound(far, stay_.router, t); };
     if (std::ranges::none_of(routers, bound)) return false;
-    routers.push_back(stay_.router);
     if (first.from != kNone && first.from != probe.from) routers.push_back(first.from);
-    // Until the news has spread, packets still go by the old router.
-    const RouterIndex old = previous_router(inquiry_.ledger, series_.phone, stay_);
-    if (old != kNone && !series_.upstream && t < stay_.begin + kReachLimit + kKnownLimit)
-      routers.push_back(old);
-    return !timeline.path_hit(routers, t - kReachLimit, t);
+    return std::ranges::none_of(timeline.faults(t - kReachLimit, t), [&](const Fault& fault) {
+      const auto lengthened = [&](RouterIndex far) {
+        return far != kNone && timeline.lengthens(fault, stay_.router, far);
+      };
+      return on_traced_path(fault) || std::ranges::any_of(routers, lengthened);
+    });
+  }
+
+  // A probe of this series took that link, or tried to, just before the fault or while it was being mended.
+  bool on_traced_path(const Fault& fault) const {
+    return std::ranges::any_of(inquiry_.paths(series_), [&](const Path& path) {
+      const Duration since = series_.probes[path.probe].sent - fault.t;
+      return -kShortestOutage <= since && since <= kReachLimit &&
+             path.uses(inquiry_.scenario.links[fault.link]);
+    });
   }
 
   // Looks for a moment of the outage at which no allowance was running.

@@ -275,13 +275,18 @@ bool Timeline::hit_near(RouterIndex router, size_t count, Duration after, Durati
   });
 }
 
+bool Timeline::lengthens(const Fault& fault, RouterIndex a, RouterIndex b) const {
+  const Duration before = fault.t - 1us;
+  return fault.kind == Fault::Kind::down &&
+         hops_from(a, fault.t, fault.t)[b] > hops_from(a, before, before)[b];
+}
+
 Duration Timeline::flood_deadline(RouterIndex a, RouterIndex b, Duration due) const {
   Duration last = kLongAgo;
   for (const Fault& fault : faults(due - kKnownLimit, kForever)) {
     if (fault.t > due) break;
     if (fault.kind != Fault::Kind::down || std::exchange(last, fault.t) == fault.t) continue;
-    const Duration before = fault.t - 1us;
-    if (hops_from(a, fault.t, fault.t)[b] > hops_from(a, before, before)[b]) due = fault.t + kKnownLimit;
+    if (lengthens(fault, a, b)) due = fault.t + kKnownLimit;
   }
   return due;
 }

@@ -80,6 +80,8 @@ class Timeline {
   bool path_hit(std::span<const RouterIndex> routers, Duration after, Duration until) const;
   // One was no further from the router than its nearest `count` routers are.
   bool hit_near(RouterIndex router, size_t count, Duration after, Duration until) const;
+  // What failed at that moment made the shortest path between them longer.
+  bool lengthens(const Fault& fault, RouterIndex a, RouterIndex b) const;
   // A flood goes by every path, so a fault restarts its deadline only by lengthening the shortest.
   Duration flood_deadline(RouterIndex a, RouterIndex b, Duration due) const;
 

@@ -85,6 +85,7 @@ void Plan::read_steps() {
   for (uint32_t index = 0; index < scenario.steps.size(); ++index) {
     const Step& step = scenario.steps[index];
     for (const RouterIndex router : step.routers) router_steps[router].push_back(index);
+    faults = faults || step.phone == kNone;
     if (step.phone == kNone) continue;
     scripts[step.phone].steps.push_back(index);
     if (step.peer != kNone) scripts[step.peer].steps.push_back(index);

@@ -32,6 +32,7 @@ struct Plan {
   uint32_t sample;
   Duration stay_interval;  // the mean, between one phone's `stay` series
   uint32_t residents = 0;  // at routers that are up
+  bool faults = false;     // something happens to a link or a router
   std::vector<Script> scripts;
   std::vector<uint32_t> lightly_probed;  // steps, in order
   std::vector<std::vector<uint32_t>> router_steps;

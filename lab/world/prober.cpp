@@ -16,9 +16,8 @@ constexpr Duration kSteady = 1050ms;
 constexpr Duration kArrivalDelay = 300ms;
 constexpr Duration kPromise = 2s;
 constexpr Duration kTraceInterval = 500ms;
+constexpr Duration kShortTraceInterval = 200ms;
 constexpr Duration kLastProbe = 1s;  // before the end, so that none is still on its way
-
-bool is_stream(const Series& series) { return series.kind == Kind::flow || series.kind == Kind::background; }
 
 }  // namespace
 
@@ -109,7 +108,7 @@ void Prober::start_stay() {
 
 void Prober::on_associated(uint32_t step) {
   // A phone associates anew, without leaving, when its router's daemon restarts.
-  std::erase_if(tasks_, [](const Task& task) { return !is_stream(task.series) && task.since != kNever; });
+  std::erase_if(tasks_, [](const Task& task) { return !task.series.stream() && task.since != kNever; });
   step_ = step;
   for (Task& task : tasks_) {
     if (task.series.kind == Kind::handover && task.series.step == step) task.since = now();
@@ -121,14 +120,14 @@ void Prober::on_left(uint32_t step) {
   previous_ = here();
   stay_at_ = kNever;
   std::erase_if(tasks_, [&](const Task& task) {
-    return !is_stream(task.series) && (task.since != kNever || (step != kNone && task.series.step < step));
+    return !task.series.stream() && (task.since != kNever || (step != kNone && task.series.step < step));
   });
 }
 
 void Prober::on_address_changed() {
   stay_at_ = kNever;
   std::erase_if(tasks_, [](const Task& task) {
-    return !is_stream(task.series) && (task.series.kind != Kind::handover || task.sent > 0);
+    return !task.series.stream() && (task.series.kind != Kind::handover || task.sent > 0);
   });
   start_arrival();
 }
@@ -136,7 +135,7 @@ void Prober::on_address_changed() {
 void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
   if (uplink != kNone) uplink_ = uplink;
   const auto task = std::ranges::find(tasks_, probe.series, &Task::number);
-  if (task == tasks_.end() || is_stream(task->series) || task->since == kNever) return;
+  if (task == tasks_.end() || task->series.stream() || task->since == kNever) return;
   if (task->series.kind == Kind::handover) {
     if (task->last_arrival == kNever || now() - task->last_arrival > kSilence) task->steady_since = now();
     task->last_arrival = now();
@@ -201,7 +200,7 @@ RouterIndex Prober::source_for(Task& task) {
   }
   if (series.end == End::internet) {
     const RouterIndex uplink = uplink_for(target);
-    if (uplink != kNone || is_stream(series)) return uplink;
+    if (uplink != kNone || series.stream()) return uplink;
     // The fragment has lost its uplinks, and the phone must still be probed.
     if (task.sent == 0) series.end = End::place;
   }
@@ -288,8 +287,8 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
     task.number = series_++;
     log.opened.push_back({task.number, task.series});
   }
-  const bool traced = is_stream(task.series) && task.trace_at <= when;
-  if (traced) task.trace_at = when + kTraceInterval;
+  const bool traced = (task.series.stream() || plan_.faults) && task.trace_at <= when;
+  if (traced) task.trace_at = when + (task.series.stream() ? kTraceInterval : kShortTraceInterval);
   const ProbeId id{phone_.index(), task.number, task.sent++};
   log.sent.push_back({id, from, phone_.stack().address(), when - Time{}});
   return {id, task.series.upstream, traced, receiver};

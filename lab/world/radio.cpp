@@ -33,9 +33,12 @@ void Radio::transmit(Bytes frame) {
     link.up = link.up && truth.state(outlet.to) != RouterState::off;
     const auto fate = outlet.channel.send(shard.now(), link, frame.size(), !to.multicast(), random_);
     account(outlet.use, control, fate.attempts * frame.size());
-    if (fate.arrival == kNever) continue;
-    site_.post(outlet.to, fate.arrival,
-               letters::Frame{Port::radio, outlet.link, {frame.begin(), frame.end()}});
+    if (fate.arrival != kNever) {
+      site_.post(outlet.to, fate.arrival,
+                 letters::Frame{Port::radio, outlet.link, {frame.begin(), frame.end()}});
+    } else if (const auto lost = control ? std::nullopt : parse_datagram(*packet); lost && lost->traced) {
+      shard.log().passed.push_back({lost->id, outlet.to, kNone, shard.now() + 1us - Time{}});
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -79,13 +80,22 @@ struct Series {
   uint32_t step = kNone;    // the roam, join or flow, if there is one
   PhoneIndex peer = kNone;  // if the end is a phone
   std::vector<Probe> probes;
+
+  bool stream() const { return kind == Kind::flow || kind == Kind::background; }
 };
 
-// The routers that one probe of a flow or background series passed, as far as it got. Each has two a second.
+// The routers that one probe passed. If it was lost on a link, the last is the one that it was sent to. A
+// stream has two a second, and any other series five if the scenario has faults.
 struct Path {
   uint32_t series = 0;  // in Record::series
   uint32_t probe = 0;
   std::vector<RouterIndex> routers;
+
+  bool uses(const LinkSpec& link) const {
+    return std::ranges::adjacent_find(routers, [&](RouterIndex a, RouterIndex b) {
+             return std::minmax(a, b) == std::minmax(link.ends[0], link.ends[1]);
+           }) != routers.end();
+  }
 };
 
 // In frames: a packet crossed one link twice in the same direction, which being turned back by a roam does

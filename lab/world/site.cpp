@@ -94,15 +94,13 @@ void Site::on_located(Ipv4 address) {
 }
 
 void Site::on(letters::Frame& frame) {
+  const auto packet = parse_packet(frame.bytes);
+  const auto datagram = packet && !packet->link_scoped() ? parse_datagram(*packet) : std::nullopt;
+  if (datagram && datagram->traced)
+    shard_.log().passed.push_back({datagram->id, index_, kNone, shard_.now() - Time{}});
   if (!powered_ || (frame.port == Port::radio && bounces_ > 0)) return;
   if (frame.link != kNone && !shard_.truth().link(frame.link).up) return;
-  if (const auto packet = parse_packet(frame.bytes); packet && !packet->link_scoped()) {
-    if (const auto datagram = parse_datagram(*packet)) {
-      if (datagram->traced)
-        shard_.log().passed.push_back({datagram->id, index_, kNone, shard_.now() - Time{}});
-      if (frame.link != kNone) radio_.on_crossing(frame.link, *packet, datagram->id);
-    }
-  }
+  if (datagram && frame.link != kNone) radio_.on_crossing(frame.link, *packet, datagram->id);
   shard_.engine().receive(shard_.now(), index_, frame.port, frame.bytes);
 }
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "checks/handover.hpp"
 #include "report/report.hpp"
@@ -37,12 +38,15 @@ class Trial {
     }
   }
 
-  // Phone 0 comes to router `to` at t=20, and is probed from router 0 until a probe arrives at `reached`.
+  // Phone 0 comes to router `to` at t=20, and is probed along the line from router 0 until a probe arrives at
+  // `reached`.
   void roams(RouterIndex to, Duration reached) {
     acks(-10s, 0, 0);
     stands(20s, 0, to);
     Series& series = record.series.emplace_back(Series{.kind = Series::Kind::arrival});
     for (Duration t = 20300ms; t < reached; t += 200ms) series.probes.push_back({.sent = t, .from = 0});
+    Path& path = record.paths.emplace_back(Path{.probe = 1, .routers = std::vector<RouterIndex>(to + 1)});
+    std::iota(path.routers.begin(), path.routers.end(), 0);
     series.probes.push_back({.sent = reached - 1ms, .arrived = reached, .from = 0, .to = to});
   }
 
@@ -99,6 +103,14 @@ TEST(RoamReached, StartsAgainAtAFaultOnThePath) {
 
 TEST(RoamReached, GivesNothingForAFaultElsewhere) {
   expect_reach_deadline(22s, R"({"t": 21, "do": "kill", "routers": [20]})");
+}
+
+TEST(RoamReached, GoesByThePathThatProbesTook) {
+  const std::string shortcut = R"({"link": [0, 4]}
+{"link": [1, 4]}
+)";
+  expect_reach_deadline(23s, shortcut + R"({"t": 21, "do": "cut", "links": [[2, 3]]})");
+  expect_reach_deadline(22s, shortcut + R"({"t": 21, "do": "cut", "links": [[1, 4]]})");
 }
 
 TEST(RoamReached, GivesAStartingRouterFiveSeconds) {
@@ -175,6 +187,33 @@ TEST(ConflictSettled, RefusesTheLoserWithinTenSecondsOfTheMerge) {
     EXPECT_EQ(trial.violations(Check::address_kept), 0);
     return trial.violations(Check::conflict_settled);
   });
+}
+
+TEST(ConflictSettled, ThrowsOffALoserThatNeverStandsStill) {
+  for (const bool thrown_off : {false, true}) {
+    Trial trial(24, split(1, 40, 11));
+    trial.acks(10s, 0, 0);
+    trial.acks(20s, 1, 23);
+    for (int stay = 0; stay < 50; ++stay) trial.stands(19s + 2s * stay, 1, 23 - stay % 2);
+    for (RouterIndex router = 0; router < 24; ++router) {
+      trial.record.table_events.push_back({41s, router, kAddress, 0, 1, kNone, 0, EventKind::conflict});
+    }
+    if (thrown_off) trial.record.sights.push_back({.t = 44s, .phone = 1, .router = 23, .saw = Saw::deauth});
+    EXPECT_EQ(trial.violations(Check::conflict_settled), thrown_off ? 0 : 1);
+  }
+}
+
+TEST(SmallFragment, ServesFromAPoolWhoseLeasesRanOutWhateverWasKilled) {
+  Trial trial(12, R"({"t": 1, "do": "kill", "routers": [11]})");
+  trial.scenario.pool = Prefix::of(kAddress, 28);
+  for (uint32_t i = 0; i < 13; ++i) {
+    trial.acks(2s + 2s * i, 0, 0, 1);
+    trial.record.sights.back().address = Ipv4{0x64400002 + i};
+  }
+  trial.stands(70s, 1, 0);
+  trial.record.sights.push_back({.t = 70s, .phone = 1, .router = 0, .saw = Saw::discover});
+  EXPECT_THAT(trial.verdict().violations,
+              testing::Contains(testing::Field(&Violation::detail, testing::HasSubstr("in vain"))));
 }
 
 // Probes every 10 ms from t=0 to t=3, of which those in the given times are lost. The others take 5 ms.
