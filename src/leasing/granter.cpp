@@ -117,6 +117,7 @@ void Granter::begin(Ticket ticket) {
     return save(ticket, renewal(*standing.own));
   }
   if (!standing.own) helpers_.allocator.set_aside(ticket.phone, *address);
+  exchange.renewed = standing.own ? standing.own->renewed : 0;
   helpers_.quorum.gather(Quorum::Grant{*address, ticket.phone},
                          [=, this](Quorum::Outcome outcome) { on_outcome(ticket, outcome); });
 }
@@ -128,6 +129,8 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   // The phone may have released its firm lease, or never had the ACK, and then this one would be new.
   if (const auto own = table_.standing(ticket.phone, address).own;
       own && own->firm() && exchange->request.discovering && outcome == Quorum::Outcome::too_few) {
+    // Or it has walked on since it asked, and the next router has just acknowledged this very lease.
+    if (own->renewed != exchange->renewed) return static_cast<void>(exchanges_.erase(ticket.phone));
     table_.end_claims(ticket.phone, address, Claim::State::released, table::kRest);
   }
   const Standing standing = table_.standing(ticket.phone, address);

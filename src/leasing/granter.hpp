@@ -40,6 +40,7 @@ class Granter {
     access::LeaseRequest request;
     uint32_t number = 0;
     Ipv4 address;
+    table::Stamp renewed = 0;  // of the phone's claim on it when the quorum was asked
     Timer deadline;
   };
   enum class Verdict : uint8_t { proceed, wait, refuse };
