@@ -128,7 +128,7 @@ class Conflict {
       if (loser == nullptr && timeline_.spell_at(router, t)->booted < arose_) {
         return fail(t, "{} has named no winner", inquiry_.router(router));
       }
-      if (loser == nullptr) continue;
+      if (loser == nullptr || both_lost_at(router, t)) continue;
       const auto [other, its_loser] =
           first_word.try_emplace(timeline_.fragment(router, t), router, loser).first->second;
       if (its_loser != loser && timeline_.bound(router, other, t) && !third_party()) {
@@ -190,18 +190,33 @@ class Conflict {
     return agree(due, t) && refused(*holds_[0], due, t) && refused(*holds_[1], due, t);
   }
 
+  const TableEvent* revocation(const Hold& hold) const {
+    return inquiry_.said.first(address_, [&](const TableEvent& event) {
+      return event.kind == EventKind::revoked && event.phone == hold.phone && hold.covers(event.t);
+    });
+  }
+
   // Two fragments may each revoke the other's phone, and a revocation is final.
   bool judged_together() const {
     std::array<std::pair<Duration, RouterIndex>, 2> judges;
     std::ranges::transform(holds_, judges.begin(), [this](const Hold* hold) {
-      const TableEvent* first = inquiry_.said.first(address_, [hold](const TableEvent& event) {
-        return event.kind == EventKind::revoked && event.phone == hold->phone && hold->covers(event.t);
-      });
+      const TableEvent* first = revocation(*hold);
       return first != nullptr ? std::pair(first->t, first->router)
                               : std::pair(hold->end, hold->ending->router);
     });
     std::ranges::sort(judges);
     return timeline_.together(judges[0].second, judges[1].second, judges[0].first, judges[1].first);
+  }
+
+  // That happened, and the router has taken both revocations, so it has no winner to name.
+  bool both_lost_at(RouterIndex router, Duration t) const {
+    const auto lost = [&](const Hold* hold) {
+      return revocation(*hold) != nullptr &&
+             std::ranges::any_of(inquiry_.said.about(address_, router), [&](const TableEvent* event) {
+               return event->kind == EventKind::revoked && event->phone == hold->phone && event->t <= t;
+             });
+    };
+    return std::ranges::all_of(holds_, lost) && !judged_together();
   }
 
   // Most conflicts end with a NAK well before anything falls due.
