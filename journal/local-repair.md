@@ -39,6 +39,12 @@ wish with a bound of 0, since only a newer seqno beats a metric of 0, so one mec
 
 ## What went wrong
 
+- A wish names the neighbour that it is for by one byte of its router-id, and we thought a clash harmless. When the
+  other neighbour was a child, it passed the wish back, 2 stricter, and so round until the bound ran out seconds
+  later. About one router in fifty has such a pair, and the small runs had missed them. At 1,200 routers and 60,000
+  phones the busiest link carried 26% on an ordinary day and 36% in a storm. Wishes now go only downhill. With that,
+  with later echoes of one search held back until the first is answered, and with fewer urgent batches, those became
+  7.3% and 12.9%.
 - A search whose last neighbour vanished was dropped without a retraction, so the router counted unreachable
   routers for ever. The explorer found it; the unit tests had checked paths, but not that count.
 - Since a router never raises its metric, a link that turned bad left every alternative unfeasible until the next

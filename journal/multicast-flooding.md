@@ -22,6 +22,12 @@ Unicast is 12% quicker, since a loss is made good in a millisecond and not at th
 would also use less of a poor link, having no requests, but the Hellos cancel that. Multicast stays: it sends a
 third as many frames, and frames are what cost processor time and air time.
 
+## A lost last batch
+
+Reminders first went at doubling intervals. On a link that loses 30%, two of 20,000 explorer runs then held a record
+back for about 3 s. Babel sends a Hello every 100 ms anyway, so a reminder every 90 ms takes its place and costs five
+bytes.
+
 ## Slow links
 
 With no acknowledgements, the sender learns of a slow link only from requests. Three versions were needed, each
