@@ -47,3 +47,18 @@ most batches would have waited anyway.
 | 10 ms | 115 | 980 ms |
 | 20 ms | 84 | 1,055 ms |
 | 50 ms | 60 | 1,225 ms |
+
+## How much may be urgent
+
+Urgent batches skip the wait, at a frame and two reminders each. These are single runs of the simulator with 1,200
+routers and 60,000 phones, and other small changes lie between the rows.
+
+| Urgent batches a second: routes, news | Storm: reroute p99 | Hard handover p99 | Busiest link | Day: hard handover p99 | Busiest link |
+|---|---|---|---|---|---|
+| 15, 4 | 960 ms | 1.66 s | 12.9% | 692 ms | 7.3% |
+| 25, 4 (chosen) | 920 ms | 1.40 s | 13.1% | 890 ms | 8.0% |
+| 25, 20 | 800 ms | 1.38 s | 16.2% | 832 ms | 8.3% |
+
+We expected more urgent news to shorten hard handovers. It hardly did, and it took the storm past its 15%. No row
+meets the ordinary day's 5%: the worst five seconds follow the death of a rooftop router with 13 links, whose
+neighbours must repair hundreds of routes on top of the usual news.
