@@ -35,12 +35,15 @@ std::optional<Move> Handover::read_move(const table::Codec& codec, Reader& in) c
 
 // The location travels as the tail of its log, so it is installed, and floods on, like any other.
 void Handover::send(mesh::NeighbourId neighbour, const Notice& notice, table::Mark from) {
+  const table::LogId log{notice.move.anchor, table::kLocations};
+  const table::Mark mark = table_.mark(log);
+  const bool far_behind = from < mark && mark - from > kMaxCarried;
+  // It could only ask in vain, on a link that is busy with a merge. A mark of 0 may just be unheard.
+  if (far_behind && from > 0) return;
   Writer out = message(Topic::handover);
   const table::Codec codec = table_.start_writing(out);
   write_move(codec, out, notice.move);
-  const table::LogId log{notice.move.anchor, table::kLocations};
-  const table::Mark mark = table_.mark(log);
-  table_.read(log, from <= mark && mark - from <= kMaxCarried ? from : mark, kMaxCarried, run_);
+  table_.read(log, from <= mark && !far_behind ? from : mark, kMaxCarried, run_);
   codec.write_run(out, run_, mesh::kMaxPayload - kFieldsSize);
   if (notice.old_router) out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
   mesh_.send_direct(neighbour, out.bytes());
