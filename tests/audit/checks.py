@@ -1,5 +1,6 @@
 """The promises, each as a function of the record."""
 
+import functools
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -116,6 +117,7 @@ def check_grants(case: Inquiry) -> None:
                      f"router {ack.router} granted {hold} the address of {[rival.phone for rival in taken]}")
 
 
+@functools.cache
 def has_rival(case: Inquiry, hold: Hold, judge: int) -> bool:
     """Whether another phone had the address, as far as the router that refused this one could know."""
     def overlaps(ack: Sight) -> bool:
@@ -160,12 +162,13 @@ def check_reach(case: Inquiry) -> None:
     def owed(phone: int, t: float) -> Stay | None:
         hold = case.holds.hold(phone, t)
         stay = hold and case.standing(hold, t - ROAM_S, t + FLIGHT_S)
-        if not hold or not stay or case.lost(hold, t + ASKING_S) and has_rival(case, hold, stay.router):
+        if not hold or not stay:
             return None
-        for rival in hold.rivals:
-            unsettled = max(rival.start, hold.start, case.truth.at(t).merged[stay.router]) + MERGE_S
-            if rival.start < t + FLIGHT_S and t < unsettled:
-                return None
+        merging = t < case.truth.at(t).merged[stay.router] + MERGE_S
+        if (merging or case.lost(hold, t + ASKING_S)) and has_rival(case, hold, stay.router):
+            return None
+        if any(rival.start - FLIGHT_S < t < max(rival.start, hold.start) + MERGE_S for rival in hold.rivals):
+            return None
         return stay
 
     for probe in case.record.probes:
@@ -236,7 +239,10 @@ def has_crossed(case: Inquiry, hold: Hold, rival: Hold) -> bool:
 
 
 def check_refusal(case: Inquiry, loser: Hold, winner: Hold, refusal: Sight) -> None:
-    if has_crossed(case, loser, winner):
+    lost_before = any(own.address == loser.address and own.refused and own.end < loser.start
+                      for own in case.holds.of[loser.phone])
+    # A phone that asks afresh with DISCOVER has not been refused its address.
+    if lost_before or has_crossed(case, loser, winner) or refusal.saw != "nak":
         return
     if winner.end > refusal.t and not has_crossed(case, winner, loser):
         case.require("conflict_settled.one_keeps_it", not winner.refused or len(winner.rivals) > 1, refusal.t,
