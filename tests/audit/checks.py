@@ -201,6 +201,8 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
         return {found.winner for found in table.conflicts
                 if found.address == a.address and {found.winner, found.loser} == {a.phone, b.phone}}
 
+    if case.lost(a, b.start):
+        return  # It had lost to a third phone, and only has not heard.
     name = f"{a} and {b}"
     reported = any(winners(table) for table in case.record.tables)
     named: dict[tuple[int, frozenset[int]], set[int]] = defaultdict(set)
