@@ -41,7 +41,7 @@ late, and here none does; and running without authentication.
 ## Two ways in which the comparison was unfair
 
 - Probing every roam each 10 ms overloaded the one uplink of a small district. With that, babeld had 66% of roams over
-  2 s at 30 routers; with the lab's cap on such probes, 3.9%.
+  2 s at 30 routers; with the lab's cap on such probes, 3.9%. The machine's load also differed between the two.
 - Running 18 peers' runs at once looked safe, since 17 were not void and most cores were idle. But BIRD at 15 routers
   went from 0.8% to 88% with the same settings. The suspect is the kernel's one routing lock: a profile of 60 babelds
   already showed 22% of their time in it, and sleeping on it is not a wait for a core. Those figures were thrown
