@@ -86,7 +86,8 @@ void Clones::report(Mac phone, Ipv4 address, RouterId other) {
   if (reports_.size() == kMaxClones) return;
   const auto [entry, first] = reports_.try_emplace(phone, Report{address, context_.now, context_.now});
   const bool again = context_.now - std::exchange(entry->second.last, context_.now) > 2 * kPatience;
-  if (!first && !again) return;
+  const bool renumbered = std::exchange(entry->second.address, address) != address;
+  if (!first && !again && !renumbered) return;
   context_.count("clones");
   context_.host.report({.kind = EventKind::clone, .address = address, .phone = phone, .router = other});
 }
