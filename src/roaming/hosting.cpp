@@ -144,7 +144,9 @@ void Presence::announce(Mac phone, Station& station) {
   const Move move = table_.publish_location(address, station.beaten, context_.now - station.seen);
   if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
   if (!arriving) return;
-  context_.after(station.welcome, station.sent_from_it ? 0s : kGuessStands,
+  // What it sent on an earlier visit is only a guess too.
+  const bool shown = station.sent_from_it && station.last_sent > context_.now - kGuessStands;
+  context_.after(station.welcome, shown ? 0s : kGuessStands,
                  [=, this] { server_.on_hosting(phone, address); });
 }
 

@@ -98,6 +98,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   if (address) {
     use(phone, station, address);
     station.sent_from_it = true;
+    station.last_sent = arrived;
   }
   if (how == Sighting::arrival) station.reclaims = 0;
   station.ask.cancel();

@@ -48,7 +48,8 @@ class Presence {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
-    uint8_t reclaims = 0;  // routes taken back since it last arrived
+    Time last_sent = Time::min();  // when it last did so
+    uint8_t reclaims = 0;          // routes taken back since it last arrived
     table::Stamp beaten = 0;
     Time seen = Time::min();
     Time displaced = Time::min();
