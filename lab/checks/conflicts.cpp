@@ -86,6 +86,14 @@ class Conflict {
     return due;
   }
 
+  // It is late news, from across a split, of the end of that phone's earlier lease.
+  bool predates(const TableEvent& revoked, const Hold& hold) const {
+    return inquiry_.said.first(address_, [&](const TableEvent& event) {
+      return event.kind == EventKind::revoked && event.phone == revoked.phone &&
+             event.version == revoked.version && event.t < hold.begin();
+    }) != nullptr;
+  }
+
   // The party that the router last said had lost, or null.
   const Hold* loser_at(RouterIndex router, Duration t) const {
     const Spell* spell = timeline_.spell_at(router, t);
@@ -96,7 +104,7 @@ class Conflict {
       for (const Hold* hold : holds_) {
         const PhoneIndex phone = inquiry_.ledger.identity(hold->phone);
         const bool revoked =
-            event->kind == EventKind::revoked && event->phone == phone && event->t >= hold->begin();
+            event->kind == EventKind::revoked && event->phone == phone && !predates(*event, *hold);
         if (revoked || (event->kind == EventKind::conflict && event->other == phone)) loser = hold;
         final = final || revoked;
       }
@@ -190,9 +198,11 @@ class Conflict {
     return agree(due, t) && refused(*holds_[0], due, t) && refused(*holds_[1], due, t);
   }
 
+  // One stands for a whole lease, so it also ends what a router across a split renews meanwhile.
   const TableEvent* revocation(const Hold& hold) const {
     return inquiry_.said.first(address_, [&](const TableEvent& event) {
-      return event.kind == EventKind::revoked && event.phone == hold.phone && hold.covers(event.t);
+      return event.kind == EventKind::revoked && event.phone == hold.phone &&
+             hold.begin() - inquiry_.scenario.lease <= event.t && event.t < hold.end;
     });
   }
 
@@ -236,7 +246,10 @@ class Conflict {
       return;
     }
     const Hold* winner = holds_[loser == holds_[0]];
-    if (was_refused(winner) && !third_party() && judged_together()) {
+    // The loser may have been granted the address anew across a split, and that is another conflict.
+    const auto anew = [&](const Hold* rival) { return rival->begin() >= loser->end; };
+    if (was_refused(winner) && !third_party() && judged_together() &&
+        std::ranges::none_of(inquiry_.ledger.rivals(*winner), anew)) {
       fail(winner->end, "both were refused");
       return;
     }

@@ -14,7 +14,8 @@ constexpr Duration kRest = 30s;
 // A proof of ten routers may be this old when the revocation that rests on it is announced.
 constexpr Duration kProofAge = 2s;
 
-// The lease was firm before the exchange, or another router made it so, whether or not the phone knew that.
+// The lease was firm before the exchange, or another router had the right to make it so, or renewed it,
+// whether or not the phone knew that.
 bool was_firm(const Inquiry& inquiry, const Sight& ack) {
   if (!inquiry.said.covers(ack.address)) {
     return std::ranges::any_of(inquiry.ledger.holds_of(ack.address), [&](const Hold* hold) {
@@ -31,7 +32,14 @@ bool was_firm(const Inquiry& inquiry, const Sight& ack) {
                other.version == event->version;
       };
       const TableEvent& origin = *inquiry.said.first(ack.address, same);
-      firm = firm || origin.t < ack.asked || origin.router != ack.router;
+      const auto earlier = [&](const TableEvent* other) {
+        return other->kind == EventKind::lease && other->firm && other->phone == event->phone &&
+               other->t < origin.t;
+      };
+      const bool entitled =
+          inquiry.timeline.largest_size(origin.router, origin.t - kTimeToServe, origin.t) >= kQuorum ||
+          std::ranges::any_of(inquiry.said.about(ack.address, origin.router), earlier);
+      firm = firm || origin.t < ack.asked || (origin.router != ack.router && entitled);
     } else if (event->kind != EventKind::lease && event->kind != EventKind::conflict) {
       firm = false;
     }

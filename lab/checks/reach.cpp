@@ -97,12 +97,17 @@ class Stretch {
     });
   }
 
-  // A probe of this series took that link, or tried to, just before the fault or while it was being mended.
+  // Just before the fault or while it was being mended, a probe of this series took that link, or tried to,
+  // or was dropped by a router that had lost it.
   bool on_traced_path(const Fault& fault) const {
+    const LinkSpec& link = inquiry_.scenario.links[fault.link];
     return std::ranges::any_of(inquiry_.paths(series_), [&](const Path& path) {
-      const Duration since = series_.probes[path.probe].sent - fault.t;
-      return -kShortestOutage <= since && since <= kReachLimit &&
-             path.uses(inquiry_.scenario.links[fault.link]);
+      const Probe& probe = series_.probes[path.probe];
+      const Duration since = probe.sent - fault.t;
+      const bool stranded = fault.kind == Fault::Kind::down && probe.arrived == kLost && since >= 0s &&
+                            path.routers.size() > 1 && path.routers.back() != stay_.router &&
+                            std::ranges::count(link.ends, path.routers.back()) > 0;
+      return -kShortestOutage <= since && since <= kReachLimit && (stranded || path.uses(link));
     });
   }
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checks/knowledge.hpp"
 #include "checks/obligation.hpp"
 #include "world/engine.hpp"
 
@@ -90,6 +91,15 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
   }
 }
 
+// The phone renewed across a split, and the older lease that is all the router can know has just run out.
+// It has ten seconds to make the new claim.
+bool lapsed_lately(const Inquiry& inquiry, const Hold& hold, RouterIndex router) {
+  const auto lapsed = [&](const Sight* ack) {
+    return inquiry.end - kMergeLimit < expiry_of(*ack) && expiry_of(*ack) <= inquiry.end;
+  };
+  return std::ranges::any_of(hold.acks, lapsed) && !holds_or_must(inquiry, hold, router, inquiry.end);
+}
+
 // A phone that has stood still for ten seconds is where the tables say.
 void check_location(Inquiry& inquiry, const Hold& hold) {
   const Duration since = inquiry.end - kMergeLimit;
@@ -101,6 +111,7 @@ void check_location(Inquiry& inquiry, const Hold& hold) {
     const Entry entry = entry_of(inquiry.said.leases(table.router, hold.address));
     if (entry.location != RouterId{} && router_of(entry.location) == stay->router) continue;
     if (!inquiry.timeline.bound(stay->router, table.router, inquiry.end)) continue;
+    if (entry.claims.empty() && lapsed_lately(inquiry, hold, table.router)) continue;
     if (inquiry.timeline.path_hit(std::array{stay->router, table.router}, inquiry.end - kReachLimit,
                                   inquiry.end))
       continue;
