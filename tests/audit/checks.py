@@ -139,7 +139,10 @@ def has_rival(case: Inquiry, hold: Hold, judge: int) -> bool:
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
         refusals = [sight for sight in case.holds.sights[hold.phone]
-                    if sight.saw == "deauth" and hold.start < sight.t < hold.end]
+                    if sight.saw == "deauth" and hold.start < sight.t < hold.end and not any(
+                        # A router that was cut off may throw it off again for an address that it lost before.
+                        own.refused and sight.t - case.record.lease_s < own.end <= hold.start
+                        for own in case.holds.of[hold.phone])]
         # A DISCOVER names no address, so where the lease is unknown it can only get a new one.
         if hold.ending and hold.refused and (
                 hold.ending.saw == "nak" or case.known(hold.ending.router, hold, hold.end)):
