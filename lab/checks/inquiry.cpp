@@ -76,7 +76,9 @@ std::string Inquiry::lease(const Hold& hold) const {
 }
 
 std::span<const Path> Inquiry::paths(const Series& series) const {
-  return std::ranges::equal_range(record.paths, &series - record.series.data(), {}, &Path::series);
+  const auto index = static_cast<uint32_t>(&series - record.series.data());
+  return {std::ranges::lower_bound(record.paths, index, {}, &Path::series),
+          std::ranges::upper_bound(record.paths, index, {}, &Path::series)};
 }
 
 const Stay* Inquiry::served(PhoneIndex index, Duration from, Duration to) const {
