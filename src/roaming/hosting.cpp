@@ -51,7 +51,7 @@ void Presence::review(Mac phone, Station& station) {
       }
       if (standing.own) station.unleased_since = kNever;
       if (standing.holds()) {
-        host(phone, station);
+        displaced_by_loser(phone, station) ? announce(phone, station) : host(phone, station);
         review_after(phone, station, standing.own->until - table::kRest - context_.now);
       } else if (standing.loses()) {
         stop_hosting(phone, station);
@@ -94,8 +94,10 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
     station.unleased_since = context_.now;
     if (!standing.rival) helpers_.allocator.set_aside(phone, *station.address);
   }
-  if (in_use && station.unleased_since != kNever && station.seen > context_.now - kRemember) {
-    return adopt(phone, station, standing);
+  if (in_use && station.unleased_since != kNever) {
+    if (station.seen > context_.now - kRemember) return adopt(phone, station, standing);
+    // This router may have been paused, and an answer starts the adoption again.
+    server_.ask(phone, *station.address);
   }
   use(phone, station, std::nullopt);
   if (leased_address(phone)) review_after(phone, station, 0s);

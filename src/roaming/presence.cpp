@@ -59,6 +59,19 @@ bool Presence::seen_last_here(const Station& station) const {
   return fresh(station) || station.seen > context_.now - table_.clock().since(version) + kClockSkew;
 }
 
+// The location that a merge brought was a rival's, which has lost since. The winner may be asleep, and need
+// not answer to get its route back.
+bool Presence::displaced_by_loser(Mac phone, const Station& station) const {
+  if (station.hosted || station.beaten == 0 || helpers_.clones.giving_way(phone)) return false;
+  if (table_.location(*station.address).version != station.beaten) return false;
+  const bool across_split =
+      station.displaced >= context_.now - table_.clock().since(station.beaten) + kRecent;
+  return across_split && std::ranges::any_of(table_.claims().at(*station.address), [&](const Claim& record) {
+           return record.state == Claim::State::revoked && record.phone != phone &&
+                  record.granted <= station.beaten && station.beaten <= record.ended_at;
+         });
+}
+
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   const auto found = stations_.find(phone);
   return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
@@ -164,6 +177,11 @@ void Presence::ask(Mac phone, Duration interval) {
 void Presence::on_claims_changed(const Claim& record) {
   if (const auto host = hosted_.find(record.address); host != hosted_.end()) {
     review_after(host->second, stations_.at(host->second), 0s);
+  }
+  if (record.state == Claim::State::revoked) {
+    const auto winner = table::holder(table_.claims().at(record.address), context_.now);
+    if (winner && stations_.contains(winner->phone))
+      review_after(winner->phone, stations_.at(winner->phone), 0s);
   }
   const auto found = stations_.find(record.phone);
   if (found == stations_.end()) return;

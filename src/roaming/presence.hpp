@@ -68,6 +68,7 @@ class Presence {
   Station& station(Mac phone);
   bool fresh(const Station& station) const;
   bool seen_last_here(const Station& station) const;
+  bool displaced_by_loser(Mac phone, const Station& station) const;
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
   void let_go(Mac phone);
