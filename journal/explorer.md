@@ -31,6 +31,12 @@ the router's:
 | A firm lease in a fragment that never had ten routers: one confirmation came before a cut, and one after a mend | 10 routers, 4 events |
 | A phone that greeted a router that had just started, and then slept, got no route | 1 router, 4 events |
 | A phone that crossed a split to where its lease had lapsed got no proxy ARP until it renewed | 10 routers, 4 events |
+| A phone sent DISCOVER and walked on. Failing to find ten routers, the first router released the firm lease that the next had granted. | 11 routers, 7 events |
+| Two phones with one MAC address were not reported again when their address changed | 6 routers, 24 events |
+| A phone that came back with another lease was given the IPv6 prefix of its earlier visit | 4 routers, 6 events |
+| The route of a lapsed, silent phone kept out one that arrived with its address | 4 routers, 6 events |
+| The winner of a conflict lost its route to the loser's newer location, until it woke | 5 routers, 5 events |
+| A router that was paused during an adoption forgot the phone | 3 routers, 4 events |
 
 ## Counting what is met
 

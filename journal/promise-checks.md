@@ -61,6 +61,17 @@ The explorer found these. Each blamed a router for something that no router coul
 One was kept strict: a live lease against one known only from a disk, after a power cut. The router stayed silent by
 design. Two phones did share the address, so the router was changed to report it.
 
+## Whose path a fault hit
+
+At first a fault excused an outage if it lay near a shortest path by hops. That was wrong both ways. With one hop or a
+tenth of slack it covered 34% of all moments in `day`, for a random source. And routers choose by cost, so on a ring it
+missed a killed router that the packets really crossed.
+
+Now a few probes of each series are traced, and the fault must be on one of their paths, or lengthen the shortest.
+Leaving out each series' first probe, to save memory, failed: it is often the only one to try the dead link before the
+route is withdrawn. So all series are traced, but only in scenarios with faults. One seed in 20,000 then showed a probe
+that reached the dead link just after the withdrawal, so being dropped in front of it counts too.
+
 ## Breaking the router
 
 A build flag in the router would have put wrong code in the shipped source. A patched build for each fault would have
