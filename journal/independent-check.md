@@ -53,8 +53,8 @@ for every router's leases and conflicts about once a second. The seed fixes the 
 | A phone that crossed a split and reconnected got a NAK if another phone had released its address there, or let it expire, in the last 10 s. No conflict was reported. Roaming across kept the address. | 6 phones in 11 runs | d4978b2 |
 | The same NAK came from a claim known only from an old disk, long since released. | 2 phones in 11 runs | d4978b2 |
 | After each of two phones had lost on the other's side, `tidemeshctl conflicts` named different winners in one fragment for good. | 2 of the first 4 runs | 11253d8 |
-| Since 11253d8, a phone that reconnected with DISCOVER in a small fragment had its firm lease ended, and got a tentative one. | Every run | Open |
-| After a power cut, a quiet phone that also had an abandoned lease was unreachable for 10 s, until that lease expired. | 1 phone in 7 runs | Open |
+| Since 11253d8, a phone that reconnected with DISCOVER in a small fragment had its firm lease ended, and got a tentative one. | Every run | Fixed: only a claim known from a disk alone needs ten routers again |
+| After a power cut, a quiet phone that also had an abandoned lease was unreachable for 10 s, until that lease expired. | 1 phone in 7 runs | The likely cause is fixed: the router now asks for each of the phone's leases |
 
 The lab's phones reconnect across a split too, but the NAKs need a nearly full pool, releases and crossings together.
 Its phones also rejoin by asking for their old address, where 40% of these start again with DISCOVER.

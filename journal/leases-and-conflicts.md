@@ -39,7 +39,7 @@ In order. Each is now a scenario in `tests/scenarios` or a unit test, unless the
 | A firm lease in a fragment of 9 | Answers from before a cut and after a mend, 165 ms apart, were added up. | Nine must answer one request. |
 | A phone was evicted by a lease that nobody held | A claim was published before its witness had answered, and then never acknowledged. | Publish with the ACK. Withdrawing the witness's copy was tried next, and failed when the link was cut; so a witness publishes its copy as known only from a disk. |
 | The same, after a restart | A disk held a claim whose ACK never left, and the phone's retry revived it. | Only a phone that is sending from the address revives a contested claim. |
-| A new firm lease among 7 routers | A phone released, and its DISCOVER outran the release, so the old claim was renewed. | A DISCOVER needs ten routers for a firm lease, whatever the table says. |
+| A new firm lease among 7 routers | A phone released, and its DISCOVER outran the release, so the old claim was renewed. | Start the exchange again if the release arrives during it. Asking ten routers at every DISCOVER was tried first, and ended the firm leases of phones that reconnect that way. |
 | Both phones lost, in a merge | Two routers each heard part of the story and revoked at once. | Wait 200 ms before revoking. |
 | A silent loser was never thrown off | Its station was forgotten at the moment its claim was revoked. | Keep it until it has been deauthenticated. |
 | Both phones lost | A phone crossed a split, was refused, and renumbered. After the merge its old claim evicted the winner. | A revocation voids the phone's older claims on the address. |
@@ -60,6 +60,9 @@ The fuzzer found one more: two stations sending from one unleased address ousted
 
 A router that restarts alone, with a disk that lacks a firm lease, renews it as tentative. It cannot tell that phone from
 one that is lying, and a new firm lease in a small fragment would break another promise.
+
+Nor can it tell a phone that reconnects from one whose release is still on its way. If the release comes after the ACK, the
+phone has its firm lease back, however small the fragment.
 
 If every router within reach has a failing disk, nothing is acknowledged, renewals included. A copy in a neighbour's
 memory would survive the loss of the granter, and the granter's disk would survive a power cut, but neither survives both.

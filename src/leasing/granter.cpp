@@ -113,7 +113,8 @@ void Granter::begin(Ticket ticket) {
   exchange.address = *address;
   if (resume(ticket) == nullptr) return;
   const Standing standing = table_.standing(ticket.phone, *address);
-  if (standing.own && ((standing.own->firm() && !exchange.request.discovering) || standing.contested())) {
+  const bool in_doubt = exchange.request.discovering && standing.own && standing.own->recalled;
+  if (standing.own && ((standing.own->firm() && !in_doubt) || standing.contested())) {
     return save(ticket, renewal(*standing.own));
   }
   if (!standing.own) helpers_.allocator.set_aside(ticket.phone, *address);
@@ -126,9 +127,10 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   const Exchange* exchange = resume(ticket);
   if (exchange == nullptr) return;
   const Ipv4 address = exchange->address;
-  // The phone may have released its firm lease, or never had the ACK, and then this one would be new.
-  if (const auto own = table_.standing(ticket.phone, address).own;
-      own && own->firm() && exchange->request.discovering && outcome == Quorum::Outcome::too_few) {
+  // The phone may never have had the ACK for a claim on a disk, and then this lease would be new.
+  if (const auto own = table_.standing(ticket.phone, address).own; own && own->firm() && own->recalled &&
+                                                                   exchange->request.discovering &&
+                                                                   outcome == Quorum::Outcome::too_few) {
     // Or it has walked on since it asked, and the next router has just acknowledged this very lease.
     if (own->renewed != exchange->renewed) return static_cast<void>(exchanges_.erase(ticket.phone));
     table_.end_claims(ticket.phone, address, Claim::State::released, table::kRest);
@@ -175,6 +177,9 @@ void Granter::save(Ticket ticket, const Claim& record) {
 }
 
 void Granter::acknowledge(Ticket ticket, const Claim& record) {
+  // The phone's own release has overtaken its request, so there is nothing to renew.
+  if (record.renewed != record.granted && !table_.standing(ticket.phone, record.address).own)
+    return begin(ticket);
   exchanges_.erase(ticket.phone);
   // If saving took longer than the margin, the phone would outlast its claim. It asks again.
   const Seconds lease = length(record.state);

@@ -168,8 +168,11 @@ void Presence::suspect(Mac phone, Duration ask_for) {
 
 void Presence::ask(Mac phone, Duration interval) {
   Station& station = stations_.at(phone);
-  if (const auto address = station.address ? station.address : leased_address(phone))
-    server_.ask(phone, *address);
+  if (station.address) server_.ask(phone, *station.address);
+  // It answers only for the address that it is using, which may be that of another of its leases.
+  for (const Claim& record : station.sent_from_it ? table::ClaimList{} : table_.claims().of(phone)) {
+    if (record.live(context_.now) && record.address != station.address) server_.ask(phone, record.address);
+  }
   if (context_.now + interval > station.ask_until) return;
   context_.after(station.ask, interval, [=, this] { ask(phone, std::min(2 * interval, kLongestAsk)); });
 }
@@ -186,7 +189,10 @@ void Presence::on_claims_changed(const Claim& record) {
   const auto found = stations_.find(record.phone);
   if (found == stations_.end()) return;
   review_after(record.phone, found->second, 0s);
-  if (!found->second.hosted && !record.ended() && !fresh(found->second)) suspect(record.phone, kAskBriefly);
+  const Station& station = found->second;
+  const bool unsure =
+      station.hosted ? !station.sent_from_it && record.address != station.address : !fresh(station);
+  if (unsure && !record.ended()) suspect(record.phone, kAskBriefly);
 }
 
 void Presence::on_displaced(Ipv4 address, table::Stamp version) {
