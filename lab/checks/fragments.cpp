@@ -150,7 +150,9 @@ int64_t surely_free(const Inquiry& inquiry, RouterIndex router, Duration t) {
   // An offer, or a lease that its phone never heard of, keeps an address too.
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
     const auto stays = inquiry.ledger.stays(phone);
-    free -= !stays.empty() && stays.front().begin <= t && inquiry.ledger.hold_at(phone, t) == nullptr;
+    const bool asking = inquiry.ledger.hold_at(phone, t) == nullptr;
+    free -=
+        !stays.empty() && stays.front().begin <= t && (asking || inquiry.ledger.left_an_exchange(phone, t));
   }
   return free - static_cast<int64_t>(taken.size());
 }

@@ -39,18 +39,6 @@ constexpr auto kSituations = std::to_array<std::string_view>({"roams",
                                                               "loops_from_roams",
                                                               "queue_drops"});
 
-// The phone left in the middle of DHCP, so a router may have granted it a lease that it never heard of.
-bool left_an_exchange(const Ledger& ledger, PhoneIndex phone, Duration t) {
-  bool asking = false;
-  for (const Sight* sight : ledger.sights(phone)) {
-    if (sight->t > t) break;
-    if (asking && (sight->saw == Saw::left || sight->saw == Saw::deauth || sight->saw == Saw::discover))
-      return true;
-    asking = sight->saw == Saw::discover || (asking && sight->saw != Saw::ack);
-  }
-  return asking;
-}
-
 }  // namespace
 
 Inquiry::Inquiry(const Scenario& given, const Record& observed)
@@ -131,7 +119,7 @@ bool Inquiry::contested(const Hold& hold, Duration t) const {
              hold.begin() < expiry_of(*other->acks.back()) + ledger.tentative_length() + kMergeLimit;
     };
     return std::ranges::any_of(ledger.holds_of(hold.address), lingers) ||
-           left_an_exchange(ledger, rival, event.t) || ledger.cloned(rival, t);
+           ledger.left_an_exchange(rival, event.t) || ledger.cloned(rival, t);
   }) != nullptr;
 }
 

@@ -92,6 +92,17 @@ PhoneIndex Ledger::identity(PhoneIndex phone) const {
   return original == kNone ? phone : original;
 }
 
+bool Ledger::left_an_exchange(PhoneIndex phone, Duration t) const {
+  bool asking = false;
+  for (const Sight* sight : sights(phone)) {
+    if (sight->t > t) break;
+    if (asking && (sight->saw == Saw::left || sight->saw == Saw::deauth || sight->saw == Saw::discover))
+      return true;
+    asking = sight->saw == Saw::discover || (asking && sight->saw != Saw::ack);
+  }
+  return asking;
+}
+
 bool Ledger::slept(PhoneIndex phone, Duration from, Duration to) const {
   return std::ranges::any_of(phones_[phone].naps,
                              [&](const auto& nap) { return nap.first <= to && from <= nap.second; });

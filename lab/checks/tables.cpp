@@ -72,6 +72,21 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
   });
 }
 
+// A phone that crossed a split has two claims, and a table shows the older until it runs out, which routers
+// see a few seconds apart.
+bool older_claim_expiring(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
+  if (first.claims.size() != 1 || second.claims.size() != 1 || first.location != second.location ||
+      first.version != second.version || first.claims[0].phone != second.claims[0].phone ||
+      first.claims[0].granted == second.claims[0].granted) {
+    return false;
+  }
+  const auto ends = [&](const Sight* ack) {
+    return std::chrono::abs(expiry_of(*ack) - inquiry.end) < kAboutToExpire;
+  };
+  return std::ranges::any_of(inquiry.ledger.holds_of(address),
+                             [&](const Hold* hold) { return std::ranges::any_of(hold->acks, ends); });
+}
+
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
   inquiry.checked(Check::tables_equal);
   for (const TableDump* table : {&one, &other}) {
@@ -83,7 +98,8 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
                          first.version == second.version;
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
-      if (in_flux(inquiry, lease.address)) continue;
+      if (in_flux(inquiry, lease.address) || older_claim_expiring(inquiry, lease.address, first, second))
+        continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
                       inquiry.router(other.router), describe(inquiry, second));
