@@ -72,6 +72,16 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
   });
 }
 
+// Real routers are asked for their tables just after the record of their events has closed, and phones
+// go on renewing.
+bool renewed_after_end(const Inquiry& inquiry, Ipv4 address, const Entry& entry) {
+  return std::ranges::any_of(entry.claims, [&](const auto& claim) {
+    return std::ranges::none_of(inquiry.said.about(address), [&](const TableEvent* event) {
+      return event->kind == EventKind::lease && event->version >= claim.renewed;
+    });
+  });
+}
+
 // A phone that crossed a split has two claims, and a table shows the older until it runs out, which routers
 // see a few seconds apart.
 bool older_claim_expiring(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
@@ -99,6 +109,9 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
       if (in_flux(inquiry, lease.address) || older_claim_expiring(inquiry, lease.address, first, second))
+        continue;
+      if (renewed_after_end(inquiry, lease.address, first) ||
+          renewed_after_end(inquiry, lease.address, second))
         continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),

@@ -69,6 +69,7 @@ void Router::Parts::advance_readiness() {
       return presence.on_caught_up();
     case table::Readiness::Step::ready:
       presence.on_caught_up();
+      granter.on_ready();
       return context.host.report({.kind = EventKind::ready});
   }
 }

@@ -1,5 +1,7 @@
 #include "leasing/granter.hpp"
 
+#include <utility>
+
 namespace tidemesh::leasing {
 namespace {
 
@@ -32,13 +34,23 @@ void Granter::request(const access::LeaseRequest& request) {
     if (old->second.request == request) return;
     exchanges_.erase(old);
   }
-  if (!readiness_.ready()) return context_.count("requests_before_ready");
   if (exchanges_.size() == kMaxExchanges) return context_.count("requests_over_limit");
   Exchange& exchange = exchanges_[phone];
   exchange.request = request;
   exchange.number = next_number_++;
   context_.after(exchange.deadline, kDeadline, [=, this] { exchanges_.erase(phone); });
-  begin({phone, exchange.number});
+  if (readiness_.ready()) return begin({phone, exchange.number});
+  // Left to ask again, a phone that has been backing off would wait many seconds more.
+  exchange.held = true;
+  context_.count("requests_before_ready");
+}
+
+void Granter::on_ready() {
+  std::vector<Ticket> held;
+  for (auto& [phone, exchange] : exchanges_) {
+    if (std::exchange(exchange.held, false)) held.push_back({phone, exchange.number});
+  }
+  for (const Ticket ticket : held) begin(ticket);
 }
 
 Granter::Exchange* Granter::find(Ticket ticket) {

@@ -27,6 +27,7 @@ class Granter {
 
   std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish);
   void request(const access::LeaseRequest& request);
+  void on_ready();
   void release(Mac phone, Ipv4 address);
   void decline(Mac phone, Ipv4 address);
 
@@ -41,6 +42,7 @@ class Granter {
     uint32_t number = 0;
     Ipv4 address;
     table::Stamp renewed = 0;  // of the phone's claim on it when the quorum was asked
+    bool held = false;         // until this router is ready
     Timer deadline;
   };
   enum class Verdict : uint8_t { proceed, wait, refuse };
