@@ -27,7 +27,8 @@ disk has a clock near zero, and all its leases would expire at the moment of the
 | **Ask the nearest eleven at once** | Chosen. DHCP p99 was 44 ms on a full-size ordinary day. |
 
 No exchange of messages can prove that ten routers were joined at one instant. Nine answers to one request leave a
-window of one round trip, in which one link would have to fail and another, cut less than half a second before, return.
+window of one round trip, in which one router must drop out and another, gone for under half a second, return. The explorer
+hit it with a 200 ms pause, so an answer that takes over 150 ms is now asked for a second time.
 
 ## What the explorer found
 

@@ -18,6 +18,7 @@ constexpr size_t kMaxWaiting = 2048;
 constexpr Duration kRoundGap = 70ms;
 constexpr Duration kFirstRetry = 90ms;
 constexpr Duration kLongestRetry = 250ms;
+constexpr Duration kPrompt = 150ms;
 constexpr Duration kStewardWait = 700ms;
 constexpr Duration kDeadline = 4s;
 
@@ -64,6 +65,7 @@ void Quorum::ask(uint32_t nonce, Duration interval) {
   Round& round = rounds_.at(nonce);
   if (context_.now - round.began >= kDeadline || !within_reach()) return finish(nonce, Outcome::too_few);
   if (confirmed(round)) return finish(nonce, Outcome::confirmed);
+  round.last_asked = context_.now;
   Writer out = message(Topic::confirm);
   out.u32(nonce).u8(round.attempts++);
   for (const Petition& petition : round.petitions) {
@@ -144,7 +146,17 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
   candidate->attempts[attempt] = answer == Answer::yes;
   const size_t together =
       std::ranges::count_if(round.candidates, [&](const Candidate& c) { return c.attempts[attempt]; });
-  if (together >= kOthers) round.proved = true;
+  if (together >= kOthers && !round.proved) {
+    // While an answer waits at a paused router, one that has answered may die. So slow proof is repeated.
+    const bool prompt = attempt == 0
+                            ? context_.now - round.began < kPrompt
+                            : attempt + 1 == round.attempts && context_.now - round.last_asked < kPrompt;
+    round.proved = prompt || attempt >= round.second_proof.value_or(SIZE_MAX);
+    if (!round.proved && !round.second_proof) {
+      round.second_proof = round.attempts;
+      return ask(nonce, kFirstRetry);
+    }
+  }
   if (confirmed(round)) return finish(nonce, Outcome::confirmed);
   if (count(round, Answer::yes) + count(round, Answer::none) < kOthers) finish(nonce, Outcome::too_few);
 }

@@ -53,6 +53,8 @@ class Quorum {
     std::vector<Candidate> candidates;
     size_t asked = 0;
     uint8_t attempts = 0;
+    Time last_asked;
+    std::optional<size_t> second_proof;  // the first attempt made after a slow one was answered
     bool proved = false;
     Time began;
     Timer retry;

@@ -65,7 +65,7 @@ bool Presence::displaced_by_loser(Mac phone, const Station& station) const {
   if (station.hosted || station.beaten == 0 || helpers_.clones.giving_way(phone)) return false;
   if (table_.location(*station.address).version != station.beaten) return false;
   const bool across_split =
-      station.displaced >= context_.now - table_.clock().since(station.beaten) + kRecent;
+      station.displaced >= context_.now - table_.clock().since(station.beaten) + kClockSkew;
   return across_split && std::ranges::any_of(table_.claims().at(*station.address), [&](const Claim& record) {
            return record.state == Claim::State::revoked && record.phone != phone &&
                   record.granted <= station.beaten && station.beaten <= record.ended_at;
