@@ -74,6 +74,10 @@ terminal one phone's probes queue behind another's. `ferry` with 120 routers, p9
 | 2 | 40.2 ms | 30.7 ms |
 | 3 | 27.1 ms | 26.5 ms |
 
+Probes from a random router at first began 50 ms before the roam, like the rest. From over 23 hops away the first of them was
+still on its way, and its journey was counted as a gap. On a sparse full-size district that made p99 59 ms; with a lead of
+450 ms the same run gives 28 ms. Figures from before and after that change (b853cda) cannot be compared.
+
 Every 10 ms is the gap's definition, so it is the default. But in a district of 60 routers every roam is sampled, through one uplink:
 the demo then dropped up to 41,000 frames at full queues, and broke `roam_reached` with its own probes. So an uplink probes at most 20
 roams at a time at the full rate, half a link's worth, and the report counts the rest.

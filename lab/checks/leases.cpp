@@ -56,6 +56,17 @@ void measure_spread(Inquiry& inquiry, const Sight& ack, const Uptake& uptake, Du
   inquiry.verdict.lease_known.add(last == kLost ? kLost : last - ack.t);
 }
 
+// A merge must bring new leases in ten seconds. A renewal may take longer, so long as the lease never
+// lapses at that router; merge_sync_ms measures how much longer.
+bool only_renewal_was_late(const Inquiry& inquiry, const Hold& hold, const Sight& ack, const Duty& duty,
+                           Duration took) {
+  if (inquiry.timeline.together(ack.router, duty.router, ack.t, ack.t + kKnownLimit)) return false;
+  return std::ranges::any_of(hold.acks, [&](const Sight* earlier) {
+    return earlier->t < ack.t && expiry_of(*earlier) > took &&
+           Uptake(inquiry, *earlier).at(duty.router, duty.due) <= duty.due;
+  });
+}
+
 void check_spread(Inquiry& inquiry, const Hold& hold, const Sight& ack, Duration until) {
   const Uptake uptake(inquiry, ack);
   measure_spread(inquiry, ack, uptake, until);
@@ -71,6 +82,7 @@ void check_spread(Inquiry& inquiry, const Hold& hold, const Sight& ack, Duration
     const Duration due = inquiry.timeline.flood_deadline(duty.source, duty.router, duty.due);
     if (took <= due || due > until || !inquiry.timeline.together(duty.source, duty.router, duty.due, due))
       continue;
+    if (check == Check::lease_known && only_renewal_was_late(inquiry, hold, ack, duty, took)) continue;
     inquiry.violate(check, due, "{} lacks the {} lease of {} that {} acknowledged at t={:.3f}; it {}",
                     inquiry.router(duty.router), inquiry.ledger.firm(ack) ? "firm" : "tentative",
                     inquiry.lease(hold), inquiry.router(ack.router), to_seconds(ack.t),

@@ -117,6 +117,12 @@ void Granter::refuse(const access::LeaseRequest& request) {
   server_.refuse(phone);
 }
 
+// The phone has no lease in mind, and may be right: it may never have had the ACK for a claim on a disk,
+// and a claim outlasts its lease a little. Then a firm lease would be a new one.
+bool Granter::in_doubt(const Exchange& exchange, const Claim& own) const {
+  return exchange.request.discovering && (own.recalled || !own.live(context_.now + 2 * table::kMargin));
+}
+
 void Granter::begin(Ticket ticket) {
   Exchange& exchange = *find(ticket);
   const auto address =
@@ -125,8 +131,8 @@ void Granter::begin(Ticket ticket) {
   exchange.address = *address;
   if (resume(ticket) == nullptr) return;
   const Standing standing = table_.standing(ticket.phone, *address);
-  const bool in_doubt = exchange.request.discovering && standing.own && standing.own->recalled;
-  if (standing.own && ((standing.own->firm() && !in_doubt) || standing.contested())) {
+  if (standing.own &&
+      ((standing.own->firm() && !in_doubt(exchange, *standing.own)) || standing.contested())) {
     return save(ticket, renewal(*standing.own));
   }
   if (!standing.own) helpers_.allocator.set_aside(ticket.phone, *address);
@@ -139,10 +145,8 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   const Exchange* exchange = resume(ticket);
   if (exchange == nullptr) return;
   const Ipv4 address = exchange->address;
-  // The phone may never have had the ACK for a claim on a disk, and then this lease would be new.
-  if (const auto own = table_.standing(ticket.phone, address).own; own && own->firm() && own->recalled &&
-                                                                   exchange->request.discovering &&
-                                                                   outcome == Quorum::Outcome::too_few) {
+  if (const auto own = table_.standing(ticket.phone, address).own;
+      own && own->firm() && in_doubt(*exchange, *own) && outcome == Quorum::Outcome::too_few) {
     // Or it has walked on since it asked, and the next router has just acknowledged this very lease.
     if (own->renewed != exchange->renewed) return static_cast<void>(exchanges_.erase(ticket.phone));
     table_.end_claims(ticket.phone, address, Claim::State::released, table::kRest);

@@ -52,6 +52,7 @@ class Granter {
   Verdict judge_new_claim(const Exchange& exchange, const table::Standing& standing) const;
   Exchange* resume(Ticket ticket);
   void refuse(const access::LeaseRequest& request);
+  bool in_doubt(const Exchange& exchange, const Claim& own) const;
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
   bool goes_on(Ticket ticket, bool succeeded);
