@@ -65,5 +65,10 @@ one that is lying, and a new firm lease in a small fragment would break another 
 Nor can it tell a phone that reconnects from one whose release is still on its way. If the release comes after the ACK, the
 phone has its firm lease back, however small the fragment.
 
+A fragment that knows one claim only from a disk names the other, live phone as the winner. If the first phone is in fact
+using a firm lease in another fragment, the winner changes when they merge. All routers agree in the end, but the explorer
+reports it, about once in 20,000 seeds. Rarer still, a merge brings each of two routers the other phone's better claim first,
+and both phones are renumbered.
+
 If every router within reach has a failing disk, nothing is acknowledged, renewals included. A copy in a neighbour's
 memory would survive the loss of the granter, and the granter's disk would survive a power cut, but neither survives both.

@@ -67,8 +67,10 @@ bool Presence::displaced_by_loser(Mac phone, const Station& station) const {
   const bool across_split =
       station.displaced >= context_.now - table_.clock().since(station.beaten) + kClockSkew;
   return across_split && std::ranges::any_of(table_.claims().at(*station.address), [&](const Claim& record) {
-           return record.state == Claim::State::revoked && record.phone != phone &&
-                  record.granted <= station.beaten && station.beaten <= record.ended_at;
+           // In a small fragment, a firm loser is not revoked.
+           const bool lost = record.live(context_.now) ||
+                             (record.state == Claim::State::revoked && station.beaten <= record.ended_at);
+           return lost && record.phone != phone && record.granted <= station.beaten;
          });
 }
 
@@ -181,7 +183,7 @@ void Presence::on_claims_changed(const Claim& record) {
   if (const auto host = hosted_.find(record.address); host != hosted_.end()) {
     review_after(host->second, stations_.at(host->second), 0s);
   }
-  if (record.state == Claim::State::revoked) {
+  if (table_.claims().at(record.address).size() > 1) {
     const auto winner = table::holder(table_.claims().at(record.address), context_.now);
     if (winner && stations_.contains(winner->phone))
       review_after(winner->phone, stations_.at(winner->phone), 0s);
