@@ -62,6 +62,9 @@ The fuzzer found one more: two stations sending from one unleased address ousted
 A router that restarts alone, with a disk that lacks a firm lease, renews it as tentative. It cannot tell that phone from
 one that is lying, and a new firm lease in a small fragment would break another promise.
 
+Nor can a router that died between its sync and its ACK know which came last. A promotion that ten routers confirmed, but that
+the phone never heard of, may therefore be renewed as firm in a small fragment: the other choice would end real firm leases.
+
 Nor can it tell a phone that reconnects from one whose release is still on its way. If the release comes after the ACK, the
 phone has its firm lease back, however small the fragment.
 

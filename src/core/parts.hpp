@@ -85,7 +85,10 @@ class Router::Parts final : babel::Speaker::Listener,
   std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish) override {
     return granter.offer(phone, wish);
   }
-  void request(const access::LeaseRequest& request) override { granter.request(request); }
+  void request(const access::LeaseRequest& request) override {
+    presence.on_asking(request.phone);
+    granter.request(request);
+  }
   void release(Mac phone, Ipv4 address) override { granter.release(phone, address); }
   void decline(Mac phone, Ipv4 address) override { granter.decline(phone, address); }
   bool barred(Mac phone, Ipv4 address) const override { return table.standing(phone, address).barred(); }

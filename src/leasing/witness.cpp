@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxSearches = 2048;
 constexpr size_t kCandidates = 8;
 constexpr Duration kRetry = 50ms;
+// Routers further off are for when the neighbours' disks fail, not for one lost packet.
+constexpr Duration kNeighboursOnly = 300ms;
 constexpr Duration kDeadline = 4s;
 // A link that already works, but has not been noticed, comes up within this time.
 constexpr Duration kAloneWait = 900ms;
@@ -38,7 +40,8 @@ void Witness::ask(uint32_t nonce) {
   }
   if (neighbours_ == 0 && waited >= kAloneWait) return finish(nonce, true);
   // One at a time, since each copy costs a page of flash.
-  if (const std::vector<Anchor> nearest = mesh_.nearest(kCandidates); !nearest.empty()) {
+  const size_t circle = waited < kNeighboursOnly ? std::min(neighbours_, kCandidates) : kCandidates;
+  if (const std::vector<Anchor> nearest = mesh_.nearest(circle); !nearest.empty()) {
     Writer out = message(Topic::keep);
     out.u32(nonce);
     table_.start_writing(out).write_claim(out, search.record);

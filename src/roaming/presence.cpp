@@ -55,7 +55,9 @@ bool Presence::fresh(const Station& station) const {
 // the route of a phone that fell asleep while this router was paused, starting or cut off.
 bool Presence::seen_last_here(const Station& station) const {
   const table::Stamp version = std::max(station.beaten, table_.location(*station.address).version);
-  if (version == 0) return station.seen > context_.now - kRemember;
+  // This router's clock started again, but any sighting is later than all that it said before.
+  const bool ours_before = station.beaten == 0 && earlier_self(table_.location(*station.address).anchor);
+  if (version == 0 || ours_before) return station.seen > context_.now - kRemember;
   return fresh(station) || station.seen > context_.now - table_.clock().since(version) + kClockSkew;
 }
 
@@ -113,6 +115,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   if (address) {
     use(phone, station, address);
     station.sent_from_it = true;
+    station.asking = false;
     station.last_sent = arrived;
   }
   if (how == Sighting::arrival) station.reclaims = 0;
@@ -148,8 +151,14 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   suspect(phone, 0s);
 }
 
+void Presence::on_asking(Mac phone) {
+  if (const auto found = stations_.find(phone); found != stations_.end()) found->second.asking = true;
+}
+
 void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
+  // It has been using another address since it asked, so this answer is too late.
+  if (station.hosted && station.sent_from_it && !station.asking && station.address != address) return;
   use(phone, station, address);
   // It left in the middle of the exchange, or has a lease but no right to the route.
   if (station.seen <= station.displaced || !table_.standing(phone, address).holds() ||

@@ -26,6 +26,7 @@ class Presence {
 
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived);
   void on_station(Mac phone, StationEvent event, Time arrived);
+  void on_asking(Mac phone);
   void on_granted(Mac phone, Ipv4 address);
   // There is reason to think that the phone is here.
   void suspect(Mac phone, Duration ask_for);
@@ -48,6 +49,7 @@ class Presence {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
+    bool asking = false;           // for a lease, since it last sent from an address
     Time last_sent = Time::min();  // when it last did so
     uint8_t reclaims = 0;          // routes taken back since it last arrived
     table::Stamp beaten = 0;
