@@ -43,3 +43,13 @@ the router's:
 A clean batch proves nothing about a case that it never reaches, so the summary counts situations as well as
 failures. It showed that those 3,000 seeds had brought two firm leases together in a small fragment only once: that
 takes 20 routers, a tight pool and two cuts. With a story of its own, it came up 6 times in the next 1,000.
+
+## Where it stands
+
+At 0e77924, `explore --first 6000000 --seeds 20000` fails on one seed, 6000110. A phone's lease was granted in another
+fragment, and the phone is backing off in INIT-REBOOT at a router that has just restarted with an empty disk. That router grants
+the address again, and can report the duplicate only when the phone next asks, 15 s later.
+
+Other batches of 20,000 on the last few commits had one to five failures each. What was fixed is a `found-*` scenario or is
+named in its commit. What was not is under "What cannot be done" in [leases-and-conflicts.md](leases-and-conflicts.md),
+apart from one seed that was not traced (5000959 at 54fab38, packets between two phones lost for over a second).
