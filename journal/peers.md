@@ -45,4 +45,5 @@ late, and here none does; and running without authentication.
 - Running 18 peers' runs at once looked safe, since 17 were not void and most cores were idle. But BIRD at 15 routers
   went from 0.8% to 88% with the same settings. The suspect is the kernel's one routing lock: a profile of 60 babelds
   already showed 22% of their time in it, and sleeping on it is not a wait for a core. Those figures were thrown
-  away. The published ones ran six at a time on a busy machine, and should be repeated one at a time on a quiet one.
+  away. Repeated on quiet 8-core machines, one at a time and three at a time, the medians agreed within 26%.
+  The p99 did not, and [the published figure](../docs/benchmarks.md#beside-babeld-and-bird) is the best of both.
