@@ -80,6 +80,33 @@ On an 8-core virtual machine, 4 to 14 at once. A long run judges about 60,000 pr
 
 No run had a loop over 1 s, or a crash.
 
+## The repeat, after the last router fixes
+
+Fresh seeds, each run once, two at a time on an 8-core virtual machine. No run was void.
+
+| Commit | Runs | Result |
+|---|---|---|
+| 06ebceb | 6 anchored, 2 plain (seeds 501 to 508) | One false alarm, in seed 502 |
+| 54fab38 | 3 anchored, 1 plain (509 to 512) | One firm lease made tentative, in seed 511 |
+| 9a44675 | 4 anchored, of 3 acts (513 to 516) | Nothing broken |
+
+- **Seed 511 broke `small_fragment`.** A phone crossed into a small fragment and sent DISCOVER, 1.4 s before its firm
+  lease ran out as known there. It kept its address, but as tentative until its next renewal. Since 5585928 a lease in
+  its last 2 s counts as in doubt. This was not fixed at 9a44675.
+- **Seed 502 is the check's fault.** A fragment of 9 renewed a firm lease that it had granted as 10, after the phone had
+  lost that address across the split. `no_new_firm` allows that only if the router must know the lease, and this one had
+  restarted 4 s before. The check is unchanged, so it can raise this alarm again.
+
+Reading the lab's newest allowances, at 9a44675, found these wider than their reasons:
+
+| Allowance | What else it lets through |
+|---|---|
+| `renewed_after_end` | Any difference at an address with a stamp that no router reported, however old, in the simulator too |
+| `anew`, and `revocation` looking back a whole lease | Both phones refused, given any later rival, or an earlier revocation and a split since |
+| `left_an_exchange` in `surely_free` | One leaked address for each such phone, for good |
+| `older_claim_expiring` | A different grant for one phone, if any ACK for the address ends within 10 s of the run's end |
+| `only_renewal_was_late` | A late promotion, and a late renewal after a restart or pause |
+
 ## Can it fail?
 
 `test_checks.py` doctors a correct record once for each of the 22 checks. Daemons were also built with ten of the
