@@ -62,8 +62,8 @@ bool only_renewal_was_late(const Inquiry& inquiry, const Hold& hold, const Sight
                            Duration took) {
   if (inquiry.timeline.together(ack.router, duty.router, ack.t, ack.t + kKnownLimit)) return false;
   return std::ranges::any_of(hold.acks, [&](const Sight* earlier) {
-    return earlier->t < ack.t && expiry_of(*earlier) > took &&
-           Uptake(inquiry, *earlier).at(duty.router, duty.due) <= duty.due;
+    return earlier->t < ack.t && inquiry.ledger.firm(*earlier) == inquiry.ledger.firm(ack) &&
+           expiry_of(*earlier) > took && Uptake(inquiry, *earlier).at(duty.router, duty.due) <= duty.due;
   });
 }
 

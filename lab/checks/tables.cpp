@@ -75,6 +75,7 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
 // Real routers are asked for their tables just after the record of their events has closed, and phones
 // go on renewing.
 bool renewed_after_end(const Inquiry& inquiry, Ipv4 address, const Entry& entry) {
+  if (inquiry.record.engine != "procs") return false;
   return std::ranges::any_of(entry.claims, [&](const auto& claim) {
     return std::ranges::none_of(inquiry.said.about(address), [&](const TableEvent* event) {
       return event->kind == EventKind::lease && event->version >= claim.renewed;

@@ -120,7 +120,8 @@ void Granter::refuse(const access::LeaseRequest& request) {
 // The phone has no lease in mind, and may be right: it may never have had the ACK for a claim on a disk,
 // and a claim outlasts its lease a little. Then a firm lease would be a new one.
 bool Granter::in_doubt(const Exchange& exchange, const Claim& own) const {
-  return exchange.request.discovering && (own.recalled || !own.live(context_.now + 2 * table::kMargin));
+  return exchange.request.discovering &&
+         (own.recalled || !own.live(context_.now + table::kMargin + table::Ticks(1)));
 }
 
 void Granter::begin(Ticket ticket) {

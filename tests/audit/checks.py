@@ -271,7 +271,8 @@ def check_kinds(case: Inquiry) -> None:
             if case.small(ack.router, began, ack.t + FLIGHT_S):
                 if not (before and case.firm(before)):
                     # What was firm here still is, whatever the phone has been told across a split.
-                    stands = any(case.firm(old) and case.truth.must_know(ack.router, old, ack.t)
+                    stands = any(case.firm(old) and case.truth.must_know(router, old, ack.t)
+                                 for router in case.truth.at(ack.t).fragment[ack.router]
                                  for own in case.holds.of[hold.phone] for old in own.acks
                                  if own.address == hold.address and old.t < ack.t
                                  and (own is hold or own.refused))
