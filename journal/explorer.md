@@ -46,9 +46,17 @@ takes 20 routers, a tight pool and two cuts. With a story of its own, it came up
 
 ## Where it stands
 
-At 0e77924, `explore --first 6000000 --seeds 20000` fails on one seed, 6000110. A phone's lease was granted in another
-fragment, and the phone is backing off in INIT-REBOOT at a router that has just restarted with an empty disk. That router grants
-the address again, and can report the duplicate only when the phone next asks, 15 s later.
+At 1d91368, `explore --first 7000000 --seeds 20000` fails on five seeds, all under `conflict_settled`:
+
+| Seeds | Failure |
+|---|---|
+| 7003772 | The loser was between routers when it was deauthenticated, and came back. It was refused 3.4 s later, by a NAK alone. |
+| 7006912, 7017697 | At the end, a phone's router has no live lease for it. In the first, it had walked back across a split, and was being reached. Not traced further. |
+| 7012015 | Both phones were refused. |
+| 7015252 | The loser was not refused in time. Not traced. |
+
+The batch before, from 6000000 at 0e77924, failed on one. In 6000110 a phone with a lease from another fragment was backing off
+at a router that had restarted with an empty disk, which could report the duplicate only when the phone next asked.
 
 Other batches of 20,000 on the last few commits had one to five failures each. What was fixed is a `found-*` scenario or is
 named in its commit. What was not is under "What cannot be done" in [leases-and-conflicts.md](leases-and-conflicts.md),
