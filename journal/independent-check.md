@@ -92,10 +92,14 @@ Fresh seeds, each run once, two at a time on an 8-core virtual machine. No run w
 
 - **Seed 511 broke `small_fragment`.** A phone crossed into a small fragment and sent DISCOVER, 1.4 s before its firm
   lease ran out as known there. It kept its address, but as tentative until its next renewal. Since 5585928 a lease in
-  its last 2 s counts as in doubt. This was not fixed at 9a44675.
+  its last 2 s counts as in doubt. 1d91368 cut that to its last quarter second.
 - **Seed 502 is the check's fault.** A fragment of 9 renewed a firm lease that it had granted as 10, after the phone had
   lost that address across the split. `no_new_firm` allows that only if the router must know the lease, and this one had
-  restarted 4 s before. The check is unchanged, so it can raise this alarm again.
+  restarted 4 s before. Since 1d91368 it accepts a lease that any router of the fragment must know.
+
+Six more full runs at 1d91368 (seeds 601, 602 in plain mode, 609, 610, 613 and 614) broke two checks, once each. Neither was
+traced. In seed 609, after a blackout, a table's copy of one lease ended sooner than its phone had been told. In seed 610, one
+of 54,767 judged probes between two phones was lost.
 
 Reading the lab's newest allowances, at 9a44675, found these wider than their reasons:
 
