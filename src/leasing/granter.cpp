@@ -148,7 +148,7 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   const Ipv4 address = exchange->address;
   if (const auto own = table_.standing(ticket.phone, address).own;
       own && own->firm() && in_doubt(*exchange, *own) && outcome == Quorum::Outcome::too_few) {
-    // Or it has walked on since it asked, and the next router has just acknowledged this very lease.
+    // The phone may have walked on since it asked, and had this very lease from the next router.
     if (own->renewed != exchange->renewed) return static_cast<void>(exchanges_.erase(ticket.phone));
     table_.end_claims(ticket.phone, address, Claim::State::released, table::kRest);
   }

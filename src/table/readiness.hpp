@@ -14,7 +14,6 @@ class Readiness {
   bool caught_up() const { return stage_ != Stage::behind; }
   // Other disks have had time to be read too, so it may grant, confirm and revoke.
   bool ready() const { return stage_ == Stage::ready && !draining_; }
-  bool draining() const { return draining_; }
   // Ready, and not in the middle of a merge.
   bool settled() const { return ready() && in_step(); }
 
