@@ -29,10 +29,10 @@ void Phone::settle_at(Site& site) {
   arm();
 }
 
-void Phone::admit(Duration span) {
+void Phone::admit(Duration delay, Duration span) {
   if (plan_.scenario.phones[index_].at == kNone) return;
   present_ = reconnect_ = true;
-  associate_at_ = now() + random_.between(0us, span);
+  associate_at_ = now() + delay + random_.between(0us, span);
   arm();
 }
 

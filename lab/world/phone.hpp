@@ -23,8 +23,8 @@ class Phone : Stack::Listener {
   bool asleep() const { return now() < awake_at_; }
 
   void settle_at(Site& site);
-  // The warm-up lets a resident join, at some time within `span`.
-  void admit(Duration span);
+  // The warm-up lets a resident join, at some time within `span` after `delay`.
+  void admit(Duration delay, Duration span);
   void on_begin();
   void on_frame(Bytes frame);
   void on_receipt(ProbeId probe, RouterIndex uplink);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint32_t kStartSeeds = 3;
 constexpr Duration kStartSpacing = 4ms;
+constexpr uint32_t kAdmissionSeeds = 4;
+constexpr Duration kAdmissionSpacing = 2ms;
 constexpr uint32_t kBeginToken = UINT32_MAX;
 
 PhoneIndex phone_with(Mac mac) { return mac == numbered_mac(3, number_of(mac)) ? number_of(mac) : kNone; }
@@ -163,8 +165,16 @@ void Site::on(letters::Receipt& receipt) {
   if (phone != phones_.end()) phone->second->on_receipt(receipt.probe, receipt.uplink);
 }
 
+// In a large district a router's residents join together, so that their records cross it as a few long runs.
 void Site::on(letters::Admit& /*admit*/) {
-  for (auto& [index, phone] : phones_) phone->admit(Conductor::admission_span(shard_.plan()));
+  const Plan& plan = shard_.plan();
+  const Duration whole = Conductor::admission_span(plan);
+  const auto resident = [&](const auto& entry) { return plan.scenario.phones[entry.first].at != kNone; };
+  const Duration own = plan.residents <= plan.options.admit_per_s
+                           ? whole
+                           : std::min(whole, kAdmissionSpacing * std::ranges::count_if(phones_, resident));
+  const Duration delay = Random(plan.seed(kAdmissionSeeds, index_)).between(0us, whole - own);
+  for (auto& [index, phone] : phones_) phone->admit(delay, own);
 }
 
 void Site::on(letters::Begin& begin) {
