@@ -6,6 +6,7 @@
 #include "procs/procs.hpp"
 #include "report/report.hpp"
 #include "scenario/generate.hpp"
+#include "sim/heap.hpp"
 #include "sim/simulator.hpp"
 #include "world/options.hpp"
 
@@ -73,6 +74,7 @@ int dispatch(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
   if (explore_command->parsed()) return explore(exploration, std::cout) ? 0 : kFailed;
+  if (run.engine == "sim") restart_with_huge_pages(argv);
   if (!generate_command->parsed()) return execute(run);
   write_scenario(std::cout, generate(workload));
   if (!std::cout.flush()) throw BadInput("cannot write the scenario to standard output");
