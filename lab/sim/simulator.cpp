@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "sim/crew.hpp"
-#include "sim/machine.hpp"
+#include "sim/machines.hpp"
 #include "sim/table_watch.hpp"
 #include "world/log.hpp"
 
@@ -27,18 +27,17 @@ uint32_t threads_for(const Scenario& scenario, const RunOptions& options) {
 // The shards run in lock step, through windows no longer than the world's lookahead, so nothing that one does
 // in a window can reach another before the next. Between windows, at fixed times, the tables are checked for
 // loops.
-class Simulator : Engine {
+class Simulator {
  public:
   Simulator(const Scenario& scenario, const RunOptions& options)
       : scenario_(scenario),
         threads_(threads_for(scenario, options)),
-        world_(scenario, options, threads_ == 1 ? 1 : threads_ * kShardsPerThread, *this),
+        machines_(scenario),
+        world_(scenario, options, threads_ == 1 ? 1 : threads_ * kShardsPerThread, machines_),
         check_interval_(world_.sample() == 1 ? 1ms : 10ms),
         lanes_(world_.shards(), Lane{TableWatch(world_.sample())}) {
     for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
-      machines_.push_back(std::make_unique<Machine>(scenario, options, world_,
-                                                    lanes_[world_.shard_of(router)].watch, router));
-      kernels_.push_back(&machines_.back()->kernel());
+      kernels_.push_back(&machines_.add(options, world_, lanes_[world_.shard_of(router)].watch).kernel());
     }
   }
 
@@ -54,18 +53,6 @@ class Simulator : Engine {
     TableWatch watch;
     Time next_due;
   };
-
-  void apply(Time now, RouterIndex router, const Step& step) override { machines_[router]->apply(now, step); }
-  void set_radio(Time now, RouterIndex router, bool up) override { machines_[router]->set_radio(now, up); }
-  void begin(Time now, RouterIndex router) override { machines_[router]->begin(now + scenario_.length); }
-  void end(Time now, RouterIndex router) override { machines_[router]->end(now); }
-  void receive(Time now, RouterIndex router, Port port, Bytes frame) override {
-    machines_[router]->receive(now, port, frame);
-  }
-  void station(Time now, RouterIndex router, Mac phone, bool connected) override {
-    machines_[router]->station(now, phone, connected);
-  }
-  void wake(Time now, RouterIndex router, uint32_t /*token*/) override { machines_[router]->wake(now); }
 
   void work(uint32_t shard) {
     Lane& lane = lanes_[shard];
@@ -96,9 +83,9 @@ class Simulator : Engine {
       }
     }
     merge_loops(record.loops);
-    for (RouterIndex router = 0; router < machines_.size(); ++router) {
-      record.resources.push_back(machines_[router]->resources());
-      const std::string& crash = machines_[router]->crash();
+    for (RouterIndex router = 0; router < scenario_.routers.size(); ++router) {
+      record.resources.push_back(machines_[router].resources());
+      const std::string& crash = machines_[router].crash();
       if (!crash.empty())
         record.crashes.push_back(fmt::format("router {}: {}", scenario_.routers[router].id, crash));
     }
@@ -107,10 +94,10 @@ class Simulator : Engine {
 
   const Scenario& scenario_;
   const uint32_t threads_;
+  Machines machines_;
   World world_;
   const Duration check_interval_;
   std::vector<Lane> lanes_;
-  std::vector<std::unique_ptr<Machine>> machines_;
   std::vector<const Kernel*> kernels_;
 
   Time window_last_;

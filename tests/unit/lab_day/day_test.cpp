@@ -5,7 +5,7 @@
 
 #include "explore/children.hpp"
 #include "heap.hpp"
-#include "sim/machine.hpp"
+#include "sim/machines.hpp"
 #include "sim/table_watch.hpp"
 
 namespace tidemesh::lab {
@@ -37,11 +37,11 @@ Scenario day() {
 }
 
 // Simulated routers that can be weighed while they run.
-class Scales : Engine {
+class Scales {
  public:
-  explicit Scales(const Scenario& scenario) : world_(scenario, options_, 1, *this) {
+  explicit Scales(const Scenario& scenario) : machines_(scenario), world_(scenario, options_, 1, machines_) {
     for (RouterIndex router = 0; router < scenario.routers.size(); ++router)
-      machines_.push_back(std::make_unique<Machine>(scenario, options_, world_, watch_, router));
+      machines_.add(options_, world_, watch_);
   }
 
   void run_for(Duration time) { world_.advance(0, now_ += time); }
@@ -50,13 +50,13 @@ class Scales : Engine {
     return world_.take_record();
   }
 
-  size_t disk() const { return machines_[0]->disk().size(); }
+  size_t disk() const { return machines_[0].disk().size(); }
   // What killing the daemon frees, in a copy of this process. The lab's own memory does not count.
   size_t memory() {
     size_t freed = 0;
     const auto weigh = [&](size_t /*job*/) {
       const size_t before = test::heap_in_use();
-      machines_[0]->apply(now_, {.verb = Verb::kill, .power = false});
+      machines_[0].apply(now_, {.verb = Verb::kill, .power = false});
       return std::to_string(static_cast<ptrdiff_t>(before - test::heap_in_use()));
     };
     run_in_children(1, 1, weigh,
@@ -65,22 +65,10 @@ class Scales : Engine {
   }
 
  private:
-  void apply(Time now, RouterIndex router, const Step& step) override { machines_[router]->apply(now, step); }
-  void set_radio(Time now, RouterIndex router, bool up) override { machines_[router]->set_radio(now, up); }
-  void begin(Time /*now*/, RouterIndex /*router*/) override {}
-  void end(Time now, RouterIndex router) override { machines_[router]->end(now); }
-  void receive(Time now, RouterIndex router, Port port, Bytes frame) override {
-    machines_[router]->receive(now, port, frame);
-  }
-  void station(Time now, RouterIndex router, Mac phone, bool connected) override {
-    machines_[router]->station(now, phone, connected);
-  }
-  void wake(Time now, RouterIndex router, uint32_t /*token*/) override { machines_[router]->wake(now); }
-
   const RunOptions options_{.threads = 1};
+  Machines machines_;
   World world_;
   TableWatch watch_{UINT32_MAX};
-  std::vector<std::unique_ptr<Machine>> machines_;
   Time now_;
 };
 
