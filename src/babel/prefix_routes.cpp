@@ -16,6 +16,12 @@ constexpr Duration kDuplicateRequest = 100ms;
 constexpr Duration kSweepInterval = 4s;
 constexpr uint32_t kDrainPenalty = 16384;
 
+// Feasibility orders the routes of one origin only (RFC 8966 §2.7), so all uplinks announce as one. No
+// router has this id.
+constexpr RouterId kUplinks{0xffffff'0000000000};
+// Seqnos wrap, so they stay ordered only while no uplink falls far behind the others.
+constexpr uint16_t kMaxSeqnoLag = 1024;
+
 // Link costs are already smoothed, so a margin is all the hysteresis that selection needs.
 bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4 + than / 32 < than; }
 
@@ -105,6 +111,10 @@ void PrefixRoutes::on_update(const Neighbour& neighbour, const Update& update) {
     destination.routes.erase(destination.routes.begin() + (route - destination.routes.data()));
   }
   select(*index);
+  if (usable && update.origin == kUplinks && destination.origin == kUplinks &&
+      newer(update.distance.seqno, destination.advertised.seqno + kMaxSeqnoLag)) {
+    on_seqno_request(neighbour.id, {*update.prefix, kUplinks, update.distance.seqno, kRequestHops});
+  }
   if (rival) listener_.on_rival_origin(*update.prefix, update.origin);
 }
 
@@ -119,10 +129,12 @@ void PrefixRoutes::on_seqno_request(NeighbourId from, const SeqnoRequest& reques
   const auto index = table_.find(request.prefix);
   if (!index || table_[*index].advertised.retraction()) return;
   const Destination& destination = table_[*index];
-  if (destination.origin != request.origin || !newer(request.seqno, destination.advertised.seqno)) {
+  const uint16_t seqno = destination.advertised.seqno;
+  if (destination.origin != request.origin || seqno == request.seqno || newer(seqno, request.seqno)) {
     advertisers_.at(from).answer(*index);
   } else if (destination.local) {
-    originate(*index, true);
+    // Another uplink may have raised the shared seqno many times.
+    originate(*index, request.origin == kUplinks ? request.seqno - seqno : 1);
   } else if (request.hop_count > 1) {
     forward(*index, from, request);
   }
@@ -150,7 +162,7 @@ void PrefixRoutes::announce(const Prefix& prefix) {
   destination.local = true;
   if (destination.installed != Installed::nothing) context_.host.forwarding().forget_prefix(prefix);
   destination.installed = Installed::nothing;
-  if (selecting_) originate(*index, true);
+  if (selecting_) originate(*index, 1);
 }
 
 void PrefixRoutes::retract(const Prefix& prefix) {
@@ -171,12 +183,17 @@ bool PrefixRoutes::reaches(const Prefix& prefix) const {
 }
 
 // Each prefix has a seqno of its own, so that a request for one phone does not flood all the others.
-void PrefixRoutes::originate(Index index, bool new_seqno) {
+void PrefixRoutes::originate(Index index, uint16_t raise) {
   Destination& destination = table_[index];
-  const Source* own = destination.source_of(context_.id);
-  const uint16_t seqno = own ? own->feasibility.seqno + (new_seqno ? 1 : 0) : context_.random.next();
-  const bool penalised = draining_ && destination.prefix.length == 0;
-  advertise(index, context_.id, {seqno, static_cast<uint16_t>(penalised ? kDrainPenalty : 0)}, false);
+  const bool uplink = destination.prefix.length == 0;
+  const RouterId origin = uplink ? kUplinks : context_.id;
+  Distance distance{.metric = static_cast<uint16_t>(uplink && draining_ ? kDrainPenalty : 0)};
+  if (const Source* own = destination.source_of(origin)) {
+    distance.seqno = own->feasibility.seqno + raise;
+  } else if (!uplink) {
+    distance.seqno = context_.random.next();
+  }
+  advertise(index, origin, distance, false);
 }
 
 void PrefixRoutes::select_all() {
@@ -186,7 +203,7 @@ void PrefixRoutes::select_all() {
 void PrefixRoutes::select(Index index) {
   if (!selecting_) return;
   Destination& destination = table_[index];
-  if (destination.local) return originate(index, false);
+  if (destination.local) return originate(index, 0);
 
   const Route* route = choose(destination);
   const bool routed = destination.installed == Installed::route;

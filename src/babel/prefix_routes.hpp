@@ -41,7 +41,7 @@ class PrefixRoutes {
   uint32_t metric_of(const Route& route) const;
   void install(Destination& destination, const Route* route);
   void advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed);
-  void originate(Index index, bool new_seqno);
+  void originate(Index index, uint16_t raise);
   void settle(Index index);
 
   const Route* unfeasible_but_wanted(Destination& destination) const;

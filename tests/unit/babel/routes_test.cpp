@@ -56,7 +56,7 @@ TEST(Routes, OneOriginNeverLoopsAndAlwaysRecovers) {
   }
 }
 
-TEST(Routes, DefaultRouteLeavesADeadUplinkWithinASecondAndLoopsOnlyBriefly) {
+TEST(Routes, DefaultRouteLeavesADeadUplinkWithinASecondAndNeverLoops) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     Random random(seed);
     Net net(40, seed);
@@ -65,12 +65,51 @@ TEST(Routes, DefaultRouteLeavesADeadUplinkWithinASecondAndLoopsOnlyBriefly) {
     net.run(5s);
     ASSERT_TRUE(all_reach(net, kDefault, {3, 20, 36}));
     net.kill(20);
-    const Time killed = net.now();
-    while (net.run_until([&] { return any_loop(net, kDefault); }, killed + 1s - net.now())) {
-      ASSERT_TRUE(net.run_until([&] { return !any_loop(net, kDefault); }, 100ms)) << seed;
-    }
+    ASSERT_FALSE(net.run_until([&] { return any_loop(net, kDefault); }, 1s)) << seed;
     ASSERT_TRUE(all_reach(net, kDefault, {3, 36})) << seed;
   }
+}
+
+TEST(Routes, DefaultRouteNeverLoopsWhileUplinksFailAndRoutersRunLate) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Random random(seed);
+    Net net(20, seed);
+    link_strip(net, random, 4, 0.7);
+    const std::vector<size_t> uplinks{1, 7, 12, 18};
+    for (int round = 0; round < 40; ++round) {
+      for (size_t i = 0; i < net.size(); ++i) random.chance(0.15) ? net.pause(i) : net.resume(i);
+      for (const size_t uplink : uplinks) {
+        net.resume(uplink);
+        babel::Speaker& speaker = net[uplink].speaker;
+        random.chance(0.5) ? speaker.announce(kDefault) : speaker.retract(kDefault);
+      }
+      ASSERT_FALSE(net.run_until([&] { return any_loop(net, kDefault); }, random.between(0ms, 600ms)))
+          << seed;
+    }
+    for (size_t i = 0; i < net.size(); ++i) net.resume(i);
+    for (const size_t uplink : uplinks) net[uplink].speaker.announce(kDefault);
+    net.run(3s);
+    EXPECT_TRUE(all_reach(net, kDefault, uplinks)) << seed;
+  }
+}
+
+TEST(Routes, UplinksKeepTheirSharedSeqnoInStepAndOneThatRestartsCatchesUp) {
+  Net net(6);
+  for (size_t i = 1; i < net.size(); ++i) net.link(i - 1, i);
+  for (const size_t uplink : {0, 5}) net[uplink].speaker.announce(kDefault);
+  net.run(3s);
+  for (int i = 0; i < 3000; ++i) {
+    net[0].speaker.retract(kDefault);
+    net[0].speaker.announce(kDefault);
+    net.run(1ms);
+  }
+  net.run(1s);
+  EXPECT_GT(net[5].speaker.routes().at(0).seqno, 1900);
+  net.kill(5);
+  net.start(0);
+  net[0].speaker.announce(kDefault);
+  net.run(1500ms);
+  EXPECT_TRUE(all_reach(net, kDefault, {0}));
 }
 
 TEST(Routes, ASeqnoRequestCrosses130Hops) {
