@@ -31,6 +31,7 @@ class Bench {
       net_.link(link.ends[0], link.ends[1], {.delay = link.delay, .jitter = link.jitter, .up = link.up});
       for (const int end : {0, 1}) wire(link, end).loss = link.loss[end];
     }
+    net_.lazy = true;
     for (size_t i = 0; i < kFlows; ++i) flows_.push_back({any_router(), any_router()});
     for (size_t i = 0; i < net_.size(); ++i) watch(i);
   }
@@ -39,12 +40,16 @@ class Bench {
     net_.run(12s);
     print_spread("stretch", stretches());
     for (size_t i = 0; i < net_.size(); ++i) net_.context(i).counters.clear();
+    net_.wake_ups = net_.frames_received = 0;
     auto step = scenario_.steps.begin();
     for (Duration t{}; t < scenario_.length; t += kTick) {
       for (; step != scenario_.steps.end() && step->t <= t; ++step) apply(*step);
       roam();
       probe();
       if (t % 1s == 0s) sample_links();
+      if ((t + kTick) % 1s != 0s) continue;
+      wake_ups_.push_back(1.0 * std::exchange(net_.wake_ups, 0) / net_.size());
+      frames_.push_back(1.0 * std::exchange(net_.frames_received, 0) / net_.size());
     }
     report();
   }
@@ -178,6 +183,8 @@ class Bench {
     print_spread("outage ms", outages_);
     print_spread("spread ms", spread_);
     print_spread("link share %", worst_);
+    print_spread("wake-ups/s", wake_ups_);
+    print_spread("frames in/s", frames_);
     Counters counters;
     for (size_t i = 0; i < net_.size(); ++i) {
       if (!seasoned(i)) continue;
@@ -200,6 +207,8 @@ class Bench {
   std::map<RouterId, std::vector<Time>> born_;
   std::vector<double> outages_;
   std::vector<double> spread_;
+  std::vector<double> wake_ups_;  // of the mean router, in each second
+  std::vector<double> frames_;
   std::vector<std::deque<uint64_t>> history_;
   std::vector<double> worst_;
 };

@@ -40,14 +40,15 @@ struct Packet {
   InterfaceId interface = 0;
   Ipv6 to;
   Buffer bytes;
+  Urgency urgency = Urgency::urgent;
 };
 
 // Keeps what a router does to the world.
 class RecordingHost : public Host, public Forwarding {
  public:
   Forwarding& forwarding() override { return *this; }
-  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency) override {
-    outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end())});
+  void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override {
+    outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end()), urgency});
   }
   void send_access(Bytes) override {}
   void deauthenticate(Mac) override {}
@@ -137,6 +138,11 @@ class Network {
 
   // Sees every packet as it is sent.
   std::function<void(const Packet&)> tap;
+  // Routine packets wait until their router wakes, or has slept for kRoutineWait, as in the daemon.
+  bool lazy = false;
+  // Of all routers together.
+  uint64_t wake_ups = 0;
+  uint64_t frames_received = 0;
 
  private:
   struct Life {
@@ -148,6 +154,7 @@ class Network {
     Node node;
     bool paused = false;
     Time due = kNever;
+    Time last_run;
     std::vector<std::pair<Time, Packet>> inbox;
   };
   struct Place {
@@ -168,11 +175,18 @@ class Network {
   void step(Step& next) {
     Life* life = routers_[next.router].life.get();
     if (!life || (!next.packet && life->due != now_)) return;
-    if (next.packet) life->inbox.emplace_back(now_, std::move(*next.packet));
+    if (next.packet) {
+      ++frames_received;
+      life->inbox.emplace_back(now_, std::move(*next.packet));
+      if (lazy && life->inbox.back().second.urgency == Urgency::routine) {
+        return wake(next.router, now_ + kRoutineWait - (now_ - life->last_run) % kRoutineWait);
+      }
+    }
     if (life->due <= now_) life->due = kNever;
     if (life->paused) return;
 
-    life->context.now = now_;
+    ++wake_ups;
+    life->context.now = life->last_run = now_;
     for (const auto& [arrived, packet] : life->inbox) {
       const Ipv6 from = address_of(packet.sender, packet.interface);
       life->node.speaker.on_packet(arrived, packet.interface, from, packet.to, packet.bytes);
