@@ -6,8 +6,8 @@
 namespace tidemesh::lab {
 namespace {
 
-// Links lose frames by themselves. It takes this many probes in a row to show an outage, and once delivery
-// has begun they must also span this long.
+// Queues and links lose frames by themselves. It takes this many probes in a row to show an outage, not
+// counting those that faded, and once delivery has begun they must also span this long.
 constexpr size_t kFewestLost = 5;
 constexpr Duration kShortestOutage = 1s;
 
@@ -43,8 +43,8 @@ class Stretch {
       const bool leading = lost == probes_.begin() && from_the_start;
       const Duration due =
           std::max(findable_ + kReachLimit, leading ? kLongAgo : lost->sent + kShortestOutage);
-      if (static_cast<size_t>(next - lost) >= kFewestLost && over > due && !excused({lost, next}, due, over))
-        return;
+      const size_t missing = std::ranges::count(lost, next, false, &Probe::faded);
+      if (missing >= kFewestLost && over > due && !excused({lost, next}, due, over)) return;
       lost = next + (next != probes_.end());
     }
   }

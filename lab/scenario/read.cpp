@@ -22,6 +22,14 @@ template <typename... Args>
   throw BadInput(fmt::format(format, std::forward<Args>(args)...));
 }
 
+Prefix usable(const Prefix& pool, std::string_view key) {
+  if (const auto reserved = reserved_overlap(pool))
+    refuse("\"{}\" overlaps {}, which is reserved", key, to_string(*reserved));
+  const Prefix host = pool.v4 ? Prefix::of(kInternetIpv4, 32) : Prefix::of(kInternetIpv6, 128);
+  if (pool.contains(host)) refuse("\"{}\" contains {}, the lab's internet host", key, to_string(host));
+  return pool;
+}
+
 std::optional<Prefix> read_pool(Fields& fields) {
   if (!fields.has("pool")) return std::nullopt;
   const auto pool = parse_prefix(fields.text("pool"));
@@ -29,7 +37,7 @@ std::optional<Prefix> read_pool(Fields& fields) {
     refuse("\"pool\" must be an IPv4 prefix, /28 or wider, such as 100.64.0.0/14, not {:.60}",
            fields.need("pool").dump());
   }
-  return pool;
+  return usable(*pool, "pool");
 }
 
 LinkChange read_qualities(Fields& fields) {
@@ -39,7 +47,7 @@ LinkChange read_qualities(Fields& fields) {
       refuse("\"loss\" must be a list of two, one for each direction");
     change.loss = {as_number((*loss)[0], "loss", 0, 1), as_number((*loss)[1], "loss", 0, 1)};
   }
-  change.kbps = fields.whole("kbps", 1, 100'000'000);
+  if (const auto kbps = fields.number("kbps", 1, 1e8)) change.kbps = std::lround(*kbps);
   change.delay = fields.milliseconds("delay_ms");
   change.jitter = fields.milliseconds("jitter_ms");
   return change;
@@ -128,7 +136,7 @@ class Reader {
       refuse("\"ipv6\" must be an IPv6 prefix, /{} or wider, to give each address of the pool a /64",
              longest);
     }
-    scenario_.ipv6 = ipv6;
+    scenario_.ipv6 = usable(*ipv6, "ipv6");
   }
 
   void read_expectation(Fields& fields) {
@@ -168,7 +176,6 @@ class Reader {
     PhoneSpec& spec = scenario_.phones[index];
     if (phones_[index].exists) refuse("phone {} is declared twice", spec.id);
     spec.at = router(fields.need("at"), "at");
-    if (!scenario_.routers[spec.at].up) refuse("phone {} is declared at a router that is not up", spec.id);
     spec.departed = fields.flag("departed", false);
     phones_[index].exists = true;
     phones_[index].present = !spec.departed;
@@ -249,8 +256,8 @@ class Reader {
       step.peer = phone(*peer, "peer");
     }
     if (step.peer == step.phone) refuse("a flow needs two different ends");
-    step.pps = fields.whole("pps", 1, 100'000).value_or(step.pps);
-    step.bytes = fields.whole("bytes", 1, 1472).value_or(step.bytes);
+    step.pps = fields.number("pps", 0.001, 1e5).value_or(step.pps);
+    step.bytes = fields.whole("bytes", 0, 1472).value_or(step.bytes);
   }
 
   void read_link_step(Fields& fields, Step& step) {

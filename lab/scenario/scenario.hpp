@@ -20,6 +20,10 @@ using LinkIndex = uint32_t;
 using PhoneIndex = uint32_t;
 inline constexpr uint32_t kNone = UINT32_MAX;
 
+// The internet host, in ranges that are neither in use nor likely to be chosen as a pool.
+inline constexpr Ipv4 kInternetIpv4{0xc0586301};                                              // 192.88.99.1
+inline constexpr Ipv6 kInternetIpv6{{0x3f, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};  // 3fff::1
+
 // Input that the user has to mend. The message names the place and the cause.
 struct BadInput : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -96,7 +100,7 @@ struct Step {
   PhoneIndex phone = kNone;  // the phones' verbs
   RouterIndex to = kNone;    // join, roam
   PhoneIndex peer = kNone;   // flow: kNone is the internet host
-  uint32_t pps = 50;         // flow
+  double pps = 50;           // flow
   uint32_t bytes = 160;      // flow
   uint32_t count = 1;        // decline: the phone answers its next `count` new addresses with DHCPDECLINE
   Duration dark = 30ms;      // roam

@@ -1,5 +1,7 @@
 #include "world/channel.hpp"
 
+#include <cmath>
+
 namespace tidemesh::lab {
 
 Duration airtime(size_t bytes, uint32_t kbps) { return Duration((bytes * 8000 + kbps - 1) / kbps); }
@@ -14,6 +16,7 @@ Channel::Fate Channel::send(Time now, const LinkSpec& link, size_t bytes, bool u
   }
   free_at_ = std::max(free_at_, now) + fate.attempts * airtime(bytes, link.kbps);
   if (through) fate.arrival = free_at_ + link.delay + random.between(0us, link.jitter);
+  fate.faded = !through && link.up && std::pow(link.loss[end_], fate.attempts) <= 0.5;
   return fate;
 }
 

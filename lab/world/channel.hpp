@@ -15,6 +15,7 @@ class Channel {
   struct Fate {
     uint32_t attempts = 0;  // none if the queue was full
     Time arrival = kNever;
+    bool faded = false;  // lost by chance, on a link that delivers most frames
   };
 
   // `end` is the sender's place in LinkSpec::ends.

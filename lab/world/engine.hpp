@@ -37,8 +37,6 @@ inline Mac phone_mac(const Scenario& scenario, PhoneIndex phone) {
 // entry for it. Probes "from a place in the mesh" also have its address, and enter at that router's radio, so
 // reverse path filters must be off.
 inline constexpr Mac kInternetMac = numbered_mac(4, 1);
-inline constexpr Ipv4 kInternetIpv4{0xcb007101};                                              // 203.0.113.1
-inline constexpr Ipv6 kInternetIpv6{{0x3f, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};  // 3fff::1
 
 // What runs the routers. Each call comes from inside World::advance, on the thread of the router's shard, and
 // may call the World back. `now` is when the thing was due.

@@ -51,6 +51,8 @@ std::vector<uint32_t> merge_series(const std::vector<Log*>& logs, Duration origi
       probe.to = seen.router;
     }
   }
+  for (const ProbeId id : gather(logs, &Log::faded))
+    record.series.at(first.at(id.phone) + id.series).probes.at(id.number).faded = true;
   return first;
 }
 

@@ -34,6 +34,7 @@ struct Log {
   std::deque<Opened> opened;
   std::deque<Sent> sent;
   std::deque<Seen> arrived;
+  std::deque<ProbeId> faded;
   std::deque<Seen> passed;  // traced probes, at each router
 };
 

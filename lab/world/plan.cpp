@@ -72,6 +72,7 @@ Plan::Plan(const Scenario& given, RunOptions chosen)
       arrivals_(end() / 1s + 1) {
   for (const PhoneSpec& phone : scenario.phones)
     residents += phone.at != kNone && scenario.routers[phone.at].up;
+  residents = std::min(residents, pool.size() - 3);
   read_steps();
   choose_handovers();
   choose_background();

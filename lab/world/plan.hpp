@@ -31,7 +31,7 @@ struct Plan {
   Duration lookahead;
   uint32_t sample;
   Duration stay_interval;  // the mean, between one phone's `stay` series
-  uint32_t residents = 0;  // at routers that are up
+  uint32_t residents = 0;  // at routers that are up, and no more than the pool can serve
   bool faults = false;     // something happens to a link or a router
   std::vector<Script> scripts;
   std::vector<uint32_t> lightly_probed;  // steps, in order

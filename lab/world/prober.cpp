@@ -1,5 +1,6 @@
 #include "world/prober.hpp"
 
+#include "scenario/words.hpp"
 #include "world/shard.hpp"
 
 namespace tidemesh::lab {
@@ -11,6 +12,7 @@ using End = Series::End;
 // Probes must be arriving by the time the phone leaves, or their own journey would count as a gap.
 constexpr Duration kLeadFromAfar = 450ms;
 constexpr Duration kLeadFromUplink = 50ms;
+constexpr Duration kLongestLead = 600ms;  // before the association
 constexpr Duration kSilence = 200ms;
 constexpr Duration kSteady = 1050ms;
 constexpr Duration kArrivalDelay = 300ms;
@@ -167,7 +169,7 @@ void Prober::run() {
 
 Duration Prober::interval(const Task& task) const {
   const Series& series = task.series;
-  if (series.kind == Kind::flow) return Duration(1s) / plan_.scenario.steps[series.step].pps;
+  if (series.kind == Kind::flow) return from_seconds(1 / plan_.scenario.steps[series.step].pps);
   if (series.kind == Kind::background) return 50ms;
   Duration waited = now() - task.since;
   if (series.kind == Kind::handover) {
@@ -176,7 +178,8 @@ Duration Prober::interval(const Task& task) const {
       return std::ranges::binary_search(plan_.lightly_probed, series.step) ? 50ms : 10ms;
     const Step& roam = plan_.scenario.steps[series.step];
     if (task.since == kNever) waited = phone_.site().shard().elapsed() - roam.t - roam.dark;
-    if (waited < kPromise) return 10ms;
+    // Probes for a phone that stays off the air would only fill the links.
+    if (waited < kPromise) return std::max<Duration>(10ms, -waited - kLongestLead);
   }
   if (waited < 3s) return 200ms;
   return waited < 15s ? 500ms : 2s;

@@ -36,8 +36,10 @@ void Radio::transmit(Bytes frame) {
     if (fate.arrival != kNever) {
       site_.post(outlet.to, fate.arrival,
                  letters::Frame{Port::radio, outlet.link, {frame.begin(), frame.end()}});
-    } else if (const auto lost = control ? std::nullopt : parse_datagram(*packet); lost && lost->traced) {
-      shard.log().passed.push_back({lost->id, outlet.to, kNone, shard.now() + 1us - Time{}});
+    } else if (const auto lost = control ? std::nullopt : parse_datagram(*packet); lost) {
+      if (fate.faded) shard.log().faded.push_back(lost->id);
+      if (lost->traced)
+        shard.log().passed.push_back({lost->id, outlet.to, kNone, shard.now() + 1us - Time{}});
     }
   }
 }

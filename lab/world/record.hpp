@@ -49,6 +49,7 @@ struct Probe {
   RouterIndex to = kNone;       // where it came out, to the right receiver
   Ipv4 address;                 // of the series' phone
   PhoneIndex stranger = kNone;  // another phone that took it for its own
+  bool faded = false;           // lost by chance, on a link that delivers most frames
 };
 
 // Probes sent for one purpose, in order. All but flows are for one association and one address, and end when

@@ -16,4 +16,12 @@ std::optional<Ipv4> Pool::address_of(const Ipv6& address) const {
   return at(subnet);
 }
 
+std::optional<Prefix> reserved_overlap(const Prefix& prefix) {
+  for (const char* text : {"0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/3", "::/8", "fe00::/7"}) {
+    const Prefix reserved = *parse_prefix(text);
+    if (reserved.contains(prefix) || prefix.contains(reserved)) return reserved;
+  }
+  return std::nullopt;
+}
+
 }  // namespace tidemesh

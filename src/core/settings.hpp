@@ -32,6 +32,9 @@ struct Pool {
   std::optional<Ipv4> address_of(const Ipv6& address) const;
 };
 
+// A range that no pool may touch, if the prefix does.
+std::optional<Prefix> reserved_overlap(const Prefix& prefix);
+
 enum class RouteMode : uint8_t { plain, anchored };
 enum class MacAlgorithm : uint8_t { blake2s128, hmac_sha256 };
 

@@ -61,11 +61,8 @@ Prefix prefix_in(const Value& value, bool v4) {
     value.refuse(fmt::format(R"("{}" is not a prefix such as "{}", with no bits set beyond its length)",
                              value.text(), v4 ? "100.64.0.0/14" : "2001:db8::/46"));
   }
-  for (const char* text : {"0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/3", "::/8", "fe00::/7"}) {
-    const Prefix reserved = *parse_prefix(text);
-    if (reserved.contains(*prefix) || prefix->contains(reserved))
-      value.refuse(fmt::format("overlaps {}, which is reserved", text));
-  }
+  if (const auto reserved = reserved_overlap(*prefix))
+    value.refuse(fmt::format("overlaps {}, which is reserved", to_string(*reserved)));
   return *prefix;
 }
 

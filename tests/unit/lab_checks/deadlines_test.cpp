@@ -93,6 +93,16 @@ void expect_lease_deadline(Duration due, std::string_view lines) {
 
 TEST(RoamReached, AllowsTwoSeconds) { expect_reach_deadline(22s, ""); }
 
+TEST(RoamReached, DoesNotBlameRoutersForProbesThatFaded) {
+  for (const size_t missing : {4, 5}) {
+    Trial trial(12);
+    trial.roams(5, 25s);
+    std::vector<Probe>& probes = trial.record.series[0].probes;
+    for (size_t i = missing; i + 1 < probes.size(); ++i) probes[i].faded = true;
+    EXPECT_EQ(trial.violations(Check::roam_reached), missing == 5);
+  }
+}
+
 TEST(RoamReached, AllowsTenAcrossAMerge) { expect_reach_deadline(29s, split(1, 19, 2)); }
 
 TEST(RoamReached, GivesNothingForAMergeElsewhere) { expect_reach_deadline(22s, split(1, 19, 20)); }

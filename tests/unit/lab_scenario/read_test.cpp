@@ -73,6 +73,8 @@ TEST(Read, NamesTheLineAndTheCause) {
       {R"({"router": 9})", "router 9 is declared twice"},
       {R"({"router": -1})", R"("router" must be a whole number)"},
       {R"({"router": 1, "uplnk": true})", R"(unknown key "uplnk")"},
+      {R"({"router": 1, "pool": "127.0.0.0/24"})", R"("pool" overlaps 127.0.0.0/8)"},
+      {R"({"router": 1, "pool": "192.0.0.0/8"})", R"("pool" contains 192.88.99.1)"},
       {R"({"link": [9, 9]})", "a link must join two different routers"},
       {R"({"link": [70, 9]})", "link [70,9] is declared twice"},
       {R"({"phone": 6, "at": 3})", "router 3 is not declared"},
@@ -120,7 +122,7 @@ TEST(Write, RepeatsEveryKindOfLine) {
 {"phone":6,"at":3,"departed":true}
 {"t":0.0,"do":"join","phone":7,"at":3,"mac_of":4}
 {"t":1.0,"do":"roam","phone":4,"to":8,"dark_ms":5.0,"silent":false,"late_s":2.0}
-{"t":1.0,"do":"flow","phone":4,"peer":7,"pps":5,"bytes":900,"seconds":2.0}
+{"t":1.0,"do":"flow","phone":4,"peer":7,"pps":2.5,"bytes":900,"seconds":2.0}
 {"t":1.0,"do":"sleep","phone":4,"seconds":2.0}
 {"t":1.0,"do":"decline","phone":7,"count":3}
 {"t":2.0,"do":"leave","phone":7,"release":true}

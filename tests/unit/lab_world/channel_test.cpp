@@ -54,6 +54,20 @@ TEST(Channel, LossIsOfOneAttemptInOneDirection) {
   EXPECT_NEAR(share_lost(0, true), 0.0625, 0.005);
 }
 
+TEST(Channel, AFrameFadesOnlyOnALinkThatDeliversMost) {
+  const auto faded = [](const LinkSpec& link) {
+    Random random(1);
+    Channel channel(0);
+    int count = 0;
+    for (int i = 0; i < 1000; ++i) count += channel.send(Time{}, link, 10, true, random).faded;
+    return count;
+  };
+  EXPECT_NEAR(faded({.loss = {0.3, 0}, .retries = 0}), 300, 60);
+  EXPECT_EQ(faded({.loss = {0.6, 0}, .retries = 0}), 0);
+  EXPECT_EQ(faded({.loss = {0.3, 0}, .up = false}), 0);
+  EXPECT_EQ(faded({.kbps = 1}), 0);
+}
+
 TEST(Channel, JitterStaysInItsRangeAndReorders) {
   Random random(1);
   Channel channel(0);
