@@ -40,12 +40,14 @@ void Kernel::anchor_host(Ipv4 address, Anchor anchor) {
 void Kernel::drop_host(Ipv4 address) { set_host(address, kDropped); }
 
 void Kernel::set_host(Ipv4 address, uint16_t route) {
-  const uint16_t before = std::exchange(hosts_.at(pool_.index(address)), route);
-  if (before == kDelivered) phones_.erase(address.value);
+  // Most routes are written without reading the last, which would wait for memory.
+  uint16_t& host = hosts_.at(pool_.index(address));
+  phones_.erase(address.value);
   if (watch_.covers(address)) {
-    if (before == kUntouched) watched_.push_back(address);
+    if (host == kUntouched) watched_.push_back(address);
     watch_.suspect(index_, address);
   }
+  host = route;
   if (!tracer_.active() || !tracer_.wants(index_, address)) return;
   std::string where = route == kDelivered ? "delivered here" : "dropped";
   if (route < kMaxAnchors) {

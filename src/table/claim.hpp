@@ -26,6 +26,7 @@ struct Claim {
   State state = State::tentative;
   bool recalled = false;  // read from a disk, and the phone has not been seen since
 
+  bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
   bool ended() const { return state > State::firm; }
   bool live(Time now) const { return !ended() && now < until - kRest; }

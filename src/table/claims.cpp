@@ -1,50 +1,62 @@
 #include "table/claims.hpp"
 
 #include <tuple>
-#include <utility>
 
 namespace tidemesh::table {
 
-Claims::Claims(std::function<RouterId(Anchor)> id_of) : id_of_(std::move(id_of)) {
-  for (auto& heads : heads_) heads.assign(16, kEnd);
+Claims::Claims(const Pool& pool, Time now, std::function<RouterId(Anchor)> id_of)
+    : pool_(pool),
+      id_of_(std::move(id_of)),
+      packed_(pool, now),
+      extras_(pool.size()),
+      first_spent_(groups() / kGroupsPerBlock + 1, kNever) {}
+
+std::span<const Logged> Claims::extras_at(uint32_t index) const {
+  const auto* records = extras_.find(index);
+  return records != nullptr ? *records : std::span<const Logged>();
 }
 
-uint64_t Claims::key_of(Index index, const Claim& claim) {
-  return index == kByAddress ? claim.address.value : claim.phone.number();
-}
-
-ClaimList Claims::collect(Index index, uint64_t key) const {
+ClaimList Claims::at(Ipv4 address) const {
   ClaimList found;
-  for (Position i = first(index, key); i != kEnd; i = entry(i).next[index]) {
-    if (key_of(index, entry(i).claim) == key) found.push_back(entry(i).claim);
+  if (const auto packed = packed_.at(pool_.index(address))) found.push_back(packed->claim);
+  for (const Logged& extra : extras_at(pool_.index(address))) found.push_back(extra.claim);
+  return found;
+}
+
+ClaimList Claims::of(Mac phone) const {
+  ClaimList found;
+  packed_.collect(phone, found);
+  for (auto it = extra_phones_.lower_bound({phone, {}}); it != extra_phones_.end() && it->first == phone;
+       it = extra_phones_.upper_bound(*it)) {
+    for (const Logged& extra : extras_at(pool_.index(it->second))) {
+      if (extra.claim.phone == phone) found.push_back(extra.claim);
+    }
   }
   return found;
 }
 
-ClaimList Claims::at(Ipv4 address) const { return collect(kByAddress, address.value); }
+std::optional<Claim> Claims::find(Ipv4 address, LogId log, Mark seq) const {
+  // These first, since only they know their whole number.
+  for (const Logged& extra : extras_at(pool_.index(address))) {
+    if (extra.log == log && extra.seq == seq) return extra.claim;
+  }
+  return packed_.find(pool_.index(address), log, seq);
+}
 
-ClaimList Claims::of(Mac phone) const { return collect(kByPhone, phone.number()); }
-
-const Claim* Claims::youngest(Ipv4 address) const {
-  const Claim* found = nullptr;
-  for (Position i = first(kByAddress, address.value); i != kEnd; i = entry(i).next[kByAddress]) {
-    const Claim& claim = entry(i).claim;
-    if (claim.address != address || claim.ended()) continue;
-    if (found == nullptr || std::tie(claim.granted, claim.phone) > std::tie(found->granted, found->phone)) {
-      found = &claim;
-    }
+std::optional<Claim> Claims::youngest(Ipv4 address) const {
+  std::optional<Claim> found;
+  for (const Claim& claim : at(address)) {
+    if (claim.ended()) continue;
+    if (!found || std::tie(claim.granted, claim.phone) > std::tie(found->granted, found->phone))
+      found = claim;
   }
   return found;
 }
 
 std::vector<Claim> Claims::slice(uint32_t number, uint32_t count) const {
   std::vector<Claim> found;
-  const auto& heads = heads_[kByAddress];
-  for (size_t head = number % heads.size(); head < heads.size(); head += count) {
-    for (Position i = heads[head]; i != kEnd; i = entry(i).next[kByAddress]) {
-      if (mix(entry(i).claim.address.value) % count == number) found.push_back(entry(i).claim);
-    }
-  }
+  const auto take = [&](const Claim& claim) { found.push_back(claim); };
+  for (size_t group = number; group < groups(); group += count) for_each(group, 1, take);
   return found;
 }
 
@@ -56,92 +68,81 @@ bool Claims::covers(const Claim& record) const {
   });
 }
 
-bool Claims::supersedes(const Entry& a, const Entry& b) const {
+// A log's records come in order, so it is right that a packed one counts as earlier than any that comes.
+bool Claims::supersedes(const Logged& a, const Logged& b) const {
   if (!a.claim.same_claim(b.claim)) return voids(a.claim, b.claim);
   auto order = compare_records(a.claim, b.claim);
   if (order == 0) {
     // If two routers kept different copies, a third could be told by each to skip the other's.
-    const auto source = [&](const Entry& e) { return std::tuple(id_of_(e.log.origin), e.log.lane, e.seq); };
+    const auto source = [&](const Logged& e) { return std::tuple(id_of_(e.log.origin), e.log.lane, e.seq); };
     order = source(a) <=> source(b);
   }
   return order >= 0 && may_replace(a.claim, b.claim);
 }
 
-std::optional<Claims::Position> Claims::merge(const Claim& record, LogId log, Mark seq) {
-  const Entry fresh{.claim = record, .log = log, .seq = seq};
+template <typename Unwanted>
+void Claims::erase_extras(uint32_t index, Unwanted unwanted) {
+  auto* records = extras_.find(index);
+  if (records == nullptr) return;
+  size_ -= std::erase_if(*records, [&](const Logged& extra) {
+    if (!unwanted(extra)) return false;
+    extra_phones_.erase(extra_phones_.find({extra.claim.phone, extra.claim.address}));
+    return true;
+  });
+  if (records->empty()) extras_.erase(index);
+}
+
+bool Claims::merge(const Claim& record, LogId log, Mark seq) {
+  const Logged fresh{.claim = record, .log = log, .seq = seq};
+  const uint32_t index = pool_.index(record.address);
   bool superseded = false;
-  for (Position i = first(kByAddress, record.address.value); i != kEnd;) {
-    const Position next = entry(i).next[kByAddress];
-    if (supersedes(entry(i), fresh)) {
-      superseded = true;
-    } else if (supersedes(fresh, entry(i))) {
-      erase(i);
-    }
-    i = next;
-  }
-  return superseded ? std::nullopt : std::optional(insert(fresh));
-}
+  const auto gives_way = [&](const Logged& held) {
+    if (!supersedes(held, fresh)) return supersedes(fresh, held);
+    superseded = true;
+    return false;
+  };
+  erase_extras(index, gives_way);
+  const auto packed = packed_.at(index);
+  const bool displaced = packed && gives_way(*packed);
+  const bool put = !superseded && (!packed || displaced) && packed_.put(fresh);
+  if (displaced && !put) packed_.erase(index);
+  if (displaced) --size_;
+  if (superseded) return false;
 
-// Adds one free entry, when there is none.
-void Claims::grow() {
-  if (const size_t buckets = heads_[0].size(); end_ == buckets + buckets / 4) {
-    for (auto& heads : heads_) {
-      heads = std::vector<Position>();  // so that the old and the new are never held together
-      heads.assign(2 * buckets, kEnd);
-    }
-    for (Position i = 0; i < end_; ++i) link(i);
+  if (!put) {
+    extras_[index].push_back(fresh);
+    extra_phones_.emplace(record.phone, record.address);
   }
-  if (end_ % kPageSize == 0) pages_.push_back({std::make_unique<std::array<Entry, kPageSize>>()});
-  entry(end_).next[0] = std::exchange(free_, end_);
-  ++end_;
-}
-
-Claims::Position Claims::insert(const Entry& fresh) {
-  if (free_ == kEnd) grow();
-  const Position position = std::exchange(free_, entry(free_).next[0]);
-  entry(position) = fresh;
-  link(position);
   ++size_;
-  Time& first_spent = pages_[position / kPageSize].first_spent;
-  first_spent = std::min(first_spent, fresh.claim.until);
-  return position;
+  Time& first_spent = first_spent_[index / Extras::kGroupSize / kGroupsPerBlock];
+  first_spent = std::min(first_spent, record.until);
+  return true;
 }
 
-void Claims::link(Position position) {
-  Entry& linked = entry(position);
-  for (const Index index : {kByAddress, kByPhone}) {
-    linked.next[index] = std::exchange(heads_[index][bucket(key_of(index, linked.claim))], position);
+void Claims::free_spent(uint32_t index, Time now) {
+  erase_extras(index, [&](const Logged& extra) { return extra.claim.until <= now; });
+  if (const auto packed = packed_.at(index); packed && packed->claim.until <= now) {
+    packed_.erase(index);
+    --size_;
   }
-}
-
-void Claims::erase(Position position) {
-  Entry& erased = entry(position);
-  for (const Index index : {kByAddress, kByPhone}) {
-    Position* link = &heads_[index][bucket(key_of(index, erased.claim))];
-    while (*link != position) link = &entry(*link).next[index];
-    *link = erased.next[index];
-  }
-  erased.seq = 0;
-  erased.next[0] = std::exchange(free_, position);
-  --size_;
 }
 
 std::vector<Claim> Claims::sweep(Time now, size_t parts) {
+  const size_t part = sweeps_++ % parts;
+  if (part == 0) packed_.on_swept(now);
   std::vector<Claim> freed;
-  for (size_t number = sweeps_++ % parts; number < pages_.size(); number += parts) {
-    Page& page = pages_[number];
-    if (page.first_spent > now) continue;
-    page.first_spent = kNever;
-    for (Position i = number * kPageSize; i < (number + 1) * kPageSize; ++i) {
-      if (entry(i).seq == 0) continue;
-      if (entry(i).claim.until > now) {
-        page.first_spent = std::min(page.first_spent, entry(i).claim.until);
-      } else {
-        freed.push_back(entry(i).claim);
-        erase(i);
-      }
-    }
+  const size_t blocks = first_spent_.size();
+  for (size_t block = blocks * part / parts; block < blocks * (part + 1) / parts; ++block) {
+    Time& first_spent = first_spent_[block];
+    if (first_spent > now) continue;
+    first_spent = kNever;
+    const auto sort = [&](const Claim& claim) {
+      if (claim.until <= now) return freed.push_back(claim);
+      first_spent = std::min(first_spent, claim.until);
+    };
+    for_each(block * kGroupsPerBlock, kGroupsPerBlock, sort);
   }
+  for (const Claim& claim : freed) free_spent(pool_.index(claim.address), now);
   return freed;
 }
 

@@ -31,8 +31,8 @@ uint8_t header(Lane lane, Shape shape) { return lane | shape << 2; }
 
 uint8_t flags_of(const Claim& claim, const Claims* shared) {
   const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.recalled ? kRecalled : 0);
-  const Claim* youngest = shared != nullptr ? shared->youngest(claim.address) : nullptr;
-  if (youngest != nullptr && youngest->same_claim(claim)) return flags | kBrief;
+  const auto youngest = shared != nullptr ? shared->youngest(claim.address) : std::nullopt;
+  if (youngest && youngest->same_claim(claim)) return flags | kBrief;
   return flags | (claim.renewed != claim.granted ? kRenewed : 0);
 }
 
@@ -240,7 +240,7 @@ bool Codec::read_records(Reader& in, Run& run, const Claims* shared) const {
     if (run.lane == kLocations) continue;
     Claim& claim = run.records.back().claim = read_body(in, head);
     if ((head.flags & kBrief) == 0) continue;
-    if (const Claim* known = shared != nullptr ? shared->youngest(head.address) : nullptr) {
+    if (const auto known = shared != nullptr ? shared->youngest(head.address) : std::nullopt) {
       claim.phone = known->phone;
       claim.granted = known->granted;
     }

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <memory>
-#include <vector>
-
 #include "table/clock.hpp"
 #include "table/lane.hpp"
 
@@ -26,31 +23,6 @@ struct Move {
 
   bool is(const Location& location) const { return version == location.version && anchor == location.anchor; }
   auto operator<=>(const Move&) const = default;
-};
-
-// Eight bytes for each address of the pool, in pages that are made when first written.
-class Locations {
- public:
-  explicit Locations(const Pool& pool) : pages_(pool.size() / kPageSize + 1) {}
-
-  Location get(uint32_t index) const {
-    const auto& page = pages_[index / kPageSize];
-    return page ? (*page)[index % kPageSize] : Location{};
-  }
-  void prefetch(uint32_t index) const {
-    if (const auto& page = pages_[index / kPageSize]) __builtin_prefetch(&(*page)[index % kPageSize]);
-  }
-  void set(uint32_t index, Location location) {
-    auto& page = pages_[index / kPageSize];
-    if (!page) page = std::make_unique<Page>();
-    (*page)[index % kPageSize] = location;
-  }
-
- private:
-  static constexpr size_t kPageSize = 512;
-  using Page = std::array<Location, kPageSize>;
-
-  std::vector<std::unique_ptr<Page>> pages_;
 };
 
 }  // namespace tidemesh::table

@@ -1,48 +1,64 @@
 #pragma once
 
-#include <algorithm>
-#include <span>
-#include <vector>
+#include <boost/container/small_vector.hpp>
+#include <boost/container/vector.hpp>
 
+#include "table/clock.hpp"
 #include "table/lane.hpp"
 
 namespace tidemesh::table {
 
-// The entries of one log, in the order of their `seq`. Superseded ones stay until room is needed.
-template <typename Entry>
+// Which address each record of one log was about, in the order of their `seq`. The records themselves are in
+// the table. Entries for superseded ones stay until room is needed.
+//
+// An entry is much like the one before it, so it is stored as a difference, nearly always in four bytes.
 class Log {
  public:
-  bool empty() const { return entries_.empty(); }
+  struct Entry {
+    Mark seq = 0;
+    uint32_t index = 0;  // in the pool
+    Stamp version = 0;   // of a location
+    bool operator==(const Entry&) const = default;
+  };
+  using Entries = boost::container::small_vector<Entry, 128>;
 
-  std::span<const Entry> after(Mark mark) const {
-    if (empty() || entries_.back().seq <= mark) return {};
-    // The tail is what is nearly always wanted, and it is the part that is in the cache.
-    const auto tail = std::span(entries_).last(std::min<size_t>(entries_.size(), entries_.back().seq - mark));
-    return {std::ranges::upper_bound(tail, mark, {}, &Entry::seq), tail.end()};
-  }
-  // Gives where the last entry is without reading it, or nothing.
-  const Entry* last() const { return empty() ? nullptr : &entries_.back(); }
+  Mark mark() const { return mark_; }
+  void advance(Mark mark) { mark_ = std::max(mark_, mark); }
 
-  bool full() const { return entries_.size() == entries_.capacity(); }
-  void add(const Entry& entry) { entries_.push_back(entry); }
+  bool empty() const { return words_.empty(); }
+  // The first `limit` entries after the mark. This takes time for all that are after it.
+  Entries after(Mark mark, size_t limit = SIZE_MAX) const;
+  // These two need an entry.
+  uint32_t last_index() const { return words_.back().index; }
+  void prefetch_last() const { __builtin_prefetch(&words_.back()); }
 
-  // Leaves room for about half as many again as are needed, so the cost is constant for each entry added.
-  template <typename Needed>
-  void compact(Needed needed) {
-    std::erase_if(entries_, [&](const Entry& entry) { return !needed(entry); });
-    const size_t size = entries_.size();
-    const size_t room = entries_.capacity() - size;
-    if (size > 0 && room > size / 4 && room <= size / 2 + kLeastRoom) return;
-    std::vector<Entry> kept;
-    if (size > 0) kept.reserve(size + size / 2 + kLeastRoom);
-    kept.assign(entries_.begin(), entries_.end());
-    entries_ = std::move(kept);
-  }
+  bool has_room(size_t entries) const { return words_.capacity() - words_.size() >= entries; }
+  // `entry.seq` must be above the last entry's.
+  void add(const Entry& entry);
+  // Keeps only these entries, with room for those to come. If any are, it has room for about half as many
+  // again as it keeps too, so the cost of choosing them is constant for each entry added.
+  void replace(const Entries& kept, size_t to_come);
 
  private:
-  static constexpr size_t kLeastRoom = 4;
+  // With a distance of 0 a word is no entry, but a jump: `index` holds an amount, and `rise` says in which
+  // half of which number.
+  struct Word {
+    uint32_t index : 20;
+    uint32_t distance : 4;  // from the last seq
+    int32_t rise : 8;       // from the last version
+  };
+  struct Step {
+    Mark seq;
+    Stamp version;
+  };
+  using SmallHeader = boost::container::vector_options_t<boost::container::stored_size<uint32_t>>;
 
-  std::vector<Entry> entries_;
+  static Step step_of(Word word);
+  void jump(bool version, uint32_t amount);
+
+  boost::container::vector<Word, void, SmallHeader> words_;
+  Step last_{};
+  Mark mark_ = 0;
 };
 
 }  // namespace tidemesh::table

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kSweepInterval = 500ms;
 constexpr size_t kClaimSweepParts = 16;
 constexpr size_t kOriginsPerSweep = 3;
+constexpr size_t kEntriesAtOnce = 128;
 
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
@@ -22,8 +23,8 @@ Table::Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& 
       observer_(observer),
       clock_(context),
       absences_(clock_),
-      claims_(id_of_),
-      locations_(context.settings.pool),
+      claims_(context.settings.pool, context.now, id_of_),
+      locations_(context.settings.pool.size()),
       logs_(1),
       next_sweep_(context.now + kSweepInterval) {}
 
@@ -44,18 +45,24 @@ Codec Table::start_reading(Reader& in) {
   return codec;
 }
 
+Log::Entries Table::entries_after(LogId log, Mark mark, size_t limit) const {
+  Log::Entries entries = log_of(log).after(mark, limit);
+  for (const Log::Entry& entry : entries) prefetch_address(log.lane, context_.settings.pool.at(entry.index));
+  return entries;
+}
+
 std::vector<Move> Table::moves_after(Anchor anchor, Mark mark) const {
   std::vector<Move> moves;
   if (mark >= this->mark({anchor, kLocations})) return moves;
-  for (const MoveEntry& entry : logs_[anchor].moves.after(mark)) {
-    const Move move{entry.address, entry.version, anchor, entry.seq};
+  for (const Log::Entry& entry : entries_after({anchor, kLocations}, mark)) {
+    const Move move{context_.settings.pool.at(entry.index), entry.version, anchor, entry.seq};
     if (move.is(location(move.address))) moves.push_back(move);
   }
   return moves;
 }
 
-bool Table::needed(Anchor origin, const MoveEntry& entry) const {
-  const Location current = location(entry.address);
+bool Table::needed(Anchor origin, const Log::Entry& entry) const {
+  const Location current = location(context_.settings.pool.at(entry.index));
   if (current.version == entry.version && current.anchor == origin) return true;
   // The second test stops a phone that never stands still from keeping its whole trail alive.
   return current.known() && age(current) < kSupersededLocationLife &&
@@ -68,67 +75,61 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
   run.from = from;
   run.to = std::max(from, mark(log));
   run.records.clear();
-  if (run.to == from) return;
-  const auto has_room = [&](Mark seq) {
-    if (run.records.size() == limit) run.to = seq - 1;
-    return run.records.size() < limit;
-  };
-  if (log.lane == kLocations) {
-    for (const MoveEntry& entry : logs_[log.origin].moves.after(from)) {
-      if (!has_room(entry.seq)) return;
-      if (needed(log.origin, entry)) run.records.push_back({entry.seq, entry.address, entry.version});
+  for (Mark after = from; after < run.to;) {
+    const Log::Entries entries = entries_after(log, after, kEntriesAtOnce);
+    for (const Log::Entry& entry : entries) {
+      if (run.records.size() == limit) {
+        run.to = entry.seq - 1;
+        return;
+      }
+      const Ipv4 address = context_.settings.pool.at(entry.index);
+      if (log.lane == kLocations) {
+        if (needed(log.origin, entry)) run.records.push_back({entry.seq, address, entry.version});
+      } else if (const auto claim = claims_.find(address, log, entry.seq)) {
+        run.records.push_back({.seq = entry.seq, .address = address, .claim = *claim});
+      }
     }
-    return;
-  }
-  for (const ClaimEntry& entry : claim_log(log).after(from)) {
-    if (!has_room(entry.seq)) return;
-    if (const Claim* claim = claims_.find(entry.position, log, entry.seq)) {
-      run.records.push_back({.seq = entry.seq, .address = claim->address, .claim = *claim});
-    }
+    after = entries.size() < kEntriesAtOnce ? run.to : entries.back().seq;
   }
 }
 
 void Table::prefetch_log(LogId log) const {
-  if (log.origin >= logs_.size()) return;
-  __builtin_prefetch(&logs_[log.origin].marks);
-  if (log.lane != kLocations) __builtin_prefetch(&claim_log(log));
+  if (log.origin < logs_.size()) __builtin_prefetch(&log_of(log));
 }
 
 void Table::prefetch_tail(LogId log) const {
-  if (log.origin >= logs_.size()) return;
-  if (log.lane == kLocations) return __builtin_prefetch(logs_[log.origin].moves.last());
-  __builtin_prefetch(claim_log(log).last());
+  if (log.origin < logs_.size() && !log_of(log).empty()) log_of(log).prefetch_last();
 }
 
 void Table::prefetch_last_record(LogId log) const {
-  if (log.lane == kLocations) {
-    if (const MoveEntry* last = logs_[log.origin].moves.last()) prefetch_address(log.lane, last->address);
-  } else if (const ClaimEntry* last = claim_log(log).last()) {
-    claims_.prefetch(last->position);
-  }
+  if (!log_of(log).empty()) prefetch_address(log.lane, context_.settings.pool.at(log_of(log).last_index()));
 }
 
 void Table::prefetch_address(Lane lane, Ipv4 address) const {
-  if (lane == kLocations) return locations_.prefetch(context_.settings.pool.index(address));
-  claims_.prefetch(address);
+  // What is done about a claim depends on its location too.
+  locations_.prefetch(context_.settings.pool.index(address));
+  if (lane != kLocations) claims_.prefetch(address);
 }
 
-void Table::compact(LogId log) {
-  if (log.lane == kLocations) {
-    auto& moves = logs_[log.origin].moves;
-    for (const MoveEntry& entry : moves.after(0)) prefetch_address(kLocations, entry.address);
-    return moves.compact([&](const MoveEntry& entry) { return needed(log.origin, entry); });
-  }
-  for (const ClaimEntry& entry : claim_log(log).after(0)) claims_.prefetch(entry.position);
-  claim_log(log).compact(
-      [&](const ClaimEntry& entry) { return claims_.find(entry.position, log, entry.seq); });
+void Table::compact(LogId log, size_t to_come) {
+  Log::Entries entries = entries_after(log, 0);
+  const auto gone = std::ranges::remove_if(entries, [&](const Log::Entry& entry) {
+    if (log.lane == kLocations) return !needed(log.origin, entry);
+    return !claims_.find(context_.settings.pool.at(entry.index), log, entry.seq);
+  });
+  entries.erase(gone.begin(), gone.end());
+  log_of(log).replace(entries, to_come);
+}
+
+void Table::make_room(LogId log, size_t entries) {
+  if (!log_of(log).has_room(entries)) compact(log, entries);
 }
 
 void Table::add(const Move& move) {
-  Logs& logs = logs_[move.anchor];
-  if (logs.moves.full()) compact({move.anchor, kLocations});
-  logs.moves.add({move.seq, move.address, move.version});
-  logs.marks[kLocations] = move.seq;
+  const LogId log{move.anchor, kLocations};
+  make_room(log, 1);
+  log_of(log).add({move.seq, context_.settings.pool.index(move.address), move.version});
+  log_of(log).advance(move.seq);
   merge(move);
 }
 
@@ -136,12 +137,11 @@ void Table::add(LogId log, Mark seq, const Claim& record) {
   if (claims_.size() >= Claims::kMaxRecords) {
     return context_.problem("table_full", "the lease table is full, and a record was dropped");
   }
-  logs_[log.origin].marks[log.lane] = seq;
+  log_of(log).advance(seq);
   if (record.until <= context_.now) return;
-  const auto position = claims_.merge(record, log, seq);
-  if (!position) return;
-  if (claim_log(log).full()) compact(log);
-  claim_log(log).add({seq, *position});
+  make_room(log, 1);
+  if (!claims_.merge(record, log, seq)) return;
+  log_of(log).add({seq, context_.settings.pool.index(record.address)});
   observer_.on_claim_merged(record, log.origin);
 }
 
@@ -150,14 +150,18 @@ void Table::merge(const Move& move) {
   if (move.is(before)) return;
   if (!beats(move, before)) return observer_.on_outdated(move, before);
   const Location after{move.version, move.anchor, uptime()};
-  locations_.set(context_.settings.pool.index(move.address), after);
+  locations_[context_.settings.pool.index(move.address)] = after;
   observer_.on_moved(move.address, before, after);
 }
 
 void Table::append(Anchor origin, const Run& run) {
   const LogId log{origin, run.lane};
   grown_to(logs_, origin);
-  for (const Run::Record& record : run.records) prefetch_address(run.lane, record.address);
+  for (const Run::Record& record : run.records) {
+    prefetch_address(run.lane, record.address);
+    if (run.lane == kGrants) claims_.prefetch(record.claim.phone);
+  }
+  make_room(log, run.records.size());
   for (const Run::Record& record : run.records) {
     if (record.seq <= mark(log)) continue;
     if (run.lane == kLocations) {
@@ -166,7 +170,7 @@ void Table::append(Anchor origin, const Run& run) {
       add(log, record.seq, record.claim);
     }
   }
-  logs_[origin].marks[run.lane] = std::max(mark(log), run.to);
+  log_of(log).advance(run.to);
 }
 
 void Table::publish(const Claim& record) {
@@ -210,8 +214,7 @@ ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration 
 }
 
 bool Table::has_records(Anchor origin) const {
-  if (origin >= logs_.size()) return false;
-  return !logs_[origin].moves.empty() || !std::ranges::all_of(logs_[origin].claims, &Log<ClaimEntry>::empty);
+  return origin < logs_.size() && !std::ranges::all_of(logs_[origin], &Log::empty);
 }
 
 void Table::forget(Anchor origin) {
@@ -225,7 +228,7 @@ void Table::free_unleased_locations(Anchor origin) {
   for (const Move& move : moves) {
     const Location before = location(move.address);
     if (age(before) < kUnleasedLocationLife || !claims_.at(move.address).empty()) continue;
-    locations_.set(context_.settings.pool.index(move.address), {});
+    locations_.erase(context_.settings.pool.index(move.address));
     observer_.on_moved(move.address, before, {});
   }
 }
@@ -238,7 +241,7 @@ Time Table::poll() {
     swept_origin_ = (swept_origin_ + 1) % std::max<size_t>(logs_.size(), 256);
     if (swept_origin_ >= logs_.size()) continue;
     const auto origin = static_cast<Anchor>(swept_origin_);
-    for (const Lane lane : kLanes) compact({origin, lane});
+    for (const Lane lane : kLanes) compact({origin, lane}, 0);
     free_unleased_locations(origin);
   }
   return next_sweep_ = context_.now + kSweepInterval;

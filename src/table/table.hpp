@@ -28,10 +28,13 @@ class Table {
   Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
-  Location location(Ipv4 address) const { return locations_.get(context_.settings.pool.index(address)); }
+  Location location(Ipv4 address) const {
+    const Location* found = locations_.find(context_.settings.pool.index(address));
+    return found != nullptr ? *found : Location{};
+  }
   Seconds age(Location location) const;
 
-  Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin].marks[log.lane] : 0; }
+  Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark() : 0; }
   // The locations at that anchor that are in force and come after `mark` in its log.
   std::vector<Move> moves_after(Anchor anchor, Mark mark) const;
 
@@ -71,28 +74,15 @@ class Table {
   Time poll();
 
  private:
-  struct MoveEntry {
-    Mark seq;
-    Ipv4 address;
-    Stamp version;
-  };
-  struct ClaimEntry {
-    Mark seq;
-    Claims::Position position;
-  };
-  struct Logs {
-    Marks marks{};
-    Log<MoveEntry> moves;
-    std::array<Log<ClaimEntry>, 2> claims;  // grants and renewals
-  };
-
   uint16_t uptime() const;
-  auto& claim_log(LogId log) { return logs_[log.origin].claims[log.lane == kRenewals]; }
-  const auto& claim_log(LogId log) const { return logs_[log.origin].claims[log.lane == kRenewals]; }
-  bool needed(Anchor origin, const MoveEntry& entry) const;
+  Log& log_of(LogId log) { return logs_[log.origin][log.lane]; }
+  const Log& log_of(LogId log) const { return logs_[log.origin][log.lane]; }
+  Log::Entries entries_after(LogId log, Mark mark, size_t limit = SIZE_MAX) const;
+  bool needed(Anchor origin, const Log::Entry& entry) const;
   bool beats(const Move& move, Location location) const;
   void merge(const Move& move);
-  void compact(LogId log);
+  void compact(LogId log, size_t to_come);
+  void make_room(LogId log, size_t entries);
   void add(const Move& move);
   void add(LogId log, Mark seq, const Claim& record);
   void free_unleased_locations(Anchor origin);
@@ -103,8 +93,8 @@ class Table {
   Clock clock_;
   Absences absences_;
   Claims claims_;
-  Locations locations_;
-  std::vector<Logs> logs_;  // by anchor
+  SparseArray<Location> locations_;
+  std::vector<std::array<Log, kLanes.size()>> logs_;  // by anchor
   Time next_sweep_;
   size_t swept_origin_ = 0;
 };

@@ -38,9 +38,9 @@ BREAKS = [
     Break("drop_flooded_leases", "lease_known", "lacks", "reordering", "table/claims.cpp",
           "bool superseded = false;", "OLD if (BROKEN && log.origin > 8) return false;"),
     Break("shorten_flooded_leases", "lease_known", "ends it before", "reordering", "table/claims.cpp",
-          "const Entry fresh{.claim = record,",
+          "const Logged fresh{.claim = record,",
           "Claim cut = record; if (BROKEN && log.origin > 8) cut.until -= 10min;"
-          " const Entry fresh{.claim = cut,"),
+          " const Logged fresh{.claim = cut,"),
     Break("refuse_a_reconnection", "address_kept", "with no conflict", "restart-kept-disk",
           "leasing/granter.cpp", "if (exchanges_.size() == kMaxExchanges)",
           "if (BROKEN && request.address && table_.standing(phone, *request.address).own)"

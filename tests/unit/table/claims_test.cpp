@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include <map>
-
 namespace tidemesh::table {
 namespace {
 
@@ -12,6 +10,7 @@ using enum Claim::State;
 
 constexpr Time kNow = Time{} + 1h;
 constexpr Ipv4 kAddress{0x64400005};
+const Pool kPool{Prefix::of(Ipv4{0x64400000}, 20)};
 
 Mac phone(uint8_t number) { return {{2, 0, 0, 0, 0, number}}; }
 
@@ -20,7 +19,7 @@ Claim claim(uint8_t number, Claim::State state, Stamp granted, Stamp renewed = 0
 }
 
 Claims empty_table() {
-  return Claims([](Anchor anchor) { return RouterId{mix(anchor)}; });
+  return Claims(kPool, kNow, [](Anchor anchor) { return RouterId{mix(anchor)}; });
 }
 
 struct Sourced {
@@ -84,13 +83,11 @@ TEST(Merge, SurvivorsOfAnyPartStandForThatPart) {
       const std::vector<Sourced> records = any_records();
       const auto middle = records.begin() + records.size() / 2;
       Claims part = empty_table();
-      std::map<Claims::Position, Sourced> placed;
-      for (const Sourced& each : std::span(records.begin(), middle)) {
-        if (const auto position = part.merge(each.record, each.log, each.seq)) placed[*position] = each;
-      }
+      for (const Sourced& each : std::span(records.begin(), middle))
+        part.merge(each.record, each.log, each.seq);
       std::vector<Sourced> rest(middle, records.end());
-      for (const auto& [position, each] : placed) {
-        if (part.find(position, each.log, each.seq) != nullptr) rest.push_back(each);
+      for (const Sourced& each : std::span(records.begin(), middle)) {
+        if (part.find(each.record.address, each.log, each.seq)) rest.push_back(each);
       }
       RC_ASSERT(answers(merged(records)) == answers(merged(rest)));
     }
@@ -144,6 +141,67 @@ TEST(Claims, IndexesSurviveGrowthAndSweeps) {
   EXPECT_TRUE(claims.of(phone(4)).empty());
   EXPECT_EQ(claims.of(phone(5)).size(), 4U);
   EXPECT_EQ(claims.at({kAddress.value + 7}).size(), 1U);
+}
+
+auto sorted(auto claims) {
+  std::ranges::sort(claims, {}, [](const Claim& c) { return std::pair(c.address, c.granted); });
+  return std::vector<Claim>(claims.begin(), claims.end());
+}
+
+// Over months, so that packed times wrap. No record here supersedes another, so a plain list is the model.
+TEST(Claims, EveryRecordComesBackExactlyWhetherItPacksOrNot) {
+  Random random(1);
+  Claims claims = empty_table();
+  std::vector<Sourced> model;
+  const auto modelled = [&](auto wanted) {
+    std::vector<Claim> found;
+    for (const Sourced& each : model) {
+      if (wanted(each.record)) found.push_back(each.record);
+    }
+    return sorted(found);
+  };
+  Time now = kNow;
+  for (Mark seq = 1; seq < 5000; ++seq) {
+    Claim record = claim(random.below(40), static_cast<Claim::State>(random.below(4)), seq);
+    record.address = kPool.at(2 + random.below(300));
+    record.until = now + random.between(1us, 15 * 24h);
+    record.renewed += random.below(40'000'000);
+    record.ended_at = record.ended() ? record.renewed + 1 : 0;
+    record.recalled = random.below(4) == 0;
+    model.push_back({record, {static_cast<Anchor>(random.below(kMaxAnchors)), kLanes[seq % 2 * 2]}, seq});
+    ASSERT_TRUE(claims.merge(record, model.back().log, seq));
+
+    now += seq % 1000 == 0 ? 14 * 24h : 30min;
+    for (const Claim& freed : claims.sweep(now, 4)) {
+      ASSERT_LE(freed.until, now);
+      ASSERT_EQ(std::erase_if(model, [&](const Sourced& each) { return each.record == freed; }), 1U);
+    }
+    ASSERT_EQ(claims.size(), model.size());
+    ASSERT_EQ(sorted(claims.at(record.address)),
+              modelled([&](const Claim& c) { return c.address == record.address; }));
+    ASSERT_EQ(sorted(claims.of(record.phone)),
+              modelled([&](const Claim& c) { return c.phone == record.phone; }));
+    if (seq % 50 != 0) continue;
+    for (const Sourced& each : model)
+      ASSERT_EQ(claims.find(each.record.address, each.log, each.seq), each.record);
+    std::vector<Claim> sliced;
+    for (const uint32_t number : {0, 1, 2, 3})
+      std::ranges::copy(claims.slice(number, 4), std::back_inserter(sliced));
+    ASSERT_EQ(sorted(sliced), modelled([](const Claim&) { return true; }));
+  }
+}
+
+TEST(Claims, ARecordIsFoundByItsNumberThoughAnotherSharesItsTag) {
+  const Claims claims = merged({{claim(1, firm, 10), {1}, 1}, {claim(2, firm, 20), {1}, 1 + (1 << 16)}});
+  EXPECT_EQ(claims.find(kAddress, {1}, 1), claim(1, firm, 10));
+  EXPECT_EQ(claims.find(kAddress, {1}, 1 + (1 << 16)), claim(2, firm, 20));
+  EXPECT_FALSE(claims.find(kAddress, {1}, 2));
+}
+
+TEST(Merge, OfTwoCopiesInOneLogTheLaterStands) {
+  const Claims claims = merged({{claim(1, firm, 10), {1}, 127}, {claim(1, firm, 10), {1}, 128}});
+  EXPECT_FALSE(claims.find(kAddress, {1}, 127));
+  EXPECT_TRUE(claims.find(kAddress, {1}, 128));
 }
 
 }  // namespace

@@ -1,0 +1,112 @@
+#include "table/packed_claims.hpp"
+
+namespace tidemesh::table {
+namespace {
+
+// Every record changes a chain, but only the phones that are here are looked for, so chains may be long.
+constexpr uint32_t kAddressesPerChain = 8;
+
+Mac mac_of(uint64_t number) {
+  const auto byte = [&](int place) { return static_cast<uint8_t>(number >> 8 * place); };
+  return {{byte(5), byte(4), byte(3), byte(2), byte(1), byte(0)}};
+}
+
+}  // namespace
+
+PackedClaims::PackedClaims(const Pool& pool, Time now)
+    : first_(pool.at(0)),
+      slots_(pool.size()),
+      endings_(pool.size()),
+      chains_(std::bit_ceil(pool.size() / kAddressesPerChain)),
+      earliest_(now),
+      swept_(now) {}
+
+PackedClaims::Slot PackedClaims::pack(const Logged& record) {
+  const Claim& claim = record.claim;
+  return {.phone = claim.phone.number(),
+          .origin = record.log.origin,
+          .lane = record.log.lane,
+          .until = static_cast<uint64_t>(claim.until.time_since_epoch().count()),
+          .next = 0,
+          .state = static_cast<uint64_t>(claim.state),
+          .recalled = claim.recalled,
+          .renewed = claim.renewed,
+          .held = claim.renewed - claim.granted,
+          .tag = record.seq};
+}
+
+Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) const {
+  const uint64_t since_earliest = uint64_t{slot.until} - earliest_.time_since_epoch().count();
+  return {.claim = {.until = earliest_ + Duration(since_earliest % (uint64_t{1} << kTimeBits)),
+                    .address = {first_.value + index},
+                    .granted = static_cast<Stamp>(slot.renewed - slot.held),
+                    .renewed = static_cast<Stamp>(slot.renewed),
+                    .ended_at = ended_at,
+                    .phone = mac_of(slot.phone),
+                    .state = static_cast<Claim::State>(slot.state),
+                    .recalled = slot.recalled != 0},
+          .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
+}
+
+Logged PackedClaims::unpack(uint32_t index, const Slot& slot) const {
+  Logged record = unpack(index, slot, 0);
+  if (record.claim.ended()) record.claim.ended_at = *endings_.find(index);
+  return record;
+}
+
+std::optional<Claim> PackedClaims::find(uint32_t index, LogId log, Mark seq) const {
+  const Slot* slot = slots_.find(index);
+  const bool found = slot != nullptr && slot->origin == log.origin && slot->lane == log.lane &&
+                     slot->tag == seq % (1 << kTagBits);
+  return found ? std::optional(unpack(index, *slot).claim) : std::nullopt;
+}
+
+void PackedClaims::collect(Mac phone, ClaimList& found) const {
+  for (uint32_t index = chains_[chain_of(phone)]; index != 0;) {
+    const Slot& slot = *slots_.find(index);
+    if (slot.phone == phone.number()) found.push_back(unpack(index, slot).claim);
+    index = slot.next;
+  }
+}
+
+bool PackedClaims::put(const Logged& record) {
+  const Claim& claim = record.claim;
+  const uint32_t index = claim.address.value - first_.value;
+  Slot packed = pack(record);
+  const Stamp ended_at = claim.ended() ? claim.ended_at : 0;
+  if (index == 0 || claim.until < swept_ || unpack(index, packed, ended_at).claim != claim) return false;
+
+  const Slot* before = slots_.find(index);
+  if (before != nullptr && before->phone == packed.phone) {
+    packed.next = before->next;
+  } else {
+    if (before != nullptr) unchain(index, *before);
+    packed.next = std::exchange(chains_[chain_of(packed.phone)], index);
+  }
+  if (claim.ended()) {
+    endings_[index] = ended_at;
+  } else if (before != nullptr && static_cast<Claim::State>(before->state) > Claim::State::firm) {
+    endings_.erase(index);
+  }
+  slots_[index] = packed;
+  return true;
+}
+
+void PackedClaims::unchain(uint32_t index, const Slot& slot) {
+  uint32_t& first = chains_[chain_of(slot.phone)];
+  if (first == index) {
+    first = slot.next;
+    return;
+  }
+  Slot* earlier = slots_.find(first);
+  while (earlier->next != index) earlier = slots_.find(earlier->next);
+  earlier->next = slot.next;
+}
+
+void PackedClaims::erase(uint32_t index) {
+  unchain(index, *slots_.find(index));
+  slots_.erase(index);
+  endings_.erase(index);
+}
+
+}  // namespace tidemesh::table
