@@ -8,7 +8,7 @@ namespace tidemesh::babel {
 namespace {
 
 // Of tidemesh's own TLVs and of the messages in them.
-constexpr uint8_t kWireVersion = 1;
+constexpr uint8_t kWireVersion = 2;
 
 constexpr Duration kIhuInterval = 2s;
 // IHUs go by multicast, so a stock neighbour is told to expect far fewer than are sent.

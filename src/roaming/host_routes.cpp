@@ -8,7 +8,7 @@ constexpr Duration kJustGranted = 3s;
 
 }  // namespace
 
-HostRoutes::HostRoutes(Context& context, table::Table& table, const table::Flood& flood, mesh::Mesh& mesh,
+HostRoutes::HostRoutes(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
                        babel::Speaker& speaker)
     : context_(context), table_(table), flood_(flood), mesh_(mesh), speaker_(speaker) {}
 
@@ -52,18 +52,18 @@ void HostRoutes::drop_presumed(Ipv4 address) {
 }
 
 bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {
-  const table::LogId log{anchor, table::kLocations};
-  return flood_.heard(neighbour, log) >= table_.mark(log);
+  return flood_.vouched(neighbour, anchor) >= table_.mark({anchor, table::kLocations});
 }
 
 table::Mark HostRoutes::vouched(Anchor anchor) const {
   const auto next_hop = mesh_.next_hop(anchor);
-  return next_hop ? flood_.heard(*next_hop, {anchor, table::kLocations}) : UINT32_MAX;
+  return next_hop ? flood_.vouched(*next_hop, anchor) : UINT32_MAX;
 }
 
 void HostRoutes::on_next_hop_changed(Anchor anchor) {
   if (!anchored() || anchor == kSelf) return;
   const std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor));
+  flood_.recheck(anchor, unsafe.empty() ? 0 : unsafe.back().seq);
   if (unsafe.empty()) return;
   context_.count("host_routes_held", unsafe.size());
   for (const Move& move : unsafe) context_.host.forwarding().drop_host(move.address);
@@ -74,13 +74,26 @@ void HostRoutes::on_next_hop_changed(Anchor anchor) {
   held.erase(std::unique(held.begin(), held.end()), held.end());
 }
 
+void HostRoutes::release(const Move& move) {
+  if (move.is(table_.location(move.address)))
+    context_.host.forwarding().anchor_host(move.address, move.anchor);
+}
+
 void HostRoutes::poll() {
   for (auto entry = held_.begin(); entry != held_.end();) {
     auto& [anchor, held] = *entry;
     for (const table::Mark mark = vouched(anchor); !held.empty() && held.back().seq <= mark;
          held.pop_back()) {
-      if (in_force(held.back())) context_.host.forwarding().anchor_host(held.back().address, anchor);
+      release(held.back());
     }
+    if (const std::vector<table::Mark> shown = flood_.take_shown(anchor); !shown.empty()) {
+      std::erase_if(held, [&](const Move& move) {
+        const bool safe = std::ranges::binary_search(shown, move.seq);
+        if (safe) release(move);
+        return safe;
+      });
+    }
+    if (held.empty()) flood_.recheck(anchor, 0);
     entry = held.empty() ? held_.erase(entry) : std::next(entry);
   }
 }

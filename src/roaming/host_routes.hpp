@@ -12,10 +12,11 @@ using table::Move;
 // Keeps the forwarding tables in step with the locations.
 //
 // In anchored mode an address is forwarded only to a next hop that has its version or a newer one. The
-// flood sees to that while next hops stay put; when one changes, what it lacks is dropped until it has it.
+// flood sees to that while next hops stay put; when one changes, what it does not vouch for is dropped
+// until it does, or shows that it has it.
 class HostRoutes {
  public:
-  HostRoutes(Context& context, table::Table& table, const table::Flood& flood, mesh::Mesh& mesh,
+  HostRoutes(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
              babel::Speaker& speaker);
 
   void deliver(Ipv4 address, Mac phone);
@@ -31,13 +32,13 @@ class HostRoutes {
 
  private:
   bool anchored() const { return context_.settings.routes == RouteMode::anchored; }
-  bool in_force(const Move& move) const { return move.is(table_.location(move.address)); }
+  void release(const Move& move);
   table::Mark vouched(Anchor anchor) const;
   std::vector<Prefix> prefixes(Ipv4 address) const;
 
   Context& context_;
   table::Table& table_;
-  const table::Flood& flood_;
+  table::Flood& flood_;
   mesh::Mesh& mesh_;
   babel::Speaker& speaker_;
   std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version

@@ -76,7 +76,8 @@ bool CatchUp::ask(NeighbourId neighbour) {
     std::erase_if(queue, [&](LogId log) {
       if (bytes >= kRequestBytes || request.logs.size() == kMaxRequestLogs) return false;
       if (!flood_.offers(neighbour, log)) return false;
-      bytes += expected_bytes(log.lane, wants_brief(log), flood_.heard(neighbour, log) - table_.mark(log));
+      bytes += expected_bytes(log.lane, wants_brief(log),
+                              flood_.heard(neighbour, log) - flood_.wanted_from(neighbour, log));
       request.logs.push_back(log);
       return true;
     });
@@ -87,7 +88,7 @@ bool CatchUp::ask(NeighbourId neighbour) {
   out.u8(next_number_++);
   for (const LogId log : request.logs) {
     out.u64(mesh_.id_of(log.origin).value).u8(log.lane | (wants_brief(log) ? kBriefPlease : 0));
-    out.varint(table_.mark(log));
+    out.varint(flood_.wanted_from(neighbour, log));
     if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
   mesh_.send_direct(neighbour, out.bytes());

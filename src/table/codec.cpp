@@ -6,7 +6,7 @@
 namespace tidemesh::table {
 namespace {
 
-enum Shape : uint8_t { kMarkOnly, kOneRecord, kRecords };
+enum Shape : uint8_t { kMarkOnly, kOneRecord, kRecords, kVouchedMark };
 
 constexpr uint8_t kStateMask = 0x07;
 constexpr uint8_t kRecalled = 0x08;
@@ -252,7 +252,7 @@ bool Codec::read_records(Reader& in, Run& run, const Claims* shared) const {
 
 Mark Codec::write_run(Writer& out, const Run& run, size_t room, const Claims* shared) const {
   if (run.from == run.to) {
-    out.u8(header(run.lane, kMarkOnly)).varint(run.to);
+    out.u8(header(run.lane, run.vouched ? kVouchedMark : kMarkOnly)).varint(run.to);
     return run.to;
   }
   if (run.to - run.from == 1 && run.records.size() == 1) {
@@ -268,13 +268,14 @@ Mark Codec::write_run(Writer& out, const Run& run, size_t room, const Claims* sh
 bool Codec::read_run(Reader& in, Run& run, const Claims* shared) const {
   const uint8_t first = in.u8();
   run.records.clear();
+  run.vouched = first >> 2 == kVouchedMark;
   if (first >= kFreshMove >> 16) {
     read_fresh_move(in, first, run);
     return true;
   }
   const uint8_t shape = first >> 2;
   run.from = run.to = in.varint();
-  if ((first & 3) >= kLanes.size() || shape > kRecords || (shape == kOneRecord && run.to == 0)) {
+  if ((first & 3) >= kLanes.size() || shape > kVouchedMark || (shape == kOneRecord && run.to == 0)) {
     in.fail();
     return true;
   }

@@ -18,6 +18,12 @@ struct Run {
   Mark from = 0;  // equal to `to` when the sender only says how far it has got
   Mark to = 0;
   std::vector<Record> records;
+  bool vouched = false;  // with a bare mark: see Vouching
+
+  // `mark` must be within the stretch.
+  bool skips_after(Mark mark) const {
+    return to - mark != records.end() - std::ranges::upper_bound(records, mark, {}, &Record::seq);
+  }
 };
 
 // The wire form of records. A message starts with its sender's clock, and stamps are relative to that.

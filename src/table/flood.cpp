@@ -22,8 +22,15 @@ constexpr Duration kMaxJoin = 2s;
 
 }  // namespace
 
-Flood::Flood(const Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind)
-    : context_(context), table_(table), mesh_(mesh), on_behind_(std::move(on_behind)) {}
+Flood::Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind)
+    : context_(context),
+      table_(table),
+      mesh_(mesh),
+      on_behind_(std::move(on_behind)),
+      vouching_(context, [this](Anchor origin) {
+        queue({origin, kLocations});
+        progress_[origin].healed = true;
+      }) {}
 
 void Flood::on_session_opened(NeighbourId neighbour) {
   open_.push_back(neighbour);
@@ -36,6 +43,7 @@ void Flood::on_session_closed(NeighbourId neighbour) {
   std::erase(open_, neighbour);
   unsynced_.erase(neighbour);
   heard_[neighbour] = std::vector<Marks>();
+  vouching_.on_session_closed(neighbour);
 }
 
 bool Flood::joining() const {
@@ -51,6 +59,7 @@ void Flood::on_next_hop_changed(Anchor anchor) {
 
 void Flood::forget(Anchor anchor) {
   grown_to(progress_, anchor) = {};
+  vouching_.forget(anchor);
   for (auto& queue : queues_) std::erase(queue, anchor);
   for (const NeighbourId neighbour : open_) grown_to(heard_[neighbour], anchor) = {};
 }
@@ -65,8 +74,36 @@ bool Flood::usable(NeighbourId neighbour, LogId log) const {
          (log.lane != kLocations || mesh_.next_hop(log.origin).value_or(neighbour) == neighbour);
 }
 
+Mark Flood::wanted_from(NeighbourId neighbour, LogId log) const {
+  const auto found = log.lane == kLocations ? rechecks_.find(log.origin) : rechecks_.end();
+  if (found == rechecks_.end()) return table_.mark(log);
+  const Mark from = std::max(found->second.from, vouched(neighbour, log.origin));
+  return from < found->second.to ? from : table_.mark(log);
+}
+
 bool Flood::offers(NeighbourId neighbour, LogId log) const {
-  return heard(neighbour, log) > table_.mark(log) && usable(neighbour, log);
+  return heard(neighbour, log) > wanted_from(neighbour, log) && usable(neighbour, log);
+}
+
+void Flood::recheck(Anchor origin, Mark mark) {
+  rechecks_.erase(origin);
+  if (mark > 0) rechecks_[origin].to = mark;
+}
+
+std::vector<Mark> Flood::take_shown(Anchor origin) {
+  const auto found = rechecks_.find(origin);
+  return found == rechecks_.end() ? std::vector<Mark>() : std::exchange(found->second.shown, {});
+}
+
+void Flood::note_shown(NeighbourId neighbour, Anchor origin, const Run& run) {
+  const auto found = rechecks_.find(origin);
+  if (found == rechecks_.end() || run.lane != kLocations || mesh_.next_hop(origin) != neighbour) return;
+  const Mark from = wanted_from(neighbour, {origin, kLocations});
+  if (run.from > from || run.to <= from) return;
+  for (const Run::Record& record : run.records) {
+    if (record.seq > from) found->second.shown.push_back(record.seq);
+  }
+  found->second.from = run.to;
 }
 
 void Flood::note(NeighbourId neighbour, LogId log, Mark mark) {
@@ -76,12 +113,15 @@ void Flood::note(NeighbourId neighbour, LogId log, Mark mark) {
 
 void Flood::write_row(Anchor anchor, Writer& out) const {
   for (const Lane lane : kLanes) out.varint(table_.mark({anchor, lane}));
+  if (const auto limit = vouching_.own_limit(anchor)) out.varint(*limit);
 }
 
 void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
   const Marks marks{in.varint(), in.varint(), in.varint()};
+  const Mark vouched = in.empty() ? marks[kLocations] : in.varint();
   if (!in.ok()) return;
   table_.absences().on_heard_of(anchor);
+  vouching_.note(neighbour, anchor, vouched);
   for (const Lane lane : kLanes) {
     note(neighbour, {anchor, lane}, marks[lane]);
     if (offers(neighbour, {anchor, lane})) on_behind_({anchor, lane}, false);
@@ -107,9 +147,14 @@ bool Flood::write_log(const Codec& codec, Writer& out, LogId log, size_t limit) 
   const bool wanted = std::ranges::any_of(open_, [&](NeighbourId n) { return heard(n, log) < mark; });
   const bool records = wanted && !std::exchange(progress.mark_only[log.lane], false);
   table_.read(log, records ? progress.sent[log.lane] : mark, kMaxRunRecords, run_);
+  if (log.lane == kLocations) {
+    if (run_.skips_after(run_.from)) vouching_.on_skip(log.origin, run_.from);
+    run_.vouched = !vouching_.own_limit(log.origin);
+    if (run_.from == run_.to) progress.healed = false;
+  }
   mesh_.write_anchor(out, log.origin);
   progress.sent[log.lane] = codec.write_run(out, run_, limit - out.size());
-  return progress.sent[log.lane] == mark;
+  return progress.sent[log.lane] == mark && !(log.lane == kLocations && progress.healed);
 }
 
 void Flood::prefetch_queued(Lane lane) const {
@@ -147,11 +192,14 @@ void Flood::write_batch(Writer& out, size_t room) {
 bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
   const LogId log{origin, run.lane};
   note(neighbour, log, run.to);
+  vouching_.note(neighbour, origin, run);
   if (!offers(neighbour, log) || run.to <= table_.mark(log)) return false;
   if (run.from > table_.mark(log)) {
     on_behind_(log, run.from != run.to);
     return false;
   }
+  const Mark mark = table_.mark(log);
+  if (run.lane == kLocations && run.skips_after(mark)) vouching_.on_skip(origin, mark);
   table_.append(origin, run);
   queue(log);
   return true;
@@ -173,6 +221,7 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
     const Reader start = in;
     codec.read_run(in, run_);
     if (!in.ok() || !origin) continue;
+    vouching_.note(neighbour, *origin, run_);
     const Ipv4 address = run_.records.empty() ? context_.settings.pool.at(0) : run_.records[0].address;
     runs.push_back({{*origin, run_.lane}, run_.to, address, start});
     __builtin_prefetch(&grown_to(heard_[neighbour], *origin));
@@ -180,6 +229,7 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
   }
   for (const Skimmed& run : runs) {
     note(neighbour, run.log, run.to);
+    if (rechecks_.contains(run.log.origin) && offers(neighbour, run.log)) on_behind_(run.log, false);
     if (run.to <= table_.mark(run.log)) continue;
     __builtin_prefetch(&grown_to(progress_, run.log.origin));
     table_.prefetch_tail(run.log);
@@ -193,6 +243,7 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
 }
 
 void Flood::take_pulled(NeighbourId neighbour, Anchor origin, const Run& run) {
+  note_shown(neighbour, origin, run);
   if (!take(neighbour, origin, run) || run.records.size() <= kMaxPulledToMulticast) return;
   const Run::Record& oldest = run.records.front();
   const Stamp stamp = run.lane == kLocations ? oldest.version : oldest.claim.renewed;

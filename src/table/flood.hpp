@@ -3,12 +3,10 @@
 #include <deque>
 #include <map>
 
-#include "mesh/mesh.hpp"
 #include "table/table.hpp"
+#include "table/vouching.hpp"
 
 namespace tidemesh::table {
-
-using mesh::NeighbourId;
 
 // Passes each log on to the neighbours as it grows, and keeps track of how far they have got.
 //
@@ -19,7 +17,7 @@ class Flood {
   // Told of a log that a usable neighbour has more of. `small` marks a gap that opened just now.
   using OnBehind = std::function<void(LogId log, bool small)>;
 
-  Flood(const Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind);
+  Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind);
 
   void on_session_opened(NeighbourId neighbour);
   void on_session_synced(NeighbourId neighbour);
@@ -44,18 +42,35 @@ class Flood {
   // Whether a new neighbour may be about to show that this router is behind.
   bool joining() const;
   Mark heard(NeighbourId neighbour, LogId log) const;
-  // Whether that neighbour has more of the log, and may be the source of it.
+  Mark vouched(NeighbourId neighbour, Anchor origin) const { return vouching_.by(neighbour, origin); }
+  // Where a pull from that neighbour would start.
+  Mark wanted_from(NeighbourId neighbour, LogId log) const;
+  // Whether that neighbour has something of the log that is wanted, and may be the source of it.
   bool offers(NeighbourId neighbour, LogId log) const;
+
+  // Has the next hop show which locations it has up to `mark`, as far as it does not vouch for them. Each
+  // call replaces the last for that anchor, and 0 asks for nothing.
+  void recheck(Anchor origin, Mark mark);
+  // The numbers of those that it has shown since the last call, in order.
+  std::vector<Mark> take_shown(Anchor origin);
 
  private:
   struct Progress {
     Marks sent{};
     std::array<bool, kLanes.size()> queued{};
     std::array<bool, kLanes.size()> mark_only{};
+    bool healed = false;  // and the neighbours are still to be told, by a bare mark
+  };
+
+  struct Recheck {
+    Mark from = 0;
+    Mark to = 0;
+    std::vector<Mark> shown;
   };
 
   bool usable(NeighbourId neighbour, LogId log) const;
   void note(NeighbourId neighbour, LogId log, Mark mark);
+  void note_shown(NeighbourId neighbour, Anchor origin, const Run& run);
   void queue(LogId log);
   void prefetch_queued(Lane lane) const;
   bool write_log(const Codec& codec, Writer& out, LogId log, size_t limit);
@@ -69,6 +84,8 @@ class Flood {
   std::array<std::vector<Marks>, babel::kMaxNeighbours> heard_;  // by anchor
   std::vector<Progress> progress_;                               // by anchor
   std::array<std::deque<Anchor>, kLanes.size()> queues_;         // each anchor at most once
+  Vouching vouching_;
+  std::map<Anchor, Recheck> rechecks_;
   bool urgent_ = false;
   Run run_;
 };

@@ -11,8 +11,8 @@ constexpr size_t kEntriesAtOnce = 128;
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
 
-// A superseded location is still passed on for a while. A router that skipped it before it had heard
-// of the newer one would vouch for a route that it does not have.
+// A superseded location is still passed on for a while, since a router that skips one cannot vouch for
+// that log until the newer one must have reached it too.
 constexpr Duration kSupersededLocationLife = 4s;
 
 }  // namespace
@@ -75,6 +75,7 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
   run.from = from;
   run.to = std::max(from, mark(log));
   run.records.clear();
+  run.vouched = false;
   for (Mark after = from; after < run.to;) {
     const Log::Entries entries = entries_after(log, after, kEntriesAtOnce);
     for (const Log::Entry& entry : entries) {

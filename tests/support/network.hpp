@@ -58,8 +58,8 @@ class RecordingHost : public Host, public Forwarding {
   }
 
   void deliver_host(Ipv4, Mac) override {}
-  void anchor_host(Ipv4, Anchor) override {}
-  void drop_host(Ipv4) override {}
+  void anchor_host(Ipv4 address, Anchor anchor) override { hosts[address] = anchor; }
+  void drop_host(Ipv4 address) override { hosts.erase(address); }
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override { anchors[anchor] = via; }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override {
     prefixes[prefix] = via;
@@ -68,6 +68,7 @@ class RecordingHost : public Host, public Forwarding {
 
   std::vector<Packet> outbox;
   std::vector<std::string> problems;
+  std::map<Ipv4, Anchor> hosts;
   std::map<Anchor, std::optional<NextHop>> anchors;
   std::map<Prefix, std::optional<NextHop>> prefixes;
 };

@@ -1,0 +1,96 @@
+#include <gtest/gtest.h>
+
+#include "unit/table/node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+class Overload : public testing::TestWithParam<uint64_t> {};
+
+// The links are too slow for the roams, so logs fall many seconds behind and skip what has been
+// superseded. Links fail meanwhile, so next hops change.
+TEST_P(Overload, VersionsNeverFallAlongAPath) {
+  constexpr size_t kHeight = 3;
+  constexpr uint32_t kPhones = 1500;
+  Settings settings = default_settings();
+  settings.link_kbps = 60;
+  TableNetwork net(4 * kHeight, GetParam(), settings);
+  Random random(GetParam());
+  std::vector<std::pair<size_t, size_t>> links;
+  for (size_t i = 0; i < net.size(); ++i) {
+    if (i % kHeight != 0) links.emplace_back(i - 1, i);
+    if (i >= kHeight) links.emplace_back(i - kHeight, i);
+  }
+  for (const auto& [a, b] : links) net.link(a, b, {.loss = random.chance(0.5) ? 0.3 : 0.02});
+  net.run(3s);
+
+  size_t falls = 0;
+  auto broken = links[0];
+  for (int tenth = 0; tenth < 400; ++tenth) {
+    for (int i = 0; i < 100; ++i) net.roam(random.below(kPhones), random.below(net.size()));
+    if (tenth % 20 == 0) {
+      net.mend(broken.first, broken.second);
+      broken = links[random.below(links.size())];
+      net.cut(broken.first, broken.second);
+    }
+    net.run(100ms);
+    falls += net.falls();
+  }
+  EXPECT_GT(net.counted("host_routes_held"), 0U);
+  for (int seconds = 0; seconds < 12 && !net.settled(kPhones); ++seconds) {
+    net.run(1s);
+    falls += net.falls();
+  }
+  EXPECT_TRUE(net.settled(kPhones));
+  EXPECT_EQ(falls, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Flood, Overload, testing::Range<uint64_t>(1, 4));
+
+// Router 2 starts late, and skips a location. It is the only way to router 3 once a link has failed.
+class Skipped : public testing::Test {
+ protected:
+  Skipped() {
+    net.link(0, 1);
+    net.link(1, 3);
+    net.link(0, 2);
+    net.link(2, 3);
+    net.kill(2);
+    net.run(3s);
+    for (const uint32_t phone : {0, 1}) net.roam(phone, 3);
+    net.run(1s);
+    net.roam(0, 1);
+    net.run(10s);
+    net.start(2);
+    net.run(3s);
+  }
+
+  bool vouched() {
+    const auto& flood = net.peek(0).flood;
+    const Anchor origin = net.peek(0).mesh.find(net.context(3).id).value();
+    return std::ranges::all_of(flood.neighbours(), [&](NeighbourId neighbour) {
+      return net.peek(0).routes.up_to_date(neighbour, origin);
+    });
+  }
+
+  TableNetwork net{4};
+};
+
+TEST_F(Skipped, ANextHopShowsWhatItCannotVouchFor) {
+  EXPECT_FALSE(vouched());
+  net.cut(0, 1);
+  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 1s));
+  EXPECT_GT(net.counted("host_routes_held"), 0U);
+}
+
+TEST_F(Skipped, TheDoubtEndsThoughTheLogKeepsGrowing) {
+  for (uint32_t phone = 2; phone < 4000; ++phone) {
+    net.roam(phone, 3);
+    net.run(5ms);
+  }
+  net.run(1s);
+  EXPECT_TRUE(vouched());
+}
+
+}  // namespace
+}  // namespace tidemesh::test
