@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRequestSpacing = 100ms;
 constexpr Duration kReplySpacing = 50ms;
 constexpr Duration kNonceLifetime = 5s;
+// RFC 8967 §4.4: a packet that was held back must not stay acceptable for ever.
+constexpr Duration kIndexLifetime = 5min;
 constexpr size_t kCounterTlvSize = 2 + 4 + sizeof(Nonce);
 
 size_t mac_size(MacAlgorithm algorithm) { return algorithm == MacAlgorithm::blake2s128 ? 16 : 32; }
@@ -97,7 +99,7 @@ bool ReplayWindow::accept(uint32_t counter) {
 
 Freshness::Verdict Freshness::check(Time now, const PacketCounter& counter, const std::vector<Tlv>& tlvs,
                                     bool multicast, Nonces& nonces, Writer& out) {
-  const bool known = index_ && std::ranges::equal(*index_, counter.index);
+  const bool known = now < index_expires_ && std::ranges::equal(index_, counter.index);
   if (known && !(multicast ? multicast_ : unicast_).accept(counter.value)) return Verdict::replayed;
 
   const auto* request = find<ChallengeRequest>(tlvs);
@@ -105,12 +107,13 @@ Freshness::Verdict Freshness::check(Time now, const PacketCounter& counter, cons
     write(out, ChallengeReply{request->nonce});
     next_reply_ = now + kReplySpacing;
   }
-  if (known) return Verdict::fresh;
-  if (!answered(now, tlvs)) {
+  if (!known && !answered(now, tlvs)) {
     challenge(now, nonces, out);
     return Verdict::challenged;
   }
-  index_.emplace(counter.index.begin(), counter.index.end());
+  index_expires_ = now + kIndexLifetime;
+  if (known) return Verdict::fresh;
+  index_.assign(counter.index.begin(), counter.index.end());
   unicast_ = multicast_ = ReplayWindow(counter.value);
   nonce_expires_ = Time::min();
   return Verdict::new_index;

@@ -67,7 +67,8 @@ class Freshness {
   bool answered(Time now, const std::vector<Tlv>& tlvs) const;
   void challenge(Time now, Nonces& nonces, Writer& out);
 
-  std::optional<Buffer> index_;
+  Buffer index_;
+  Time index_expires_ = Time::min();
   ReplayWindow unicast_;
   ReplayWindow multicast_;
   Nonce nonce_{};

@@ -88,8 +88,7 @@ class Parser {
         return read_ihu(in);
       case kRouterId:
         in.u16();
-        origin_ = RouterId{in.u64()};
-        return;
+        return set_origin(in.u64());
       case kNextHop:
         return read_next_hop(in);
       case kUpdate:
@@ -124,6 +123,11 @@ class Parser {
     if (understood(in)) tlvs_.push_back(std::move(tlv));
   }
 
+  // No router has all zeros or all ones (§4.1.3).
+  void set_origin(uint64_t id) {
+    origin_ = id == 0 || id == UINT64_MAX ? std::nullopt : std::optional(RouterId{id});
+  }
+
   void read_ihu(Reader& in) {
     const uint8_t as = in.u8();
     in.u8();
@@ -145,7 +149,13 @@ class Parser {
     const uint8_t omitted = in.u8();
     Update update{.interval = Centiseconds(in.u16())};
     update.distance = {in.u16(), in.u16()};
-    if (as == kWildcard && update.distance.retraction() && length == 0) return keep(update, in);
+    if (as == kWildcard && update.distance.retraction() && length == 0 && omitted == 0)
+      return keep(update, in);
+    // A link-local prefix is never routed, but the parser's state must follow it (§4.5).
+    if (as == kLinkLocal && (flags & kUpdateSetsRouterId) != 0) {
+      const Bytes bits = in.take(std::clamp((length + 7) / 8, 8, 16) - 8);
+      return set_origin(Reader(Writer().put(bits).zeros(8).bytes()).u64());
+    }
     if (!is_routable(as) || (omitted > 0 && !default_prefix_[as])) return;
 
     Ipv6 bytes = default_prefix_[as].value_or(Ipv6{});
@@ -153,7 +163,7 @@ class Parser {
     if ((flags & kUpdateSetsPrefix) != 0) default_prefix_[as] = bytes;
     if ((flags & kUpdateSetsRouterId) != 0) {
       const Bytes all = update.prefix->bytes;
-      origin_ = RouterId{is_ipv4(as) ? Reader(all).u32() : Reader(all.last(8)).u64()};
+      set_origin(is_ipv4(as) ? Reader(all).u32() : Reader(all.last(8)).u64());
     }
     if (!origin_ && !update.distance.retraction()) return;
     update.origin = origin_.value_or(RouterId{});

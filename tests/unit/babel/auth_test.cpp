@@ -66,6 +66,23 @@ TEST(Auth, ReplaysAreDroppedEvenAfterEitherEndRestarts) {
   }
 }
 
+TEST(Auth, APacketThatWasHeldBackForMinutesIsChallengedDespiteReplays) {
+  for (const int minutes : {4, 6}) {
+    Net net = pair();
+    const Packet seen = capture(net);
+    net.wire(0, 1).up = false;
+    const Packet held = capture(net);
+    for (int minute = 0; minute < minutes; ++minute) {
+      net.inject(1, seen);
+      net.run(1min);
+    }
+    const uint64_t before = total(net, "babel_challenged");
+    net.inject(1, held);
+    net.run(1ms);
+    EXPECT_EQ(total(net, "babel_challenged") - before, minutes > 5);
+  }
+}
+
 TEST(Auth, TheWindowTakesLatePacketsOnce) {
   babel::ReplayWindow window(1000);
   EXPECT_FALSE(window.accept(1000));

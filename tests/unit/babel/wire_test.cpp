@@ -66,12 +66,23 @@ TEST(Wire, AMandatorySubTlvVoidsItsUpdateButNotTheParserState) {
       "10.1.9.0/24 from 7 metric 3\n");
 }
 
+TEST(Wire, ALinkLocalUpdateIsIgnoredButStillNamesTheOrigin) {
+  EXPECT_EQ(
+      updates_in(std::string(kOrigin7) +
+                 "0812 03 40 80 00 0190 0001 0000 0000000000000009  080b 01 00 08 00 0190 0001 0001 0a"),
+      "10.0.0.0/8 from 9 metric 1\n");
+}
+
 TEST(Wire, SkipsWhatItCannotUse) {
   EXPECT_EQ(updates_in("00 0102 0000 6303 010203"), "");            // padding, an unknown type
   EXPECT_EQ(updates_in("080b 01 00 08 00 0190 0001 0001 0a"), "");  // no origin
   EXPECT_EQ(updates_in("080b 01 00 10 01 0190 0001 ffff 0a"), "");  // no default prefix
   EXPECT_EQ(updates_in("080b 63 00 08 00 0190 0001 ffff 0a"), "");  // an unknown encoding
   EXPECT_EQ(updates_in("080a 00 00 00 00 0190 0001 0001"), "");     // a wildcard that is no retraction
+  EXPECT_EQ(updates_in("080a 00 00 00 01 0190 0001 ffff"), "");     // a wildcard that omits something
+  for (const std::string id : {"0000000000000000", "ffffffffffffffff"}) {
+    EXPECT_EQ(updates_in(kOrigin7 + ("060a 0000 " + id) + " 080b 01 00 08 00 0190 0001 0001 0a"), "");
+  }
   EXPECT_EQ(updates_in("080a 00 00 00 00 0190 0001 ffff"), "all from 0 metric 65535\n");
   EXPECT_EQ(updates_in("080b 01 00 04 00 0190 0001 ffff ff"), "240.0.0.0/4 from 0 metric 65535\n");
 }
