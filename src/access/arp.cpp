@@ -29,8 +29,11 @@ std::optional<ArpMessage> parse_arp(Reader& in) {
 
 bool gateway_answers(const ArpMessage& message, bool unicast, const Pool& pool,
                      const Server::Authority& authority) {
-  // An answer to a probe (sender 0.0.0.0) or an announcement would look like a duplicate address.
-  if (!message.request || !pool.leasable(message.sender) || message.target == message.sender) return false;
+  if (!message.request) return false;
+  // An answer to a probe (sender 0.0.0.0) or an announcement reports a duplicate address (RFC 5227), and
+  // only the gateway's own is certainly one.
+  if (message.sender == Ipv4{}) return message.target == pool.gateway();
+  if (!pool.leasable(message.sender) || message.target == message.sender) return false;
   if (authority.barred(message.sender_mac, message.sender)) return false;
   if (message.target == pool.gateway()) return true;
   if (!pool.leasable(message.target)) return false;

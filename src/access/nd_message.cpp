@@ -9,6 +9,7 @@ constexpr uint32_t kRouterFlag = 0x8000'0000;
 constexpr uint32_t kSolicitedFlag = 0x4000'0000;
 constexpr uint32_t kOverrideFlag = 0x2000'0000;
 constexpr uint8_t kAutonomousFlag = 0x40;
+constexpr Prefix kSolicitedNodes{false, 104, {0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff}};
 // Paths across a district are longer than the usual 64 hops.
 constexpr uint8_t kHopLimit = 255;
 // These keep an advertisement within the least MTU.
@@ -50,6 +51,10 @@ std::optional<NdMessage> parse_nd(const Ipv6& from, const Ipv6& to, uint8_t hop_
     in.take(8 * units - 2);
   }
   if (!in.ok() || parsed.target.bytes[0] == 0xff) return std::nullopt;
+  const bool duplicate_check = parsed.type == Icmpv6Type::neighbour_solicitation && from == Ipv6{};
+  if (duplicate_check && !kSolicitedNodes.contains(Prefix::of(to, 128))) return std::nullopt;
+  const bool answer = parsed.type == Icmpv6Type::neighbour_advertisement && parsed.solicited;
+  if (answer && to.bytes[0] == 0xff) return std::nullopt;
   return parsed;
 }
 

@@ -73,13 +73,14 @@ inline Buffer arp(uint16_t operation, Mac from, Ipv4 sender, Ipv4 target, Mac to
   return frame.put(from.bytes).u32(sender.value).zeros(6).u32(target.value).take();
 }
 
-// Sent to the gateway. `body` follows the checksum.
-inline Buffer icmpv6(Mac mac, const Ipv6& from, Icmpv6Type type, Bytes body) {
+// `body` follows the checksum.
+inline Buffer icmpv6(Mac mac, const Ipv6& from, Icmpv6Type type, Bytes body,
+                     const Ipv6& to = kGatewayLinkLocal) {
   Writer message;
   message.u8(static_cast<uint8_t>(type)).zeros(3).put(body);
-  message.patch(2, icmpv6_checksum(from, kGatewayLinkLocal, message.bytes()), 2);
+  message.patch(2, icmpv6_checksum(from, to, message.bytes()), 2);
   Writer frame = ethernet(mac, kGatewayMac, 0x86dd);
-  frame.u32(0x6000'0000).u16(message.size()).u8(58).u8(255).put(from.bytes).put(kGatewayLinkLocal.bytes);
+  frame.u32(0x6000'0000).u16(message.size()).u8(58).u8(255).put(from.bytes).put(to.bytes);
   return frame.put(message.bytes()).take();
 }
 
@@ -89,7 +90,10 @@ inline Buffer solicit_router(Mac mac) {
 }
 
 inline Buffer solicit_neighbour(Mac mac, const Ipv6& from, const Ipv6& target) {
-  return icmpv6(mac, from, Icmpv6Type::neighbour_solicitation, Writer().zeros(4).put(target.bytes).bytes());
+  Ipv6 group = *parse_ipv6("ff02::1:ff00:0");
+  std::ranges::copy(Bytes(target.bytes).last(3), group.bytes.end() - 3);
+  return icmpv6(mac, from, Icmpv6Type::neighbour_solicitation, Writer().zeros(4).put(target.bytes).bytes(),
+                group);
 }
 
 inline Buffer answer_solicitation(Mac mac) {

@@ -48,6 +48,12 @@ TEST_F(ArpTest, NeverLooksLikeADuplicateAddress) {
   EXPECT_EQ(seen.at(0), (Seen{phone(1), std::nullopt, Sighting::traffic}));
 }
 
+TEST_F(ArpTest, AnswersAProbeForItsOwnAddress) {
+  const Buffer reply = only(hear(arp(1, phone(1), {}, kGateway)));
+  EXPECT_EQ(field(reply, 20, 2), 2);
+  EXPECT_EQ(field(reply, 28, 4), kGateway.value);
+}
+
 TEST_F(ArpTest, LeavesAloneWhatIsNotItsBusiness) {
   holders[address(5)] = phone(2);
   EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5), phone(2))), IsEmpty());

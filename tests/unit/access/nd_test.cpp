@@ -224,8 +224,11 @@ TEST_F(NdTest, DropsAndCountsInvalidSolicitations) {
   }
   hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::router_solicitation, Buffer(12)));  // an option of no length
   hear(solicit_neighbour(phone(1), kLinkLocal, kAllNodes));
+  const Buffer solicited = Writer().u32(0x4000'0000).put(kGatewayLinkLocal.bytes).take();
+  hear(icmpv6(phone(1), {}, Icmpv6Type::neighbour_solicitation, solicited));  // a duplicate check, by unicast
+  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::neighbour_advertisement, solicited, kAllNodes));
   EXPECT_THAT(seen, IsEmpty());
-  EXPECT_EQ(context.counters, (Counters{{"access_bad_nd", 5}}));
+  EXPECT_EQ(context.counters, (Counters{{"access_bad_nd", 7}}));
 }
 
 }  // namespace
