@@ -12,8 +12,7 @@ DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& gu
 
 void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> solicited) {
   const Mac phone = message.chaddr;
-  const auto named = if_leasable(message.ciaddr ? message.ciaddr : message.requested);
-  if (!busy(phone) && !guard_.admit_exchange(phone, named)) return;
+  if (!busy(phone) && !guard_.admit_exchange(phone, named_by(message))) return;
   if (message.type != DhcpType::discover && message.server_id &&
       *message.server_id != context_.settings.pool.gateway()) {
     exchanges_.erase(phone);
@@ -41,8 +40,7 @@ void DhcpServer::on_discover(const DhcpMessage& message) {
     // Only offer() can weigh a wish, which may name a lease from the far side of a split.
     const LeaseRequest request{
         .phone = phone, .address = wish ? authority_.offer(phone, wish) : wish, .discovering = true};
-    if (guard_.admit_claim(phone, request.address) && remember(message, request)) authority_.request(request);
-    return;
+    return pass_on(message, request);
   }
   if (!remember(message, std::nullopt)) return;
   if (const auto address = authority_.offer(phone, wish)) {
@@ -65,7 +63,12 @@ void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> soli
     context_.count(second_lease ? "dhcp_second_leases" : "dhcp_wrong_network");
     return send(message, {.type = DhcpType::nak}, "dhcp_naks");
   }
-  if (guard_.admit_claim(request.phone, address) && remember(message, request)) authority_.request(request);
+  pass_on(message, request);
+}
+
+void DhcpServer::pass_on(const DhcpMessage& message, const LeaseRequest& request) {
+  if (!guard_.admit_claim(request.phone, request.address) || !guard_.admit_renewal(request.phone)) return;
+  if (remember(message, request)) authority_.request(request);
 }
 
 void DhcpServer::on_ending(const DhcpMessage& message, std::optional<Ipv4> address) {
@@ -103,7 +106,9 @@ bool DhcpServer::remember(const DhcpMessage& message, const std::optional<LeaseR
     std::erase_if(exchanges_, [now](const auto& entry) { return entry.second.expires <= now; });
     next_sweep_ = now + 1s;
   }
-  if (exchanges_.size() >= kMaxExchanges && !exchanges_.contains(message.chaddr)) {
+  const bool leased = guard_.has_lease(message.chaddr, named_by(message));
+  if (exchanges_.size() >= (leased ? kMaxExchanges : kMaxWithStrangers) &&
+      !exchanges_.contains(message.chaddr)) {
     context_.problem("dhcp_exchanges_full", "too many DHCP exchanges are open; phones may have to retry");
     return false;
   }
@@ -118,6 +123,10 @@ const DhcpServer::Exchange* DhcpServer::find(Mac phone) const {
 
 std::optional<Ipv4> DhcpServer::if_leasable(std::optional<Ipv4> address) const {
   return address && context_.settings.pool.leasable(*address) ? address : std::nullopt;
+}
+
+std::optional<Ipv4> DhcpServer::named_by(const DhcpMessage& message) const {
+  return if_leasable(message.ciaddr ? message.ciaddr : message.requested);
 }
 
 void DhcpServer::send(const DhcpMessage& asked, const DhcpReply& reply, std::string_view counter) {

@@ -12,6 +12,8 @@ namespace tidemesh::access {
 class DhcpServer {
  public:
   static constexpr size_t kMaxExchanges = 6000;
+  // A station with no lease can keep its exchange open for ever, so the rest are saved for renewals.
+  static constexpr size_t kMaxWithStrangers = 5000;
 
   DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
 
@@ -34,9 +36,11 @@ class DhcpServer {
   void on_discover(const DhcpMessage& message);
   void on_request(const DhcpMessage& message, std::optional<Ipv4> solicited);
   void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
+  void pass_on(const DhcpMessage& message, const LeaseRequest& request);
   bool remember(const DhcpMessage& message, const std::optional<LeaseRequest>& request);
   const Exchange* find(Mac phone) const;
   std::optional<Ipv4> if_leasable(std::optional<Ipv4> address) const;
+  std::optional<Ipv4> named_by(const DhcpMessage& message) const;
   void send(const DhcpMessage& asked, const DhcpReply& reply, std::string_view counter);
 
   Context& context_;

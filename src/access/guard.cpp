@@ -46,6 +46,16 @@ bool Guard::admit_claim(Mac phone, std::optional<Ipv4> address) {
   return true;
 }
 
+bool Guard::admit_renewal(Mac phone) {
+  const auto held = authority_.hosted(phone);
+  const Settings& settings = context_.settings;
+  if (!held || held->remaining <= (held->firm ? settings.lease : settings.tentative_lease()) * 3 / 4)
+    return true;
+  return spend(station(phone).renewals, "access_station_renewal_limit") &&
+         spend_shared(renewals_, "access_router_renewal_limit",
+                      "stations keep renewing fresh leases; phones that reconnect may have to retry");
+}
+
 bool Guard::admit_decline(Mac phone) {
   return spend(station(phone).declines, "access_station_decline_limit") &&
          spend_shared(declines_, "access_router_decline_limit",

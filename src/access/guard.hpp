@@ -17,12 +17,15 @@ class Guard {
 
   Guard(Context& context, const Server::Authority& authority);
 
+  bool has_lease(Mac phone, std::optional<Ipv4> address) const;
   bool admit(Mac phone, Kind kind);
   // These two limit only phones with no lease, whose MAC addresses cost nothing to make up.
   bool admit_answer(Mac phone, std::optional<Ipv4> address);
   bool admit_exchange(Mac phone, std::optional<Ipv4> address);
   // For what may take an address from the pool. It is free for the address's holder, and when repeated.
   bool admit_claim(Mac phone, std::optional<Ipv4> address);
+  // Each renewal is written to flash and flooded. It is free once a quarter of the lease has gone.
+  bool admit_renewal(Mac phone);
   bool admit_decline(Mac phone);
   // The phone gave its lease up, so it pays for the next.
   void on_lease_ended(Mac phone);
@@ -33,13 +36,13 @@ class Guard {
     TokenBucket neighbour{50, 200};
     TokenBucket dhcp{2, 20};
     TokenBucket claims{0.2, 10};
+    TokenBucket renewals{1.0 / 30, 120};
     TokenBucket declines{1.0 / 120, 3};
     // The last two claims paid for: a phone that has lost an address uses it while it asks for another.
     std::array<std::optional<Ipv4>, 2> claimed;
   };
 
   Station& station(Mac phone);
-  bool has_lease(Mac phone, std::optional<Ipv4> address) const;
   bool spend(TokenBucket& bucket, std::string_view counter);
   bool spend_shared(TokenBucket& bucket, std::string_view counter, std::string_view problem);
 
@@ -54,6 +57,7 @@ class Guard {
   TokenBucket answers_{2000, 4000};
   TokenBucket exchanges_{200, 2500};
   TokenBucket claims_{10, 4000};
+  TokenBucket renewals_{50, 4000};
   TokenBucket declines_{0.5, 100};
 };
 

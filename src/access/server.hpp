@@ -49,6 +49,7 @@ class Server {
     struct Held {
       Ipv4 address;
       Seconds remaining;
+      bool firm = true;
     };
     // The lease that the phone is using, if this router hosts it.
     virtual std::optional<Held> hosted(Mac phone) const = 0;

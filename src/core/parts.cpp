@@ -203,7 +203,7 @@ std::optional<access::Server::Authority::Held> Router::Parts::hosted(Mac phone) 
   const auto claim = address ? table.standing(phone, *address).own : std::nullopt;
   if (!claim) return std::nullopt;
   const Duration left = claim->until - table::kRest - table::kMargin - context.now;
-  return Held{*address, std::max(0s, std::chrono::floor<Seconds>(left))};
+  return Held{*address, std::max(0s, std::chrono::floor<Seconds>(left)), claim->firm()};
 }
 
 }  // namespace tidemesh

@@ -37,12 +37,17 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
 
 Presence::Station& Presence::station(Mac phone) {
   if (stations_.size() == kMaxStations && !stations_.contains(phone)) {
-    // A station that has no lease goes first, so a flood of strangers cannot push out a guest.
-    const auto oldest = std::ranges::min_element(
-        stations_, {}, [](const auto& entry) { return std::pair(entry.second.hosted, entry.second.seen); });
-    stop_hosting(oldest->first, oldest->second);
-    stations_.erase(oldest);
-    context_.count("stations_evicted");
+    // A station that has no lease goes first, so a flood of strangers cannot push out a guest. Many go at
+    // once, or each made-up address would cost a search.
+    std::vector<std::tuple<bool, Time, Mac>> order;
+    for (const auto& [mac, station] : stations_) order.emplace_back(station.hosted, station.seen, mac);
+    std::ranges::sort(order);
+    for (const auto& [hosted, seen, mac] : std::span(order).first(kMaxStations / 8)) {
+      if (hosted && stations_.size() < kMaxStations) break;
+      stop_hosting(mac, stations_.at(mac));
+      stations_.erase(mac);
+      context_.count("stations_evicted");
+    }
   }
   return stations_[phone];
 }

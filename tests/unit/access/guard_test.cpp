@@ -118,6 +118,29 @@ TEST_F(GuardTest, TakingAndReleasingOneAddressIsNotFree) {
   EXPECT_THAT(requests, SizeIs(10 + 19));
 }
 
+TEST_F(GuardTest, EarlyRenewalsFromManyStationsHoldUpNoTimelyOne) {
+  for (uint16_t number = 2; number < 1002; ++number) lease(phone(number), address(number));
+  for (int round = 0; round < 10; ++round) {
+    for (uint16_t number = 2; number < 1002; ++number) {
+      hear(Dhcp{.type = DhcpType::request, .from = phone(number), .ciaddr = address(number)}.frame());
+    }
+  }
+  EXPECT_THAT(requests, SizeIs(4000));
+  lease(phone(1), address(2000), 30min);
+  hear(Dhcp{.type = DhcpType::request, .ciaddr = address(2000)}.frame());
+  EXPECT_EQ(requests.back().phone, phone(1));
+}
+
+TEST_F(GuardTest, TimelyRenewalsOfTheShortestLeasesMeetNoLimit) {
+  context.settings.lease = 10s;
+  for (int round = 0; round < 200; ++round) {
+    lease(phone(1), address(9), 10s);
+    wait(5s);
+    hear(Dhcp{.type = DhcpType::request, .ciaddr = address(9)}.frame());
+  }
+  EXPECT_FALSE(limited());
+}
+
 TEST_F(GuardTest, TablesStopAtTheirBounds) {
   constexpr size_t kPhones = Advertiser::kMaxPhones + 1;
   for (size_t number = 2; number < 2 + kPhones; ++number) {
