@@ -3,6 +3,7 @@
 
 #include "checks/checks.hpp"
 #include "explore/explore.hpp"
+#include "procs/lag.hpp"
 #include "procs/procs.hpp"
 #include "report/report.hpp"
 #include "scenario/generate.hpp"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
+constexpr int kVoid = 3;
 
 struct RunCommand {
   std::string scenario;
@@ -46,8 +48,14 @@ int execute(RunCommand& run) {
   check_options(scenario, options);
   options.progress = !run.quiet;
   if (!options.out.empty()) make_folder(options.out);
-  const Record record =
+  if (run.engine == "sim" && !run.procs.machines.empty()) throw BadInput("--machines needs --engine procs");
+  const std::optional<Record> made =
       run.engine == "sim" ? simulate(scenario, options) : run_procs(scenario, options, run.procs);
+  if (!made) {
+    std::cout << "Machine 0 has this machine's record, and gives the verdict.\n";
+    return 0;
+  }
+  const Record& record = *made;
   Verdict verdict = check(scenario, record);
   check_expectations(scenario, record, verdict);
   if (!options.out.empty()) write_report(options.out, scenario, record, verdict);
@@ -88,6 +96,9 @@ int main(int argc, char** argv) {
   namespace lab = tidemesh::lab;
   try {
     return lab::dispatch(argc, argv);
+  } catch (const lab::procs::Void& error) {
+    std::cerr << "tidemesh-lab: the run is void: " << error.what() << '\n';
+    return lab::kVoid;
   } catch (const std::exception& error) {
     std::cerr << "tidemesh-lab: " << error.what() << '\n';
     return dynamic_cast<const lab::BadInput*>(&error) != nullptr ? lab::kBadInput : lab::kFailed;

@@ -1,8 +1,6 @@
 #include "procs/carrier.hpp"
 
-#include <sched.h>
 #include <sys/epoll.h>
-#include <sys/prctl.h>
 #include <unistd.h>
 
 namespace tidemesh::lab::procs {
@@ -12,17 +10,9 @@ namespace {
 constexpr int kReadsPerTick = 16;
 constexpr size_t kMaxFrame = 2048;
 
-// Best effort: the lag is measured either way.
-void run_before_daemons() {
-  const sched_param priority{.sched_priority = 1};
-  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
-  prctl(PR_SET_TIMERSLACK, 1);
-  prctl(PR_SET_NAME, "carrier");
-}
-
 }  // namespace
 
-Carrier::Carrier(World& world, uint32_t shard, Time epoch, Duration tick)
+Carrier::Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, Duration tick)
     : world_(world),
       shard_(shard),
       epoch_(epoch),
@@ -31,8 +21,8 @@ Carrier::Carrier(World& world, uint32_t shard, Time epoch, Duration tick)
 
 // The thread wakes on a tick, not for each frame: to wake it would cost more than the frame does.
 void Carrier::run(const std::function<bool()>& done) {
-  run_before_daemons();
-  for (Time due = now(); !done(); sleep_until(epoch_ + due.time_since_epoch())) {
+  run_before_daemons("carrier");
+  for (Time due = now(); !done(); sleep_until(epoch_.load() + due.time_since_epoch())) {
     const Time woke = now();
     set_measuring(woke >= world_.origin(shard_).value_or(kNever) && !world_.finished(shard_));
     if (measuring_) lag_.tick(woke - due);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <unordered_map>
 
 #include "procs/board.hpp"
@@ -15,13 +16,13 @@ namespace tidemesh::lab::procs {
 class Carrier {
  public:
   // `epoch` is the World's Time{} on CLOCK_MONOTONIC.
-  Carrier(World& world, uint32_t shard, Time epoch, Duration tick);
+  Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, Duration tick);
 
   // Returns once `done` holds, having run all that was posted before.
   void run(const std::function<bool()>& done);
   void post(Mailbox::Job job) { mailbox_.post(std::move(job)); }
 
-  Time now() const { return Time{monotonic_now() - epoch_}; }
+  Time now() const { return Time{monotonic_now() - epoch_.load()}; }
   void plug(RouterIndex router, const Board& board);
   void unplug(RouterIndex router);
   // These two are lost on a router that is not plugged in.
@@ -45,7 +46,7 @@ class Carrier {
 
   World& world_;
   uint32_t shard_;
-  Time epoch_;
+  const std::atomic<Time>& epoch_;
   Duration tick_;
   Fd epoll_;
   Mailbox mailbox_;

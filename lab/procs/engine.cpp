@@ -1,12 +1,14 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "procs/caretaker.hpp"
 #include "procs/carrier.hpp"
 #include "procs/peers.hpp"
 #include "procs/procs.hpp"
+#include "span/party.hpp"
 
 namespace tidemesh::lab {
 namespace procs {
@@ -20,21 +22,21 @@ constexpr uint32_t kPinnedTickUs = 500;
 
 // A wake-up on another core costs several times one on the same core. But pinned runs cannot avoid each
 // other, so only one that fills the machine is pinned.
-std::vector<int> choose_pins(const Scenario& scenario, const ProcsOptions& procs) {
+std::vector<int> choose_pins(size_t routers, const ProcsOptions& procs) {
   std::vector<int> cpus = allowed_cpus();
-  if (!procs.pin.value_or(scenario.routers.size() >= kRoutersPerBusyCore * cpus.size())) cpus.clear();
+  if (!procs.pin.value_or(routers >= kRoutersPerBusyCore * cpus.size())) cpus.clear();
   return cpus;
 }
 
-uint32_t choose_shards(const Scenario& scenario, const RunOptions& options, size_t pins) {
+uint32_t choose_shards(size_t routers, const RunOptions& options, size_t pins) {
   if (options.threads != 0) return options.threads;
   if (pins != 0) return pins;
-  return std::min(1 + scenario.routers.size() / kRoutersPerShard, (allowed_cpus().size() + 1) / 2);
+  return std::min(1 + routers / kRoutersPerShard, (allowed_cpus().size() + 1) / 2);
 }
 
 // Every router takes in every lease, so the usual rate of admission would overload a full machine.
-RunOptions pace_warm_up(const Scenario& scenario, RunOptions options) {
-  const size_t bearable = kLeasesPerCoreSecond * allowed_cpus().size() / (scenario.routers.size() + 1);
+RunOptions pace_warm_up(size_t routers, RunOptions options) {
+  const size_t bearable = kLeasesPerCoreSecond * allowed_cpus().size() / (routers + 1);
   if (options.admit_per_s == RunOptions{}.admit_per_s) {
     options.admit_per_s = std::clamp<size_t>(bearable, 1, options.admit_per_s);
   }
@@ -44,20 +46,26 @@ RunOptions pace_warm_up(const Scenario& scenario, RunOptions options) {
 // Joins the World to the threads: a Carrier for each shard, and a Caretaker for each router.
 class ProcsEngine : public Engine {
  public:
-  ProcsEngine(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs)
+  // There is a party only if other machines run the rest of the district.
+  ProcsEngine(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs,
+              const Stretch& stretch, span::Party* party)
       : scenario_(scenario),
+        party_(party),
+        patience_(Seconds(procs.wait_s)),
         progress_(options.progress),
-        pins_(choose_pins(scenario, procs)),
+        pins_(choose_pins(stretch.routers.size(), procs)),
         tick_(procs.tick_us.value_or(pins_.empty() ? kTickUs : kPinnedTickUs)),
-        world_(scenario, options, choose_shards(scenario, options, pins_.size()), *this),
-        unfinished_(scenario.routers.size()) {
+        world_(scenario, options, choose_shards(stretch.routers.size(), options, pins_.size()), *this, stretch),
+        epoch_(party != nullptr ? party->courier().epoch() : own_epoch_),
+        posts_(scenario.routers.size()),
+        unfinished_(stretch.routers.size()) {
     std::set<RouterIndex> wrong_clocks;
     for (const Step& step : scenario.steps) {
       if (step.verb == Verb::clock) wrong_clocks.insert(step.routers.begin(), step.routers.end());
     }
     if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
-    for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
-      Post& post = posts_.emplace_back();
+    for (const RouterIndex router : stretch.routers) {
+      Post& post = posts_[router];
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
                    .wrong_clock = wrong_clocks.contains(router),
@@ -73,13 +81,14 @@ class ProcsEngine : public Engine {
 
   // Stops the routers side by side, and before anything that their threads use is gone.
   ~ProcsEngine() override {
+    if (party_ != nullptr) party_->courier().close();
     for (Post& post : posts_) {
       if (post.caretaker) post.caretaker->stop();
     }
     for (Post& post : posts_) post.caretaker.reset();
   }
 
-  Record run();
+  std::optional<Record> run();
   std::string logs() const;
 
   void apply(Time /*now*/, RouterIndex router, const Step& step) override {
@@ -108,7 +117,7 @@ class ProcsEngine : public Engine {
  private:
   struct Post {
     Site site;
-    std::optional<Caretaker> caretaker;
+    std::optional<Caretaker> caretaker;  // unless another machine has the router
     // These belong to the carrier's thread.
     bool powered = false;
     uint32_t boots = 0;
@@ -123,18 +132,21 @@ class ProcsEngine : public Engine {
   bool serve_for_peer(Time now, RouterIndex router, Bytes frame);
   void move_route(Mac phone, RouterIndex to);
   void carry(uint32_t shard);
-  void add_costs(Record& record) const;
+  span::Share take_share();
   void note_crash(RouterIndex router, const std::string& how);
   void fail(const std::exception_ptr& error);
 
   const Scenario& scenario_;
+  span::Party* party_;
+  Duration patience_;
   bool progress_;
   std::vector<int> pins_;
   Duration tick_;
   Sandbox sandbox_;
   World world_;
   std::optional<Registrar> registrar_;  // for babeld and bird
-  Time epoch_{};
+  std::atomic<Time> own_epoch_;
+  const std::atomic<Time>& epoch_;
   std::deque<Carrier> carriers_;
   std::deque<Post> posts_;
   std::atomic<size_t> unfinished_;
@@ -160,19 +172,21 @@ Caretaker::Listener ProcsEngine::listener_for(RouterIndex router) {
           [=, this](Time when, const Event& event) {
             post([=, this, copy = event, detail = std::string(event.detail)]() mutable {
               copy.detail = detail;
-              world_.report(Time{when - epoch_}, router, copy);
+              world_.report(Time{when - epoch_.load()}, router, copy);
             });
           },
       .dumped =
           [=, this](TableDump table) {
             post([=, this, table = std::move(table), when = monotonic_now()]() mutable {
-              world_.dump(Time{when - epoch_}, std::move(table));
+              world_.dump(Time{when - epoch_.load()}, std::move(table));
             });
           },
       .crashed = [=, this](const std::string& how) { post([=, this] { note_crash(router, how); }); },
       .finished =
           [this] {
-            if (--unfinished_ == 0) stop_ = true;
+            if (--unfinished_ > 0) return;
+            if (party_ != nullptr) return party_->courier().finish();
+            stop_ = true;
           },
       .failed = [this](const std::exception_ptr& error) { fail(error); },
   };
@@ -214,15 +228,20 @@ void ProcsEngine::carry(uint32_t shard) try {
   if (const auto cpu = cpu_of(shard)) pin_thread(*cpu);
   carriers_[shard].run([&] { return stop_ || world_.finished(shard); });
   for (Post& post : posts_) {
-    if (!stop_ && world_.shard_of(post.site.router) == shard) post.caretaker->finish(post.running_at_end);
+    if (!stop_ && post.caretaker && world_.shard_of(post.site.router) == shard) post.caretaker->finish(post.running_at_end);
   }
   carriers_[shard].run([&] { return stop_.load(); });
 } catch (...) {
   fail(std::current_exception());
 }
 
-Record ProcsEngine::run() {
-  epoch_ = monotonic_now();
+std::optional<Record> ProcsEngine::run() {
+  own_epoch_ = monotonic_now();
+  if (party_ != nullptr) {
+    party_->courier().meet(world_, patience_,
+                           {.all_finished = [this] { stop_ = true; },
+                            .failed = [this](const std::exception_ptr& error) { fail(error); }});
+  }
   for (uint32_t shard = 0; shard < world_.shards(); ++shard)
     carriers_.emplace_back(world_, shard, epoch_, tick_);
   {
@@ -232,19 +251,27 @@ Record ProcsEngine::run() {
   }
   if (const std::lock_guard lock(mutex_); error_) std::rethrow_exception(error_);
 
-  Record record = world_.take_record();
+  std::optional<span::Share> share = take_share();
+  if (party_ != nullptr) share = party_->pool(std::move(*share), world_.plan());
+  if (!share) return std::nullopt;
+  Record record = world_.record_of(std::move(share->logs));
   record.engine = "procs";
-  record.wall_seconds = (monotonic_now() - epoch_) / 1.0s;
-  record.crashes = crashes_;
-  add_costs(record);
+  record.wall_seconds = (monotonic_now() - epoch_.load()) / 1.0s;
+  record.crashes = share->crashes;
+  record.lag = share->lag;
+  if (party_ != nullptr) record.span = share->span;
+  record.resources.resize(posts_.size());
+  for (const auto& [router, resources] : share->resources) record.resources[router] = resources;
   return record;
 }
 
-void ProcsEngine::add_costs(Record& record) const {
+span::Share ProcsEngine::take_share() {
+  span::Share share{.logs = world_.take_logs(), .crashes = crashes_};
   CpuUse daemons;
   Duration starvation{};
   for (const Post& post : posts_) {
-    record.resources.push_back(post.caretaker->usage().resources);
+    if (!post.caretaker) continue;
+    share.resources.emplace_back(post.site.router, post.caretaker->usage().resources);
     daemons += post.caretaker->usage().cpu;
     starvation = std::max(starvation, post.caretaker->usage().starvation);
   }
@@ -255,21 +282,22 @@ void ProcsEngine::add_costs(Record& record) const {
     carrying += carrier.cpu_used();
   }
   const Duration wait = daemons.waiting / std::max<int64_t>(daemons.turns, 1);
-  record.lag = lag.verdict(wait, starvation);
-  if (!progress_) return;
-  const std::chrono::duration<double> span = scenario_.length + record.tail;
+  share.lag = lag.verdict(wait, starvation);
+  if (!progress_) return share;
+  const std::chrono::duration<double> span = world_.plan().end();
   fmt::print(stderr,
              "daemons: {:.2f} cores, {:.0f} wake-ups a second, waits for a core of {:.2f} ms on average "
              "and {} ms in the worst second\n",
              daemons.running / span, daemons.turns / span.count(), wait / 1.0ms, starvation / 1ms);
   fmt::print(stderr, "lab: {:.2f} cores, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
-             carrying / span, lag.frames() / span.count(), record.lag->p99 / 1.0ms, record.lag->max / 1.0ms);
+             carrying / span, lag.frames() / span.count(), share.lag.p99 / 1.0ms, share.lag.max / 1.0ms);
+  return share;
 }
 
 std::string ProcsEngine::logs() const {
   std::string all;
   for (const Post& post : posts_) {
-    const std::string log = read_file(post.site.log());
+    const std::string log = post.caretaker ? read_file(post.site.log()) : "";
     if (!log.empty()) all += fmt::format("== router {}\n{}", scenario_.routers[post.site.router].id, log);
   }
   return all;
@@ -278,15 +306,22 @@ std::string ProcsEngine::logs() const {
 }  // namespace
 }  // namespace procs
 
-Record run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& chosen) {
-  procs::require_capacity(scenario.routers.size(), scenario.links.size());
+std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& chosen) {
+  std::optional<span::Party> party;
+  if (!chosen.machines.empty()) {
+    if (chosen.daemon != "tidemeshd") throw BadInput("--machines runs only tidemeshd");
+    party.emplace(scenario, options, chosen);
+  }
+  const Stretch stretch = party ? party->courier().stretch() : whole_district(scenario);
+  const size_t routers = stretch.routers.size();
+  procs::require_capacity(routers, scenario.links.size() * routers / std::max<size_t>(scenario.routers.size(), 1));
   procs::find_program(chosen.daemon);
-  const RunOptions paced = procs::pace_warm_up(scenario, options);
-  Record record;
+  const RunOptions paced = procs::pace_warm_up(routers, options);
+  std::optional<Record> record;
   std::string logs;
   // The calling thread keeps the machine's own mounts, where the report goes.
   procs::in_new_thread([&] {
-    procs::ProcsEngine engine(scenario, paced, chosen);
+    procs::ProcsEngine engine(scenario, paced, chosen, stretch, party ? &*party : nullptr);
     record = engine.run();
     logs = engine.logs();
   });

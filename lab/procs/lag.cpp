@@ -6,6 +6,20 @@
 #include <numeric>
 
 namespace tidemesh::lab::procs {
+namespace {
+
+void limit(Lag& lag, const char* what, Duration measured, Duration allowed) {
+  if (measured <= allowed || !lag.void_because.empty()) return;
+  lag.void_because = fmt::format("{} {:.1f} ms, and the limit is {} ms", what, measured / 1.0ms, allowed / 1ms);
+}
+
+}  // namespace
+
+void judge(const Span& span, Lag& lag) {
+  limit(lag, "1% of the frames from other machines came late by", span.late_p99, kMaxUsualLag);
+  limit(lag, "a frame from another machine came late by", span.late_max, kMaxStall);
+  limit(lag, "the clock may have been out by", span.clock_error, kMaxClockError);
+}
 
 void LagMeter::frame(Duration late) {
   ++buckets_[std::clamp<int64_t>(late / kBucket, 0, buckets_.size() - 1)];
@@ -30,15 +44,10 @@ Duration LagMeter::p99() const {
 
 Lag LagMeter::verdict(Duration cpu_wait, Duration starvation) const {
   Lag lag{.p99 = p99(), .max = max_};
-  const auto limit = [&](const char* what, Duration measured, Duration allowed) {
-    if (measured <= allowed || !lag.void_because.empty()) return;
-    lag.void_because =
-        fmt::format("{} {:.1f} ms, and the limit is {} ms", what, measured / 1.0ms, allowed / 1ms);
-  };
-  limit("the lab carried 1% of the frames late by", lag.p99, kMaxUsualLag);
-  limit("the lab stalled for", lag.max, kMaxStall);
-  limit("the machine was too busy: on waking, daemons waited on average", cpu_wait, kMaxCpuWait);
-  limit("the machine was too busy: in one second, a daemon waited for a core for", starvation,
+  limit(lag, "the lab carried 1% of the frames late by", lag.p99, kMaxUsualLag);
+  limit(lag, "the lab stalled for", lag.max, kMaxStall);
+  limit(lag, "the machine was too busy: on waking, daemons waited on average", cpu_wait, kMaxCpuWait);
+  limit(lag, "the machine was too busy: in one second, a daemon waited for a core for", starvation,
         kMaxStarvation);
   return lag;
 }

@@ -11,6 +11,15 @@ inline constexpr Duration kMaxUsualLag = 5ms;      // the 99th percentile of fra
 inline constexpr Duration kMaxStall = 100ms;       // any frame or tick
 inline constexpr Duration kMaxCpuWait = 5ms;       // the daemons' mean wait for a processor, for each wake-up
 inline constexpr Duration kMaxStarvation = 500ms;  // any daemon's total wait within one second
+inline constexpr Duration kMaxClockError = 5ms;  // between machines
+
+// The run cannot go on, through no fault of the routers.
+struct Void : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Makes the run void if what crossed between machines was late beyond the same limits, or a clock unsure.
+void judge(const Span& span, Lag& lag);
 
 // How late frames were handed to routers.
 class LagMeter {
@@ -21,12 +30,12 @@ class LagMeter {
   void add(const LagMeter& other);
 
   uint64_t frames() const;
+  Duration p99() const;
+  Duration max() const { return max_; }
   Lag verdict(Duration cpu_wait, Duration starvation = {}) const;
 
  private:
   static constexpr Duration kBucket = 50us;
-
-  Duration p99() const;
 
   std::array<uint64_t, 2000> buckets_{};  // the last also holds all that is later
   Duration max_{};

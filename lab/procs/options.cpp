@@ -16,6 +16,13 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
   add("--tick-us", options.tick_us,
       "Microseconds between the lab's looks at its TAPs (200, or 500 if pinned)")
       ->check(CLI::Range(20, 5000));
+  CLI::Option* machines =
+      add("--machines", options.machines, "HOST:PORT of every machine that shares the run, with commas")
+          ->delimiter(',')
+          ->default_str("");
+  machines->needs(add("--index", options.index, "This machine's place in --machines; 0 writes the report")
+                      ->needs(machines));
+  add("--wait", options.wait_s, "Seconds to wait for the other machines to start")->check(CLI::Range(1, 3600));
   add("--peer-hello", options.hello_s, "Seconds between the Hellos of babeld or bird")
       ->check(CLI::Range(0.01, 60.0));
   add("--peer-update", options.update_s, "Seconds between the full updates of babeld or bird")

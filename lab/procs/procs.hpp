@@ -16,6 +16,10 @@ struct ProcsOptions {
   std::string forwarding;            // empty: tidemeshd's default
   std::optional<bool> pin;  // each shard and its daemons to one core; by default, if the machine is full
   std::optional<uint32_t> tick_us;
+  // HOST:PORT of each machine that takes part, if there are several, and this one's place among them.
+  std::vector<std::string> machines;
+  uint32_t index = 0;
+  uint32_t wait_s = 30;  // for the others to start
   // For babeld and bird, in seconds.
   double hello_s = 1;
   double update_s = 60;
@@ -25,6 +29,7 @@ struct ProcsOptions {
 void add_procs_options(CLI::App& command, ProcsOptions& options);
 
 // Runs each router as a process, in real time (docs/procs-engine.md). Throws BadInput without the privilege.
-Record run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs = {});
+// Of several machines, only the first gets the Record.
+std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& procs = {});
 
 }  // namespace tidemesh::lab

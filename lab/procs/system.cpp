@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -56,6 +57,13 @@ void pin_thread(int cpu) {
   CPU_ZERO(&set);
   CPU_SET(cpu, &set);
   must(sched_setaffinity(0, sizeof set, &set), "pin a thread");
+}
+
+void run_before_daemons(const char* name) {
+  const sched_param priority{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority);
+  prctl(PR_SET_TIMERSLACK, 1);
+  prctl(PR_SET_NAME, name);
 }
 
 Duration cpu_time(clockid_t clock) {

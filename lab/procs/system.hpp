@@ -44,6 +44,8 @@ void sleep_until(Time time);
 std::vector<int> allowed_cpus();
 // Threads and processes that it starts later stay there too.
 void pin_thread(int cpu);
+// Gives this thread real-time priority if it may: the lag is measured either way.
+void run_before_daemons(const char* name);
 Duration cpu_time(clockid_t clock);
 
 // Empty if the file is missing.

@@ -126,6 +126,15 @@ Json report_of(const Scenario& scenario, const Record& record, const Verdict& ve
   report["lightly_probed_roams"] = record.lightly_probed;
   report["address_sample"] = record.sample;
   if (record.lag) report["lag"] = {{"p99_ms", to_ms(record.lag->p99)}, {"max_ms", to_ms(record.lag->max)}};
+  if (const auto& span = record.span) {
+    report["machines"] = {{"count", span->machines},
+                          {"round_trip_ms", to_ms(span->round_trip)},
+                          {"clock_error_ms", to_ms(span->clock_error)},
+                          {"letters", span->letters},
+                          {"datagrams_resent", span->resent},
+                          {"late_p99_ms", to_ms(span->late_p99)},
+                          {"late_max_ms", to_ms(span->late_max)}};
+  }
   std::map<std::string, uint64_t> counters;
   for (const TableDump& table : record.tables) {
     for (const auto& [name, count] : table.counters) counters[name] += count;

@@ -142,6 +142,12 @@ void print_summary(std::ostream& out, const Scenario& scenario, const Record& re
   print_times(out, verdict);
   print_costs(out, scenario, verdict);
   out << '\n';
+  if (const auto& span = record.span) {
+    fmt::print(out, "{} machines, {} apart there and back, with clocks within {}. ", span->machines,
+               text_of(span->round_trip), text_of(span->clock_error));
+    fmt::print(out, "{} letters crossed, late by {} at p99 and {} at most; {} datagrams were resent.\n",
+               span->letters, text_of(span->late_p99), text_of(span->late_max), span->resent);
+  }
   print_violations(out, verdict);
   if (!verdict.void_because.empty()) {
     fmt::print(out, "VOID: {}\n", verdict.void_because);

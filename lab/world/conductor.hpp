@@ -7,7 +7,7 @@ namespace tidemesh::lab {
 struct Plan;
 class Site;
 
-// Leads the warm-up from router 0's site: it waits for the routers, admits the residents, waits until the
+// Leads the warm-up from one router's site: it waits for the routers, admits the residents, waits until the
 // district is quiet, and then sets time 0. It also shows the run's progress.
 class Conductor {
  public:

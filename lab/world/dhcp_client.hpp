@@ -50,6 +50,8 @@ class DhcpClient {
   Time next_due(bool can_send) const;
 
  private:
+  friend struct Luggage;
+
   enum class State : uint8_t { idle, selecting, requesting, rebooting, bound, renewing };
   enum class Type : uint8_t { none, discover, offer, request, decline, ack, nak, release };
   struct Reply;

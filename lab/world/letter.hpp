@@ -27,7 +27,7 @@ struct Arrival { std::unique_ptr<Phone> phone; };
 // An upstream probe has arrived: through that uplink, or at another phone.
 struct Receipt { ProbeId probe; RouterIndex uplink; };
 
-// These two go to router 0, where the conductor is.
+// These two go to the conductor.
 enum class Progress : uint8_t { ready, served, busy };
 struct Beat {};
 

@@ -8,18 +8,18 @@ namespace tidemesh::lab {
 namespace {
 
 template <class Items>
-auto gather(const std::vector<Log*>& logs, Items Log::*member) {
+auto gather(std::vector<Log>& logs, Items Log::*member) {
   std::vector<typename Items::value_type> all;
-  for (Log* log : logs) {
-    std::ranges::move(log->*member, std::back_inserter(all));
-    log->*member = {};
+  for (Log& log : logs) {
+    std::ranges::move(log.*member, std::back_inserter(all));
+    log.*member = {};
   }
   return all;
 }
 
 // Each router's entries are in one log, in the order in which they happened.
 template <class Items>
-auto gather_in_order(const std::vector<Log*>& logs, Items Log::*member, Duration origin) {
+auto gather_in_order(std::vector<Log>& logs, Items Log::*member, Duration origin) {
   auto all = gather(logs, member);
   std::ranges::stable_sort(all, {}, [](const auto& item) { return std::pair(item.t, item.router); });
   for (auto& item : all) item.t -= origin;
@@ -27,7 +27,7 @@ auto gather_in_order(const std::vector<Log*>& logs, Items Log::*member, Duration
 }
 
 // Returns the position of each phone's first series.
-std::vector<uint32_t> merge_series(const std::vector<Log*>& logs, Duration origin, size_t phones,
+std::vector<uint32_t> merge_series(std::vector<Log>& logs, Duration origin, size_t phones,
                                    Record& record) {
   auto opened = gather(logs, &Log::opened);
   std::vector<uint32_t> first(phones + 1);
@@ -35,10 +35,10 @@ std::vector<uint32_t> merge_series(const std::vector<Log*>& logs, Duration origi
   std::partial_sum(first.begin(), first.end(), first.begin());
   record.series.resize(opened.size());
   for (Log::Opened& entry : opened)
-    record.series[first[entry.series.phone] + entry.number] = std::move(entry.series);
+    record.series.at(size_t{first[entry.series.phone]} + entry.number) = std::move(entry.series);
 
   for (const Log::Sent& sent : gather(logs, &Log::sent)) {
-    std::vector<Probe>& probes = record.series[first[sent.id.phone] + sent.id.series].probes;
+    std::vector<Probe>& probes = record.series.at(size_t{first[sent.id.phone]} + sent.id.series).probes;
     if (probes.size() <= sent.id.number) probes.resize(sent.id.number + 1);
     probes[sent.id.number] = {.sent = sent.t - origin, .from = sent.from, .address = sent.address};
   }
@@ -73,7 +73,7 @@ std::vector<Path> merge_paths(std::vector<Log::Seen> passed, const std::vector<u
 
 }  // namespace
 
-void merge_logs(const std::vector<Log*>& logs, Time origin, size_t phones, Record& record) {
+void merge_logs(std::vector<Log>& logs, Time origin, const Scenario& scenario, Record& record) {
   const Duration shift = origin - Time{};
   record.sights = gather_in_order(logs, &Log::sights, shift);
   for (Sight& sight : record.sights) {
@@ -93,8 +93,12 @@ void merge_logs(const std::vector<Log*>& logs, Time origin, size_t phones, Recor
   }
   merge_loops(record.loops);
 
-  const auto first_series = merge_series(logs, shift, phones, record);
+  const auto first_series = merge_series(logs, shift, scenario.phones.size(), record);
   record.paths = merge_paths(gather_in_order(logs, &Log::passed, shift), first_series);
+  for (const Path& path : record.paths) std::ignore = record.series.at(path.series).probes.at(path.probe);
+
+  record.links.resize(scenario.links.size());
+  for (Log::Used& used : gather(logs, &Log::used)) record.links[used.link][used.end] = std::move(used.use);
 }
 
 void merge_loops(std::vector<Loop>& loops) {

@@ -25,6 +25,11 @@ struct Log {
     PhoneIndex stranger;
     Duration t;
   };
+  struct Used {
+    LinkIndex link;
+    size_t end;  // the sender's place in LinkSpec::ends
+    LinkUse use;
+  };
 
   std::deque<Sight> sights;
   std::deque<TableEvent> table_events;
@@ -36,11 +41,12 @@ struct Log {
   std::deque<Seen> arrived;
   std::deque<ProbeId> faded;
   std::deque<Seen> passed;  // traced probes, at each router
+  std::vector<Used> used;
 };
 
 // Empties the logs into the record, with times from `origin`. The result does not depend on how they were
 // cut.
-void merge_logs(const std::vector<Log*>& logs, Time origin, size_t phones, Record& record);
+void merge_logs(std::vector<Log>& logs, Time origin, const Scenario& scenario, Record& record);
 
 // Joins those for one address that overlap in time, and sorts them.
 void merge_loops(std::vector<Loop>& loops);

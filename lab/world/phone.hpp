@@ -36,6 +36,8 @@ class Phone : Stack::Listener {
   std::optional<RouterIndex> wake();
 
  private:
+  friend struct Luggage;
+
   Time now() const override;
   bool can_send() const override { return associated_ && !asleep(); }
   void send_frame(Buffer frame) override;

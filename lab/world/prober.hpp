@@ -27,6 +27,8 @@ class Prober {
   Time next_due() const;
 
  private:
+  friend struct Luggage;
+
   // A series that is under way.
   struct Task {
     Series series;

@@ -80,8 +80,9 @@ void Radio::on_crossing(LinkIndex link, const Packet& packet, ProbeId probe) {
   }
 }
 
-void Radio::hand_over_use(Record& record) {
-  for (Outlet& outlet : outlets_) record.links[outlet.link][outlet.channel.end()] = std::move(outlet.use);
+void Radio::log_use() {
+  for (Outlet& outlet : outlets_)
+    site_.shard().log().used.push_back({outlet.link, outlet.channel.end(), std::move(outlet.use)});
 }
 
 }  // namespace tidemesh::lab

@@ -17,7 +17,8 @@ class Radio {
 
   void transmit(Bytes frame);
   void on_crossing(LinkIndex link, const Packet& packet, ProbeId probe);
-  void hand_over_use(Record& record);
+  // Once, at the end.
+  void log_use();
 
  private:
   struct Outlet {

@@ -164,6 +164,17 @@ struct Lag {
   std::string void_because;  // empty unless the run is void
 };
 
+// How the machines of a run were joined.
+struct Span {
+  uint32_t machines = 1;
+  Duration round_trip{};   // the mean, between the two that were furthest apart
+  Duration clock_error{};  // the most by which any clock may have been out
+  uint64_t letters = 0;    // frames, phones and the like that crossed, from time 0
+  uint64_t resent = 0;     // datagrams that were lost or slow, in the whole run
+  Duration late_p99{};     // how long after they were due those letters came
+  Duration late_max{};
+};
+
 struct Record {
   std::string engine;
   Duration warm_up{};
@@ -188,6 +199,7 @@ struct Record {
   std::vector<TableDump> tables;              // by router
   std::vector<Resources> resources;           // one for each router, or none
   std::optional<Lag> lag;
+  std::optional<Span> span;
   std::vector<std::string> crashes;  // routers that died of their own accord, and how
 };
 

@@ -2,23 +2,23 @@
 
 namespace tidemesh::lab {
 
-Shard::Shard(const Plan& plan, Engine& engine, std::vector<std::unique_ptr<Shard>>& all, uint32_t index)
+Shard::Shard(const Plan& plan, Engine& engine, const Seating& seating, uint32_t index)
     : plan_(plan),
       engine_(engine),
-      all_(all),
+      seating_(seating),
       index_(index),
       truth_(plan.scenario),
       addresses_(plan.scenario.phones.size()),
       tracer_(*this),
-      outboxes_(all.size()) {
-  for (RouterIndex router = index; router < plan.scenario.routers.size(); router += all.size()) {
-    sites_.push_back(std::make_unique<Site>(*this, router));
+      outboxes_(seating.shards.size()) {
+  for (size_t seat = index; seat < seating.stretch.routers.size(); seat += seating.shards.size()) {
+    sites_.push_back(std::make_unique<Site>(*this, seating.stretch.routers[seat]));
   }
-  if (index == 0) conductor_ = std::make_unique<Conductor>(site(0));
+  if (seating.shard_of(conductor_at()) == index) conductor_ = std::make_unique<Conductor>(site(conductor_at()));
   for (PhoneIndex phone = 0; phone < plan.scenario.phones.size(); ++phone) {
     const RouterIndex home = plan.scenario.phones[phone].at;
     const RouterIndex keeper = home != kNone ? home : plan.keeper(phone, -1s);
-    if (keeper % all.size() != index) continue;
+    if (seating.shard_of(keeper) != index) continue;
     letters::Arrival arrival{std::make_unique<Phone>(plan, phone)};
     site(keeper).on(arrival);
   }
@@ -30,13 +30,19 @@ const Truth& Shard::truth() {
 }
 
 void Shard::post(Letter letter) {
-  const uint32_t shard = letter.to % all_.size();
+  const uint32_t shard = seating_.shard_of(letter.to);
+  if (shard == kNone) return seating_.stretch.send(letter);
   post(shard, std::move(letter));
 }
 
 void Shard::post(uint32_t shard, Letter letter) {
   if (shard == index_) return agenda_.add(now_, std::move(letter));
   outboxes_[shard].push_back(std::move(letter));
+}
+
+void Shard::take_in(Letter letter) {
+  const std::lock_guard lock(inbox_lock_);
+  inbox_.push_back(std::move(letter));
 }
 
 Time Shard::advance(Time until) {
@@ -50,7 +56,7 @@ Time Shard::advance(Time until) {
 }
 
 void Shard::collect_mail() {
-  if (all_.size() == 1) return;
+  if (outboxes_.size() == 1 && !seating_.stretch.send) return;
   {
     const std::lock_guard lock(inbox_lock_);
     collected_.swap(inbox_);
@@ -65,8 +71,8 @@ Time Shard::send_mail() {
     std::vector<Letter>& outbox = outboxes_[shard];
     if (outbox.empty()) continue;
     for (const Letter& letter : outbox) earliest = std::min(earliest, letter.at);
-    const std::lock_guard lock(all_[shard]->inbox_lock_);
-    std::ranges::move(outbox, std::back_inserter(all_[shard]->inbox_));
+    const std::lock_guard lock(seating_.shards[shard]->inbox_lock_);
+    std::ranges::move(outbox, std::back_inserter(seating_.shards[shard]->inbox_));
     outbox.clear();
   }
   return earliest;

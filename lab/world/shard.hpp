@@ -12,17 +12,30 @@
 
 namespace tidemesh::lab {
 
+// A World's routers are dealt out to its shards in turn, so that a crowd's work is shared by all.
+struct Seating {
+  Stretch stretch;
+  std::vector<uint32_t> seats;  // each router's position in the stretch, or kNone
+  std::vector<std::unique_ptr<Shard>> shards;
+
+  // kNone if the router is in another World.
+  uint32_t shard_of(RouterIndex router) const {
+    return seats[router] == kNone ? kNone : seats[router] % static_cast<uint32_t>(shards.size());
+  }
+};
+
 // Some sites, their agenda, and a copy of what every site must know.
 class Shard {
  public:
-  // Routers are dealt out in turn, so that a crowd's work is shared by all. `all` has its final size.
-  Shard(const Plan& plan, Engine& engine, std::vector<std::unique_ptr<Shard>>& all, uint32_t index);
+  // Seating::shards has its final size.
+  Shard(const Plan& plan, Engine& engine, const Seating& seating, uint32_t index);
 
   const Plan& plan() const { return plan_; }
   Engine& engine() const { return engine_; }
   Log& log() { return log_; }
   const Tracer& tracer() const { return tracer_; }
-  Site& site(RouterIndex router) { return *sites_[router / all_.size()]; }
+  Site& site(RouterIndex router) { return *sites_[seating_.seats[router] / outboxes_.size()]; }
+  RouterIndex conductor_at() const { return seating_.stretch.conductor; }
   const Conductor& conductor() const { return *conductor_; }
 
   Time now() const { return now_; }
@@ -37,9 +50,12 @@ class Shard {
   void post(Letter letter);
   template <class Body>
   void broadcast(uint64_t stamp, const Body& body) {
-    for (uint32_t shard = 0; shard < all_.size(); ++shard)
-      post(shard, {now_ + plan_.lookahead, stamp, kNone, body});
+    const Time at = now_ + plan_.lookahead;
+    for (uint32_t shard = 0; shard < outboxes_.size(); ++shard) post(shard, {at, stamp, kNone, body});
+    if (seating_.stretch.send) seating_.stretch.send({at, stamp, kNone, body});
   }
+  // From any thread.
+  void take_in(Letter letter);
   Time advance(Time until);
   void on_site_ended() { ++sites_ended_; }
   bool finished() const { return sites_ended_ == sites_.size(); }
@@ -52,7 +68,7 @@ class Shard {
 
   const Plan& plan_;
   Engine& engine_;
-  std::vector<std::unique_ptr<Shard>>& all_;
+  const Seating& seating_;
   const uint32_t index_;
   Time now_;
   std::optional<Time> origin_;
@@ -65,7 +81,7 @@ class Shard {
   std::vector<Letter> collected_;
   std::vector<std::unique_ptr<Site>> sites_;
   size_t sites_ended_ = 0;
-  std::unique_ptr<Conductor> conductor_;  // in shard 0
+  std::unique_ptr<Conductor> conductor_;  // in one shard of the district
 
   alignas(64) std::mutex inbox_lock_;
   std::vector<Letter> inbox_;

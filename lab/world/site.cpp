@@ -28,7 +28,7 @@ void Site::post(RouterIndex to, Time at, Letter::Body body) {
 }
 
 void Site::tell_conductor(letters::Progress progress) {
-  post(0, shard_.now() + shard_.plan().lookahead, progress);
+  post(shard_.conductor_at(), shard_.now() + shard_.plan().lookahead, progress);
 }
 
 void Site::transmit(Port port, Bytes frame) {

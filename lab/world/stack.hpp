@@ -41,6 +41,8 @@ class Stack : DhcpClient::Listener {
   Time next_due() const;
 
  private:
+  friend struct Luggage;
+
   struct Neighbour {
     Ipv4 address;
     std::optional<Mac> mac;

@@ -1,5 +1,7 @@
 #include "world/world.hpp"
 
+#include <numeric>
+
 #include "world/shard.hpp"
 
 namespace tidemesh::lab {
@@ -7,7 +9,7 @@ namespace tidemesh::lab {
 struct World::Parts {
   Parts(const Scenario& scenario, const RunOptions& options) : plan(scenario, options) {}
 
-  Shard& shard_of(RouterIndex router) const { return *shards[router % shards.size()]; }
+  Shard& shard_of(RouterIndex router) const { return *seating.shards[seating.shard_of(router)]; }
   Site& site(Time now, RouterIndex router) const {
     Shard& shard = shard_of(router);
     shard.set_now(now);
@@ -15,33 +17,46 @@ struct World::Parts {
   }
 
   Plan plan;
-  std::vector<std::unique_ptr<Shard>> shards;
+  Seating seating;
   std::chrono::steady_clock::time_point made = std::chrono::steady_clock::now();
 };
 
-World::World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine)
+Stretch whole_district(const Scenario& scenario) {
+  Stretch stretch{.routers = std::vector<RouterIndex>(scenario.routers.size())};
+  std::iota(stretch.routers.begin(), stretch.routers.end(), 0);
+  return stretch;
+}
+
+World::World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine,
+             Stretch stretch)
     : parts_(std::make_unique<Parts>(scenario, options)) {
   if (scenario.routers.empty()) throw BadInput("the scenario has no router");
-  parts_->shards.resize(std::clamp<size_t>(shards, 1, scenario.routers.size()));
-  for (uint32_t index = 0; index < parts_->shards.size(); ++index) {
-    parts_->shards[index] = std::make_unique<Shard>(parts_->plan, engine, parts_->shards, index);
+  Seating& seating = parts_->seating;
+  seating.stretch = std::move(stretch);
+  const std::vector<RouterIndex>& routers = seating.stretch.routers;
+  seating.seats.assign(scenario.routers.size(), kNone);
+  for (uint32_t seat = 0; seat < routers.size(); ++seat) seating.seats[routers[seat]] = seat;
+  seating.shards.resize(std::clamp<size_t>(shards, 1, routers.size()));
+  for (uint32_t index = 0; index < seating.shards.size(); ++index) {
+    seating.shards[index] = std::make_unique<Shard>(parts_->plan, engine, seating, index);
   }
 }
 
 World::~World() = default;
 
-uint32_t World::shards() const { return parts_->shards.size(); }
-uint32_t World::shard_of(RouterIndex router) const { return router % shards(); }
+const Plan& World::plan() const { return parts_->plan; }
+uint32_t World::shards() const { return parts_->seating.shards.size(); }
+uint32_t World::shard_of(RouterIndex router) const { return parts_->seating.shard_of(router); }
 Duration World::lookahead() const { return parts_->plan.lookahead; }
 uint32_t World::sample() const { return parts_->plan.sample; }
 
-Time World::advance(uint32_t shard, Time until) { return parts_->shards[shard]->advance(until); }
-bool World::finished(uint32_t shard) const { return parts_->shards[shard]->finished(); }
-std::optional<Time> World::origin(uint32_t shard) const { return parts_->shards[shard]->origin(); }
+Time World::advance(uint32_t shard, Time until) { return parts_->seating.shards[shard]->advance(until); }
+bool World::finished(uint32_t shard) const { return parts_->seating.shards[shard]->finished(); }
+std::optional<Time> World::origin(uint32_t shard) const { return parts_->seating.shards[shard]->origin(); }
 
 const Truth& World::truth(Time now, uint32_t shard) {
-  parts_->shards[shard]->set_now(now);
-  return parts_->shards[shard]->truth();
+  parts_->seating.shards[shard]->set_now(now);
+  return parts_->seating.shards[shard]->truth();
 }
 
 const Tracer& World::tracer(RouterIndex router) const { return parts_->shard_of(router).tracer(); }
@@ -73,24 +88,38 @@ void World::wake_at(Time when, RouterIndex router, uint32_t token) {
   parts_->shard_of(router).site(router).post(when, letters::EngineWake{token});
 }
 
-Record World::take_record() {
-  const Scenario& scenario = parts_->plan.scenario;
-  const Time origin = parts_->shards[0]->origin().value();
+void World::take_in(Letter letter) {
+  if (letter.to != kNone) return parts_->shard_of(letter.to).take_in(std::move(letter));
+  const auto copy_to_all = [&]<class Body>(const Body& body) {
+    if constexpr (std::is_copy_constructible_v<Body>) {
+      for (const auto& shard : parts_->seating.shards) shard->take_in({letter.at, letter.stamp, kNone, body});
+    }
+  };
+  std::visit(copy_to_all, letter.body);
+}
+
+std::vector<Log> World::take_logs() {
+  for (const RouterIndex router : parts_->seating.stretch.routers) {
+    parts_->shard_of(router).site(router).radio().log_use();
+  }
+  std::vector<Log> logs(shards());
+  for (uint32_t shard = 0; shard < shards(); ++shard) logs[shard] = std::move(parts_->seating.shards[shard]->log());
+  return logs;
+}
+
+Record World::take_record() { return record_of(take_logs()); }
+
+Record World::record_of(std::vector<Log> logs) const {
+  const Shard& leader = parts_->shard_of(parts_->seating.stretch.conductor);
+  const Time origin = leader.origin().value();
   Record record{
       .warm_up = origin - Time{},
       .tail = parts_->plan.options.tail,
-      .warmed_up = parts_->shards[0]->conductor().warmed_up(),
+      .warmed_up = leader.conductor().warmed_up(),
       .wall_seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - parts_->made).count(),
       .sample = sample(),
       .lightly_probed = parts_->plan.lightly_probed.size()};
-  std::vector<Log*> logs;
-  logs.reserve(shards());
-  for (const auto& shard : parts_->shards) logs.push_back(&shard->log());
-  merge_logs(logs, origin, scenario.phones.size(), record);
-  record.links.resize(scenario.links.size());
-  for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
-    parts_->shard_of(router).site(router).radio().hand_over_use(record);
-  }
+  merge_logs(logs, origin, parts_->plan.scenario, record);
   return record;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "core/event.hpp"
@@ -9,6 +10,9 @@
 
 namespace tidemesh::lab {
 
+struct Letter;
+struct Log;
+struct Plan;
 class Tracer;
 class Truth;
 
@@ -33,6 +37,16 @@ struct RunOptions {
   bool tracing() const { return trace_all || trace_router || trace_phone || trace_address; }
 };
 
+// The part of a district that one World runs, when other Worlds run the rest.
+struct Stretch {
+  std::vector<RouterIndex> routers;
+  RouterIndex conductor = 0;  // whose World leads the warm-up and makes the Record
+  // Takes each letter for a router elsewhere, and each for every shard. Any shard's thread may call it.
+  std::function<void(const Letter&)> send;
+};
+
+Stretch whole_district(const Scenario& scenario);
+
 // Everything in a scenario but the routers: links, access points, phones, the internet host and the script.
 //
 // It is cut into shards. Each owns some routers, their outgoing links and the phones standing there, and is
@@ -43,9 +57,12 @@ struct RunOptions {
 // Time starts at Time{}, with the warm-up.
 class World {
  public:
-  World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine);
+  World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine)
+      : World(scenario, options, shards, engine, whole_district(scenario)) {}
+  World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine, Stretch stretch);
   ~World();
 
+  const Plan& plan() const;
   uint32_t shards() const;
   uint32_t shard_of(RouterIndex router) const;
   Duration lookahead() const;
@@ -74,8 +91,14 @@ class World {
   // The largest token is taken.
   void wake_at(Time when, RouterIndex router, uint32_t token);
 
+  // A letter that another World sent to this one. Any thread may call.
+  void take_in(Letter letter);
+
   // Once every shard has finished. The engine then adds `engine`, `resources`, `lag` and any table loops.
   Record take_record();
+  // The same in two steps: each World gives its logs, and the conductor's makes the Record of them all.
+  std::vector<Log> take_logs();
+  Record record_of(std::vector<Log> logs) const;
 
  private:
   struct Parts;

@@ -1,0 +1,82 @@
+#include "span/roster.hpp"
+
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+#include <numeric>
+
+namespace tidemesh::lab::span {
+namespace {
+
+sockaddr_in resolve(const std::string& name) {
+  const size_t colon = name.rfind(':');
+  const char* end = name.data() + name.size();
+  uint16_t port = 0;
+  if (colon == std::string::npos || std::from_chars(&name[colon + 1], end, port).ptr != end || port == 0)
+    throw BadInput(fmt::format("--machines: \"{}\" is not HOST:PORT", name));
+  const addrinfo hints{.ai_family = AF_INET};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(name.substr(0, colon).c_str(), nullptr, &hints, &found))
+    throw BadInput(fmt::format("--machines: \"{}\" has no IPv4 address: {}", name, gai_strerror(error)));
+  sockaddr_in address{};
+  std::memcpy(&address, found->ai_addr, sizeof address);
+  freeaddrinfo(found);
+  const uint32_t host = ntohl(address.sin_addr.s_addr);
+  if (host == INADDR_ANY || host >= INADDR_UNSPEC_GROUP)
+    throw BadInput(fmt::format("--machines: \"{}\" is not the address of one machine", name));
+  address.sin_port = htons(port);
+  return address;
+}
+
+}  // namespace
+
+std::vector<uint32_t> stretches(const Scenario& scenario, size_t machines) {
+  const size_t count = scenario.routers.size();
+  if (machines > count) throw BadInput(fmt::format("{} routers are too few for {} machines", count, machines));
+  std::vector<RouterIndex> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](RouterIndex router) { return scenario.routers[router].x; });
+  std::vector<uint32_t> machine_of(count);
+  for (size_t rank = 0; rank < count; ++rank) machine_of[order[rank]] = rank * machines / count;
+  return machine_of;
+}
+
+Roster::Roster(const std::vector<std::string>& machines, uint32_t own) : names_(machines), own_(own) {
+  if (machines.size() < 2) throw BadInput("--machines needs two addresses or more");
+  if (own >= machines.size())
+    throw BadInput(fmt::format("--index is {}, but the machines are 0 to {}", own, machines.size() - 1));
+  for (const std::string& name : machines) {
+    const sockaddr_in address = resolve(name);
+    if (find(address) != kNone) throw BadInput(fmt::format("--machines: {} comes twice", name));
+    addresses_.push_back(address);
+  }
+}
+
+std::string Roster::describe(uint32_t machine) const {
+  return fmt::format("machine {} ({})", machine, names_[machine]);
+}
+
+const sockaddr* Roster::address(uint32_t machine) const {
+  return reinterpret_cast<const sockaddr*>(&addresses_[machine]);
+}
+
+uint32_t Roster::find(const sockaddr_in& address) const {
+  const auto found = std::ranges::find_if(addresses_, [&](const sockaddr_in& listed) {
+    return listed.sin_addr.s_addr == address.sin_addr.s_addr && listed.sin_port == address.sin_port;
+  });
+  return found == addresses_.end() ? kNone : found - addresses_.begin();
+}
+
+procs::Fd Roster::bind(int type) const {
+  procs::Fd fd(procs::must(socket(AF_INET, type | SOCK_CLOEXEC, 0), "open a socket"));
+  const int reuse = type == SOCK_STREAM;  // the last run's connections linger
+  setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+  if (::bind(fd.get(), address(own_), sizeof(sockaddr_in)) < 0)
+    throw BadInput(fmt::format("cannot listen as {}: {}", describe(own_), std::strerror(errno)));
+  return fd;
+}
+
+}  // namespace tidemesh::lab::span
