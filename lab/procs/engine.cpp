@@ -9,6 +9,7 @@
 #include "procs/peers.hpp"
 #include "procs/procs.hpp"
 #include "span/party.hpp"
+#include "world/plan.hpp"
 
 namespace tidemesh::lab {
 namespace procs {
@@ -55,7 +56,8 @@ class ProcsEngine : public Engine {
         progress_(options.progress),
         pins_(choose_pins(stretch.routers.size(), procs)),
         tick_(procs.tick_us.value_or(pins_.empty() ? kTickUs : kPinnedTickUs)),
-        world_(scenario, options, choose_shards(stretch.routers.size(), options, pins_.size()), *this, stretch),
+        world_(scenario, options, choose_shards(stretch.routers.size(), options, pins_.size()), *this,
+               stretch),
         epoch_(party != nullptr ? party->courier().epoch() : own_epoch_),
         posts_(scenario.routers.size()),
         unfinished_(stretch.routers.size()) {
@@ -228,7 +230,8 @@ void ProcsEngine::carry(uint32_t shard) try {
   if (const auto cpu = cpu_of(shard)) pin_thread(*cpu);
   carriers_[shard].run([&] { return stop_ || world_.finished(shard); });
   for (Post& post : posts_) {
-    if (!stop_ && post.caretaker && world_.shard_of(post.site.router) == shard) post.caretaker->finish(post.running_at_end);
+    if (!stop_ && post.caretaker && world_.shard_of(post.site.router) == shard)
+      post.caretaker->finish(post.running_at_end);
   }
   carriers_[shard].run([&] { return stop_.load(); });
 } catch (...) {
@@ -306,7 +309,8 @@ std::string ProcsEngine::logs() const {
 }  // namespace
 }  // namespace procs
 
-std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& options, const ProcsOptions& chosen) {
+std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& options,
+                                const ProcsOptions& chosen) {
   std::optional<span::Party> party;
   if (!chosen.machines.empty()) {
     if (chosen.daemon != "tidemeshd") throw BadInput("--machines runs only tidemeshd");
@@ -314,7 +318,8 @@ std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& opti
   }
   const Stretch stretch = party ? party->courier().stretch() : whole_district(scenario);
   const size_t routers = stretch.routers.size();
-  procs::require_capacity(routers, scenario.links.size() * routers / std::max<size_t>(scenario.routers.size(), 1));
+  procs::require_capacity(routers,
+                          scenario.links.size() * routers / std::max<size_t>(scenario.routers.size(), 1));
   procs::find_program(chosen.daemon);
   const RunOptions paced = procs::pace_warm_up(routers, options);
   std::optional<Record> record;

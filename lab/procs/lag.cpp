@@ -10,7 +10,8 @@ namespace {
 
 void limit(Lag& lag, const char* what, Duration measured, Duration allowed) {
   if (measured <= allowed || !lag.void_because.empty()) return;
-  lag.void_because = fmt::format("{} {:.1f} ms, and the limit is {} ms", what, measured / 1.0ms, allowed / 1ms);
+  lag.void_because =
+      fmt::format("{} {:.1f} ms, and the limit is {} ms", what, measured / 1.0ms, allowed / 1ms);
 }
 
 }  // namespace

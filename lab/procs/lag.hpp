@@ -11,7 +11,7 @@ inline constexpr Duration kMaxUsualLag = 5ms;      // the 99th percentile of fra
 inline constexpr Duration kMaxStall = 100ms;       // any frame or tick
 inline constexpr Duration kMaxCpuWait = 5ms;       // the daemons' mean wait for a processor, for each wake-up
 inline constexpr Duration kMaxStarvation = 500ms;  // any daemon's total wait within one second
-inline constexpr Duration kMaxClockError = 5ms;  // between machines
+inline constexpr Duration kMaxClockError = 5ms;    // between machines
 
 // The run cannot go on, through no fault of the routers.
 struct Void : std::runtime_error {

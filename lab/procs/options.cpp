@@ -22,7 +22,8 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
           ->default_str("");
   machines->needs(add("--index", options.index, "This machine's place in --machines; 0 writes the report")
                       ->needs(machines));
-  add("--wait", options.wait_s, "Seconds to wait for the other machines to start")->check(CLI::Range(1, 3600));
+  add("--wait", options.wait_s, "Seconds to wait for the other machines to start")
+      ->check(CLI::Range(1, 3600));
   add("--peer-hello", options.hello_s, "Seconds between the Hellos of babeld or bird")
       ->check(CLI::Range(0.01, 60.0));
   add("--peer-update", options.update_s, "Seconds between the full updates of babeld or bird")

@@ -38,7 +38,7 @@ struct Courier::Header {
 Courier::Courier(const Roster& roster, const Scenario& scenario, Terms terms)
     : roster_(roster),
       machine_of_(stretches(scenario, roster.size())),
-      conductor_(std::ranges::find(machine_of_, 0) - machine_of_.begin()),
+      conductor_(stretch_of(machine_of_, 0).conductor),
       terms_(terms),
       incarnation_(std::random_device()()),
       socket_(roster.bind(SOCK_DGRAM | SOCK_NONBLOCK)),
@@ -48,10 +48,8 @@ Courier::Courier(const Roster& roster, const Scenario& scenario, Terms terms)
 }
 
 Stretch Courier::stretch() {
-  Stretch stretch{.conductor = conductor_, .send = [this](const Letter& letter) { send(letter); }};
-  for (RouterIndex router = 0; router < machine_of_.size(); ++router) {
-    if (machine_of_[router] == roster_.own()) stretch.routers.push_back(router);
-  }
+  Stretch stretch = stretch_of(machine_of_, roster_.own());
+  stretch.send = [this](const Letter& letter) { send(letter); };
   return stretch;
 }
 
@@ -114,7 +112,9 @@ std::vector<uint32_t> Courier::others(const std::function<bool(const Peer&)>& te
   return found;
 }
 
-bool Courier::measuring(Time time) const { return time >= origin_.load() && time - origin_.load() <= world_->plan().end(); }
+bool Courier::measuring(Time time) const {
+  return time >= origin_.load() && time - origin_.load() <= world_->plan().end();
+}
 
 void Courier::send(const Letter& letter) {
   if (const auto* begin = std::get_if<letters::Begin>(&letter.body)) origin_ = begin->origin;
@@ -163,7 +163,8 @@ void Courier::tell(uint32_t machine, const Lane::Parcel* parcel) {
   out(kMagic, terms_, header);
   if (parcel != nullptr) out(*parcel);
   // One that cannot be sent is as good as lost, and is repeated.
-  sendto(socket_.get(), out.bytes().data(), out.bytes().size(), 0, roster_.address(machine), sizeof(sockaddr_in));
+  sendto(socket_.get(), out.bytes().data(), out.bytes().size(), 0, roster_.address(machine),
+         sizeof(sockaddr_in));
 }
 
 void Courier::read_datagrams() {
@@ -171,8 +172,8 @@ void Courier::read_datagrams() {
   for (int count = 0; count < kReadsPerTick; ++count) {
     sockaddr_in from{};
     socklen_t length = sizeof from;
-    const ssize_t size =
-        recvfrom(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<sockaddr*>(&from), &length);
+    const ssize_t size = recvfrom(socket_.get(), datagram.data(), datagram.size(), 0,
+                                  reinterpret_cast<sockaddr*>(&from), &length);
     if (size < 0) return;
     const uint32_t machine = roster_.find(from);
     if (machine == kNone || machine == roster_.own()) continue;

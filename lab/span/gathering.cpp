@@ -55,7 +55,8 @@ void Gathering::collect(const std::function<void(uint32_t, Bytes)>& take) const 
     try {
       take(machine, read_all(caller.get()));
     } catch (const std::runtime_error& error) {
-      throw procs::Void(fmt::format("the record of {} is unusable: {}", roster_.describe(machine), error.what()));
+      throw procs::Void(
+          fmt::format("the record of {} is unusable: {}", roster_.describe(machine), error.what()));
     }
     callers[machine] = std::move(caller);
     while (missing < callers.size() && callers[missing]) ++missing;

@@ -38,7 +38,8 @@ std::vector<Buffer> Lane::on_parcel(Parcel parcel) {
   require(parcel.number < received_ + kWindow, "a parcel from beyond the window");
   if (parcel.number >= received_) early_.emplace(parcel.number, std::move(parcel.bytes));
   std::vector<Buffer> ready;
-  for (; early_.contains(received_); ++received_) ready.push_back(std::move(early_.extract(received_).mapped()));
+  for (; early_.contains(received_); ++received_)
+    ready.push_back(std::move(early_.extract(received_).mapped()));
   return ready;
 }
 

@@ -40,21 +40,22 @@ struct Luggage {
   static void carry(auto& pack, auto& phone) {
     auto& [plan, index, mac, random, stack, prober, site, steps_done, arriving_by, bound_for, present,
            associated, reconnect, reached, served, associate_at, depart_at, awake_at, armed] = phone;
-    pack(random, steps_done, arriving_by, present, reconnect, reached, served, associate_at, depart_at, awake_at);
+    pack(random, steps_done, arriving_by, present, reconnect, reached, served, associate_at, depart_at,
+         awake_at);
     carry_stack(pack, stack);
     carry_prober(pack, prober);
   }
 
   static void carry_stack(auto& pack, auto& stack) {
-    auto& [listener, mac, dual_stack, dhcp, neighbours, address6, expiry6, router6, solicit_at, solicitations] =
-        stack;
+    auto& [listener, mac, dual_stack, dhcp, neighbours, address6, expiry6, router6, solicit_at,
+           solicitations] = stack;
     pack(neighbours, address6, expiry6, router6, solicit_at, solicitations);
     carry_client(pack, dhcp);
   }
 
   static void carry_client(auto& pack, auto& client) {
-    auto& [listener, mac, rapid_commit, state, xid, tries, declines, offered, offered_by, send_at, asked, sent,
-           lease] = client;
+    auto& [listener, mac, rapid_commit, state, xid, tries, declines, offered, offered_by, send_at, asked,
+           sent, lease] = client;
     pack(state, xid, tries, declines, offered, offered_by, send_at, asked, sent, lease);
   }
 
@@ -103,7 +104,9 @@ void check(const Bounds& bounds, const letters::Frame& frame) {
 
 void check(const Bounds& bounds, const letters::Receipt& receipt) { bounds.routers_or_none(receipt.uplink); }
 void check(const Bounds& bounds, const letters::Address& address) { bounds.phone(address.phone); }
-void check(const Bounds& /*bounds*/, const letters::Begin& begin) { require(begin.origin != kNever, "no time 0"); }
+void check(const Bounds& /*bounds*/, const letters::Begin& begin) {
+  require(begin.origin != kNever, "no time 0");
+}
 void check(const Bounds& /*bounds*/, letters::Progress /*progress*/) {}
 void check(const Bounds& /*bounds*/, letters::Admit /*admit*/) {}
 
@@ -146,6 +149,7 @@ void check_probes(const Bounds& bounds, const Log& log) {
     bounds.probe(sent.id);
     bounds.router(sent.from);
   }
+  for (const ProbeId id : log.faded) bounds.probe(id);
   for (const auto* list : {&log.arrived, &log.passed}) {
     for (const Log::Seen& seen : *list) {
       bounds.probe(seen.id);
@@ -197,7 +201,8 @@ void check_log(const Log& log, const Plan& plan) {
   const size_t seconds = std::chrono::ceil<Seconds>(plan.end()).count();
   for (const auto& [link, end, use] : log.used) {
     require(link < plan.scenario.links.size() && end < 2, "an unknown link");
-    require(use.control_bytes.size() == seconds && use.phone_bytes.size() == seconds, "a run of another length");
+    require(use.control_bytes.size() == seconds && use.phone_bytes.size() == seconds,
+            "a run of another length");
   }
 }
 

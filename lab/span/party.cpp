@@ -25,7 +25,8 @@ Terms terms_of(const Scenario& scenario, RunOptions options, const ProcsOptions&
   options.progress = options.trace_all = false;
   options.trace_router = options.trace_phone = std::nullopt;
   options.trace_address = std::nullopt;
-  return {.build = digest(procs::read_file("/proc/self/exe"), procs::read_file(procs::find_program(procs.daemon))),
+  return {.build =
+              digest(procs::read_file("/proc/self/exe"), procs::read_file(procs::find_program(procs.daemon))),
           .machines = digest(procs.machines),
           .scenario = digest(text.str()),
           .options = digest(options, procs.forwarding)};
@@ -37,7 +38,8 @@ void join(Share& all, Share more, const std::string& machine) {
   std::ranges::move(more.crashes, std::back_inserter(all.crashes));
   if (all.lag.void_because.empty() && !more.lag.void_because.empty())
     all.lag.void_because = fmt::format("on {}, {}", machine, more.lag.void_because);
-  for (const auto figure : {&Lag::p99, &Lag::max}) all.lag.*figure = std::max(all.lag.*figure, more.lag.*figure);
+  for (const auto figure : {&Lag::p99, &Lag::max})
+    all.lag.*figure = std::max(all.lag.*figure, more.lag.*figure);
   for (const auto figure : {&Span::round_trip, &Span::clock_error, &Span::late_p99, &Span::late_max})
     all.span.*figure = std::max(all.span.*figure, more.span.*figure);
   all.span.letters += more.span.letters;

@@ -35,13 +35,23 @@ sockaddr_in resolve(const std::string& name) {
 
 std::vector<uint32_t> stretches(const Scenario& scenario, size_t machines) {
   const size_t count = scenario.routers.size();
-  if (machines > count) throw BadInput(fmt::format("{} routers are too few for {} machines", count, machines));
+  if (machines > count)
+    throw BadInput(fmt::format("{} routers are too few for {} machines", count, machines));
   std::vector<RouterIndex> order(count);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](RouterIndex router) { return scenario.routers[router].x; });
   std::vector<uint32_t> machine_of(count);
   for (size_t rank = 0; rank < count; ++rank) machine_of[order[rank]] = rank * machines / count;
   return machine_of;
+}
+
+Stretch stretch_of(const std::vector<uint32_t>& machine_of, uint32_t machine) {
+  Stretch stretch{.conductor =
+                      static_cast<RouterIndex>(std::ranges::find(machine_of, 0) - machine_of.begin())};
+  for (RouterIndex router = 0; router < machine_of.size(); ++router) {
+    if (machine_of[router] == machine) stretch.routers.push_back(router);
+  }
+  return stretch;
 }
 
 Roster::Roster(const std::vector<std::string>& machines, uint32_t own) : names_(machines), own_(own) {

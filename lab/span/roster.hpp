@@ -3,13 +3,15 @@
 #include <netinet/in.h>
 
 #include "procs/system.hpp"
-#include "scenario/scenario.hpp"
+#include "world/world.hpp"
 
 namespace tidemesh::lab::span {
 
 // The machine that runs each router: the district is cut from west to east, into stretches of equal size.
 // Throws BadInput if there are more machines than routers.
 std::vector<uint32_t> stretches(const Scenario& scenario, size_t machines);
+// Without Stretch::send.
+Stretch stretch_of(const std::vector<uint32_t>& machine_of, uint32_t machine);
 
 // The machines of one run.
 class Roster {

@@ -27,8 +27,7 @@ auto gather_in_order(std::vector<Log>& logs, Items Log::*member, Duration origin
 }
 
 // Returns the position of each phone's first series.
-std::vector<uint32_t> merge_series(std::vector<Log>& logs, Duration origin, size_t phones,
-                                   Record& record) {
+std::vector<uint32_t> merge_series(std::vector<Log>& logs, Duration origin, size_t phones, Record& record) {
   auto opened = gather(logs, &Log::opened);
   std::vector<uint32_t> first(phones + 1);
   for (const Log::Opened& entry : opened) ++first[entry.series.phone + 1];

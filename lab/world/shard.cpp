@@ -14,7 +14,8 @@ Shard::Shard(const Plan& plan, Engine& engine, const Seating& seating, uint32_t 
   for (size_t seat = index; seat < seating.stretch.routers.size(); seat += seating.shards.size()) {
     sites_.push_back(std::make_unique<Site>(*this, seating.stretch.routers[seat]));
   }
-  if (seating.shard_of(conductor_at()) == index) conductor_ = std::make_unique<Conductor>(site(conductor_at()));
+  if (seating.shard_of(conductor_at()) == index)
+    conductor_ = std::make_unique<Conductor>(site(conductor_at()));
   for (PhoneIndex phone = 0; phone < plan.scenario.phones.size(); ++phone) {
     const RouterIndex home = plan.scenario.phones[phone].at;
     const RouterIndex keeper = home != kNone ? home : plan.keeper(phone, -1s);

@@ -103,7 +103,8 @@ std::vector<Log> World::take_logs() {
     parts_->shard_of(router).site(router).radio().log_use();
   }
   std::vector<Log> logs(shards());
-  for (uint32_t shard = 0; shard < shards(); ++shard) logs[shard] = std::move(parts_->seating.shards[shard]->log());
+  for (uint32_t shard = 0; shard < shards(); ++shard)
+    logs[shard] = std::move(parts_->seating.shards[shard]->log());
   return logs;
 }
 

@@ -59,7 +59,8 @@ class World {
  public:
   World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine)
       : World(scenario, options, shards, engine, whole_district(scenario)) {}
-  World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine, Stretch stretch);
+  World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine,
+        Stretch stretch);
   ~World();
 
   const Plan& plan() const;

@@ -1,90 +1,23 @@
 """The procs engine: it passes a sound run, voids a starved one, and leaves nothing behind."""
 
-import json
 import os
 import signal
-import subprocess
-import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Iterator
 
 import pytest
 
-from rig import BUILD, wait_for
-
-LAB = BUILD / "tidemesh-lab"
-ROUTERS = 4
+from rig import wait_for
+from rig.lab import ROUTERS, Run, alive
 
 pytestmark = pytest.mark.lab
-
-
-class Run:
-    """One run of the lab, on a line of routers with a phone that walks along it."""
-
-    def __init__(self, folder: Path) -> None:
-        self.scenario = folder / "walk.jsonl"
-        self.out = folder / "out"
-        self.output = folder / "output"
-        self.temporary = folder / "tmp"
-        self.temporary.mkdir()
-        self.process: "subprocess.Popen[bytes] | None" = None
-
-    def start(self, *options: str, prefix: tuple[str, ...] = ()) -> None:
-        walk = [{"t": 1 + 2 * hop, "do": "roam", "phone": 0, "to": hop} for hop in range(1, ROUTERS)]
-        lines: list[dict[str, Any]] = [{"scenario": "walk", "seconds": 10}]
-        lines += [{"router": router, "uplink": router == 0} for router in range(ROUTERS)]
-        lines += [{"link": [router, router + 1]} for router in range(ROUTERS - 1)]
-        lines += [{"phone": phone, "at": phone} for phone in range(ROUTERS)]
-        lines += walk
-        self.scenario.write_text("".join(json.dumps(line) + "\n" for line in lines))
-        with self.output.open("wb") as output:
-            self.process = subprocess.Popen(
-                [*prefix, LAB, "run", self.scenario, "--engine", "procs", "--out", self.out, *options],
-                stdout=output, stderr=output, env={**os.environ, "TMPDIR": str(self.temporary)},
-                start_new_session=True)
-
-    @property
-    def pid(self) -> int:
-        assert self.process is not None
-        return self.process.pid
-
-    def children(self) -> list[int]:
-        listed = subprocess.run(["ps", "-o", "pid=", "--ppid", str(self.pid)], capture_output=True, text=True)
-        return [int(word) for word in listed.stdout.split()]
-
-    def daemons(self) -> list[int]:
-        return [pid for pid in self.children() if alive(pid) and " (tidemeshd) " in stat_of(pid)]
-
-    def await_time_zero(self) -> None:
-        wait_for("the warm-up to end", lambda: " s of " in self.output.read_text(), timeout=120)
-
-    def status(self) -> int:
-        assert self.process is not None
-        return self.process.wait(timeout=180)
-
-    def report(self) -> Any:
-        return json.loads((self.out / "report.json").read_text())
-
-
-def stat_of(pid: int) -> str:
-    try:
-        return Path(f"/proc/{pid}/stat").read_text()
-    except OSError:
-        return ""
-
-
-def alive(pid: int) -> bool:
-    return stat_of(pid).rpartition(") ")[2][:1] not in ("", "Z")
 
 
 @pytest.fixture
 def run(tmp_path: Path) -> Iterator[Run]:
     started = Run(tmp_path)
     yield started
-    if started.process is not None:
-        started.process.kill()
-        started.process.wait()
-        print(started.output.read_text())
+    started.close()
 
 
 @pytest.mark.parametrize("options", ["--forwarding bpf", "--forwarding netlink", "--routes plain"])
@@ -131,9 +64,7 @@ def test_nothing_is_left_behind(run: Run, ending: signal.Signals) -> None:
 def test_a_starved_lab_is_void(run: Run) -> None:
     run.start()
     run.await_time_zero()
-    os.kill(run.pid, signal.SIGSTOP)
-    time.sleep(0.3)
-    os.kill(run.pid, signal.SIGCONT)
+    run.stall(0.3)
     assert run.status() == 3
     assert run.report()["void"] is True
 

@@ -1,0 +1,88 @@
+"""One run of the lab on two machines, which here are two processes on loopback."""
+
+import os
+import signal
+import socket
+from pathlib import Path
+from typing import Callable, Iterator
+
+import pytest
+
+from rig.lab import ROUTERS, Run
+
+pytestmark = pytest.mark.lab
+
+Start = Callable[..., Run]
+
+
+def free_address() -> str:
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{probe.getsockname()[1]}"
+
+
+@pytest.fixture
+def start(tmp_path: Path) -> Iterator[Start]:
+    pair = f"{free_address()},{free_address()}"
+    runs: list[Run] = []
+
+    def start_machine(index: int, *options: str, machines: str = pair) -> Run:
+        runs.append(Run(tmp_path / str(len(runs))))
+        runs[-1].start("--machines", machines, "--index", str(index), *options)
+        return runs[-1]
+
+    yield start_machine
+    for run in runs:
+        run.close()
+
+
+def test_two_machines_make_one_report(start: Start) -> None:
+    first, second = start(0), start(1)
+    first.await_time_zero()
+    assert len(first.daemons()) == len(second.daemons()) == ROUTERS // 2
+    assert (first.status(), second.status()) == (0, 0)
+    report = first.report()
+    assert report["handover_ms"]["samples"] == ROUTERS - 1 and report["handover_ms"]["max"] < 1e9
+    assert report["promises"]["lease_known"]["checked"] == ROUTERS
+    assert report["other_checks"]["tables_equal"]["checked"] == ROUTERS - 1
+    assert report["machines"]["count"] == 2 and report["machines"]["letters"] > 100
+    assert not (second.out / "report.json").exists()
+
+
+def test_a_machine_that_stalls_voids_the_report(start: Start) -> None:
+    first, second = start(0), start(1)
+    first.await_time_zero()
+    second.stall(0.5)
+    assert first.status() == 3
+    assert first.report()["machines"]["late_max_ms"] > 100 and first.report()["machines"]["datagrams_resent"] > 0
+
+
+def test_a_lost_machine_voids_the_run(start: Start) -> None:
+    first, second = start(0), start(1)
+    first.await_time_zero()
+    os.kill(second.pid, signal.SIGKILL)
+    assert first.status() == 3
+    assert "machine 1" in first.last_line() and "silent" in first.last_line()
+
+
+@pytest.mark.parametrize("option, complaint", [("--seed", "another scenario"), ("--tail", "other options")])
+def test_machines_that_differ_both_refuse(start: Start, option: str, complaint: str) -> None:
+    for run in start(0), start(1, option, "9"):
+        assert run.status() == 2 and complaint in run.last_line()
+
+
+def test_a_missing_machine_is_named(start: Start) -> None:
+    run = start(0, "--wait", "1")
+    assert run.status() == 2 and "machine 1" in run.last_line() and "has not answered" in run.last_line()
+
+
+@pytest.mark.parametrize("machines, complaint", [
+    ("127.0.0.1,127.0.0.1:2", "is not HOST:PORT"),
+    ("127.0.0.1:70000,127.0.0.1:2", "is not HOST:PORT"),
+    ("127.0.0.1:2,127.0.0.1:2", "comes twice"),
+    ("0.0.0.0:1,127.0.0.1:2", "not the address of one machine"),
+    ("127.0.0.1:2", "two addresses or more"),
+])
+def test_bad_addresses_are_explained(start: Start, machines: str, complaint: str) -> None:
+    run = start(0, machines=machines)
+    assert run.status() == 2 and complaint in run.last_line()

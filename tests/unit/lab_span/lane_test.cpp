@@ -1,0 +1,59 @@
+#include "span/lane.hpp"
+
+#include <gtest/gtest.h>
+
+#include "span/offset.hpp"
+#include "span/packing.hpp"
+
+namespace tidemesh::lab::span {
+namespace {
+
+TEST(Lane, DeliversEverythingOnceAndInOrderThroughLossAndDisorder) {
+  Lane here;
+  Lane there;
+  Random random(1);
+  Buffer written;
+  Buffer read;
+  std::vector<Lane::Parcel> under_way;
+  for (Time now; now < Time{4s}; now += 1ms) {
+    if (now < Time{2s}) {
+      const Buffer letter(1 + random.below(1600), random.next());
+      ASSERT_TRUE(here.write(letter));
+      written.insert(written.end(), letter.begin(), letter.end());
+    }
+    for (const Lane::Parcel& parcel : here.due(now))
+      under_way.insert(under_way.end(), random.below(3), parcel);
+    std::erase_if(under_way, [&](const Lane::Parcel& parcel) {
+      if (random.chance(0.7)) return false;
+      for (const Buffer& bytes : there.on_parcel(parcel)) read.insert(read.end(), bytes.begin(), bytes.end());
+      return true;
+    });
+    if (random.chance(0.2)) here.on_acknowledged(there.received());
+  }
+  EXPECT_EQ(read, written);
+  EXPECT_GT(here.resent(), 500U);
+  EXPECT_TRUE(here.due(Time{1h}).empty());
+}
+
+TEST(Lane, RefusesNumbersThatNoPeerCouldHaveSent) {
+  Lane lane;
+  EXPECT_THROW(lane.on_acknowledged(1), Malformed);
+  EXPECT_THROW(lane.on_parcel({.number = Lane::kWindow}), Malformed);
+}
+
+TEST(Offset, FollowsADriftingClockThroughLopsidedDelays) {
+  Offset offset;
+  Random random(1);
+  const auto theirs = [](Time ours) { return ours + 1h + ours.time_since_epoch() / 20'000; };
+  for (Time now; now < Time{300s}; now += 20ms) {
+    const Duration out = 400us + random.between(0us, 1ms);
+    const Duration back = 400us + random.between(0us, 20ms);
+    offset.sample(now, theirs(now - back), out + back);
+    offset.slew(now < Time{1s} ? Duration::max() : 10us);
+    ASSERT_LE(std::chrono::abs(now + offset.value() - theirs(now)), offset.error(now) + 2us);
+    ASSERT_TRUE(now < Time{10s} || offset.error(now) < 2ms);
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::lab::span
