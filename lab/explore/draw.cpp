@@ -5,7 +5,6 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "explore/stories.hpp"
 #include "explore/tidy.hpp"
 #include "scenario/district.hpp"
 
@@ -65,18 +64,20 @@ void draw_residents(Scenario& scenario, Random& random) {
 
 }  // namespace
 
-Scenario draw_scenario(uint64_t seed, uint32_t most_routers) {
+Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
   Random random(seed);
   Scenario scenario{.name = fmt::format("explore {}", seed),
                     .length = Seconds(pick(std::array{15, 25, 25, 40, 60}, random)),
                     .seed = seed,
                     .pool = Prefix::of(Ipv4{0x64400000}, pick(std::array{28, 28, 27, 26, 24, 20}, random)),
                     .lease = Seconds(pick(std::array{10, 20, 30, 60, 3600, 3600}, random))};
+  if (mix == Mix::conflicts)
+    scenario.pool = Prefix::of(scenario.pool.ipv4(), pick(std::array{28, 27}, random));
   if (random.chance(0.15)) scenario.ipv6 = parse_prefix("2001:db8::/48");
   draw_routers(scenario, std::min(draw_size(random), most_routers), random);
   draw_links(scenario, random);
   draw_residents(scenario, random);
-  tell_stories(scenario, random);
+  tell_stories(scenario, mix, random);
   return tidy(std::move(scenario));
 }
 

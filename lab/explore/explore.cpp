@@ -78,7 +78,9 @@ class Explorer {
   RouteMode routes_of(uint64_t seed) const {
     return options_.routes.value_or(seed % 4 == 0 ? RouteMode::plain : RouteMode::anchored);
   }
-  Scenario scenario_of(uint64_t seed) const { return draw_scenario(seed, options_.most_routers); }
+  Scenario scenario_of(uint64_t seed) const {
+    return draw_scenario(seed, options_.most_routers, options_.mix);
+  }
 
   void take(uint64_t seed, const Outcome& outcome) {
     for (const auto& [name, count] : outcome.checked) total_.checked[name] += count;
@@ -166,6 +168,9 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
   command.add_option("--jobs", options.jobs, "Seeds at a time; 0 is one for each core")
       ->check(CLI::Range(0, 1024));
   command.add_option("--most-routers", options.most_routers, "In one district")->check(CLI::Range(2, 80));
+  command.add_flag_callback(
+      "--conflicts", [&options] { options.mix = Mix::conflicts; },
+      "Draw tight pools, and only stories that make duplicates or disturb their settling");
   add_routes_option(
       command, [&options](RouteMode mode) { options.routes = mode; }, "plain for every fourth seed");
   command.add_option("--out", options.out, "The folder for shrunk failures");
@@ -179,7 +184,7 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
 
 bool explore(const ExploreOptions& options, std::ostream& out) {
   if (!options.print) return Explorer(options, out).run();
-  write_scenario(out, draw_scenario(options.first, options.most_routers));
+  write_scenario(out, draw_scenario(options.first, options.most_routers, options.mix));
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "core/settings.hpp"
+#include "explore/stories.hpp"
 
 namespace CLI {
 class App;
@@ -17,6 +18,7 @@ struct ExploreOptions {
   uint64_t seeds = 1000;
   uint32_t jobs = 0;  // 0: one for each core
   uint32_t most_routers = 80;
+  Mix mix = Mix::all;
   std::optional<RouteMode> routes;  // without it, every fourth seed is plain
   std::string out = "failures";
   uint32_t shrunk_per_kind = 2;

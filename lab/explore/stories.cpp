@@ -14,7 +14,7 @@ class Storyteller {
  public:
   Storyteller(Scenario& scenario, Random& random) : scenario_(scenario), random_(random), map_(scenario) {}
 
-  void tell() {
+  void tell(Mix mix) {
     using Story = void (Storyteller::*)(Duration);
     using S = Storyteller;
     static constexpr auto kStories = std::to_array<Story>(
@@ -22,10 +22,15 @@ class Storyteller {
          &S::quirk,    &S::split,     &S::split, &S::split,   &S::kill_after_ack, &S::kill_after_roam,
          &S::restart,  &S::power_cut, &S::pause, &S::one_way, &S::flap,           &S::bad_disk,
          &S::nuisance, &S::firm_clash});
+    static constexpr auto kConflicts =
+        std::to_array<Story>({&S::split, &S::split, &S::firm_clash, &S::shuttle, &S::shuttle, &S::shuttle,
+                              &S::power_cut, &S::power_cut, &S::kill_after_ack, &S::restart, &S::pause,
+                              &S::comeback, &S::crowd, &S::bad_disk, &S::quirk, &S::walk});
+    const std::span stories = mix == Mix::all ? std::span<const Story>(kStories) : kConflicts;
     // Stories that begin together trip over each other the most.
     Duration t = between(0s, 3s);
-    for (uint64_t count = 1 + random_.below(8); count > 0; --count) {
-      (this->*pick(kStories, random_))(t);
+    for (uint64_t count = (mix == Mix::all ? 1 : 3) + random_.below(8); count > 0; --count) {
+      (this->*pick(stories, random_))(t);
       t = random_.chance(0.4) ? t + brief(2s) : between(0s, scenario_.length * 3 / 4);
     }
   }
@@ -131,6 +136,33 @@ class Storyteller {
     if (random_.chance(0.1)) return;
     change(t + length, Verb::mend, {pick(border, random_)});
     if (random_.chance(0.7)) change(t + length + brief(5s), Verb::mend, border);
+  }
+
+  // Both sides fill the pool, while the same few phones go to and fro, also in the middle of DHCP and of
+  // the merge.
+  void shuttle(Duration t) {
+    const size_t all = scenario_.routers.size();
+    const Routers side = routers_around(scenario_, any_router(), 1 + random_.below(all - 1));
+    const std::vector<LinkIndex> border = border_of(scenario_, side);
+    if (border.empty()) return;
+    const Duration length = between(2s, 20s);
+    change(t, Verb::cut, border);
+    change(t + length, Verb::mend, random_.chance(0.5) ? border : std::vector{pick(border, random_)});
+    for (uint64_t phones = 2 + random_.below(6); phones > 0; --phones) {
+      bool inside = random_.chance(0.5);
+      const auto cross = [&] { return (inside = !inside) ? pick(side, random_) : any_router(); };
+      Duration when = t + brief(length);
+      const PhoneIndex phone = newcomer(when, cross());
+      for (uint64_t moves = random_.below(5); moves > 0; --moves) {
+        when = random_.chance(0.25) ? std::max(when, t + length) + brief(2s) : when + 1ms + brief(8s);
+        if (random_.chance(0.75)) {
+          roam(when, phone, cross());
+          continue;
+        }
+        add({.t = when, .verb = Verb::leave, .release = random_.chance(0.4), .phone = phone});
+        add({.t = when += 1ms + brief(8s), .verb = Verb::join, .phone = phone, .to = cross()});
+      }
+    }
   }
 
   // Both halves grant firm leases, which then meet in a fragment too small to revoke one.
@@ -296,6 +328,6 @@ class Storyteller {
 
 }  // namespace
 
-void tell_stories(Scenario& scenario, Random& random) { Storyteller(scenario, random).tell(); }
+void tell_stories(Scenario& scenario, Mix mix, Random& random) { Storyteller(scenario, random).tell(mix); }
 
 }  // namespace tidemesh::lab

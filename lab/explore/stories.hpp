@@ -5,8 +5,13 @@
 
 namespace tidemesh::lab {
 
+enum class Mix : uint8_t {
+  all,
+  conflicts,  // more stories, in tight pools, and only those that make duplicates or disturb their settling
+};
+
 // Adds a few short stories to a district, each a fault and what phones do around it. They overlap and know
 // nothing of each other, so the steps need tidy().
-void tell_stories(Scenario& scenario, Random& random);
+void tell_stories(Scenario& scenario, Mix mix, Random& random);
 
 }  // namespace tidemesh::lab
