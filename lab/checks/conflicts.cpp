@@ -71,6 +71,15 @@ class Conflict {
     return must;
   }
 
+  // A merge has just joined the router to one of the phones, and with that to news which changes the winner.
+  bool reopened(RouterIndex router, Duration t) const {
+    const Hold* before = loser_at(router, t - kMergeLimit);
+    if (before == nullptr || before == loser_at(router, t + kMergeLimit)) return false;
+    const Stay* stay = inquiry_.ledger.stay_at(before->phone, t);
+    return stay != nullptr && timeline_.together(router, stay->router, t, t) &&
+           !timeline_.bound(router, stay->router, t);
+  }
+
   // The routers that have had their ten seconds with both claims.
   std::vector<RouterIndex> due_at(Duration t) const {
     const std::vector<bool> first = must_know(*holds_[0], t);
@@ -79,7 +88,7 @@ class Conflict {
     for (RouterIndex router = 0; router < first.size(); ++router) {
       const Spell* spell = timeline_.spell_at(router, t);
       if (first[router] && second[router] && spell != nullptr && spell->settled <= t &&
-          spell->begin + kMergeLimit <= t) {
+          spell->begin + kMergeLimit <= t && !reopened(router, t)) {
         due.push_back(router);
       }
     }

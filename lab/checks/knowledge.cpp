@@ -102,8 +102,10 @@ Uptake::Uptake(const Inquiry& inquiry, const Sight& ack)
       phone_(inquiry.ledger.identity(ack.phone)),
       firm_(inquiry.ledger.firm(ack)) {
   for (const TableEvent* event : inquiry.said.about(address_, ack.router)) {
-    if (event->kind == EventKind::lease && event->phone == phone_ && event->t <= ack.t)
+    if (event->kind == EventKind::lease && event->phone == phone_ && event->t <= ack.t) {
       stamp_ = event->version;
+      published_ = event->t;
+    }
   }
 }
 
@@ -120,9 +122,10 @@ Duration Uptake::at(RouterIndex router, Duration t, Duration since) const {
 }
 
 bool holds_or_must(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t, bool firm_only) {
-  const auto took = [&](const Sight& ack) {  // A granter that lost its disk may repeat old stamps, so an
-                                             // event from before the exchange proves nothing.
-    return Uptake(inquiry, ack).at(router, t, ack.asked) <= t;
+  const auto took = [&](const Sight& ack) {
+    // A granter that lost its disk may repeat old stamps, so an event from before its own proves nothing.
+    const Uptake uptake(inquiry, ack);
+    return uptake.at(router, t, std::max(ack.asked, uptake.published())) <= t;
   };
   return (inquiry.said.covers(hold.address) && any_running_ack(inquiry, hold, t, firm_only, took)) ||
          must_hold(inquiry, hold, t, firm_only)[router];

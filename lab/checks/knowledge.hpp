@@ -25,6 +25,8 @@ class Uptake {
 
   // In the life that the router has at `t`, or kLost.
   Duration at(RouterIndex router, Duration t, Duration since = kLongAgo) const;
+  // When the granter did.
+  Duration published() const { return published_; }
 
  private:
   const Inquiry& inquiry_;
@@ -32,6 +34,7 @@ class Uptake {
   PhoneIndex phone_;
   bool firm_;
   uint32_t stamp_ = 0;
+  Duration published_ = kLongAgo;
 };
 
 // The router must hold the lease at `t`, or has said that it does.
