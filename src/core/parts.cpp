@@ -163,7 +163,7 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
                        .phone = record.phone,
                        .version = std::max(record.renewed, record.ended_at),
                        .firm = record.firm()});
-  if (record.recalled) readiness.on_recalled_claim();
+  if (record.recalled && !table.just_granted(record)) readiness.on_recalled_claim();
   if (record.ended()) store.note(record);
   routes.on_claim_merged(record, origin);
   conflicts.on_claims_changed(record.address);

@@ -94,7 +94,7 @@ std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) 
   };
   for (const Claim& record : table_.claims().of(phone)) {
     const table::Standing standing = table_.standing(phone, record.address);
-    const bool kept = standing.own ? !standing.rival || (standing.holds() && !standing.own->recalled)
+    const bool kept = standing.own ? !standing.rival || (standing.holds() && standing.sure)
                                    : available(phone, record.address);
     if (kept && (!best || preference(record) > preference(*best))) best = record;
   }

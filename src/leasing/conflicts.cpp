@@ -12,6 +12,8 @@ constexpr Duration kStandBy = 4s;
 constexpr Duration kStandByPerRouter = 100ms;
 // The merge that brought the winner may be about to bring a better claim of the loser's.
 constexpr Duration kSecondThoughts = 200ms;
+// Long enough for news to reach the winner's router and for its answer to come back.
+constexpr Duration kDoubt = 3s;
 // Two leases closer together than this may come from one exchange, and then either may be in use.
 constexpr Duration kOneExchange = 2s;
 
@@ -36,33 +38,33 @@ std::vector<Claim> Conflicts::losers(Ipv4 address) const {
 void Conflicts::on_claims_changed(Ipv4 address) {
   const table::ClaimList records = table_.claims().at(address);
   if (records.size() < 2) return;
+  const auto winner = table::holder(records, context_.now);
+  const bool reversed = winner && reports_.erase({address, winner->phone}) > 0;
   // Each phone may have lost on its own side of a split, and then neither side's winner stands.
   for (auto it = reports_.lower_bound({address, {}}); it != reports_.end() && it->first.first == address;) {
     it = table_.standing(it->second.winner, address).barred() ? reports_.erase(it) : std::next(it);
   }
-  const auto winner = table::holder(records, context_.now);
   if (!winner) return;
-  reports_.erase({address, winner->phone});
   // The revocation may have overtaken the claim that it ended.
   for (const Claim& record : records) {
     if (record.state == Claim::State::revoked && record.phone != winner->phone &&
-        winner->granted <= record.ended_at) {
-      report(address, winner->phone, record.phone);
+        (reversed || winner->granted <= record.ended_at)) {
+      report(address, winner->phone, record.phone, reversed);
     }
   }
   const std::vector<Claim> unsettled = losers(address);
-  for (const Claim& loser : unsettled) report(address, winner->phone, loser.phone);
+  for (const Claim& loser : unsettled) report(address, winner->phone, loser.phone, reversed);
   if (!unsettled.empty() && !open_.contains(address) && open_.size() < kMaxConflicts) settle_later(address);
 }
 
-void Conflicts::report(Ipv4 address, Mac winner, Mac loser) {
+void Conflicts::report(Ipv4 address, Mac winner, Mac loser, bool reversed) {
   const auto known = reports_.find({address, loser});
   if (known != reports_.end() && known->second.winner == winner) return;
   if (reports_.size() == kMaxConflicts) {
     reports_.erase(
         std::ranges::min_element(reports_, {}, [](const auto& entry) { return entry.second.since; }));
   }
-  reports_[{address, loser}] = {winner, context_.now};
+  reports_[{address, loser}] = {winner, context_.now, reversed};
   context_.count("conflicts");
   context_.host.report({.kind = EventKind::conflict, .address = address, .phone = winner, .other = loser});
 }
@@ -84,12 +86,25 @@ bool Conflicts::proving(Ipv4 address) const {
   return open != open_.end() && open->second.proving;
 }
 
+// A verdict is open to doubt if a router that lacks one of the winner's claims would give the other, or if
+// the winner may be using another address. Then the other router's revocation or release is waited for.
+bool Conflicts::ripe(const Claim& loser) const {
+  const auto report = reports_.find({loser.address, loser.phone});
+  if (report == reports_.end()) return true;
+  const bool doubtful = std::ranges::any_of(table_.claims().of(report->second.winner), [&](Claim claim) {
+    return claim.live(context_.now) && (claim.address != loser.address || outranks(loser, claim));
+  });
+  return context_.now - report->second.since >=
+         (doubtful || report->second.reversed ? kDoubt : kSecondThoughts);
+}
+
 void Conflicts::settle(Ipv4 address) {
   if (!readiness_.ready()) return;
+  const auto due = [&](const Claim& loser) { return ripe(loser); };
+  if (!std::ranges::all_of(losers(address), due)) return;
   release_abandoned(address);
   revoke(address, false);
-  if (std::ranges::none_of(losers(address), &Claim::firm) || proving(address) || !quorum_.within_reach())
-    return;
+  if (losers(address).empty() || proving(address) || !quorum_.within_reach()) return;
   if (!open_.contains(address)) settle_later(address);
   open_[address].proving = true;
   quorum_.gather(std::nullopt, [=, this](Quorum::Outcome outcome) {
@@ -98,7 +113,8 @@ void Conflicts::settle(Ipv4 address) {
   });
 }
 
-// A phone that crossed a split may have taken a new lease there. Its old one must not evict anyone.
+// A phone that crossed a split may have taken a new lease there. Its old one must not evict anyone. The
+// phone's own router knows which it is using; if that has not said, the stamps are the best guess.
 void Conflicts::release_abandoned(Ipv4 address) {
   const auto winner = table::holder(table_.claims().at(address), context_.now);
   if (!winner || losers(address).empty()) return;
@@ -117,9 +133,7 @@ void Conflicts::release_abandoned(Ipv4 address) {
 void Conflicts::revoke(Ipv4 address, bool proved) {
   for (const Claim& loser : losers(address)) {
     if (loser.firm() && !proved) continue;
-    const auto report = reports_.find({address, loser.phone});
-    if (!proved && report != reports_.end() && context_.now - report->second.since < kSecondThoughts)
-      continue;
+    if (!ripe(loser)) continue;
     // Across a split, the loser may have renewed for a whole lease from now.
     table_.end_claims(loser.phone, address, Claim::State::revoked, context_.settings.lease + table::kRest);
   }

@@ -11,7 +11,8 @@ class Conflicts {
             const mesh::Mesh& mesh);
 
   void on_claims_changed(Ipv4 address);
-  // Revokes what it can now: a tentative loser after a moment, a firm one after ten routers have answered.
+  // Revokes what it can now: a loser whose verdict has stood for a moment, and a firm one only after ten
+  // routers have answered.
   void settle(Ipv4 address);
   // Whether a firm loser there may be about to be revoked.
   bool proving(Ipv4 address) const;
@@ -22,6 +23,7 @@ class Conflicts {
   struct Report {
     Mac winner;
     Time since;
+    bool reversed = false;  // the winner had been named as a loser
   };
   struct Open {
     bool proving = false;
@@ -29,7 +31,8 @@ class Conflicts {
   };
 
   std::vector<table::Claim> losers(Ipv4 address) const;
-  void report(Ipv4 address, Mac winner, Mac loser);
+  void report(Ipv4 address, Mac winner, Mac loser, bool reversed);
+  bool ripe(const table::Claim& loser) const;
   void settle_later(Ipv4 address);
   void release_abandoned(Ipv4 address);
   void revoke(Ipv4 address, bool proved);

@@ -9,8 +9,16 @@ using table::Standing;
 
 constexpr size_t kMaxExchanges = 1024;
 constexpr Duration kDeadline = 10s;
+// A phone that has been kept waiting for longer may have walked on.
+constexpr Duration kSurelyHere = 250ms;
 // Something else on the access side is using a declined address (RFC 2131 §4.3.3).
 constexpr Duration kQuarantine = 10min;
+
+// Whether the phone has the lease that its claim speaks of. If it names the address unprompted, it has. If it
+// starts from DISCOVER, it has only a lease that is surely running, and is otherwise served as a new phone.
+bool has_lease(const access::LeaseRequest& request, const Standing& standing) {
+  return request.discovering ? standing.sure : standing.own.has_value();
+}
 
 }  // namespace
 
@@ -31,12 +39,14 @@ std::optional<Ipv4> Granter::offer(Mac phone, std::optional<Ipv4> wish) {
 void Granter::request(const access::LeaseRequest& request) {
   const Mac phone = request.phone;
   if (const auto old = exchanges_.find(phone); old != exchanges_.end()) {
+    old->second.asked = context_.now;
     if (old->second.request == request) return;
     exchanges_.erase(old);
   }
   if (exchanges_.size() == kMaxExchanges) return context_.count("requests_over_limit");
   Exchange& exchange = exchanges_[phone];
   exchange.request = request;
+  exchange.asked = context_.now;
   exchange.number = next_number_++;
   context_.after(exchange.deadline, kDeadline, [=, this] { exchanges_.erase(phone); });
   if (readiness_.ready()) return begin({phone, exchange.number});
@@ -63,31 +73,24 @@ Granter::Verdict Granter::judge_new_claim(const Exchange& exchange, const Standi
   const Mac phone = exchange.request.phone;
   const Allocator& allocator = helpers_.allocator;
   if (standing.barred() || !context_.settings.pool.leasable(exchange.address)) return Verdict::refuse;
-  const bool spoken_for = allocator.set_aside_for_other(phone, exchange.address);
   // A phone that names its address unprompted has a lease on it from across a split, and only a live
   // holder stands in its way.
-  const bool taken = exchange.request.discovering
-                         ? standing.rival || spoken_for || allocator.resting(phone, exchange.address)
-                         : standing.contested();
+  const bool promised = !standing.own && (allocator.set_aside_for_other(phone, exchange.address) ||
+                                          allocator.resting(phone, exchange.address));
+  const bool taken = exchange.request.discovering ? standing.rival || promised : standing.contested();
   // The frames of a phone that is using the address make that a conflict, and its next try is refused.
   if (taken) return readiness_.settled() && !exchange.request.in_use ? Verdict::refuse : Verdict::wait;
-  if (spoken_for && !exchange.request.in_use) return Verdict::wait;
-  return allocator.may_claim_another(phone) ? Verdict::proceed : Verdict::wait;
+  return standing.own || allocator.may_claim_another(phone) ? Verdict::proceed : Verdict::wait;
 }
 
 Granter::Verdict Granter::judge(const Exchange& exchange) {
   if (!readiness_.ready()) return Verdict::wait;
   const auto standing = [&] { return table_.standing(exchange.request.phone, exchange.address); };
-  if (const Standing first = standing(); first.own && first.own->recalled) {
-    // A disk may hold a claim that was never acknowledged, so only a phone that is using it can evict
-    // another.
-    if (first.contested() ? !exchange.request.in_use : first.rival && exchange.request.discovering)
-      return Verdict::refuse;
-    if (!exchange.request.discovering) table_.revive(*first.own);
-  }
+  if (const auto own = standing().own; own && own->recalled && !exchange.request.discovering)
+    table_.revive(*own);
   if (standing().loses()) helpers_.conflicts.settle(exchange.address);
   const Standing now = standing();
-  if (!now.own) return judge_new_claim(exchange, now);
+  if (!has_lease(exchange.request, now)) return judge_new_claim(exchange, now);
   // A firm loser that cannot be revoked here, for want of ten routers, is renewed like any other.
   const bool doomed = now.loses() && (!now.own->firm() || helpers_.conflicts.proving(exchange.address));
   return doomed ? Verdict::wait : Verdict::proceed;
@@ -117,13 +120,6 @@ void Granter::refuse(const access::LeaseRequest& request) {
   server_.refuse(phone);
 }
 
-// The phone has no lease in mind, and may be right: it may never have had the ACK for a claim on a disk,
-// and a claim outlasts its lease a little. Then a firm lease would be a new one.
-bool Granter::in_doubt(const Exchange& exchange, const Claim& own) const {
-  return exchange.request.discovering &&
-         (own.recalled || !own.live(context_.now + table::kMargin + table::Ticks(1)));
-}
-
 void Granter::begin(Ticket ticket) {
   Exchange& exchange = *find(ticket);
   const auto address =
@@ -132,13 +128,11 @@ void Granter::begin(Ticket ticket) {
   exchange.address = *address;
   if (resume(ticket) == nullptr) return;
   const Standing standing = table_.standing(ticket.phone, *address);
-  if (standing.own &&
-      ((standing.own->firm() && !in_doubt(exchange, *standing.own)) || standing.contested())) {
+  const bool firm = standing.own && standing.own->firm();
+  if (has_lease(exchange.request, standing) && (firm || standing.contested()))
     return save(ticket, renewal(*standing.own));
-  }
   if (!standing.own) helpers_.allocator.set_aside(ticket.phone, *address);
-  exchange.renewed = standing.own ? standing.own->renewed : 0;
-  helpers_.quorum.gather(Quorum::Grant{*address, ticket.phone},
+  helpers_.quorum.gather(Quorum::Grant{.address = *address, .phone = ticket.phone, .patient = firm},
                          [=, this](Quorum::Outcome outcome) { on_outcome(ticket, outcome); });
 }
 
@@ -146,20 +140,18 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   const Exchange* exchange = resume(ticket);
   if (exchange == nullptr) return;
   const Ipv4 address = exchange->address;
-  if (const auto own = table_.standing(ticket.phone, address).own;
-      own && own->firm() && in_doubt(*exchange, *own) && outcome == Quorum::Outcome::too_few) {
-    // The phone may have walked on since it asked, and had this very lease from the next router.
-    if (own->renewed != exchange->renewed) return static_cast<void>(exchanges_.erase(ticket.phone));
-    table_.end_claims(ticket.phone, address, Claim::State::released, table::kRest);
-  }
   const Standing standing = table_.standing(ticket.phone, address);
-  const auto grant = [&](Claim::State state) {
-    save(ticket, table_.new_claim(ticket.phone, address, state, length(state)));
-  };
-  const bool unopposed = outcome == Quorum::Outcome::confirmed && !standing.contested();
-  if (standing.own && (standing.own->firm() || !unopposed)) return save(ticket, renewal(*standing.own));
-  if (outcome != Quorum::Outcome::rival)
-    return grant(unopposed ? Claim::State::firm : Claim::State::tentative);
+  const bool leased = has_lease(exchange->request, standing);
+  if (leased || outcome != Quorum::Outcome::rival) {
+    const bool firm =
+        (leased && standing.own->firm()) || (outcome == Quorum::Outcome::confirmed && !standing.contested());
+    if (standing.own && standing.own->firm() == firm) return save(ticket, renewal(*standing.own));
+    const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
+    Claim record = table_.new_claim(ticket.phone, address, state, length(state));
+    // The address stays the phone's for as long as any earlier ACK may have promised.
+    record.until = std::max<Time>(record.until, standing.lapses + table::kRest);
+    return save(ticket, record);
+  }
   context_.count("grants_opposed");
   helpers_.allocator.avoid(ticket.phone, address);
   if (!exchange->request.address) return begin(ticket);
@@ -180,8 +172,14 @@ Claim Granter::renewal(Claim record) const {
 }
 
 bool Granter::goes_on(Ticket ticket, bool succeeded) {
-  if (!succeeded && find(ticket) != nullptr) exchanges_.erase(ticket.phone);
-  return resume(ticket) != nullptr;
+  const Exchange* exchange = resume(ticket);
+  if (exchange == nullptr || succeeded) return exchange != nullptr;
+  // There will be no ACK, but a phone from across a split still has its lease, and may not ask again for a
+  // minute. Its address must not go to another meanwhile.
+  if (!exchange->request.discovering && !table_.standing(ticket.phone, exchange->address).own)
+    table_.adopt(ticket.phone, exchange->address);
+  exchanges_.erase(ticket.phone);
+  return false;
 }
 
 void Granter::save(Ticket ticket, const Claim& record) {
@@ -193,14 +191,23 @@ void Granter::save(Ticket ticket, const Claim& record) {
   });
 }
 
-void Granter::acknowledge(Ticket ticket, const Claim& record) {
+void Granter::acknowledge(Ticket ticket, Claim record) {
   // The phone's own release has overtaken its request, so there is nothing to renew.
   if (record.renewed != record.granted && !table_.standing(ticket.phone, record.address).own)
     return begin(ticket);
-  exchanges_.erase(ticket.phone);
+  const auto finished = exchanges_.extract(ticket.phone);
+  const Exchange& exchange = finished.mapped();
   // If saving took longer than the margin, the phone would outlast its claim. It asks again.
   const Seconds lease = length(record.state);
   if (record.until - table::kRest < context_.now + lease) return context_.count("grants_too_late");
+  if (const Standing before = table_.standing(ticket.phone, record.address);
+      exchange.request.discovering && !before.sure) {
+    // Left standing, a firm claim that the phone does not have would be renewed in place of this one.
+    if (before.own && before.own->firm() && !record.firm())
+      table_.end_claims(ticket.phone, record.address, Claim::State::released, table::kRest);
+    // A lease that its phone never heard of must evict nobody. The phone's first frame shows that it did.
+    record.recalled = exchange.asked < context_.now - kSurelyHere;
+  }
   table_.publish(record);
   if (!table_.standing(ticket.phone, record.address).own) return;
   context_.count(record.firm() ? "acks_firm" : "acks_tentative");

@@ -41,8 +41,8 @@ class Granter {
     access::LeaseRequest request;
     uint32_t number = 0;
     Ipv4 address;
-    table::Stamp renewed = 0;  // of the phone's claim on it when the quorum was asked
-    bool held = false;         // until this router is ready
+    Time asked;         // most recently
+    bool held = false;  // until this router is ready
     Timer deadline;
   };
   enum class Verdict : uint8_t { proceed, wait, refuse };
@@ -52,12 +52,11 @@ class Granter {
   Verdict judge_new_claim(const Exchange& exchange, const table::Standing& standing) const;
   Exchange* resume(Ticket ticket);
   void refuse(const access::LeaseRequest& request);
-  bool in_doubt(const Exchange& exchange, const Claim& own) const;
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
   bool goes_on(Ticket ticket, bool succeeded);
   void save(Ticket ticket, const Claim& record);
-  void acknowledge(Ticket ticket, const Claim& record);
+  void acknowledge(Ticket ticket, Claim record);
   Seconds length(Claim::State state) const;
   Claim renewal(Claim record) const;
 

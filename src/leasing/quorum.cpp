@@ -1,5 +1,6 @@
 #include "leasing/quorum.hpp"
 
+#include <bitset>
 #include <utility>
 
 #include "core/topic.hpp"
@@ -55,7 +56,6 @@ void Quorum::begin_round() {
     round.petitions.push_back(std::move(waiting_.front()));
   }
   round.candidates = candidates(round.petitions);
-  round.began = context_.now;
   next_round_ = context_.now + kRoundGap;
   if (!waiting_.empty()) context_.after(round_timer_, kRoundGap, [this] { begin_round(); });
   ask(nonce, kFirstRetry);
@@ -63,11 +63,12 @@ void Quorum::begin_round() {
 
 void Quorum::ask(uint32_t nonce, Duration interval) {
   Round& round = rounds_.at(nonce);
-  if (context_.now - round.began >= kDeadline || !within_reach()) return finish(nonce, Outcome::too_few);
-  if (confirmed(round)) return finish(nonce, Outcome::confirmed);
-  round.last_asked = context_.now;
   Writer out = message(Topic::confirm);
-  out.u32(nonce).u8(round.attempts++);
+  out.u32(nonce).u8(round.attempts.size());
+  round.attempts.push_back(context_.now);
+  if (context_.now - round.attempts[0] >= kDeadline || !within_reach())
+    return finish(nonce, Outcome::too_few);
+  if (confirmed(round)) return finish(nonce, Outcome::confirmed);
   for (const Petition& petition : round.petitions) {
     const Grant grant = petition.grant.value_or(Grant{});
     out.u32(grant.address.value).put(grant.phone.bytes);
@@ -75,12 +76,12 @@ void Quorum::ask(uint32_t nonce, Duration interval) {
   const size_t stewards = std::ranges::count(round.candidates, true, &Candidate::steward);
   const size_t wider = std::max({kFirstAsked, stewards, round.asked + kAskedMore});
   round.asked = round.proved ? stewards : std::min(round.candidates.size(), wider);
-  // Answers to different attempts may come from before a cut and after a mend, so nine must answer one.
   // Asking everyone every time would add to the congestion that usually causes a retry.
-  const bool all_again = !round.proved && count(round, Answer::yes) >= kOthers;
+  const Time together = round.proved ? kNever : moment(round);
   for (const Candidate& candidate : std::span(round.candidates).first(round.asked)) {
     const auto anchor = mesh_.find(candidate.id);
-    if ((all_again || candidate.answer == Answer::none) && anchor) mesh_.send_routed(*anchor, out.bytes());
+    const bool stale = together != kNever && candidate.to < together;
+    if ((stale || candidate.answer != Answer::yes) && anchor) mesh_.send_routed(*anchor, out.bytes());
   }
   context_.after(round.retry, interval, [=, this] { ask(nonce, std::min(interval * 3 / 2, kLongestRetry)); });
 }
@@ -92,14 +93,22 @@ void Quorum::finish(uint32_t nonce, Outcome outcome) {
   }
 }
 
+// The first moment by which nine had answered, or kNever.
+Time Quorum::moment(const Round& round) {
+  std::vector<Time> firsts;
+  for (const Candidate& candidate : round.candidates) firsts.push_back(candidate.from);
+  std::ranges::sort(firsts);
+  return firsts.size() < kOthers ? kNever : firsts[kOthers - 1];
+}
+
 size_t Quorum::count(const Round& round, Answer answer) {
   return std::ranges::count(round.candidates, answer, &Candidate::answer);
 }
 
 bool Quorum::confirmed(const Round& round) const {
   const auto awaited = [](const Candidate& c) { return c.steward && c.answer == Answer::none; };
-  return round.proved &&
-         (context_.now - round.began >= kStewardWait || std::ranges::none_of(round.candidates, awaited));
+  return round.proved && (context_.now - round.attempts[0] >= kStewardWait ||
+                          std::ranges::none_of(round.candidates, awaited));
 }
 
 bool Quorum::objects(const Grant& grant) {
@@ -130,12 +139,13 @@ void Quorum::on_confirm(RouterId from, Reader& in) {
 
 void Quorum::on_confirmed(RouterId from, Reader& in) {
   const uint32_t nonce = in.u32();
-  const size_t attempt = in.u8() % Candidate{}.attempts.size();
+  const size_t attempt = in.u8();
   const Answer answer = in.empty() ? Answer::not_ready : Answer::yes;
   const std::bitset<kMaxPetitions> objections = answer == Answer::yes ? in.varint() : 0;
   const auto found = rounds_.find(nonce);
-  if (!in.ok() || found == rounds_.end() || context_.now - found->second.began >= kDeadline) return;
+  if (!in.ok() || found == rounds_.end()) return;
   Round& round = found->second;
+  if (attempt >= round.attempts.size() || context_.now - round.attempts[0] >= kDeadline) return;
   const auto candidate = std::ranges::find(round.candidates, from, &Candidate::id);
   if (candidate == round.candidates.end()) return;
 
@@ -143,22 +153,25 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
     if (objections[i] && round.petitions[i].done) std::exchange(round.petitions[i].done, {})(Outcome::rival);
   }
   candidate->answer = answer;
-  candidate->attempts[attempt] = answer == Answer::yes;
-  const size_t together =
-      std::ranges::count_if(round.candidates, [&](const Candidate& c) { return c.attempts[attempt]; });
-  if (together >= kOthers && !round.proved) {
-    // While an answer waits at a paused router, one that has answered may die. So slow proof is repeated.
-    const bool prompt = attempt == 0
-                            ? context_.now - round.began < kPrompt
-                            : attempt + 1 == round.attempts && context_.now - round.last_asked < kPrompt;
-    round.proved = prompt || attempt >= round.second_proof.value_or(SIZE_MAX);
-    if (!round.proved && !round.second_proof) {
-      round.second_proof = round.attempts;
-      return ask(nonce, kFirstRetry);
-    }
+  if (answer == Answer::yes) {
+    // A slow answer may have waited at a paused router, so it shows nothing about the time of the request.
+    const Time sent = round.attempts[attempt];
+    candidate->from = std::min(candidate->from, context_.now - sent < kPrompt ? sent : context_.now);
+    candidate->to = std::max(candidate->to, sent);
   }
+  // Answers may come from before a cut and after a mend, so nine must span one moment.
+  round.proved = round.proved || std::ranges::any_of(round.attempts, [&](Time t) {
+                   const auto spans = [t](const Candidate& c) { return c.from <= t && t <= c.to; };
+                   return std::cmp_greater_equal(std::ranges::count_if(round.candidates, spans), kOthers);
+                 });
   if (confirmed(round)) return finish(nonce, Outcome::confirmed);
-  if (count(round, Answer::yes) + count(round, Answer::none) < kOthers) finish(nonce, Outcome::too_few);
+  if (round.candidates.size() - count(round, Answer::not_ready) >= kOthers) return;
+  for (Petition& petition : round.petitions) {
+    if (petition.done && !(petition.grant && petition.grant->patient))
+      std::exchange(petition.done, {})(Outcome::too_few);
+  }
+  if (std::ranges::none_of(round.petitions, [](const Petition& p) { return p.done != nullptr; }))
+    rounds_.erase(nonce);
 }
 
 }  // namespace tidemesh::leasing

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bitset>
-
 #include "leasing/allocator.hpp"
 #include "table/readiness.hpp"
 
@@ -20,6 +18,7 @@ class Quorum {
   struct Grant {
     Ipv4 address;
     Mac phone;
+    bool patient = false;  // it is worth waiting for routers that are not ready yet
   };
 
   Quorum(Context& context, const table::Table& table, const table::Readiness& readiness, Allocator& allocator,
@@ -45,18 +44,17 @@ class Quorum {
     RouterId id;
     bool steward = false;
     Answer answer = Answer::none;
-    std::bitset<32> attempts;  // those that it said yes to
+    // It was within reach by the first of these, and still at the second.
+    Time from = kNever;
+    Time to = Time::min();
   };
   struct Round {
     std::vector<Petition> petitions;
     // Fixed at the start, so that routers which join later cannot make up the number. Stewards come first.
     std::vector<Candidate> candidates;
     size_t asked = 0;
-    uint8_t attempts = 0;
-    Time last_asked;
-    std::optional<size_t> second_proof;  // the first attempt made after a slow one was answered
+    std::vector<Time> attempts;  // when each was sent
     bool proved = false;
-    Time began;
     Timer retry;
   };
 
@@ -64,6 +62,7 @@ class Quorum {
   std::vector<Candidate> candidates(const std::vector<Petition>& petitions);
   void ask(uint32_t nonce, Duration interval);
   bool objects(const Grant& grant);
+  static Time moment(const Round& round);
   static size_t count(const Round& round, Answer answer);
   bool confirmed(const Round& round) const;
   void finish(uint32_t nonce, Outcome outcome);

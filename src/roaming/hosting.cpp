@@ -14,14 +14,20 @@ constexpr uint8_t kMaxReclaims = 2;
 constexpr Duration kGuessStands = 500ms;
 
 constexpr Duration kLoserReview = 250ms;
-// Phones shun an access point that throws them off again and again.
-constexpr Duration kFirstDeauthenticationGap = 4s;
-constexpr Duration kDeauthenticationGap = 30s;
+// Phones shun an access point that throws them off again and again. But the first time may have missed one
+// that was between routers.
+constexpr std::array<Duration, 4> kDeauthenticationGaps{0s, 0s, 4s, 30s};
+// A phone that has been thrown off and has come back asks for a lease within this time.
+constexpr Duration kTimeToAsk = 700ms;
 
 // A lease that is only on its way has arrived by then.
 constexpr Duration kAdoptionWait = 2500ms;
 constexpr Duration kContestWait = 1s;
+// A phone that has given up an address sends nothing from it after this long.
+constexpr Duration kLastFrames = 1s;
 constexpr Duration kJustNow = 20ms;
+// By then any lease that the table knows of has run out.
+constexpr Duration kLastCall = table::kMargin / 2;
 
 }  // namespace
 
@@ -50,10 +56,13 @@ void Presence::review(Mac phone, Station& station) {
         standing = table_.standing(phone, *station.address);
       }
       if (standing.own) station.unleased_since = kNever;
+      // It need only show itself for its claim to count.
+      if (standing.own && standing.own->recalled && standing.rival) server_.ask(phone, *station.address);
+      release_unused_leases(phone, station);
       if (standing.holds()) {
-        displaced_by_loser(phone, station) ? announce(phone, station) : host(phone, station);
-        review_after(phone, station, standing.own->until - table::kRest - context_.now);
+        review_holder(phone, station, standing);
       } else if (standing.loses()) {
+        station.losing = true;
         stop_hosting(phone, station);
         helpers_.conflicts.settle(*station.address);
         review_after(phone, station, kLoserReview);
@@ -65,16 +74,60 @@ void Presence::review(Mac phone, Station& station) {
   if (!station.hosted) review_after(phone, station, kRemember);
 }
 
+void Presence::review_holder(Mac phone, Station& station, const Standing& standing) {
+  displaced_by_loser(phone, station) ? announce(phone, station) : host(phone, station);
+  // The winner has gone, but its location may remain.
+  if (std::exchange(station.losing, false) && !station.hosted) suspect(phone, kAskWhileAsleep);
+  const Time last_call = standing.lapses - kLastCall;
+  if (context_.now < last_call) return review_after(phone, station, last_call - context_.now);
+  review_after(phone, station, standing.lapses - context_.now);
+  if (!station.hosted || !readiness_.ready()) return;
+  // A phone that still uses the address has renewed across a split, and its claim must not lapse meanwhile.
+  if (station.last_sent < last_call) return server_.ask(phone, *station.address);
+  if (station.adoptions.try_spend(context_.now)) table_.adopt(phone, *station.address);
+}
+
+// A phone that walked on in the middle of DHCP, or crossed a split, may have a lease that it is not using.
+// That must evict nobody, and only the phone can say which it is.
+void Presence::release_unused_leases(Mac phone, const Station& station) {
+  if (!readiness_.ready() || station.asking) return;
+  const table::ClaimList claims = table_.claims().of(phone);
+  const auto elsewhere = [&](const Claim& claim) {
+    return claim.address != station.address && claim.live(context_.now);
+  };
+  const auto wins = [&](const Claim& claim) {
+    const Standing standing = table_.standing(phone, claim.address);
+    return standing.holds() && standing.contested();
+  };
+  if (std::ranges::none_of(claims, elsewhere) || std::ranges::none_of(claims, wins)) return;
+  if (!station.sent_from_it || station.last_sent < context_.now - kJustNow)
+    return server_.ask(phone, *station.address);
+  for (const Claim& claim : claims) {
+    if (elsewhere(claim)) table_.end_claims(phone, claim.address, Claim::State::released, table::kRest);
+  }
+}
+
+void Presence::remind(Mac phone, Station& station, Duration delay) {
+  context_.after(station.remind, delay,
+                 [=, this, address = *station.address] { server_.ask(phone, address); });
+}
+
 void Presence::throw_off(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
-  const bool again = std::exchange(station.ousted_from, address) == address;
-  if (again && context_.now < station.quiet_until) return;
-  const Duration quiet = again ? kDeauthenticationGap : kFirstDeauthenticationGap;
-  station.quiet_until = context_.now + quiet;
+  if (std::exchange(station.ousted_from, address) != address) station.oustings = 0;
+  const auto gap = [&] { return kDeauthenticationGaps.at(station.oustings); };
+  if (station.oustings > 0) {
+    station.defiant_since = std::min(station.defiant_since, context_.now);
+    const Time due = std::max(station.ousted + gap(), station.defiant_since + kTimeToAsk);
+    if (context_.now < due) return remind(phone, station, due - context_.now);
+  }
+  station.oustings = std::min<uint8_t>(station.oustings + 1, kDeauthenticationGaps.size() - 1);
+  station.ousted = context_.now;
+  station.defiant_since = kNever;
   context_.count("deauthentications");
   context_.host.deauthenticate(phone);
-  // It may have been away just then, and come back in the quiet time.
-  context_.after(station.remind, quiet, [=, this] { server_.ask(phone, address); });
+  // It may have been away just then, and come back in silence.
+  remind(phone, station, std::max<Duration>(gap(), 2s));
 }
 
 void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
@@ -87,7 +140,10 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
     if (station.hosted) return;
   }
   if (standing.barred()) throw_off(phone, station);
-  const bool just_ended = ending && ending->ended() && table_.clock().since(ending->ended_at) < kAdoptionWait;
+  const Duration hush = ending && ending->ended() ? kLastFrames - table_.clock().since(ending->ended_at) : 0s;
+  const bool just_ended = hush > 0s;
+  // It may already have had the address again, across a split.
+  if (just_ended && !standing.barred() && station.sent_from_it) remind(phone, station, hush);
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
   if (in_use && station.unleased_since == kNever && seen_last_here(station) &&
       helpers_.allocator.may_claim_another(phone) && station.adoptions.try_spend(context_.now)) {
@@ -121,9 +177,7 @@ void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
   if (context_.now < due || !readiness_.ready() || (contested && !readiness_.settled())) return;
   // It is about to lose the address for good, so it must be here, and not back where its lease is known.
   if (contested && station.seen < context_.now - kJustNow) return server_.ask(phone, address);
-  context_.count("adoptions");
-  // How long the phone was promised is unknown, so the claim lasts as long as any lease could.
-  table_.publish(table_.new_claim(phone, address, Claim::State::tentative, context_.settings.lease));
+  table_.adopt(phone, address);
 }
 
 void Presence::host(Mac phone, Station& station) {

@@ -20,7 +20,6 @@ constexpr Duration kRecent = 3s;
 
 constexpr Duration kFirstAsk = 200ms;
 constexpr Duration kLongestAsk = 1s;
-constexpr Duration kAskWhileAsleep = 2min;
 constexpr Duration kLetGo = 2s;
 constexpr Duration kRivalWait = 500ms;
 
@@ -157,7 +156,13 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
 }
 
 void Presence::on_asking(Mac phone) {
-  if (const auto found = stations_.find(phone); found != stations_.end()) found->second.asking = true;
+  const auto found = stations_.find(phone);
+  if (found == stations_.end()) return;
+  Station& station = found->second;
+  station.asking = true;
+  // Deauthentication has done its work, so a later one is not held back by it.
+  station.oustings = std::min<uint8_t>(station.oustings, 1);
+  station.defiant_since = kNever;
 }
 
 void Presence::on_granted(Mac phone, Ipv4 address) {

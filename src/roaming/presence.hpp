@@ -44,11 +44,13 @@ class Presence {
   // A phone that is not hosted is remembered this long, in case its lease is on the way.
   static constexpr Duration kRemember = 12s;
   static constexpr Duration kAskBriefly = 700ms;
+  static constexpr Duration kAskWhileAsleep = 2min;
 
   struct Station {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
+    bool losing = false;           // a conflict over it, when last reviewed
     bool asking = false;           // for a lease, since it last sent from an address
     Time last_sent = Time::min();  // when it last did so
     uint8_t reclaims = 0;          // routes taken back since it last arrived
@@ -57,8 +59,10 @@ class Presence {
     Time displaced = Time::min();
     Time ask_until = Time::min();
     Ipv4 ousted_from;
-    Time quiet_until = Time::min();  // no second deauthentication for that address before then
-    Time unleased_since = kNever;    // it has been sending from `address` with no lease that is known here
+    uint8_t oustings = 0;          // deauthentications for that address
+    Time ousted = Time::min();     // the last of them
+    Time defiant_since = kNever;   // it has used that address since, and not asked for a lease
+    Time unleased_since = kNever;  // it has been sending from `address` with no lease that is known here
     TokenBucket adoptions{0.1, 4};
     Timer review;
     Timer ask;
@@ -77,7 +81,10 @@ class Presence {
   void doubt(Mac phone, Duration patience);
   void review_after(Mac phone, Station& station, Duration delay);
   void review(Mac phone, Station& station);
+  void review_holder(Mac phone, Station& station, const table::Standing& standing);
+  void release_unused_leases(Mac phone, const Station& station);
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);
+  void remind(Mac phone, Station& station, Duration delay);
   void throw_off(Mac phone, Station& station);
   void adopt(Mac phone, Station& station, const table::Standing& standing);
   void host(Mac phone, Station& station);

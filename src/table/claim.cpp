@@ -50,11 +50,17 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
   for (const Claim& record : records) {
     if (record.live(now)) {
       keep_better(record.phone == phone ? own : rival, record, records, now);
+      if (record.phone == phone) lapses = std::max<Time>(lapses, record.until - kRest);
     } else if (record.phone == phone && (!ending || ends_later(record, *ending))) {
       ending = record;
     }
   }
   if (own) ending.reset();
+  const auto given_up = [&](const Claim& record) {
+    return record.phone == phone && record.ended() && record.ended_at > own->renewed;
+  };
+  sure =
+      own && !own->recalled && own->live(now + kMargin + Ticks(1)) && std::ranges::none_of(records, given_up);
 }
 
 std::optional<Claim> holder(const ClaimList& records, Time now) {

@@ -24,7 +24,7 @@ struct Claim {
   Stamp ended_at = 0;
   Mac phone;
   State state = State::tentative;
-  bool recalled = false;  // read from a disk, and the phone has not been seen since
+  bool recalled = false;  // read from a disk, or acknowledged late, and the phone has not been seen since
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
@@ -61,6 +61,10 @@ struct Standing {
   std::optional<Claim> own;     // its best live claim
   std::optional<Claim> rival;   // the best live claim of any other phone
   std::optional<Claim> ending;  // with no live claim, its last record
+  Time lapses = Time::min();    // when its last live claim does
+  // The phone's lease is surely still running. Downtime may have stretched a recalled claim, whose ACK may
+  // never have left. Any claim outlasts its lease a little, and a release may have missed one across a split.
+  bool sure = false;
 
   bool holds() const { return own && (!rival || outranks(*own, *rival)); }
   bool loses() const { return own && !holds(); }

@@ -1,6 +1,6 @@
 #include "table/lease_views.hpp"
 
-#include <map>
+#include <set>
 
 namespace tidemesh::table {
 namespace {
@@ -23,24 +23,22 @@ void add_lease_views(const Context& context, const Table& table, const mesh::Mes
     if (const auto next_hop = mesh.next_hop(location.anchor)) where->via = speaker.next_hop(*next_hop);
   }
 
-  std::map<Mac, Time> lasts;
-  for (const Claim& record : records) {
-    Time& until = lasts.try_emplace(record.phone, context.now).first->second;
-    if (record.live(context.now)) until = std::max<Time>(until, record.until - kRest);
-  }
-  for (const auto& [phone, until] : lasts) {
+  std::set<Mac> phones;
+  for (const Claim& record : records) phones.insert(record.phone);
+  for (const Mac phone : phones) {
     const Standing standing(records, phone, context.now);
     const Claim& shown = standing.own ? *standing.own : *standing.ending;
     if (!standing.own && !shown.ended()) continue;
-    views.push_back({.address = address,
-                     .phone = phone,
-                     .state = view_of(shown.state),
-                     .holder = standing.holds(),
-                     .recalled = shown.recalled,
-                     .granted = shown.granted,
-                     .renewed = shown.renewed,
-                     .remaining = std::chrono::floor<Seconds>(until - context.now),
-                     .location = where});
+    views.push_back(
+        {.address = address,
+         .phone = phone,
+         .state = view_of(shown.state),
+         .holder = standing.holds(),
+         .recalled = shown.recalled,
+         .granted = shown.granted,
+         .renewed = shown.renewed,
+         .remaining = std::chrono::floor<Seconds>(std::max(standing.lapses, context.now) - context.now),
+         .location = where});
   }
 }
 

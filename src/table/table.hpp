@@ -38,12 +38,20 @@ class Table {
   // The locations at that anchor that are in force and come after `mark` in its log.
   std::vector<Move> moves_after(Anchor anchor, Mark mark) const;
 
+  bool just_granted(const Claim& record) const { return clock_.since(record.granted) < 3s; }
+
   // These append to this router's own logs.
   void publish(const Claim& record);
   // The phone has been seen, so its claim no longer rests on a disk alone.
   void revive(Claim record) {
     record.recalled = false;
     publish(record);
+  }
+  // The phone has a lease that is unknown here. How long it was promised is unknown too, so the claim lasts
+  // as long as any lease could.
+  void adopt(Mac phone, Ipv4 address) {
+    context_.count("adoptions");
+    publish(new_claim(phone, address, Claim::State::tentative, context_.settings.lease));
   }
   // A first record, with a stamp that is later than any rival's.
   Claim new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const;

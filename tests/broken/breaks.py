@@ -73,7 +73,7 @@ BREAKS = [
     Break("revoke_without_ten", "small_fragment", "revoked the firm lease", "firm-clash-in-small-fragment",
           "leasing/conflicts.cpp", "loser.firm() && !proved", "OLD && !BROKEN"),
     Break("never_promote", "small_fragment", "did not promote", "promotion", "leasing/granter.cpp",
-          "standing.own->firm() || !unopposed", "BROKEN || OLD"),
+          "outcome == Quorum::Outcome::confirmed && !standing.contested()", "!(BROKEN && leased) && OLD"),
     Break("drop_flooded_locations", "tables_equal", "version", "reordering", "table/table.cpp",
           "if (move.is(before)) return;", "OLD if (BROKEN && before.known() && move.anchor > 9) return;"),
 ]

@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include "core/router.hpp"
+#include "leasing/store.hpp"
+#include "support/idle_host.hpp"
+#include "support/phone_frames.hpp"
+
+namespace tidemesh::leasing {
+namespace {
+
+using namespace access::test;
+using access::DhcpType;
+
+constexpr Ipv4 kLeased = address(7);
+
+// A router that starts alone after a power cut, with phone 1's firm lease of an hour on its disk.
+struct AfterPowerCut : testing::Test, IdleHost {
+  AfterPowerCut() {
+    Context before(settings(false), *this, {1}, 1, now);
+    Store store(before, {});
+    store.save({table::until_for(now, 1h), kLeased, 7, 7, 0, phone(1), Claim::State::firm}, [](bool) {});
+    before.timers.run(now);
+    router.emplace(settings(false), *this, Boot{.disk = std::exchange(written, {})}, now);
+    run(5s);
+  }
+
+  void save(Bytes bytes, bool /*replace*/) override { written.assign(bytes.begin(), bytes.end()); }
+
+  void run(Duration length) {
+    for (const Time end = now + length; now < end; now += 10ms) {
+      if (!std::exchange(written, {}).empty()) router->on_saved(now, {});
+      router->poll(now);
+    }
+  }
+  LeaseView lease_after(const Buffer& frame) {
+    router->on_access_frame(now, now, frame);
+    run(2s);
+    return router->leases(kLeased, 1).at(0);
+  }
+
+  Time now = Time{} + 1h;
+  Buffer written;
+  std::optional<Router> router;
+};
+
+TEST_F(AfterPowerCut, APhoneThatNamesItsAddressIsRenewedAsFirm) {
+  const LeaseView lease = lease_after(naming(DhcpType::request, phone(1), kLeased).frame());
+  EXPECT_EQ(lease.state, LeaseView::State::firm);
+  EXPECT_FALSE(lease.recalled);
+  EXPECT_GT(lease.renewed, lease.granted);
+}
+
+TEST_F(AfterPowerCut, APhoneThatStartsAgainIsTentativeButItsAddressIsKeptAsLongAsBefore) {
+  const LeaseView lease = lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
+  EXPECT_EQ(lease.state, LeaseView::State::tentative);
+  EXPECT_GT(lease.remaining, 59min);
+
+  const LeaseView renewed = lease_after(Dhcp{.type = DhcpType::request, .ciaddr = kLeased}.frame());
+  EXPECT_EQ(renewed.state, LeaseView::State::tentative);
+  EXPECT_GT(renewed.renewed, lease.renewed);
+  EXPECT_GT(renewed.remaining, 59min);
+}
+
+TEST_F(AfterPowerCut, ALateAckCountsOnlyOnceThePhoneUsesTheAddress) {
+  EXPECT_TRUE(lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame()).recalled);
+  EXPECT_FALSE(lease_after(arp(1, phone(1), kLeased, kGateway)).recalled);
+}
+
+}  // namespace
+}  // namespace tidemesh::leasing
