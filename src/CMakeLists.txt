@@ -1,7 +1,6 @@
 find_package(Threads REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
-pkg_check_modules(LINUX REQUIRED libbpf libcap)
 find_path(TOML_INCLUDE toml++/toml.h REQUIRED)
 
 # The BPF programs, for the byte order of the machine that will run them. MIPS's kernel headers ask for it by
@@ -16,9 +15,9 @@ endif()
 set(bpf_source ${CMAKE_CURRENT_SOURCE_DIR}/linux/bpf/programs.bpf.cpp)
 set(bpf_object ${CMAKE_CURRENT_BINARY_DIR}/programs.bpf.o)
 add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_object}.d
-  COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -g -fno-exceptions -Wall -Wextra
+  COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -fno-exceptions -Wall -Wextra
           -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
-          -fdebug-prefix-map=${PROJECT_SOURCE_DIR}=. -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
+          -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
 set_source_files_properties(linux/programs.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
 
@@ -26,10 +25,10 @@ set_source_files_properties(linux/programs.cpp PROPERTIES
 file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
-target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE} ${LINUX_INCLUDE_DIRS})
-target_compile_definitions(tidemesh_shell PUBLIC TIDEMESH_VERSION="${PROJECT_VERSION}" PRIVATE TOML_ENABLE_FORMATTERS=0)
-target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json ${LINUX_LDFLAGS}
-  Threads::Threads)
+target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE})
+target_compile_definitions(tidemesh_shell PUBLIC TIDEMESH_VERSION="${PROJECT_VERSION}" 
+  PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
+target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
   daemon/daemon.cpp PROPERTIES COMPILE_OPTIONS -Os)
@@ -37,7 +36,7 @@ set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/cont
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)
 if(TIDEMESH_STATIC)
-  target_link_libraries(tidemeshd PRIVATE -static-pie ${LINUX_STATIC_LDFLAGS} -Wl,-z,now)
+  target_link_libraries(tidemeshd PRIVATE -static-pie -Wl,-z,now -Wl,-z,pack-relative-relocs)
 endif()
 
 # The lab sets a router's clock with a preloaded library, which a static program would ignore.

@@ -8,7 +8,7 @@ PKG_VERSION:=0.1.0
 PKG_RELEASE:=1
 PKG_LICENSE:=MIT
 PKG_LICENSE_FILES:=LICENSE
-PKG_BUILD_DEPENDS:=boost nlohmannjson libmnl libb2 tomlplusplus cli11 bpf-headers
+PKG_BUILD_DEPENDS:=boost nlohmannjson libb2 tomlplusplus cli11 bpf-headers
 PKG_BUILD_FLAGS:=no-mips16
 
 # This folder is linked into package/, and builds the checkout that holds it.
@@ -26,7 +26,7 @@ define Package/tidemesh
   CATEGORY:=Network
   SUBMENU:=Routing and Redirection
   TITLE:=Mesh router that lets phones keep their address while they roam
-  DEPENDS:=@IPV6 +libstdcpp +libatomic +libfmt +libnettle +libb2 +zlib +libcap +libbpf \
+  DEPENDS:=@IPV6 +libstdcpp +libatomic +libfmt +libnettle +libb2 +zlib \
 	+kmod-sched-core +kmod-sched-bpf $(BPF_DEPENDS)
 endef
 

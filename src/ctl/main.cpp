@@ -1,6 +1,5 @@
-#include <fmt/chrono.h>
-
 #include <CLI/CLI.hpp>
+#include <ctime>
 
 #include "ctl/tables.hpp"
 #include "linux/system.hpp"
@@ -49,7 +48,10 @@ void print_event(const Json& line) {
       os::now().time_since_epoch() - std::chrono::duration<double>(line["t"].get<double>());
   const auto wall = std::chrono::floor<std::chrono::milliseconds>(
       std::chrono::system_clock::now().time_since_epoch() - age);
-  fmt::print("{:%T}.{:03} {}\n", fmt::localtime(wall / 1s), wall.count() % 1000, describe_event(line));
+  const std::time_t second = wall / 1s;
+  const std::tm& local = *std::localtime(&second);
+  fmt::print("{:02}:{:02}:{:02}.{:03} {}\n", local.tm_hour, local.tm_min, local.tm_sec, wall.count() % 1000,
+             describe_event(line));
 }
 
 int run(const Options& options) {

@@ -1,9 +1,10 @@
 #include "daemon/daemon.hpp"
 
-#include <sys/capability.h>
+#include <linux/capability.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 
@@ -24,9 +25,13 @@ os::Fd take_signals() {
 
 // Routes and interfaces need CAP_NET_ADMIN. Before Linux 5.19, changing a BPF table needs CAP_BPF.
 void drop_capabilities() {
-  const std::unique_ptr<std::remove_pointer_t<cap_t>, int (*)(void*)> kept(
-      cap_from_text("cap_net_admin,cap_bpf=ep"), cap_free);
-  os::check(cap_set_proc(kept.get()), "cannot drop capabilities");
+  __user_cap_header_struct self{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> kept{};
+  for (const int capability : {CAP_NET_ADMIN, CAP_BPF}) {
+    __user_cap_data_struct& word = kept.at(CAP_TO_INDEX(capability));
+    word.effective = word.permitted |= CAP_TO_MASK(capability);
+  }
+  os::check(syscall(SYS_capset, &self, kept.data()), "cannot drop capabilities");
   os::check(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "cannot give up new privileges");
 }
 

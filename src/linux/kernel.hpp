@@ -10,7 +10,7 @@ struct Kernel {
 
   Kernel(const Pool& district, const std::string& undo_path, MakeForwarding& make_forwarding)
       : pool(district),
-        programs(pool),
+        programs(pool, netlink),
         undo(undo_path, netlink),
         next_hops(netlink, programs),
         routes(netlink, next_hops, pool),

@@ -6,22 +6,22 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "linux/bpf/tables.hpp"
-#include "linux/system.hpp"
+#include "linux/bpf_object.hpp"
+#include "linux/netlink.hpp"
 
 namespace tidemesh::os {
 
 // The BPF programs and their tables. Once attached, they outlive the daemon.
 class Programs {
  public:
-  explicit Programs(const Pool& pool);
+  Programs(const Pool& pool, Netlink& netlink);
 
   // Each replaces what an earlier daemon attached, with no gap.
   void attach_mesh(int link) const;
   void attach_access(int link) const;
   void attach_port(int link) const;  // of an access bridge
   void attach_hub(int link) const;
-  static void detach(int link);
+  static void detach(Netlink& netlink, int link);
   const Fd& access_filter() const { return copy_access_; }
 
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
@@ -32,10 +32,15 @@ class Programs {
   void set_own_addresses(const std::set<Prefix>& addresses);
 
  private:
-  std::shared_ptr<void> tables_;
-  std::shared_ptr<void> hosts_;
-  Fd prefixes_;
-  Fd own_addresses_;
+  Programs(const Pool& pool, Netlink& netlink, BpfObject object);
+
+  Netlink& netlink_;
+  BpfMap tables_map_;
+  BpfMap hosts_map_;
+  BpfMap prefixes_;
+  BpfMap own_addresses_;
+  std::shared_ptr<void> tables_ = tables_map_.share();
+  std::shared_ptr<void> hosts_ = hosts_map_.share();
   Fd copy_access_;
   Fd access_in_;
   Fd port_in_;

@@ -2,10 +2,9 @@
 
 #include <linux/bpf.h>
 
-// The kernel's helpers and libbpf's map syntax. libbpf's own header for these is not valid C++.
+// The kernel's helpers. libbpf's header for these is not valid C++.
 #define SECTION(name) __attribute__((section(name), used))
 #define INLINE static inline __attribute__((always_inline))
-#define MAP_NUMBER(name, value) int(*name)[value]  // NOLINT(bugprone-macro-parentheses): a declarator
 
 template <int Id, typename Result = long, typename... Arguments>
 INLINE Result helper(Arguments... arguments) {

@@ -9,29 +9,11 @@ extern "C" {
 
 Tables tables;
 
-struct Hosts {
-  MAP_NUMBER(type, BPF_MAP_TYPE_ARRAY);
-  MAP_NUMBER(map_flags, BPF_F_MMAPABLE);
-  MAP_NUMBER(max_entries, 1);  // the daemon fits it to the pool
-  MAP_NUMBER(key_size, sizeof(__u32));
-  MAP_NUMBER(value_size, sizeof(HostGroup));
-} hosts SECTION(".maps");
-
+// The daemon fits it to the pool.
+MapShape hosts SECTION("maps"){BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, sizeof(__u32), sizeof(HostGroup)};
 // Babel's routes inside the pool, to places in Tables::hops.
-struct Prefixes {
-  MAP_NUMBER(type, BPF_MAP_TYPE_LPM_TRIE);
-  MAP_NUMBER(map_flags, BPF_F_NO_PREALLOC);
-  MAP_NUMBER(max_entries, kPrefixes);
-  MAP_NUMBER(key_size, sizeof(PrefixKey));
-  MAP_NUMBER(value_size, 1);
-} prefixes SECTION(".maps");
-
-struct OwnAddresses {
-  MAP_NUMBER(type, BPF_MAP_TYPE_HASH);
-  MAP_NUMBER(max_entries, kOwnAddresses);
-  MAP_NUMBER(key_size, sizeof(Address));
-  MAP_NUMBER(value_size, 1);
-} own_addresses SECTION(".maps");
+MapShape prefixes SECTION("maps"){BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, sizeof(PrefixKey), 1};
+MapShape own_addresses SECTION("maps"){BPF_MAP_TYPE_HASH, 0, kOwnAddresses, sizeof(Address), 1};
 }
 
 // Passing a packet on lets the operator's own filters run too.
