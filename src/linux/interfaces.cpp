@@ -58,7 +58,7 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
   addresses_ = read_addresses(kernel_.netlink);
   set_up_hub();
   guard_own_addresses();
-  set_up_access();
+  guard_access();
   set_up_uplink();
   allow_any_path(kernel_.undo, "all");
   kernel_.undo.set_sysctl(ipv6_setting("all", "forwarding"), "1");
@@ -207,7 +207,7 @@ Ipv6 Interfaces::link_local(const Link& link) {
   return address;
 }
 
-void Interfaces::set_up_access() {
+void Interfaces::guard_access() {
   const Link* link = find(roles_.access);
   if (link == nullptr || link->index != access_) {
     access_ = 0;
@@ -232,6 +232,14 @@ void Interfaces::set_up_access() {
     kernel_.programs.attach_port(port.index);
   }
   ports_ = ports;
+}
+
+// Only once forwarding is on. If it comes on just after an IPv6 address is added, the kernel joins the
+// subnet's anycast address twice, and never leaves it.
+void Interfaces::set_up_access() {
+  guard_access();
+  const Link* link = find(roles_.access);
+  if (link == nullptr) return;
   ensure_address(*link, Prefix::of(kernel_.pool.gateway(), 32), 32);
   // The kernel never speaks from this one, but joins its multicast group.
   if (kernel_.pool.ipv6 && link->up) ensure_address(*link, Prefix::of(kGatewayLinkLocal, 128), 64);

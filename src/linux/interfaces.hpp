@@ -44,6 +44,7 @@ class Interfaces {
   void reconcile();
   void set_up_hub();
   void set_up_mesh(InterfaceId interface);
+  void guard_access();
   void set_up_access();
   void set_up_uplink();
   void guard_own_addresses();
