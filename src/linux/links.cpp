@@ -28,7 +28,7 @@ bool is_up(const ifinfomsg& link) {
 
 std::vector<Link> read_links(Netlink& netlink) {
   std::vector<Link> links;
-  netlink.dump<ifinfomsg>(RTM_GETLINK, [&](const ifinfomsg& header, const Attributes& attributes) {
+  const auto add = [&](const ifinfomsg& header, const Attributes& attributes) {
     Link& link = links.emplace_back(Link{.index = header.ifi_index,
                                          .name = attributes.text(IFLA_IFNAME),
                                          .enabled = (header.ifi_flags & IFF_UP) != 0,
@@ -39,13 +39,15 @@ std::vector<Link> read_links(Netlink& netlink) {
     if (info.text(IFLA_INFO_SLAVE_KIND) != "bridge") return;
     link.bridge = attributes.get<int>(IFLA_MASTER);
     link.isolated = info.nested(IFLA_INFO_SLAVE_DATA).get<uint8_t>(IFLA_BRPORT_ISOLATED) != 0;
-  });
+  };
+  // A link that a dump skipped would be taken for one that has gone.
+  while (!netlink.dump<ifinfomsg>(RTM_GETLINK, add)) links.clear();
   return links;
 }
 
 std::vector<LinkAddress> read_addresses(Netlink& netlink) {
   std::vector<LinkAddress> addresses;
-  netlink.dump<ifaddrmsg>(RTM_GETADDR, [&](const ifaddrmsg& header, const Attributes& attributes) {
+  const auto add = [&](const ifaddrmsg& header, const Attributes& attributes) {
     if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) return;
     // On a point-to-point link, IFA_ADDRESS is the peer's.
     const uint16_t own = attributes.bytes(IFA_LOCAL).empty() ? IFA_ADDRESS : IFA_LOCAL;
@@ -54,7 +56,8 @@ std::vector<LinkAddress> read_addresses(Netlink& netlink) {
          .address = attributes.prefix(own, header.ifa_family, header.ifa_family == AF_INET ? 32 : 128),
          .subnet_length = header.ifa_prefixlen,
          .tentative = (header.ifa_flags & IFA_F_TENTATIVE) != 0});
-  });
+  };
+  while (!netlink.dump<ifaddrmsg>(RTM_GETADDR, add)) addresses.clear();
   return addresses;
 }
 

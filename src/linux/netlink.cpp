@@ -93,14 +93,16 @@ int Netlink::exchange(Request& request, const Handler& each) {
   nlmsghdr* sent = request.message();
   if (send(fd_.get(), sent, sent->nlmsg_len, 0) < 0) return errno;
   int error = 0;
+  bool interrupted = false;
   drain([&](const nlmsghdr& message) {
+    interrupted |= (message.nlmsg_flags & NLM_F_DUMP_INTR) != 0;
     if (message.nlmsg_type == NLMSG_ERROR || message.nlmsg_type == NLMSG_DONE) {
       error = error_in(message);
     } else if (each) {
       each(message);
     }
   });
-  return error;
+  return error == 0 && interrupted ? EINTR : error;
 }
 
 }  // namespace tidemesh::os

@@ -89,10 +89,12 @@ class Netlink {
   void require(Request request, std::string_view doing) {
     if (const int error = attempt(request)) fail(error, doing);
   }
+  // False if the table changed meanwhile, so that entries may have been missed or given twice.
   template <typename Header>
-  void dump(uint16_t type, const std::function<void(const Header&, const Attributes&)>& each) {
-    if (const int error = query(Request(type, NLM_F_DUMP, Header{}), each))
-      fail(error, "cannot ask the kernel");
+  bool dump(uint16_t type, const std::function<void(const Header&, const Attributes&)>& each) {
+    const int error = query(Request(type, NLM_F_DUMP, Header{}), each);
+    if (error != 0 && error != EINTR) fail(error, "cannot ask the kernel");
+    return error == 0;
   }
 
   using Handler = std::function<void(const nlmsghdr&)>;
