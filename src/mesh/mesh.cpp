@@ -239,16 +239,15 @@ std::vector<RouterId> Mesh::known() const {
   return ids;
 }
 
-void Mesh::write_anchor(Writer& out, Anchor anchor) {
-  parts_->publisher.define(anchor);
-  out.varint(anchor);
+void Mesh::define(Anchor anchor) { parts_->publisher.define(anchor); }
+
+std::optional<Anchor> Mesh::ours(NeighbourId neighbour, uint32_t theirs) const {
+  const auto session = parts_->sessions.find(neighbour);
+  return session == parts_->sessions.end() ? std::nullopt : session->second.translate(theirs);
 }
 
-std::optional<Anchor> Mesh::read_anchor(NeighbourId neighbour, Reader& in) {
-  const uint32_t theirs = in.varint();
-  const auto session = parts_->sessions.find(neighbour);
-  if (!in.ok() || session == parts_->sessions.end()) return std::nullopt;
-  return session->second.translate(theirs);
+std::optional<Anchor> Mesh::theirs(NeighbourId neighbour, Anchor ours) const {
+  return parts_->sessions.at(neighbour).name_of(ours);
 }
 
 std::optional<NeighbourId> Mesh::next_hop(Anchor anchor) const { return parts_->routes.next_hop(anchor); }

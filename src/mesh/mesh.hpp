@@ -15,7 +15,9 @@ inline constexpr size_t kMaxPayload = 1100;
 // stream of batches to the neighbours, and single messages to a neighbour or to any router.
 //
 // The listener's state for each anchor (its row) only ever grows. A neighbour gets every row once, as it
-// was at some time after the session began, and every batch from before that time on, in order.
+// was at some time after the session began, and every batch from before that time on, in order. At most
+// one call of write_batch comes before a row but arrives after it, and the table's wire format relies on
+// that.
 class Mesh {
  public:
   // It may call any of Mesh's queries and send methods, and intern().
@@ -74,9 +76,11 @@ class Mesh {
   std::optional<Anchor> find(RouterId id) const;
   RouterId id_of(Anchor anchor) const;
   std::vector<RouterId> known() const;  // with a route or not
-  // An anchor takes one or two bytes in a batch. Reading gives nothing if its row is still to come.
-  void write_anchor(Writer& out, Anchor anchor);
-  std::optional<Anchor> read_anchor(NeighbourId neighbour, Reader& in);
+  // A batch may name an anchor by this router's number, once it has been defined.
+  void define(Anchor anchor);
+  // These turn a neighbour's number into this router's, and back. Nothing if the row is still to come.
+  std::optional<Anchor> ours(NeighbourId neighbour, uint32_t theirs) const;
+  std::optional<Anchor> theirs(NeighbourId neighbour, Anchor ours) const;
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
   size_t reachable() const;                         // routers with a route, this one included

@@ -20,6 +20,11 @@ std::optional<Anchor> Session::translate(uint32_t theirs) const {
   return dictionary_[theirs].ours;
 }
 
+std::optional<Anchor> Session::name_of(Anchor ours) const {
+  const auto found = std::ranges::find(dictionary_, ours, &Word::ours);
+  return found == dictionary_.end() ? std::nullopt : std::optional<Anchor>(found - dictionary_.begin());
+}
+
 void Session::expect(Sequence end) {
   if (inbox_ && !inbox_->expect(end)) broken_ = true;
 }
@@ -173,7 +178,7 @@ void Session::fetch_soon() {
 void Session::need(Anchor anchor) {
   if (synced() || hurried_) return;
   const RouterId id = shared_.anchors.id_of(anchor);
-  if (std::ranges::count(dictionary_, anchor, &Word::ours) > 0 || std::ranges::count(named_, id) > 0) return;
+  if (name_of(anchor) || std::ranges::count(named_, id) > 0) return;
   if (named_.size() < kMaxNamed) {
     named_.push_back(id);
   } else {

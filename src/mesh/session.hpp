@@ -31,6 +31,7 @@ class Session {
   // It has missed something for good, and must be replaced.
   bool broken() const { return broken_; }
   std::optional<Anchor> translate(uint32_t theirs) const;
+  std::optional<Anchor> name_of(Anchor ours) const;
 
   // Each takes a whole message, and returns false if it is malformed.
   bool on_batch(Bytes message);

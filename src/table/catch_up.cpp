@@ -19,12 +19,12 @@ constexpr Duration kMaxPatience = 3s;
 // Live news may use the whole budget of a link, and catch-up must still end.
 constexpr Duration kMaxServingGap = 60ms;
 
-constexpr size_t kMaxRunRecords = 300;
+constexpr size_t kMaxRunRecords = 400;
 constexpr uint8_t kBriefPlease = 0x80;
 
 // Most of a long gap has been superseded, so it says little about size.
 size_t expected_bytes(Lane lane, bool brief, Mark gap) {
-  return 14 + std::min<size_t>(gap, 64) * (lane == kLocations || brief ? 4 : 12);
+  return 4 + std::min<size_t>(gap, 64) * (lane == kLocations || brief ? 3 : 9);
 }
 
 }  // namespace
@@ -87,7 +87,8 @@ bool CatchUp::ask(NeighbourId neighbour) {
   Writer out = message(Topic::pull);
   out.u8(next_number_++);
   for (const LogId log : request.logs) {
-    out.u64(mesh_.id_of(log.origin).value).u8(log.lane | (wants_brief(log) ? kBriefPlease : 0));
+    out.varint(mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors))
+        .u8(log.lane | (wants_brief(log) ? kBriefPlease : 0));
     out.varint(flood_.wanted_from(neighbour, log));
     if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
@@ -111,10 +112,10 @@ void CatchUp::on_pulled(NeighbourId neighbour, Reader& in) {
   const uint8_t number = in.u8();
   const bool last = in.u8() != 0;
   const Codec codec = table_.start_reading(in);
-  while (!in.empty()) {
-    const auto origin = mesh_.find({in.u64()});
-    const bool whole = codec.read_run(in, run_, &table_.claims());
-    if (!in.ok() || !origin) continue;
+  for (RunReader reader(codec, in); !reader.empty();) {
+    const auto origin = mesh_.ours(neighbour, reader.read_name().origin);
+    const bool whole = reader.read(run_, std::nullopt, &table_.claims());
+    if (!reader.ok() || !origin) continue;
     if (!whole && brief_failed_.insert(*origin).second) context_.count("brief_pulls_failed");
     if (run_.lane != kLocations && !run_.records.empty()) last_pulled_claims_ = context_.now;
     context_.count("records_pulled", run_.records.size());
@@ -154,10 +155,10 @@ Time CatchUp::poll_asking() {
 void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
   Order order{.number = in.u8()};
   while (!in.empty()) {
-    const RouterId origin{in.u64()};
+    const auto origin = static_cast<Anchor>(std::min<uint32_t>(in.varint(), kMaxAnchors));
     const uint8_t log = in.u8();
-    const Item item{origin, static_cast<Lane>(log & ~kBriefPlease), (log & kBriefPlease) != 0, in.varint()};
-    if (item.lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
+    const Item item{{origin, static_cast<Lane>(log & ~kBriefPlease)}, (log & kBriefPlease) != 0, in.varint()};
+    if (item.log.lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
     order.items.push_back(item);
   }
   if (!in.ok()) return;
@@ -171,19 +172,20 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
   Writer out = message(Topic::pulled);
   out.u8(order.number).u8(0);
   const Codec codec = table_.start_writing(out);
-  while (!order.items.empty() &&
-         out.size() + Codec::kMaxRunOverhead + Codec::kMaxRecordSize <= mesh::kMaxPayload) {
+  RunWriter writer(codec, out, mesh::kMaxPayload);
+  while (!order.items.empty()) {
     Item& item = order.items.front();
-    const auto origin = mesh_.find(item.origin);
-    if (!origin || item.from >= table_.mark({*origin, item.lane})) {
+    if (item.from >= table_.mark(item.log)) {
       order.items.pop_front();
       continue;
     }
-    table_.read({*origin, item.lane}, item.from, kMaxRunRecords, run_);
-    out.u64(item.origin.value);
-    item.from =
-        codec.write_run(out, run_, mesh::kMaxPayload - out.size(), item.brief ? &table_.claims() : nullptr);
+    table_.read(item.log, item.from, kMaxRunRecords, run_);
+    const auto reached =
+        writer.write(item.log.origin, run_, {.shared = item.brief ? &table_.claims() : nullptr});
+    item.from = reached.value_or(item.from);
+    if (reached != run_.to) break;
   }
+  writer.finish();
   if (order.items.empty() || ++order.messages == kMaxAnswerMessages) {
     out.patch(2, 1, 1);
     serving.orders.pop_front();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -33,8 +34,7 @@ class CatchUp {
     Time deadline = kNever;
   };
   struct Item {
-    RouterId origin;
-    Lane lane = kGrants;
+    LogId log;
     bool brief = false;
     Mark from = 0;
   };

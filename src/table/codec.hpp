@@ -1,5 +1,6 @@
 #pragma once
 
+#include "table/bits.hpp"
 #include "table/claims.hpp"
 #include "table/locations.hpp"
 
@@ -31,7 +32,6 @@ struct Run {
 class Codec {
  public:
   static constexpr size_t kMaxRecordSize = 36;
-  static constexpr size_t kMaxRunOverhead = 24;
 
   static Codec start_writing(const Context& context, const Clock& clock, Writer& out);
   static Codec start_reading(const Context& context, Reader& in);
@@ -43,37 +43,15 @@ class Codec {
   Stamp read_stamp(Reader& in) const;
   void write_claim(Writer& out, const Claim& claim) const;
   Claim read_claim(Reader& in) const;
-
-  // Writes as much of the run as fits `room`, and returns the mark that it reached. Given `shared` claims,
-  // which the reader is thought to have too, a record of an address's youngest claim is brief: it leaves
-  // out the phone and the grant stamp.
-  Mark write_run(Writer& out, const Run& run, size_t room, const Claims* shared = nullptr) const;
-  // False if `shared` could not fill in the brief records. The run is then empty.
-  bool read_run(Reader& in, Run& run, const Claims* shared = nullptr) const;
+  // One run, or as much of it as fits `room`, which must hold a record.
+  void write_run(Writer& out, const Run& run, size_t room) const;
+  void read_run(Reader& in, Run& run) const;
 
  private:
-  static constexpr uint32_t kUsualTerm = (1h + kMargin + kRest) / Ticks(1);
-
-  // The part of a record that is much like the last record's. A location has nothing else.
-  struct Head {
-    Mark seq = 0;
-    Ipv4 address;
-    Stamp stamp = 0;             // the version, or the renewal stamp
-    uint32_t term = kUsualTerm;  // ticks from the renewal until the record is freed
-    uint8_t flags = static_cast<uint8_t>(Claim::State::firm);
-  };
+  friend class RunWriter;
+  friend class RunReader;
 
   Codec(const Context& context, Stamp reading);
-  Head head_of(const Claim& claim, const Claims* shared) const;
-  Claim read_body(Reader& in, const Head& head) const;
-  void write_head(Writer& out, Lane lane, const Head& head, const Head& last) const;
-  bool read_head(Reader& in, Lane lane, Head& head) const;
-  void write_lone_record(Writer& out, Lane lane, const Run::Record& record) const;
-  Run::Record read_lone_record(Reader& in, Lane lane, Mark seq) const;
-  bool write_fresh_move(Writer& out, const Run& run) const;
-  void read_fresh_move(Reader& in, uint8_t first, Run& run) const;
-  Mark write_records(Writer& out, const Run& run, size_t limit, const Claims* shared) const;
-  bool read_records(Reader& in, Run& run, const Claims* shared) const;
 
   const Pool& pool_;
   Time now_;

@@ -1,6 +1,5 @@
 #include "table/flood.hpp"
 
-#include <boost/range/iterator_range_core.hpp>
 #include <utility>
 
 namespace tidemesh::table {
@@ -13,9 +12,9 @@ constexpr size_t kMaxPulledToMulticast = 4;
 // would otherwise be pulled at every later one, just when links have no room for pulls.
 constexpr Duration kStillSpreading = 4s;
 
-constexpr size_t kMaxRunRecords = 64;
-// About as many logs as fit one batch.
-constexpr size_t kMaxPrefetched = 100;
+// More than a batch can hold, so only a full batch leaves a log unfinished.
+constexpr size_t kMaxRunRecords = 512;
+constexpr size_t kPrefetched = 64;
 
 // A session that takes longer is being fetched slowly, because it leads nowhere new.
 constexpr Duration kMaxJoin = 2s;
@@ -42,7 +41,7 @@ void Flood::on_session_synced(NeighbourId neighbour) { unsynced_.erase(neighbour
 void Flood::on_session_closed(NeighbourId neighbour) {
   std::erase(open_, neighbour);
   unsynced_.erase(neighbour);
-  heard_[neighbour] = std::vector<Marks>();
+  heard_[neighbour] = std::vector<Heard>();
   vouching_.on_session_closed(neighbour);
 }
 
@@ -60,12 +59,12 @@ void Flood::on_next_hop_changed(Anchor anchor) {
 void Flood::forget(Anchor anchor) {
   grown_to(progress_, anchor) = {};
   vouching_.forget(anchor);
-  for (auto& queue : queues_) std::erase(queue, anchor);
+  for (Queue& queue : queues_) queue.origins.erase(anchor);
   for (const NeighbourId neighbour : open_) grown_to(heard_[neighbour], anchor) = {};
 }
 
 Mark Flood::heard(NeighbourId neighbour, LogId log) const {
-  return log.origin < heard_[neighbour].size() ? heard_[neighbour][log.origin][log.lane] : 0;
+  return log.origin < heard_[neighbour].size() ? heard_[neighbour][log.origin].marks[log.lane] : 0;
 }
 
 // With no route to a router, its locations forward nothing and so cannot loop.
@@ -106,14 +105,17 @@ void Flood::note_shown(NeighbourId neighbour, Anchor origin, const Run& run) {
   found->second.from = run.to;
 }
 
-void Flood::note(NeighbourId neighbour, LogId log, Mark mark) {
-  Mark& known = grown_to(heard_[neighbour], log.origin)[log.lane];
-  known = std::max(known, mark);
+void Flood::note(NeighbourId neighbour, Anchor origin, const Run& run) {
+  Mark& known = grown_to(heard_[neighbour], origin).marks[run.lane];
+  known = std::max(known, run.to);
+  vouching_.note(neighbour, origin, run);
 }
 
+// A row says how far the stream has got, so that the runs which follow need not.
 void Flood::write_row(Anchor anchor, Writer& out) const {
-  for (const Lane lane : kLanes) out.varint(table_.mark({anchor, lane}));
-  if (const auto limit = vouching_.own_limit(anchor)) out.varint(*limit);
+  const Marks sent = anchor < progress_.size() ? progress_[anchor].sent : Marks{};
+  for (const Mark mark : sent) out.varint(mark);
+  if (const auto limit = vouching_.own_limit(anchor)) out.varint(std::min(*limit, sent[kLocations]));
 }
 
 void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
@@ -122,77 +124,96 @@ void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
   if (!in.ok()) return;
   table_.absences().on_heard_of(anchor);
   vouching_.note(neighbour, anchor, vouched);
+  grown_to(heard_[neighbour], anchor).streamed = marks;
   for (const Lane lane : kLanes) {
-    note(neighbour, {anchor, lane}, marks[lane]);
+    note(neighbour, anchor, {.lane = lane, .from = marks[lane], .to = marks[lane]});
     if (offers(neighbour, {anchor, lane})) on_behind_({anchor, lane}, false);
   }
 }
 
 void Flood::queue(LogId log) {
-  if (!std::exchange(grown_to(progress_, log.origin).queued[log.lane], true)) {
-    queues_[log.lane].push_back(log.origin);
-  }
+  grown_to(progress_, log.origin);
+  queues_[log.lane].origins.insert(log.origin);
 }
 
 mesh::Mesh::Listener::News Flood::news() const {
   size_t logs = 0;
-  for (const auto& queue : queues_) logs += queue.size();
+  for (const Queue& queue : queues_) logs += queue.origins.size();
   return {logs, urgent_};
 }
 
-// True once all of the log has been written.
-bool Flood::write_log(const Codec& codec, Writer& out, LogId log, size_t limit) {
+// One run: the records that have not been sent, or else a bare mark. False if there was no room.
+bool Flood::write_run(RunWriter& writer, LogId log, bool records) {
   Progress& progress = progress_[log.origin];
-  const Mark mark = table_.mark(log);
-  const bool wanted = std::ranges::any_of(open_, [&](NeighbourId n) { return heard(n, log) < mark; });
-  const bool records = wanted && !std::exchange(progress.mark_only[log.lane], false);
-  table_.read(log, records ? progress.sent[log.lane] : mark, kMaxRunRecords, run_);
+  table_.read(log, records ? progress.sent[log.lane] : table_.mark(log), kMaxRunRecords, run_);
   if (log.lane == kLocations) {
     if (run_.skips_after(run_.from)) vouching_.on_skip(log.origin, run_.from);
     run_.vouched = !vouching_.own_limit(log.origin);
-    if (run_.from == run_.to) progress.healed = false;
   }
-  mesh_.write_anchor(out, log.origin);
-  progress.sent[log.lane] = codec.write_run(out, run_, limit - out.size());
-  return progress.sent[log.lane] == mark && !(log.lane == kLocations && progress.healed);
+  const auto reached = writer.write(log.origin, run_, {.follows = true});
+  if (!reached) return false;
+  mesh_.define(log.origin);
+  progress.sent[log.lane] = *reached;
+  progress.mark_only[log.lane] = false;
+  return true;
 }
 
-void Flood::prefetch_queued(Lane lane) const {
-  const auto& queue = queues_[lane];
-  const auto soon = boost::make_iterator_range_n(queue.begin(), std::min(queue.size(), kMaxPrefetched));
-  for (const Anchor origin : soon) {
+// True once all of the log has been written.
+bool Flood::write_log(RunWriter& writer, LogId log) {
+  Progress& progress = progress_[log.origin];
+  const Mark mark = table_.mark(log);
+  const bool wanted = std::ranges::any_of(open_, [&](NeighbourId n) { return heard(n, log) < mark; });
+  if (!write_run(writer, log, wanted && !progress.mark_only[log.lane])) return false;
+  if (progress.sent[log.lane] != mark) return false;
+  if (log.lane != kLocations || !progress.healed) return true;
+  progress.healed = run_.from != run_.to && !write_run(writer, log, false);
+  return !progress.healed;
+}
+
+void Flood::prefetch(Lane lane, std::span<const Anchor> origins) const {
+  for (const Anchor origin : origins) {
     table_.prefetch_log({origin, lane});
     __builtin_prefetch(&progress_[origin]);
   }
-  for (const Anchor origin : soon) table_.prefetch_tail({origin, lane});
-  for (const Anchor origin : soon) table_.prefetch_last_record({origin, lane});
+  for (const Anchor origin : origins) table_.prefetch_tail({origin, lane});
+  for (const Anchor origin : origins) table_.prefetch_last_record({origin, lane});
+}
+
+// Goes round the anchors, from where the last full batch stopped. False if this one is full.
+bool Flood::write_lane(RunWriter& writer, Lane lane) {
+  auto& [origins, resume] = queues_[lane];
+  for (const Anchor start : {std::exchange(resume, kSelf), kSelf}) {
+    const auto first = origins.lower_bound(start);
+    auto next = first;
+    for (; next != origins.end(); ++next) {
+      if ((next - first) % kPrefetched == 0) {
+        prefetch(lane, {&*next, std::min<size_t>(origins.end() - next, kPrefetched)});
+      }
+      if (!write_log(writer, {*next, lane})) break;
+    }
+    const bool full = next != origins.end();
+    if (full) resume = *next + (next == first ? 1 : 0);
+    origins.erase(first, next);
+    if (full) return false;
+  }
+  return true;
 }
 
 void Flood::write_batch(Writer& out, size_t room) {
   const size_t limit = out.size() + room;
-  const auto fits = [&] { return out.size() + Codec::kMaxRunOverhead + Codec::kMaxRecordSize <= limit; };
-  if (!fits()) return;
+  if (room < Codec::kMaxRecordSize) return;
   const Codec codec = table_.start_writing(out);
+  RunWriter writer(codec, out, limit);
   for (const Lane lane : {kGrants, kRenewals, kLocations}) {
-    auto& queue = queues_[lane];
-    if (fits()) prefetch_queued(lane);
-    while (!queue.empty() && fits()) {
-      const Anchor origin = queue.front();
-      queue.pop_front();
-      if (write_log(codec, out, {origin, lane}, limit)) {
-        progress_[origin].queued[lane] = false;
-      } else {
-        queue.push_back(origin);
-      }
-    }
+    if (!write_lane(writer, lane)) break;
   }
+  writer.finish();
   urgent_ = false;
 }
 
 bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
   const LogId log{origin, run.lane};
-  note(neighbour, log, run.to);
-  vouching_.note(neighbour, origin, run);
+  note(neighbour, origin, run);
   if (!offers(neighbour, log) || run.to <= table_.mark(log)) return false;
   if (run.from > table_.mark(log)) {
     on_behind_(log, run.from != run.to);
@@ -211,33 +232,36 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
   const Codec codec = table_.start_reading(in);
   struct Skimmed {
     LogId log;
+    Mark from;
     Mark to;
     Ipv4 address;
-    Reader in;
+    RunReader reader;
   };
   boost::container::small_vector<Skimmed, 128> runs;
-  while (!in.empty()) {
-    const auto origin = mesh_.read_anchor(neighbour, in);
-    const Reader start = in;
-    codec.read_run(in, run_);
-    if (!in.ok() || !origin) continue;
-    vouching_.note(neighbour, *origin, run_);
+  for (RunReader reader(codec, in); !reader.empty();) {
+    const LogId named = reader.read_name();
+    const auto origin = mesh_.ours(neighbour, named.origin);
+    const RunReader start = reader;
+    reader.read(run_, origin ? grown_to(heard_[neighbour], *origin).streamed[named.lane] : 0);
+    if (!reader.ok() || !origin) continue;
+    const LogId log{*origin, named.lane};
+    heard_[neighbour][log.origin].streamed[log.lane] = run_.to;
+    note(neighbour, log.origin, run_);
+    if (rechecks_.contains(log.origin) && offers(neighbour, log)) on_behind_(log, false);
+    if (!usable(neighbour, log)) continue;
     const Ipv4 address = run_.records.empty() ? context_.settings.pool.at(0) : run_.records[0].address;
-    runs.push_back({{*origin, run_.lane}, run_.to, address, start});
-    __builtin_prefetch(&grown_to(heard_[neighbour], *origin));
-    table_.prefetch_log(runs.back().log);
+    runs.push_back({log, run_.from, run_.to, address, start});
+    table_.prefetch_log(log);
   }
   for (const Skimmed& run : runs) {
-    note(neighbour, run.log, run.to);
-    if (rechecks_.contains(run.log.origin) && offers(neighbour, run.log)) on_behind_(run.log, false);
     if (run.to <= table_.mark(run.log)) continue;
     __builtin_prefetch(&grown_to(progress_, run.log.origin));
     table_.prefetch_tail(run.log);
     table_.prefetch_address(run.log.lane, run.address);
   }
   for (Skimmed& run : runs) {
-    if (run.to <= table_.mark(run.log) || !usable(neighbour, run.log)) continue;
-    codec.read_run(run.in, run_);
+    if (run.to <= table_.mark(run.log)) continue;
+    run.reader.read(run_, run.from);
     take(neighbour, run.log.origin, run_);
   }
 }

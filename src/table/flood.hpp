@@ -1,8 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/flat_set.hpp>
 #include <map>
 
+#include "table/runs.hpp"
 #include "table/table.hpp"
 #include "table/vouching.hpp"
 
@@ -57,11 +58,18 @@ class Flood {
  private:
   struct Progress {
     Marks sent{};
-    std::array<bool, kLanes.size()> queued{};
     std::array<bool, kLanes.size()> mark_only{};
     bool healed = false;  // and the neighbours are still to be told, by a bare mark
   };
 
+  struct Heard {
+    Marks marks{};
+    Marks streamed{};  // without what came by unicast
+  };
+  struct Queue {
+    boost::container::flat_set<Anchor> origins;
+    Anchor resume = kSelf;
+  };
   struct Recheck {
     Mark from = 0;
     Mark to = 0;
@@ -69,11 +77,13 @@ class Flood {
   };
 
   bool usable(NeighbourId neighbour, LogId log) const;
-  void note(NeighbourId neighbour, LogId log, Mark mark);
+  void note(NeighbourId neighbour, Anchor origin, const Run& run);
   void note_shown(NeighbourId neighbour, Anchor origin, const Run& run);
   void queue(LogId log);
-  void prefetch_queued(Lane lane) const;
-  bool write_log(const Codec& codec, Writer& out, LogId log, size_t limit);
+  void prefetch(Lane lane, std::span<const Anchor> origins) const;
+  bool write_run(RunWriter& writer, LogId log, bool records);
+  bool write_log(RunWriter& writer, LogId log);
+  bool write_lane(RunWriter& writer, Lane lane);
 
   const Context& context_;
   Table& table_;
@@ -81,9 +91,9 @@ class Flood {
   OnBehind on_behind_;
   std::vector<NeighbourId> open_;
   std::map<NeighbourId, Time> unsynced_;                         // since when
-  std::array<std::vector<Marks>, babel::kMaxNeighbours> heard_;  // by anchor
+  std::array<std::vector<Heard>, babel::kMaxNeighbours> heard_;  // by anchor
   std::vector<Progress> progress_;                               // by anchor
-  std::array<std::deque<Anchor>, kLanes.size()> queues_;         // each anchor at most once
+  std::array<Queue, kLanes.size()> queues_;
   Vouching vouching_;
   std::map<Anchor, Recheck> rechecks_;
   bool urgent_ = false;

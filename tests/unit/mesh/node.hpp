@@ -84,8 +84,8 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
       Counter& counter = own_[untold_.front()];
       const size_t fit = std::min<size_t>((room - out.size() - kHead) / kBytesPerStep, 127);
       const uint32_t steps = std::min<size_t>(counter.count - counter.told, fit);
-      mesh.write_anchor(out, untold_.front());
-      out.varint(counter.told).varint(steps).zeros(steps * kBytesPerStep);
+      mesh.define(untold_.front());
+      out.varint(untold_.front()).varint(counter.told).varint(steps).zeros(steps * kBytesPerStep);
       counter.told += steps;
       if (counter.told < counter.count) untold_.push_back(untold_.front());
       untold_.pop_front();
@@ -93,7 +93,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   }
   void read_batch(NeighbourId neighbour, Reader& in) override {
     while (!in.empty()) {
-      const auto anchor = mesh.read_anchor(neighbour, in);
+      const auto anchor = mesh.ours(neighbour, in.varint());
       const uint32_t from = in.varint();
       const uint32_t steps = in.varint();
       in.take(steps * kBytesPerStep);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/network.hpp"
+#include "table/runs.hpp"
 
 namespace tidemesh::table {
 namespace {
@@ -44,12 +45,17 @@ struct Replica : Table::Observer {
       Writer out;
       const Codec codec = table.start_writing(out);
       table.read({kSelf, lane}, to.table.mark({1, lane}), 200, run);
-      codec.write_run(out, run, room - out.size(), brief ? &table.claims() : nullptr);
+      RunWriter writer(codec, out, room);
+      EXPECT_TRUE(writer.write(kSelf, run, {.shared = brief ? &table.claims() : nullptr}));
+      writer.finish();
       EXPECT_LE(out.size(), room);
       bytes += out.size();
       Reader in(out.bytes());
-      const bool whole = to.table.start_reading(in).read_run(in, run, &to.table.claims());
-      EXPECT_TRUE(in.ok() && in.empty());
+      const Codec reading = to.table.start_reading(in);
+      RunReader reader(reading, in);
+      EXPECT_EQ(reader.read_name(), (LogId{kSelf, lane}));
+      const bool whole = reader.read(run, std::nullopt, &to.table.claims());
+      EXPECT_TRUE(reader.ok() && reader.empty());
       if (!whole) break;
       to.table.append(1, run);
     }
@@ -103,7 +109,7 @@ TEST(Table, OnlyWhatStillStandsIsSent) {
   EXPECT_EQ(to.table.location(to.address(0)).version, from.table.location(from.address(0)).version);
 }
 
-TEST(Table, ARenewalOfASharedClaimTakesFourBytes) {
+TEST(Table, ARenewalOfASharedClaimTakesUnderFourBytes) {
   Replica from;
   Replica to;
   for (uint32_t i = 0; i < 200; ++i) from.lease(i);
@@ -113,7 +119,7 @@ TEST(Table, ARenewalOfASharedClaimTakesFourBytes) {
     from.renew(i);
     from.run(3s);
   }
-  EXPECT_LT(from.send(to, kRenewals, 1100, true), 4U * 200 + 20);
+  EXPECT_LT(from.send(to, kRenewals, 1100, true), 7U * 200 / 2);
   for (uint32_t i = 0; i < 200; ++i) {
     const ClaimList records = to.table.claims().at(to.address(i));
     const Claim original = from.table.claims().at(from.address(i))[0];
@@ -214,15 +220,80 @@ TEST(Codec, EveryRunSurvivesTheWire) {
     }
     run.to += any() / 64;
     Writer out;
-    ASSERT_EQ(replica.table.start_writing(out).write_run(out, run, 1000), run.to);
+    replica.table.start_writing(out).write_run(out, run, 1000);
     Reader in(out.bytes());
     table::Run read;
-    ASSERT_TRUE(replica.table.start_reading(in).read_run(in, read) && in.ok() && in.empty());
+    replica.table.start_reading(in).read_run(in, read);
+    ASSERT_TRUE(in.ok() && in.empty());
     ASSERT_EQ(std::tuple(read.lane, read.from, read.to), std::tuple(run.lane, run.from, run.to));
     ASSERT_TRUE(std::ranges::equal(read.records, run.records, [&](const auto& a, const auto& b) {
       return fields(a, run.lane) == fields(b, run.lane);
     }));
   }
+}
+
+// Writes a run of fresh moves for each origin, following the last, and expects to read them back.
+size_t follow(Replica& replica, const std::vector<Anchor>& origins, Mark from, uint32_t count, Mark last) {
+  table::Run run{.lane = kLocations, .from = from, .to = from};
+  while (run.records.size() < count) {
+    ++run.to;
+    run.records.push_back({run.to, replica.address(run.to), replica.table.clock().now()});
+  }
+  Writer out;
+  const Codec codec = replica.table.start_writing(out);
+  RunWriter writer(codec, out, SIZE_MAX);
+  for (const Anchor origin : origins) writer.write(origin, run, {.follows = true});
+  writer.finish();
+
+  Reader in(out.bytes());
+  replica.table.start_reading(in);
+  RunReader reader(codec, in);
+  for (const Anchor origin : origins) {
+    table::Run read;
+    EXPECT_EQ(reader.read_name(), (LogId{origin, kLocations}));
+    EXPECT_TRUE(reader.read(read, last));
+    EXPECT_EQ(std::tuple(read.from, read.to, read.records.size()), std::tuple(run.from, run.to, count));
+  }
+  EXPECT_TRUE(reader.ok() && reader.empty());
+  return out.size();
+}
+
+TEST(Codec, ARunFindsItsPlaceWhetherOrNotItsRowOvertookIt) {
+  Replica replica;
+  for (Mark from = 0; from < 40; ++from) {
+    for (uint32_t count = 1; count < 20; ++count) {
+      for (const Mark last : {from, from + count})
+        follow(replica, {7, 7, 0, kMaxAnchors - 1, 3}, from, count, last);
+    }
+  }
+}
+
+TEST(Codec, AFloodedRoamTakesUnderFourBytes) {
+  Replica replica;
+  std::vector<Anchor> origins;
+  for (Anchor origin = 1; origin < 1200; origin += 60) origins.push_back(origin);
+  EXPECT_LT(follow(replica, origins, 100'000, 1, 100'000), 4 * origins.size());
+}
+
+TEST(Bits, NumbersOfEverySizeSurviveInAnyOrder) {
+  Random random(1);
+  std::vector<uint32_t> numbers;
+  for (int i = 0; i < 20'000; ++i) {
+    const auto number = static_cast<uint32_t>(random.below(uint64_t{1} << random.below(33)));
+    numbers.insert(numbers.end(), 1 + random.below(2) * random.below(20),
+                   random.chance(0.2) ? 0 - number : number);
+  }
+  Writer out;
+  BitWriter writer(out);
+  Scale writing(0);
+  for (const uint32_t number : numbers) writer.number(number, writing);
+  writer.finish();
+  BitReader reader{Reader(out.bytes())};
+  Scale reading(0);
+  for (const uint32_t number : numbers) ASSERT_EQ(reader.number(reading), number);
+  EXPECT_TRUE(reader.ok() && reader.empty());
+  reader.take(8);
+  EXPECT_FALSE(reader.ok());
 }
 
 TEST(Codec, RefusesAnAddressOutsideThePool) {

@@ -1,0 +1,219 @@
+#include "table/runs.hpp"
+
+#include <utility>
+
+namespace tidemesh::table {
+namespace {
+
+constexpr int kLaneBits = 2;
+constexpr int kMacBits = 48;
+constexpr int kSumBits = 32;
+
+constexpr int kFlagBits = 6;
+constexpr uint8_t kStateMask = 0x07;
+constexpr uint8_t kRecalled = 0x08;
+constexpr uint8_t kRenewed = 0x10;
+constexpr uint8_t kBrief = 0x20;
+
+uint8_t flags_of(const Claim& claim, const Claims* shared) {
+  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.recalled ? kRecalled : 0);
+  const auto youngest = shared != nullptr ? shared->youngest(claim.address) : std::nullopt;
+  if (youngest && youngest->same_claim(claim)) return flags | kBrief;
+  return flags | (claim.renewed != claim.granted ? kRenewed : 0);
+}
+
+// The two ends of a stretch of `count` records differ in this bit, so it tells one from the other.
+bool telling_bit(Mark mark, uint32_t count) { return (mark >> std::countr_zero(count) & 1) != 0; }
+
+// A checksum of what the brief records of a run left out.
+class Names {
+ public:
+  void add(const Claim& claim) { hash_ = mix(mix(hash_.value_or(0) + claim.phone.number()) + claim.granted); }
+  bool any() const { return hash_.has_value(); }
+  uint32_t sum() const { return hash_.value_or(0); }
+
+ private:
+  std::optional<uint64_t> hash_;
+};
+
+}  // namespace
+
+void RunWriter::write_name(Anchor origin, Lane lane) {
+  if (forecast_.after > origin || (forecast_.after > 0 && lane != forecast_.lane)) {
+    Scale unchanged = forecast_.step;
+    bits_.number(0, unchanged);
+    forecast_.after = 0;
+  }
+  if (forecast_.after == 0) bits_.put(forecast_.lane = lane, kLaneBits);
+  bits_.number(origin + 1 - std::exchange(forecast_.after, origin + 1), forecast_.step);
+}
+
+LogId RunReader::read_name() {
+  if (forecast_.after > 0) {
+    Scale changed = forecast_.step;
+    const uint32_t step = bits_.number(changed);
+    if (step != 0) forecast_.step = changed;
+    forecast_.after = step != 0 ? forecast_.after + step : 0;
+  }
+  if (forecast_.after == 0) {
+    forecast_.lane = static_cast<Lane>(bits_.take(kLaneBits));
+    forecast_.after = bits_.number(forecast_.step);
+  }
+  if (forecast_.lane >= kLanes.size() || forecast_.after - 1 >= kMaxAnchors) {
+    bits_.fail();
+    forecast_.lane = kGrants;
+  }
+  return {static_cast<Anchor>(forecast_.after - 1), forecast_.lane};
+}
+
+// All of a location, and the start of a claim.
+void RunWriter::write_sighting(Ipv4 address, Stamp stamp) {
+  bits_.put(codec_->pool_.index(address), codec_->address_bits_);
+  const Stamp last = std::exchange(forecast_.stamp, stamp);
+  if (last == 0) return bits_.number(codec_->reading_ - stamp, forecast_.age);
+  bits_.number(stamp - last, forecast_.rise);
+}
+
+Run::Record RunReader::read_sighting() {
+  const Ipv4 address = codec_->pool_.at(bits_.take(codec_->address_bits_));
+  if (!codec_->pool_.leasable(address)) bits_.fail();
+  Stamp& stamp = forecast_.stamp;
+  stamp = stamp == 0 ? codec_->reading_ - bits_.number(forecast_.age) : stamp + bits_.number(forecast_.rise);
+  return {.address = address, .version = checked(stamp)};
+}
+
+Stamp RunReader::checked(Stamp stamp) {
+  if (!plausible(stamp)) bits_.fail();
+  return stamp;
+}
+
+void RunWriter::write_claim(const Claim& claim, const Claims* shared) {
+  write_sighting(claim.address, claim.renewed);
+  const uint8_t flags = flags_of(claim, shared);
+  const bool changed = std::exchange(forecast_.flags, flags) != flags;
+  bits_.put(changed ? 1 << kFlagBits | flags : 0, changed ? 1 + kFlagBits : 1);
+  // Rounding up means that travel can lengthen a lifetime but never shorten it.
+  const uint32_t left = std::chrono::ceil<Ticks>(std::max(claim.until, codec_->now_) - codec_->now_).count();
+  const uint32_t term = codec_->reading_ + left - claim.renewed;
+  bits_.number(zigzag(term - std::exchange(forecast_.term, term)), forecast_.term_change);
+  if ((flags & kBrief) == 0) bits_.put(claim.phone.number(), kMacBits);
+  if ((flags & kRenewed) != 0) bits_.number(claim.renewed - claim.granted, forecast_.held);
+  if (claim.ended()) bits_.number(claim.ended_at - claim.renewed, forecast_.held);
+}
+
+Claim RunReader::read_claim(const Run::Record& sighting) {
+  if (bits_.bit()) forecast_.flags = bits_.take(kFlagBits);
+  const uint8_t flags = forecast_.flags;
+  forecast_.term += unzigzag(bits_.number(forecast_.term_change));
+  Claim claim{.until = codec_->now_ + Ticks(sighting.version + forecast_.term - codec_->reading_),
+              .address = sighting.address,
+              .granted = sighting.version,
+              .renewed = sighting.version,
+              .state = static_cast<Claim::State>(flags & kStateMask),
+              .recalled = (flags & kRecalled) != 0};
+  if (claim.state > Claim::State::revoked) bits_.fail();
+  if ((flags & kBrief) == 0) boost::endian::store_big_u48(claim.phone.bytes.data(), bits_.take(kMacBits));
+  if ((flags & kRenewed) != 0) claim.granted = checked(claim.renewed - bits_.number(forecast_.held));
+  if (claim.ended()) claim.ended_at = checked(claim.renewed + bits_.number(forecast_.held));
+  return claim;
+}
+
+Claim RunReader::read_claim() {
+  const Claim claim = read_claim(read_sighting());
+  if ((forecast_.flags & kBrief) != 0) bits_.fail();
+  return claim;
+}
+
+void RunWriter::write_stretch(const Run& run, std::span<const Run::Record> records, Mark to,
+                              Options options) {
+  const bool skips = to - run.from != records.size();
+  const bool follows = options.follows && !skips && !records.empty();
+  bits_.put(follows ? 0 : 1, 1);
+  if (follows) {
+    bits_.number(records.size() - 1, forecast_.count);
+    bits_.put(telling_bit(run.from, records.size()) ? 1 : 0, 1);
+  } else {
+    bits_.number(run.from, forecast_.from);
+    bits_.number(records.size(), forecast_.count);
+    bits_.put(skips ? 1 : 0, 1);
+    if (to == run.from) bits_.put(run.vouched ? 1 : 0, 1);
+  }
+  forecast_.stamp = 0;
+  Mark last = run.from;
+  Names names;
+  for (const Run::Record& record : records) {
+    if (skips) bits_.number(record.seq - 1 - std::exchange(last, record.seq), forecast_.skipped);
+    if (run.lane == kLocations) {
+      write_sighting(record.address, record.version);
+      continue;
+    }
+    write_claim(record.claim, options.shared);
+    if ((forecast_.flags & kBrief) != 0) names.add(record.claim);
+  }
+  if (skips) bits_.number(to - last, forecast_.skipped);
+  if (names.any()) bits_.put(names.sum(), kSumBits);
+}
+
+std::optional<Mark> RunWriter::write(Anchor origin, const Run& run, Options options) {
+  const RunWriter before = *this;
+  const size_t room = limit_ - std::min(limit_, bits_.size());
+  for (size_t count = run.records.size();;) {
+    const Mark to = count == run.records.size() ? run.to : run.records[count].seq - 1;
+    write_name(origin, run.lane);
+    write_stretch(run, std::span(run.records).first(count), to, options);
+    if (bits_.size() <= limit_) return to;
+    count = count * room / (bits_.size() - before.bits_.size());
+    *this = before;
+    bits_.rewind();
+    if (count == 0) return std::nullopt;
+  }
+}
+
+bool RunReader::read_records(Run& run, uint32_t count, bool skips, const Claims* shared) {
+  const auto advance = [&](uint64_t distance) {
+    if (__builtin_add_overflow(run.to, distance, &run.to)) bits_.fail();
+  };
+  forecast_.stamp = 0;
+  Names names;
+  for (; count > 0 && bits_.ok(); --count) {
+    advance(uint64_t{1} + (skips ? bits_.number(forecast_.skipped) : 0));
+    Run::Record& record = run.records.emplace_back(read_sighting());
+    record.seq = run.to;
+    if (run.lane == kLocations) continue;
+    record.claim = read_claim(record);
+    if ((forecast_.flags & kBrief) == 0) continue;
+    if (const auto known = shared != nullptr && ok() ? shared->youngest(record.address) : std::nullopt) {
+      record.claim.phone = known->phone;
+      record.claim.granted = known->granted;
+    }
+    names.add(record.claim);
+  }
+  if (skips) advance(bits_.number(forecast_.skipped));
+  return !names.any() || bits_.take(kSumBits) == names.sum();
+}
+
+bool RunReader::read(Run& run, std::optional<Mark> last, const Claims* shared) {
+  run.lane = forecast_.lane;
+  run.records.clear();
+  run.vouched = false;
+  uint32_t count = 0;
+  bool skips = false;
+  if (bits_.bit()) {
+    run.from = bits_.number(forecast_.from);
+    count = bits_.number(forecast_.count);
+    skips = bits_.bit();
+    run.vouched = count == 0 && !skips && bits_.bit();
+  } else {
+    count = std::max(bits_.number(forecast_.count) + 1, 1U);
+    if (!last) bits_.fail();
+    run.from = last.value_or(0);
+    if (bits_.bit() != telling_bit(run.from, count)) run.from -= std::min(count, run.from);
+  }
+  run.to = run.from;
+  if (read_records(run, count, skips, shared)) return true;
+  run.records.clear();
+  run.to = run.from;
+  return false;
+}
+
+}  // namespace tidemesh::table

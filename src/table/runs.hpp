@@ -1,0 +1,85 @@
+#pragma once
+
+#include "table/codec.hpp"
+
+// Runs of many logs, as one stream of bits. docs/table.md gives the format.
+namespace tidemesh::table {
+
+// What the writer and the reader of one message both expect next.
+struct Forecast {
+  uint32_t after = 0;  // one more than the last anchor, or 0 before the first
+  uint32_t term = (1h + kMargin + kRest) / Ticks(1);
+  Stamp stamp = 0;  // of the last record of this run, or 0 before the first
+  Lane lane = kGrants;
+  uint8_t flags = static_cast<uint8_t>(Claim::State::firm);
+
+  Scale step{5};
+  Scale from{8};
+  Scale count{0};
+  Scale skipped{0};
+  Scale age{1};
+  Scale rise{1};
+  Scale term_change{1};
+  Scale held{12};
+};
+
+class RunWriter {
+ public:
+  struct Options {
+    // The reader knows where the last run of this log ended, and this one starts there.
+    bool follows = false;
+    // Claims that the reader is thought to have too. A record of an address's youngest claim is then brief:
+    // it leaves out the phone and the grant stamp.
+    const Claims* shared = nullptr;
+  };
+
+  // `out` will not grow beyond `limit`.
+  RunWriter(const Codec& codec, Writer& out, size_t limit) : codec_(&codec), bits_(out), limit_(limit) {}
+
+  // Writes as much of the run as fits, and returns the mark that it reached, or nothing if none of it fits.
+  // `origin` is this router's anchor. Runs are shortest in rising order of that, lane by lane.
+  std::optional<Mark> write(Anchor origin, const Run& run, Options options);
+  std::optional<Mark> write(Anchor origin, const Run& run) { return write(origin, run, {}); }
+  void write_claim(const Claim& claim, const Claims* shared = nullptr);
+  void finish() { bits_.finish(); }
+
+ private:
+  void write_name(Anchor origin, Lane lane);
+  void write_stretch(const Run& run, std::span<const Run::Record> records, Mark to, Options options);
+  void write_sighting(Ipv4 address, Stamp stamp);
+
+  const Codec* codec_;
+  BitWriter bits_;
+  size_t limit_;
+  Forecast forecast_;
+};
+
+// A copy goes on from the same place.
+class RunReader {
+ public:
+  RunReader(const Codec& codec, const Reader& in) : codec_(&codec), bits_(in) {}
+
+  bool ok() const { return bits_.ok(); }
+  bool empty() const { return bits_.empty(); }
+
+  // Each run begins with the name of its log, by the writer's anchor.
+  LogId read_name();
+  // A run that follows the last of its log needs `last`, where that one ended. The writer may already have
+  // said where this one ends, and then `last` may be that too.
+  // False if `shared` could not fill in the brief records. The run is then empty.
+  bool read(Run& run, std::optional<Mark> last = {}, const Claims* shared = nullptr);
+  Claim read_claim();
+  void finish(Reader& in) const { bits_.finish(in); }
+
+ private:
+  bool read_records(Run& run, uint32_t count, bool skips, const Claims* shared);
+  Run::Record read_sighting();
+  Claim read_claim(const Run::Record& sighting);
+  Stamp checked(Stamp stamp);
+
+  const Codec* codec_;
+  BitReader bits_;
+  Forecast forecast_;
+};
+
+}  // namespace tidemesh::table
