@@ -67,8 +67,8 @@ void Log::replace(const Entries& kept, size_t to_come) {
   words_.clear();
   for (const Entry& entry : kept) add(entry);
   const size_t size = words_.size();
-  const size_t most = size + to_come == 0 ? 0 : size + size / 2 + to_come + kLeastRoom;
-  if (words_.capacity() <= most && (to_come == 0 || has_room(size / 4 + to_come))) return;
+  const size_t most = size + to_come == 0 ? 0 : size + size / 3 + to_come + kLeastRoom;
+  if (words_.capacity() <= most && (to_come == 0 || has_room(size / 6 + to_come))) return;
   decltype(words_) resized;
   resized.reserve(most);
   resized.assign(words_.begin(), words_.end());

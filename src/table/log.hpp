@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/container/vector.hpp>
 
+#include "base/prefetch.hpp"
 #include "table/clock.hpp"
 #include "table/lane.hpp"
 
@@ -30,12 +31,12 @@ class Log {
   Entries after(Mark mark, size_t limit = SIZE_MAX) const;
   // These two need an entry.
   uint32_t last_index() const { return words_.back().index; }
-  void prefetch_last() const { __builtin_prefetch(&words_.back()); }
+  void prefetch_last() const { prefetch_memory(&words_.back()); }
 
   bool has_room(size_t entries) const { return words_.capacity() - words_.size() >= entries; }
   // `entry.seq` must be above the last entry's.
   void add(const Entry& entry);
-  // Keeps only these entries, with room for those to come. If any are, it has room for about half as many
+  // Keeps only these entries, with room for those to come. If any are, it has room for about a third as many
   // again as it keeps too, so the cost of choosing them is constant for each entry added.
   void replace(const Entries& kept, size_t to_come);
 

@@ -40,7 +40,7 @@ class PackedClaims {
   void on_swept(Time now) { earliest_ = std::exchange(swept_, now); }
 
   void prefetch(uint32_t index) const { slots_.prefetch(index); }
-  void prefetch(Mac phone) const { __builtin_prefetch(&chains_[chain_of(phone)]); }
+  void prefetch(Mac phone) const { prefetch_memory(&chains_[chain_of(phone)]); }
 
  private:
   static constexpr int kTimeBits = 40;

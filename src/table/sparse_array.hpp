@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace tidemesh::table {
 
 // An array in which an absent item takes two bits. Each group of 64 places has a bitmap, and its items
@@ -61,7 +63,7 @@ class SparseArray {
 
   // Fetches the item, or the place that it would take.
   void prefetch(uint32_t place) const {
-    if (place / kGroupSize < groups_.size()) __builtin_prefetch(groups_[place / kGroupSize].slot(place));
+    if (place / kGroupSize < groups_.size()) prefetch_memory(groups_[place / kGroupSize].slot(place));
   }
 
  private:

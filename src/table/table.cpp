@@ -95,7 +95,7 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
 }
 
 void Table::prefetch_log(LogId log) const {
-  if (log.origin < logs_.size()) __builtin_prefetch(&log_of(log));
+  if (log.origin < logs_.size()) prefetch_memory(&log_of(log));
 }
 
 void Table::prefetch_tail(LogId log) const {
