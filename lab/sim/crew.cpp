@@ -47,7 +47,7 @@ class Crew {
   uint32_t await_round_after(uint32_t round) {
     if (round_ != round) return round_;
     const auto until = std::chrono::steady_clock::now() + kWatchfulness;
-    while (round_ == round && std::chrono::steady_clock::now() < until) continue;
+    while (round_ == round && std::chrono::steady_clock::now() < until) std::this_thread::yield();
     round_.wait(round);
     return round_;
   }

@@ -139,9 +139,22 @@ void Machine::end(Time now) {
                     .ready = status.ready,
                     .routers = status.routers,
                     .live_leases = status.leases,
-                    .leases = daemon_->leases(settings_.pool.at(0), settings_.pool.size()),
+                    .leases = sampled_leases(),
                     .conflicts = daemon_->conflicts(),
                     .counters = {status.counters.begin(), status.counters.end()}});
+  // Freeing a table takes a while, and here the threads share that work.
+  stop();
+}
+
+std::vector<LeaseView> Machine::sampled_leases() const {
+  const Pool& pool = settings_.pool;
+  const uint32_t sample = world_.sample();
+  if (sample == 1) return daemon_->leases(pool.at(0), pool.size());
+  std::vector<LeaseView> leases;
+  for (uint32_t index = sample - pool.at(0).value % sample; index < pool.size(); index += sample) {
+    std::ranges::copy(daemon_->leases(pool.at(index), 1), std::back_inserter(leases));
+  }
+  return leases;
 }
 
 void Machine::station(Time now, Mac phone, bool connected) {

@@ -44,6 +44,7 @@ class Machine : Host {
   Time clock() const { return now_ + clock_offset_; }
   void start(Disk disk);
   void stop();
+  std::vector<LeaseView> sampled_leases() const;
   void tell(Input input);
   void listen(Port port, Bytes frame);
   void hear(Time arrived, Port port, Bytes frame);
