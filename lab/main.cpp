@@ -5,10 +5,12 @@
 #include "explore/explore.hpp"
 #include "procs/lag.hpp"
 #include "procs/procs.hpp"
+#include "procs/recovery.hpp"
 #include "report/report.hpp"
 #include "scenario/generate.hpp"
 #include "sim/heap.hpp"
 #include "sim/simulator.hpp"
+#include "span/failure.hpp"
 #include "world/options.hpp"
 
 namespace tidemesh::lab {
@@ -44,11 +46,14 @@ void declare(CLI::App& command, RunCommand& run) {
 int execute(RunCommand& run) {
   Scenario scenario = read_scenario_file(run.scenario);
   scenario.seed = run.seed.value_or(scenario.seed);
+  if (!run.procs.recover.empty()) scenario = procs::deserted(std::move(scenario));
   RunOptions& options = run.options;
   check_options(scenario, options);
   options.progress = !run.quiet;
   if (!options.out.empty()) make_folder(options.out);
-  if (run.engine == "sim" && !run.procs.machines.empty()) throw BadInput("--machines needs --engine procs");
+  if (run.engine == "sim" &&
+      !(run.procs.machines.empty() && run.procs.state.empty() && run.procs.leases.empty()))
+    throw BadInput("--machines, --state and --leases need --engine procs");
   const std::optional<Record> made =
       run.engine == "sim" ? simulate(scenario, options) : run_procs(scenario, options, run.procs);
   if (!made) {
@@ -71,6 +76,10 @@ int dispatch(int argc, char** argv) {
   add_generate_options(*generate_command, workload);
   RunCommand run;
   declare(*app.add_subcommand("run", "Run a scenario, and check every promise"), run);
+  span::Failure failure;
+  CLI::App* fail_command =
+      app.add_subcommand("fail", "Write a scenario again, with one machine's stretch failing");
+  span::add_failure_options(*fail_command, failure);
   ExploreOptions exploration;
   CLI::App* explore_command =
       app.add_subcommand("explore", "Simulate random districts and faults, and shrink failures");
@@ -83,8 +92,10 @@ int dispatch(int argc, char** argv) {
   }
   if (explore_command->parsed()) return explore(exploration, std::cout) ? 0 : kFailed;
   if (run.engine == "sim") restart_with_huge_pages(argv);
-  if (!generate_command->parsed()) return execute(run);
-  write_scenario(std::cout, generate(workload));
+  if (!generate_command->parsed() && !fail_command->parsed()) return execute(run);
+  write_scenario(std::cout, generate_command->parsed()
+                                ? generate(workload)
+                                : span::with_failure(read_scenario_file(failure.scenario), failure));
   if (!std::cout.flush()) throw BadInput("cannot write the scenario to standard output");
   return 0;
 }

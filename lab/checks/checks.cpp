@@ -15,6 +15,9 @@ void check_run(Inquiry& inquiry) {
   if (!record.warmed_up) {
     inquiry.violate(Check::routers_ran, 0s, "the warm-up ended with routers unready or residents unserved");
   }
+  inquiry.verdict.tally(Check::lease_saved).checked += record.survival.leases;
+  for (const std::string& loss : record.survival.losses)
+    inquiry.violate(Check::lease_saved, inquiry.end, "{}", loss);
   if (record.lag) inquiry.verdict.void_because = record.lag->void_because;
 }
 

@@ -20,8 +20,9 @@ struct Site {
   std::optional<int> cpu;
   Settings settings;
   fs::path folder;
+  fs::path state;
+  bool real_syncs = false;
 
-  fs::path state() const { return folder / "state"; }
   fs::path hostapd() const { return folder / "hostapd"; }
   fs::path log() const { return folder / "log"; }
 };

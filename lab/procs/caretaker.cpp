@@ -19,7 +19,7 @@ Caretaker::Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<D
       sandbox_(sandbox),
       daemon_(std::move(daemon)),
       listener_(std::move(listener)),
-      flash_(site.state()),
+      flash_(site.state, site.real_syncs),
       clock_(site.wrong_clock ? std::optional<WallClock>(site.folder) : std::nullopt),
       doorbell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
       thread_(&Caretaker::run, this) {}
@@ -104,7 +104,7 @@ void Caretaker::wait_for_work() {
   poll(fds.data(), fds.size(), static_cast<int>(wait.limit / 1ms));
 
   if (monotonic_now() - counted_at_ >= 1s) count_usage();
-  if ((fds[1].revents & POLLIN) != 0) flash_.serve_sync(syncs_.get(), kSyncTime);
+  if ((fds[1].revents & POLLIN) != 0) flash_.serve_sync(syncs_.get(), site_.real_syncs ? 0ms : kSyncTime);
   if ((fds[1].revents & POLLHUP) != 0) syncs_ = {};
   if (const auto ending = process_ && (wait.fd < 0 || !syncs_) ? process_->ending() : std::nullopt) {
     report_crash("ended with " + *ending);
@@ -173,8 +173,12 @@ void Caretaker::count_usage() {
   const CpuUse added = now - counted_;
   const Duration span = std::max<Duration>(1s, monotonic_now() - counted_at_);
   usage_.cpu += added;
-  usage_.starvation = std::max(usage_.starvation, added.waiting * Duration(1s).count() / span.count());
   counted_at_ = monotonic_now();
+  if (const Duration waited = added.waiting * Duration(1s).count() / span.count();
+      waited > usage_.starvation) {
+    usage_.starvation = waited;
+    usage_.starved_at = counted_at_ - began_;
+  }
   counted_ = now;
   peak_resident_ = std::max(peak_resident_, process_->peak_resident_bytes());
 }

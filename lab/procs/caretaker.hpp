@@ -29,6 +29,7 @@ class Caretaker {
     Resources resources;
     CpuUse cpu;
     Duration starvation{};  // the longest that it waited for a processor in one second
+    Duration starved_at{};  // the end of that second
   };
 
   Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<Daemon> daemon, Listener listener);

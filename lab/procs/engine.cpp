@@ -1,13 +1,14 @@
 #include <fmt/format.h>
 
 #include <deque>
-#include <map>
 #include <set>
 
 #include "procs/caretaker.hpp"
 #include "procs/carrier.hpp"
+#include "procs/durable.hpp"
 #include "procs/peers.hpp"
 #include "procs/procs.hpp"
+#include "procs/recovery.hpp"
 #include "span/party.hpp"
 #include "world/plan.hpp"
 
@@ -61,19 +62,26 @@ class ProcsEngine : public Engine {
         epoch_(party != nullptr ? party->courier().epoch() : own_epoch_),
         posts_(scenario.routers.size()),
         unfinished_(stretch.routers.size()) {
+    const fs::path states = state_root(procs);
+    if (!procs.recover.empty()) recovery_.emplace(scenario, procs.recover);
+    if (!procs.leases.empty()) lease_file_.emplace(scenario, procs.leases);
     std::set<RouterIndex> wrong_clocks;
     for (const Step& step : scenario.steps) {
       if (step.verb == Verb::clock) wrong_clocks.insert(step.routers.begin(), step.routers.end());
     }
     if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
     for (const RouterIndex router : stretch.routers) {
+      const std::string name = std::to_string(scenario.routers[router].id);
       Post& post = posts_[router];
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
                    .wrong_clock = wrong_clocks.contains(router),
                    .cpu = cpu_of(world_.shard_of(router)),
                    .settings = settings_of(scenario, options, router),
-                   .folder = fs::path(Sandbox::kRoot) / std::to_string(scenario.routers[router].id)};
+                   .folder = fs::path(Sandbox::kRoot) / name,
+                   .state = states / name,
+                   .real_syncs = !procs.state.empty() && !procs.drop_syncs};
+      fs::create_directory(post.site.folder);
       post.caretaker.emplace(post.site, sandbox_,
                              registrar_ ? make_peer(post.site, procs, *registrar_)
                                         : make_tidemeshd(post.site, procs, world_.sample()),
@@ -100,7 +108,7 @@ class ProcsEngine : public Engine {
       post.powered = false;
       carrier_of(router).unplug(router);
     }
-    post.caretaker->apply(step);
+    post.caretaker->apply(recovery_ ? Step{.verb = Verb::start, .disk = Disk::kept} : step);
   }
   void set_radio(Time /*now*/, RouterIndex router, bool up) override {
     posts_[router].caretaker->set_radio(up);
@@ -114,6 +122,9 @@ class ProcsEngine : public Engine {
   void station(Time /*now*/, RouterIndex router, Mac phone, bool connected) override {
     if (registrar_ && connected) move_route(phone, router);
     carrier_of(router).announce(router, phone, connected);
+  }
+  void saw(const Sight& sight) override {
+    if (lease_file_) lease_file_->add(sight);
   }
 
  private:
@@ -147,6 +158,8 @@ class ProcsEngine : public Engine {
   Sandbox sandbox_;
   World world_;
   std::optional<Registrar> registrar_;  // for babeld and bird
+  std::optional<LeaseFile> lease_file_;
+  std::optional<Recovery> recovery_;
   std::atomic<Time> own_epoch_;
   const std::atomic<Time>& epoch_;
   std::deque<Carrier> carriers_;
@@ -179,6 +192,7 @@ Caretaker::Listener ProcsEngine::listener_for(RouterIndex router) {
           },
       .dumped =
           [=, this](TableDump table) {
+            if (recovery_) recovery_->inspect(table, monotonic_now() - epoch_.load());
             post([=, this, table = std::move(table), when = monotonic_now()]() mutable {
               world_.dump(Time{when - epoch_.load()}, std::move(table));
             });
@@ -262,6 +276,7 @@ std::optional<Record> ProcsEngine::run() {
   record.wall_seconds = (monotonic_now() - epoch_.load()) / 1.0s;
   record.crashes = share->crashes;
   record.lag = share->lag;
+  if (recovery_) record.survival = recovery_->verdict(share->lacking);
   if (party_ != nullptr) record.span = share->span;
   record.resources.resize(posts_.size());
   for (const auto& [router, resources] : share->resources) record.resources[router] = resources;
@@ -270,13 +285,14 @@ std::optional<Record> ProcsEngine::run() {
 
 span::Share ProcsEngine::take_share() {
   span::Share share{.logs = world_.take_logs(), .crashes = crashes_};
+  if (recovery_) share.lacking = recovery_->lacking();
   CpuUse daemons;
-  Duration starvation{};
+  Caretaker::Usage hungriest;
   for (const Post& post : posts_) {
     if (!post.caretaker) continue;
     share.resources.emplace_back(post.site.router, post.caretaker->usage().resources);
     daemons += post.caretaker->usage().cpu;
-    starvation = std::max(starvation, post.caretaker->usage().starvation);
+    if (post.caretaker->usage().starvation > hungriest.starvation) hungriest = post.caretaker->usage();
   }
   LagMeter lag;
   Duration carrying{};
@@ -285,13 +301,14 @@ span::Share ProcsEngine::take_share() {
     carrying += carrier.cpu_used();
   }
   const Duration wait = daemons.waiting / std::max<int64_t>(daemons.turns, 1);
-  share.lag = lag.verdict(wait, starvation);
+  share.lag = lag.verdict(wait, hungriest.starvation);
   if (!progress_) return share;
   const std::chrono::duration<double> span = world_.plan().end();
   fmt::print(stderr,
              "daemons: {:.2f} cores, {:.0f} wake-ups a second, waits for a core of {:.2f} ms on average "
-             "and {} ms in the worst second\n",
-             daemons.running / span, daemons.turns / span.count(), wait / 1.0ms, starvation / 1ms);
+             "and {} ms in the worst second, up to t={:.1f}\n",
+             daemons.running / span, daemons.turns / span.count(), wait / 1.0ms, hungriest.starvation / 1ms,
+             hungriest.starved_at / 1.0s);
   fmt::print(stderr, "lab: {:.2f} cores, {:.0f} frames a second, lag p99 {:.2f} ms and max {:.1f} ms\n",
              carrying / span, lag.frames() / span.count(), share.lag.p99 / 1.0ms, share.lag.max / 1.0ms);
   return share;

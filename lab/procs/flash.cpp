@@ -1,5 +1,6 @@
 #include "procs/flash.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -34,6 +35,10 @@ void damage(std::string& file, Disk disk, std::mt19937_64& random) {
     file[at] = static_cast<char>(~file[at]);
 }
 
+void really_sync(const fs::path& path) {
+  must(fsync(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get()), "sync " + path.native());
+}
+
 }  // namespace
 
 Fd intercept_syncs() {
@@ -49,7 +54,9 @@ Fd intercept_syncs() {
                  "intercept a daemon's syncs with seccomp"));
 }
 
-Flash::Flash(fs::path folder) : folder_(std::move(folder)) { fs::create_directories(folder_); }
+Flash::Flash(fs::path folder, bool real_syncs) : folder_(std::move(folder)), real_syncs_(real_syncs) {
+  fs::create_directories(folder_);
+}
 
 void Flash::serve_sync(int syncs, Duration takes) {
   seccomp_notif call{};
@@ -57,6 +64,7 @@ void Flash::serve_sync(int syncs, Duration takes) {
   sleep_until(monotonic_now() + takes);
   seccomp_notif_resp answer{.id = call.id};
   answer.error = -sync(fmt::format("/proc/{}/fd/{}", call.pid, static_cast<int>(call.data.args[0])));
+  if (real_syncs_ && answer.error == 0) answer.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
   ioctl(syncs, SECCOMP_IOCTL_NOTIF_SEND, &answer);
 }
 
@@ -127,7 +135,11 @@ void Flash::prepare(Disk disk, uint64_t seed) {
     must(stat((folder_ / name).c_str(), &status), name);
     names_[name] = status.st_ino;
     contents_[status.st_ino] = std::move(bytes);
+    if (real_syncs_) really_sync(folder_ / name);
   }
+  if (!real_syncs_) return;
+  really_sync(folder_);
+  really_sync(folder_.parent_path());
 }
 
 }  // namespace tidemesh::lab::procs

@@ -15,11 +15,12 @@ namespace tidemesh::lab::procs {
 // Makes each fsync and fdatasync of this thread, and of its children, wait for an answer on the result.
 Fd intercept_syncs();
 
-// A router's state folder, as flash would keep it. The folder lies in memory; this keeps a copy of what has
+// A router's state folder, as flash would keep it. This keeps a copy of what has
 // been synced. A file's bytes last from its own sync, and its name from the folder's. Any thread may call.
 class Flash {
  public:
-  explicit Flash(fs::path folder);
+  // With `real_syncs`, each sync that succeeds here goes on to the disk that the folder lies on.
+  explicit Flash(fs::path folder, bool real_syncs = false);
 
   const fs::path& folder() const { return folder_; }
   uint64_t pages_synced() const { return pages_; }
@@ -44,6 +45,7 @@ class Flash {
   Files synced_files() const;
 
   fs::path folder_;
+  bool real_syncs_;
   std::atomic<Disk> condition_ = Disk::ok;
   std::atomic<bool> powered_ = true;
   std::atomic<uint64_t> pages_ = 0;

@@ -24,6 +24,16 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
                       ->needs(machines));
   add("--wait", options.wait_s, "Seconds to wait for the other machines to start")
       ->check(CLI::Range(1, 3600));
+  CLI::Option* state =
+      add("--state", options.state, "Keep the routers' files in this folder, and really sync them");
+  command
+      .add_flag("--drop-syncs", options.drop_syncs, "Only pretend to sync, to show that --recover can fail")
+      ->group(state->get_group())
+      ->needs(state);
+  add("--leases", options.leases, "Write each ACK, and each end of a lease, to this file as it happens");
+  add("--recover", options.recover, "Start from --state with no phones, and look for the leases in this file")
+      ->needs(state)
+      ->excludes("--leases");
   add("--peer-hello", options.hello_s, "Seconds between the Hellos of babeld or bird")
       ->check(CLI::Range(0.01, 60.0));
   add("--peer-update", options.update_s, "Seconds between the full updates of babeld or bird")

@@ -16,6 +16,11 @@ struct ProcsOptions {
   std::string forwarding;            // empty: tidemeshd's default
   std::optional<bool> pin;  // each shard and its daemons to one core; by default, if the machine is full
   std::optional<uint32_t> tick_us;
+  // For real losses of power. Each is empty if it is not wanted.
+  std::string state;        // a folder on a real disk, for the routers' state folders
+  bool drop_syncs = false;  // that disk is never synced, though the daemons are told so
+  std::string leases;       // a file that takes what phones see of their leases, as it happens
+  std::string recover;      // such a file of an earlier run, whose leases are looked for
   // HOST:PORT of each machine that takes part, if there are several, and this one's place among them.
   std::vector<std::string> machines;
   uint32_t index = 0;

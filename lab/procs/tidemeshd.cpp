@@ -48,7 +48,8 @@ class Tidemeshd : public Daemon {
       : site_(site),
         program_(find_program(site.wrong_clock ? "tidemeshd-shared" : "tidemeshd")),
         forwarding_(options.forwarding),
-        sample_(sample) {}
+        sample_(sample),
+        table_sample_(options.recover.empty() ? sample : 1) {}
 
   Command prepare(Board& /*board*/) override {
     monitor_.reset();
@@ -76,7 +77,7 @@ class Tidemeshd : public Daemon {
       table.live_leases = status.leases;
       table.counters.assign(status.counters.begin(), status.counters.end());
     });
-    ask({{"command", "leases"}, {"sample", sample_}},
+    ask({{"command", "leases"}, {"sample", table_sample_}},
         [&](const Json& line) { table.leases.push_back(line.get<LeaseView>()); });
     ask({{"command", "conflicts"}},
         [&](const Json& line) { table.conflicts.push_back(line.get<ConflictView>()); });
@@ -95,7 +96,7 @@ class Tidemeshd : public Daemon {
               {"routes", settings.routes == RouteMode::plain ? "plain" : "anchored"},
               {"lease_s", settings.lease.count()},
               {"hostapd", Json::array({site_.hostapd()})},
-              {"state_dir", site_.state()},
+              {"state_dir", site_.state},
               {"control_socket", control()}};
     if (settings.pool.ipv6) keys["ipv6"] = *settings.pool.ipv6;
     if (!forwarding_.empty()) keys["forwarding"] = forwarding_;
@@ -135,6 +136,7 @@ class Tidemeshd : public Daemon {
   fs::path program_;
   std::string forwarding_;
   uint32_t sample_;
+  uint32_t table_sample_;
   std::optional<Conversation> monitor_;
   bool ready_ = false;
 };

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "html/page.hpp"
+#include "report/history.hpp"
 #include "scenario/words.hpp"
 
 namespace tidemesh::lab {
@@ -80,22 +81,8 @@ void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict)
 }
 
 void write_history(std::ostream& out, const Scenario& scenario, const Record& record) {
-  static constexpr auto kWords = std::to_array<std::string_view>(
-      {"associated", "left", "ack", "nak", "deauth", "released", "expired", "reached"});
-  std::string line;
   for (const Sight& sight : record.sights) {
-    if (sight.saw > Saw::reached) continue;
-    line.clear();
-    const auto end = std::back_inserter(line);
-    fmt::format_to(end, R"({{"t": {:.6f}, "phone": {}, "saw": "{}")", to_seconds(sight.t),
-                   scenario.phones[sight.phone].id, kWords[static_cast<size_t>(sight.saw)]);
-    if (sight.router != kNone) fmt::format_to(end, R"(, "router": {})", scenario.routers[sight.router].id);
-    if (sight.address != Ipv4{}) fmt::format_to(end, R"(, "address": "{}")", to_string(sight.address));
-    if (sight.saw == Saw::ack) fmt::format_to(end, R"(, "lease_s": {})", sight.lease_s);
-    if (sight.saw == Saw::ack || sight.saw == Saw::nak) {
-      fmt::format_to(end, R"(, "asked_t": {:.6f})", to_seconds(sight.asked));
-    }
-    out << line << "}\n";
+    if (sight.saw <= Saw::reached) out << history_line(scenario, sight);
   }
 }
 

@@ -18,10 +18,11 @@ std::string text_of(std::optional<Duration> time) {
 }
 
 // The measured figure that goes with a promise.
-std::string evidence(Check check, const Verdict& verdict) {
+std::string evidence(Check check, const Record& record, const Verdict& verdict) {
   const auto& seen = verdict.seen;
   switch (check) {
     case Check::lease_saved:
+      if (record.survival.leases > 0) return "each looked for in every router, after a start from the disks";
       return fmt::format("{} new leases; {} checked after their granter died", seen.at("new_leases"),
                          seen.at("leases_survived"));
     case Check::lease_known:
@@ -48,7 +49,7 @@ std::string evidence(Check check, const Verdict& verdict) {
   }
 }
 
-void print_checks(std::ostream& out, const Verdict& verdict) {
+void print_checks(std::ostream& out, const Record& record, const Verdict& verdict) {
   constexpr auto kRow = "{:<18}{:<13}{:>9}  {}\n";
   fmt::print(out, kRow, "Promise", "Verdict", "Checked", "Measured");
   for (size_t index = 0; index < kCheckNames.size(); ++index) {
@@ -57,7 +58,8 @@ void print_checks(std::ostream& out, const Verdict& verdict) {
     const std::string word = violations > 0 ? fmt::format("BROKEN x{}", violations)
                              : checked > 0  ? "held"
                                             : "not tested";
-    fmt::print(out, kRow, kCheckNames[index], word, checked, evidence(static_cast<Check>(index), verdict));
+    fmt::print(out, kRow, kCheckNames[index], word, checked,
+               evidence(static_cast<Check>(index), record, verdict));
   }
 }
 
@@ -137,7 +139,7 @@ void print_summary(std::ostream& out, const Scenario& scenario, const Record& re
   // The name is the user's text, so it is printed with its control characters escaped.
   fmt::print(out, "{} on {}: {} routers, {} phones, {} s\n\n", nlohmann::json(scenario.name).dump(),
              record.engine, scenario.routers.size(), scenario.phones.size(), to_seconds(scenario.length));
-  print_checks(out, verdict);
+  print_checks(out, record, verdict);
   fmt::print(out, "\n{:<24}{:>10}  {}\n", "Figure", "Measured", "Target");
   print_times(out, verdict);
   print_costs(out, scenario, verdict);

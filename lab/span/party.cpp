@@ -29,13 +29,15 @@ Terms terms_of(const Scenario& scenario, RunOptions options, const ProcsOptions&
               digest(procs::read_file("/proc/self/exe"), procs::read_file(procs::find_program(procs.daemon))),
           .machines = digest(procs.machines),
           .scenario = digest(text.str()),
-          .options = digest(options, procs.forwarding)};
+          .options = digest(options, procs.forwarding, procs::read_file(procs.recover))};
 }
 
 void join(Share& all, Share more, const std::string& machine) {
   std::ranges::move(more.logs, std::back_inserter(all.logs));
   std::ranges::move(more.resources, std::back_inserter(all.resources));
   std::ranges::move(more.crashes, std::back_inserter(all.crashes));
+  require(more.lacking.size() == all.lacking.size(), "it counts other leases");
+  std::ranges::transform(all.lacking, more.lacking, all.lacking.begin(), std::plus());
   if (all.lag.void_because.empty() && !more.lag.void_because.empty())
     all.lag.void_because = fmt::format("on {}, {}", machine, more.lag.void_because);
   for (const auto figure : {&Lag::p99, &Lag::max})
@@ -58,9 +60,10 @@ std::optional<Share> Party::pool(Share own, const Plan& plan) {
   procs::judge(own.span, own.lag);
   if (roster_.own() != 0) {
     gathering_.hand_in(pack(own));
+    courier_.close();
     return std::nullopt;
   }
-  Share all{.span = {.machines = roster_.size()}};
+  Share all{.lacking = std::vector<uint32_t>(own.lacking.size()), .span = {.machines = roster_.size()}};
   join(all, std::move(own), roster_.describe(0));
   gathering_.collect([&](uint32_t machine, Bytes record) {
     Unpacker in(record);
@@ -71,6 +74,7 @@ std::optional<Share> Party::pool(Share own, const Plan& plan) {
       require(router < plan.scenario.routers.size(), "an unknown router");
     join(all, std::move(share), roster_.describe(machine));
   });
+  courier_.close();  // the others may start their next run at once
   return all;
 }
 

@@ -5,6 +5,8 @@
 
 namespace tidemesh::lab {
 
+struct Sight;
+
 // A router's three interfaces. Only an uplink router has a `wire`, to the internet host.
 enum class Port : uint8_t { radio, access, wire };
 
@@ -58,6 +60,9 @@ class Engine {
   virtual void receive(Time now, RouterIndex router, Port port, Bytes frame) = 0;
   // What hostapd reports. It also comes while the daemon is paused, or dead with the power on.
   virtual void station(Time now, RouterIndex router, Mac phone, bool connected) = 0;
+
+  // Each line of the history, as it happens.
+  virtual void saw(const Sight& /*sight*/) {}
 
   // Answers World::wake_at.
   virtual void wake(Time /*now*/, RouterIndex /*router*/, uint32_t /*token*/) {}

@@ -175,6 +175,12 @@ struct Span {
   Duration late_max{};
 };
 
+// Of the leases that an earlier run left on the routers' disks.
+struct Survival {
+  size_t leases = 0;
+  std::vector<std::string> losses;
+};
+
 struct Record {
   std::string engine;
   Duration warm_up{};
@@ -200,6 +206,7 @@ struct Record {
   std::vector<Resources> resources;           // one for each router, or none
   std::optional<Lag> lag;
   std::optional<Span> span;
+  Survival survival;
   std::vector<std::string> crashes;  // routers that died of their own accord, and how
 };
 

@@ -57,6 +57,7 @@ void Site::note(PhoneIndex phone, Sight sight) {
   sight.phone = phone;
   sight.router = index_;
   shard_.tracer().on_sight(sight);
+  shard_.engine().saw(sight);
   shard_.log().sights.push_back(sight);
 }
 

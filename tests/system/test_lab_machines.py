@@ -65,6 +65,30 @@ def test_a_lost_machine_voids_the_run(start: Start) -> None:
     assert "machine 1" in first.last_line() and "silent" in first.last_line()
 
 
+@pytest.mark.parametrize("emptied", [["0"], ["0", "1"]])
+def test_leases_are_looked_for_after_a_crash(start: Start, tmp_path: Path, emptied: list[str]) -> None:
+    def disk(index: int) -> list[str]:
+        return ["--state", str(tmp_path / f"disk{index}"), "--tail", "0"]
+
+    crashing = [start(index, *disk(index), "--leases", str(tmp_path / f"leases{index}")) for index in (0, 1)]
+    crashing[0].await_time_zero()
+    for run in crashing:
+        run.close()
+    refused = start(0, *disk(0))
+    assert refused.status() == 2 and "is not empty" in refused.last_line()
+    leases = tmp_path / "leases"
+    leases.write_text("".join((tmp_path / f"leases{index}").read_text() for index in (0, 1)))
+    for router in emptied:
+        (tmp_path / "disk0" / router / "leases").write_text("")
+
+    first, _ = [start(index, *disk(index), "--recover", str(leases)) for index in (0, 1)]
+    # Router 0's phone has its lease on two disks.
+    lost = len(emptied) == 2
+    assert first.status() == lost
+    assert first.report()["promises"]["lease_saved"]["checked"] == ROUTERS
+    assert ("4 of 4 routers lack the tentative lease" in first.output.read_text()) == lost
+
+
 @pytest.mark.parametrize("option, complaint", [("--seed", "another scenario"), ("--tail", "other options")])
 def test_machines_that_differ_both_refuse(start: Start, option: str, complaint: str) -> None:
     for run in start(0), start(1, option, "9"):

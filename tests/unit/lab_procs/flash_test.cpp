@@ -15,7 +15,8 @@ class FlashTest : public testing::Test {
   ~FlashTest() override { fs::remove_all(folder_); }
 
   // Syncs as a daemon does, from a thread whose syncs are intercepted. Gives 0 or the errno.
-  int sync(const fs::path& path) {
+  int sync(const fs::path& path) { return sync(path, flash_); }
+  static int sync(const fs::path& path, Flash& flash) {
     std::promise<Fd> syncs;
     auto result = std::async(std::launch::async, [&] {
       prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
@@ -23,7 +24,7 @@ class FlashTest : public testing::Test {
       return fsync(Fd(open(path.c_str(), O_RDONLY)).get()) == 0 ? 0 : errno;
     });
     const Fd waiting = syncs.get_future().get();
-    flash_.serve_sync(waiting.get(), {});
+    flash.serve_sync(waiting.get(), {});
     return result.get();
   }
 
@@ -65,6 +66,13 @@ TEST_F(FlashTest, ARenameLastsOnlyOnceTheFolderIsSynced) {
   replace();
   ASSERT_EQ(sync(folder_), 0);
   EXPECT_EQ(after_power_cut(), "new");
+}
+
+// Only the kernel knows that a device cannot be synced.
+TEST_F(FlashTest, ARealSyncReachesTheKernel) {
+  Flash real(folder_, true);
+  EXPECT_EQ(sync("/dev/null", real), EINVAL);
+  EXPECT_EQ(sync("/dev/null"), 0);
 }
 
 TEST_F(FlashTest, NoSyncSucceedsWithoutPower) {
