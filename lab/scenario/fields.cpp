@@ -45,7 +45,7 @@ Fields::Fields(const std::string& line) {
     object = json::parse(line);
   } catch (const json::parse_error& error) {
     throw BadInput(
-        fmt::format("not valid JSON at column {}; each line is one whole UTF-8 object", error.byte));
+        fmt::format("not valid JSON at column {}; each line must be one whole object, in UTF-8", error.byte));
   } catch (const json::out_of_range&) {
     throw BadInput("a number is too large");
   }

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxClones = 256;
 constexpr Duration kCheckInterval = 250ms;
+// Over lossy links three questions in a row often go unanswered, and the route would move for nothing.
+constexpr Duration kRetry = 20ms;
 // Long enough for a lost question and a round trip across the district.
 constexpr Duration kPatience = 800ms;
 constexpr Duration kReportLife = 1h;
@@ -38,7 +40,8 @@ void Clones::check(Mac phone) {
   Writer out = message(Topic::ask_present);
   out.u32(yielded.address.value).put(phone.bytes).u8(yielded.proved ? 1 : 0);
   mesh_.send_routed(location.anchor, out.bytes());
-  context_.after(yielded.timer, kCheckInterval, [=, this] { check(phone); });
+  const bool overdue = context_.now - yielded.there > kCheckInterval;
+  context_.after(yielded.timer, overdue ? kRetry : kCheckInterval, [=, this] { check(phone); });
 }
 
 void Clones::on_ask_present(RouterId from, Reader& in) {
