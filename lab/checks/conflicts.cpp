@@ -207,11 +207,19 @@ class Conflict {
     return agree(due, t) && refused(*holds_[0], due, t) && refused(*holds_[1], due, t);
   }
 
-  // One stands for a whole lease, so it also ends what a router across a split renews meanwhile.
+  // One stands for a whole lease, so it also ends what a router that had not heard of it granted meanwhile.
   const TableEvent* revocation(const Hold& hold) const {
+    const Sight& grant = *hold.acks.front();
+    const auto unknown_to_granter = [&](const TableEvent& revoked) {
+      return std::ranges::none_of(inquiry_.said.about(address_, grant.router), [&](const TableEvent* event) {
+        return event->kind == EventKind::revoked && event->phone == hold.phone && event->t < grant.t &&
+               event->version == revoked.version && grant.t < timeline_.next_kill(grant.router, event->t);
+      });
+    };
     return inquiry_.said.first(address_, [&](const TableEvent& event) {
       return event.kind == EventKind::revoked && event.phone == hold.phone &&
-             hold.begin() - inquiry_.scenario.lease <= event.t && event.t < hold.end;
+             hold.begin() - inquiry_.scenario.lease <= event.t && event.t < hold.end &&
+             unknown_to_granter(event);
     });
   }
 
@@ -255,8 +263,13 @@ class Conflict {
       return;
     }
     const Hold* winner = holds_[loser == holds_[0]];
-    // The loser may have been granted the address anew across a split, and that is another conflict.
-    const auto anew = [&](const Hold* rival) { return rival->begin() >= loser->end; };
+    // The loser may have been granted the address anew across a split, and won that other conflict.
+    const auto anew = [&](const Hold* rival) {
+      return rival->begin() >= loser->end && inquiry_.said.first(address_, [&](const TableEvent& event) {
+        return event.kind == EventKind::conflict && event.phone == rival->phone &&
+               event.other == winner->phone && rival->begin() <= event.t + kTimeToThrowOff;
+      }) != nullptr;
+    };
     if (was_refused(winner) && !third_party() && judged_together() &&
         std::ranges::none_of(inquiry_.ledger.rivals(*winner), anew)) {
       fail(winner->end, "both were refused");

@@ -117,22 +117,20 @@ void check_revocation(Inquiry& inquiry, const Hold& hold) {
                   size);
 }
 
-// Time that a router spends off does not count against a lease, so one that starts by `t` with the hold on
-// its disk, as its granter or a granter's neighbour, may keep it for a whole lease from then.
-Duration last_recalled(const Inquiry& inquiry, const Hold& hold, Duration t) {
-  Duration last = kLongAgo;
-  const auto recall = [&](RouterIndex keeper, const Sight& ack) {
+// Time that a router spends off does not count against a lease. So one that starts by `t` with it on its
+// disk, as its granter or a granter's neighbour, may keep it for its whole length from then.
+Duration kept_until(const Inquiry& inquiry, const Sight& grant, Seconds length, Duration t) {
+  Duration last = grant.t;
+  const auto recall = [&](RouterIndex keeper) {
     for (const Spell& spell : inquiry.timeline.spells(keeper)) {
-      if (ack.t < spell.booted && spell.booted <= t &&
-          inquiry.timeline.disk_kept(keeper, ack.t, spell.booted))
-        last = std::max(last, spell.booted + Seconds(ack.lease_s));
+      if (grant.t < spell.booted && spell.booted <= t &&
+          inquiry.timeline.disk_kept(keeper, grant.t, spell.booted))
+        last = std::max(last, spell.booted);
     }
   };
-  for (const Sight* ack : hold.acks) {
-    recall(ack->router, *ack);
-    for (const Truth::Edge& edge : inquiry.timeline.edges(ack->router)) recall(edge.to, *ack);
-  }
-  return last;
+  recall(grant.router);
+  for (const Truth::Edge& edge : inquiry.timeline.edges(grant.router)) recall(edge.to);
+  return last + length;
 }
 
 // How many more addresses there are than phones could be keeping from it.
@@ -142,17 +140,20 @@ int64_t surely_free(const Inquiry& inquiry, RouterIndex router, Duration t) {
   for (const Hold* hold : inquiry.ledger.all_holds()) {
     const bool released = hold->ending != nullptr && hold->ending->saw == Saw::released;
     const bool told = released && inquiry.timeline.together(router, hold->ending->router, hold->end, t);
-    const Duration over =
-        told ? hold->end
-             : std::max(expiry_of(*hold->acks.back()), last_recalled(inquiry, *hold, t + kTimeToServe));
+    Duration over = hold->end;
+    for (const Sight* ack : told ? std::vector<const Sight*>() : hold->acks)
+      over = std::max(over, kept_until(inquiry, *ack, Seconds(ack->lease_s), t + kTimeToServe));
     if (hold->begin() <= t + kTimeToServe && over + kRest >= t) taken.insert(hold->address);
   }
   // An offer, or a lease that its phone never heard of, keeps an address too.
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
     const auto stays = inquiry.ledger.stays(phone);
     const bool asking = inquiry.ledger.hold_at(phone, t) == nullptr;
-    free -=
-        !stays.empty() && stays.front().begin <= t && (asking || inquiry.ledger.left_an_exchange(phone, t));
+    const auto running = [&](const Sight* left) {
+      return kept_until(inquiry, *left, inquiry.scenario.lease, t + kTimeToServe) + kRest >= t;
+    };
+    free -= !stays.empty() && stays.front().begin <= t &&
+            (asking || std::ranges::any_of(inquiry.ledger.unanswered(phone, t), running));
   }
   return free - static_cast<int64_t>(taken.size());
 }

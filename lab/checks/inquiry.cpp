@@ -5,6 +5,8 @@
 namespace tidemesh::lab {
 namespace {
 
+constexpr Duration kJustMissed = 300ms;
+
 // The situations that a run counts, so that a scenario can insist on meeting its subject.
 constexpr auto kSituations = std::to_array<std::string_view>({"roams",
                                                               "roams_probed",
@@ -118,8 +120,16 @@ bool Inquiry::contested(const Hold& hold, Duration t) const {
       return ledger.identity(other->phone) == rival && other->begin() <= t && event.t > other->begin() &&
              hold.begin() < expiry_of(*other->acks.back()) + ledger.tentative_length() + kMergeLimit;
     };
+    // A lease that its phone never heard of may win only if the phone left just as it was acknowledged.
+    const auto missed_it = [&](const Sight* left) {
+      const auto granted = [&](const TableEvent* made) {
+        return made->kind == EventKind::lease && made->phone == rival &&
+               std::chrono::abs(made->t - left->t) < kJustMissed;
+      };
+      return event.phone == self || std::ranges::any_of(said.about(hold.address, left->router), granted);
+    };
     return std::ranges::any_of(ledger.holds_of(hold.address), lingers) ||
-           ledger.left_an_exchange(rival, event.t) || ledger.cloned(rival, t);
+           std::ranges::any_of(ledger.unanswered(rival, event.t), missed_it) || ledger.cloned(rival, t);
   }) != nullptr;
 }
 

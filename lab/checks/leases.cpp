@@ -60,7 +60,17 @@ void measure_spread(Inquiry& inquiry, const Sight& ack, const Uptake& uptake, Du
 // lapses at that router; merge_sync_ms measures how much longer.
 bool only_renewal_was_late(const Inquiry& inquiry, const Hold& hold, const Sight& ack, const Duty& duty,
                            Duration took) {
-  if (inquiry.timeline.together(ack.router, duty.router, ack.t, ack.t + kKnownLimit)) return false;
+  // A start or a resume has its own allowance, after which the router is held to everything.
+  const auto brings_it = [&](const Merge& merge) {
+    const auto side = [&](RouterIndex router) {
+      return std::ranges::find_if(
+          merge.sides, [&](const auto& routers) { return std::ranges::count(routers, router) > 0; });
+    };
+    return ack.t < merge.t && merge.t <= duty.due &&
+           inquiry.timeline.together(merge.sides[0][0], duty.router, duty.due, duty.due) &&
+           (side(duty.router) != side(duty.source) || side(duty.router) == merge.sides.end());
+  };
+  if (std::ranges::none_of(inquiry.timeline.merges(), brings_it)) return false;
   return std::ranges::any_of(hold.acks, [&](const Sight* earlier) {
     return earlier->t < ack.t && inquiry.ledger.firm(*earlier) == inquiry.ledger.firm(ack) &&
            expiry_of(*earlier) > took && Uptake(inquiry, *earlier).at(duty.router, duty.due) <= duty.due;

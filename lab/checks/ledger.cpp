@@ -92,15 +92,18 @@ PhoneIndex Ledger::identity(PhoneIndex phone) const {
   return original == kNone ? phone : original;
 }
 
-bool Ledger::left_an_exchange(PhoneIndex phone, Duration t) const {
-  bool asking = false;
+std::vector<const Sight*> Ledger::unanswered(PhoneIndex phone, Duration t) const {
+  std::vector<const Sight*> found;
+  const Sight* last = nullptr;
   for (const Sight* sight : sights(phone)) {
     if (sight->t > t) break;
-    if (asking && (sight->saw == Saw::left || sight->saw == Saw::deauth || sight->saw == Saw::discover))
-      return true;
-    asking = sight->saw == Saw::discover || (asking && sight->saw != Saw::ack);
+    const bool leaves = sight->saw == Saw::left || sight->saw == Saw::deauth;
+    if (last != nullptr && (leaves || sight->saw == Saw::discover)) found.push_back(sight);
+    if (sight->saw == Saw::discover || sight->saw == Saw::ack)
+      last = sight->saw == Saw::ack ? nullptr : sight;
   }
-  return asking;
+  if (last != nullptr) found.push_back(last);
+  return found;
 }
 
 bool Ledger::slept(PhoneIndex phone, Duration from, Duration to) const {

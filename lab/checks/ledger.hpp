@@ -53,8 +53,9 @@ class Ledger {
   PhoneIndex identity(PhoneIndex phone) const;
   // Its MAC address has been shared by then.
   bool cloned(PhoneIndex phone, Duration t) const { return phones_[identity(phone)].cloned <= t; }
-  // The phone left in the middle of DHCP, so a router may have granted it a lease that it never heard of.
-  bool left_an_exchange(PhoneIndex phone, Duration t) const;
+  // Where and when the phone left in the middle of DHCP, started it again or is still waiting. That router
+  // may have granted it a lease that it never heard of.
+  std::vector<const Sight*> unanswered(PhoneIndex phone, Duration t) const;
   bool slept(PhoneIndex phone, Duration from, Duration to) const;
   bool declines(PhoneIndex phone) const { return phones_[phone].declines; }
   bool firm(const Sight& ack) const { return Seconds(ack.lease_s) > tentative_; }

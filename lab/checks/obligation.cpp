@@ -46,7 +46,11 @@ bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay) {
            ((earlier.router == stay.router && earlier.end + kListed > stay.begin) ||
             earlier.begin + 1s > stay.begin);
   };
-  return inquiry.ledger.slept(hold.phone, stay.begin, stay.begin) &&
+  // A router that was paused could ask only later.
+  const auto spells = inquiry.timeline.spells(stay.router);
+  const auto spell = std::ranges::upper_bound(spells, stay.begin, {}, &Spell::end);
+  const Duration asked = spell == spells.end() ? stay.begin : std::max(stay.begin, spell->begin);
+  return inquiry.ledger.slept(hold.phone, asked, asked) &&
          (std::ranges::any_of(inquiry.ledger.stays(hold.phone), misleads) ||
           !holds_or_must(inquiry, hold, stay.router, stay.begin + kReachLimit));
 }
@@ -67,6 +71,19 @@ bool newly_rivalled(const Inquiry& inquiry, const Hold& hold, const Stay& stay, 
                                      t, t) ||
            holds_or_must(inquiry, *rival, stay.router, std::min(t, rival->end - kKnownLimit));
   });
+}
+
+// The winner's lease ended ten seconds ago or more, and the loser's was never revoked.
+bool reprieved(const Inquiry& inquiry, const TableEvent& conflict, RouterIndex router, Duration t) {
+  const auto winner_ended = [&](const TableEvent* event) {
+    return (event->kind == EventKind::released || event->kind == EventKind::revoked) &&
+           event->phone == conflict.phone && conflict.t <= event->t && event->t + kMergeLimit <= t;
+  };
+  const auto still_loses = [&](const TableEvent& event) {
+    return event.kind == EventKind::revoked && event.phone == conflict.other;
+  };
+  return std::ranges::any_of(inquiry.said.about(conflict.address, router), winner_ended) &&
+         inquiry.said.first(conflict.address, still_loses) == nullptr;
 }
 
 }  // namespace
@@ -96,7 +113,8 @@ bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay
         timeline.fragment(event->router, t) != timeline.fragment(stay.router, t)) {
       continue;
     }
-    doubt = doubt || event->other == hold.phone || event->t + kMergeLimit > t;
+    doubt = doubt || (event->other == hold.phone && !reprieved(inquiry, *event, stay.router, t)) ||
+            event->t + kMergeLimit > t;
   }
   return doubt || !inquiry.said.given();
 }

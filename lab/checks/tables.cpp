@@ -10,6 +10,8 @@ namespace {
 
 // Routers end a lease a few seconds apart.
 constexpr Seconds kAboutToExpire = 10s;
+// Stamps tick four times a second, and routers' clocks differ a little.
+constexpr uint32_t kStampSkew = 8;
 
 struct Claim {
   Mac phone;
@@ -73,12 +75,14 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
 }
 
 // Real routers are asked for their tables just after the record of their events has closed, and phones
-// go on renewing.
-bool renewed_after_end(const Inquiry& inquiry, Ipv4 address, const Entry& entry) {
+// go on renewing. Such a renewal is about as new as the newest stamp that the router reported.
+bool renewed_after_end(const Inquiry& inquiry, RouterIndex router, Ipv4 address, const Entry& entry) {
   if (inquiry.record.engine != "procs") return false;
-  return std::ranges::any_of(entry.claims, [&](const auto& claim) {
-    return std::ranges::none_of(inquiry.said.about(address), [&](const TableEvent* event) {
-      return event->kind == EventKind::lease && event->version >= claim.renewed;
+  return std::ranges::any_of(entry.claims, [&](const Claim& claim) {
+    return std::ranges::none_of(inquiry.record.table_events, [&](const TableEvent& event) {
+      if (event.kind != EventKind::lease) return false;
+      return event.address == address ? event.version >= claim.renewed
+                                      : event.router == router && event.version > claim.renewed + kStampSkew;
     });
   });
 }
@@ -91,11 +95,17 @@ bool older_claim_expiring(const Inquiry& inquiry, Ipv4 address, const Entry& fir
       first.claims[0].granted == second.claims[0].granted) {
     return false;
   }
-  const auto ends = [&](const Sight* ack) {
-    return std::chrono::abs(expiry_of(*ack) - inquiry.end) < kAboutToExpire;
+  const Claim older = std::min(first.claims[0], second.claims[0], [](const Claim& a, const Claim& b) {
+    return std::pair(a.state, a.granted) < std::pair(b.state, b.granted);
+  });
+  const TableEvent* made = inquiry.said.first(address, [&](const TableEvent& event) {
+    return event.kind == EventKind::lease && event.phone == number_of(older.phone) &&
+           event.version == older.renewed;
+  });
+  const auto ends_now = [&](Seconds length) {
+    return made->t + length <= inquiry.end && inquiry.end < made->t + length + kAboutToExpire;
   };
-  return std::ranges::any_of(inquiry.ledger.holds_of(address),
-                             [&](const Hold* hold) { return std::ranges::any_of(hold->acks, ends); });
+  return made != nullptr && (ends_now(inquiry.scenario.lease) || ends_now(inquiry.ledger.tentative_length()));
 }
 
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
@@ -111,23 +121,14 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
       passed.insert(lease.address);
       if (in_flux(inquiry, lease.address) || older_claim_expiring(inquiry, lease.address, first, second))
         continue;
-      if (renewed_after_end(inquiry, lease.address, first) ||
-          renewed_after_end(inquiry, lease.address, second))
+      if (renewed_after_end(inquiry, one.router, lease.address, first) ||
+          renewed_after_end(inquiry, other.router, lease.address, second))
         continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
                       inquiry.router(other.router), describe(inquiry, second));
     }
   }
-}
-
-// The phone renewed across a split, and the older lease that is all the router can know has just run out.
-// It has ten seconds to make the new claim.
-bool lapsed_lately(const Inquiry& inquiry, const Hold& hold, RouterIndex router) {
-  const auto lapsed = [&](const Sight* ack) {
-    return inquiry.end - kMergeLimit < expiry_of(*ack) && expiry_of(*ack) <= inquiry.end;
-  };
-  return std::ranges::any_of(hold.acks, lapsed) && !holds_or_must(inquiry, hold, router, inquiry.end);
 }
 
 // A phone that has stood still for ten seconds is where the tables say.
@@ -141,7 +142,6 @@ void check_location(Inquiry& inquiry, const Hold& hold) {
     const Entry entry = entry_of(inquiry.said.leases(table.router, hold.address));
     if (entry.location != RouterId{} && router_of(entry.location) == stay->router) continue;
     if (!inquiry.timeline.bound(stay->router, table.router, inquiry.end)) continue;
-    if (entry.claims.empty() && lapsed_lately(inquiry, hold, table.router)) continue;
     if (inquiry.timeline.path_hit(std::array{stay->router, table.router}, inquiry.end - kReachLimit,
                                   inquiry.end))
       continue;
