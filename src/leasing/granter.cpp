@@ -11,6 +11,9 @@ constexpr size_t kMaxExchanges = 1024;
 constexpr Duration kDeadline = 10s;
 // A phone that has been kept waiting for longer may have walked on.
 constexpr Duration kSurelyHere = 250ms;
+// A phone that starts from DISCOVER may just have renewed and released elsewhere. Its renewal here is stamped
+// ahead of that router's clock, or the release would end it too.
+constexpr table::Ticks kClockSkew = 1s;
 // Something else on the access side is using a declined address (RFC 2131 §4.3.3).
 constexpr Duration kQuarantine = 10min;
 
@@ -130,7 +133,7 @@ void Granter::begin(Ticket ticket) {
   const Standing standing = table_.standing(ticket.phone, *address);
   const bool firm = standing.own && standing.own->firm();
   if (has_lease(exchange.request, standing) && (firm || standing.contested()))
-    return save(ticket, renewal(*standing.own));
+    return renew(ticket, *standing.own);
   if (!standing.own) helpers_.allocator.set_aside(ticket.phone, *address);
   helpers_.quorum.gather(Quorum::Grant{.address = *address, .phone = ticket.phone, .patient = firm},
                          [=, this](Quorum::Outcome outcome) { on_outcome(ticket, outcome); });
@@ -145,7 +148,7 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   if (leased || outcome != Quorum::Outcome::rival) {
     const bool firm =
         (leased && standing.own->firm()) || (outcome == Quorum::Outcome::confirmed && !standing.contested());
-    if (standing.own && standing.own->firm() == firm) return save(ticket, renewal(*standing.own));
+    if (standing.own && standing.own->firm() == firm) return renew(ticket, *standing.own);
     const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
     Claim record = table_.new_claim(ticket.phone, address, state, length(state));
     // The address stays the phone's for as long as any earlier ACK may have promised.
@@ -164,11 +167,12 @@ Seconds Granter::length(Claim::State state) const {
   return state == Claim::State::firm ? context_.settings.lease : context_.settings.tentative_lease();
 }
 
-Claim Granter::renewal(Claim record) const {
+void Granter::renew(Ticket ticket, Claim record) {
+  const table::Stamp ahead = find(ticket)->request.discovering ? kClockSkew.count() : 0;
   record.recalled = false;
-  record.renewed = table_.clock().after(record.renewed);
+  record.renewed = std::max(table_.clock().now() + ahead, record.renewed + 1);
   record.until = table::until_for(context_.now, length(record.state));
-  return record;
+  save(ticket, record);
 }
 
 bool Granter::goes_on(Ticket ticket, bool succeeded) {
@@ -186,9 +190,20 @@ void Granter::save(Ticket ticket, const Claim& record) {
   helpers_.store.save(record, [=, this](bool saved) {
     if (!goes_on(ticket, saved)) return;
     helpers_.witness.find(record, [=, this](bool kept) {
-      if (goes_on(ticket, kept)) acknowledge(ticket, record);
+      const bool offered = find(ticket) != nullptr && find(ticket)->request.discovering;
+      if (goes_on(ticket, kept)) return acknowledge(ticket, record);
+      if (offered) withdraw(record);
     });
   });
+}
+
+// Another phone took the address first. Unless it hears so, the witness will publish its copy.
+void Granter::withdraw(Claim record) {
+  const Standing standing = table_.standing(record.phone, record.address);
+  if (record.renewed != record.granted || !standing.rival || standing.own) return;
+  record.state = Claim::State::released;
+  record.ended_at = record.granted;
+  table_.publish(record);
 }
 
 void Granter::acknowledge(Ticket ticket, Claim record) {

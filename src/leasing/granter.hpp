@@ -54,11 +54,12 @@ class Granter {
   void refuse(const access::LeaseRequest& request);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
+  void renew(Ticket ticket, Claim record);
   bool goes_on(Ticket ticket, bool succeeded);
   void save(Ticket ticket, const Claim& record);
+  void withdraw(Claim record);
   void acknowledge(Ticket ticket, Claim record);
   Seconds length(Claim::State state) const;
-  Claim renewal(Claim record) const;
 
   Context& context_;
   table::Table& table_;

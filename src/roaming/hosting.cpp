@@ -139,7 +139,9 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
     }
     if (station.hosted) return;
   }
-  if (standing.barred()) throw_off(phone, station);
+  // With another lease, it may never have used this address.
+  if (standing.barred())
+    station.sent_from_it || !leased_address(phone) ? throw_off(phone, station) : remind(phone, station, 0s);
   const Duration hush = ending && ending->ended() ? kLastFrames - table_.clock().since(ending->ended_at) : 0s;
   const bool just_ended = hush > 0s;
   // It may already have had the address again, across a split.
@@ -201,7 +203,11 @@ void Presence::announce(Mac phone, Station& station) {
     hosted_[address] = phone;
     helpers_.routes.deliver(address, phone);
   }
-  const Move move = table_.publish_location(address, station.beaten, context_.now - station.seen);
+  // The location is no older than the claim, which is how a rival's router tells whose it is.
+  const auto own = table_.standing(phone, address).own;
+  const table::Stamp above =
+      std::max(station.beaten, own && table_.just_granted(*own) && station.asking ? own->granted - 1 : 0);
+  const Move move = table_.publish_location(address, above, context_.now - station.seen);
   if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
   if (!arriving) return;
   // What it sent on an earlier visit is only a guess too.

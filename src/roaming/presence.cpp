@@ -85,11 +85,12 @@ std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
 }
 
-// Of two leases, the one that it renewed last, until a frame shows otherwise.
+// Of two leases, the one that it was seen with and renewed last, until a frame shows otherwise.
 std::optional<Ipv4> Presence::leased_address(Mac phone) const {
+  const auto likelihood = [](const Claim& record) { return std::pair(!record.recalled, record.renewed); };
   std::optional<Claim> latest;
   for (const Claim& record : table_.claims().of(phone)) {
-    if (record.live(context_.now) && (!latest || record.renewed > latest->renewed)) latest = record;
+    if (record.live(context_.now) && (!latest || likelihood(record) > likelihood(*latest))) latest = record;
   }
   return latest ? std::optional(latest->address) : std::nullopt;
 }
