@@ -182,9 +182,9 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
   if (before.known() && before.anchor == kSelf && !ours) presence.on_displaced(address, after.version);
   routes.on_moved(address, after);
   if (!after.known()) return;
-  // No old router is turning packets toward the new one, so the phone is cut off until all have heard.
+  // Packets for the old router end here, so the phone is cut off until the routers round this one have heard.
   if (before.known() && before.anchor != kSelf && !mesh.next_hop(before.anchor) &&
-      table.clock().since(after.version) < 3s) {
+      !mesh.has_trail(before.anchor) && table.clock().since(after.version) < 3s) {
     flood.hurry();
   }
   context.host.report({.kind = EventKind::location,

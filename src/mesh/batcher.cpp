@@ -6,7 +6,9 @@ namespace tidemesh::mesh {
 namespace {
 
 constexpr Duration kUrgentGap = 2ms;
-// Past its allowance, what is urgent counts as this many items of live news.
+// One wave of a repair comes from several neighbours, and should leave in as few batches as it can.
+constexpr Duration kRepairGap = 8ms;
+// Route changes, and urgent news past its allowance, count as this many more items of live news.
 constexpr size_t kUrgentWeight = 20;
 // How long a routine route change waits for a batch that is going anyway.
 constexpr Duration kRoutineDelay = 250ms;
@@ -17,8 +19,8 @@ constexpr size_t kLeastUsefulRoom = 200;
 
 }  // namespace
 
-Time Batcher::urgent_at(const TokenBucket& allowance) const {
-  return std::max(allowance.ready_at(context_.now, 1), tempo_.last() + kUrgentGap);
+Time Batcher::urgent_at(const TokenBucket& allowance, Duration gap) const {
+  return std::max(allowance.ready_at(context_.now, 1), tempo_.last() + gap);
 }
 
 Time Batcher::due() {
@@ -26,11 +28,11 @@ Time Batcher::due() {
   const auto news = listener_.news();
   if (publisher_.has_routine()) routine_at_ = std::min(routine_at_, now + kRoutineDelay);
   const bool urgent = routes_urgent() || (news.items > 0 && news.urgent);
-  const size_t items = news.items + (urgent ? kUrgentWeight : 0);
+  const size_t items = news.items + publisher_.live() + (urgent || publisher_.live() > 0 ? kUrgentWeight : 0);
   Time at = std::min(routine_at_, tempo_.due(now, items));
-  if (routes_urgent()) at = std::min(at, urgent_at(urgent_routes_));
-  if (news.items > 0 && news.urgent) at = std::min(at, urgent_at(urgent_news_));
-  if (left_over_ && (news.items > 0 || routes_urgent())) at = now;
+  if (routes_urgent()) at = std::min(at, urgent_at(urgent_routes_, kRepairGap));
+  if (news.items > 0 && news.urgent) at = std::min(at, urgent_at(urgent_news_, kUrgentGap));
+  if (left_over_ && (news.items + publisher_.live() > 0 || routes_urgent())) at = now;
   return at > now ? at : links_.live_ready_at();
 }
 
@@ -39,6 +41,7 @@ void Batcher::send() {
   const auto news = listener_.news();
   const bool urgent = (routes_urgent() && urgent_routes_.try_spend(now)) ||
                       (news.items > 0 && news.urgent && urgent_news_.try_spend(now));
+  const bool live = news.items + publisher_.live() > 0;
 
   EntryWriter entries;
   publisher_.write_changes(entries, publisher_.owes_definitions() ? kRoom : kRoom - held_.size());
@@ -56,13 +59,13 @@ void Batcher::send() {
 
   tempo_.on_batch(now, !urgent && !left_over_);
   const bool empty = entries.size() == 0 && batch.size() == head;
-  left_over_ = !empty && (listener_.news().items > 0 || routes_urgent());
+  left_over_ = !empty && (listener_.news().items + publisher_.live() > 0 || routes_urgent());
   if (!publisher_.has_routine()) routine_at_ = kNever;
   if (!std::exchange(drain_unsaid_, false) && empty) return;
 
   // Where news is rare, waking the neighbours costs little, and no other batch will show up a loss.
-  const bool quiet = news.items > 0 && quiet_.available(now) >= 2;
-  if (news.items > 0) quiet_.try_spend(now);
+  const bool quiet = live && quiet_.available(now) >= 2;
+  if (live) quiet_.try_spend(now);
   outbox_.send(batch.bytes(), urgent || quiet ? Urgency::urgent : Urgency::routine);
   context_.count("mesh.batches");
   context_.count("mesh.route_bytes", entries.size());

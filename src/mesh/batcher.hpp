@@ -20,7 +20,7 @@ class Batcher {
 
  private:
   bool routes_urgent() const { return publisher_.has_urgent() || !held_.empty() || drain_unsaid_; }
-  Time urgent_at(const TokenBucket& allowance) const;
+  Time urgent_at(const TokenBucket& allowance, Duration gap) const;
   Time due();
   void send();
 
@@ -34,7 +34,7 @@ class Batcher {
   Tempo tempo_{context_.now};
   Time routine_at_ = kNever;
   bool left_over_ = false;  // the last batch had no room for all that was waiting
-  TokenBucket urgent_routes_{25, 40};
+  TokenBucket urgent_routes_{40, 60};
   TokenBucket urgent_news_{4, 10};
   TokenBucket quiet_{3, 8};  // full while batches are rare
   bool draining_ = false;

@@ -17,6 +17,8 @@ constexpr double kRepairReserve = 0.01;
 // Bulk gets a turn this often even when live news alone exceeds bulk's share.
 constexpr Duration kBulkTurn = 100ms;
 constexpr size_t kLarge = 128;
+// More neighbours than this would spend too much of the air that they share on copies of one batch.
+constexpr size_t kMaxCopies = 16;
 
 constexpr double kMaxSlowdown = 16;
 constexpr Duration kCongestionRound = 200ms;
@@ -52,7 +54,13 @@ void Links::multicast(Bytes message, Urgency urgency) {
   speaker_.multicast(message, urgency);
 }
 
-void Links::count_batch() {
+// The radio retries unicast within a millisecond, where a lost multicast is missed only at the next one.
+void Links::send_batch(Bytes batch, Urgency urgency) {
+  if (urgency == Urgency::urgent && budgets_.size() <= kMaxCopies) {
+    for (const auto& [neighbour, budget] : budgets_) send(neighbour, batch);
+    return;
+  }
+  multicast(batch, urgency);
   for (auto& [neighbour, budget] : budgets_) ++budget.batches;
 }
 

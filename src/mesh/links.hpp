@@ -22,7 +22,7 @@ class Links {
   void repair(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message, Urgency urgency);
   // Each repair counts as the loss of one of these.
-  void count_batch();
+  void send_batch(Bytes batch, Urgency urgency);
 
   // A unicast to the neighbour is about to leave, so another would share its headers.
   bool frame_going(NeighbourId neighbour) const {

@@ -252,6 +252,10 @@ std::optional<Anchor> Mesh::theirs(NeighbourId neighbour, Anchor ours) const {
 
 std::optional<NeighbourId> Mesh::next_hop(Anchor anchor) const { return parts_->routes.next_hop(anchor); }
 
+bool Mesh::has_trail(Anchor anchor) const { return parts_->routes.has_trail(anchor); }
+
+void Mesh::drop_trail(Anchor anchor) { parts_->routes.drop_trail(anchor); }
+
 size_t Mesh::reachable() const { return parts_->routes.reachable(); }
 
 std::vector<Anchor> Mesh::nearest(size_t count) const { return parts_->routes.nearest(count); }

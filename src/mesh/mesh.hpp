@@ -83,6 +83,10 @@ class Mesh {
   std::optional<Anchor> theirs(NeighbourId neighbour, Anchor ours) const;
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
+  // A retracted route leaves a trail: packets still go to its last next hop, toward where the router was.
+  // That cannot loop, and takes them to where its phones have most likely gone.
+  bool has_trail(Anchor anchor) const;
+  void drop_trail(Anchor anchor);
   size_t reachable() const;                         // routers with a route, this one included
   std::vector<Anchor> nearest(size_t count) const;  // other routers with a route, nearest first
   std::vector<RouteView> routes() const;

@@ -17,7 +17,7 @@ void Publisher::set_wanted(Anchor anchor, bool wanted) {
   if (slot.wanted == wanted) return;
   slot.wanted = wanted;
   if (!slot.defined) undefined_ += wanted ? 1 : -1;
-  (wanted ? urgent_ : routine_).insert(anchor);
+  (wanted ? live_ : routine_).insert(anchor);
 }
 
 void Publisher::define(Anchor anchor) { set_wanted(anchor, true); }
@@ -28,28 +28,33 @@ bool Publisher::retired(Anchor anchor) const {
   return anchor >= slots_.size() || (!slots_[anchor].wanted && !slots_[anchor].defined);
 }
 
-void Publisher::advertise(Anchor anchor, Distance distance, bool urgent) {
+void Publisher::advertise(Anchor anchor, Distance distance, Pace pace) {
   define(anchor);
   Slot& slot = slots_[anchor];
   slot.current = distance;
-  if (slot.current != slot.sent) (urgent ? urgent_ : routine_).insert(anchor);
+  if (slot.current == slot.sent) return;
+  (pace == Pace::routine ? routine_ : live_).insert(anchor);
+  urgent_ |= pace == Pace::urgent;
 }
 
-void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope) {
+void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope, Pace pace) {
   define(anchor);
-  asks_[{anchor, kind}] = {.kind = kind, .anchor = anchor, .scope = scope, .distance = bound};
-  urgent_.insert(anchor);
+  asks_[{anchor, kind}] = {
+      .kind = kind, .anchor = anchor, .scope = scope, .urgent = pace == Pace::urgent, .distance = bound};
+  live_.insert(anchor);
+  urgent_ |= pace == Pace::urgent;
 }
 
 void Publisher::write_changes(EntryWriter& out, size_t room) {
-  for (std::set<Anchor>* queue : {&urgent_, &routine_}) {
+  for (std::set<Anchor>* queue : {&live_, &routine_}) {
     while (!queue->empty() && out.size() + kMaxChange <= room) {
       const Anchor anchor = *queue->begin();
-      urgent_.erase(anchor);
+      live_.erase(anchor);
       routine_.erase(anchor);
       write_change(out, anchor);
     }
   }
+  urgent_ &= !live_.empty();
 }
 
 void Publisher::write_change(EntryWriter& out, Anchor anchor) {

@@ -9,6 +9,9 @@
 
 namespace tidemesh::mesh {
 
+// How soon a change goes: with some later batch, as the table's news does, or at once.
+enum class Pace : uint8_t { routine, live, urgent };
+
 // What the neighbours have been told about each anchor, and what they are still to be told. What waits is
 // "this anchor changed", so the queues are bounded by the table.
 class Publisher {
@@ -20,15 +23,16 @@ class Publisher {
   void retire(Anchor anchor);
   bool retired(Anchor anchor) const;  // and the neighbours have been told
 
-  void advertise(Anchor anchor, Distance distance, bool urgent);
+  void advertise(Anchor anchor, Distance distance, Pace pace);
   // `kind` is search or wish. It replaces one of that kind that has not gone yet.
-  void ask(Anchor anchor, Entry::Kind kind, Distance bound, uint8_t scope);
+  void ask(Anchor anchor, Entry::Kind kind, Distance bound, uint8_t scope, Pace pace);
 
-  bool has_urgent() const { return !urgent_.empty(); }
+  size_t live() const { return live_.size(); }
+  bool has_urgent() const { return urgent_; }
   bool has_routine() const { return !routine_.empty(); }
   bool owes_definitions() const { return undefined_ > 0; }
 
-  // Adds what is waiting, urgent entries first, up to `room` bytes in all.
+  // Adds what is waiting, routine entries last, up to `room` bytes in all.
   void write_changes(EntryWriter& out, size_t room);
   // Adds the anchor's definition as the stream has given it so far, if the stream has.
   void write_known(EntryWriter& out, Anchor anchor);
@@ -47,7 +51,8 @@ class Publisher {
   const Anchors& anchors_;
   Mesh::Listener& listener_;
   std::vector<Slot> slots_;
-  std::set<Anchor> urgent_;
+  std::set<Anchor> live_;
+  bool urgent_ = false;  // some of those are
   std::set<Anchor> routine_;
   std::map<std::pair<Anchor, Entry::Kind>, Entry> asks_;
   size_t undefined_ = 0;

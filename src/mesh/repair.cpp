@@ -10,7 +10,14 @@ struct Round {
   uint8_t depth;
   Duration wait;
 };
-constexpr std::array kRounds{Round{0, 40ms}, Round{2, 70ms}, Round{8, 140ms}, Round{16, 200ms}};
+constexpr std::array kRounds{Round{0, 40ms}, Round{2, 70ms}, Round{8, 140ms}, Round{Entry::kMaxScope, 600ms}};
+// Each hop of an urgent search wakes all that hear it. A long way round would serve every router along it, so
+// a few that are not found nearby have most likely died, and the rest of their search is not urgent.
+constexpr uint8_t kNearby = 2;
+constexpr size_t kFew = 2;
+// No way round is longer than the district, so a small one need not wait for a whole round.
+constexpr Duration kAmpleWait = 200ms;
+constexpr Duration kWaitPerRouter = 10ms;
 
 // After a retraction, the neighbours' routes are probably about to go too.
 constexpr Duration kRequestDelay = 200ms;
@@ -24,7 +31,7 @@ constexpr uint32_t kMuchShorter = 64;
 // Pleas this close together are echoes of one search.
 constexpr Duration kEcho = 35ms;
 constexpr Duration kWishRetry = 120ms;
-constexpr Duration kPleaLifetime = 500ms;
+constexpr Duration kPleaLifetime = 1s;
 
 // What a next hop must beat for this router to beat `bound`. Nothing beats metric 0 but a newer seqno, so a
 // bound that runs out has become a seqno request.
@@ -62,8 +69,12 @@ void Routes::continue_search(Anchor anchor) {
   if (asked && route.advertised && search.round < kRounds.size()) {
     if (search.round == 0) missed_.push_back(anchor);
     context_.count(search.round == 0 ? "mesh.searches" : "mesh.wider_searches");
-    publisher_.ask(anchor, Entry::Kind::search, route.distance, kRounds[search.round].depth);
-    search.due = context_.now + kRounds[search.round++].wait;
+    const Round round = kRounds[search.round++];
+    const bool urgent = round.depth <= kNearby || searches_.size() > kFew;
+    publisher_.ask(anchor, Entry::Kind::search, route.distance, round.depth,
+                   urgent ? Pace::urgent : Pace::live);
+    const Duration enough = std::max<Duration>(kAmpleWait, kWaitPerRouter * (urgent ? reachable_ : 0));
+    search.due = context_.now + std::min(round.wait, enough);
   } else if (route.via || !asked) {
     if (!route.via) retract(anchor);
     searches_.erase(found);
@@ -73,7 +84,8 @@ void Routes::continue_search(Anchor anchor) {
     search = {.due = context_.now};
   } else {
     context_.count("mesh.seqno_requests");
-    publisher_.ask(anchor, Entry::Kind::wish, {route.distance.seqno, 0}, tag_of(offers_.at(*asked).id));
+    publisher_.ask(anchor, Entry::Kind::wish, {route.distance.seqno, 0}, tag_of(offers_.at(*asked).id),
+                   search.round == 0 ? Pace::urgent : Pace::live);
     search.due = context_.now + kRequestRetry * (1 << search.round);
     if (search.round < kMaxRequestDoublings) ++search.round;
   }
@@ -87,34 +99,35 @@ void Routes::seek_shorter(Anchor anchor) {
     return offers.metric(anchor) + kMuchShorter <= present;
   });
   if (shorter && !improvement(anchor))
-    publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, 0);
+    publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, 0, Pace::live);
 }
 
-void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth) {
-  if (next_hop(anchor) != neighbour) return help(anchor, bound);
+void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace) {
+  // A wide search will most likely come from the next hop too, and then there is nobody to ask.
+  if (next_hop(anchor) != neighbour) return help(anchor, bound, pace, depth > kNearby ? kEcho : 0ms);
   if (draining_) return;
-  from_next_hop_[anchor] = {bound, bound, context_.now};
+  from_next_hop_[anchor] = {bound, bound, context_.now, pace};
   from_others_.erase(anchor);
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
   if (depth == 0 || !from_next_hop_.contains(anchor)) return;
   missed_.push_back(anchor);
-  publisher_.ask(anchor, Entry::Kind::search, tightened(bound), depth - 1);
+  publisher_.ask(anchor, Entry::Kind::search, tightened(bound), depth - 1, pace);
 }
 
 // A wish may reach a router that only shares the tag of the one meant. Wishes must never go uphill, or one
 // would circle until its bound ran out.
-void Routes::on_wish(NeighbourId neighbour, Anchor anchor, Distance bound) {
+void Routes::on_wish(NeighbourId neighbour, Anchor anchor, Distance bound, Pace pace) {
   const Distance asker = heard(neighbour, anchor);
   if (anchor < end() && (asker.retraction() || strictly_better(routes_[anchor].distance, asker))) {
-    help(anchor, bound);
+    help(anchor, bound, pace, 0ms);
   }
 }
 
-void Routes::help(Anchor anchor, Distance bound) {
+void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
   if (anchor == kSelf) {
-    if (!strictly_better(routes_[kSelf].distance, bound)) raise_seqno(true);
-    publisher_.advertise(kSelf, routes_[kSelf].distance, true);
+    if (!strictly_better(routes_[kSelf].distance, bound)) raise_seqno();
+    publisher_.advertise(kSelf, routes_[kSelf].distance, pace);
     return;
   }
   if (draining_ || !next_hop(anchor) || searches_.contains(anchor)) return;
@@ -122,24 +135,26 @@ void Routes::help(Anchor anchor, Distance bound) {
   const auto searching = from_next_hop_.find(anchor);
   if (searching != from_next_hop_.end() && now < searching->second.at + kEcho) return;
   if (strictly_better(routes_[anchor].distance, bound)) {
-    return publisher_.advertise(anchor, routes_[anchor].distance, true);
+    return publisher_.advertise(anchor, routes_[anchor].distance, pace);
   }
   const auto [found, first] = from_others_.try_emplace(anchor, Plea{bound, bound, now});
   Plea& plea = found->second;
   if (strictly_better(bound, plea.strictest)) plea.strictest = bound;
+  plea.pace = std::max(plea.pace, pace);
   // One search comes this way many times, a little stricter each time, and any one answer will end it.
   if (!first && now < plea.at + kWishRetry) return;
-  plea = {plea.strictest, plea.strictest, now};
+  plea = {plea.strictest, plea.strictest, now, pace};
   expire_at_ = std::min(expire_at_, now + kPleaLifetime);
   advertise(anchor);
-  pass_on_wish(anchor);
+  if (from_others_.contains(anchor)) timers_.emplace(now + delay, anchor, Task::wish);
 }
 
 void Routes::pass_on_wish(Anchor anchor) {
   const auto plea = from_others_.find(anchor);
   const auto via = routes_[anchor].via;
   if (plea == from_others_.end() || !via) return;
-  publisher_.ask(anchor, Entry::Kind::wish, tightened(plea->second.bound), tag_of(offers_.at(*via).id));
+  publisher_.ask(anchor, Entry::Kind::wish, tightened(plea->second.bound), tag_of(offers_.at(*via).id),
+                 plea->second.pace);
 }
 
 // A neighbour through which this router could offer its starved next hop a route.
@@ -152,10 +167,11 @@ std::optional<NeighbourId> Routes::detour(Anchor anchor) const {
   });
 }
 
-// Lowers `distance` for each plea that the next hop's route allows this router to meet.
-bool Routes::grant_pleas(Anchor anchor, Distance& distance) {
+// Lowers `distance` for each plea that the next hop's route allows this router to meet, and says how soon
+// the askers want to hear, if there are any.
+std::optional<Pace> Routes::grant_pleas(Anchor anchor, Distance& distance) {
   const Distance heard = offers_.at(routes_[anchor].via.value()).of(anchor);
-  bool granted = false;
+  std::optional<Pace> granted;
   for (auto* pleas : {&from_next_hop_, &from_others_}) {
     const auto plea = pleas->find(anchor);
     if (plea == pleas->end()) continue;
@@ -165,13 +181,13 @@ bool Routes::grant_pleas(Anchor anchor, Distance& distance) {
     if (strictly_better(needed, distance)) {
       distance.metric = std::max(needed.metric - kSlack, heard.metric + 1);
     }
+    granted = std::max(granted, std::optional(plea->second.pace));
     if (all) {
       pleas->erase(plea);
     } else {
       plea->second.bound = plea->second.strictest;
       pass_on_wish(anchor);
     }
-    granted = true;
   }
   return granted;
 }

@@ -22,6 +22,9 @@ constexpr Duration kMergeSpacing = 1s;
 constexpr Duration kCalm = 15s;
 constexpr uint32_t kCalmHysteresis = 128;
 
+// Well within kForgetAfter, since a trail is free of loops only while feasibility distances stand.
+constexpr Duration kTrailLifetime = 5min;
+
 bool worth_saying(uint16_t advertised, uint16_t metric, bool young) {
   return metric + kHysteresis + advertised / (young ? 32U : 8U) <= advertised;
 }
@@ -39,7 +42,7 @@ Routes::Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors
   // A random first seqno makes wrapping an everyday event.
   const Distance own{static_cast<uint16_t>(context.random.next()), 0};
   routes_.push_back({.distance = own, .advertised = true});
-  publisher_.advertise(kSelf, own, true);
+  publisher_.advertise(kSelf, own, Pace::live);
 }
 
 void Routes::add(NeighbourId neighbour, RouterId id) {
@@ -50,6 +53,7 @@ void Routes::remove(NeighbourId neighbour) {
   offers_.at(neighbour).distances.clear();
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (routes_[anchor].via == neighbour) select(anchor);
+    if (routes_[anchor].trail == neighbour) drop_trail(anchor);
   }
   offers_.erase(neighbour);
 }
@@ -132,12 +136,19 @@ void Routes::select(Anchor anchor, bool retracted) {
 }
 
 void Routes::set_next_hop(Anchor anchor, std::optional<NeighbourId> via) {
-  if (routes_[anchor].via == via) return;
-  routes_[anchor].via = via;
+  Route& route = routes_[anchor];
+  if (route.via == via) return;
+  route.trail = via ? std::nullopt : route.via;
+  route.via = via;
   listener_.on_next_hop_changed(anchor);
-  context_.host.forwarding().route_anchor(anchor,
-                                          via ? std::optional(speaker_.next_hop(*via)) : std::nullopt);
+  if (via) context_.host.forwarding().route_anchor(anchor, speaker_.next_hop(*via));
   pass_on_wish(anchor);
+}
+
+void Routes::drop_trail(Anchor anchor) {
+  if (!has_trail(anchor)) return;
+  routes_[anchor].trail.reset();
+  context_.host.forwarding().route_anchor(anchor, std::nullopt);
 }
 
 void Routes::advertise(Anchor anchor) {
@@ -157,10 +168,10 @@ void Routes::advertise(Anchor anchor) {
       worth_saying(distance.metric, actual.metric, !settled(anchor))) {
     distance = actual;
   }
-  const bool granted = grant_pleas(anchor, distance);
+  const std::optional<Pace> granted = grant_pleas(anchor, distance);
   if (distance == route.distance && !gained && !granted) return;
   route.distance = distance;
-  publisher_.advertise(anchor, distance, gained || granted);
+  publisher_.advertise(anchor, distance, granted.value_or(gained ? Pace::live : Pace::routine));
 }
 
 void Routes::retract(Anchor anchor) {
@@ -168,7 +179,7 @@ void Routes::retract(Anchor anchor) {
   routes_[anchor].since = context_.now;
   --reachable_;
   missed_.push_back(anchor);
-  publisher_.advertise(anchor, {}, true);
+  publisher_.advertise(anchor, {}, Pace::live);
   context_.count("mesh.retractions");
 }
 
@@ -191,15 +202,16 @@ void Routes::review(Anchor anchor) {
   select(anchor);
 }
 
-void Routes::raise_seqno(bool urgent) {
+void Routes::raise_seqno() {
   ++routes_[kSelf].distance.seqno;
-  publisher_.advertise(kSelf, routes_[kSelf].distance, urgent);
+  publisher_.advertise(kSelf, routes_[kSelf].distance, Pace::routine);
   refresh_at_ = context_.now + context_.random.between(kRefreshMin, kRefreshMax);
 }
 
 bool Routes::expire(Anchor anchor) {
   if (anchor >= routes_.size() || routes_[anchor].distance.retraction()) return true;
   Route& route = routes_[anchor];
+  if (context_.now >= route.since + kTrailLifetime) drop_trail(anchor);
   if (route.advertised || context_.now < route.since + kForgetAfter) return false;
   route.distance = {};
   select(anchor);
@@ -208,7 +220,7 @@ bool Routes::expire(Anchor anchor) {
 
 Time Routes::poll() {
   const Time now = context_.now;
-  if (refresh_at_ <= now) raise_seqno(false);
+  if (refresh_at_ <= now) raise_seqno();
   if (expire_at_ <= now) expire_pleas();
   if (calm_until_ <= now) {
     calm_until_ = kNever;
@@ -219,8 +231,10 @@ Time Routes::poll() {
     timers_.pop();
     if (task == Task::review) {
       review(anchor);
-    } else {
+    } else if (task == Task::search) {
       continue_search(anchor);
+    } else {
+      pass_on_wish(anchor);
     }
   }
   return std::min(

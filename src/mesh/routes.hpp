@@ -28,14 +28,16 @@ class Routes {
   void on_update(NeighbourId neighbour, Anchor anchor, Distance distance);
   // The neighbour wants to be offered something strictly better than `bound`. A search is put to all its
   // neighbours, and spreads `depth` hops among those that route through it.
-  void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth);
-  void on_wish(NeighbourId neighbour, Anchor anchor, Distance bound);
+  void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace);
+  void on_wish(NeighbourId neighbour, Anchor anchor, Distance bound, Pace pace);
 
   // Drops the feasibility distance of an anchor that has long had no route. True if it has none now.
   bool expire(Anchor anchor);
   Time poll();
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
+  bool has_trail(Anchor anchor) const { return anchor < end() && routes_[anchor].trail; }
+  void drop_trail(Anchor anchor);
   size_t reachable() const { return reachable_; }
   // True for a route that has lasted a while.
   bool settled(Anchor anchor) const;
@@ -49,6 +51,7 @@ class Routes {
     Time since;         // it was gained, or retracted
     Distance distance;  // the feasibility distance, or a retraction if there is none
     std::optional<NeighbourId> via;
+    std::optional<NeighbourId> trail;  // the last next hop, while packets still go there
     bool advertised = false;
     bool in_review = false;
   };
@@ -58,6 +61,7 @@ class Routes {
     Distance bound;
     Distance strictest;  // of those asked for since; it is taken up once `bound` is met
     Time at;
+    Pace pace = Pace::live;
   };
 
   // This router's own hunt for a feasible route.
@@ -66,7 +70,7 @@ class Routes {
     Time due;
   };
 
-  enum class Task : uint8_t { review, search };
+  enum class Task : uint8_t { review, search, wish };
   using Timer = std::tuple<Time, Anchor, Task>;
 
   Anchor end() const { return routes_.size(); }
@@ -83,7 +87,7 @@ class Routes {
   void retract(Anchor anchor);
   void consider_review(Anchor anchor);
   void review(Anchor anchor);
-  void raise_seqno(bool urgent);
+  void raise_seqno();
 
   // repair.cpp
   void starve(Anchor anchor, bool retracted);
@@ -91,8 +95,8 @@ class Routes {
   void continue_search(Anchor anchor);
   void seek_shorter(Anchor anchor);
   std::optional<NeighbourId> detour(Anchor anchor) const;
-  bool grant_pleas(Anchor anchor, Distance& distance);
-  void help(Anchor anchor, Distance bound);
+  std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance);
+  void help(Anchor anchor, Distance bound, Pace pace, Duration delay);
   void pass_on_wish(Anchor anchor);
   void expire_pleas();
 

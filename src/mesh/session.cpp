@@ -132,14 +132,15 @@ void Session::apply(const Entry& entry) {
   }
   Routes& routes = shared_.routes;
   const Distance distance = entry.resolve(routes.heard(neighbour_, *anchor));
+  const Pace pace = entry.urgent ? Pace::urgent : Pace::live;
   if (entry.kind != Kind::search && entry.kind != Kind::wish) {
     routes.on_update(neighbour_, *anchor, distance);
   } else if (distance.retraction()) {
     shared_.context.count("mesh.malformed");
   } else if (entry.kind == Kind::search) {
-    routes.on_search(neighbour_, *anchor, distance, entry.scope);
+    routes.on_search(neighbour_, *anchor, distance, entry.scope, pace);
   } else if (for_us) {
-    routes.on_wish(neighbour_, *anchor, distance);
+    routes.on_wish(neighbour_, *anchor, distance, pace);
   }
 }
 

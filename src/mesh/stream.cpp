@@ -3,9 +3,6 @@
 namespace tidemesh::mesh {
 namespace {
 
-// An urgent batch this short is its own reminder, which saves the neighbour a round trip.
-constexpr size_t kRepeatable = 120;
-constexpr Duration kUrgentReminder = 8ms;
 // Just before Babel would send a Hello anyway, so it costs hardly anything.
 constexpr Duration kReminder = 90ms;
 constexpr unsigned kEagerReminders = 16;
@@ -21,12 +18,9 @@ constexpr uint8_t kStrugglingAfter = 2;
 void Outbox::send(Bytes batch, Urgency urgency) {
   for (auto& [neighbour, repairs] : repairs_) repairs.repaired.reset(next_ % kRingSize);
   ring_[next_++ % kRingSize] = Buffer(batch.begin(), batch.end());
-  links_.multicast(batch, urgency);
-  links_.count_batch();
-  urgency_ = urgency;
-  reminder_ = urgency == Urgency::urgent ? kUrgentReminder : kReminder;
+  links_.send_batch(batch, urgency);
   reminders_ = 0;
-  remind_at_ = context_.now + reminder_;
+  remind_at_ = context_.now + kReminder;
 }
 
 const Buffer* Outbox::find(Sequence sequence) const {
@@ -49,16 +43,9 @@ bool Outbox::on_request(NeighbourId neighbour, Reader& in) {
 }
 
 void Outbox::remind() {
-  const Buffer& last = *find(next_ - 1);
-  if (urgency_ == Urgency::urgent && last.size() <= kRepeatable) {
-    links_.multicast(last, urgency_);
-  } else {
-    links_.multicast(begin(Message::mark).u16(next_).bytes(), urgency_);
-  }
+  links_.multicast(begin(Message::mark).u16(next_).bytes(), Urgency::routine);
   context_.count("mesh.reminders");
-  reminder_ = ++reminders_ < kEagerReminders ? std::min(3 * reminder_, kReminder) : kIdleReminder;
-  if (reminder_ > kRoutineWait) urgency_ = Urgency::routine;
-  remind_at_ = context_.now + reminder_;
+  remind_at_ = context_.now + (++reminders_ < kEagerReminders ? kReminder : kIdleReminder);
 }
 
 Time Outbox::poll() {

@@ -42,9 +42,7 @@ class Outbox {
   Sequence next_ = 0;
   std::map<NeighbourId, Repairs> repairs_;
   Time remind_at_ = kNever;
-  Duration reminder_{};
   unsigned reminders_ = 0;
-  Urgency urgency_ = Urgency::routine;  // of the last batch
 };
 
 // One neighbour's batches, from a given number on.

@@ -54,10 +54,13 @@ void read_body(Reader& in, Entry& entry) {
       entry.distance = read_distance(in);
       break;
     case Kind::search:
-    case Kind::wish:
-      entry.scope = in.u8();
+    case Kind::wish: {
+      const uint8_t scope = in.u8();
+      entry.scope = scope >> 1;
+      entry.urgent = scope % 2 != 0;
       read_bound(in, entry);
       break;
+    }
   }
 }
 
@@ -100,7 +103,7 @@ void EntryWriter::add(const Entry& entry, Distance last) {
       break;
     case Kind::search:
     case Kind::wish:
-      write_bound(out_.u8(entry.scope), entry.distance, last);
+      write_bound(out_.u8(entry.scope << 1 | (entry.urgent ? 1 : 0)), entry.distance, last);
       break;
   }
 }

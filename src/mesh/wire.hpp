@@ -30,13 +30,15 @@ struct Entry {
 
   static constexpr size_t kMaxRow = 20;
   static constexpr size_t kMaxSize = 17 + kMaxRow;
+  static constexpr uint8_t kMaxScope = 127;
 
   Kind kind{};
   Anchor anchor = 0;
-  RouterId id;        // define
-  Bytes row;          // define
-  uint8_t scope = 0;  // search: how many hops it may still spread; wish: the tag of the neighbour asked
-  Distance distance;  // what is advertised, or the bound that is asked for
+  RouterId id;          // define
+  Bytes row;            // define
+  uint8_t scope = 0;    // search: how many hops it may still spread; wish: the tag of the neighbour asked
+  bool urgent = false;  // search, wish: it is to be passed on, and answered, at once
+  Distance distance;    // what is advertised, or the bound that is asked for
   // Set by reading: `distance` holds only how far the metric is below the last one. Use resolve().
   bool relative = false;
 
@@ -44,7 +46,7 @@ struct Entry {
 };
 
 // Names a neighbour in a wish. A clash may make one more router try to help.
-constexpr uint8_t tag_of(RouterId id) { return id.value; }
+constexpr uint8_t tag_of(RouterId id) { return id.value >> 1 & Entry::kMaxScope; }
 
 // The kind that says `next` most briefly.
 Entry::Kind kind_of_change(Distance last, Distance next);

@@ -32,6 +32,8 @@ void HostRoutes::stop_delivering(Ipv4 address) {
 void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (!anchored()) return;
   if (!after.known()) return context_.host.forwarding().drop_host(address);
+  // With no next hop, it came from any neighbour, so the one that a trail leads to may lack it.
+  mesh_.drop_trail(after.anchor);
   if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
 }
 
@@ -62,6 +64,7 @@ table::Mark HostRoutes::vouched(Anchor anchor) const {
 
 void HostRoutes::on_next_hop_changed(Anchor anchor) {
   if (!anchored() || anchor == kSelf) return;
+  if (held_.contains(anchor)) mesh_.drop_trail(anchor);
   const std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor));
   flood_.recheck(anchor, unsafe.empty() ? 0 : unsafe.back().seq);
   if (unsafe.empty()) return;

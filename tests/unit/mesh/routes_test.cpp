@@ -58,12 +58,24 @@ TEST(Routes, RepairWithNoSeqnoRequestOrRetraction) {
 }
 
 TEST(Routes, FallBackOnSeqnosWhenTheDetourIsTooLong) {
-  MeshNetwork net(70);
+  MeshNetwork net(2 * mesh::Entry::kMaxScope + 16);
   net.ring();
-  settle(net);
+  net.run(6s);
   net.cut(0, 1);
-  EXPECT_TRUE(connects(net, 3s));
+  net.run(1s);
+  EXPECT_TRUE(net.run_until([&] { return net.reaches(0, 1) && net.reaches(1, 0); }, 4s));
   EXPECT_GT(net.counted("mesh.seqno_requests"), 0);
+}
+
+TEST(Routes, FindTheLongWayRoundALossyRingInTime) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    MeshNetwork net(70, seed);
+    net.lazy = true;
+    net.ring({.loss = 0.3});
+    settle(net);
+    net.cut(0, 1);
+    EXPECT_TRUE(connects(net, 1800ms)) << seed;
+  }
 }
 
 TEST(Routes, FallQuietSoonEvenWhenAllTagsClash) {
@@ -104,6 +116,43 @@ TEST(Routes, RetractADeadRouterEverywhere) {
   net.run(1500ms);
   for (size_t i = 5; i < net.size(); ++i) EXPECT_EQ(net.peek(i).mesh.reachable(), 59) << i;
   EXPECT_TRUE(net.connected());
+}
+
+TEST(Routes, LeaveATrailTowardADeadRouterForFiveMinutes) {
+  MeshNetwork net(6);
+  net.line();
+  settle(net);
+  const RouterId dead = net.context(5).id;
+  net.kill(5);
+  net.run(4min);
+  EXPECT_EQ(net.peek(0).mesh.reachable(), 5);
+  for (size_t i = 0; i < 4; ++i) EXPECT_EQ(net.next(i, dead), i + 1);
+  EXPECT_FALSE(net.next(4, dead));
+  net.cut(2, 3);
+  net.run(1s);
+  EXPECT_FALSE(net.next(2, dead));
+  net.run(70s);
+  for (size_t i = 0; i < 5; ++i) EXPECT_FALSE(net.next(i, dead));
+}
+
+TEST(Routes, WakeRoutersOnlyAFewTimesMoreOftenInAStorm) {
+  MeshNetwork net(120);
+  net.lazy = true;
+  net.grid(4, {.loss = 0.1});
+  settle(net);
+  const auto wake_ups_in = [&](Duration time) {
+    const uint64_t before = net.wake_ups;
+    net.run(time);
+    return net.wake_ups - before;
+  };
+  const uint64_t idle = wake_ups_in(2s);
+  for (size_t i = 60; i < 64; ++i) net.cut(i, i + 4);
+  uint64_t storm = 0;
+  for (size_t i = 5; i < net.size(); i += 12) {
+    net.kill(i);
+    storm += wake_ups_in(200ms);
+  }
+  EXPECT_LT(storm, 4 * idle);
 }
 
 TEST(Routes, AreRetractedWhenTheLastNeighbourGoesDuringASearch) {
