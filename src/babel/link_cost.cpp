@@ -7,6 +7,10 @@ namespace tidemesh::babel {
 namespace {
 
 constexpr double kWindow = 256;  // Hellos
+constexpr double kRecentWindow = 32;
+// Over five standard errors of the recent average, whatever the loss.
+constexpr double kSuddenChange = 0.35;
+constexpr double kEnoughSamples = 128;
 constexpr int kLongestGap = 16;
 constexpr double kSigmas = 3;
 constexpr double kLeastChange = 0.05;
@@ -38,19 +42,29 @@ void HelloHistory::on_hello(uint16_t seqno) {
   if (gap < 0 && gap >= -kLongestGap) {
     // Only late: take back the loss that was counted for it.
     estimate_ = std::min(1.0, estimate_ + 1 / samples_);
+    recent_ = std::min(1.0, recent_ + 1 / kRecentWindow);
     return;
   }
   for (int lost = std::min(gap, kLongestGap); lost > 0; --lost) sample(false);
   sample(true);
   expected_ = seqno + 1;
 
+  const bool sudden = samples_ >= kEnoughSamples && std::abs(recent_ - estimate_) > kSuddenChange;
+  if (sudden) {
+    estimate_ = recent_;
+    samples_ = kFirstSamples;
+  }
   const double sigma = std::sqrt(estimate_ * (1 - estimate_) / samples_);
-  if (std::abs(estimate_ - reported_) > kSigmas * sigma + kLeastChange) reported_ = estimate_;
+  const bool moved = std::abs(estimate_ - reported_) > kSigmas * sigma + kLeastChange;
+  if (!sudden && !moved && !(rough_ && samples_ >= kEnoughSamples)) return;
+  reported_ = estimate_;
+  rough_ = samples_ < kEnoughSamples;
 }
 
 void HelloHistory::sample(bool arrived) {
   samples_ = std::min(samples_ + 1, kWindow);
   estimate_ += ((arrived ? 1 : 0) - estimate_) / samples_;
+  recent_ += ((arrived ? 1 : 0) - recent_) / kRecentWindow;
 }
 
 uint16_t HelloHistory::rxcost() const { return std::lround(256 / std::max(reported_, 0.01)); }

@@ -16,7 +16,7 @@ double delivery_of(uint16_t rxcost);
 uint16_t link_cost(uint16_t rxcost, uint16_t txcost);
 
 // Estimates the share of a neighbour's multicast Hellos that arrive. What it reports moves only when the
-// estimate has moved further than chance explains.
+// estimate has moved further than chance explains. After a sudden change it starts afresh.
 class HelloHistory {
  public:
   void on_hello(uint16_t seqno);
@@ -29,9 +29,12 @@ class HelloHistory {
 
   std::optional<uint16_t> expected_;
   // It starts as if it had seen a few Hellos over a typical link.
-  double samples_ = 10;
+  static constexpr double kFirstSamples = 10;
+  double samples_ = kFirstSamples;
   double estimate_ = 0.9;
+  double recent_ = 0.9;
   double reported_ = 0.9;
+  bool rough_ = false;  // what is reported rests on few samples, and is to be corrected once
 };
 
 // A link that keeps failing comes back at once, since it may be the only way, but costs the most until

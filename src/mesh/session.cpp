@@ -6,7 +6,7 @@ namespace {
 using Kind = Entry::Kind;
 
 // Under half a percent of a lossy 2 Mbit/s link.
-constexpr Duration kSlowPageGap = 2s;
+constexpr Duration kSlowPageGap = 1750ms;
 constexpr Duration kFetchRetry = 60ms;
 constexpr uint8_t kMaxFetchDoublings = 3;
 

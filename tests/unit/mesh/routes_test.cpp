@@ -209,11 +209,7 @@ TEST(Routes, LeaveALinkThatTurnsBad) {
   net.ring();
   settle(net);
   net.wire(0, 1).loss = net.wire(1, 0).loss = 0.6;
-  const auto noticed = [&] {
-    return std::ranges::any_of(net.peek(0).speaker.neighbours(), [](const auto& n) { return n.cost >= 400; });
-  };
-  ASSERT_TRUE(net.run_until(noticed, 120s));
-  EXPECT_TRUE(net.run_until([&] { return net.follow(0, 1).hops == 3; }, 2s));
+  EXPECT_TRUE(net.run_until([&] { return net.follow(0, 1).hops == 3; }, 30s));
 }
 
 TEST(Routes, GoRoundADrainingRouterWithNoGap) {

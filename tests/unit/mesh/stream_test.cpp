@@ -159,7 +159,7 @@ TEST(Session, FetchesSlowlyFromANeighbourThatIsReachableAnyway) {
   net.link(0, 2);
   EXPECT_LT(share_during(net, 2, 5s), 0.015);
   EXPECT_EQ(net.follow(2, 0).hops, 1);
-  net.run(60s);
+  net.run(40s);
   EXPECT_EQ(net.peek(2).synced.size(), 2);
 }
 
