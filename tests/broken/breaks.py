@@ -36,7 +36,8 @@ BREAKS = [
     Break("grant_a_taken_address", "lease_saved", "granted", "full-pool", "table/claim.cpp",
           "if (own) ending.reset();", "if (BROKEN) rival.reset(); OLD"),
     Break("drop_flooded_leases", "lease_known", "lacks", "reordering", "table/claims.cpp",
-          "bool superseded = false;", "OLD if (BROKEN && log.origin > 8) return false;"),
+          "bool superseded = false;",
+          "OLD if (BROKEN && log.origin != kSelf && record.address.value % 2) return false;"),
     Break("shorten_flooded_leases", "lease_known", "ends it before", "reordering", "table/claims.cpp",
           "const Logged fresh{.claim = record,",
           "Claim cut = record; if (BROKEN && log.origin > 8) cut.until -= 10min;"
