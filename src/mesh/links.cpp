@@ -21,6 +21,8 @@ constexpr size_t kLarge = 128;
 constexpr size_t kMaxCopies = 16;
 
 constexpr double kMaxSlowdown = 16;
+// A very lossy link loses repairs too, and with too few of them its neighbour falls behind for good.
+constexpr double kMaxRepairSlowdown = 4;
 constexpr Duration kCongestionRound = 200ms;
 constexpr std::chrono::duration<double> kRecovery = 2s;
 
@@ -44,7 +46,7 @@ void Links::repair(NeighbourId neighbour, Bytes message) {
   charge(budget, seconds);
   budget.last_unicast = context_.now;
   ++budget.lost;
-  budget.repairs.spend(context_.now, seconds * slowdown(budget));
+  budget.repairs.spend(context_.now, seconds * std::min(slowdown(budget), kMaxRepairSlowdown));
   speaker_.send(neighbour, message);
 }
 

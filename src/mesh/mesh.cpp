@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kSweepInterval = 5s;
 // A router this new wants the best routes soon, and its links are expected to be busy.
 constexpr Duration kStarting = 10s;
+// Repairs on a link that is only lossy take a fraction of this.
+constexpr Duration kMostLag = 700ms;
+constexpr Duration kLagRemembered = 30s;
 
 }  // namespace
 
@@ -43,6 +46,7 @@ class Mesh::Parts {
   Batcher batcher;
   Courier courier;
   std::map<NeighbourId, Session> sessions;
+  std::map<NeighbourId, Time> lagging_until;  // outlives a session that breaks
 
   // A neighbour's request for a page, until the link has room for it.
   struct Fetch {
@@ -172,7 +176,10 @@ Time Mesh::Parts::poll() {
   for (auto& [neighbour, session] : sessions) {
     for (const Anchor anchor : missed) session.need(anchor);
     due = std::min(due, session.poll());
+    if (session.lag() > kMostLag) lagging_until[neighbour] = context.now + kLagRemembered;
   }
+  for (const auto& [neighbour, until] : lagging_until) routes.set_lagging(neighbour, until > context.now);
+  std::erase_if(lagging_until, [&](const auto& entry) { return entry.second <= context.now; });
   if (!fetches.empty()) due = std::min(due, serve_fetches());
   due = std::min(due, batcher.poll());
   due = std::min(due, outbox.poll());
@@ -194,6 +201,7 @@ void Mesh::on_neighbour_down(NeighbourId neighbour) {
   parts_->links.remove(neighbour);
   parts_->outbox.remove(neighbour);
   parts_->fetches.erase(neighbour);
+  parts_->lagging_until.erase(neighbour);
   parts_->close(neighbour);
   parts_->courier.remove(neighbour);
 }

@@ -13,6 +13,7 @@ struct Offers {
   RouterId id;
   uint16_t cost = 0;
   bool draining = false;
+  bool lagging = false;
   std::vector<Distance> distances;
 
   Distance of(Anchor anchor) const { return anchor < distances.size() ? distances[anchor] : Distance{}; }

@@ -60,13 +60,17 @@ void Routes::remove(NeighbourId neighbour) {
 
 void Routes::on_cost_changed(NeighbourId neighbour) {
   Offers& offers = offers_.at(neighbour);
-  const uint16_t cost = hop_cost(speaker_.cost(neighbour));
+  const uint16_t cost = hop_cost(offers.lagging ? babel::kInfinity : speaker_.cost(neighbour));
   if (std::abs(cost - offers.cost) < kCostStep) return;
   const bool worse = std::exchange(offers.cost, cost) < cost;
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (!offers.of(anchor).retraction()) select(anchor);
     if (worse && routes_[anchor].via == neighbour) seek_shorter(anchor);
   }
+}
+
+void Routes::set_lagging(NeighbourId neighbour, bool lagging) {
+  if (std::exchange(offers_.at(neighbour).lagging, lagging) != lagging) on_cost_changed(neighbour);
 }
 
 void Routes::on_draining(NeighbourId neighbour) {

@@ -21,6 +21,8 @@ class Routes {
   void add(NeighbourId neighbour, RouterId id);
   void remove(NeighbourId neighbour);
   void on_cost_changed(NeighbourId neighbour);
+  // Host routes come only from the next hop, so one whose batches are late costs as much as a link can.
+  void set_lagging(NeighbourId neighbour, bool lagging);
   void on_draining(NeighbourId neighbour);
   void drain() { draining_ = true; }
 

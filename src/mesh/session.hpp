@@ -30,6 +30,7 @@ class Session {
   bool synced() const { return cursor_ == kNoMore; }
   // It has missed something for good, and must be replaced.
   bool broken() const { return broken_; }
+  Duration lag() const { return inbox_ ? inbox_->lag() : Duration{}; }
   std::optional<Anchor> translate(uint32_t theirs) const;
   std::optional<Anchor> name_of(Anchor ours) const;
 

@@ -72,7 +72,8 @@ Time Outbox::poll() {
 bool Inbox::expect(Sequence end) {
   if (!babel::newer(end, next_)) return true;
   if (index(end) > kRingSize) return false;
-  if (index(end) > window_.size()) window_.resize(index(end), {.ask_at = context_.now});
+  if (index(end) > window_.size())
+    window_.resize(index(end), {.missed = context_.now, .ask_at = context_.now});
   return true;
 }
 

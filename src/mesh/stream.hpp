@@ -58,12 +58,15 @@ class Inbox {
   void put(Sequence sequence, Bytes batch);
   std::optional<Buffer> take();
   bool awaits(Sequence sequence) const;
+  // How long the next batch has been known to be missing.
+  Duration lag() const { return window_.empty() ? Duration{} : context_.now - window_.front().missed; }
 
   Time poll();
 
  private:
   struct Slot {
     Buffer batch;  // empty while it is missing
+    Time missed;
     Time first_asked;
     Time ask_at;
     uint8_t asked = 0;

@@ -141,9 +141,15 @@ Time CatchUp::poll_asking() {
   }
   if (std::exchange(worth_asking_, false)) {
     drop_satisfied();
-    // One request to each in turn spreads a large catch-up over all the links.
-    for (bool asked = behind_ > 0; std::exchange(asked, false);) {
-      for (const NeighbourId neighbour : flood_.neighbours()) asked |= ask(neighbour);
+    // One request to each in turn spreads a large catch-up over all the links. One that has not been
+    // answering is asked last, or it would be given the same logs again.
+    std::vector<NeighbourId> turns = behind_ > 0 ? flood_.neighbours() : std::vector<NeighbourId>();
+    std::ranges::stable_partition(turns, [&](NeighbourId neighbour) {
+      const auto found = asking_.find(neighbour);
+      return found == asking_.end() || found->second.patience == kFirstPatience;
+    });
+    for (bool asked = true; std::exchange(asked, false);) {
+      for (const NeighbourId neighbour : turns) asked |= ask(neighbour);
     }
   }
   std::erase_if(asking_, [](const auto& entry) { return entry.second.requests.empty(); });

@@ -92,5 +92,55 @@ TEST_F(Skipped, TheDoubtEndsThoughTheLogKeepsGrowing) {
   EXPECT_TRUE(vouched());
 }
 
+// Router 0 sees a roam every millisecond.
+void crowd(TableNetwork& net, uint32_t roams) {
+  for (uint32_t phone = 0; phone < roams; ++phone) {
+    net.roam(phone, 0);
+    net.run(1ms);
+  }
+}
+
+TEST(Flood, LocationsGoRoundALinkThatIsTooSlow) {
+  TableNetwork net(3);
+  net.link(0, 1);
+  net.link(1, 2);
+  net.link(0, 2);
+  net.run(5s);
+  net.wire(0, 2).kbps = 40;
+  crowd(net, 10'000);
+  net.run(300ms);
+  EXPECT_TRUE(net.settled(10'000));
+  EXPECT_EQ(net.next(2, net.address(0)), 1U);
+  net.wire(0, 2).kbps = 2000;
+  net.run(2min - 20s);
+  EXPECT_EQ(net.next(2, net.address(0)), 0U);
+}
+
+TEST(Flood, KeepsUpThroughALinkThatLosesMostFrames) {
+  TableNetwork net(2);
+  net.link(0, 1);
+  net.run(5s);
+  net.wire(0, 1).loss = net.wire(1, 0).loss = 0.65;
+  crowd(net, 30'000);
+  net.run(2s);
+  EXPECT_TRUE(net.settled(30'000));
+  EXPECT_EQ(net.counted("mesh.sessions_broken"), 0U);
+}
+
+TEST(CatchUp, TurnsFromANeighbourThatDoesNotAnswer) {
+  for (const size_t mute : {0, 1}) {
+    TableNetwork net(3);
+    net.link(0, 1);
+    net.run(2s);
+    net[0].table.publish(net[0].table.new_claim({{2}}, net.address(0), table::Claim::State::firm, 1h));
+    net.run(1s);
+    net[mute].serves_pulls = false;
+    net.link(mute, 2);
+    net.run(1s);
+    net.link(1 - mute, 2);
+    EXPECT_TRUE(net.run_until([&] { return net.peek(2).table.claims().size() == 1; }, 3s));
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::test

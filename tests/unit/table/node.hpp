@@ -44,6 +44,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   table::Flood flood;
   table::CatchUp catch_up;
   roaming::HostRoutes routes;
+  bool serves_pulls = true;
 
  private:
   void on_neighbour_up(NeighbourId neighbour, RouterId id) override { mesh.on_neighbour_up(neighbour, id); }
@@ -75,8 +76,8 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
     flood.on_next_hop_changed(anchor);
   }
   void on_direct(NeighbourId neighbour, Reader& in) override {
-    if (static_cast<Topic>(in.u8()) == Topic::pull) return catch_up.on_pull(neighbour, in);
-    catch_up.on_pulled(neighbour, in);
+    if (static_cast<Topic>(in.u8()) == Topic::pulled) return catch_up.on_pulled(neighbour, in);
+    if (serves_pulls) catch_up.on_pull(neighbour, in);
   }
   void on_routed(RouterId, Reader&) override {}
   bool in_use(Anchor anchor) const override { return table.has_records(anchor); }
