@@ -12,6 +12,11 @@ constexpr Duration kVouchLifetime = 7s;
 constexpr double kMostExtraProbes = 9;
 constexpr int kLapseProbes = 50;
 
+// A neighbour may well be several times later. The most still leaves time to reroute within the promised 2 s.
+constexpr int kGracePerLateness = 8;
+constexpr Duration kLongestGrace = 900ms;
+constexpr int kGraceFading = 5;  // seconds, for each second of it
+
 }  // namespace
 
 Timing Timing::for_rate(uint32_t kbps) {
@@ -22,6 +27,13 @@ Timing Timing::for_rate(uint32_t kbps) {
   }
   return timing;
 }
+
+void Lateness::on_late(Time now, Duration by) {
+  grace_ = std::max(grace(now), std::min(kGracePerLateness * by, kLongestGrace));
+  at_ = now;
+}
+
+Duration Lateness::grace(Time now) const { return std::max(grace_ - (now - at_) / kGraceFading, Duration{}); }
 
 void Liveness::start(Time arrived) {
   heard_ = vouched_ = arrived;
@@ -82,7 +94,7 @@ Liveness::Action Liveness::poll(Time now) {
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
   Random jitter(now.time_since_epoch().count());
   next_step_ = now + (probes_ < limit ? jitter.between(timing_.probe * 3 / 4, timing_.probe * 5 / 4)
-                                      : std::max(timing_.probe, round_trip() * 5 / 4));
+                                      : std::max(timing_.probe, round_trip() * 5 / 4) + timing_.grace);
   return Action::probe;
 }
 

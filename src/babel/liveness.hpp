@@ -11,9 +11,22 @@ struct Timing {
   Duration silence = 220ms;  // before the first probe
   Duration probe = 40ms;     // between probes
   int probes = 5;            // the fewest that must go unanswered
+  Duration grace{};          // more time for the last of them, while this router itself runs late
 
   // Slow links get slower timers, so that Hellos and probes do not fill them.
   static Timing for_rate(uint32_t kbps);
+};
+
+// A router that runs late is probably not the only one, since what makes it late is a burst of news that its
+// neighbours get too. Giving them up would add to that burst, so it waits longer for them.
+class Lateness {
+ public:
+  void on_late(Time now, Duration by);
+  Duration grace(Time now) const;
+
+ private:
+  Time at_;
+  Duration grace_{};  // as of `at_`
 };
 
 // Decides when a link to a tidemesh router has failed. It counts probes that were really sent, and not

@@ -86,6 +86,8 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   const auto envelope = open_envelope(packet);
   if (!envelope) return context_.count("babel_malformed");
   if (!check_mac(from, to, *envelope)) return;
+  if (const Duration late = context_.now - arrived - kRoutineWait; late > 0s)
+    lateness_.on_late(context_.now, late);
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
   // Two of this router's interfaces may share a medium.
@@ -241,6 +243,7 @@ void Neighbours::publish(Neighbour& neighbour) {
 void Neighbours::poll() {
   notice_stall();
   const Time now = context_.now;
+  timing_.grace = lateness_.grace(now);
   const bool housekeeping = now >= housekeeping_due_;
   for (Neighbour& neighbour : table_) {
     if (!housekeeping && now < neighbour.link.due()) continue;

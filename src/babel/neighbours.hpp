@@ -82,6 +82,7 @@ class Neighbours {
   Nonces nonces_;
   Identity identity_;
   Timing timing_;
+  Lateness lateness_;
   uint32_t sessions_ = 0;
   Time last_run_;
   Time housekeeping_due_ = Time::min();

@@ -98,6 +98,29 @@ TEST(Neighbours, AShortStallOfBothEndsCostsNoSession) {
   EXPECT_EQ(net[0].downs + net[1].downs, 0);
 }
 
+TEST(Neighbours, RoutersThatAllRunLateKeepTheirLinksAndStillNoticeADeath) {
+  Net net(6);
+  for (size_t a = 0; a < net.size(); ++a) {
+    for (size_t b = 0; b < a; ++b) net.link(a, b, {.loss = 0.1});
+  }
+  net.run(5s);
+  const auto hold_up = [&](size_t router, Duration time) {
+    net.pause(router);
+    net.run(time);
+    net.resume(router);
+  };
+  for (size_t victim = 0; victim < net.size(); ++victim) {
+    for (size_t i = 0; i < net.size(); ++i) hold_up(i, 180ms);
+    hold_up(victim, 700ms);
+  }
+  for (size_t i = 0; i < net.size(); ++i) EXPECT_EQ(net[i].downs, 0) << i;
+  net.kill(5);
+  EXPECT_TRUE(net.run_until([&] { return net.peek(0).downs == 1; }, 1700ms));
+  net.run(5s);
+  net.kill(4);
+  EXPECT_TRUE(net.run_until([&] { return net.peek(0).downs == 2; }, 700ms));
+}
+
 TEST(Neighbours, ARestartedNeighbourComesBackWithItsNewId) {
   Net net = pair();
   net.start(1);
