@@ -7,6 +7,8 @@ using Kind = Entry::Kind;
 
 // Under half a percent of a lossy 2 Mbit/s link.
 constexpr Duration kSlowPageGap = 1750ms;
+// Batches this old are mostly outdated, and a new session fetches only what is true by now.
+constexpr Duration kHopelessLag = 8s;
 constexpr Duration kFetchRetry = 60ms;
 constexpr uint8_t kMaxFetchDoublings = 3;
 
@@ -26,7 +28,7 @@ std::optional<Anchor> Session::name_of(Anchor ours) const {
 }
 
 void Session::expect(Sequence end) {
-  if (inbox_ && !inbox_->expect(end)) broken_ = true;
+  if (inbox_ && (!inbox_->expect(end) || lag() > kHopelessLag)) broken_ = true;
 }
 
 bool Session::on_batch(Bytes message) {

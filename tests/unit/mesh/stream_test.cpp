@@ -117,8 +117,6 @@ TEST(Session, StartsAgainWhenItFallsOutOfTheRing) {
   net.run(10s);
   net[0].step(300'000);
   EXPECT_TRUE(net.run_until([&] { return count_at(net, 1) == 300'000; }, 12s));
-  // At 300 kbit/s the rest would take 40 s, unless the session happened to start again at the right moment.
-  net.wire(0, 2).kbps = net.wire(2, 0).kbps = 2000;
   net.run(20s);
   EXPECT_GT(net.counted("mesh.sessions"), 4);
   EXPECT_TRUE(net.counts_agree());
