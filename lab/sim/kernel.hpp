@@ -1,11 +1,13 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 
 #include "core/host.hpp"
 #include "core/settings.hpp"
+#include "linux/bpf/fair_drop.hpp"
 #include "world/engine.hpp"
 #include "world/tracer.hpp"
 #include "world/wire.hpp"
@@ -31,12 +33,16 @@ class Kernel : public Forwarding {
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
   void forget_prefix(const Prefix& prefix) override;
+  void pace(const NextHop& to, uint32_t ns_per_byte) override;
+  Traffic traffic(const NextHop& to) override;
   void flush();
 
   bool uplink() const { return uplink_; }
   std::optional<Exit> look_up(const Packet& packet) const;
   // The packet's source address is one that is delivered to its sender.
   bool admits(const Packet& packet) const;
+  // False if the packet is dropped to keep to that neighbour's pace.
+  bool sends(Time now, Mac neighbour, const Packet& packet, size_t bytes);
 
   // The addresses in the watch's sample that have ever had a host route here.
   const std::vector<Ipv4>& watched() const { return watched_; }
@@ -62,6 +68,8 @@ class Kernel : public Forwarding {
   std::vector<RouterIndex> anchors_;
   std::map<Prefix, RouterIndex> prefixes_;     // kNone is unreachable
   std::set<uint8_t, std::greater<>> lengths_;  // that a prefix has had
+  boost::container::flat_map<Mac, bpf::Outlet> outlets_;
+  bpf::Usage usage_{};
 };
 
 }  // namespace tidemesh::lab

@@ -187,6 +187,7 @@ void Machine::receive(Time now, Port port, Bytes frame) {
 void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   const auto exit = kernel_.look_up(packet);
   if (!exit || packet.ttl <= 1) return;
+  if (exit->port == Port::radio && !kernel_.sends(now_, exit->to, packet, frame.size())) return;
   const bool entering = port != Port::radio && exit->port == Port::radio;
   Buffer copy(frame.begin(), frame.end());
   set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);

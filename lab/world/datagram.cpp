@@ -4,6 +4,8 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr uint16_t kProbePort = 7357;
+constexpr uint32_t kFirstEphemeral = 49152;
+constexpr uint32_t kEphemerals = 16384;
 
 }  // namespace
 
@@ -12,7 +14,9 @@ Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t byt
   out.u32(datagram.id.phone).u32(datagram.id.series).u32(datagram.id.number).u32(datagram.receiver);
   out.u8(datagram.upstream).u8(datagram.traced);
   if (bytes > out.size()) out.zeros(bytes - out.size());
-  return udp_frame(header, {kProbePort, kProbePort, out.bytes()});
+  // Each series has a socket of its own, as separate programs would.
+  const auto port = static_cast<uint16_t>(kFirstEphemeral + datagram.id.series % kEphemerals);
+  return udp_frame(header, {port, kProbePort, out.bytes()});
 }
 
 std::optional<Datagram> parse_datagram(const Packet& packet) {

@@ -23,6 +23,12 @@ struct NextHop {
   auto operator<=>(const NextHop&) const = default;
 };
 
+// Bytes of phones' packets for one neighbour. Both counts wrap.
+struct Traffic {
+  uint32_t passed = 0;
+  uint32_t dropped = 0;
+};
+
 // The forwarding tables. Changes must take effect in the order given, and before any packet that is
 // sent after them leaves: loop freedom rests on that.
 //
@@ -42,6 +48,10 @@ class Forwarding {
   // Babel's prefix routes. No next hop means unreachable, with no fallback to a covering route.
   virtual void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
   virtual void forget_prefix(const Prefix& prefix) = 0;
+
+  // Phones' packets to that neighbour are dropped, fairly, if they come faster than this. 0 is no limit.
+  virtual void pace(const NextHop& to, uint32_t ns_per_byte) = 0;
+  virtual Traffic traffic(const NextHop& to) = 0;
 };
 
 // Waking for every neighbour's every multicast would be most of a router's work. So the shell that receives

@@ -41,4 +41,13 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
   forget_inside(prefix);
 }
 
+void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
+  publish(parts_.next_hops.outlet(to).ns_per_byte, ns_per_byte);
+}
+
+Traffic KernelForwarding::traffic(const NextHop& to) {
+  bpf::Outlet& outlet = parts_.next_hops.outlet(to);
+  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.dropped).load()};
+}
+
 }  // namespace tidemesh::os

@@ -23,6 +23,8 @@ class KernelForwarding : public Forwarding {
   void drop_host(Ipv4 address) final { set_host(address, 0); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) final;
   void forget_prefix(const Prefix& prefix) final;
+  void pace(const NextHop& to, uint32_t ns_per_byte) final;
+  Traffic traffic(const NextHop& to) final;
 
   // An interface has gone down or come up, and the kernel may have removed what pointed at it.
   virtual void repair() {}

@@ -13,7 +13,7 @@ void NextHops::set_link(InterfaceId interface, const std::optional<MeshLink>& li
   for (Entry& entry : entries_) {
     if (entry.hop.interface != interface) continue;
     entry.mac.reset();
-    publish(tables_.hops[place_of(entry)].interface, 0);
+    close(entry);
   }
 }
 
@@ -47,7 +47,8 @@ NextHops::Entry& NextHops::find_or_add(const NextHop& hop) {
     // The core has far fewer neighbours than this, and hears each of them often, so no route uses this one.
     found = std::ranges::min_element(entries_, {},
                                      [](const Entry& old) { return std::pair(old.routed, old.heard); });
-    publish(tables_.hops[place_of(*found)].interface, 0);
+    close(*found);
+    tables_.outlets[place_of(*found)] = {};
     if (const auto& old = link(found->hop.interface))
       netlink_.queue(remove_neighbour(old->index, found->hop.address));
   }
@@ -75,7 +76,21 @@ void NextHops::learn(Entry& entry) {
     std::ranges::copy(own->mac->bytes, std::ranges::copy(mac.bytes, hop.macs).out);
     netlink_.queue(add_neighbour(own->index, entry.hop.address, mac));
   }
-  publish(hop.interface, own->index);
+  open(entry, own->index);
+}
+
+void NextHops::open(Entry& entry, int interface) {
+  bpf::HopKey key{.interface = static_cast<uint32_t>(interface)};
+  if (entry.mac) std::ranges::copy(entry.mac->bytes, key.mac);
+  if (entry.key == key) return;
+  if (entry.key) programs_.set_place(*entry.key, std::nullopt);
+  programs_.set_place(entry.key.emplace(key), place_of(entry));
+  publish(tables_.hops[place_of(entry)].interface, interface);
+}
+
+void NextHops::close(Entry& entry) {
+  publish(tables_.hops[place_of(entry)].interface, 0);
+  if (const auto key = std::exchange(entry.key, std::nullopt)) programs_.set_place(*key, std::nullopt);
 }
 
 }  // namespace tidemesh::os

@@ -18,7 +18,8 @@ struct MeshLink {
 // waits for neighbour discovery over a lossy link.
 class NextHops {
  public:
-  NextHops(Netlink& netlink, Programs& programs) : netlink_(netlink), tables_(programs.tables()) {}
+  NextHops(Netlink& netlink, Programs& programs)
+      : netlink_(netlink), programs_(programs), tables_(programs.tables()) {}
 
   void set_link(InterfaceId interface, const std::optional<MeshLink>& link);
   const std::optional<MeshLink>& link(InterfaceId interface) const { return links_.at(interface); }
@@ -29,11 +30,13 @@ class NextHops {
   void prepare(const NextHop& to) { find_or_add(to); }
   // Does that too, and gives its place in bpf::Tables::hops. No next hop gives the place that drops.
   uint8_t route_through(const std::optional<NextHop>& via);
+  bpf::Outlet& outlet(const NextHop& to) { return tables_.outlets[place_of(find_or_add(to))]; }
 
  private:
   struct Entry {
     NextHop hop;
     std::optional<Mac> mac;
+    std::optional<bpf::HopKey> key;
     Time heard;
     Time confirmed;  // last heard from that MAC address
     bool routed = false;
@@ -41,9 +44,12 @@ class NextHops {
 
   Entry& find_or_add(const NextHop& hop);
   void learn(Entry& entry);
+  void open(Entry& entry, int interface);
+  void close(Entry& entry);
   uint8_t place_of(const Entry& entry) const { return &entry - entries_.data() + 1; }
 
   Netlink& netlink_;
+  Programs& programs_;
   bpf::Tables& tables_;
   std::array<std::optional<MeshLink>, bpf::kMeshInterfaces> links_;
   std::vector<Entry> entries_;  // fewer than bpf::kHops

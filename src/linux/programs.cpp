@@ -54,6 +54,14 @@ bpf::PrefixKey key_of(const Prefix& prefix) {
   return key;
 }
 
+void set_entry(BpfMap& map, const void* key, std::optional<uint8_t> value, const char* failure) {
+  if (value) {
+    if (!map.set(key, &*value)) fail(errno, failure);
+  } else {
+    map.erase(key);
+  }
+}
+
 }  // namespace
 
 Programs::Programs(const Pool& pool, Netlink& netlink)
@@ -65,6 +73,7 @@ Programs::Programs(const Pool& pool, Netlink& netlink, BpfObject object)
       hosts_map_(object.make_map("hosts", pool.size() * sizeof(uint16_t) / sizeof(bpf::HostGroup))),
       prefixes_(object.make_map("prefixes")),
       own_addresses_(object.make_map("own_addresses")),
+      places_(object.make_map("places")),
       copy_access_(object.load_program("copy_access")),
       access_in_(object.load_program("access_in")),
       port_in_(object.load_program("port_in")),
@@ -95,11 +104,11 @@ void Programs::detach(Netlink& netlink, int link) {
 
 void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
   const bpf::PrefixKey key = key_of(prefix);
-  if (hop) {
-    if (!prefixes_.set(&key, &*hop)) fail(errno, "cannot add a route");
-  } else {
-    prefixes_.erase(&key);
-  }
+  set_entry(prefixes_, &key, hop, "cannot add a route");
+}
+
+void Programs::set_place(const bpf::HopKey& key, std::optional<uint8_t> place) {
+  set_entry(places_, &key, place, "cannot add a neighbour");
 }
 
 void Programs::set_own_addresses(const std::set<Prefix>& addresses) {

@@ -29,6 +29,8 @@ class Programs {
   uint16_t* hosts() { return static_cast<uint16_t*>(hosts_.get()); }
   // Routes a prefix to a place in Tables::hops, or forgets it.
   void set_prefix(const Prefix& prefix, std::optional<uint8_t> hop);
+  // Names the place in Tables::outlets for frames to that neighbour, or forgets it.
+  void set_place(const bpf::HopKey& key, std::optional<uint8_t> place);
   void set_own_addresses(const std::set<Prefix>& addresses);
 
  private:
@@ -39,6 +41,7 @@ class Programs {
   BpfMap hosts_map_;
   BpfMap prefixes_;
   BpfMap own_addresses_;
+  BpfMap places_;
   std::shared_ptr<void> tables_ = tables_map_.share();
   std::shared_ptr<void> hosts_ = hosts_map_.share();
   Fd copy_access_;

@@ -80,6 +80,7 @@ double Links::unicast_time(NeighbourId neighbour, Bytes message) const {
 
 void Links::charge(Budget& budget, double seconds) {
   const Time now = context_.now;
+  budget.spent += seconds;
   if (budget.live.available(now) > -kMaxDebt) budget.live.spend(now, seconds * least_slowdown());
   if (budget.bulk.available(now) > -kMaxDebt) budget.bulk.spend(now, seconds * slowdown(budget));
 }

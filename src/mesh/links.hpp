@@ -32,6 +32,9 @@ class Links {
   // The neighbour keeps losing repairs, so the link is slower than it is said to be.
   void on_congestion(NeighbourId neighbour);
 
+  // Seconds of the link's time that messages have taken so far.
+  double spent(NeighbourId neighbour) const { return budgets_.at(neighbour).spent; }
+
   Time repair_ready_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
   // For a multicast, which crosses every link.
@@ -41,6 +44,7 @@ class Links {
   // Tokens are seconds of the link's time.
   struct Budget {
     Time added;
+    double spent = 0;
     TokenBucket live{0.75, 0.04};
     TokenBucket bulk{0.45, 0.02};
     TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches

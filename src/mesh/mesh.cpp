@@ -4,6 +4,7 @@
 
 #include "mesh/batcher.hpp"
 #include "mesh/courier.hpp"
+#include "mesh/pacer.hpp"
 #include "mesh/session.hpp"
 
 namespace tidemesh::mesh {
@@ -29,7 +30,8 @@ class Mesh::Parts {
         routes(context, speaker, anchors, publisher, listener),
         outbox(context, links),
         batcher(context, links, outbox, publisher, listener),
-        courier(context, links, anchors, routes, listener) {}
+        courier(context, links, anchors, routes, listener),
+        pacer(context, speaker, links) {}
 
   void open(NeighbourId neighbour, RouterId id);
   void close(NeighbourId neighbour);
@@ -45,6 +47,7 @@ class Mesh::Parts {
   Outbox outbox;
   Batcher batcher;
   Courier courier;
+  Pacer pacer;
   std::map<NeighbourId, Session> sessions;
   std::map<NeighbourId, Time> lagging_until;  // outlives a session that breaks
 
@@ -103,6 +106,10 @@ bool Mesh::Parts::dispatch(NeighbourId neighbour, Session& session, Bytes messag
       return on_fetch(neighbour, in);
     case Message::routed:
       return courier.on_bundle(neighbour, in);
+    case Message::echo:
+      return pacer.on_echo(neighbour, in);
+    case Message::echoed:
+      return pacer.on_echoed(neighbour, in);
     case Message::direct:
       listener.on_direct(neighbour, in);
       return true;
@@ -183,6 +190,7 @@ Time Mesh::Parts::poll() {
   if (!fetches.empty()) due = std::min(due, serve_fetches());
   due = std::min(due, batcher.poll());
   due = std::min(due, outbox.poll());
+  due = std::min(due, pacer.poll());
   return std::min(due, courier.poll());
 }
 
@@ -193,12 +201,14 @@ Mesh::~Mesh() = default;
 
 void Mesh::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   parts_->links.add(neighbour);
+  parts_->pacer.add(neighbour);
   parts_->courier.add(neighbour, id);
   parts_->open(neighbour, id);
 }
 
 void Mesh::on_neighbour_down(NeighbourId neighbour) {
   parts_->links.remove(neighbour);
+  parts_->pacer.remove(neighbour);
   parts_->outbox.remove(neighbour);
   parts_->fetches.erase(neighbour);
   parts_->lagging_until.erase(neighbour);

@@ -15,7 +15,19 @@ using babel::Distance;
 // Numbers a router's batches, and wraps.
 using Sequence = uint16_t;
 
-enum class Message : uint8_t { batch, draining_batch, mark, request, gone, fetch, page, direct, routed };
+enum class Message : uint8_t {
+  batch,
+  draining_batch,
+  mark,
+  request,
+  gone,
+  fetch,
+  page,
+  direct,
+  routed,
+  echo,
+  echoed
+};
 
 inline Writer begin(Message type) {
   Writer out;

@@ -20,6 +20,8 @@ class IdleHost : public Host, public Forwarding {
   void route_anchor(Anchor, const std::optional<NextHop>&) override {}
   void route_prefix(const Prefix&, const std::optional<NextHop>&) override {}
   void forget_prefix(const Prefix&) override {}
+  void pace(const NextHop&, uint32_t) override {}
+  Traffic traffic(const NextHop&) override { return {}; }
 };
 
 }  // namespace tidemesh

@@ -6,6 +6,7 @@
 
 #include "babel/speaker.hpp"
 #include "babel/wire.hpp"
+#include "linux/bpf/fair_drop.hpp"
 
 // Routers joined by lossy, delayed links, in virtual time.
 namespace tidemesh::test {
@@ -33,6 +34,18 @@ struct Wire {
   bool up = true;
   uint64_t bytes = 0;  // whole frames, with retries
   Time free_at;
+
+  // When the frame arrives, if it does.
+  std::optional<Time> carry(Time now, size_t frame, int tries, Random& random) {
+    free_at = std::max(free_at, now);
+    if (free_at - now > 100ms) return std::nullopt;
+    for (; tries > 0; --tries) {
+      bytes += frame;
+      free_at += Duration(frame * 8000 / kbps);
+      if (!random.chance(loss)) return free_at + delay + random.between({}, jitter);
+    }
+    return std::nullopt;
+  }
 };
 
 struct Packet {
@@ -65,12 +78,20 @@ class RecordingHost : public Host, public Forwarding {
     prefixes[prefix] = via;
   }
   void forget_prefix(const Prefix& prefix) override { prefixes.erase(prefix); }
+  void pace(const NextHop& to, uint32_t ns_per_byte) override {
+    outlets[router_at(to.address)].ns_per_byte = ns_per_byte;
+  }
+  Traffic traffic(const NextHop& to) override {
+    const bpf::Outlet& outlet = outlets[router_at(to.address)];
+    return {outlet.passed, outlet.dropped};
+  }
 
   std::vector<Packet> outbox;
   std::vector<std::string> problems;
   std::map<Ipv4, Anchor> hosts;
   std::map<Anchor, std::optional<NextHop>> anchors;
   std::map<Prefix, std::optional<NextHop>> prefixes;
+  std::map<size_t, bpf::Outlet> outlets;
 };
 
 // A Node is built from (Context&, entropy), has a member `babel::Speaker speaker`, and has a `Time poll()`
@@ -205,16 +226,9 @@ class Network {
   void transmit(const Packet& packet, size_t to, Wire& out) {
     const bool multicast = packet.to == babel::kAllRouters;
     if (!out.up || out.interface != packet.interface || (!multicast && router_at(packet.to) != to)) return;
-    out.free_at = std::max(out.free_at, now_);
-    if (out.free_at - now_ > 100ms) return;
     const size_t frame = 14 + 40 + 8 + packet.bytes.size();
-    for (int tries = multicast ? 1 : 1 + out.retries; tries > 0; --tries) {
-      out.bytes += frame;
-      out.free_at += Duration(frame * 8000 / out.kbps);
-      if (random_.chance(out.loss)) continue;
-      events_.emplace(out.free_at + out.delay + random_.between({}, out.jitter), Step{to, packet});
-      return;
-    }
+    if (const auto arrival = out.carry(now_, frame, multicast ? 1 : 1 + out.retries, random_))
+      events_.emplace(*arrival, Step{to, packet});
   }
 
   Random random_;

@@ -41,13 +41,15 @@ struct Packet {
     return true;
   }
 
-  // The destination port, or 0.
-  __attribute__((always_inline)) __u16 port(__sk_buff* frame) const {
-    __u16 number = 0;
-    if (payload != 0 && (protocol == IPPROTO_UDP || protocol == IPPROTO_TCP))
-      load(frame, payload + 2, number);
-    return swapped(number);
+  // The source port above the destination port, or 0.
+  __attribute__((always_inline)) __u32 ports(__sk_buff* frame) const {
+    __u32 both = 0;
+    if (payload != 0 && (protocol == IPPROTO_UDP || protocol == IPPROTO_TCP)) load(frame, payload, both);
+    return swapped(both);
   }
+
+  // The destination port, or 0.
+  __attribute__((always_inline)) __u16 port(__sk_buff* frame) const { return ports(frame); }
 
   // The ICMP or ICMPv6 type, or 0.
   __attribute__((always_inline)) __u8 icmp_type(__sk_buff* frame) const {

@@ -14,6 +14,8 @@ MapShape hosts SECTION("maps"){BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, sizeof(__u
 // Babel's routes inside the pool, to places in Tables::hops.
 MapShape prefixes SECTION("maps"){BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, sizeof(PrefixKey), 1};
 MapShape own_addresses SECTION("maps"){BPF_MAP_TYPE_HASH, 0, kOwnAddresses, sizeof(Address), 1};
+// To places in Tables::hops and Tables::outlets.
+MapShape places SECTION("maps"){BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, sizeof(HopKey), 1};
 }
 
 // Passing a packet on lets the operator's own filters run too.
@@ -164,14 +166,26 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   return kPass;
 }
 
-// A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
-// under 32 are left for traceroute. The kernel has already taken one off.
+INLINE bool within_pace(__sk_buff* frame, const Packet& packet, __u32 header) {
+  HopKey key{.interface = frame->ifindex};
+  if (header != 0) helper<BPF_FUNC_skb_load_bytes>(frame, __u64{0}, key.mac, ETH_ALEN);
+  const __u8* place = lookup<__u8>(&places, &key);
+  if (place == nullptr) return true;
+  const __u32 sender = index_of(packet, packet.source);
+  const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
+  const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
+  return tables.outlets[*place].admit(now, frame->len, phone, packet.ports(frame), tables.usage);
+}
+
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
-  const __u32 from = frame->ingress_ifindex;
-  if (from != 0 && mesh_interface(from) != nullptr) return kPass;
   Packet packet;
   const __u32 offset = header_length(frame);
-  if (!packet.read(frame, offset) || packet.ttl < 31) return kPass;
+  if (!packet.read(frame, offset) || stays_on_link(packet)) return kPass;
+  if (!within_pace(frame, packet, offset)) return TC_ACT_SHOT;
+  // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
+  // under 32 are left for traceroute. The kernel has already taken one off.
+  const __u32 from = frame->ingress_ifindex;
+  if (packet.ttl < 31 || (from != 0 && mesh_interface(from) != nullptr)) return kPass;
   if ((from != 0 && from == tables.access) || index_of(packet, packet.destination) != kOutside) {
     packet.set_ttl(frame, offset, 254);
   }

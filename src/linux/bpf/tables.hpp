@@ -1,6 +1,6 @@
 #pragma once
 
-#include <linux/types.h>
+#include "linux/bpf/fair_drop.hpp"
 
 // The memory that the daemon shares with its BPF programs. Both compilers read this file.
 namespace tidemesh::bpf {
@@ -53,6 +53,13 @@ struct Hop {
   __u8 macs[12];    // destination, source
 };
 
+// Finds a Hop from a frame that is leaving. On a tunnel the MAC address is zero.
+struct HopKey {
+  __u32 interface;
+  __u8 mac[8];
+  bool operator==(const HopKey&) const = default;
+};
+
 // Where a Babel packet last came from.
 struct Sender {
   Address address;
@@ -72,6 +79,8 @@ struct Tables {
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
   Hop hops[kHops];  // the first stays empty
+  Outlet outlets[kHops];
+  Usage usage;
   __u8 anchor_hops[kAnchors];
   Sender senders[kSenders];
   // When each group of stations will have paid for the frames that were copied to the daemon.

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "mesh/links.hpp"
+
+namespace tidemesh::mesh {
+
+// Tells the kernel how fast phones' packets may go to each neighbour. A radio has one queue, and if phones
+// filled it, Hellos and handovers would wait in it and be dropped with them.
+//
+// It starts from the configured rate, less retries and control traffic. While a link is busy it times echoes
+// across it: the rate falls if they queue, and rises if packets are dropped while they do not.
+class Pacer {
+ public:
+  Pacer(Context& context, babel::Speaker& speaker, Links& links)
+      : context_(context), speaker_(speaker), links_(links) {}
+
+  void add(NeighbourId neighbour);
+  void remove(NeighbourId neighbour) { paces_.erase(neighbour); }
+  // Both are false for a malformed message.
+  bool on_echo(NeighbourId neighbour, Reader& in);
+  bool on_echoed(NeighbourId neighbour, Reader& in);
+  Time poll();
+
+ private:
+  static constexpr size_t kRoundTrips = 32;
+
+  struct Pace {
+    NextHop hop;
+    Traffic seen;
+    Time seen_at;
+    double control_seen = 0;
+    // Shares of the configured rate.
+    double capacity = 1;
+    double ceiling = 1;  // the last that proved too much
+    double control = 0;
+    double phones = 0;
+
+    Time dropped_at;
+    Time cut_at;
+    Time held_until;  // it does not rise before then
+    Time echoed_at;
+    uint32_t unechoed = 0;  // bytes
+    int unanswered = 0;
+    boost::circular_buffer<Duration> round_trips{kRoundTrips};  // the latest first
+  };
+
+  void look(NeighbourId neighbour, Pace& pace);
+  void adjust(Pace& pace, Time sent);
+  double bytes_per_second(NeighbourId neighbour) const;
+  void apply(NeighbourId neighbour, Pace& pace);
+
+  Context& context_;
+  babel::Speaker& speaker_;
+  Links& links_;
+  std::map<NeighbourId, Pace> paces_;
+  Time look_at_;
+  bool busy_ = false;
+};
+
+}  // namespace tidemesh::mesh

@@ -1,0 +1,50 @@
+"""Phones' traffic is held to what a link can carry, by the real kernel."""
+
+import socket
+import time
+
+from rig import Network, Phone, Router, Transfer, wait_for
+
+CALL = 80  # datagrams
+
+
+def street(net: Network) -> tuple[Router, Phone, Phone, Phone]:
+    a, b = net.line(2)
+    net.start(a, b)
+    phones = net.phone("sender", a), net.phone("caller", a), net.phone("far", b)
+    for phone in phones:
+        phone.lease()
+    for phone in phones[:2]:
+        phone.wait_to_ping(phones[2].address)
+    return a, *phones
+
+
+def counter(router: Router, name: str) -> int:
+    return int(router.ctl("status")["counters"].get(name, 0))
+
+
+def test_a_flood_starves_neither_another_phone_nor_the_mesh(net: Network) -> None:
+    router, sender, caller, far = street(net)
+    net.set_rate(2000)
+    with far.socket(kind=socket.SOCK_DGRAM) as listener, sender.socket(kind=socket.SOCK_DGRAM) as flood, \
+            caller.socket(kind=socket.SOCK_DGRAM) as call:
+        listener.bind((far.address, 5000))
+        listener.settimeout(5)
+        for _ in range(CALL):
+            # Five times what the link carries. In a plain queue, most of the call would be lost with it.
+            for _ in range(10):
+                for _ in range(5):
+                    flood.sendto(bytes(1200), (far.address, 5001))
+                time.sleep(0.005)
+            call.sendto(bytes(400), (far.address, 5000))
+        for _ in range(CALL * 9 // 10):
+            listener.recv(400)
+    assert counter(router, "mesh.paced_bytes_dropped") > 1_000_000
+    assert counter(router, "mesh.sessions") == 1
+
+
+def test_a_link_far_faster_than_configured_is_used(net: Network) -> None:
+    _, sender, _, far = street(net)
+    with Transfer(sender, sender.address, far) as download:
+        # At the configured 2 Mbit/s this would take over three minutes.
+        wait_for("50 MB", lambda: download.received > 50_000_000, timeout=60)

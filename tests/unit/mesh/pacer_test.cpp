@@ -1,0 +1,160 @@
+#include <gtest/gtest.h>
+
+#include "unit/mesh/node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+// Phones' packets that router 0 sends to router 1, whatever becomes of them.
+struct Flow {
+  Duration interval;
+  uint32_t bytes;
+  std::optional<uint32_t> phone;  // or one of its own
+  Time next;
+  size_t sent = 0;
+  size_t carried = 0;
+};
+
+class Pacer : public testing::Test {
+ protected:
+  void connect(const Wire& wire) {
+    net.link(0, 1, wire);
+    ASSERT_TRUE(net.run_until([&] { return net.connected(); }, 10s));
+    net.run(20s);
+  }
+
+  void offer(Duration length) {
+    for (Flow& flow : flows)
+      flow = {flow.interval, flow.bytes, flow.phone, net.now() + random.between(0us, flow.interval)};
+    Duration total_queue = 0us;
+    Wire& wire = net.wire(0, 1);
+    const uint64_t before = wire.bytes;
+    for (Duration t = 0us; t < length; t += kStep) {
+      for (uint32_t index = 0; index < flows.size(); ++index) {
+        for (; flows[index].next <= net.now(); flows[index].next += flows[index].interval) send(index, wire);
+      }
+      total_queue += std::max(0us, wire.free_at - net.now());
+      net.run(kStep);
+    }
+    mean_queue = total_queue / (length / kStep);
+    used = (wire.bytes - before) / (wire.kbps * 125.0) / (length / 1.0s);
+  }
+
+  void send(uint32_t index, Wire& wire) {
+    Flow& flow = flows[index];
+    ++flow.sent;
+    const uint64_t now = net.now().time_since_epoch() / 1ns;
+    if (!net.host(0).outlets[1].admit(now, flow.bytes, flow.phone.value_or(index), index, usage)) return;
+    flow.carried += wire.carry(net.now(), flow.bytes, 1 + wire.retries, random).has_value();
+  }
+
+  static constexpr Duration kStep = 250us;
+  MeshNetwork net{2};
+  Random random{1};
+  bpf::Usage usage{};
+  std::vector<Flow> flows;
+  Duration mean_queue{};
+  double used = 0;
+};
+
+constexpr Flow kCall{20ms, 200};
+constexpr Flow flood(uint32_t kbps) { return {Duration(1500 * 8000 / kbps), 1500}; }
+
+TEST_F(Pacer, ACallAndTheLinkOutlastAFlood) {
+  connect({.loss = 0.25});
+  flows = {kCall, flood(8000)};
+  offer(30s);
+  EXPECT_GT(flows[0].carried, flows[0].sent * 0.98);
+  EXPECT_LT(mean_queue, 30ms);
+  EXPECT_GT(used, 0.85);
+  EXPECT_EQ(net.counted("mesh.sessions"), 2U);
+}
+
+TEST_F(Pacer, TheWorstFloodLeavesRoomForOthers) {
+  connect({});
+  flows = {flood(1500), flood(3000), flood(12000)};
+  offer(20s);
+  for (const Flow& flow : flows) EXPECT_GT(flow.carried * 1500 * 8 / 20e3, 400);
+}
+
+TEST_F(Pacer, APhonesDownloadLeavesRoomForItsCall) {
+  connect({});
+  flows = {kCall, flood(8000)};
+  flows[0].phone = flows[1].phone = 7;
+  offer(20s);
+  EXPECT_GT(flows[0].carried, flows[0].sent * 0.98);
+}
+
+TEST_F(Pacer, ManyFlowsGetAPhoneEightSharesAtMost) {
+  connect({});
+  flows.assign(200, {10ms, 100, 1000});
+  flows.push_back({1ms, 100});
+  offer(10s);
+  EXPECT_GT(flows.back().carried * 100 * 8 / 10e3, 1700 / 10);
+}
+
+TEST_F(Pacer, NoneOfManyFlowsIsShutOut) {
+  connect({});
+  flows.assign(160, {10ms, 60});
+  offer(1s);
+  for (int round = 0; round < 25; ++round) {
+    offer(200ms);
+    EXPECT_GT(std::ranges::min(flows, {}, &Flow::carried).carried, 0U);
+  }
+}
+
+TEST_F(Pacer, DropsNothingThatFits) {
+  connect({.loss = 0.05});
+  flows = {kCall, flood(1400)};
+  offer(20s);
+  EXPECT_EQ(net.host(0).outlets[1].dropped, 0U);
+}
+
+TEST_F(Pacer, LetsABurstThrough) {
+  connect({});
+  flows = {flood(100'000)};
+  offer(1250us);
+  EXPECT_GE(flows[0].sent, 8U);
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
+}
+
+TEST_F(Pacer, FindsALinkFasterThanConfigured) {
+  connect({.kbps = 100'000});
+  flows = {flood(50'000)};
+  offer(2s);
+  offer(3s);
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
+}
+
+TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
+  connect({});
+  flows = {kCall};
+  offer(2s);
+  net.wire(0, 1).kbps = 400;
+  flows.push_back(flood(1500));
+  offer(3s);
+  offer(20s);
+  EXPECT_GT(flows[0].carried, flows[0].sent * 0.6);
+  EXPECT_GT(used, 0.6);
+  EXPECT_EQ(net.counted("mesh.sessions"), 2U);
+
+  net.wire(0, 1).kbps = 2000;
+  offer(6s);
+  offer(2s);
+  EXPECT_EQ(flows[1].carried, flows[1].sent);
+}
+
+TEST_F(Pacer, IsNotFooledByJitterOrALongerDelay) {
+  connect({.jitter = 30ms});
+  flows = {flood(1200)};
+  offer(20s);
+  EXPECT_EQ(net.host(0).outlets[1].dropped, 0U);
+
+  net.wire(0, 1).delay = net.wire(1, 0).delay = 50ms;
+  offer(10s);
+  offer(5s);
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
