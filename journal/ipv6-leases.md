@@ -46,6 +46,13 @@ there were two ways left to get there:
 - DHCP starts more than 1 s late, and asks for an old address. If the phone got its lease here by soliciting, that
   request now gets a NAK, and the DISCOVER that follows is offered the lease that it has.
 
+## Which prefixes are withdrawn
+
+At first a router withdrew whatever it had advertised and no longer saw in its table. The independent check found that
+wrong both ways. A router whose table lagged withdrew a good prefix, and one that had never advertised the old prefix
+said nothing of it, in about a third of renumberings. Each advertisement now withdraws what the table says that the
+phone has lost, and an expiry withdraws nothing.
+
 ## A wrong guess
 
 The first version deprecated a conflict loser's prefix and waited for it to solicit. Linux does not: it still has a

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kDhcpHeadStart = 1s;
 constexpr Duration kWantLifetime = 15s;
 constexpr Duration kRetry = 2s;
+constexpr size_t kMaxPrefixes = 4;
 
 bool link_local(const Ipv6& address) { return Prefix::of(address, 64) == Prefix::of(kGatewayLinkLocal, 64); }
 
@@ -91,6 +92,7 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
   if (phone.advertised && *phone.advertised != held.address) withdraw(phone, *phone.advertised);
   if (phone.withdrawn == held.address || context_.now >= phone.withdrawn_until) phone.withdrawn.reset();
   phone.advertised = held.address;
+  phone.lease_ends = context_.now + held.remaining;
   phone.wanted_until = Time::min();
   advertise(mac, phone, held);
   if (needs_renewal(held)) probe(mac);
@@ -104,14 +106,16 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   // The address that it came with is about to be its lease. Asking for one now would make two.
   if (phone.hosting) return schedule(mac, phone, 1s);
   const Time now = context_.now;
-  // If the phone still holds the address, it has only roamed away.
+  // If the phone still holds the address, it has only roamed away. If the lease has run out, so has the
+  // prefix, unless the phone has renewed it where this router has not heard yet.
   const auto last = std::exchange(phone.advertised, std::nullopt);
-  const bool lost = last && authority_.holder(*last) != mac;
+  const auto holder = last ? authority_.holder(*last) : std::nullopt;
+  const bool lost = last && (holder ? holder != mac : now < phone.lease_ends);
   if (lost) withdraw(phone, *last);
   const bool wanted = now < phone.wanted_until;
   if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);
   // A phone does not solicit when its prefix is deprecated, so the loser of a conflict has to be asked.
-  if (lost && authority_.holder(*last)) probe(mac);
+  if (lost && holder) probe(mac);
 
   if (wanted) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);
@@ -131,7 +135,15 @@ void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held
     const Seconds valid = std::clamp<Seconds>(held->remaining, 0s, kAdvertisedLifetime);
     prefixes.push_back({pool.subnet_of(held->address), valid, valid * 3 / 4});
   }
-  if (phone.withdrawn) prefixes.push_back({.prefix = pool.subnet_of(*phone.withdrawn)});
+  // It may have lost an address at another router, or before this one started.
+  std::vector<Ipv4> lost = authority_.lost(mac);
+  if (phone.withdrawn) lost.insert(lost.begin(), *phone.withdrawn);
+  for (const Ipv4 address : lost) {
+    const Prefix prefix = pool.subnet_of(address);
+    if (prefixes.size() < kMaxPrefixes &&
+        std::ranges::count(prefixes, prefix, &PrefixInformation::prefix) == 0)
+      prefixes.push_back({.prefix = prefix});
+  }
   context_.count("nd_router_advertisements");
   context_.host.send_access(router_advertisement(context_.settings, mac, prefixes));
 }

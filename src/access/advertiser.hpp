@@ -32,6 +32,7 @@ class Advertiser {
   struct Phone {
     std::optional<Ipv6> link_local;
     std::optional<Ipv4> advertised;
+    Time lease_ends;                // of `advertised`
     std::optional<Ipv4> withdrawn;  // deprecated in every advertisement until `withdrawn_until`
     Time withdrawn_until = Time::min();
     Time wanted_from = kNever;  // it has no lease, and has shown that it wants one

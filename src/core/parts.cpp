@@ -193,6 +193,15 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
                        .version = after.version});
 }
 
+std::vector<Ipv4> Router::Parts::lost(Mac phone) const {
+  std::vector<Ipv4> addresses;
+  for (const Claim& record : table.claims().of(phone)) {
+    const table::Standing standing = table.standing(phone, record.address);
+    if (standing.barred() || standing.loses()) addresses.push_back(record.address);
+  }
+  return addresses;
+}
+
 std::optional<Mac> Router::Parts::holder(Ipv4 address) const {
   const auto claim = table::holder(table.claims().at(address), context.now);
   return claim ? std::optional(claim->phone) : std::nullopt;

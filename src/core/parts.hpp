@@ -92,6 +92,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void release(Mac phone, Ipv4 address) override { granter.release(phone, address); }
   void decline(Mac phone, Ipv4 address) override { granter.decline(phone, address); }
   bool barred(Mac phone, Ipv4 address) const override { return table.standing(phone, address).barred(); }
+  std::vector<Ipv4> lost(Mac phone) const override;
   std::optional<Mac> holder(Ipv4 address) const override;
   bool routed(Ipv4 address) const override {
     return table.location(address).known() || speaker.reaches(Prefix::of(address, 32));

@@ -55,7 +55,14 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   void request(const LeaseRequest& asked) override { requests.push_back(asked); }
   void release(Mac /*phone*/, Ipv4 ended) override { released.push_back(ended); }
   void decline(Mac /*phone*/, Ipv4 ended) override { declined.push_back(ended); }
-  bool barred(Mac mac, Ipv4 lost) const override { return bars.contains({mac, lost}); }
+  bool barred(Mac mac, Ipv4 from) const override { return bars.contains({mac, from}); }
+  std::vector<Ipv4> lost(Mac mac) const override {
+    std::vector<Ipv4> addresses;
+    for (const auto& [loser, from] : bars) {
+      if (loser == mac) addresses.push_back(from);
+    }
+    return addresses;
+  }
   std::optional<Mac> holder(Ipv4 held) const override {
     return holders.contains(held) ? std::optional(holders.at(held)) : std::nullopt;
   }

@@ -42,6 +42,7 @@ class Misbehaving : public testing::Test, public IdleHost {
     saving = true;
     ++saves;
   }
+  void send_access(Bytes frame) override { sent.put(frame); }
   void deliver_host(Ipv4 to, Mac mac) override { deliveries.emplace_back(to, mac); }
   void drop_host(Ipv4 to) override { deliveries.emplace_back(to, Mac{}); }
   void deauthenticate(Mac mac) override { ousted.push_back(mac); }
@@ -49,6 +50,7 @@ class Misbehaving : public testing::Test, public IdleHost {
   Time now = Time{} + 1h;
   bool saving = false;
   int saves = 0;
+  Writer sent;
   std::vector<std::pair<Ipv4, Mac>> deliveries;
   std::vector<Mac> ousted;
   Router router;
@@ -72,6 +74,17 @@ TEST_F(Misbehaving, NothingThatItSaysTakesAnothersAddressOrRoute) {
   }
   for (const auto& [to, mac] : deliveries) EXPECT_EQ(to == kHeld, mac == phone(1));
   EXPECT_THAT(ousted, testing::Not(testing::Contains(phone(1))));
+}
+
+TEST_F(Misbehaving, ThePrefixOfAnAddressThatItWasRefusedIsDeprecated) {
+  wait(30s);
+  hear(naming(DhcpType::request, phone(2), kHeld).frame());
+  wait(1s);
+  ASSERT_EQ(count("dhcp_naks"), 1);
+  hear(naming(DhcpType::request, phone(2), address(10)).frame());
+  wait(3s);
+  const Buffer deprecated = Writer().zeros(12).put(Prefix::of(address6(9), 64).bytes).take();
+  EXPECT_FALSE(std::ranges::search(sent.bytes(), deprecated).empty());
 }
 
 TEST_F(Misbehaving, ExchangesThatItKeepsOpenLeaveRoomForARenewal) {

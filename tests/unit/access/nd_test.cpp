@@ -102,6 +102,20 @@ TEST_F(NdTest, DeprecatesTheOldPrefixAfterARenumbering) {
   EXPECT_THAT(prefixes_in(only(host(9))), ElementsAre(Advertised{9, 3600, 2700}, Advertised{10, 0, 0}));
 }
 
+TEST_F(NdTest, DeprecatesAPrefixThatWasLostElsewhere) {
+  bars.emplace(phone(1), address(9));
+  EXPECT_THAT(prefixes_in(only(host(10))), ElementsAre(Advertised{10, 3600, 2700}, Advertised{9, 0, 0}));
+}
+
+TEST_F(NdTest, SaysNothingWhenALeaseSeemsToRunOut) {
+  host(9, 120s);
+  wait(119s + 500ms);
+  holders.clear();
+  wait(500ms);
+  EXPECT_THAT(stop_hosting(9), IsEmpty());
+  EXPECT_THAT(wait(1h), IsEmpty());
+}
+
 TEST_F(NdTest, RenumbersAnIdleLoserIfItAnswers) {
   host(9);
   holders[address(9)] = phone(2);
