@@ -13,8 +13,6 @@ constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kRetry = 20ms;
 // Long enough for a lost question and a round trip across the district.
 constexpr Duration kPatience = 800ms;
-// Once there are surely two phones, a run of lost questions must not start the fight again.
-constexpr Duration kPatienceOnceProved = 3s;
 constexpr Duration kReportLife = 1h;
 
 }  // namespace
@@ -34,8 +32,7 @@ void Clones::give_way(Mac phone, Ipv4 address) {
 void Clones::check(Mac phone) {
   Yielded& yielded = yielded_.at(phone);
   const table::Location location = table_.location(yielded.address);
-  const Duration patience = yielded.proved ? kPatienceOnceProved : kPatience;
-  if (context_.now - std::min(yielded.here, yielded.there) > patience || location.anchor == kSelf) {
+  if (context_.now - std::min(yielded.here, yielded.there) > kPatience || location.anchor == kSelf) {
     yielded_.erase(phone);
     return on_vacated_(phone);
   }
