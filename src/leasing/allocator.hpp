@@ -27,12 +27,17 @@ class Allocator {
   // The router that has the last word on who gets the address, so that two cannot both borrow it.
   Anchor steward(Ipv4 address);
 
+  // So few addresses may be free that routers are likely to choose the same one.
+  bool scarce() const { return table_.claims().size() + kFew > context_.settings.pool.size(); }
+
   // False once one phone has tied up its share of the pool or the table.
   bool may_claim_another(Mac phone) const;
   // Whether another phone's lease on it has only just ended.
   bool resting(Mac phone, Ipv4 address) const;
 
  private:
+  static constexpr size_t kFew = 64;
+
   struct Reservation {
     Mac phone;
     Time until;

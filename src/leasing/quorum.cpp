@@ -20,7 +20,10 @@ constexpr Duration kRoundGap = 70ms;
 constexpr Duration kFirstRetry = 90ms;
 constexpr Duration kLongestRetry = 250ms;
 constexpr Duration kPrompt = 150ms;
-constexpr Duration kStewardWait = 700ms;
+// Two routers seldom draw one address at once while many are free, so then a silent steward is passed over.
+constexpr Duration kStewardWait = 150ms;
+constexpr Duration kStewardWaitWhenScarce = 2s;
+constexpr Duration kStewardRetry = 60ms;
 constexpr Duration kDeadline = 4s;
 
 }  // namespace
@@ -35,18 +38,18 @@ void Quorum::gather(std::optional<Grant> grant, Done done) {
   round_timer_.set(context_.timers, std::max(context_.now, next_round_), [this] { begin_round(); });
 }
 
-std::vector<Quorum::Candidate> Quorum::candidates(const std::vector<Petition>& petitions) {
-  std::vector<Candidate> found;
-  const auto add = [&](Anchor anchor, bool steward) {
+void Quorum::choose_candidates(Round& round) {
+  const auto add = [&](Anchor anchor) {
     const RouterId id = mesh_.id_of(anchor);
-    if (anchor != kSelf && std::ranges::count(found, id, &Candidate::id) == 0) found.push_back({id, steward});
+    if (std::ranges::count(round.candidates, id, &Candidate::id) == 0) round.candidates.push_back({id});
+    return id;
   };
-  for (const auto& [grant, done] : petitions) {
-    if (grant && !table_.standing(grant->phone, grant->address).own)
-      add(allocator_.steward(grant->address), true);
+  for (auto& [grant, done, steward] : round.petitions) {
+    if (!grant || table_.standing(grant->phone, grant->address).own) continue;
+    if (const Anchor anchor = allocator_.steward(grant->address); anchor != kSelf) steward = add(anchor);
   }
-  for (const Anchor anchor : mesh_.nearest(kCandidates)) add(anchor, false);
-  return found;
+  round.stewards = round.candidates.size();
+  for (const Anchor anchor : mesh_.nearest(kCandidates)) add(anchor);
 }
 
 void Quorum::begin_round() {
@@ -55,7 +58,7 @@ void Quorum::begin_round() {
   for (; !waiting_.empty() && round.petitions.size() < kMaxPetitions; waiting_.pop_front()) {
     round.petitions.push_back(std::move(waiting_.front()));
   }
-  round.candidates = candidates(round.petitions);
+  choose_candidates(round);
   next_round_ = context_.now + kRoundGap;
   if (!waiting_.empty()) context_.after(round_timer_, kRoundGap, [this] { begin_round(); });
   ask(nonce, kFirstRetry);
@@ -66,16 +69,13 @@ void Quorum::ask(uint32_t nonce, Duration interval) {
   Writer out = message(Topic::confirm);
   out.u32(nonce).u8(round.attempts.size());
   round.attempts.push_back(context_.now);
-  if (context_.now - round.attempts[0] >= kDeadline || !within_reach())
-    return finish(nonce, Outcome::too_few);
-  if (confirmed(round)) return finish(nonce, Outcome::confirmed);
+  if (conclude(nonce)) return;
   for (const Petition& petition : round.petitions) {
     const Grant grant = petition.grant.value_or(Grant{});
     out.u32(grant.address.value).put(grant.phone.bytes);
   }
-  const size_t stewards = std::ranges::count(round.candidates, true, &Candidate::steward);
-  const size_t wider = std::max({kFirstAsked, stewards, round.asked + kAskedMore});
-  round.asked = round.proved ? stewards : std::min(round.candidates.size(), wider);
+  const size_t wider = std::max({kFirstAsked, round.stewards, round.asked + kAskedMore});
+  round.asked = round.proved ? round.stewards : std::min(round.candidates.size(), wider);
   // Asking everyone every time would add to the congestion that usually causes a retry.
   const Time together = round.proved ? kNever : moment(round);
   for (const Candidate& candidate : std::span(round.candidates).first(round.asked)) {
@@ -83,14 +83,36 @@ void Quorum::ask(uint32_t nonce, Duration interval) {
     const bool stale = together != kNever && candidate.to < together;
     if ((stale || candidate.answer != Answer::yes) && anchor) mesh_.send_routed(*anchor, out.bytes());
   }
-  context_.after(round.retry, interval, [=, this] { ask(nonce, std::min(interval * 3 / 2, kLongestRetry)); });
+  context_.after(round.retry, round.proved ? kStewardRetry : interval,
+                 [=, this] { ask(nonce, std::min(interval * 3 / 2, kLongestRetry)); });
 }
 
-void Quorum::finish(uint32_t nonce, Outcome outcome) {
-  const std::vector<Petition> petitions = std::move(rounds_.extract(nonce).mapped().petitions);
-  for (const Petition& petition : petitions) {
-    if (petition.done) petition.done(outcome);
+// Answers the petitions that can be answered, and says whether the round is over.
+bool Quorum::conclude(uint32_t nonce) {
+  Round& round = rounds_.at(nonce);
+  const Duration waited = context_.now - round.attempts[0];
+  const bool hopeless = waited >= kDeadline || !within_reach();
+  const size_t unready = std::ranges::count(round.candidates, Answer::not_ready, &Candidate::answer);
+  for (auto& [grant, done, steward] : round.petitions) {
+    if (!done) continue;
+    const bool patient = grant && grant->patient;
+    if (hopeless || (!round.proved && !patient && round.candidates.size() - unready < kOthers)) {
+      std::exchange(done, {})(Outcome::too_few);
+    } else if (round.proved) {
+      const bool awaited =
+          steward && std::ranges::find(round.candidates, steward, &Candidate::id)->answer == Answer::none &&
+          waited < (allocator_.scarce() ? kStewardWaitWhenScarce : kStewardWait);
+      if (!awaited) {
+        std::exchange(done, {})(Outcome::confirmed);
+      } else if (mesh_.id_of(allocator_.steward(grant->address)) != steward) {
+        gather(grant, std::exchange(done, {}));
+      }
+    }
   }
+  const bool over =
+      std::ranges::none_of(round.petitions, [](const Petition& p) { return p.done != nullptr; });
+  if (over) rounds_.erase(nonce);
+  return over;
 }
 
 // The first moment by which nine had answered, or kNever.
@@ -99,16 +121,6 @@ Time Quorum::moment(const Round& round) {
   for (const Candidate& candidate : round.candidates) firsts.push_back(candidate.from);
   std::ranges::sort(firsts);
   return firsts.size() < kOthers ? kNever : firsts[kOthers - 1];
-}
-
-size_t Quorum::count(const Round& round, Answer answer) {
-  return std::ranges::count(round.candidates, answer, &Candidate::answer);
-}
-
-bool Quorum::confirmed(const Round& round) const {
-  const auto awaited = [](const Candidate& c) { return c.steward && c.answer == Answer::none; };
-  return round.proved && (context_.now - round.attempts[0] >= kStewardWait ||
-                          std::ranges::none_of(round.candidates, awaited));
 }
 
 bool Quorum::objects(const Grant& grant) {
@@ -129,19 +141,18 @@ void Quorum::on_confirm(RouterId from, Reader& in) {
   while (!in.empty() && grants.size() < kMaxPetitions) grants.push_back({{in.u32()}, {in.array<6>()}});
   const auto asker = mesh_.find(from);
   if (!in.ok() || !asker) return;
-  if (readiness_.ready()) {
-    std::bitset<kMaxPetitions> objections;
-    for (size_t i = 0; i < grants.size(); ++i) objections[i] = objects(grants[i]);
-    out.varint(objections.to_ulong());
-  }
+  // A router that is catching up does not count, but an objection is sound however little it knows.
+  std::bitset<kMaxPetitions> objections;
+  for (size_t i = 0; i < grants.size(); ++i) objections[i] = objects(grants[i]);
+  out.u8(readiness_.ready() ? 1 : 0).varint(objections.to_ulong());
   mesh_.send_routed(*asker, out.bytes());
 }
 
 void Quorum::on_confirmed(RouterId from, Reader& in) {
   const uint32_t nonce = in.u32();
   const size_t attempt = in.u8();
-  const Answer answer = in.empty() ? Answer::not_ready : Answer::yes;
-  const std::bitset<kMaxPetitions> objections = answer == Answer::yes ? in.varint() : 0;
+  const Answer answer = in.u8() == 0 ? Answer::not_ready : Answer::yes;
+  const std::bitset<kMaxPetitions> objections = in.varint();
   const auto found = rounds_.find(nonce);
   if (!in.ok() || found == rounds_.end()) return;
   Round& round = found->second;
@@ -164,14 +175,7 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
                    const auto spans = [t](const Candidate& c) { return c.from <= t && t <= c.to; };
                    return std::cmp_greater_equal(std::ranges::count_if(round.candidates, spans), kOthers);
                  });
-  if (confirmed(round)) return finish(nonce, Outcome::confirmed);
-  if (round.candidates.size() - count(round, Answer::not_ready) >= kOthers) return;
-  for (Petition& petition : round.petitions) {
-    if (petition.done && !(petition.grant && petition.grant->patient))
-      std::exchange(petition.done, {})(Outcome::too_few);
-  }
-  if (std::ranges::none_of(round.petitions, [](const Petition& p) { return p.done != nullptr; }))
-    rounds_.erase(nonce);
+  conclude(nonce);
 }
 
 }  // namespace tidemesh::leasing

@@ -38,11 +38,11 @@ class Quorum {
 
   struct Petition {
     std::optional<Grant> grant;
-    Done done;  // empty once it has been called
+    Done done;                        // empty once it has been called
+    std::optional<RouterId> steward;  // of the address, if it is new to the phone
   };
   struct Candidate {
     RouterId id;
-    bool steward = false;
     Answer answer = Answer::none;
     // It was within reach by the first of these, and still at the second.
     Time from = kNever;
@@ -52,6 +52,7 @@ class Quorum {
     std::vector<Petition> petitions;
     // Fixed at the start, so that routers which join later cannot make up the number. Stewards come first.
     std::vector<Candidate> candidates;
+    size_t stewards = 0;
     size_t asked = 0;
     std::vector<Time> attempts;  // when each was sent
     bool proved = false;
@@ -59,13 +60,11 @@ class Quorum {
   };
 
   void begin_round();
-  std::vector<Candidate> candidates(const std::vector<Petition>& petitions);
+  void choose_candidates(Round& round);
   void ask(uint32_t nonce, Duration interval);
   bool objects(const Grant& grant);
   static Time moment(const Round& round);
-  static size_t count(const Round& round, Answer answer);
-  bool confirmed(const Round& round) const;
-  void finish(uint32_t nonce, Outcome outcome);
+  bool conclude(uint32_t nonce);
 
   Context& context_;
   const table::Table& table_;
