@@ -60,9 +60,10 @@ class Conflict {
     return found;
   }
 
-  // A phone takes its claim with it across a split.
+  // A phone takes its claim with it across a split. A router that has just renewed it may only just
+  // have met it, and still has its ten seconds.
   std::vector<bool> must_know(const Hold& hold, Duration t) const {
-    std::vector<bool> must = must_hold(inquiry_, hold, t);
+    std::vector<bool> must = must_hold(inquiry_, hold, t, false, kMergeLimit);
     const Stay* stay = inquiry_.served(hold.phone, t - kMergeLimit, t);
     if (stay == nullptr || !inquiry_.belongs(address_, stay->router)) return must;
     for (RouterIndex router = 0; router < must.size(); ++router) {
@@ -71,13 +72,15 @@ class Conflict {
     return must;
   }
 
-  // A merge has just joined the router to one of the phones, and with that to news which changes the winner.
+  // A merge has just brought the router news that changes the winner.
   bool reopened(RouterIndex router, Duration t) const {
-    const Hold* before = loser_at(router, t - kMergeLimit);
-    if (before == nullptr || before == loser_at(router, t + kMergeLimit)) return false;
-    const Stay* stay = inquiry_.ledger.stay_at(before->phone, t);
-    return stay != nullptr && timeline_.together(router, stay->router, t, t) &&
-           !timeline_.bound(router, stay->router, t);
+    return std::ranges::any_of(timeline_.merges(), [&](const Merge& merge) {
+      if (merge.t > t || merge.t + kMergeLimit <= t ||
+          !timeline_.together(merge.sides[0][0], router, merge.t, merge.t))
+        return false;
+      const Hold* before = loser_at(router, merge.t);
+      return before != nullptr && before != loser_at(router, merge.t + kMergeLimit);
+    });
   }
 
   // The routers that have had their ten seconds with both claims.

@@ -84,13 +84,15 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
   return all;
 }
 
-std::vector<bool> must_hold(const Inquiry& inquiry, const Hold& hold, Duration t, bool firm_only) {
+std::vector<bool> must_hold(const Inquiry& inquiry, const Hold& hold, Duration t, bool firm_only,
+                            Duration granter_has) {
   std::vector<bool> must(inquiry.scenario.routers.size());
   any_running_ack(inquiry, hold, t, firm_only, [&](const Sight& ack) {
     for (const Duty& duty : duties(inquiry, ack, t)) {
       if (duty.until > t) must[duty.router] = true;
     }
-    if (inquiry.timeline.next_kill(ack.router, ack.t) > t) must[ack.router] = true;
+    if (ack.t + granter_has <= t && inquiry.timeline.next_kill(ack.router, ack.t) > t)
+      must[ack.router] = true;
     return false;
   });
   return must;
@@ -109,24 +111,31 @@ Uptake::Uptake(const Inquiry& inquiry, const Sight& ack)
   }
 }
 
-Duration Uptake::at(RouterIndex router, Duration t, Duration since) const {
+Duration Uptake::at(RouterIndex router, Duration t) const {
   const Spell* spell = inquiry_.timeline.spell_at(router, t);
   if (spell == nullptr) return kLost;
   for (const TableEvent* event : inquiry_.said.about(address_, router)) {
-    if (event->kind == EventKind::lease && event->phone == phone_ &&
-        event->t >= std::max(spell->booted, since) && event->version >= stamp_ && (event->firm || !firm_)) {
+    if (event->kind == EventKind::lease && event->phone == phone_ && event->t >= spell->booted &&
+        event->version >= stamp_ && (event->firm || !firm_)) {
       return event->t < inquiry_.timeline.next_kill(router, t) ? event->t : kLost;
     }
   }
   return kLost;
 }
 
+// A granter that lost its disk may repeat old stamps, so only that very stamp proves anything, and not from
+// before the granter's own event.
+bool Uptake::said_by(RouterIndex router, Duration t) const {
+  const Spell* spell = inquiry_.timeline.spell_at(router, t);
+  return spell != nullptr &&
+         std::ranges::any_of(inquiry_.said.about(address_, router), [&](const TableEvent* event) {
+           return event->kind == EventKind::lease && event->phone == phone_ && event->version == stamp_ &&
+                  (event->firm || !firm_) && std::max(spell->booted, published_) <= event->t && event->t <= t;
+         });
+}
+
 bool holds_or_must(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t, bool firm_only) {
-  const auto took = [&](const Sight& ack) {
-    // A granter that lost its disk may repeat old stamps, so an event from before its own proves nothing.
-    const Uptake uptake(inquiry, ack);
-    return uptake.at(router, t, std::max(ack.asked, uptake.published())) <= t;
-  };
+  const auto took = [&](const Sight& ack) { return Uptake(inquiry, ack).said_by(router, t); };
   return (inquiry.said.covers(hold.address) && any_running_ack(inquiry, hold, t, firm_only, took)) ||
          must_hold(inquiry, hold, t, firm_only)[router];
 }

@@ -15,8 +15,10 @@ struct Duty {
 // Those that fall due by `until`, in order.
 std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration until);
 
-// For each router: it must hold the lease at `t`, by an ACK that has not run out.
-std::vector<bool> must_hold(const Inquiry& inquiry, const Hold& hold, Duration t, bool firm_only = false);
+// For each router: it must hold the lease at `t`, by an ACK that has not run out. Its granter must
+// once the ACK is `granter_has` old.
+std::vector<bool> must_hold(const Inquiry& inquiry, const Hold& hold, Duration t, bool firm_only = false,
+                            Duration granter_has = 0s);
 
 // When a router said that it took what an ACK granted, or something newer.
 class Uptake {
@@ -24,9 +26,9 @@ class Uptake {
   Uptake(const Inquiry& inquiry, const Sight& ack);
 
   // In the life that the router has at `t`, or kLost.
-  Duration at(RouterIndex router, Duration t, Duration since = kLongAgo) const;
-  // When the granter did.
-  Duration published() const { return published_; }
+  Duration at(RouterIndex router, Duration t) const;
+  // It had taken exactly what the ACK granted.
+  bool said_by(RouterIndex router, Duration t) const;
 
  private:
   const Inquiry& inquiry_;
