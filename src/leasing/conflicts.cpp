@@ -24,6 +24,20 @@ Conflicts::Conflicts(Context& context, table::Table& table, const table::Readine
     : context_(context), table_(table), readiness_(readiness), quorum_(quorum), mesh_(mesh) {}
 
 // Between claims that are known only from disks, there is no telling which had ended before the power went.
+// So they are reported, once their phones have had time to be seen, but nobody is revoked.
+void Conflicts::report_unseen_later(Ipv4 address) {
+  if (unseen_.contains(address) || unseen_.size() == kMaxConflicts) return;
+  context_.after(unseen_[address], kStandBy, [=, this] {
+    unseen_.erase(address);
+    const table::ClaimList records = table_.claims().at(address);
+    const auto winner = table::holder(records, context_.now);
+    for (const Claim& record : records) {
+      if (record.live(context_.now) && record.phone != winner->phone)
+        report(address, winner->phone, record.phone, false);
+    }
+  });
+}
+
 std::vector<Claim> Conflicts::losers(Ipv4 address) const {
   const table::ClaimList records = table_.claims().at(address);
   std::vector<Claim> found;
@@ -45,6 +59,7 @@ void Conflicts::on_claims_changed(Ipv4 address) {
     it = table_.standing(it->second.winner, address).barred() ? reports_.erase(it) : std::next(it);
   }
   if (!winner) return;
+  if (winner->recalled && table_.standing(winner->phone, address).rival) report_unseen_later(address);
   // The revocation may have overtaken the claim that it ended.
   for (const Claim& record : records) {
     if (record.state == Claim::State::revoked && record.phone != winner->phone &&
@@ -96,6 +111,10 @@ bool Conflicts::ripe(const Claim& loser) const {
   });
   return context_.now - report->second.since >=
          (doubtful || report->second.reversed ? kDoubt : kSecondThoughts);
+}
+
+bool Conflicts::revoking(const Claim& loser) const {
+  return !loser.firm() || proving(loser.address) || (!ripe(loser) && quorum_.within_reach());
 }
 
 void Conflicts::settle(Ipv4 address) {

@@ -14,8 +14,8 @@ class Conflicts {
   // Revokes what it can now: a loser whose verdict has stood for a moment, and a firm one only after ten
   // routers have answered.
   void settle(Ipv4 address);
-  // Whether a firm loser there may be about to be revoked.
-  bool proving(Ipv4 address) const;
+  // Whether the loser is about to be revoked. A firm one is not, for want of ten routers.
+  bool revoking(const table::Claim& loser) const;
 
   std::vector<ConflictView> view() const;
 
@@ -32,6 +32,8 @@ class Conflicts {
 
   std::vector<table::Claim> losers(Ipv4 address) const;
   void report(Ipv4 address, Mac winner, Mac loser, bool reversed);
+  void report_unseen_later(Ipv4 address);
+  bool proving(Ipv4 address) const;
   bool ripe(const table::Claim& loser) const;
   void settle_later(Ipv4 address);
   void release_abandoned(Ipv4 address);
@@ -44,6 +46,7 @@ class Conflicts {
   const mesh::Mesh& mesh_;
   std::map<std::pair<Ipv4, Mac>, Report> reports_;  // by loser; at most kMaxConflicts
   std::map<Ipv4, Open> open_;                       // at most kMaxConflicts
+  std::map<Ipv4, Timer> unseen_;                    // at most kMaxConflicts
 };
 
 }  // namespace tidemesh::leasing

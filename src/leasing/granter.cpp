@@ -94,9 +94,7 @@ Granter::Verdict Granter::judge(const Exchange& exchange) {
   if (standing().loses()) helpers_.conflicts.settle(exchange.address);
   const Standing now = standing();
   if (!has_lease(exchange.request, now)) return judge_new_claim(exchange, now);
-  // A firm loser that cannot be revoked here, for want of ten routers, is renewed like any other.
-  const bool doomed = now.loses() && (!now.own->firm() || helpers_.conflicts.proving(exchange.address));
-  return doomed ? Verdict::wait : Verdict::proceed;
+  return now.loses() && helpers_.conflicts.revoking(*now.own) ? Verdict::wait : Verdict::proceed;
 }
 
 // The table may have changed during any step, so each begins by judging the request again.
@@ -192,6 +190,7 @@ void Granter::save(Ticket ticket, const Claim& record) {
     helpers_.witness.find(record, [=, this](bool kept) {
       const bool offered = find(ticket) != nullptr && find(ticket)->request.discovering;
       if (goes_on(ticket, kept)) return acknowledge(ticket, record);
+      if (!kept) helpers_.store.forget(record);
       if (offered) withdraw(record);
     });
   });

@@ -77,9 +77,8 @@ void Store::keep(const Claim& record) {
 
 void Store::save(const Claim& record, Done done) {
   if (foreign_ || waiting_.size() >= kMaxUnwritten || kept_.size() >= kMaxKept) return done(false);
-  keep(record);
   unwritten_.push_back(record);
-  waiting_.push_back(std::move(done));
+  waiting_.emplace_back(record, std::move(done));
   write_soon();
 }
 
@@ -89,22 +88,29 @@ void Store::note(const Claim& record) {
   if (unwritten_.size() < kMaxUnwritten) unwritten_.push_back(record);
 }
 
+void Store::forget(const Claim& record) {
+  const auto kept = kept_.find({record.address, record.phone, record.granted});
+  if (kept == kept_.end() || record.renewed != record.granted || compare_records(kept->second, record) != 0)
+    return;
+  kept_.erase(kept);
+  must_replace_ = true;
+}
+
 // Waiting for the end of this batch of inputs lets them share one sync.
 void Store::write_soon() {
   if (!busy_) context_.after(write_timer_, 0s, [this] { write(); });
 }
 
 void Store::write() {
-  const bool replace = must_replace_ || written_ > 2 * kept_.size() + kSlackEntries;
+  const bool replace = std::exchange(must_replace_, false) || written_ > 2 * kept_.size() + kSlackEntries;
   Writer file;
   if (replace) {
     store::write_header(file);
     for (const auto& [key, record] : kept_) encode(file, record);
     written_ = kept_.size();
-  } else {
-    for (const Claim& record : unwritten_) encode(file, record);
-    written_ += unwritten_.size();
   }
+  for (const Claim& record : unwritten_) encode(file, record);
+  written_ += unwritten_.size();
   unwritten_.clear();
   syncing_ = std::exchange(waiting_, {});
   busy_ = true;
@@ -114,12 +120,15 @@ void Store::write() {
 
 void Store::on_saved(std::string_view error) {
   busy_ = false;
-  must_replace_ = !error.empty();
   error_ = error;
-  if (!error.empty()) {
+  // What failed is not kept: it was never acknowledged, and must not be written later.
+  if (error.empty()) {
+    for (const auto& [record, done] : syncing_) keep(record);
+  } else {
+    must_replace_ = true;
     context_.problem("disk_errors", fmt::format("cannot save leases, so none is acknowledged: {}", error));
   }
-  for (const Done& done : std::exchange(syncing_, {})) done(error.empty());
+  for (const auto& [record, done] : std::exchange(syncing_, {})) done(error.empty());
   if (!waiting_.empty()) write_soon();
 }
 

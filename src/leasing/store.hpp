@@ -25,6 +25,9 @@ class Store {
   void save(const Claim& record, Done done);
   // Saves the record along with the next one that must be: it is not worth a page of flash by itself.
   void note(const Claim& record);
+  // Drops a first record that will not be acknowledged, at the next write. Recalled, it could pass for a
+  // firm lease.
+  void forget(const Claim& record);
   void on_saved(std::string_view error);
 
  private:
@@ -40,8 +43,8 @@ class Store {
   std::map<std::tuple<Ipv4, Mac, table::Stamp>, Claim> kept_;  // at most kMaxKept
   std::vector<Claim> recalled_;
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
-  std::vector<Done> waiting_;
-  std::vector<Done> syncing_;
+  std::vector<std::pair<Claim, Done>> waiting_;
+  std::vector<std::pair<Claim, Done>> syncing_;
   bool busy_ = false;
   // The file's tail may be torn, at a start or after a failure, so nothing is appended to it.
   bool must_replace_ = true;

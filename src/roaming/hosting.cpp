@@ -112,6 +112,19 @@ void Presence::remind(Mac phone, Station& station, Duration delay) {
                  [=, this, address = *station.address] { server_.ask(phone, address); });
 }
 
+// A loser may arrive in silence, still backing off from a router that never answered it.
+void Presence::await_loser(Mac phone, Station& station) {
+  const table::ClaimList records = table_.claims().of(phone);
+  const auto revoked = std::ranges::find(records, Claim::State::revoked, &Claim::state);
+  if (revoked == records.end()) return;
+  context_.after(station.remind, kTimeToAsk, [=, this, address = revoked->address] {
+    Station& silent = stations_.at(phone);
+    if (silent.address || silent.asking || leased_address(phone)) return;
+    use(phone, silent, address);
+    review(phone, silent);
+  });
+}
+
 void Presence::throw_off(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
   if (std::exchange(station.ousted_from, address) != address) station.oustings = 0;

@@ -146,7 +146,10 @@ void Presence::doubt(Mac phone, Duration patience) {
 void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   // The report may be minutes late, and the phone back by now.
   if (event == StationEvent::disconnected) return doubt(phone, kLetGo);
-  if (event == StationEvent::connected) return on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
+  if (event == StationEvent::connected) {
+    on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
+    return await_loser(phone, stations_.at(phone));
+  }
   if (address_hosted(phone)) return;
   // Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
   const auto address = readiness_.caught_up() ? leased_address(phone) : std::nullopt;

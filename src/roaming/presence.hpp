@@ -85,6 +85,7 @@ class Presence {
   void release_unused_leases(Mac phone, const Station& station);
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);
   void remind(Mac phone, Station& station, Duration delay);
+  void await_loser(Mac phone, Station& station);
   void throw_off(Mac phone, Station& station);
   void adopt(Mac phone, Station& station, const table::Standing& standing);
   void host(Mac phone, Station& station);

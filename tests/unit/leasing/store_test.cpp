@@ -80,7 +80,10 @@ TEST(Store, AFailureIsReportedAndSpoilsNothing) {
   life.error.clear();
   ASSERT_TRUE(life.sync({life.lease(2)}));
   Life later(disk);
-  EXPECT_EQ(later.store.recall().size(), 3U);
+  const std::vector<Claim> recalled = later.store.recall();
+  ASSERT_EQ(recalled.size(), 2U) << "a lease that was never acknowledged must not come back";
+  EXPECT_EQ(recalled[0].address, life.lease(0).address);
+  EXPECT_EQ(recalled[1].address, life.lease(2).address);
   EXPECT_TRUE(later.problems.empty());
 }
 
