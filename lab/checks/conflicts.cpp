@@ -79,7 +79,8 @@ class Conflict {
           !timeline_.together(merge.sides[0][0], router, merge.t, merge.t))
         return false;
       const Hold* before = loser_at(router, merge.t);
-      return before != nullptr && before != loser_at(router, merge.t + kMergeLimit);
+      const Hold* after = loser_at(router, merge.t + kMergeLimit);
+      return before != nullptr && after != nullptr && before != after;
     });
   }
 

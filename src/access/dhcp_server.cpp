@@ -66,8 +66,10 @@ void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> soli
   pass_on(message, request);
 }
 
-void DhcpServer::pass_on(const DhcpMessage& message, const LeaseRequest& request) {
+void DhcpServer::pass_on(const DhcpMessage& message, LeaseRequest request) {
   if (!guard_.admit_claim(request.phone, request.address) || !guard_.admit_renewal(request.phone)) return;
+  const Exchange* open = find(request.phone);
+  request.anew = open != nullptr && open->request && open->message.xid != message.xid;
   if (remember(message, request)) authority_.request(request);
 }
 

@@ -36,7 +36,7 @@ class DhcpServer {
   void on_discover(const DhcpMessage& message);
   void on_request(const DhcpMessage& message, std::optional<Ipv4> solicited);
   void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
-  void pass_on(const DhcpMessage& message, const LeaseRequest& request);
+  void pass_on(const DhcpMessage& message, LeaseRequest request);
   bool remember(const DhcpMessage& message, const std::optional<LeaseRequest>& request);
   const Exchange* find(Mac phone) const;
   std::optional<Ipv4> if_leasable(std::optional<Ipv4> address) const;

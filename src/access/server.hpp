@@ -18,6 +18,7 @@ struct LeaseRequest {
   std::optional<Ipv4> address;  // nothing: any will do (rapid commit, or an IPv6-only phone)
   bool in_use = false;          // RENEWING or REBINDING
   bool discovering = false;     // SELECTING or rapid commit: the phone has no lease in mind
+  bool anew = false;            // it has given up an earlier transaction that is still open
   bool operator==(const LeaseRequest&) const = default;
 };
 

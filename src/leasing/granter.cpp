@@ -49,6 +49,7 @@ void Granter::request(const access::LeaseRequest& request) {
   if (exchanges_.size() == kMaxExchanges) return context_.count("requests_over_limit");
   Exchange& exchange = exchanges_[phone];
   exchange.request = request;
+  exchange.request.anew = false;  // so that its retransmissions are equal to it
   exchange.asked = context_.now;
   exchange.number = next_number_++;
   context_.after(exchange.deadline, kDeadline, [=, this] { exchanges_.erase(phone); });

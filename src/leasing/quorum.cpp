@@ -16,7 +16,9 @@ constexpr size_t kAskedMore = 4;
 constexpr size_t kMaxWaiting = 2048;
 
 // Requests that come closer together share a round, so a crowd cannot fill the links with confirmations.
-constexpr Duration kRoundGap = 70ms;
+constexpr Duration kRoundGap = 35ms;
+constexpr double kRoundsPerSecond = 9;
+constexpr double kRoundsInBurst = 6;
 constexpr Duration kFirstRetry = 90ms;
 constexpr Duration kLongestRetry = 250ms;
 constexpr Duration kPrompt = 150ms;
@@ -30,7 +32,12 @@ constexpr Duration kDeadline = 4s;
 
 Quorum::Quorum(Context& context, const table::Table& table, const table::Readiness& readiness,
                Allocator& allocator, mesh::Mesh& mesh)
-    : context_(context), table_(table), readiness_(readiness), allocator_(allocator), mesh_(mesh) {}
+    : context_(context),
+      table_(table),
+      readiness_(readiness),
+      allocator_(allocator),
+      mesh_(mesh),
+      pace_(kRoundsPerSecond, kRoundsInBurst) {}
 
 void Quorum::gather(std::optional<Grant> grant, Done done) {
   if (!within_reach() || waiting_.size() == kMaxWaiting) return done(Outcome::too_few);
@@ -59,8 +66,9 @@ void Quorum::begin_round() {
     round.petitions.push_back(std::move(waiting_.front()));
   }
   choose_candidates(round);
-  next_round_ = context_.now + kRoundGap;
-  if (!waiting_.empty()) context_.after(round_timer_, kRoundGap, [this] { begin_round(); });
+  pace_.spend(context_.now, 1);
+  next_round_ = std::max(context_.now + kRoundGap, pace_.ready_at(context_.now, 1));
+  if (!waiting_.empty()) round_timer_.set(context_.timers, next_round_, [this] { begin_round(); });
   ask(nonce, kFirstRetry);
 }
 

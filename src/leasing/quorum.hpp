@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.hpp"
 #include "leasing/allocator.hpp"
 #include "table/readiness.hpp"
 
@@ -72,6 +73,7 @@ class Quorum {
   Allocator& allocator_;
   mesh::Mesh& mesh_;
   std::deque<Petition> waiting_;  // at most kMaxWaiting
+  TokenBucket pace_;
   Time next_round_ = Time::min();
   Timer round_timer_;
   std::map<uint32_t, Round> rounds_;  // at most kDeadline / kRoundGap
