@@ -44,6 +44,7 @@ if(TIDEMESH_LAB)
   foreach(first RANGE 1 351 50)
     add_test(NAME explore.from_${first} COMMAND tidemesh-lab explore --first ${first} --seeds 50 --jobs 1 --shrink 0)
   endforeach()
+  add_test(NAME explore.conflicts COMMAND tidemesh-lab explore --conflicts --seeds 50 --jobs 1 --shrink 0)
 endif()
 
 if(TIDEMESH_FUZZ)

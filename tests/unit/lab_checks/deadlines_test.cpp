@@ -129,6 +129,27 @@ TEST(RoamReached, GivesAStartingRouterFiveSeconds) {
 {"t": 19, "do": "start", "routers": [5]})");
 }
 
+// Every router has the lease. The last takes its renewal of t=20 at `late`.
+uint64_t late_renewal(std::string_view lines, Duration late) {
+  Trial trial(12, lines);
+  trial.acks(-10s, 0, 0);
+  trial.spreads(-10s, -10s);
+  trial.acks(20s, 0, 0);
+  trial.spreads(20s, late);
+  for (TableEvent& event : trial.record.table_events) event.version = event.t > 0s ? 2 : 1;
+  return trial.violations(Check::lease_known);
+}
+
+TEST(LeaseKnown, LetsARenewalWaitOnlyAfterAMerge) {
+  EXPECT_EQ(late_renewal(split(1, 30, 10), 45s), 0);
+  expect_deadline(25s, [](Duration late) { return late_renewal("", late); });
+  expect_deadline(35s, [](Duration late) {
+    return late_renewal(R"({"t": 1, "do": "pause", "routers": [11]}
+{"t": 30, "do": "resume", "routers": [11]})",
+                        late);
+  });
+}
+
 TEST(LeaseKnown, AllowsFiveSeconds) { expect_lease_deadline(25s, ""); }
 
 TEST(LeaseKnown, AllowsTenAfterAMerge) { expect_lease_deadline(50s, split(1, 40, 10)); }
