@@ -46,7 +46,7 @@ class Courier {
   const Anchors& anchors_;
   const Routes& routes_;
   Mesh::Listener& listener_;
-  std::map<NeighbourId, Bundle> bundles_;
+  ByNeighbour<Bundle> bundles_;
   bool waiting_ = false;
 };
 

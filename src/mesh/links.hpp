@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "babel/speaker.hpp"
 #include "base/token_bucket.hpp"
@@ -8,6 +8,10 @@
 namespace tidemesh::mesh {
 
 using babel::NeighbourId;
+
+// These are walked at every wake, when each node of a tree would be a cache miss.
+template <typename T>
+using ByNeighbour = boost::container::flat_map<NeighbourId, T>;
 
 // Sends messages, and keeps account of the share of each link that they take. Nothing is refused here:
 // senders of traffic that can wait ask when there is room for it.
@@ -64,7 +68,7 @@ class Links {
 
   Context& context_;
   babel::Speaker& speaker_;
-  std::map<NeighbourId, Budget> budgets_;
+  ByNeighbour<Budget> budgets_;
 };
 
 }  // namespace tidemesh::mesh

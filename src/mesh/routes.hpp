@@ -108,7 +108,7 @@ class Routes {
   Publisher& publisher_;
   Mesh::Listener& listener_;
 
-  std::map<NeighbourId, Offers> offers_;
+  ByNeighbour<Offers> offers_;
   std::vector<Route> routes_;
   size_t reachable_ = 1;
   std::map<Anchor, Search> searches_;

@@ -3,7 +3,6 @@
 #include <array>
 #include <bitset>
 #include <deque>
-#include <map>
 
 #include "mesh/links.hpp"
 #include "mesh/wire.hpp"
@@ -40,7 +39,7 @@ class Outbox {
   Links& links_;
   std::array<Buffer, kRingSize> ring_;
   Sequence next_ = 0;
-  std::map<NeighbourId, Repairs> repairs_;
+  ByNeighbour<Repairs> repairs_;
   Time remind_at_ = kNever;
   unsigned reminders_ = 0;
 };
