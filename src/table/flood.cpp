@@ -173,7 +173,7 @@ bool Flood::write_log(RunWriter& writer, LogId log) {
 void Flood::prefetch(Lane lane, std::span<const Anchor> origins) const {
   for (const Anchor origin : origins) {
     table_.prefetch_log({origin, lane});
-    __builtin_prefetch(&progress_[origin]);
+    prefetch_memory(&progress_[origin]);
   }
   for (const Anchor origin : origins) table_.prefetch_tail({origin, lane});
   for (const Anchor origin : origins) table_.prefetch_last_record({origin, lane});
@@ -255,7 +255,7 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
   }
   for (const Skimmed& run : runs) {
     if (run.to <= table_.mark(run.log)) continue;
-    __builtin_prefetch(&grown_to(progress_, run.log.origin));
+    prefetch_memory(&grown_to(progress_, run.log.origin));
     table_.prefetch_tail(run.log);
     table_.prefetch_address(run.log.lane, run.address);
   }
