@@ -9,6 +9,8 @@ constexpr uint32_t kStartSeeds = 3;
 constexpr Duration kStartSpacing = 4ms;
 constexpr uint32_t kAdmissionSeeds = 4;
 constexpr Duration kAdmissionSpacing = 2ms;
+// A larger crowd makes long runs anyway, and all at once it would meet the limits on the public side.
+constexpr int kMostTogether = 1000;
 constexpr uint32_t kBeginToken = UINT32_MAX;
 
 PhoneIndex phone_with(Mac mac) { return mac == numbered_mac(3, number_of(mac)) ? number_of(mac) : kNone; }
@@ -171,9 +173,9 @@ void Site::on(letters::Admit& /*admit*/) {
   const Plan& plan = shard_.plan();
   const Duration whole = Conductor::admission_span(plan);
   const auto resident = [&](const auto& entry) { return plan.scenario.phones[entry.first].at != kNone; };
-  const Duration own = plan.residents <= plan.options.admit_per_s
-                           ? whole
-                           : std::min(whole, kAdmissionSpacing * std::ranges::count_if(phones_, resident));
+  const auto crowd = std::ranges::count_if(phones_, resident);
+  const bool together = plan.residents > plan.options.admit_per_s && crowd <= kMostTogether;
+  const Duration own = together ? std::min(whole, kAdmissionSpacing * crowd) : whole;
   const Duration delay = Random(plan.seed(kAdmissionSeeds, index_)).between(0us, whole - own);
   for (auto& [index, phone] : phones_) phone->admit(delay, own);
 }
