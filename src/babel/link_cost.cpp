@@ -8,8 +8,8 @@ namespace {
 
 constexpr double kWindow = 256;  // Hellos
 constexpr double kRecentWindow = 32;
-// Over five standard errors of the recent average, whatever the loss.
-constexpr double kSuddenChange = 0.35;
+constexpr double kSuddenSigmas = 4.5;
+constexpr double kLeastSuddenChange = 0.1;
 constexpr double kEnoughSamples = 128;
 constexpr int kLongestGap = 16;
 constexpr double kSigmas = 3;
@@ -49,13 +49,13 @@ void HelloHistory::on_hello(uint16_t seqno) {
   sample(true);
   expected_ = seqno + 1;
 
-  const bool sudden = samples_ >= kEnoughSamples && std::abs(recent_ - estimate_) > kSuddenChange;
+  const auto sigma = [&](double samples) { return std::sqrt(estimate_ * (1 - estimate_) / samples); };
+  const bool sudden = samples_ >= kEnoughSamples && std::abs(recent_ - estimate_) > kSuddenSigmas * sigma(2 * kRecentWindow) + kLeastSuddenChange;
   if (sudden) {
     estimate_ = recent_;
     samples_ = kFirstSamples;
   }
-  const double sigma = std::sqrt(estimate_ * (1 - estimate_) / samples_);
-  const bool moved = std::abs(estimate_ - reported_) > kSigmas * sigma + kLeastChange;
+  const bool moved = std::abs(estimate_ - reported_) > kSigmas * sigma(samples_) + kLeastChange;
   if (!sudden && !moved && !(rough_ && samples_ >= kEnoughSamples)) return;
   reported_ = estimate_;
   rough_ = samples_ < kEnoughSamples;

@@ -99,7 +99,7 @@ void Routes::seek_shorter(Anchor anchor) {
     return offers.metric(anchor) + kMuchShorter <= present;
   });
   if (shorter && !improvement(anchor))
-    publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, 0, Pace::live);
+    publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, kNearby, Pace::live);
 }
 
 void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace) {
