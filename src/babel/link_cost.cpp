@@ -50,7 +50,9 @@ void HelloHistory::on_hello(uint16_t seqno) {
   expected_ = seqno + 1;
 
   const auto sigma = [&](double samples) { return std::sqrt(estimate_ * (1 - estimate_) / samples); };
-  const bool sudden = samples_ >= kEnoughSamples && std::abs(recent_ - estimate_) > kSuddenSigmas * sigma(2 * kRecentWindow) + kLeastSuddenChange;
+  const bool sudden =
+      samples_ >= kEnoughSamples &&
+      std::abs(recent_ - estimate_) > kSuddenSigmas * sigma(2 * kRecentWindow) + kLeastSuddenChange;
   if (sudden) {
     estimate_ = recent_;
     samples_ = kFirstSamples;

@@ -69,12 +69,14 @@ class Mesh::Parts {
 
 void Mesh::Parts::open(NeighbourId neighbour, RouterId id) {
   const auto anchor = anchors.find(id);
-  const bool hurried = context.now < context.started + kStarting || !anchor || !routes.settled(*anchor);
+  const bool starting = context.now < context.started + kStarting;
+  const bool newcomer = !anchor || !routes.settled(*anchor);
   const Session::Shared shared{context, links, anchors, routes, listener};
-  Session& session = sessions.try_emplace(neighbour, shared, neighbour, id, hurried).first->second;
+  Session& session =
+      sessions.try_emplace(neighbour, shared, neighbour, id, starting || newcomer).first->second;
   // Handovers need the shortest paths to these.
   for (const Anchor near : routes.nearest(Session::kMaxNamed)) session.need(near);
-  routes.add(neighbour, id);
+  routes.add(neighbour, id, context.now + (newcomer && !starting ? kStarting : 0s));
   context.count("mesh.sessions");
   listener.on_session_opened(neighbour);
 }

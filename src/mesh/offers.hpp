@@ -12,6 +12,7 @@ namespace tidemesh::mesh {
 struct Offers {
   RouterId id;
   uint16_t cost = 0;
+  Time fit_at;
   bool draining = false;
   bool lagging = false;
   std::vector<Distance> distances;

@@ -13,7 +13,6 @@ struct Round {
 constexpr std::array kRounds{Round{0, 40ms}, Round{2, 70ms}, Round{8, 140ms}, Round{Entry::kMaxScope, 600ms}};
 // Each hop of an urgent search wakes all that hear it. A long way round would serve every router along it, so
 // a few that are not found nearby have most likely died, and the rest of their search is not urgent.
-constexpr uint8_t kNearby = 2;
 constexpr size_t kFew = 2;
 // No way round is longer than the district, so a small one need not wait for a whole round.
 constexpr Duration kAmpleWait = 200ms;
@@ -67,9 +66,9 @@ void Routes::continue_search(Anchor anchor) {
   const Route& route = routes_[anchor];
   const auto asked = best(anchor, kAnyNeighbour);
   if (asked && route.advertised && search.round < kRounds.size()) {
-    if (search.round == 0) missed_.push_back(anchor);
     context_.count(search.round == 0 ? "mesh.searches" : "mesh.wider_searches");
     const Round round = kRounds[search.round++];
+    if (round.depth > kNearby) missed_.push_back(anchor);
     const bool urgent = round.depth <= kNearby || searches_.size() > kFew;
     publisher_.ask(anchor, Entry::Kind::search, route.distance, round.depth,
                    urgent ? Pace::urgent : Pace::live);
@@ -111,7 +110,7 @@ void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uin
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
   if (depth == 0 || !from_next_hop_.contains(anchor)) return;
-  missed_.push_back(anchor);
+  if (depth > kNearby) missed_.push_back(anchor);
   publisher_.ask(anchor, Entry::Kind::search, tightened(bound), depth - 1, pace);
 }
 

@@ -45,8 +45,8 @@ Routes::Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors
   publisher_.advertise(kSelf, own, Pace::live);
 }
 
-void Routes::add(NeighbourId neighbour, RouterId id) {
-  offers_[neighbour] = {.id = id, .cost = hop_cost(speaker_.cost(neighbour))};
+void Routes::add(NeighbourId neighbour, RouterId id, Time fit_at) {
+  offers_[neighbour] = {.id = id, .cost = hop_cost(speaker_.cost(neighbour)), .fit_at = fit_at};
 }
 
 void Routes::remove(NeighbourId neighbour) {
@@ -95,6 +95,11 @@ bool Routes::feasible(const Offers& offers, Anchor anchor) const {
          babel::feasible(offers.of(anchor), own.retraction() ? std::nullopt : std::optional(own));
 }
 
+bool Routes::fit(NeighbourId neighbour, Anchor anchor) const {
+  return (context_.now >= offers_.at(neighbour).fit_at || !settled(anchor)) &&
+         listener_.up_to_date(neighbour, anchor);
+}
+
 // For a next hop that is lost or leaving.
 std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
   const auto usable = [&](NeighbourId, const Offers& offers) { return feasible(offers, anchor); };
@@ -102,7 +107,7 @@ std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
     return usable(neighbour, offers) && !offers.shunned(anchor);
   };
   const auto ready = [&](NeighbourId neighbour, const Offers& offers) {
-    return staying(neighbour, offers) && listener_.up_to_date(neighbour, anchor);
+    return staying(neighbour, offers) && fit(neighbour, anchor);
   };
   if (const auto found = best(anchor, ready)) return found;
   const auto via = routes_[anchor].via;
@@ -198,7 +203,7 @@ void Routes::review(Anchor anchor) {
   routes_[anchor].in_review = false;
   const auto better = improvement(anchor);
   if (!better) return;
-  if (listener_.up_to_date(*better, anchor)) {
+  if (fit(*better, anchor)) {
     context_.count(settled(anchor) ? "mesh.voluntary_changes" : "mesh.early_changes");
     from_next_hop_.erase(anchor);
     set_next_hop(anchor, better);

@@ -7,6 +7,9 @@
 
 namespace tidemesh::mesh {
 
+// The depth of search within which most repairs end.
+inline constexpr uint8_t kNearby = 2;
+
 // Babel routes to routers (RFC 8966 §3.5), with local repair.
 //
 // Loop freedom needs only that a router's next hop has advertised something strictly better than the router
@@ -18,7 +21,8 @@ class Routes {
   Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors, Publisher& publisher,
          Mesh::Listener& listener);
 
-  void add(NeighbourId neighbour, RouterId id);
+  // Until `fit_at` the neighbour may be catching up, and lack host routes that nothing shows to be missing.
+  void add(NeighbourId neighbour, RouterId id, Time fit_at);
   void remove(NeighbourId neighbour);
   void on_cost_changed(NeighbourId neighbour);
   // Host routes come only from the next hop, so one whose batches are late costs as much as a link can.
@@ -43,7 +47,7 @@ class Routes {
   size_t reachable() const { return reachable_; }
   // True for a route that has lasted a while.
   bool settled(Anchor anchor) const;
-  // Anchors whose routes were lost or are sought since the last call, perhaps with repeats.
+  // Anchors whose routes were lost or are widely sought since the last call, perhaps with repeats.
   std::vector<Anchor> take_missed() { return std::exchange(missed_, {}); }
   std::vector<Anchor> nearest(size_t count) const;
   std::vector<RouteView> views() const;
@@ -81,6 +85,7 @@ class Routes {
   bool feasible(const Offers& offers, Anchor anchor) const;
   template <typename Filter>
   std::optional<NeighbourId> best(Anchor anchor, Filter allowed) const;
+  bool fit(NeighbourId neighbour, Anchor anchor) const;
   std::optional<NeighbourId> replacement(Anchor anchor) const;
   std::optional<NeighbourId> improvement(Anchor anchor) const;
   void select(Anchor anchor, bool retracted = false);

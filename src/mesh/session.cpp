@@ -126,7 +126,7 @@ void Session::apply(const Entry& entry) {
   const bool for_us = entry.kind == Kind::wish && entry.scope == tag_of(shared_.context.id);
   const auto anchor = translate(entry.anchor);
   if (!anchor) {
-    if (for_us || (entry.kind == Kind::search && entry.urgent && entry.scope > 0)) {
+    if (for_us || (entry.kind == Kind::search && entry.urgent && entry.scope > kNearby)) {
       hurried_ = true;
       fetch_soon();
     }

@@ -204,6 +204,19 @@ TEST(Routes, KeepAWorkingNextHopWhileTheBetterOneIsBehind) {
   EXPECT_EQ(net.follow(0, 4).hops, 1);
 }
 
+TEST(Routes, GiveARouterThatStartsTimeToCatchUp) {
+  MeshNetwork net(7);
+  net.ring();
+  net.kill(1);
+  settle(net);
+  net.start(1);
+  net.run(8s);
+  EXPECT_EQ(net.follow(0, 1).hops, 1);
+  EXPECT_EQ(net.follow(0, 2).hops, 5);
+  net.run(6s);
+  EXPECT_EQ(net.follow(0, 2).hops, 2);
+}
+
 TEST(Routes, LeaveALinkThatTurnsBad) {
   MeshNetwork net(4);
   net.ring();
