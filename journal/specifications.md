@@ -48,7 +48,7 @@ of a short firm lease look like an early one of a tentative lease. And a burst o
 A throwaway script took a plain grid of 4 to 36 routers and changed one thing from a list of 56, or three to six at once:
 huge ids, no uplink, one router, tiny and wide pools, 10 s leases, zero and long delays, no retries, slow and one-way
 links, rings, stars, long lines, 30 neighbours, heavy flows, long dark times, 1,000 phones on a router, power cuts, equal
-times. About 6,000 ran in the simulator and 12 on real processes. None crashed or hung. The generated workloads matched
+times. About 8,000 ran in the simulator and 12 on real processes. None crashed or hung. The generated workloads matched
 their description on every count that was checked, and mangled copies of a scenario and a NetJSON file were read or
 refused with the cause.
 
@@ -67,5 +67,18 @@ that returns within milliseconds.
 
 - Nine routers had to answer one and the same attempt to confirm a lease, so settled fragments gave tentative leases.
 - Three lost questions moved a cloned address's route: 38 of 60 runs at up to 10% loss. Asking again every 40 ms left 1,
-  and every 20 ms none.
+  and every 20 ms none. Waiting 3 s instead also worked, but kept the phone that stays without a route for that long.
 - A release could overtake the same phone's next lease at another router.
+- One flow at 109% of a link's rate left bystanders without packets for 5.5 s, and 600 phones walking to one router
+  drowned in the lab's own probes. Both hold now that phones' traffic is [paced](../docs/pacing.md).
+- A ring of 60 routers at 30% loss took 2 to 2.9 s to get round one cut, and broke `roam_reached` in 18 runs of 20.
+
+## What still breaks
+
+At 5378b01, 2 of 672 fresh scenarios with one oddity failed, and 3 of 901 with three. The second batch left out heavy
+flows, slow and very slow links, 70-hop lines, 50% loss and delays over 40 ms. A promise can still break where:
+
+- A link has 128 kbit/s or less, or 256 with 1,000 phones behind it. The routers are configured for 2,000, and the lab's
+  probes take no account of the rate.
+- Links lose 30% or more of their frames after retries. Ten routers may not confirm within 4 s, so leases stay tentative.
+- A path takes most of a second. The deadlines do not stretch, and a clone more than 0.4 s away is not reported.
