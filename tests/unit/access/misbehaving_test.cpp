@@ -84,7 +84,8 @@ TEST_F(Misbehaving, ThePrefixOfAnAddressThatItWasRefusedIsDeprecated) {
   hear(naming(DhcpType::request, phone(2), address(10)).frame());
   wait(3s);
   const Buffer deprecated = Writer().zeros(12).put(Prefix::of(address6(9), 64).bytes).take();
-  EXPECT_FALSE(std::ranges::search(sent.bytes(), deprecated).empty());
+  const Buffer all = sent.take();
+  EXPECT_NE(std::search(all.begin(), all.end(), deprecated.begin(), deprecated.end()), all.end());
 }
 
 TEST_F(Misbehaving, ExchangesThatItKeepsOpenLeaveRoomForARenewal) {
