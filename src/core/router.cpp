@@ -104,7 +104,8 @@ std::vector<LeaseView> Router::leases(Ipv4 first, uint32_t count) const {
   const uint64_t begin = std::max(first, pool.at(0)).value;
   const uint64_t end = std::min(uint64_t{first.value} + count, uint64_t{pool.at(0).value} + pool.size());
   std::vector<Ipv4> addresses;
-  if (begin + parts.table.claims().size() < end) {
+  // The walk passes over the whole pool, so it never pays for one address, even in an empty table.
+  if (begin + 1 + parts.table.claims().size() < end) {
     parts.table.claims().for_each([&](const table::Claim& record) {
       if (record.address.value >= begin && record.address.value < end) addresses.push_back(record.address);
     });

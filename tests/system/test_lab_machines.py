@@ -65,8 +65,8 @@ def test_a_lost_machine_voids_the_run(start: Start) -> None:
     assert "machine 1" in first.last_line() and "silent" in first.last_line()
 
 
-@pytest.mark.parametrize("emptied", [["0"], ["0", "1"]])
-def test_leases_are_looked_for_after_a_crash(start: Start, tmp_path: Path, emptied: list[str]) -> None:
+@pytest.mark.parametrize("emptied", ["disk0/0/leases", "disk?/*/leases"])
+def test_leases_are_looked_for_after_a_crash(start: Start, tmp_path: Path, emptied: str) -> None:
     def disk(index: int) -> list[str]:
         return ["--state", str(tmp_path / f"disk{index}"), "--tail", "0"]
 
@@ -78,14 +78,14 @@ def test_leases_are_looked_for_after_a_crash(start: Start, tmp_path: Path, empti
     assert refused.status() == 2 and "is not empty" in refused.last_line()
     leases = tmp_path / "leases"
     leases.write_text("".join((tmp_path / f"leases{index}").read_text() for index in (0, 1)))
-    for router in emptied:
-        (tmp_path / "disk0" / router / "leases").write_text("")
+    for file in tmp_path.glob(emptied):
+        file.write_text("")
 
     first, _ = [start(index, *disk(index), "--recover", str(leases)) for index in (0, 1)]
-    # Router 0's phone has its lease on two disks.
-    lost = len(emptied) == 2
+    lost = "*" in emptied  # each lease is on two disks
     assert first.status() == lost
-    assert first.report()["promises"]["lease_saved"]["checked"] == ROUTERS
+    assert first.report()["promises"]["lease_saved"] == {"checked": ROUTERS, "violations": lost * ROUTERS}
+    assert first.report()["other_checks"]["routers_ran"]["violations"] == 0
     assert ("4 of 4 routers lack the tentative lease" in first.output.read_text()) == lost
 
 
