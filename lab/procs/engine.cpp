@@ -17,7 +17,7 @@ namespace procs {
 namespace {
 
 constexpr size_t kRoutersPerShard = 40;
-constexpr size_t kRoutersPerBusyCore = 16;
+constexpr size_t kRoutersPerBusyCore = 24;
 constexpr size_t kLeasesPerCoreSecond = 27'000;
 constexpr uint32_t kTickUs = 200;
 constexpr uint32_t kPinnedTickUs = 500;
@@ -276,7 +276,7 @@ std::optional<Record> ProcsEngine::run() {
   record.wall_seconds = (monotonic_now() - epoch_.load()) / 1.0s;
   record.crashes = share->crashes;
   record.lag = share->lag;
-  if (recovery_) record.survival = recovery_->verdict(share->lacking);
+  if (recovery_) record.survival = recovery_->verdict(share->holders);
   if (party_ != nullptr) record.span = share->span;
   record.resources.resize(posts_.size());
   for (const auto& [router, resources] : share->resources) record.resources[router] = resources;
@@ -285,7 +285,7 @@ std::optional<Record> ProcsEngine::run() {
 
 span::Share ProcsEngine::take_share() {
   span::Share share{.logs = world_.take_logs(), .crashes = crashes_};
-  if (recovery_) share.lacking = recovery_->lacking();
+  if (recovery_) share.holders = recovery_->holders();
   CpuUse daemons;
   Caretaker::Usage hungriest;
   for (const Post& post : posts_) {

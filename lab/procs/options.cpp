@@ -12,7 +12,7 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
       ->check(CLI::IsMember({"tidemeshd", "babeld", "bird"}));
   add("--forwarding", options.forwarding, "tidemeshd's back end")->check(CLI::IsMember({"bpf", "netlink"}));
   add("--pin", options.pin,
-      "Keep each thread of the lab and its routers on one core (from 16 routers a core)");
+      "Keep each thread of the lab and its routers on one core (from 24 routers a core)");
   add("--tick-us", options.tick_us,
       "Microseconds between the lab's looks at its TAPs (200, or 500 if pinned)")
       ->check(CLI::Range(20, 5000));

@@ -37,7 +37,7 @@ Recovery::Recovery(const Scenario& scenario, const std::string& history) : scena
     for (const Hold* rival : ledger.rivals(*hold)) owed.rivals.push_back(phone_mac(scenario, rival->phone));
   }
   if (owed_.empty()) throw BadInput(fmt::format("{} ends with no lease to check", history));
-  lacking_ = std::vector<std::atomic<uint32_t>>(owed_.size());
+  holders_ = std::vector<std::atomic<uint32_t>>(owed_.size());
 }
 
 // Downtime never shortens a lease, so only the time since the start counts against it.
@@ -56,21 +56,21 @@ void Recovery::inspect(const TableDump& table, Duration elapsed) {
     const Ipv4 address = owed_[index].ack.address;
     const std::span leases(std::ranges::lower_bound(table.leases, address, {}, &LeaseView::address),
                            std::ranges::upper_bound(table.leases, address, {}, &LeaseView::address));
-    if (!met(owed_[index], leases, elapsed)) ++lacking_[index];
+    if (met(owed_[index], leases, elapsed)) ++holders_[index];
   }
 }
 
-Survival Recovery::verdict(const std::vector<uint32_t>& lacking) const {
+Survival Recovery::verdict(const std::vector<uint32_t>& holders) const {
+  const size_t routers = scenario_.routers.size();
   Survival survival{.leases = owed_.size()};
   for (size_t index = 0; index < owed_.size(); ++index) {
-    if (lacking[index] == 0) continue;
+    if (holders[index] == routers) continue;
     const Sight& ack = owed_[index].ack;
     survival.losses.push_back(fmt::format(
         "{} of {} routers lack the {} lease of {} (phone {}) that router {} acknowledged {:.3f} s before the "
         "history ends",
-        lacking[index], scenario_.routers.size(), owed_[index].firm ? "firm" : "tentative",
-        to_string(ack.address), scenario_.phones[ack.phone].id, scenario_.routers[ack.router].id,
-        to_seconds(cut_ - ack.t)));
+        routers - holders[index], routers, owed_[index].firm ? "firm" : "tentative", to_string(ack.address),
+        scenario_.phones[ack.phone].id, scenario_.routers[ack.router].id, to_seconds(cut_ - ack.t)));
   }
   return survival;
 }

@@ -19,10 +19,10 @@ class Recovery {
 
   // Takes a whole table, `elapsed` after the routers began to start. Any thread may call.
   void inspect(const TableDump& table, Duration elapsed);
-  // For each lease, how many of those tables lacked it.
-  std::vector<uint32_t> lacking() const { return {lacking_.begin(), lacking_.end()}; }
-  // From the sum of every machine's lacking().
-  Survival verdict(const std::vector<uint32_t>& lacking) const;
+  // For each lease, how many of those tables held it.
+  std::vector<uint32_t> holders() const { return {holders_.begin(), holders_.end()}; }
+  // From the sum of every machine's holders().
+  Survival verdict(const std::vector<uint32_t>& holders) const;
 
  private:
   struct Owed {
@@ -37,7 +37,7 @@ class Recovery {
   const Scenario& scenario_;
   Duration cut_{};
   std::vector<Owed> owed_;
-  std::vector<std::atomic<uint32_t>> lacking_;
+  std::vector<std::atomic<uint32_t>> holders_;
 };
 
 }  // namespace tidemesh::lab::procs

@@ -36,8 +36,8 @@ void join(Share& all, Share more, const std::string& machine) {
   std::ranges::move(more.logs, std::back_inserter(all.logs));
   std::ranges::move(more.resources, std::back_inserter(all.resources));
   std::ranges::move(more.crashes, std::back_inserter(all.crashes));
-  require(more.lacking.size() == all.lacking.size(), "it counts other leases");
-  std::ranges::transform(all.lacking, more.lacking, all.lacking.begin(), std::plus());
+  require(more.holders.size() == all.holders.size(), "it counts other leases");
+  std::ranges::transform(all.holders, more.holders, all.holders.begin(), std::plus());
   if (all.lag.void_because.empty() && !more.lag.void_because.empty())
     all.lag.void_because = fmt::format("on {}, {}", machine, more.lag.void_because);
   for (const auto figure : {&Lag::p99, &Lag::max})
@@ -63,7 +63,7 @@ std::optional<Share> Party::pool(Share own, const Plan& plan) {
     courier_.close();
     return std::nullopt;
   }
-  Share all{.lacking = std::vector<uint32_t>(own.lacking.size()), .span = {.machines = roster_.size()}};
+  Share all{.holders = std::vector<uint32_t>(own.holders.size()), .span = {.machines = roster_.size()}};
   join(all, std::move(own), roster_.describe(0));
   gathering_.collect([&](uint32_t machine, Bytes record) {
     Unpacker in(record);

@@ -12,7 +12,7 @@ struct Share {
   std::vector<Log> logs;
   std::vector<std::pair<RouterIndex, Resources>> resources;
   std::vector<std::string> crashes;
-  std::vector<uint32_t> lacking;  // procs::Recovery's
+  std::vector<uint32_t> holders;  // procs::Recovery's
   Lag lag;
   Span span;
 };
