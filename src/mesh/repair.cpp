@@ -97,8 +97,11 @@ void Routes::seek_shorter(Anchor anchor) {
   const auto shorter = best(anchor, [&](NeighbourId, const Offers& offers) {
     return offers.metric(anchor) + kMuchShorter <= present;
   });
-  if (shorter && !improvement(anchor))
-    publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, kNearby, Pace::live);
+  if (!shorter || improvement(anchor) || searches_.contains(anchor)) return;
+  publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, kNearby, Pace::live);
+  // It has no more rounds, but keeps this router from answering its own search when that comes back.
+  start_search(anchor, kPleaLifetime);
+  searches_.at(anchor).round = kRounds.size();
 }
 
 void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace) {
