@@ -1,7 +1,7 @@
 #pragma once
 
 #include <bit>
-#include <boost/endian/conversion.hpp>
+#include <cstring>
 
 #include "base/bytes.hpp"
 
@@ -108,10 +108,14 @@ class BitReader {
   // The next 57 bits or more, at the top.
   uint64_t peek() const {
     const size_t at = used_ / 8;
-    if (at + 8 <= bytes_.size()) return boost::endian::load_big_u64(&bytes_[at]) << used_ % 8;
-    uint64_t last = 0;
-    for (size_t i = at; i < bytes_.size(); ++i) last |= uint64_t{bytes_[i]} << (56 - 8 * (i - at));
-    return last << used_ % 8;
+    uint64_t word = 0;
+    if (at + sizeof word <= bytes_.size()) {
+      std::memcpy(&word, &bytes_[at], sizeof word);
+      if constexpr (std::endian::native == std::endian::little) word = __builtin_bswap64(word);
+    } else {
+      for (size_t i = at; i < bytes_.size(); ++i) word |= uint64_t{bytes_[i]} << (56 - 8 * (i - at));
+    }
+    return word << used_ % 8;
   }
 
   bool ok_;

@@ -112,7 +112,9 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
               .state = static_cast<Claim::State>(flags & kStateMask),
               .recalled = (flags & kRecalled) != 0};
   if (claim.state > Claim::State::revoked) bits_.fail();
-  if ((flags & kBrief) == 0) boost::endian::store_big_u48(claim.phone.bytes.data(), bits_.take(kMacBits));
+  if ((flags & kBrief) == 0) {
+    for (uint8_t& byte : claim.phone.bytes) byte = bits_.take(8);
+  }
   if ((flags & kRenewed) != 0) claim.granted = checked(claim.renewed - bits_.number(forecast_.held));
   if (claim.ended()) claim.ended_at = checked(claim.renewed + bits_.number(forecast_.held));
   return claim;
