@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "table/bits.hpp"
 #include "table/claims.hpp"
 #include "table/locations.hpp"
@@ -23,7 +25,8 @@ struct Run {
 
   // `mark` must be within the stretch.
   bool skips_after(Mark mark) const {
-    return to - mark != records.end() - std::ranges::upper_bound(records, mark, {}, &Record::seq);
+    return std::cmp_not_equal(to - mark,
+                              records.end() - std::ranges::upper_bound(records, mark, {}, &Record::seq));
   }
 };
 
