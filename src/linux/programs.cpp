@@ -6,7 +6,9 @@
 
 #include <cstring>
 
+// On MIPS, the compiler's reference to an external name is wrong if the assembler finds the name local.
 asm(".pushsection .rodata\n"
+    ".globl tidemesh_bpf_start, tidemesh_bpf_end\n"
     ".balign 8\n"
     "tidemesh_bpf_start: .incbin \"" TIDEMESH_BPF_OBJECT
     "\"\n"
