@@ -29,10 +29,24 @@ router, keeps its address and is reached there, and the old router lets go.
 ## Cross-building
 
 Debian 12 has arm64 libraries, but its MIPS ports are little-endian; for big-endian MIPS it has only the compiler and the C
-and C++ libraries. Multiarch would also change the machine's own package state. Both targets therefore build ten libraries
-from Debian's sources into a folder, by one script: 2.7 minutes of CPU for each target, once. The core's tests passed on both
+and C++ libraries. Multiarch would also change the machine's own package state. Both targets therefore build their libraries
+from Debian's sources into a folder, once, by one script. The core's tests passed on both
 at the first try. Two things did not: MIPS's kernel headers refuse to compile for BPF unless `__MIPSEB__` is defined, and
-under qemu-user 7.2 the daemon stops at a socket option that the emulator lacks, so only `--check` runs there.
+under qemu-user 7.2 the daemon stops at a socket option that the emulator lacks, so only `--check` runs under it.
+
+## Booting whole machines
+
+`--check` under qemu-user had suggested that the cross-built daemons worked. The MIPS one did not: it crashed as it
+opened its BPF programs. They are embedded by `.incbin` between two labels, which C++ declares `extern`. On MIPS the GOT
+entry of a local label holds only its 64 kB page, and the compiler, taking the name for a global one, never added the
+rest. Byte order, the first suspect, was right everywhere: in the BPF object, the shared tables, netlink and the wire.
+
+Debian 12 has no big-endian MIPS kernel, so both kernels are built from its source, on `allnoconfig`. That takes about a
+minute each, and the list of options is also the exact list of what the daemon needs.
+
+The systemd unit runs in an emulated Debian and not in `systemd-nspawn`. A container would have to make control groups
+on the tester's machine, and would not try Debian's kernel, whose verifier and modules an operator will meet. The unit
+worked as written. These tests download 250 MB and take four minutes the first time, so `./test` runs them only by name.
 
 ## Sanitizers and warnings
 

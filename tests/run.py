@@ -15,6 +15,8 @@ SOURCE = Path(__file__).resolve().parents[1]
 BUILD = SOURCE / "build"
 CORES = len(os.sched_getaffinity(0))
 SHOWN_LINES = 150  # of a failure's output; the log has it all
+SUDO = ["sudo", "--"] if os.geteuid() != 0 else []
+TRIPLES = {"arm64": "aarch64-linux-gnu", "mips": "mips-linux-gnu"}
 
 Argument = str | int | Path
 
@@ -77,7 +79,7 @@ class Stage:
                    "--timeout", 1800, "--output-on-failure", "--test-output-size-failed", 20000, *options)
 
     def pytest(self, workers: int, *options: Argument, root: bool = False) -> None:
-        sudo = ["sudo", "--"] if root and os.geteuid() != 0 else []
+        sudo = SUDO if root else []
         if root:
             self.step(*sudo, "unshare", "--net", "--mount", "true")
         self.tests("--junitxml", *sudo, sys.executable, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-v",
@@ -104,22 +106,22 @@ def fuzz(stage: Stage) -> None:
     stage.ctest(BUILD / "fuzz", "--label-regex", "fuzz")
 
 
-def cross(stage: Stage, triple: str) -> None:
-    folder = BUILD / "cross" / stage.name
+def cross_build(stage: Stage, name: str, target: str = "all") -> Path:
+    folder, triple = BUILD / "cross" / name, TRIPLES[name]
     stage.step("packaging/cross/sysroot", triple, folder / "root")
     stage.build(folder, "--toolchain", SOURCE / "packaging/cross/toolchain.cmake", f"-DCROSS_TRIPLE={triple}",
-                f"-DCROSS_ROOT={folder / 'root'}", "-DTIDEMESH_LAB=OFF")
-    stage.ctest(folder)
+                f"-DCROSS_ROOT={folder / 'root'}", "-DTIDEMESH_LAB=OFF", target=target)
+    return folder
 
 
 def arm64(stage: Stage) -> None:
     """the daemon built for arm64, and the core's tests under qemu-user"""
-    cross(stage, "aarch64-linux-gnu")
+    stage.ctest(cross_build(stage, "arm64"))
 
 
 def mips(stage: Stage) -> None:
     """the same for 32-bit big-endian MIPS"""
-    cross(stage, "mips-linux-gnu")
+    stage.ctest(cross_build(stage, "mips"))
 
 
 def tools(stage: Stage) -> None:
@@ -129,12 +131,21 @@ def tools(stage: Stage) -> None:
 
 def system(stage: Stage) -> None:
     """tidemeshd in network namespaces, with real kernels, DHCP clients, babeld, BIRD and hostapd"""
-    stage.pytest(max(CORES // 2, 2), "tests/system", "-m", "not lab", root=True)
+    stage.pytest(max(CORES // 2, 2), "tests/system", "-m", "not lab and not boot", root=True)
 
 
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
     stage.pytest(CORES // 3, "tests", "-m", "lab", root=True)
+
+
+def boot(stage: Stage) -> None:
+    """only if named: the cross-built daemons, and the package under systemd, in machines that qemu emulates"""
+    stage.step("scripts/install-packages", "boot")
+    for name, triple in TRIPLES.items():
+        stage.step("tests/boot/kernel", triple, cross_build(stage, name, "tidemeshd"))
+    stage.step(*SUDO, "tests/boot/debian", BUILD / "debian")
+    stage.pytest(min(CORES // 3, 5), "tests/system", "-m", "boot", root=True)
 
 
 def build(stage: Stage) -> None:
@@ -143,7 +154,7 @@ def build(stage: Stage) -> None:
 
 Work = Callable[[Stage], None]
 BUSY: list[Work] = [sanitized, tools, mips, arm64, fuzz, unit]  # the longest first
-REAL_TIME: list[Work] = [system, procs]
+REAL_TIME: list[Work] = [system, procs, boot]
 
 
 def run(work: Work, werror: bool, jobs: int) -> Stage:
@@ -171,7 +182,7 @@ def main() -> int:
     parser.add_argument("stages", nargs="*", metavar="STAGE", help="run only these")
     parser.add_argument("--werror", action="store_true", help="treat compiler warnings as errors")
     options = parser.parse_args()
-    chosen = options.stages or names
+    chosen = options.stages or [name for name in names if name != boot.__name__]
     if unknown := [name for name in chosen if name not in names]:
         parser.error(f"no stage is called {unknown[0]}; there are {', '.join(names)}")
 
