@@ -11,6 +11,9 @@
 namespace tidemesh::shell {
 namespace {
 
+constexpr Duration kLate = 3ms;
+constexpr Duration kPatience = 250ms;
+
 std::string undo_path(const Config& config) { return config.control_socket + ".undo"; }
 
 os::Fd take_signals() {
@@ -88,11 +91,23 @@ void Daemon::run() {
   }
   if (access_ && interfaces_.access() == 0) os::log("waiting for {}", config_.interfaces.access);
   do {
-    loop_.wait(poll());
-    mesh_.read_routine();
+    wait(poll());
+    mesh_.read_waiting();
     loop_.run_handlers();
   } while (os::now() < stop_at_);
   kernel_.netlink.flush();
+}
+
+// Waking costs more than the packet that causes it. So a daemon that is kept waiting for the processor wakes
+// less often, and answers several neighbours with one batch, which spares them too.
+void Daemon::wait(Time deadline) {
+  const Time start = os::now();
+  mesh_.set_patient(start < patient_until_);
+  loop_.wait(deadline);
+  const Time woken = os::now();
+  if (woken - std::max(start, deadline) < kLate) return;
+  ++late_turns_;
+  patient_until_ = woken + kPatience;
 }
 
 Time Daemon::poll() {
@@ -212,6 +227,7 @@ Json Daemon::status() {
                         {"guard_not_for_phones", drops[bpf::not_for_phones]},
                         {"guard_management", drops[bpf::management]},
                         {"guard_over_rate", drops[bpf::over_rate]},
+                        {"late_turns", late_turns_},
                         {"unsent_mesh_packets", unsent_mesh_},
                         {"unsent_access_frames", unsent_access_}});
   Json status = view;

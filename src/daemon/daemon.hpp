@@ -30,6 +30,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void on_links() override;
 
   Boot boot();
+  void wait(Time deadline);
   Time poll();
   void on_signal();
   void on_uplink(bool working);
@@ -56,6 +57,8 @@ class Daemon final : Host, os::Interfaces::Listener {
   unsigned hostapd_opened_ = 0;
   uint64_t unsent_mesh_ = 0;
   uint64_t unsent_access_ = 0;
+  uint64_t late_turns_ = 0;
+  Time patient_until_;
   Time stop_at_ = kNever;
   Router router_;
 };
