@@ -53,3 +53,33 @@ run.
 - **Syncs run on a thread.** A slow flash chip can take longer than a neighbour waits for a Hello.
 - **Events for `monitor` ride on other wake-ups,** up to 90 ms late. The first version sent them only once a turn, and a
   lab run lost some. One turn of catching up can make thousands, so they are now also sent whenever 16 kB has gathered.
+
+## A daemon that is short of processor time
+
+With 1,200 daemons on 32 cores, `storm` was void just after its cut. The same load for each core, 300 routers on 8 cores,
+reached only 61%: the burst grows with the district. 480 routers reproduced it, and the runs below use
+`storm --routers 600 --phones 15000 --seed 1` on 8 cores of an AMD EPYC, twice the load that has to be carried.
+
+For two and a half seconds after the cut, each daemon heard 350 urgent multicasts a second and sent 68, against none
+before. It woke 240 times a second in place of 73. The machine gave 60% to the daemons and 30% to carrying their frames.
+
+A rule that always holds urgent multicasts back would add up to 25 ms a hop to every repair. So the daemon holds them only
+while it sees itself wake late, which costs nothing on a router with time to spare.
+
+| While late | Longest wait for a core in one second | Handover p99 | Reroute p99 | False pauses |
+|---|---|---|---|---|
+| No change, three runs | 993, 997, 997 ms | 59, 72, 77 ms | 650, 940, 1,200 ms | 0, 58, 3 |
+| Urgent multicasts wait like routine ones (`LATE`) | 654 ms | 49 ms | 700 ms | 3 |
+| And timers run at most every 20 ms, two runs | 566 ms, and under 500 (valid) | 45, 50 ms | 700, 640 ms | 0, 0 |
+
+Part of what was a wait for a core is now a sleep, which the lab's void rule does not see. That sleep is at most 25 ms at
+a time, and its cost shows in the handover and reroute figures.
+
+The guess had been that the 700 ms rule for a pause was too hasty. It stayed: by then the neighbours have given the router
+up, whatever kept it. Nor did links fail falsely in this burst: 215 went down in every run, and the cut explains them.
+The collapse showed when 600 daemons started at once. One run without the rule lost 829 links and counted its 58 pauses,
+and no run with it lost more than 12.
+
+Tuning the flat profile gained almost nothing (`MICRO`). Reserving room in `Writer`, a flat table of counters, events
+written without JSON objects and no fast bins took `malloc` from 7.8% to 6.8% of the daemon's time and the events from
+3.1% to 2.8%. The total moved less than it does between runs, and memory rose 0.13 MB, so they were taken out again.

@@ -11,9 +11,6 @@
 namespace tidemesh::shell {
 namespace {
 
-constexpr Duration kLate = 3ms;
-constexpr Duration kPatience = 250ms;
-
 std::string undo_path(const Config& config) { return config.control_socket + ".undo"; }
 
 os::Fd take_signals() {
@@ -98,16 +95,12 @@ void Daemon::run() {
   kernel_.netlink.flush();
 }
 
-// Waking costs more than the packet that causes it. So a daemon that is kept waiting for the processor wakes
-// less often, and answers several neighbours with one batch, which spares them too.
-void Daemon::wait(Time deadline) {
-  const Time start = os::now();
-  mesh_.set_patient(start < patient_until_);
-  loop_.wait(deadline);
-  const Time woken = os::now();
-  if (woken - std::max(start, deadline) < kLate) return;
-  ++late_turns_;
-  patient_until_ = woken + kPatience;
+void Daemon::wait(Time due) {
+  const Time now = os::now();
+  const Time planned = pace_.wake_at(now, due);
+  mesh_.set_patient(pace_.slowed(now));
+  loop_.wait(planned);
+  pace_.on_woken(os::now(), planned);
 }
 
 Time Daemon::poll() {
@@ -227,7 +220,7 @@ Json Daemon::status() {
                         {"guard_not_for_phones", drops[bpf::not_for_phones]},
                         {"guard_management", drops[bpf::management]},
                         {"guard_over_rate", drops[bpf::over_rate]},
-                        {"late_turns", late_turns_},
+                        {"late_turns", pace_.late_turns()},
                         {"unsent_mesh_packets", unsent_mesh_},
                         {"unsent_access_frames", unsent_access_}});
   Json status = view;

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "daemon/control.hpp"
+#include "daemon/pace.hpp"
 #include "linux/access_socket.hpp"
 #include "linux/hostapd.hpp"
 #include "linux/mesh_socket.hpp"
@@ -30,7 +31,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void on_links() override;
 
   Boot boot();
-  void wait(Time deadline);
+  void wait(Time due);
   Time poll();
   void on_signal();
   void on_uplink(bool working);
@@ -57,8 +58,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   unsigned hostapd_opened_ = 0;
   uint64_t unsent_mesh_ = 0;
   uint64_t unsent_access_ = 0;
-  uint64_t late_turns_ = 0;
-  Time patient_until_;
+  Pace pace_;
   Time stop_at_ = kNever;
   Router router_;
 };

@@ -3,6 +3,7 @@
 import json
 import signal
 import socket
+import time
 from typing import Any
 
 from rig import BUILD, GATEWAY, KEY, Network, Router, holds_for, wait_for
@@ -118,6 +119,24 @@ def test_clean_restores_the_kernel_even_after_a_crash(net: Network) -> None:
     assert kernel_state(router) != before
     router.run(*clean)
     assert kernel_state(router).splitlines() == before.splitlines()
+
+
+def test_a_daemon_short_of_processor_time_stays_in_the_mesh(net: Network) -> None:
+    first, starved, last = net.line(3)
+    net.start(first, starved, last)
+    still, walker = net.phone("still", first), net.phone("walker", first)
+    still.lease()
+    walker.lease()
+    for router in [last, starved, first]:
+        walker.roam(router)
+        for _ in range(20):
+            starved.daemon.send(signal.SIGSTOP)
+            time.sleep(0.04)
+            starved.daemon.send(signal.SIGCONT)
+            time.sleep(0.005)
+        still.wait_to_ping(walker.address)
+    counters = starved.ctl("status")["counters"]
+    assert counters["late_turns"] > 10 and not {"pauses", "neighbour_downs"} & counters.keys()
 
 
 def test_a_second_daemon_is_refused_and_harms_nothing(net: Network) -> None:
