@@ -5,27 +5,27 @@
 namespace tidemesh::os {
 namespace {
 
-constexpr int kBatch = 16;
-constexpr int kBatchesAtOnce = 16;
+constexpr int kBatch = 8;
+constexpr int kBatchesAtOnce = 32;
 
 struct Slot {
   sockaddr_in6 from;
   iovec vector;
   alignas(
       cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
-  std::array<uint8_t, 9216> bytes;  // a jumbo frame
 };
 
 // One set serves every socket, since only one is read at a time.
 struct Batch {
   std::array<mmsghdr, kBatch> headers;
   std::array<Slot, kBatch> slots;
-  int used = kBatch;
+  int filled = kBatch;
+  std::array<std::array<uint8_t, 9216>, kBatch> frames;  // jumbo, so most of their pages are never touched
 
   int read(const Fd& socket) {
-    for (int i = 0; i < used; ++i) {
+    for (int i = 0; i < filled; ++i) {
       Slot& slot = slots[i];
-      slot.vector = {slot.bytes.data(), slot.bytes.size()};
+      slot.vector = {frames[i].data(), frames[i].size()};
       msghdr& header = headers[i].msg_hdr;
       header.msg_name = &slot.from;
       header.msg_namelen = sizeof slot.from;
@@ -34,7 +34,7 @@ struct Batch {
       header.msg_control = slot.control.data();
       header.msg_controllen = slot.control.size();
     }
-    return used = std::max(0, recvmmsg(socket.get(), headers.data(), kBatch, 0, nullptr));
+    return filled = std::max(0, recvmmsg(socket.get(), headers.data(), kBatch, 0, nullptr));
   }
 };
 
@@ -87,7 +87,7 @@ void DatagramSocket::receive(const std::function<void(const Datagram&)>& handle)
       const auto age =
           std::chrono::duration_cast<Duration>(wall - Seconds(stamp.tv_sec) - nanoseconds(stamp.tv_nsec));
       // The stamp is wall time, which may have been set since.
-      handle({.bytes = Bytes(batch.slots[i].bytes).first(batch.headers[i].msg_len),
+      handle({.bytes = Bytes(batch.frames[i]).first(batch.headers[i].msg_len),
               .arrived = std::clamp(read_at - age, emptied_, read_at),
               .from = batch.slots[i].from,
               .to = ancillary<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO)});
