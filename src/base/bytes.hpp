@@ -80,7 +80,6 @@ class Writer {
   void truncate(size_t size) { bytes_.resize(size); }
 
   Writer& put(Bytes bytes) {
-    start();
     bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
     return *this;
   }
@@ -89,7 +88,6 @@ class Writer {
     return *this;
   }
   Writer& number(uint64_t value, size_t width) {
-    start();
     while (width-- > 0) bytes_.push_back(value >> (8 * width));
     return *this;
   }
@@ -107,11 +105,6 @@ class Writer {
   }
 
  private:
-  // Or a short message would be moved five times as it grew.
-  void start() {
-    if (bytes_.capacity() == 0) bytes_.reserve(56);
-  }
-
   Buffer bytes_;
 };
 

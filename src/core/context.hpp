@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <map>
 #include <string>
 #include <string_view>
@@ -12,13 +11,7 @@
 
 namespace tidemesh {
 
-// Counting is frequent, and most names differ in length.
-struct ShorterFirst {
-  bool operator()(std::string_view a, std::string_view b) const {
-    return a.size() != b.size() ? a.size() < b.size() : a.data() != b.data() && a < b;
-  }
-};
-using Counters = boost::container::flat_map<std::string_view, uint64_t, ShorterFirst>;
+using Counters = std::map<std::string_view, uint64_t>;
 
 // What the parts of one router share. The router sets `now` before it calls any of them.
 struct Context {

@@ -14,30 +14,11 @@ constexpr Duration kEventsWait = 50ms;
 constexpr Duration kEventsLimit = 90ms;
 constexpr std::string_view kEnd = "{\"end\":true}\n";
 
-std::string text_of(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
-
-std::string line_of(const Json& object) { return text_of(object) + '\n'; }
+std::string line_of(const Json& object) {
+  return object.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
 
 double seconds(Time time) { return std::chrono::duration<double>(time.time_since_epoch()).count(); }
-
-// A busy router has thousands of events a second, too many to build a Json object for each.
-void append_event(std::string& out, Event event, Time when) {
-  const auto end = std::back_inserter(out);
-  const int64_t micros = when.time_since_epoch().count();
-  fmt::format_to(end, R"({{"t":{}.{:06})", micros / 1'000'000, micros % 1'000'000);
-  json_fields::list(event, [&]<typename T>(const char* name, const T& value) {
-    if constexpr (std::is_integral_v<T>) {
-      fmt::format_to(end, R"(,"{}":{})", name, value);
-    } else if constexpr (std::is_same_v<T, EventKind>) {
-      fmt::format_to(end, R"(,"{}":"{}")", name, Json(value).template get_ref<const std::string&>());
-    } else if constexpr (std::is_same_v<T, std::string_view>) {
-      fmt::format_to(end, R"(,"{}":{})", name, text_of(value));
-    } else {
-      fmt::format_to(end, R"(,"{}":"{}")", name, to_string(value));
-    }
-  });
-  out += "}\n";
-}
 
 os::StreamServer::Reply once(std::string text) {
   return {[text = std::move(text)](std::string& out) {
@@ -203,7 +184,9 @@ void Control::publish(const Event& event) {
       ++monitor->dropped;
       continue;
     }
-    append_event(monitor->lines, event, now);
+    Json line = event;
+    line["t"] = seconds(now);
+    monitor->lines += line_of(line);
     crowded |= monitor->lines.size() > kMaxUnsent / 16;
   }
   // Catching up can make thousands of events before the next poll.

@@ -40,7 +40,6 @@ int main(int argc, char** argv) try {
 #ifdef __GLIBC__
   // The store's thread needs no heap of its own, and a table that has grown gives its old pages back.
   mallopt(M_ARENA_MAX, 1);
-  mallopt(M_MXFAST, 0);  // small blocks have a cache already, and fast bins only fragment
   mallopt(M_MMAP_THRESHOLD, 64 << 10);
 #endif
 
