@@ -45,9 +45,15 @@ file(GLOB CORE_SOURCES CONFIGURE_DEPENDS
   src/access/*.cpp src/core/*.cpp)
 add_library(tidemesh_core STATIC ${CORE_SOURCES})
 target_include_directories(tidemesh_core PUBLIC src ${CORE_INCLUDE_DIRS})
-# Or fmt links std::locale, and with it every facet of the C++ library.
-target_compile_definitions(tidemesh_core PUBLIC "FMT_STATIC_THOUSANDS_SEPARATOR=','")
-target_link_libraries(tidemesh_core PUBLIC fmt::fmt-header-only Boost::headers ${CORE_LDFLAGS})
+target_link_libraries(tidemesh_core PUBLIC Boost::headers ${CORE_LDFLAGS})
+if(TIDEMESH_SANITIZE)
+  # Instrumenting fmt again in every file that uses it would be a quarter of the build.
+  target_link_libraries(tidemesh_core PUBLIC fmt::fmt)
+else()
+  target_link_libraries(tidemesh_core PUBLIC fmt::fmt-header-only)
+  # Or fmt links std::locale, and with it every facet of the C++ library.
+  target_compile_definitions(tidemesh_core PUBLIC "FMT_STATIC_THOUSANDS_SEPARATOR=','")
+endif()
 
 if(TIDEMESH_DAEMON)
   add_subdirectory(src)
