@@ -8,7 +8,7 @@ PKG_VERSION:=0.1.0
 PKG_RELEASE:=1
 PKG_LICENSE:=MIT
 PKG_LICENSE_FILES:=LICENSE
-PKG_BUILD_DEPENDS:=boost nlohmannjson libb2 tomlplusplus cli11 bpf-headers
+PKG_BUILD_DEPENDS:=boost nlohmannjson libb2 tomlplusplus cli11 libfmt
 PKG_BUILD_FLAGS:=no-mips16
 
 # This folder is linked into package/, and builds the checkout that holds it.
@@ -19,14 +19,14 @@ include $(INCLUDE_DIR)/cmake.mk
 include $(INCLUDE_DIR)/bpf.mk
 
 CMAKE_BINARY_SUBDIR:=build/openwrt
-CMAKE_OPTIONS += -DTIDEMESH_LAB=OFF -DTIDEMESH_TESTS=OFF -DTIDEMESH_STATIC=OFF
+CMAKE_OPTIONS += -DTIDEMESH_LAB=OFF -DTIDEMESH_TESTS=OFF -DTIDEMESH_STATIC=OFF -DBPF_COMPILER=$(CLANG)
 
 define Package/tidemesh
   SECTION:=net
   CATEGORY:=Network
   SUBMENU:=Routing and Redirection
   TITLE:=Mesh router that lets phones keep their address while they roam
-  DEPENDS:=@IPV6 +libstdcpp +libatomic +libfmt +libnettle +libb2 +zlib \
+  DEPENDS:=@IPV6 +libstdcpp +libatomic +libnettle +libb2 +zlib \
 	+kmod-sched-core +kmod-sched-bpf $(BPF_DEPENDS)
 endef
 
