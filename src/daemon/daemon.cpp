@@ -109,6 +109,7 @@ Time Daemon::poll() {
   if (uplink_) due = std::min(due, uplink_->poll(now));
   due = std::min(due, router_.poll(os::now()));
   kernel_.netlink.flush();
+  supervisor_.poll(now);
   for (os::Hostapd& hostapd : hostapd_) due = std::min(due, hostapd.poll(now));
   return std::min(due, control_.poll(now));
 }

@@ -4,6 +4,7 @@
 
 #include "daemon/control.hpp"
 #include "daemon/pace.hpp"
+#include "daemon/supervisor.hpp"
 #include "linux/access_socket.hpp"
 #include "linux/hostapd.hpp"
 #include "linux/mesh_socket.hpp"
@@ -59,6 +60,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   uint64_t unsent_mesh_ = 0;
   uint64_t unsent_access_ = 0;
   Pace pace_;
+  Supervisor supervisor_;
   Time stop_at_ = kNever;
   Router router_;
 };
