@@ -19,7 +19,8 @@ class AccessPoint:
                  lambda: any(socket["attached"] for socket in self.router.ctl("status")["hostapd"]) == wanted)
 
     def command(self, verb: str, phone: Phone) -> None:
-        assert self.router.run("hostapd_cli", "-i", "wlan0", verb, phone.mac).strip() == "OK"
+        # Its own socket is named by its process id, so in the shared /tmp it could meet another node's.
+        assert self.router.run("hostapd_cli", "-s", "/run", "-i", "wlan0", verb, phone.mac).strip() == "OK"
 
     def has_dropped(self, phone: Phone) -> bool:
         return f"AP-STA-DISCONNECTED {phone.mac}" in self.process.output()
