@@ -136,7 +136,8 @@ def system(stage: Stage) -> None:
 
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
-    stage.pytest(CORES // 3, "tests", "-m", "lab", root=True)
+    # A small district mostly waits: with one on every core, frames are still only 0.3 ms late.
+    stage.pytest(max(CORES * 3 // 4, 2), "tests", "-m", "lab", root=True)
 
 
 def boot(stage: Stage) -> None:

@@ -1,4 +1,4 @@
-"""Whole machines under qemu-system: the cross-built daemons on their own kernels, and the unit under systemd."""
+"""Whole machines under qemu-system: the cross-built daemons, and the unit under systemd."""
 
 import shutil
 import subprocess
@@ -44,7 +44,7 @@ def test_another_processor_routes_between_two_of_ours(net: Network, name: str, f
     for router in [west, east]:
         router.start()
     boot_router(board, name)
-    wait_for("routes across the board", lambda: west.ctl("status")["routers"] == 3)
+    wait_for("routes across the board", lambda: int(west.ctl("status")["routers"]) == 3)
     still, walker = net.phone("still", west), net.phone("walker", board)
     walker.lease(renew=True)
     walker.wait_to_ping(GATEWAY)
@@ -77,7 +77,8 @@ def install_operator(host: Node) -> None:
     package, = (host.folder / "cpack").glob("tidemesh_*.deb")
     shutil.copy(package, root / "tidemesh.deb")
     shutil.copy(SOURCE / "tests/boot/operator", root)
-    (root / "etc/systemd/system/operator.service").write_text("[Service]\nExecStart=/operator\nStandardOutput=tty\n")
+    unit = root / "etc/systemd/system/operator.service"
+    unit.write_text("[Service]\nExecStart=/operator\nStandardOutput=tty\n")
     host.run("mke2fs -t ext4 -d root disk 1G")
 
 
