@@ -92,7 +92,7 @@ void Kernel::pace(const NextHop& to, uint32_t ns_per_byte) {
 
 Traffic Kernel::traffic(const NextHop& to) {
   const bpf::Outlet& outlet = outlets_[radio_mac(router_of(to.address))];
-  return {outlet.passed, outlet.dropped};
+  return {outlet.passed, outlet.dropped, 1us * outlet.queue_us};
 }
 
 bool Kernel::sends(Time now, Mac neighbour, const Packet& packet, size_t bytes) {

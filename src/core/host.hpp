@@ -27,6 +27,7 @@ struct NextHop {
 struct Traffic {
   uint32_t passed = 0;
   uint32_t dropped = 0;
+  Duration queue{};  // that they should have made, at the pace given
 };
 
 // The forwarding tables. Changes must take effect in the order given, and before any packet that is

@@ -47,7 +47,8 @@ void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
 
 Traffic KernelForwarding::traffic(const NextHop& to) {
   bpf::Outlet& outlet = parts_.next_hops.outlet(to);
-  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.dropped).load()};
+  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.dropped).load(),
+          1us * std::atomic_ref(outlet.queue_us).load()};
 }
 
 }  // namespace tidemesh::os

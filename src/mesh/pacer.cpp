@@ -1,6 +1,7 @@
 #include "mesh/pacer.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "mesh/wire.hpp"
 
@@ -18,7 +19,7 @@ constexpr uint32_t kBytesPerEcho = 4000;
 constexpr Duration kShortQueue = 8ms;
 constexpr Duration kLongQueue = 20ms;
 // Jitter or a late daemon can look like a long queue. Only a full one is believed against the configuration.
-constexpr Duration kFullQueue = 60ms;
+constexpr Duration kFullQueue = 50ms;
 constexpr double kLeastOnDoubt = 0.85;
 constexpr double kLeast = 1.0 / 8;
 constexpr double kMost = 1e5;
@@ -45,8 +46,7 @@ double Pacer::bytes_per_second(NeighbourId neighbour) const {
 void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   double share = std::max(pace.capacity * kFullest - pace.control, pace.capacity / 4);
   // A queue that overflows drops the echoes too, so silence calls for a brake until one gets through.
-  const Duration usual = pace.round_trips.empty() ? 0us : pace.round_trips.front();
-  const int missing = pace.unanswered - usual / kInterval - 2;
+  const int missing = pace.unanswered - pace.round_trip / kInterval - 2;
   if (missing > 0) {
     share = std::max(std::ldexp(std::min(share, pace.phones), -missing), kLeast);
     pace.held_until = context_.now + kHold;
@@ -75,51 +75,59 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
       pace.dropped_at == now || pace.phones > std::min(pace.capacity, 1.0) / 2 || pace.unanswered > 0;
   busy_ = busy_ || busy;
   pace.unechoed += passed;
-  const bool enough = pace.unechoed >= (pace.round_trips.empty() ? 1 : kBytesPerEcho);
+  const bool enough = pace.unechoed >= kBytesPerEcho || pace.round_trip == 0us;
   if (!busy && (!enough || now < pace.echoed_at + kQuietInterval)) return;
   pace.echoed_at = now;
   pace.unechoed = 0;
   ++pace.unanswered;
-  links_.send(neighbour, begin(Message::echo).u32(stamp_of(now)).bytes());
+  links_.send(
+      neighbour,
+      begin(Message::echo).u32(stamp_of(now)).u8(std::min<int64_t>(traffic.queue / 1ms, 255)).bytes());
 }
 
 bool Pacer::on_echo(NeighbourId neighbour, Reader& in) {
-  const uint32_t stamp = in.u32();
-  if (in.ok()) links_.send(neighbour, begin(Message::echoed).u32(stamp).bytes());
+  const Bytes fields = in.take(5);
+  if (in.ok()) links_.send(neighbour, begin(Message::echoed).put(fields).bytes());
   return in.ok();
 }
 
 bool Pacer::on_echoed(NeighbourId neighbour, Reader& in) {
   const Duration round_trip = 1us * (stamp_of(context_.now) - in.u32());
+  const Duration reckoned = 1ms * in.u8();
   if (!in.ok()) return false;
   Pace& pace = paces_.at(neighbour);
-  pace.round_trips.push_front(round_trip);
-  if (pace.round_trips.size() > 1) adjust(pace, context_.now - round_trip);
+  pace.round_trip = std::max(round_trip, 1us);
+  adjust(pace, context_.now - round_trip, reckoned);
   pace.unanswered = (pace.echoed_at - context_.now + round_trip) / kInterval;
   apply(neighbour, pace);
   return true;
 }
 
-void Pacer::adjust(Pace& pace, Time sent) {
+void Pacer::adjust(Pace& pace, Time sent, Duration reckoned) {
   const Time now = context_.now;
-  const Duration empty = std::ranges::min(pace.round_trips);
-  const Duration latest = pace.round_trips[0] - empty;
-  const Duration before = pace.round_trips[1] - empty;
+  pace.empty_trip = std::min(pace.empty_trip, pace.round_trip);
+  const Duration wait = pace.round_trip - pace.empty_trip;
+  const double carried = std::min(pace.capacity, (pace.phones + pace.control) / kFullest);
+  // With so little going out, a delay is the link's own, or is on the way back.
+  const bool idle = carried <= kLeast;
+  if (idle) pace.empty_trip += wait / 4;
+  // At the right pace, the real queue is the one that the kernel reckons.
+  const Duration latest = wait - reckoned;
+  const Duration before = std::exchange(pace.excess, latest);
   const Duration queue = std::min(latest, before);
   if (queue > kLongQueue) {
     const bool draining = latest + kShortQueue < before;
-    const double carried = std::min(pace.capacity, (pace.phones + pace.control) / kFullest);
     const double cut =
         queue > kFullQueue ? std::max(carried * 0.7, kLeast) : std::max(carried * 0.9, kLeastOnDoubt);
-    // With so little going out, the queue is on the way back.
-    if (sent < pace.cut_at || draining || carried < kLeast || cut >= pace.capacity) return;
+    if (sent < pace.cut_at || draining || idle || cut >= pace.capacity) return;
     if (now > pace.held_until) pace.ceiling = pace.capacity;
     pace.capacity = std::max(cut, pace.capacity / 2);
     pace.cut_at = now;
     pace.held_until = now + kHold;
     context_.count("mesh.pace_cuts");
   } else if (now > pace.held_until &&
-             (pace.capacity < kLeastOnDoubt || (latest < kShortQueue && pace.dropped_at >= sent))) {
+             (pace.capacity < kLeastOnDoubt ||
+              (wait < std::max(kShortQueue, reckoned / 2) && pace.dropped_at >= sent))) {
     // Well past the ceiling, the link is far faster than was thought.
     const double rise = std::clamp(pace.capacity / pace.ceiling - 0.5, kLeastRise, 2.0);
     pace.capacity = std::min(pace.capacity * rise, kMost);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-
 #include "mesh/links.hpp"
 
 namespace tidemesh::mesh {
@@ -24,8 +22,6 @@ class Pacer {
   Time poll();
 
  private:
-  static constexpr size_t kRoundTrips = 32;
-
   struct Pace {
     NextHop hop;
     Traffic seen;
@@ -43,11 +39,13 @@ class Pacer {
     Time echoed_at;
     uint32_t unechoed = 0;  // bytes
     int unanswered = 0;
-    boost::circular_buffer<Duration> round_trips{kRoundTrips};  // the latest first
+    Duration excess{};  // of the last echo's wait over the reckoned queue
+    Duration round_trip{};
+    Duration empty_trip = Duration::max();  // with no queue
   };
 
   void look(NeighbourId neighbour, Pace& pace);
-  void adjust(Pace& pace, Time sent);
+  void adjust(Pace& pace, Time sent, Duration reckoned);
   double bytes_per_second(NeighbourId neighbour) const;
   void apply(NeighbourId neighbour, Pace& pace);
 

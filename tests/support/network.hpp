@@ -83,7 +83,7 @@ class RecordingHost : public Host, public Forwarding {
   }
   Traffic traffic(const NextHop& to) override {
     const bpf::Outlet& outlet = outlets[router_at(to.address)];
-    return {outlet.passed, outlet.dropped};
+    return {outlet.passed, outlet.dropped, 1us * outlet.queue_us};
   }
 
   std::vector<Packet> outbox;

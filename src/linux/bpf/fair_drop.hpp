@@ -7,11 +7,12 @@
 // The BPF program and the simulator's kernel both compile this file. Times are in nanoseconds.
 namespace tidemesh::bpf {
 
-// Each limit is besides one large packet. A burst may fill this much, and so may a light flow at any time.
+// A burst may fill this much and one large packet, and so may a light flow at any time.
 inline constexpr __u64 kLongestQueue = 80'000'000;
-// A queue that has not emptied for kStanding is cut back to kStandingQueue.
+// A queue that has not emptied for kStanding is cut back to kStandingQueue, and some room at random.
 inline constexpr __u64 kStanding = 100'000'000;
 inline constexpr __u64 kStandingQueue = 6'000'000;
+inline constexpr __u64 kMostRoom = 26'000'000;
 
 inline __u64 scattered(__u64 value) { return value * 0x9e3779b97f4a7c15; }
 
@@ -55,6 +56,7 @@ struct Outlet {
   __u32 usual;        // what the flow of an average packet has sent lately
   __u32 largest;      // of the recent packets
   __u32 ns_per_byte;  // 0 lets everything pass
+  __u32 queue_us;     // as the last packet left it
   // In bytes. They wrap.
   __u32 passed;
   __u32 dropped;
@@ -70,15 +72,17 @@ struct Outlet {
     largest = bytes > largest - largest / 32 ? bytes : largest - largest / 32;
     const __u64 slack = __u64{largest} * ns_per_byte;
     usual = (__u64{usual} * 7 + own + 4) / 8;
-    // A flow that has sent half the usual may queue twice as long. The dither keeps one steady stream from
-    // always coming just after another.
-    const __u64 allowed = kStandingQueue + (slack * (scattered(now) >> 56) >> 7);
+    // TCP needs room for a few packets, and recovers well only from drops that come one at a time.
+    const __u64 room = 4 * slack < kMostRoom ? 4 * slack : kMostRoom;
+    const __u64 allowed = kStandingQueue + (room >> 2) + (room * 3 * (scattered(now) >> 56) >> 10);
+    // A flow that has sent half the usual may queue twice as long.
     const bool over_share = (queue >> 10) * own > (allowed >> 10) * usual;
     if (queue > kLongestQueue + slack || (now - last_empty > kStanding && over_share)) {
       dropped += bytes;
       return false;
     }
     empty_at += __u64{bytes} * ns_per_byte;
+    queue_us = (empty_at - now) / 1000;
     flow += bytes;
     all += bytes;
     passed += bytes;

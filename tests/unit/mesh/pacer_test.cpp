@@ -66,7 +66,7 @@ TEST_F(Pacer, ACallAndTheLinkOutlastAFlood) {
   offer(30s);
   EXPECT_GT(flows[0].carried, flows[0].sent * 0.98);
   EXPECT_LT(mean_queue, 30ms);
-  EXPECT_GT(used, 0.85);
+  EXPECT_GT(used, 0.85 * 0.95);  // the least pace short of a full queue
   EXPECT_EQ(net.counted("mesh.sessions"), 2U);
 }
 
