@@ -89,7 +89,7 @@ void World::wake_at(Time when, RouterIndex router, uint32_t token) {
 }
 
 void World::take_in(Letter letter) {
-  if (letter.to != kNone) return parts_->shard_of(letter.to).take_in(std::move(letter));
+  if (const RouterIndex to = letter.to; to != kNone) return parts_->shard_of(to).take_in(std::move(letter));
   const auto copy_to_all = [&]<class Body>(const Body& body) {
     if constexpr (std::is_copy_constructible_v<Body>) {
       for (const auto& shard : parts_->seating.shards) shard->take_in({letter.at, letter.stamp, kNone, body});

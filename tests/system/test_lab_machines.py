@@ -54,7 +54,8 @@ def test_a_machine_that_stalls_voids_the_report(start: Start) -> None:
     first.await_time_zero()
     second.stall(0.5)
     assert first.status() == 3
-    assert first.report()["machines"]["late_max_ms"] > 100 and first.report()["machines"]["datagrams_resent"] > 0
+    between = first.report()["machines"]
+    assert between["late_max_ms"] > 100 and between["datagrams_resent"] > 0
 
 
 def test_a_lost_machine_voids_the_run(start: Start) -> None:
