@@ -32,7 +32,10 @@ class Claims {
   // must be in the pool.
   bool merge(const Claim& record, LogId log, Mark seq);
 
-  void prefetch(Ipv4 address) const { packed_.prefetch(pool_.index(address)); }
+  void prefetch(Ipv4 address, Depth depth) const {
+    packed_.prefetch(pool_.index(address), depth);
+    if (depth == Depth::group) extras_.prefetch(pool_.index(address), depth);
+  }
   void prefetch(Mac phone) const { packed_.prefetch(phone); }
 
   // Frees the spent records in the next `1 / parts` of the table, and returns them. `parts` must not vary.

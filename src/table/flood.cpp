@@ -176,7 +176,9 @@ void Flood::prefetch(Lane lane, std::span<const Anchor> origins) const {
     prefetch_memory(&progress_[origin]);
   }
   for (const Anchor origin : origins) table_.prefetch_tail({origin, lane});
-  for (const Anchor origin : origins) table_.prefetch_last_record({origin, lane});
+  for (const Depth depth : kDepths) {
+    for (const Anchor origin : origins) table_.prefetch_last_record({origin, lane}, depth);
+  }
 }
 
 // Goes round the anchors, from where the last full batch stopped. False if this one is full.
@@ -257,7 +259,10 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
     if (run.to <= table_.mark(run.log)) continue;
     prefetch_memory(&grown_to(progress_, run.log.origin));
     table_.prefetch_tail(run.log);
-    table_.prefetch_address(run.log.lane, run.address);
+    table_.prefetch_address(run.log.lane, run.address, Depth::group);
+  }
+  for (const Skimmed& run : runs) {
+    if (run.to > table_.mark(run.log)) table_.prefetch_address(run.log.lane, run.address, Depth::item);
   }
   for (Skimmed& run : runs) {
     if (run.to <= table_.mark(run.log)) continue;

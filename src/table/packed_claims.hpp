@@ -39,7 +39,7 @@ class PackedClaims {
   // before have been erased.
   void on_swept(Time now) { earliest_ = std::exchange(swept_, now); }
 
-  void prefetch(uint32_t index) const { slots_.prefetch(index); }
+  void prefetch(uint32_t index, Depth depth) const { slots_.prefetch(index, depth); }
   void prefetch(Mac phone) const { prefetch_memory(&chains_[chain_of(phone)]); }
 
  private:

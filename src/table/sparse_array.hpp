@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cassert>
 #include <cstdint>
@@ -11,6 +12,10 @@
 #include "base/prefetch.hpp"
 
 namespace tidemesh::table {
+
+// What to prefetch. Finding an item, or the place that it would take, needs its group.
+enum class Depth : uint8_t { group, item };
+inline constexpr std::array kDepths{Depth::group, Depth::item};
 
 // An array in which an absent item takes two bits. Each group of 64 places has a bitmap, and its items
 // side by side.
@@ -61,9 +66,10 @@ class SparseArray {
     }
   }
 
-  // Fetches the item, or the place that it would take.
-  void prefetch(uint32_t place) const {
-    if (place / kGroupSize < groups_.size()) prefetch_memory(groups_[place / kGroupSize].slot(place));
+  void prefetch(uint32_t place, Depth depth) const {
+    if (place / kGroupSize >= groups_.size()) return;
+    const Group& group = groups_[place / kGroupSize];
+    depth == Depth::group ? prefetch_memory(&group) : prefetch_memory(group.slot(place));
   }
 
  private:

@@ -47,7 +47,10 @@ Codec Table::start_reading(Reader& in) {
 
 Log::Entries Table::entries_after(LogId log, Mark mark, size_t limit) const {
   Log::Entries entries = log_of(log).after(mark, limit);
-  for (const Log::Entry& entry : entries) prefetch_address(log.lane, context_.settings.pool.at(entry.index));
+  for (const Depth depth : kDepths) {
+    for (const Log::Entry& entry : entries)
+      prefetch_address(log.lane, context_.settings.pool.at(entry.index), depth);
+  }
   return entries;
 }
 
@@ -102,14 +105,15 @@ void Table::prefetch_tail(LogId log) const {
   if (log.origin < logs_.size() && !log_of(log).empty()) log_of(log).prefetch_last();
 }
 
-void Table::prefetch_last_record(LogId log) const {
-  if (!log_of(log).empty()) prefetch_address(log.lane, context_.settings.pool.at(log_of(log).last_index()));
+void Table::prefetch_last_record(LogId log, Depth depth) const {
+  if (!log_of(log).empty())
+    prefetch_address(log.lane, context_.settings.pool.at(log_of(log).last_index()), depth);
 }
 
-void Table::prefetch_address(Lane lane, Ipv4 address) const {
+void Table::prefetch_address(Lane lane, Ipv4 address, Depth depth) const {
   // What is done about a claim depends on its location too.
-  locations_.prefetch(context_.settings.pool.index(address));
-  if (lane != kLocations) claims_.prefetch(address);
+  locations_.prefetch(context_.settings.pool.index(address), depth);
+  if (lane != kLocations) claims_.prefetch(address, depth);
 }
 
 void Table::compact(LogId log, size_t to_come) {
@@ -158,8 +162,10 @@ void Table::merge(const Move& move) {
 void Table::append(Anchor origin, const Run& run) {
   const LogId log{origin, run.lane};
   grown_to(logs_, origin);
+  for (const Depth depth : kDepths) {
+    for (const Run::Record& record : run.records) prefetch_address(run.lane, record.address, depth);
+  }
   for (const Run::Record& record : run.records) {
-    prefetch_address(run.lane, record.address);
     if (run.lane == kGrants) claims_.prefetch(record.claim.phone);
   }
   make_room(log, run.records.size());
@@ -225,7 +231,7 @@ void Table::forget(Anchor origin) {
 
 void Table::free_unleased_locations(Anchor origin) {
   const std::vector<Move> moves = moves_after(origin, 0);
-  for (const Move& move : moves) claims_.prefetch(move.address);
+  for (const Move& move : moves) claims_.prefetch(move.address, Depth::item);
   for (const Move& move : moves) {
     const Location before = location(move.address);
     if (age(before) < kUnleasedLocationLife || !claims_.at(move.address).empty()) continue;

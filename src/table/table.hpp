@@ -69,8 +69,8 @@ class Table {
   // batch first asks for all that it will touch. Each step needs what the one before it fetched.
   void prefetch_log(LogId log) const;
   void prefetch_tail(LogId log) const;
-  void prefetch_last_record(LogId log) const;
-  void prefetch_address(Lane lane, Ipv4 address) const;
+  void prefetch_last_record(LogId log, Depth depth) const;
+  void prefetch_address(Lane lane, Ipv4 address, Depth depth) const;
 
   Codec start_writing(Writer& out) const { return Codec::start_writing(context_, clock_, out); }
   Codec start_reading(Reader& in);
