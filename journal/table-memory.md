@@ -7,7 +7,9 @@ router also merges every record, so 1,200 of them touch far more memory than any
 full-size `ferry` on the simulator, the table's look-ups were five of the six costliest functions, and nearly all of
 their time was cache misses.
 
-## The layout
+## The first layout
+
+This is the layout up to acf87a9. "Packing it", below, describes the present one.
 
 | What | Bytes | At 60,000 leases |
 |---|---|---|
@@ -59,5 +61,55 @@ Other parts changed between the two runs too, so not all of the first row is the
 
 The first miss of a batch has only moved: the neighbour's dictionary of anchors now takes it.
 
-Two options were left unbuilt. An index by address with one slot for each address of the pool would end chain walks,
-for 0.8 MB more. A 32-bit expiry would save 0.5 MB, and would need a second form of `Claim`.
+## Packing it
+
+At about 120 bytes a lease, 5,000 routers with 250,000 leases would have needed over 140 GB to simulate. And a small
+district paid for the whole pool: addresses are scattered, so a few hundred phones touched every page of locations.
+
+| What | Before | Since 0ae6159 |
+|---|---|---|
+| A claim | 48, and 6 to 13 of indexes | 24, in a sparse array by address |
+| Finding a phone's claims | in the above | a link in those 24, and half a byte for each address of the pool |
+| A location | 8 for each address of the pool | 8 for each that is in use |
+| A claim's and a location's log entries | 20, and up to half as much spare | 8, and up to a third as much spare |
+
+- **Sparse arrays.** Each 64 addresses have a bitmap and their items side by side, so the address is the index and is not
+  stored. A look-up is two reads, with no chain. An insertion moves up to 1.5 kB; renewals and roams are written in place.
+- **One packed record for each address.** Rivals, leftovers, and records that do not survive packing unchanged (a lifetime over
+  12 days, a claim held for 97) are kept whole in plain containers. So packing changes no answer, and costs no limit.
+- **Log entries are differences**: 20 bits of address, 4 of distance and 8 of version, with extra words for larger steps. They are
+  read backward from the end, which is where nearly every reader starts.
+- **A packed record keeps 7 bits of its number.** One time in 128 that a log supersedes its own record, the dead entry seems to
+  stand, and the new record is passed on twice. That is a copy like any other. The whole number would cost 4 bytes.
+
+| Measured | acf87a9 | 206765f |
+|---|---|---|
+| Largest daemon, `day --routers 60 --phones 3000 --departed 57000` | 13.8 MB | 8.6 MB |
+| The same with `--departed 137000` | 21.0 MB | 12.9 MB |
+| Simulator, full-size `ferry` | 10.8 GB | 5.9 GB |
+| Simulator, for each further router and lease | about 120 bytes | 47 bytes |
+
+About 1.2 MB of the daemon's gain is from its own diet in the same days (daemon-size.md).
+
+These were worked out and not built:
+
+| Option | Why not |
+|---|---|
+| One 32-byte slot for every address of the pool, claim and location together | One miss and not two, but 8.4 MB for a /14 however few the leases |
+| The logs as the store, with an index into them | Superseded records wait for compaction at full size: about 35 bytes against 29 |
+| No claim logs, and a scan for each pull | A merge pulls thousands of logs, each a scan of the whole table |
+| Expiry in milliseconds or ticks | A batch is often passed on in the instant that it is read. Rounding up would then add a quarter second at each hop. |
+
+### The prefetches were not there
+
+After packing, `Table::needed` and `Table::merge` took 16% of a ferry, all at the loads that had just been prefetched. GCC 12 takes a
+function whose only effect is `__builtin_prefetch` for one with no effect, and drops calls to it from the same file. Some of the
+prefetches of "Waiting less" may never have run. With `prefetch_memory()` (c2c0a8a) both left the top forty, and prefetching itself took 6%.
+
+| Then, `churn` with 600 routers, two builds side by side on one thread each | CPU |
+|---|---|
+| Prefetch an address's group before its item (kept) | 64.0 s to 62.7 s |
+| Decode a batch once more, only to prefetch the neighbour's marks (dropped) | 87.4 s to 89.3 s |
+
+Runs side by side differ by a few percent, so the profiles decided: the first took prefetching from 5.8% to 3.5%, and the second
+spent on decoding most of the 8 points that it saved. Skimming a batch is still a fifth of `churn`.
