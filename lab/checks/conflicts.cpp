@@ -72,16 +72,23 @@ class Conflict {
     return must;
   }
 
-  // A merge has just brought the router news that changes the winner.
+  // The winner has just changed: a merge brought a better claim, or a phone came back whose lease had been
+  // known only from a disk.
   bool reopened(RouterIndex router, Duration t) const {
-    return std::ranges::any_of(timeline_.merges(), [&](const Merge& merge) {
-      if (merge.t > t || merge.t + kMergeLimit <= t ||
-          !timeline_.together(merge.sides[0][0], router, merge.t, merge.t))
-        return false;
-      const Hold* before = loser_at(router, merge.t);
-      const Hold* after = loser_at(router, merge.t + kMergeLimit);
-      return before != nullptr && after != nullptr && before != after;
-    });
+    const auto spared = [&](Duration cause) -> const Hold* {
+      if (cause > t || cause + kMergeLimit <= t) return nullptr;
+      const Hold* before = loser_at(router, cause - 1us);
+      const Hold* after = loser_at(router, cause + kMergeLimit);
+      return after != nullptr && before != after ? before : nullptr;
+    };
+    const auto by_merge = [&](const Merge& merge) {
+      return spared(merge.t) != nullptr && timeline_.together(merge.sides[0][0], router, merge.t, merge.t);
+    };
+    const auto by_return = [&](const Hold* hold) {
+      return std::ranges::any_of(inquiry_.ledger.stays(hold->phone),
+                                 [&](const Stay& stay) { return spared(stay.begin) == hold; });
+    };
+    return std::ranges::any_of(timeline_.merges(), by_merge) || std::ranges::any_of(holds_, by_return);
   }
 
   // The routers that have had their ten seconds with both claims.
