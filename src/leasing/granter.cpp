@@ -11,8 +11,7 @@ constexpr size_t kMaxExchanges = 1024;
 constexpr Duration kDeadline = 10s;
 // A phone that has been kept waiting for longer may have walked on.
 constexpr Duration kSurelyHere = 250ms;
-// A phone that starts from DISCOVER may just have renewed and released elsewhere. Its renewal here is stamped
-// ahead of that router's clock, or the release would end it too.
+// Two routers may stamp one phone alike within this time.
 constexpr table::Ticks kClockSkew = 1s;
 // Something else on the access side is using a declined address (RFC 2131 §4.3.3).
 constexpr Duration kQuarantine = 10min;
@@ -132,7 +131,7 @@ void Granter::begin(Ticket ticket) {
   const Standing standing = table_.standing(ticket.phone, *address);
   const bool firm = standing.own && standing.own->firm();
   if (has_lease(exchange.request, standing) && (firm || standing.contested()))
-    return renew(ticket, *standing.own);
+    return save(ticket, record_for(exchange, standing, firm));
   if (!standing.own) helpers_.allocator.set_aside(ticket.phone, *address);
   helpers_.quorum.gather(Quorum::Grant{.address = *address, .phone = ticket.phone, .patient = firm},
                          [=, this](Quorum::Outcome outcome) { on_outcome(ticket, outcome); });
@@ -147,12 +146,7 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   if (leased || outcome != Quorum::Outcome::rival) {
     const bool firm =
         (leased && standing.own->firm()) || (outcome == Quorum::Outcome::confirmed && !standing.contested());
-    if (standing.own && standing.own->firm() == firm) return renew(ticket, *standing.own);
-    const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
-    Claim record = table_.new_claim(ticket.phone, address, state, length(state));
-    // The address stays the phone's for as long as any earlier ACK may have promised.
-    record.until = std::max<Time>(record.until, standing.lapses + table::kRest);
-    return save(ticket, record);
+    return save(ticket, record_for(*exchange, standing, firm));
   }
   context_.count("grants_opposed");
   helpers_.allocator.avoid(ticket.phone, address);
@@ -166,12 +160,23 @@ Seconds Granter::length(Claim::State state) const {
   return state == Claim::State::firm ? context_.settings.lease : context_.settings.tentative_lease();
 }
 
-void Granter::renew(Ticket ticket, Claim record) {
-  const table::Stamp ahead = find(ticket)->request.discovering ? kClockSkew.count() : 0;
-  record.recalled = false;
-  record.renewed = std::max(table_.clock().now() + ahead, record.renewed + 1);
-  record.until = table::until_for(context_.now, length(record.state));
-  save(ticket, record);
+// A phone that starts from DISCOVER may have released the address, or been refused it, at a router that has
+// not been heard from yet. So it gets a claim of its own, which no ending of the earlier one touches.
+Claim Granter::record_for(const Exchange& exchange, const Standing& standing, bool firm) const {
+  const access::LeaseRequest& request = exchange.request;
+  const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
+  Claim record = table_.new_claim(request.phone, exchange.address, state, length(state));
+  if (!standing.own) return record;
+  if (request.discovering) record.renewed += kClockSkew.count();
+  const bool afresh = request.discovering && helpers_.allocator.may_claim_another(request.phone);
+  if (afresh || standing.own->state != state) {
+    // The address stays the phone's for as long as any earlier ACK may have promised.
+    record.until = std::max<Time>(record.until, standing.lapses + table::kRest);
+  } else {
+    record.granted = standing.own->granted;
+    record.renewed = table_.clock().after(standing.own->renewed);
+  }
+  return record;
 }
 
 bool Granter::goes_on(Ticket ticket, bool succeeded) {

@@ -54,7 +54,7 @@ class Granter {
   void refuse(const access::LeaseRequest& request);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
-  void renew(Ticket ticket, Claim record);
+  Claim record_for(const Exchange& exchange, const table::Standing& standing, bool firm) const;
   bool goes_on(Ticket ticket, bool succeeded);
   void save(Ticket ticket, const Claim& record);
   void withdraw(Claim record);

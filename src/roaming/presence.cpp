@@ -72,12 +72,14 @@ bool Presence::displaced_by_loser(Mac phone, const Station& station) const {
   if (table_.location(*station.address).version != station.beaten) return false;
   const bool across_split =
       station.displaced >= context_.now - table_.clock().since(station.beaten) + kClockSkew;
-  return across_split && std::ranges::any_of(table_.claims().at(*station.address), [&](const Claim& record) {
-           // In a small fragment, a firm loser is not revoked.
-           const bool lost = record.live(context_.now) ||
-                             (record.state == Claim::State::revoked && station.beaten <= record.ended_at);
-           return lost && record.phone != phone && record.granted <= station.beaten;
-         });
+  return std::ranges::any_of(table_.claims().at(*station.address), [&](const Claim& record) {
+    // In a small fragment, a firm loser is not revoked.
+    const bool lost = record.live(context_.now) ||
+                      (record.state == Claim::State::revoked && station.beaten <= record.ended_at);
+    // A recent location may be the phone's own move, unless it came with the rival's grant.
+    return lost && record.phone != phone && record.granted <= station.beaten &&
+           (across_split || station.beaten <= record.granted + 1);
+  });
 }
 
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
