@@ -27,6 +27,10 @@ void Advertiser::on_frame(const Frame& frame) {
   const auto held = authority_.hosted(mac);
   const auto known = phones_.find(mac);
   const bool awaited = frame.how == Sighting::answer && known != phones_.end() && known->second.withdrawn;
+  if (!held && frame.how == Sighting::answer && known != phones_.end() && !known->second.hosting &&
+      known->second.wanted_from <= context_.now && context_.now < known->second.wanted_until) {
+    return request(known->second, {.phone = mac});
+  }
   if (!held && frame.how != Sighting::arrival && !barred && !awaited) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
@@ -119,7 +123,8 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
 
   if (wanted) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);
-    if (now >= phone.wanted_from) request(phone, {.phone = mac});
+    // It may have walked on, and would never hear of the lease.
+    if (now >= phone.wanted_from) probe(mac);
   } else if (lost) {
     schedule(mac, phone, 1min);  // time to come back and be renumbered
   } else {
@@ -130,9 +135,10 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
 void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held>& held) {
   const Pool& pool = context_.settings.pool;
   std::vector<PrefixInformation> prefixes;
-  if (held) {
+  // A lifetime of zero would withdraw a prefix whose renewal may be on its way.
+  if (held && held->remaining > 0s) {
     // A phone ignores any attempt to shorten this (RFC 4862 section 5.5.3), so it never outlasts the lease.
-    const Seconds valid = std::clamp<Seconds>(held->remaining, 0s, kAdvertisedLifetime);
+    const Seconds valid = std::min<Seconds>(held->remaining, kAdvertisedLifetime);
     prefixes.push_back({pool.subnet_of(held->address), valid, valid * 3 / 4});
   }
   // It may have lost an address at another router, or before this one started.

@@ -209,10 +209,11 @@ std::optional<Mac> Router::Parts::holder(Ipv4 address) const {
 
 std::optional<access::Server::Authority::Held> Router::Parts::hosted(Mac phone) const {
   const auto address = presence.address_hosted(phone);
-  const auto claim = address ? table.standing(phone, *address).own : std::nullopt;
-  if (!claim) return std::nullopt;
-  const Duration left = claim->until - table::kRest - table::kMargin - context.now;
-  return Held{*address, std::max(0s, std::chrono::floor<Seconds>(left)), claim->firm()};
+  if (!address) return std::nullopt;
+  const table::Standing standing = table.standing(phone, *address);
+  if (!standing.own) return std::nullopt;
+  const Duration left = standing.lapses - table::kMargin - context.now;
+  return Held{*address, std::max(0s, std::chrono::floor<Seconds>(left)), standing.own->firm()};
 }
 
 }  // namespace tidemesh

@@ -86,6 +86,8 @@ class Router::Parts final : babel::Speaker::Listener,
     return granter.offer(phone, wish);
   }
   void request(const access::LeaseRequest& request) override {
+    // A solicitation must not bring a second lease to a phone whose first is in dispute.
+    if (!request.address && !request.discovering && presence.in_dispute(request.phone)) return;
     presence.on_asking(request.phone);
     granter.request(request);
   }

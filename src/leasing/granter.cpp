@@ -109,12 +109,13 @@ Granter::Exchange* Granter::resume(Ticket ticket) {
   return nullptr;
 }
 
-// A phone that asks for another's address, unprompted, has a lease on it from across a split.
+// A phone that names an address unprompted has a lease on it, perhaps from across a split. Once it is
+// refused, no claim that it had until now may evict anyone.
 void Granter::refuse(const access::LeaseRequest& request) {
   const Mac phone = request.phone;
   const Ipv4 address = *request.address;
   const Standing standing = table_.standing(phone, address);
-  if (standing.contested() && !standing.barred() && !request.discovering &&
+  if ((standing.contested() || standing.barred()) && !request.discovering &&
       helpers_.allocator.may_claim_another(phone)) {
     table_.publish(table_.new_claim(phone, address, Claim::State::revoked, context_.settings.lease));
   }
@@ -220,10 +221,10 @@ void Granter::acknowledge(Ticket ticket, Claim record) {
   // If saving took longer than the margin, the phone would outlast its claim. It asks again.
   const Seconds lease = length(record.state);
   if (record.until - table::kRest < context_.now + lease) return context_.count("grants_too_late");
-  if (const Standing before = table_.standing(ticket.phone, record.address);
-      exchange.request.discovering && !before.sure) {
-    // Left standing, a firm claim that the phone does not have would be renewed in place of this one.
-    if (before.own && before.own->firm() && !record.firm())
+  if ((exchange.request.discovering || !exchange.request.address) &&
+      !table_.standing(ticket.phone, record.address).sure) {
+    // Left standing, a claim that the phone does not have would be renewed in place of this one.
+    if (exchange.request.discovering)
       table_.end_claims(ticket.phone, record.address, Claim::State::released, table::kRest);
     // A lease that its phone never heard of must evict nobody. The phone's first frame shows that it did.
     record.recalled = exchange.asked < context_.now - kSurelyHere;

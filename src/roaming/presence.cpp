@@ -73,12 +73,13 @@ bool Presence::displaced_by_loser(Mac phone, const Station& station) const {
   const bool across_split =
       station.displaced >= context_.now - table_.clock().since(station.beaten) + kClockSkew;
   return std::ranges::any_of(table_.claims().at(*station.address), [&](const Claim& record) {
-    // In a small fragment, a firm loser is not revoked.
-    const bool lost = record.live(context_.now) ||
-                      (record.state == Claim::State::revoked && station.beaten <= record.ended_at);
+    if (record.phone == phone) return false;
     // A recent location may be the phone's own move, unless it came with the rival's grant.
-    return lost && record.phone != phone && record.granted <= station.beaten &&
-           (across_split || station.beaten <= record.granted + 1);
+    if (!across_split && station.beaten - record.granted > 1) return false;
+    // In a small fragment, a firm loser is not revoked.
+    return record.live(context_.now)
+               ? record.granted <= station.beaten
+               : record.state == Claim::State::revoked && station.beaten <= record.ended_at;
   });
 }
 
@@ -87,9 +88,18 @@ std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
 }
 
-// Of two leases, the one that it was seen with and renewed last, until a frame shows otherwise.
+bool Presence::in_dispute(Mac phone) const {
+  const auto found = stations_.find(phone);
+  return found != stations_.end() && found->second.sent_from_it && !found->second.hosted &&
+         (found->second.losing || found->second.unleased_since != kNever);
+}
+
+// Of two leases, one that it was seen with, a firm one, or the one renewed last, until a frame shows
+// otherwise.
 std::optional<Ipv4> Presence::leased_address(Mac phone) const {
-  const auto likelihood = [](const Claim& record) { return std::pair(!record.recalled, record.renewed); };
+  const auto likelihood = [](const Claim& record) {
+    return std::tuple(!record.recalled, record.firm(), record.renewed);
+  };
   std::optional<Claim> latest;
   for (const Claim& record : table_.claims().of(phone)) {
     if (record.live(context_.now) && (!latest || likelihood(record) > likelihood(*latest))) latest = record;
@@ -147,17 +157,23 @@ void Presence::doubt(Mac phone, Duration patience) {
 
 void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   // The report may be minutes late, and the phone back by now.
-  if (event == StationEvent::disconnected) return doubt(phone, kLetGo);
+  if (event == StationEvent::disconnected) {
+    if (const auto found = stations_.find(phone); found != stations_.end()) found->second.listed = false;
+    return doubt(phone, kLetGo);
+  }
   if (event == StationEvent::connected) {
     on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
     return await_loser(phone, stations_.at(phone));
   }
   if (address_hosted(phone)) return;
   // Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
-  const auto address = readiness_.caught_up() ? leased_address(phone) : std::nullopt;
-  if (address && earlier_self(table_.location(*address).anchor)) {
-    return on_sighting(phone, std::nullopt, Sighting::answer, context_.now);
+  // After a power cut no location is left, and phones that are awake elsewhere get theirs first.
+  if (const auto address = readiness_.caught_up() ? leased_address(phone) : std::nullopt) {
+    const Location location = table_.location(*address);
+    if (location.known() ? earlier_self(location.anchor) : readiness_.ready() && station(phone).listed)
+      return on_sighting(phone, std::nullopt, Sighting::answer, context_.now);
   }
+  if (!readiness_.ready()) station(phone).listed = true;
   suspect(phone, 0s);
 }
 
@@ -255,6 +271,8 @@ bool Presence::earlier_self(Anchor anchor) const {
 
 void Presence::on_caught_up() {
   for (auto& [phone, station] : stations_) {
+    if (station.listed) on_station(phone, StationEvent::listed, context_.now);
+    station.listed = station.listed && !readiness_.ready();
     if (station.hosted) {
       review_after(phone, station, 0s);
     } else {

@@ -39,6 +39,8 @@ class Presence {
 
   size_t hosted() const { return hosted_.size(); }
   std::optional<Ipv4> address_hosted(Mac phone) const;
+  // It is using an address that it has neither been given a route for nor lost.
+  bool in_dispute(Mac phone) const;
 
  private:
   // A phone that is not hosted is remembered this long, in case its lease is on the way.
@@ -50,6 +52,7 @@ class Presence {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
+    bool listed = false;           // by its access point, before this router was ready
     bool losing = false;           // a conflict over it, when last reviewed
     bool asking = false;           // for a lease, since it last sent from an address
     Time last_sent = Time::min();  // when it last did so

@@ -44,14 +44,18 @@ class NdTest : public Bench {
     server.on_not_hosting(phone(1), address(index));
     return wait(0s);
   }
-  // Answers every probe, and returns how long it took for a renewal to be asked for.
-  Seconds until_renewal(Seconds limit) {
-    Seconds waited{};
-    for (requests.clear(); requests.empty() && waited < limit; ++waited) {
+  // Answers every probe for that long.
+  void answer_for(Seconds length) {
+    for (; length > 0s; --length) {
       for (const Buffer& frame : wait(1s)) {
         if (type_of(frame) != Icmpv6Type::router_advertisement) hear(answer_solicitation(phone(1)));
       }
     }
+  }
+  // Answers every probe, and returns how long it took for a renewal to be asked for.
+  Seconds until_renewal(Seconds limit) {
+    Seconds waited{};
+    for (requests.clear(); requests.empty() && waited < limit; ++waited) answer_for(1s);
     return waited;
   }
 };
@@ -123,7 +127,7 @@ TEST_F(NdTest, RenumbersAnIdleLoserIfItAnswers) {
   wait(5s);
   EXPECT_THAT(requests, IsEmpty());
   hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
-  wait(1s);
+  answer_for(1s);
   EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
 }
 
@@ -139,13 +143,15 @@ TEST_F(NdTest, RenumbersAPhoneThatArrivesWithALostPrefix) {
   bars.emplace(phone(1), address(9));
   EXPECT_THAT(prefixes_in(only(hear(ping6(phone(1), address6(9))))), ElementsAre(Advertised{9, 0, 0}));
   EXPECT_THAT(hear(ping6(phone(1), address6(9))), IsEmpty());
-  wait(1s);
+  answer_for(1s);
   EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
 }
 
 TEST_F(NdTest, GetsALeaseForAnIpv6OnlyPhone) {
   EXPECT_THAT(hear(solicit_router(phone(1))), IsEmpty());
-  EXPECT_THAT(wait(1s), IsEmpty());
+  EXPECT_EQ(type_of(only(wait(1s))), Icmpv6Type::neighbour_solicitation);
+  EXPECT_THAT(requests, IsEmpty());
+  hear(answer_solicitation(phone(1)));
   EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
   lease(phone(1), address(9), 120s);
   server.grant(phone(1), address(9), 120s);
@@ -156,16 +162,28 @@ TEST_F(NdTest, GetsALeaseForAnIpv6OnlyPhone) {
 
 TEST_F(NdTest, KeepsAskingForAWhileIfNoLeaseComes) {
   hear(solicit_router(phone(1)));
-  wait(1min);
+  answer_for(1min);
   EXPECT_THAT(requests, SizeIs(7));
   EXPECT_EQ(context.timers.next(), kNever);
+}
+
+TEST_F(NdTest, GetsNoLeaseForAPhoneThatSolicitsAndWalksOn) {
+  hear(solicit_router(phone(1)));
+  wait(1min);
+  EXPECT_THAT(requests, IsEmpty());
+}
+
+TEST_F(NdTest, DoesNotWithdrawAPrefixInItsLastSecond) {
+  host(9, 10s);
+  wait(9500ms);
+  EXPECT_THAT(prefixes_in(hear(solicit_router(phone(1))).at(0)), IsEmpty());
 }
 
 TEST_F(NdTest, LeavesADualStackPhoneToDhcp) {
   hear(solicit_router(phone(1)));
   wait(500ms);
   hear(naming(DhcpType::request, phone(1), address(9)).frame());
-  wait(4s);
+  answer_for(4s);
   lease(phone(1), address(9));
   server.grant(phone(1), address(9), 1h);
   EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9)}));
@@ -183,7 +201,7 @@ TEST_F(NdTest, WaitsForTheAddressThatAPhoneCameWithToBeAdopted) {
 
 TEST_F(NdTest, RefusesALateRequestThatWouldMakeASecondLease) {
   hear(solicit_router(phone(1)));
-  wait(1s);
+  answer_for(1s);
   host(9);
   hear(naming(DhcpType::request, phone(1), address(5)).frame());
   EXPECT_EQ(context.counters["dhcp_naks"], 1);

@@ -21,6 +21,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
     store.save({table::until_for(now, 1h), kLeased, 7, 7, 0, phone(1), Claim::State::firm}, [](bool) {});
     before.timers.run(now);
     router.emplace(settings(false), *this, Boot{.disk = std::exchange(written, {})}, now);
+    router->on_station(now, now, phone(1), StationEvent::listed);
     run(5s);
   }
 
@@ -59,6 +60,11 @@ TEST_F(AfterPowerCut, APhoneThatStartsAgainIsTentativeButItsAddressIsKeptAsLongA
   EXPECT_EQ(renewed.state, LeaseView::State::tentative);
   EXPECT_GT(renewed.renewed, lease.renewed);
   EXPECT_GT(renewed.remaining, 59min);
+}
+
+TEST_F(AfterPowerCut, ASleepingPhoneThatIsStillListedGetsItsRoute) {
+  const auto location = router->leases(kLeased, 1).at(0).location;
+  EXPECT_TRUE(location && location->here);
 }
 
 TEST_F(AfterPowerCut, ALateAckCountsOnlyOnceThePhoneUsesTheAddress) {
