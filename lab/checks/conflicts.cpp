@@ -277,7 +277,7 @@ class Conflict {
     // The loser may have been granted the address anew across a split, and won that other conflict.
     const auto anew = [&](const Hold* rival) {
       return rival->begin() >= loser->end && inquiry_.said.first(address_, [&](const TableEvent& event) {
-        return event.kind == EventKind::conflict && event.phone == rival->phone &&
+        return event.kind == EventKind::conflict && event.phone == inquiry_.ledger.identity(rival->phone) &&
                event.other == winner->phone && rival->begin() <= event.t + kTimeToThrowOff;
       }) != nullptr;
     };
