@@ -185,6 +185,7 @@ Time Mesh::Parts::poll() {
   for (auto& [neighbour, session] : sessions) {
     for (const Anchor anchor : missed) session.need(anchor);
     due = std::min(due, session.poll());
+    routes.set_toll(neighbour, pacer.toll(neighbour));
     if (session.lag() > kMostLag) lagging_until[neighbour] = context.now + kLagRemembered;
   }
   for (const auto& [neighbour, until] : lagging_until) routes.set_lagging(neighbour, until > context.now);

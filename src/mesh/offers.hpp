@@ -15,6 +15,7 @@ struct Offers {
   Time fit_at;
   bool draining = false;
   bool lagging = false;
+  uint16_t toll = 0;
   std::vector<Distance> distances;
 
   Distance of(Anchor anchor) const { return anchor < distances.size() ? distances[anchor] : Distance{}; }

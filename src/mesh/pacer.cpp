@@ -27,6 +27,13 @@ constexpr double kMost = 1e5;
 constexpr double kLeastRise = 1.02;
 constexpr Duration kHold = 2s;
 
+// A clean hop costs 32. The toll rises fast and falls slowly, in each second, or routes would swing.
+constexpr double kMostToll = 207;
+constexpr double kTollRise = 60;
+constexpr double kTollFall = 1;
+constexpr int kTollStep = 16;
+constexpr double kCatchingUp = 0.2;
+
 uint32_t stamp_of(Time time) { return time.time_since_epoch() / 1us; }
 
 }  // namespace
@@ -65,6 +72,9 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   pace.seen_at = now;
   pace.phones = (pace.phones + passed / seconds / bytes_per_second(neighbour)) / 2;
   pace.control += ((control - std::exchange(pace.control_seen, control)) / seconds - pace.control) / 4;
+  // A catch-up soon ends, and must not move routes.
+  const bool overloaded = traffic.dropped - before.dropped > passed / 20 && pace.control < kCatchingUp;
+  pace.toll = std::clamp(pace.toll + seconds * (overloaded ? kTollRise : -kTollFall), 0.0, kMostToll);
   if (traffic.dropped != before.dropped) {
     pace.dropped_at = now;
     context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);
@@ -132,6 +142,10 @@ void Pacer::adjust(Pace& pace, Time sent, Duration reckoned) {
     const double rise = std::clamp(pace.capacity / pace.ceiling - 0.5, kLeastRise, 2.0);
     pace.capacity = std::min(pace.capacity * rise, kMost);
   }
+}
+
+uint16_t Pacer::toll(NeighbourId neighbour) const {
+  return static_cast<int>(paces_.at(neighbour).toll) / kTollStep * kTollStep;
 }
 
 Time Pacer::poll() {

@@ -20,6 +20,8 @@ class Pacer {
   bool on_echo(NeighbourId neighbour, Reader& in);
   bool on_echoed(NeighbourId neighbour, Reader& in);
   Time poll();
+  // What to add to the cost of a link that phones overload, so that routes with another way leave it.
+  uint16_t toll(NeighbourId neighbour) const;
 
  private:
   struct Pace {
@@ -32,6 +34,7 @@ class Pacer {
     double ceiling = 1;  // the last that proved too much
     double control = 0;
     double phones = 0;
+    double toll = 0;
 
     Time dropped_at;
     Time cut_at;

@@ -60,7 +60,8 @@ void Routes::remove(NeighbourId neighbour) {
 
 void Routes::on_cost_changed(NeighbourId neighbour) {
   Offers& offers = offers_.at(neighbour);
-  const uint16_t cost = hop_cost(offers.lagging ? babel::kInfinity : speaker_.cost(neighbour));
+  const uint16_t cost =
+      hop_cost(offers.lagging ? babel::kInfinity : speaker_.cost(neighbour) + 2 * offers.toll);
   if (std::abs(cost - offers.cost) < kCostStep) return;
   const bool worse = std::exchange(offers.cost, cost) < cost;
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
@@ -71,6 +72,10 @@ void Routes::on_cost_changed(NeighbourId neighbour) {
 
 void Routes::set_lagging(NeighbourId neighbour, bool lagging) {
   if (std::exchange(offers_.at(neighbour).lagging, lagging) != lagging) on_cost_changed(neighbour);
+}
+
+void Routes::set_toll(NeighbourId neighbour, uint16_t toll) {
+  if (std::exchange(offers_.at(neighbour).toll, toll) != toll) on_cost_changed(neighbour);
 }
 
 void Routes::on_draining(NeighbourId neighbour) {

@@ -27,6 +27,7 @@ class Routes {
   void on_cost_changed(NeighbourId neighbour);
   // Host routes come only from the next hop, so one whose batches are late costs as much as a link can.
   void set_lagging(NeighbourId neighbour, bool lagging);
+  void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_draining(NeighbourId neighbour);
   void drain() { draining_ = true; }
 

@@ -7,7 +7,7 @@
 // The BPF program and the simulator's kernel both compile this file. Times are in nanoseconds.
 namespace tidemesh::bpf {
 
-// A burst may fill this much and one large packet, and so may a light flow at any time.
+// A burst may fill about this much, and so may a light flow at any time.
 inline constexpr __u64 kLongestQueue = 80'000'000;
 // A queue that has not emptied for kStanding is cut back to kStandingQueue, and some room at random.
 inline constexpr __u64 kStanding = 100'000'000;
@@ -77,11 +77,13 @@ struct Outlet {
     const __u64 allowed = kStandingQueue + (room >> 2) + (room * 3 * (scattered(now) >> 56) >> 10);
     // A flow that has sent half the usual may queue twice as long.
     const bool over_share = (queue >> 10) * own > (allowed >> 10) * usual;
-    if (queue > kLongestQueue + slack || (now - last_empty > kStanding && over_share)) {
+    // Large packets stop sooner, so there is always room for a small one.
+    const __u64 airtime = __u64{bytes} * ns_per_byte;
+    if (queue + 2 * airtime > kLongestQueue + 2 * slack || (now - last_empty > kStanding && over_share)) {
       dropped += bytes;
       return false;
     }
-    empty_at += __u64{bytes} * ns_per_byte;
+    empty_at += airtime;
     queue_us = (empty_at - now) / 1000;
     flow += bytes;
     all += bytes;

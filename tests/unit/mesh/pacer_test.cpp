@@ -19,7 +19,7 @@ class Pacer : public testing::Test {
  protected:
   void connect(const Wire& wire) {
     net.link(0, 1, wire);
-    ASSERT_TRUE(net.run_until([&] { return net.connected(); }, 10s));
+    ASSERT_TRUE(net.run_until([&] { return net.reaches(0, 1) && net.reaches(1, 0); }, 10s));
     net.run(20s);
   }
 
@@ -49,7 +49,7 @@ class Pacer : public testing::Test {
   }
 
   static constexpr Duration kStep = 250us;
-  MeshNetwork net{2};
+  MeshNetwork net{3};
   Random random{1};
   bpf::Usage usage{};
   std::vector<Flow> flows;
@@ -101,6 +101,21 @@ TEST_F(Pacer, NoneOfManyFlowsIsShutOut) {
     offer(200ms);
     EXPECT_GT(std::ranges::min(flows, {}, &Flow::carried).carried, 0U);
   }
+}
+
+TEST_F(Pacer, RoutesLeaveAnOverloadedLinkAndComeBack) {
+  net.link(0, 2);
+  net.link(2, 1);
+  connect({});
+  const auto next_hop = [&] { return net.next(0, net.context(1).id); };
+  flows = {flood(1500)};
+  offer(10s);
+  EXPECT_EQ(next_hop(), 1U);
+  flows = {flood(4000)};
+  offer(5s);
+  EXPECT_EQ(next_hop(), 2U);
+  net.run(5min);
+  EXPECT_EQ(next_hop(), 1U);
 }
 
 TEST_F(Pacer, DropsNothingThatFits) {
