@@ -13,6 +13,7 @@ namespace tidemesh::table {
 // the table. Entries for superseded ones stay until room is needed.
 //
 // An entry is much like the one before it, so it is stored as a difference, nearly always in four bytes.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a boost vector never allocates with this allocator
 class Log {
  public:
   struct Entry {

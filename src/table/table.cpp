@@ -118,11 +118,11 @@ void Table::prefetch_address(Lane lane, Ipv4 address, Depth depth) const {
 
 void Table::compact(LogId log, size_t to_come) {
   Log::Entries entries = entries_after(log, 0);
-  const auto gone = std::ranges::remove_if(entries, [&](const Log::Entry& entry) {
+  const auto gone = std::remove_if(entries.begin(), entries.end(), [&](const Log::Entry& entry) {
     if (log.lane == kLocations) return !needed(log.origin, entry);
     return !claims_.find(context_.settings.pool.at(entry.index), log, entry.seq);
   });
-  entries.erase(gone.begin(), gone.end());
+  entries.erase(gone, entries.end());
   log_of(log).replace(entries, to_come);
 }
 
