@@ -69,7 +69,7 @@ while it sees itself wake late, which costs nothing on a router with time to spa
 | While late | Longest wait for a core in one second | Handover p99 | Reroute p99 | False pauses |
 |---|---|---|---|---|
 | No change, three runs | 993, 997, 997 ms | 59, 72, 77 ms | 650, 940, 1,200 ms | 0, 58, 3 |
-| Urgent multicasts wait like routine ones (`LATE`) | 654 ms | 49 ms | 700 ms | 3 |
+| Urgent multicasts wait like routine ones (`532c5f1`) | 654 ms | 49 ms | 700 ms | 3 |
 | And timers run at most every 20 ms, two runs | 566 ms, and under 500 (valid) | 45, 50 ms | 700, 640 ms | 0, 0 |
 
 Part of what was a wait for a core is now a sleep, which the lab's void rule does not see. That sleep is at most 25 ms at
@@ -80,6 +80,6 @@ up, whatever kept it. Nor did links fail falsely in this burst: 215 went down in
 The collapse showed when 600 daemons started at once. One run without the rule lost 829 links and counted its 58 pauses,
 and no run with it lost more than 12.
 
-Tuning the flat profile gained almost nothing (`MICRO`). Reserving room in `Writer`, a flat table of counters, events
+Tuning the flat profile gained almost nothing (`5b53bb2`). Reserving room in `Writer`, a flat table of counters, events
 written without JSON objects and no fast bins took `malloc` from 7.8% to 6.8% of the daemon's time and the events from
 3.1% to 2.8%. The total moved less than it does between runs, and memory rose 0.13 MB, so they were taken out again.
