@@ -36,7 +36,7 @@ void attach(Netlink& netlink, const Fd& program, int link, uint32_t side) {
   const tcmsg queue{.tcm_ifindex = link, .tcm_handle = TC_H_MAJ(TC_H_CLSACT), .tcm_parent = TC_H_CLSACT};
   // One that is there already will do.
   netlink.require(Request(RTM_NEWQDISC, NLM_F_CREATE, queue).text(TCA_KIND, "clsact"),
-                  "cannot add a clsact queue (is an ingress queue in its place?)");
+                  "cannot add a clsact queue (is sch_ingress missing, or an ingress queue in its place?)");
   netlink.require(filter_request(RTM_NEWTFILTER, kReplace, link, side)
                       .nest(TCA_OPTIONS,
                             [&](Request& options) {

@@ -8,6 +8,7 @@ import pytest
 
 
 @pytest.mark.lab
+@pytest.mark.long
 def test_the_promises_hold_as_seen_from_outside() -> None:
     # Not tmp_path: the path of a Unix socket must be short.
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:

@@ -21,6 +21,15 @@ def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, Non
         report.sections += [(f"{node.name} ({node.folder})", node.describe()) for node in network.nodes]
 
 
+@pytest.hookimpl(trylast=True)  # type: ignore[misc]
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Starts the long tests first. Workers are dealt two tests at a time, so a short one follows each."""
+    long = [item for item in items if item.get_closest_marker("long")]
+    items[:] = [item for item in items if item not in long]
+    for place, item in enumerate(long):
+        items.insert(2 * place, item)
+
+
 @pytest.fixture
 def net(request: pytest.FixtureRequest) -> Iterator[Network]:
     # Not tmp_path: the path of a Unix socket must be short, and outside the folders private to a node.

@@ -61,6 +61,7 @@ def test_the_capabilities_of_the_unit_are_enough(net: Network, root: Path) -> No
 
 
 @pytest.mark.lab
+@pytest.mark.long
 def test_its_demo_needs_no_checkout(net: Network, root: Path) -> None:
     node = net.node("host")
     node.run("mount", "-t", "tmpfs", "tmpfs", SOURCE)

@@ -1,5 +1,6 @@
 """The named scenarios on real processes. ctest runs them in the simulator."""
 
+import json
 import subprocess
 from pathlib import Path
 
@@ -10,8 +11,13 @@ from rig import BUILD, SOURCE
 SCENARIOS = sorted(path for path in (SOURCE / "tests/scenarios").glob("*.jsonl") if ".sim" not in path.suffixes)
 
 
+def case(path: Path) -> object:
+    seconds = json.loads(path.read_text().partition("\n")[0])["seconds"]
+    return pytest.param(path, id=path.stem, marks=[pytest.mark.long] * (seconds > 30))
+
+
 @pytest.mark.lab
-@pytest.mark.parametrize("scenario", SCENARIOS, ids=[path.stem for path in SCENARIOS])
+@pytest.mark.parametrize("scenario", map(case, SCENARIOS))
 def test_every_promise_holds(scenario: Path, tmp_path: Path) -> None:
     subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--out", tmp_path],
                    check=True)

@@ -8,6 +8,7 @@ from rig import Network, Transfer
 WALK = [2, 3, 2, 3, 4, 0, 1, 4, 2, 0, 3, 1, 2, 1, 4, 3, 0, 2, 4, 1]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("routes", ["anchored", "plain"])
 def test_tcp_survives_twenty_silent_roams_over_lossy_links(net: Network, routes: str) -> None:
     routers = net.ring(5, loss=0.05, routes=routes)

@@ -8,6 +8,7 @@ import pytest
 from rig import Network, Router, Transfer
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("end", [Router.stop, Router.kill], ids=["stopped", "killed"])
 @pytest.mark.parametrize("routes", ["anchored", "plain"])
 def test_no_connection_breaks(net: Network, routes: str, end: Callable[[Router], None]) -> None:
