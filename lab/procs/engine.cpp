@@ -113,14 +113,22 @@ class ProcsEngine : public Engine {
   void set_radio(Time /*now*/, RouterIndex router, bool up) override {
     posts_[router].caretaker->set_radio(up);
   }
-  void begin(Time /*now*/, RouterIndex router) override { posts_[router].caretaker->begin(); }
+  void begin(Time now, RouterIndex router) override {
+    posts_[router].caretaker->begin();
+    if (!registrar_) return;
+    for (const Step* step : moves_from(world_.plan(), router)) {
+      if (!posts_[step->to].caretaker) world_.wake_at(now + step->t + step->dark, router, step->phone);
+    }
+  }
+  // The phone is associating on another machine, so a peer here must give up its route.
+  void wake(Time /*now*/, RouterIndex /*router*/, uint32_t phone) override { move_route(phone, kNone); }
   void end(Time /*now*/, RouterIndex router) override { posts_[router].running_at_end = true; }
   void receive(Time now, RouterIndex router, Port port, Bytes frame) override {
     if (registrar_ && port == Port::access && serve_for_peer(now, router, frame)) return;
     carrier_of(router).deliver(now, router, port, frame);
   }
   void station(Time /*now*/, RouterIndex router, Mac phone, bool connected) override {
-    if (registrar_ && connected) move_route(phone, router);
+    if (registrar_ && connected) move_route(number_of(phone), router);
     carrier_of(router).announce(router, phone, connected);
   }
   void saw(const Sight& sight) override {
@@ -143,7 +151,7 @@ class ProcsEngine : public Engine {
   }
   Caretaker::Listener listener_for(RouterIndex router);
   bool serve_for_peer(Time now, RouterIndex router, Bytes frame);
-  void move_route(Mac phone, RouterIndex to);
+  void move_route(PhoneIndex phone, RouterIndex to);
   void carry(uint32_t shard);
   span::Share take_share();
   void note_crash(RouterIndex router, const std::string& how);
@@ -210,18 +218,17 @@ Caretaker::Listener ProcsEngine::listener_for(RouterIndex router) {
 
 // Gives true if the lab has answered the phone's frame itself.
 bool ProcsEngine::serve_for_peer(Time now, RouterIndex router, Bytes frame) {
-  move_route({Reader(frame.subspan(sizeof(Mac))).array<sizeof(Mac)>()}, router);
+  move_route(number_of(Mac{Reader(frame.subspan(sizeof(Mac))).array<sizeof(Mac)>()}), router);
   const std::optional<Buffer> answer = registrar_->answer(frame);
   if (answer) world_.transmit(now, router, Port::access, *answer);
   return answer.has_value();
 }
 
-void ProcsEngine::move_route(Mac phone, RouterIndex to) {
-  const RouterIndex from = registrar_->move(number_of(phone), to);
+void ProcsEngine::move_route(PhoneIndex phone, RouterIndex to) {
+  const RouterIndex from = registrar_->move(phone, to);
   for (const RouterIndex router : {to, from}) {
-    if (from == to || router == kNone) return;
-    posts_[router].caretaker->on_board(
-        [=, this](Board& board) { registrar_->update(board, router, number_of(phone)); });
+    if (from == to || router == kNone) continue;
+    posts_[router].caretaker->on_board([=, this](Board& board) { registrar_->update(board, router, phone); });
   }
 }
 
@@ -329,10 +336,7 @@ std::string ProcsEngine::logs() const {
 std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& options,
                                 const ProcsOptions& chosen) {
   std::optional<span::Party> party;
-  if (!chosen.machines.empty()) {
-    if (chosen.daemon != "tidemeshd") throw BadInput("--machines runs only tidemeshd");
-    party.emplace(scenario, options, chosen);
-  }
+  if (!chosen.machines.empty()) party.emplace(scenario, options, chosen);
   const Stretch stretch = party ? party->courier().stretch() : whole_district(scenario);
   const size_t routers = stretch.routers.size();
   procs::require_capacity(routers,

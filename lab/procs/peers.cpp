@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "access/frame.hpp"
+#include "world/plan.hpp"
 
 namespace tidemesh::lab::procs {
 namespace {
@@ -147,6 +148,18 @@ void Registrar::restore(Board& board, RouterIndex router) const {
   for (PhoneIndex phone = 0; phone < places_.size(); ++phone) {
     if (places_[phone] == router) update(board, router, phone);
   }
+}
+
+std::vector<const Step*> moves_from(const Plan& plan, RouterIndex router) {
+  std::vector<const Step*> moves;
+  for (PhoneIndex phone = 0; phone < plan.scripts.size(); ++phone) {
+    RouterIndex at = plan.scenario.phones[phone].at;
+    for (const uint32_t index : plan.scripts[phone].moves) {
+      const Step& step = plan.scenario.steps[index];
+      if (step.verb != Verb::leave && std::exchange(at, step.to) == router) moves.push_back(&step);
+    }
+  }
+  return moves;
 }
 
 std::unique_ptr<Daemon> make_peer(const Site& site, const ProcsOptions& options, const Registrar& registrar) {

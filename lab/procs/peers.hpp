@@ -15,7 +15,8 @@ class Registrar {
 
   // The answer, if the frame is a DHCP request.
   std::optional<Buffer> answer(Bytes frame) const;
-  // The phone is at that router. Gives the router that had it until now, or kNone.
+  // The phone is at that router, or with kNone on another machine. Gives the router that had it until now, or
+  // kNone.
   RouterIndex move(PhoneIndex phone, RouterIndex to) { return places_.at(phone).exchange(to); }
   // Makes the router's kernel agree with where the phone is by now, or with where all phones are.
   void update(Board& board, RouterIndex router, PhoneIndex phone) const;
@@ -28,6 +29,9 @@ class Registrar {
   Settings settings_;
   std::vector<std::atomic<RouterIndex>> places_;
 };
+
+// The roams and joins whose phone was last at that router.
+std::vector<const Step*> moves_from(const Plan& plan, RouterIndex router);
 
 std::unique_ptr<Daemon> make_peer(const Site& site, const ProcsOptions& options, const Registrar& registrar);
 

@@ -111,3 +111,10 @@ def test_a_missing_machine_is_named(start: Start) -> None:
 def test_bad_addresses_are_explained(start: Start, machines: str, complaint: str) -> None:
     run = start(0, machines=machines)
     assert run.status() == 2 and complaint in run.last_line()
+
+
+def test_a_peer_gives_up_a_phone_that_walks_to_another_machine(start: Start) -> None:
+    first, second = (start(index, "--daemon", "babeld", "--peer-hello", "0.2") for index in (0, 1))
+    assert first.status() in (0, 1) and second.status() == 0  # a peer breaks the promises about leases
+    handovers = first.report()["handover_ms"]
+    assert handovers["samples"] == ROUTERS - 1 and handovers["max"] < 1e9
