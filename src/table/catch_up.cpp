@@ -22,10 +22,8 @@ constexpr Duration kMaxServingGap = 60ms;
 constexpr size_t kMaxRunRecords = 400;
 constexpr uint8_t kBriefPlease = 0x80;
 
-// Most of a long gap has been superseded, so it says little about size.
-size_t expected_bytes(Lane lane, bool brief, Mark gap) {
-  return 4 + std::min<size_t>(gap, 64) * (lane == kLocations || brief ? 3 : 9);
-}
+// The latest answers count for most, in the guess at how much of a gap still stands.
+constexpr double kFading = 0.9;
 
 }  // namespace
 
@@ -60,6 +58,13 @@ bool CatchUp::wants_brief(LogId log) const {
   return since != 0 && table_.clock().since(since) < context_.settings.lease / 2;
 }
 
+// A request must not name more logs than its answer can hold, or the rest wait while other links are idle.
+size_t CatchUp::expected_bytes(NeighbourId neighbour, LogId log) const {
+  const Mark gap = flood_.heard(neighbour, log) - flood_.wanted_from(neighbour, log);
+  const auto [records, marks] = answered_[log.lane];
+  return 4 + gap * records / marks * (log.lane == kLocations || wants_brief(log) ? 3 : 9);
+}
+
 void CatchUp::drop_satisfied() {
   for (auto& queue : wanted_) {
     behind_ -=
@@ -72,12 +77,13 @@ bool CatchUp::ask(NeighbourId neighbour) {
   if (found != asking_.end() && found->second.requests.size() >= kWindow) return false;
   Request request{.number = next_number_};
   size_t bytes = 0;
-  for (auto& queue : wanted_) {
-    std::erase_if(queue, [&](LogId log) {
+  // Only the next hop can give locations. A router that starts needs everything, and keeps all its links busy
+  // to the end by taking those first.
+  for (const Lane lane : starting_ ? std::array{kLocations, kGrants, kRenewals} : kLanes) {
+    std::erase_if(wanted_[lane], [&](LogId log) {
       if (bytes >= kRequestBytes || request.logs.size() == kMaxRequestLogs) return false;
       if (!flood_.offers(neighbour, log)) return false;
-      bytes += expected_bytes(log.lane, wants_brief(log),
-                              flood_.heard(neighbour, log) - flood_.wanted_from(neighbour, log));
+      bytes += expected_bytes(neighbour, log);
       request.logs.push_back(log);
       return true;
     });
@@ -118,6 +124,9 @@ void CatchUp::on_pulled(NeighbourId neighbour, Reader& in) {
     if (!reader.ok() || !origin) continue;
     if (!whole && brief_failed_.insert(*origin).second) context_.count("brief_pulls_failed");
     if (run_.lane != kLocations && !run_.records.empty()) last_pulled_claims_ = context_.now;
+    auto& [records, marks] = answered_[run_.lane];
+    records = records * kFading + run_.records.size();
+    marks = std::max(marks * kFading + (run_.to - run_.from), 1.0);
     context_.count("records_pulled", run_.records.size());
     flood_.take_pulled(neighbour, *origin, run_);
   }
@@ -141,12 +150,14 @@ Time CatchUp::poll_asking() {
   }
   if (std::exchange(worth_asking_, false)) {
     drop_satisfied();
-    // One request to each in turn spreads a large catch-up over all the links. One that has not been
-    // answering is asked last, or it would be given the same logs again.
+    starting_ = starting_ && (behind_ > 0 || flood_.joining() || context_.now < context_.started + 1s);
+    // One request to each in turn, the least busy first, spreads a large catch-up over all the links. One
+    // that has not been answering is asked last, or it would be given the same logs again.
     std::vector<NeighbourId> turns = behind_ > 0 ? flood_.neighbours() : std::vector<NeighbourId>();
-    std::ranges::stable_partition(turns, [&](NeighbourId neighbour) {
+    std::ranges::stable_sort(turns, {}, [&](NeighbourId neighbour) {
       const auto found = asking_.find(neighbour);
-      return found == asking_.end() || found->second.patience == kFirstPatience;
+      if (found == asking_.end()) return std::pair(kFirstPatience, size_t{0});
+      return std::pair(found->second.patience, found->second.requests.size());
     });
     for (bool asked = true; std::exchange(asked, false);) {
       for (const NeighbourId neighbour : turns) asked |= ask(neighbour);

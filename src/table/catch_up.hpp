@@ -47,9 +47,14 @@ class CatchUp {
     std::deque<Order> orders;  // at most kWindow
     Time overdue;
   };
+  struct Answered {
+    double records = 1;
+    double marks = 2;
+  };
 
   bool offered(LogId log) const;
   bool wants_brief(LogId log) const;
+  size_t expected_bytes(NeighbourId neighbour, LogId log) const;
   void drop_satisfied();
   bool ask(NeighbourId neighbour);
   void finish(Asking& asking, size_t requests);
@@ -66,7 +71,9 @@ class CatchUp {
   std::map<NeighbourId, Asking> asking_;
   std::vector<std::array<bool, kLanes.size()>> is_behind_;  // by anchor
   std::set<Anchor> brief_failed_;                           // until it has been asked for in full
+  std::array<Answered, kLanes.size()> answered_;
   size_t behind_ = 0;
+  bool starting_ = true;
   bool worth_asking_ = false;
   uint8_t next_number_ = 0;
   Time last_pulled_claims_;

@@ -127,6 +127,23 @@ TEST(Flood, KeepsUpThroughALinkThatLosesMostFrames) {
   EXPECT_EQ(net.counted("mesh.sessions_broken"), 0U);
 }
 
+TEST(CatchUp, SpreadsLargeLogsOverAllItsLinks) {
+  constexpr size_t kLate = 4;
+  constexpr uint32_t kClaims = 20'000;
+  TableNetwork net(kLate + 1);
+  for (size_t i = 1; i < kLate; ++i) net.link(i - 1, i);
+  for (uint32_t i = 0; i < kClaims; ++i) {
+    table::Table& table = net[i % kLate].table;
+    table.publish(table.new_claim({{2, 0, 0, 0, uint8_t(i >> 8), uint8_t(i)}}, net.address(i),
+                                  table::Claim::State::firm, 1h));
+  }
+  net.run(20s);
+  for (size_t i = 0; i < kLate; ++i) net.link(i, kLate);
+  net.start(kLate);
+  ASSERT_TRUE(net.run_until([&] { return net.peek(kLate).table.claims().size() == kClaims; }, 20s));
+  for (size_t i = 0; i < kLate; ++i) EXPECT_LT(net.wire(i, kLate).bytes, 10 * kClaims / 2);
+}
+
 TEST(CatchUp, TurnsFromANeighbourThatDoesNotAnswer) {
   for (const size_t mute : {0, 1}) {
     TableNetwork net(3);
