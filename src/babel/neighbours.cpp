@@ -86,8 +86,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   const auto envelope = open_envelope(packet);
   if (!envelope) return context_.count("babel_malformed");
   if (!check_mac(from, to, *envelope)) return;
-  if (const Duration late = context_.now - arrived - kRoutineWait; late > 0s)
-    lateness_.on_late(context_.now, late);
+  lateness_.on_late(context_.now, context_.now - arrived - (multicast ? kRoutineWait : 0s));
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
   // Two of this router's interfaces may share a medium.

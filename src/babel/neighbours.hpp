@@ -52,6 +52,7 @@ class Neighbours {
   // Until this time, every Hello comes with a retraction of all routes.
   Time retracting_until() const { return retracting_until_; }
 
+  Duration grace() const { return timing_.grace; }
   const Neighbour* find(NeighbourId id) const { return by_id_.at(id); }
   std::vector<NeighbourView> views() const;
 

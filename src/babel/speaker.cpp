@@ -108,6 +108,8 @@ double Speaker::delivery(NeighbourId neighbour) const {
   return found && found->up() ? delivery_of(found->link.txcost()) : 0;
 }
 
+Duration Speaker::grace() const { return parts_->neighbours.grace(); }
+
 std::vector<NeighbourView> Speaker::neighbours() const { return parts_->neighbours.views(); }
 
 std::vector<RouteView> Speaker::routes() const { return parts_->routes.views(); }

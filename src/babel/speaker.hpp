@@ -58,6 +58,8 @@ class Speaker {
   uint16_t cost(NeighbourId neighbour) const;
   // The chance that one attempt from here reaches the neighbour.
   double delivery(NeighbourId neighbour) const;
+  // Several times how late this router has lately run, which is nothing on one that keeps up.
+  Duration grace() const;
 
   std::vector<NeighbourView> neighbours() const;
   std::vector<RouteView> routes() const;

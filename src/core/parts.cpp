@@ -57,6 +57,19 @@ Router::Parts& Router::Parts::at(Time now) {
   return *this;
 }
 
+// Answers come back by the uplink that a phone's packets left by, so it must have its host routes first.
+void Router::Parts::on_uplink(bool working) {
+  uplink_works_ = working;
+  for (const bool v4 : {true, false}) {
+    if (!v4 && !context.settings.pool.ipv6) continue;
+    if (!working) {
+      speaker.retract({.v4 = v4});
+    } else if (readiness.caught_up()) {
+      speaker.announce({.v4 = v4});
+    }
+  }
+}
+
 void Router::Parts::advance_readiness() {
   switch (readiness.advance()) {
     case table::Readiness::Step::none:
@@ -66,6 +79,7 @@ void Router::Parts::advance_readiness() {
         table.clock().observe(record.renewed);
         if (record.until > context.now && !table.claims().covers(record)) table.publish(record);
       }
+      on_uplink(uplink_works_);
       return presence.on_caught_up();
     case table::Readiness::Step::ready:
       presence.on_caught_up();

@@ -17,6 +17,7 @@ class Router::Parts final : babel::Speaker::Listener,
   // Every input begins with this.
   Parts& at(Time now);
   Time poll();
+  void on_uplink(bool working);
 
   Context context;
   babel::Speaker speaker;
@@ -104,6 +105,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void advance_readiness();
 
   Time due_;
+  bool uplink_works_ = false;
 };
 
 }  // namespace tidemesh

@@ -31,17 +31,7 @@ void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
 
 void Router::on_saved(Time now, std::string_view error) { parts_->at(now).store.on_saved(error); }
 
-void Router::on_uplink(Time now, bool working) {
-  Parts& parts = parts_->at(now);
-  for (const bool v4 : {true, false}) {
-    if (!v4 && !parts.context.settings.pool.ipv6) continue;
-    if (working) {
-      parts.speaker.announce({.v4 = v4});
-    } else {
-      parts.speaker.retract({.v4 = v4});
-    }
-  }
-}
+void Router::on_uplink(Time now, bool working) { parts_->at(now).on_uplink(working); }
 
 void Router::reconfigure(Time now, const Settings& settings) {
   Parts& parts = parts_->at(now);

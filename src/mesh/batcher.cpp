@@ -19,8 +19,9 @@ constexpr size_t kLeastUsefulRoom = 200;
 
 }  // namespace
 
+// Routers that run late must not be woken all the more.
 Time Batcher::urgent_at(const TokenBucket& allowance, Duration gap) const {
-  return std::max(allowance.ready_at(context_.now, 1), tempo_.last() + gap);
+  return std::max(allowance.ready_at(context_.now, 1), tempo_.last() + std::max(gap, links_.grace()));
 }
 
 Time Batcher::due() {
@@ -39,8 +40,9 @@ Time Batcher::due() {
 void Batcher::send() {
   const Time now = context_.now;
   const auto news = listener_.news();
-  const bool urgent = (routes_urgent() && urgent_routes_.try_spend(now)) ||
-                      (news.items > 0 && news.urgent && urgent_news_.try_spend(now));
+  const bool keeping_up = now >= tempo_.last() + links_.grace();
+  const bool urgent = keeping_up && ((routes_urgent() && urgent_routes_.try_spend(now)) ||
+                                     (news.items > 0 && news.urgent && urgent_news_.try_spend(now)));
   const bool live = news.items + publisher_.live() > 0;
 
   EntryWriter entries;

@@ -39,6 +39,7 @@ class Links {
   // Seconds of the link's time that messages have taken so far.
   double spent(NeighbourId neighbour) const { return budgets_.at(neighbour).spent; }
 
+  Duration grace() const { return speaker_.grace(); }
   Time repair_ready_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
   // For a multicast, which crosses every link.
