@@ -1,0 +1,95 @@
+# When phones fill a link
+
+## The problem
+
+The ferry missed its target on one district (p99 86 ms against 50), and broke promises on a sparse one and in a storm.
+We had put that down to the probes' own load, as if it were the lab's fault. Printing each link's bytes showed that it
+was always one or two links next to an uplink:
+
+| `ferry --seed 101`, full probes | Busiest link | Phones' share, mean over the storm | Frames dropped there |
+|---|---|---|---|
+| strip | uplink to a rooftop, then one long rooftop link | 87%, with peaks over 100% | 390 |
+| sparse | four links in a row, with no way round | 98% | 119,156 |
+
+A full queue adds 100 ms, and drops Hellos, floods and handovers as readily as anything else. One flow at 109% of a
+link's rate was enough to cut bystanders off for 5.5 s and to make new leases tentative. On 2 Mbit/s links one download
+does that all day, so it is the router's problem.
+
+`--phones 6000` has the same 2,000 probed roams at a tenth of the cost, and the figures here use it.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Probe less | Changes the measure, and helps no phone. |
+| Other feasible next hops | The first plan. The map showed that the sparse bottleneck has no way round, so it could not be the whole answer. Built later, as the toll. |
+| A real queue for each neighbour (HTB with fq_codel, or CAKE) | Better for TCP. Not built: it needs kernel modules that small routers and our test kernel lack, a class for each neighbour, and a second model of it all in the simulator. |
+| **Reckon the queue, and drop** | Chosen. One function, which the BPF program and the simulator both compile. |
+
+## Which packets to drop
+
+Each row adds to the one above. Handover p99, and violations of `roam_reached`:
+
+| Rule | Strip | Sparse |
+|---|---|---|
+| None (acf87a9) | 88.5 ms | 6.2 s, 197 |
+| Heavy flows first, usage halved every 268 ms, 1,024 hashed counters | 39.2 ms | 2.9 s, 37 |
+| Usage fades smoothly in 67 ms | 33.4 ms | 0.94 s, 22 |
+| Counters are tagged, four to a set | 32.2 ms | 98 ms, 0 |
+| A flow is a phone and a size of packet; the pace is learned as below | | 56 ms, 1 |
+| A flow is a phone and its ports, at least an eighth of the phone's total | 28.7 ms | 61 ms, 0 |
+
+- With slow fading, a flow that had had its share was shut out until the next halving, which is a 200 ms silence.
+- We thought that hash collisions would only blur the shares. With 120 steady flows one in nine collides, and the one
+  that comes second in each 10 ms never gets a packet through.
+- A key of addresses alone let a phone's download starve its own light traffic. A key of ports alone lets one phone take
+  the link by opening connections. The lab had sent every probe from one port, and now gives each series its own.
+
+The sparse district's probes offer up to four times what the link carries, so 61 ms is mostly the wait for a probe that
+is not dropped. A probe series is also a new, light flow, which this rule serves first. A phone that roams in the
+middle of a download is not.
+
+## Finding the pace
+
+A fixed pace of `link_kbps` would hold a wired link to 2 Mbit/s, so it has to be learned. What went wrong on the way:
+
+- **A full queue gives no signal.** It drops the echoes, and then the link dies. Hence the brake on silence.
+- **Doubling the rise** reached 1.9 times the rate before the first late echo came back. It now rises by 2% until it is
+  well past where it last failed.
+- **The least of the last 32 round trips** was the baseline at first. Under a standing queue it crept upward, and the pace with it.
+- **Echoes also cross the other direction**, so a link that was full one way had its idle way cut to a trickle.
+
+## What it did to TCP
+
+The simulator's flows do not back off, and with them the first version (07e36de) looked finished. Kernel TCP over a
+2 Mbit/s token bucket with a 100 ms queue said otherwise. Each cell is kbit/s, then the mean round trip of a ping from
+another phone; single 15 s runs.
+
+| Connections, added round trip | No pacing | Two packets of queue (07e36de) | One to four, at random (88c6c52) |
+|---|---|---|---|
+| 1 BBR, 0 ms | 1,866, 64 ms | 734, 5 ms | 1,720, 15 ms |
+| 4 BBR, 0 ms | 1,869, 98 ms | 1,106, 9 ms | 1,686, 29 ms |
+| 1 BBR, 30 ms | 1,863, 47 ms | 1,739, 4 ms | 1,666, 8 ms |
+| 4 BBR, 30 ms | 1,842, 97 ms | 1,629, 5 ms | 1,706, 10 ms |
+| 1 Reno, 0 ms | | 1,293, 11 ms | 1,636, 24 ms |
+| 4 Reno, 30 ms | | 1,523, 7 ms | 1,718, 15 ms |
+
+A short limit dropped whole windows, and TCP's bursts looked like a slow link. Now the echo's wait is compared with the
+reckoned queue, not with zero. Three to seven packets gave about the same throughput, and cost a call beside a flood 6% of its packets.
+With that change a flood fills 84.6% of a lossy link, where it filled 93%. The unit test's bound went from 85% to 81%, the
+design's floor.
+
+## The toll
+
+Dropping leaves other paths idle. A toll on the link's cost moves routes off it, through the machinery that already
+repairs them. `ferry --routers 400`, on the three of twelve seeds that overloaded a link; the other nine moved by under 1 ms.
+
+| Handover p99, and MB dropped | No toll (88c6c52) | Up to three hops | **Up to six hops** (23f3737) |
+|---|---|---|---|
+| `--seed 206` | 44 ms, 2.7 | 36 ms, 1.7 | 30 ms, 0.5 |
+| `--seed 207` | 45 ms, 3.6 | 50 ms, 3.4 | 38 ms, 2.9 |
+| `--seed 203 --shape sparse` | 54 ms, 3.8 | 44 ms, 2.4 | 35 ms, 1.2 |
+
+It has a price where the overload is everywhere and lasts. With 10, 20 and 30 flows of 0.2 to 1 Mbit/s among 150
+routers, 7 to 17% less was dropped, but p99 went from 47, 40 and 44 ms to 61, 46 and 56 ms, since paths are longer. Routes changed 5 to 35
+times as often, for under 0.2% of a link. With 40 such flows some go without for over a second, toll or no toll.
