@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace tidemesh::lab::procs {
 namespace {
@@ -17,9 +18,12 @@ void limit(Lag& lag, const char* what, Duration measured, Duration allowed) {
 }  // namespace
 
 void judge(const Span& span, Lag& lag) {
+  // Late letters make the lab late too, so they are the cause to name.
+  const std::string otherwise = std::exchange(lag.void_because, {});
   limit(lag, "1% of the frames from other machines came late by", span.late_p99, kMaxUsualLag);
   limit(lag, "a frame from another machine came late by", span.late_max, kMaxStall);
   limit(lag, "the clock may have been out by", span.clock_error, kMaxClockError);
+  if (lag.void_because.empty()) lag.void_because = otherwise;
 }
 
 void LagMeter::frame(Duration late) {

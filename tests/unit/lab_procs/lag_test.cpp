@@ -33,11 +33,11 @@ TEST(Lag, EachLimitVoids) {
 
 TEST(Lag, LatenessOrDoubtBetweenMachinesVoidsARun) {
   const auto judged = [](const Span& span) {
-    Lag lag;
+    Lag lag{.void_because = "its own"};
     judge(span, lag);
     return lag.void_because;
   };
-  EXPECT_EQ(judged({.clock_error = 1ms, .resent = 9, .late_p99 = 2ms, .late_max = 40ms}), "");
+  EXPECT_EQ(judged({.clock_error = 1ms, .resent = 9, .late_p99 = 2ms, .late_max = 40ms}), "its own");
   EXPECT_THAT(judged({.late_p99 = 6ms}), HasSubstr("1% of the frames from other machines"));
   EXPECT_THAT(judged({.late_max = 101ms}), HasSubstr("a frame from another machine"));
   EXPECT_THAT(judged({.clock_error = 6ms}), HasSubstr("clock"));
