@@ -27,9 +27,10 @@ void Advertiser::on_frame(const Frame& frame) {
   const auto held = authority_.hosted(mac);
   const auto known = phones_.find(mac);
   const bool awaited = frame.how == Sighting::answer && known != phones_.end() && known->second.withdrawn;
-  if (!held && frame.how == Sighting::answer && known != phones_.end() && !known->second.hosting &&
+  if (!held && known != phones_.end() && !known->second.hosting &&
       known->second.wanted_from <= context_.now && context_.now < known->second.wanted_until) {
-    return request(known->second, {.phone = mac});
+    request(known->second, {.phone = mac});
+    if (frame.how == Sighting::answer) return;
   }
   if (!held && frame.how != Sighting::arrival && !barred && !awaited) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);

@@ -173,6 +173,13 @@ TEST_F(NdTest, GetsNoLeaseForAPhoneThatSolicitsAndWalksOn) {
   EXPECT_THAT(requests, IsEmpty());
 }
 
+TEST_F(NdTest, TakesASecondSolicitationForAnAnswer) {
+  hear(solicit_router(phone(1)));
+  wait(4s);
+  hear(solicit_router(phone(1)));
+  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
+}
+
 TEST_F(NdTest, DoesNotWithdrawAPrefixInItsLastSecond) {
   host(9, 10s);
   wait(9500ms);
