@@ -34,7 +34,8 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       readiness(context, flood, catch_up),
       audit(context, table, flood, readiness, mesh),
       store(context, boot.disk),
-      allocator(context, table, mesh),
+      loans(context, mesh),
+      allocator(context, table, mesh, loans),
       quorum(context, table, readiness, allocator, mesh),
       witness(context, table, audit, store, mesh),
       conflicts(context, table, readiness, quorum, mesh),
@@ -158,6 +159,11 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
       return quorum.on_confirm(from, in);
     case Topic::confirmed:
       return quorum.on_confirmed(from, in);
+    case Topic::borrow:
+      if (readiness.settled()) allocator.on_borrow(from);
+      return;
+    case Topic::lent:
+      return loans.on_lent(in);
     case Topic::keep:
       return witness.on_keep(from, in);
     case Topic::kept:

@@ -31,6 +31,7 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Audit audit;
 
   leasing::Store store;
+  leasing::Loans loans;
   leasing::Allocator allocator;
   leasing::Quorum quorum;
   leasing::Witness witness;

@@ -22,6 +22,8 @@ enum class Topic : uint8_t {
   kept,
   ask_present,
   present,
+  borrow,
+  lent,
 };
 
 inline Writer message(Topic topic) {

@@ -10,6 +10,8 @@ namespace {
 using table::Claim;
 
 constexpr size_t kMaxReserved = 4096;
+// No phone has a multicast address.
+constexpr Mac kNobody{{1}};
 
 constexpr size_t kMaxTiedUpByPhone = 8;
 constexpr size_t kMaxRecordsOfPhone = 64;
@@ -25,8 +27,13 @@ constexpr Duration kFullLife = 500ms;
 
 }  // namespace
 
-Allocator::Allocator(Context& context, const table::Table& table, const mesh::Mesh& mesh)
-    : context_(context), table_(table), mesh_(mesh), ring_stale_(context.now), full_until_(context.now) {}
+Allocator::Allocator(Context& context, const table::Table& table, const mesh::Mesh& mesh, Loans& loans)
+    : context_(context),
+      table_(table),
+      mesh_(mesh),
+      loans_(loans),
+      ring_stale_(context.now),
+      full_until_(context.now) {}
 
 void Allocator::set_aside(Mac phone, Ipv4 address, Duration how_long) {
   if (context_.now >= next_prune_) {
@@ -78,7 +85,8 @@ bool Allocator::available(Mac phone, Ipv4 address) const {
   // A location that has come before its lease shows that the address is in use.
   const table::Location location = table_.location(address);
   const bool awaited = location.known() && table_.age(location) < 3s && table_.claims().at(address).empty();
-  return !awaited && !set_aside_for_other(phone, address) && !resting(phone, address);
+  return !awaited && !loans_.borrower(address) && !set_aside_for_other(phone, address) &&
+         !resting(phone, address);
 }
 
 // An address that was given up is left for its last holder while there are others.
@@ -122,6 +130,7 @@ Allocator::Arc Allocator::arc_of(Anchor anchor) {
 }
 
 Anchor Allocator::steward(Ipv4 address) {
+  if (loans_.borrowed(address)) return kSelf;
   const std::pair at(context_.settings.pool.index(address), RouterId{UINT64_MAX});
   const auto after = std::ranges::upper_bound(ring(), at);
   for (size_t back = 1; back <= ring_.size(); ++back) {
@@ -132,30 +141,52 @@ Anchor Allocator::steward(Ipv4 address) {
   return kSelf;
 }
 
-std::optional<Ipv4> Allocator::free_address(Mac phone) {
+// From a random start, so that two routers searching the same stretch at once seldom meet.
+std::optional<Ipv4> Allocator::search(Mac phone, Arc arc, uint32_t tries, Test wanted) {
   const Pool& pool = context_.settings.pool;
-  // From a random start, so that two routers searching the same stretch at once seldom meet.
-  const auto search = [&](Arc arc, uint32_t tries, auto wanted) -> std::optional<Ipv4> {
-    const uint32_t start = context_.random.next();
-    for (uint32_t i = 0; i < std::min(tries, arc.size); ++i) {
-      const Ipv4 address = pool.at((arc.first + (uint64_t{start} + i) % arc.size) % pool.size());
-      if ((this->*wanted)(phone, address)) return address;
-    }
-    return std::nullopt;
-  };
-  auto found = search(arc_of(kSelf), kMaxArcSearch, &Allocator::unused);
-  // The lender must confirm, so a near one is quicker. Single draws keep borrowers from all finding an
-  // arc's last few addresses.
-  for (size_t circle = kFewestLenders; !found && circle < 2 * mesh_.reachable(); circle *= 2) {
+  const uint32_t start = context_.random.next();
+  for (uint32_t i = 0; i < std::min(tries, arc.size); ++i) {
+    const Ipv4 address = pool.at((arc.first + (uint64_t{start} + i) % arc.size) % pool.size());
+    if ((this->*wanted)(phone, address)) return address;
+  }
+  return std::nullopt;
+}
+
+// The lender must confirm, so a near one is quicker. Single draws keep borrowers from all finding an
+// arc's last few addresses.
+std::optional<Ipv4> Allocator::borrow(Mac phone) {
+  for (size_t circle = kFewestLenders; circle < 2 * mesh_.reachable(); circle *= 2) {
     const std::vector<Anchor> lenders = mesh_.nearest(circle);
-    for (size_t i = 0; !found && !lenders.empty() && i < kTriesAtEachDistance; ++i) {
+    for (size_t i = 0; !lenders.empty() && i < kTriesAtEachDistance; ++i) {
       const Arc arc = arc_of(lenders[context_.random.below(lenders.size())]);
-      if (arc.size >= kSmallestLent) found = search(arc, 1, &Allocator::unused);
+      if (arc.size < kSmallestLent) continue;
+      if (const auto found = search(phone, arc, 1, &Allocator::unused)) return found;
     }
   }
+  return std::nullopt;
+}
+
+void Allocator::on_borrow(RouterId from) {
+  std::vector<Ipv4> spare;
+  for (size_t i = 0; i < Loans::kAddresses && !scarce(); ++i) {
+    const auto found = search(kNobody, arc_of(kSelf), kMaxArcSearch, &Allocator::unused);
+    if (found && std::ranges::count(spare, *found) == 0) spare.push_back(*found);
+  }
+  loans_.lend(from, spare);
+}
+
+std::optional<Ipv4> Allocator::free_address(Mac phone) {
+  const Pool& pool = context_.settings.pool;
+  auto found = search(phone, arc_of(kSelf), kMaxArcSearch, &Allocator::unused);
+  if (found) return found;
+  if (const auto sample = loans_.wanted() ? borrow(phone) : std::nullopt) loans_.ask(steward(*sample));
+  while ((found = loans_.take())) {
+    if (unused(phone, *found)) return found;
+  }
+  found = borrow(phone);
   const Arc whole{0, pool.size()};
-  for (uint32_t i = 0; !found && i < kRandomTries; ++i) found = search(whole, 1, &Allocator::unused);
-  return found ? found : search(whole, whole.size, &Allocator::available);
+  for (uint32_t i = 0; !found && i < kRandomTries; ++i) found = search(phone, whole, 1, &Allocator::unused);
+  return found ? found : search(phone, whole, whole.size, &Allocator::available);
 }
 
 std::optional<Ipv4> Allocator::choose(Mac phone, std::optional<Ipv4> wish) {

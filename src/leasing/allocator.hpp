@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "mesh/mesh.hpp"
+#include "leasing/loans.hpp"
 #include "table/table.hpp"
 
 namespace tidemesh::leasing {
@@ -13,7 +13,7 @@ namespace tidemesh::leasing {
 // nearby, and in the end takes any free address.
 class Allocator {
  public:
-  Allocator(Context& context, const table::Table& table, const mesh::Mesh& mesh);
+  Allocator(Context& context, const table::Table& table, const mesh::Mesh& mesh, Loans& loans);
 
   // The phone's own address if it has one, or else a free one, which is then set aside for a few seconds.
   std::optional<Ipv4> choose(Mac phone, std::optional<Ipv4> wish);
@@ -26,6 +26,8 @@ class Allocator {
 
   // The router that has the last word on who gets the address, so that two cannot both borrow it.
   Anchor steward(Ipv4 address);
+  std::optional<RouterId> borrower(Ipv4 address) const { return loans_.borrower(address); }
+  void on_borrow(RouterId from);
 
   // So few addresses may be free that routers are likely to choose the same one.
   bool scarce() const { return table_.claims().size() + kFew > context_.settings.pool.size(); }
@@ -56,11 +58,15 @@ class Allocator {
   uint32_t point(RouterId id) const { return mix(id.value) % context_.settings.pool.size(); }
   const Ring& ring();
   Arc arc_of(Anchor anchor);
+  using Test = bool (Allocator::*)(Mac phone, Ipv4 address) const;
+  std::optional<Ipv4> search(Mac phone, Arc arc, uint32_t tries, Test wanted);
+  std::optional<Ipv4> borrow(Mac phone);
   std::optional<Ipv4> free_address(Mac phone);
 
   Context& context_;
   const table::Table& table_;
   const mesh::Mesh& mesh_;
+  Loans& loans_;
   std::map<Ipv4, Reservation> reserved_;  // at most kMaxReserved
   std::map<Mac, Ipv4> last_reserved_;     // likewise
   Time next_prune_ = Time::min();

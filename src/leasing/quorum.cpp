@@ -131,10 +131,11 @@ Time Quorum::moment(const Round& round) {
   return firsts.size() < kOthers ? kNever : firsts[kOthers - 1];
 }
 
-bool Quorum::objects(const Grant& grant) {
+bool Quorum::objects(RouterId asker, const Grant& grant) {
   if (!context_.settings.pool.leasable(grant.address)) return false;
   const table::Standing standing = table_.standing(grant.phone, grant.address);
   if (standing.contested() || standing.own) return standing.contested();
+  if (const auto borrower = allocator_.borrower(grant.address)) return borrower != asker;
   // If any router could object, two requests that crossed would both be refused.
   if (allocator_.set_aside_for_other(grant.phone, grant.address))
     return allocator_.steward(grant.address) == kSelf;
@@ -151,7 +152,7 @@ void Quorum::on_confirm(RouterId from, Reader& in) {
   if (!in.ok() || !asker) return;
   // A router that is catching up does not count, but an objection is sound however little it knows.
   std::bitset<kMaxPetitions> objections;
-  for (size_t i = 0; i < grants.size(); ++i) objections[i] = objects(grants[i]);
+  for (size_t i = 0; i < grants.size(); ++i) objections[i] = objects(from, grants[i]);
   out.u8(readiness_.ready() ? 1 : 0).varint(objections.to_ulong());
   mesh_.send_routed(*asker, out.bytes());
 }

@@ -63,7 +63,7 @@ class Quorum {
   void begin_round();
   void choose_candidates(Round& round);
   void ask(uint32_t nonce, Duration interval);
-  bool objects(const Grant& grant);
+  bool objects(RouterId asker, const Grant& grant);
   static Time moment(const Round& round);
   bool conclude(uint32_t nonce);
 
