@@ -1,5 +1,6 @@
 #include "procs/network.hpp"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <net/if.h>
 #include <sched.h>
@@ -8,6 +9,7 @@
 // These must follow <net/if.h>.
 #include <linux/if_tun.h>
 #include <linux/nexthop.h>
+#include <linux/pkt_cls.h>
 #include <linux/rtnetlink.h>
 
 #include <array>
@@ -23,6 +25,11 @@ constexpr uint64_t kNexthopBytes = 600;
 constexpr uint64_t kNeighbourBytes = 460;
 
 constexpr int kLoopback = 1;
+
+constexpr uint32_t kShaper = 0x10000;  // "1:" to tc
+constexpr uint32_t kShapedClass = kShaper + 1;
+constexpr uint64_t kBurstBytes = 6144;
+constexpr uint64_t kShaperTicksPerSecond = 1'000'000'000 / 64;
 
 void demand(int error, const char* what) {
   if (error != 0) throw std::system_error(error, std::generic_category(), what);
@@ -138,6 +145,38 @@ void Network::add_neighbour(int interface, const Prefix& host, Mac mac) {
                mnl_attr_put(message, NDA_LLADDR, mac.bytes.size(), mac.bytes.data());
              }),
          "add a neighbour");
+}
+
+void Network::shape_ipv6(int interface, uint32_t kbps) {
+  const auto add = [&](uint16_t type, tcmsg header, const char* kind, const auto& put_options) {
+    header.tcm_ifindex = interface;
+    const auto fill = [&](nlmsghdr* message) {
+      put_header(message, header);
+      mnl_attr_put_strz(message, TCA_KIND, kind);
+      nlattr* options = mnl_attr_nest_start(message, TCA_OPTIONS);
+      put_options(message);
+      mnl_attr_nest_end(message, options);
+    };
+    const int error = ask(type, NLM_F_CREATE | NLM_F_EXCL, fill);
+    demand(error == EEXIST ? 0 : error, "shape an interface with htb and u32");
+  };
+  add(RTM_NEWQDISC, {.tcm_handle = kShaper, .tcm_parent = TC_H_ROOT}, "htb", [](nlmsghdr* message) {
+    const tc_htb_glob shaper{.version = TC_HTB_PROTOVER, .rate2quantum = 1};
+    mnl_attr_put(message, TCA_HTB_INIT, sizeof shaper, &shaper);
+  });
+  add(RTM_NEWTCLASS, {.tcm_handle = kShapedClass, .tcm_parent = kShaper}, "htb", [&](nlmsghdr* message) {
+    const tc_ratespec rate{.linklayer = TC_LINKLAYER_ETHERNET, .rate = kbps * 125};
+    const auto burst = static_cast<uint32_t>(kBurstBytes * kShaperTicksPerSecond / rate.rate);
+    const tc_htb_opt limits{
+        .rate = rate, .ceil = rate, .buffer = burst, .cbuffer = burst, .quantum = kBurstBytes};
+    mnl_attr_put(message, TCA_HTB_PARMS, sizeof limits, &limits);
+  });
+  const tcmsg filter{.tcm_parent = kShaper, .tcm_info = TC_H_MAKE(1U << 16, htons(ETH_P_IPV6))};
+  add(RTM_NEWTFILTER, filter, "u32", [](nlmsghdr* message) {
+    const tc_u32_sel everything{.flags = TC_U32_TERMINAL};
+    mnl_attr_put_u32(message, TCA_U32_CLASSID, kShapedClass);
+    mnl_attr_put(message, TCA_U32_SEL, sizeof everything, &everything);
+  });
 }
 
 template <typename Header>

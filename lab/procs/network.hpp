@@ -38,6 +38,8 @@ class Network {
   void add_route(const Prefix& to, int interface, Bytes gateway = {});
   void delete_route(const Prefix& to, int interface);
   void add_neighbour(int interface, const Prefix& host, Mac mac);
+  // Queues the IPv6 packets that leave there, and lets them out at that rate. Others pass at once.
+  void shape_ipv6(int interface, uint32_t kbps);
 
   // An estimate, from the numbers of routes, nexthops and neighbours.
   uint64_t table_bytes();

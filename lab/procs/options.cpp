@@ -38,6 +38,9 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
       ->check(CLI::Range(0.01, 60.0));
   add("--peer-update", options.update_s, "Seconds between the full updates of babeld or bird")
       ->check(CLI::Range(0.01, 600.0));
+  add("--peer-kbps", options.shape_kbps, "Queue the messages of babeld or bird, and send them at this rate")
+      ->default_str("")
+      ->check(CLI::Range(100, 1'000'000));
   add("--peer-extra", options.extra, "More configuration for the radio interface of babeld or bird");
 }
 

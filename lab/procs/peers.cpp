@@ -104,6 +104,8 @@ class Peer : public Daemon {
     network.add_address(board.tap(Port::radio).index, own);
     network.add_address(board.tap(Port::access).index, Prefix::of(site_.settings.pool.gateway(), 32));
     network.add_route(site_.settings.pool.ipv4, 0);
+    // A TAP takes any burst at once, where a radio's driver would hold it back. Only Babel uses IPv6 here.
+    if (options_.shape_kbps != 0) network.shape_ipv6(board.tap(Port::radio).index, options_.shape_kbps);
   }
 
   const Site& site_;

@@ -28,7 +28,8 @@ struct ProcsOptions {
   // For babeld and bird, in seconds.
   double hello_s = 1;
   double update_s = 60;
-  std::string extra;  // more configuration, which follows the settings of the radio interface
+  uint32_t shape_kbps = 0;  // 0: their messages leave in bursts
+  std::string extra;        // more configuration, which follows the settings of the radio interface
 };
 
 void add_procs_options(CLI::App& command, ProcsOptions& options);

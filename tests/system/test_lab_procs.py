@@ -33,7 +33,7 @@ def test_a_small_run_passes(run: Run, options: str) -> None:
 
 @pytest.mark.parametrize("daemon", ["babeld", "bird"])
 def test_a_peer_carries_a_roaming_phone(run: Run, daemon: str) -> None:
-    run.start("--daemon", daemon, "--peer-hello", "0.2")
+    run.start("--daemon", daemon, "--peer-hello", "0.2", "--peer-kbps", "1000")
     assert run.status() in (0, 1)  # a peer keeps no table of leases, so it breaks the promises about one
     handovers = run.report()["handover_ms"]
     assert handovers["samples"] == ROUTERS - 1 and handovers["max"] < 1e9
