@@ -1,4 +1,4 @@
-# Why the daemon is linked statically
+# The daemon's fixed memory
 
 A router may use 16 MB, counted as peak RSS plus kernel tables. In the first run with 60,000 leases the daemon's RSS was
 19.3 MB, and 6.0 MB of that was code. The guess had been that libbpf and libelf would be the cost. They were not:
@@ -27,3 +27,35 @@ its place. The price of static linking is that a fix to a library needs a rebuil
 
 On a real router other programs share libc, so the true saving is smaller than RSS suggests. Unmapping the start-up code
 with `madvise` would lower the figure further and free nothing, so it was not done.
+
+## Small districts
+
+babeld takes 3.4 MB at 15 routers, and the daemon took 5.2. Of that, 3.2 MB was its own file: the kernel maps 64 kB round
+each page that is touched, so all of the code is resident, whether or not it runs. Only a smaller file helps.
+
+| Taken out (`c185221`) | How | kB |
+|---|---|---|
+| libbpf, libelf, most of zlib, libcap, and what they pulled from libc | 150 lines load the programs, `tc` filters go by our own netlink, and `capset` is called directly | about 570 |
+| `std::locale` and its facets | fmt and toml++ each have a switch | about 380 |
+| Relocations | `-z pack-relative-relocs` | 110 |
+| The BPF object's debugging sections | No longer needed, since maps are plain structures | 55 |
+
+A loader of our own is a cost. It was accepted because the programs use only maps, one variable and helpers, so there is
+one kind of relocation. bpftool's light skeleton would do the same, but was not tried: it is one more tool to have at a
+cross build. The same change made the lab's figure stricter. The daemon used to close its two arrays once it had mapped
+them, so the lab counted only the pages that had been touched, and missed 0.3 MB.
+
+With the table's packed records too, `ferry --seed 101` now takes at most 4.0, 4.3 and 4.3 MB at 15, 30 and 60 routers,
+against babeld's 3.4, 4.7 and 7.4. Half of babeld's is missed at all three. What is left at 15 routers is 2.2 MB of code,
+a third of it glibc; 0.65 MB of BPF arrays, which are sized for the /14 pool; and about 1 MB of heap and stacks.
+
+Compiler settings were compared on three districts of 150 routers and 15,000 phones, run at once on one machine:
+
+| Flags | File, kB | Mean memory, MB | Mean CPU |
+|---|---|---|---|
+| `-O2` | 2,380 | 4.89 | 0.54% |
+| `-O2 -flto` | 2,170 | 4.79 | 0.53% (a void run) |
+| `-Os -flto` | 1,860 | 4.45 | 0.60% |
+
+The guess was that with such cold caches, smaller code would run no slower. It ran 12% slower, and CPU is what limits a
+district, so `-O2` stayed. Link-time optimisation gains too little for a second build of the core.

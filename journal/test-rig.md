@@ -48,6 +48,27 @@ The systemd unit runs in an emulated Debian and not in `systemd-nspawn`. A conta
 on the tester's machine, and would not try Debian's kernel, whose verifier and modules an operator will meet. The unit
 worked as written. These tests download 250 MB and take four minutes the first time, so `./test` runs them only by name.
 
+## The time that the tests take
+
+Compiling is most of the CPU. On four sample files, precompiled headers saved 10 to 15%, and were not worth a second
+set of flags. fmt as headers was over half of some files' time, so the sanitized builds link its library.
+
+In the real-time stages the machine mostly waits. A named scenario takes 20 s more than its own length, 31 minutes for
+all 45. Run one to a core on 8 cores, they all kept their frames within 0.3 ms at p99, where the limit is 5 ms, so the stage now
+runs three for every four cores, and two at least. The longest tests start first.
+
+## What reading the sources found
+
+hostapd 2.10's control interface was read against the daemon's client, and Linux 6.1 against its use of netlink.
+
+- hostapd sends events on a blocking socket. A daemon that stands still would in time stop hostapd too, and nothing on
+  our side of the socket can prevent that. The unit's watchdog bounds it.
+- A second `ATTACH` is harmless, `STA-NEXT` answers `FAIL` for a station that has gone, and the list ends with an empty
+  datagram. The client was right about all three.
+- A netlink dump can skip entries, and says so with a flag that the daemon ignored. It now reads the interfaces again.
+- The kernel joins a subnet's anycast address twice if forwarding comes on just after an address was added. That made
+  the test of `--clean` fail 6 times in 14 on a busy machine. The addresses are now added afterwards.
+
 ## Sanitizers and warnings
 
 With `-O2 -fsanitize=address,undefined -Werror`, GCC 12 fails on false `maybe-uninitialized` warnings inside `<regex>`.
