@@ -65,7 +65,3 @@ if(TIDEMESH_LAB)
   add_subdirectory(scenarios)
   add_subdirectory(broken)
 endif()
-
-add_executable(bench_reconcile bench/reconcile.cpp)
-target_include_directories(bench_reconcile PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(bench_reconcile PRIVATE tidemesh_core)
