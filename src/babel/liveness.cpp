@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kFullSpeedKbps = 250;
 constexpr Duration kVouchLifetime = 7s;
-constexpr double kMostExtraProbes = 0;
+constexpr double kMostExtraProbes = 9;
 constexpr int kLapseProbes = 50;
 
 // A neighbour may well be several times later. The most still leaves time to reroute within the promised 2 s.
