@@ -11,6 +11,7 @@ from .checks import judge
 from .history import read_lab_run
 from .record import Record
 from .story import ACTS, perform
+from .trace import trace
 
 MAX_LAG_S = 0.5
 
@@ -19,10 +20,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/audit/run", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--routes", choices=["anchored", "plain"], default="anchored")
+    parser.add_argument("--forwarding", choices=["bpf", "netlink"], help="by default, the daemon's own choice")
+    parser.add_argument("--load", type=int, choices=[1, 2, 4, 8], default=1,
+                        help="multiplies the 170 residents, the visitors and the pool")
     parser.add_argument("--routers", type=int, choices=range(20, 25), default=21)
     parser.add_argument("--acts", nargs="+", choices=ACTS, help="the faults; by default all, in a seeded order")
     parser.add_argument("--out", type=Path, help="a new folder with a short path, for the record and the logs")
     parser.add_argument("--record", type=Path, help="run nothing, and check this record.json")
+    parser.add_argument("--trace", nargs=2, metavar=("ADDRESS", "TIME"),
+                        help="check nothing, and print what led up to that moment")
     parser.add_argument("--lab", type=Path, nargs=2, metavar=("SCENARIO", "HISTORY"),
                         help="run nothing, and check what the phones of a lab run saw")
     options = parser.parse_args()
@@ -36,8 +42,12 @@ def main() -> int:
         folder.mkdir(exist_ok=True)
         acts = options.acts or random.Random(options.seed).sample(list(ACTS), len(ACTS))
         print(f"{' '.join(acts)}; the record will be {folder / 'record.json'}", flush=True)
-        record = perform(folder.resolve(), options.routers, options.routes, options.seed, acts)
+        record = perform(folder.resolve(), options.routers, options.load, options.seed, acts,
+                         routes=options.routes, forwarding=options.forwarding)
         record.save(folder / "record.json")
+    if options.trace:
+        print(trace(record, options.trace[0], float(options.trace[1])))
+        return 0
     verdict = judge(record)
     print(verdict.summary())
     if record.lag_s > MAX_LAG_S:

@@ -1,28 +1,21 @@
 """Real daemons on a grid of lossy veth links, the faults done to them, and the questions asked of them."""
 
-import ctypes
-import functools
 import json
 import random
 import shutil
 import signal
-import socket
-import struct
 import subprocess
 from typing import Any
 
 from rig import BUILD, Network
-from rig.packets import IPV4, octets
+from rig.packets import octets
 
 from .frames import phone_of
-from .phones import Crowd
+from .internet import Upstream
 from .radio import Radio
-from .record import Clock, Conflict, Fault, Lease, Loop, Record, Table
+from .record import Clock, Conflict, Fault, Lease, Record, Table
 
 ROWS = 3
-SO_ATTACH_FILTER = 26
-# Load the TTL, and keep the packet if it is 2. No path here is long enough to bring 64 down to that.
-DYING_PACKETS = struct.pack("HBBI" * 4, 0x30, 0, 0, 8, 0x15, 0, 1, 2, 6, 0, 0, 64, 6, 0, 0, 0)
 
 
 def grid(routers: int) -> list[tuple[int, int]]:
@@ -31,30 +24,37 @@ def grid(routers: int) -> list[tuple[int, int]]:
             if b < routers and (b == a + ROWS or b % ROWS)]
 
 
+def phone(mac: str) -> int:
+    return phone_of(octets(mac))
+
+
 class District:
     def __init__(self, network: Network, record: Record, now: Clock, seed: int, **settings: object) -> None:
         self.record = record
         self.now = now
         self.routers = [network.router(f"r{number}", False, **settings) for number in range(record.routers)]
         self.radios = [Radio(router) for router in self.routers]
+        self.upstreams = {number: Upstream(self.routers[number]) for number in record.uplinks}
         self.answering: set[int] = set()
-        draw = random.Random(seed)
+        self._draw = draw = random.Random(seed)
         self._loss: dict[tuple[int, int], float] = {}
+        self._logged: dict[str, int] = {}  # the size of each log when its router last answered
         self._cut: set[tuple[int, int]] = set()
         for a, b in record.links:
             network.link(self.routers[a], self.routers[b])
             low, high = (0.2, 0.3) if draw.random() < 0.2 else (0.01, 0.1)
             self._loss |= {(a, b): draw.uniform(low, high), (b, a): draw.uniform(low, high)}
-            self._filter(a, b, False)
+            self._filter(a, b)
         for router in self.routers:
             router.settings["control_socket"] = router.folder / "control"
 
-    def _filter(self, a: int, b: int, cut: bool) -> None:
+    def _filter(self, a: int, b: int, deaf: tuple[int, ...] = ()) -> None:
         """Control frames are lost, unicasts after two retries. Probes are not, so one that is lost tells."""
         for near, far in [(a, b), (b, a)]:
             loss = self._loss[near, far]
-            rules = "drop" if cut else "\n".join(
-                f"ip6 daddr {match} ff00::/8 numgen random mod 10000 < {int(share * 1e4) + 1} drop"
+            rules = "drop" if near in deaf else "\n".join(
+                f"ip6 saddr fe80::/10 ip6 daddr {match} ff00::/8 "
+                f"numgen random mod 10000 < {int(share * 1e4) + 1} drop"
                 for match, share in [("==", loss), ("!=", loss ** 3)])
             self.routers[near].nft(f"table netdev r{far}\ndelete table netdev r{far}\ntable netdev r{far} {{\n"
                                    f'chain in {{\ntype filter hook ingress device "to-r{far}" priority 0\n'
@@ -64,11 +64,12 @@ class District:
         self.record.faults.append(Fault(self.now(), what, router, peer, disk))
 
     def cut_only(self, links: set[tuple[int, int]]) -> None:
+        """Half the cuts leave the link working one way."""
         for link in sorted(links - self._cut):
             self._note("cut", *link)
-            self._filter(*link, True)
+            self._filter(*link, deaf=self._draw.choice([link, link, link[:1], link[1:]]))
         for link in sorted(self._cut - links):
-            self._filter(*link, False)
+            self._filter(*link)
             self._note("mend", *link)
         self._cut = links
 
@@ -98,9 +99,35 @@ class District:
             self.routers[number].daemon.send(signal.SIGKILL)
         for number in numbers:
             self.routers[number].daemon.wait()
+            self._read_last_words(number)
+
+    def _read_last_words(self, number: int) -> None:
+        """A conflict may be found and settled between the last reading of a table and its router's death."""
+        with self.routers[number].daemon.log.open() as log:
+            log.seek(self._logged.get(str(log.name), 0))
+            for line in (line for line in log if line.startswith("conflict ") and line.endswith("\n")):
+                said = dict(word.split("=") for word in line.split()[1:])
+                self.record.last_words.append((self.now(), Conflict(
+                    said["address"], phone(said["phone"]), phone(said["other"]))))
+
+    def stop(self, number: int) -> None:
+        self.note_crashes()
+        self.answering.discard(number)
+        self._note("stop", number)
+        self.routers[number].stop()
+        self._read_last_words(number)
+
+    def set_keys(self, number: int, *keys: str) -> None:
+        self.routers[number].write("key", "".join(f"{key}\n" for key in keys))
+        self.routers[number].reload()
+
+    def plug(self, number: int, plugged: bool) -> None:
+        self._note("plug" if plugged else "unplug", number)
+        self.upstreams[number].plugged = plugged
 
     def forget(self, number: int) -> None:
         """A dead daemon's kernel goes on forwarding. After a loss of power it would not."""
+        self._note("forget", number)
         router = self.routers[number]
         router.run(*router.program, "--config", router.configure(), "--clean")
 
@@ -118,33 +145,23 @@ class District:
         self.record.crashes += [f"router {number} ended: {self.routers[number].daemon.output()[-300:]}"
                                 for number in self.answering if not self.routers[number].daemon.running()]
 
-    def watch_loops(self, crowd: Crowd) -> None:
-        def caught(number: int, listener: socket.socket) -> None:
-            self.record.loops.append(Loop(self.now(), number, socket.inet_ntoa(listener.recv(64)[16:20])))
-
-        program = ctypes.create_string_buffer(DYING_PACKETS)
-        for number, router in enumerate(self.routers):
-            listener = router.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(IPV4))
-            listener.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
-                                struct.pack("HP", 4, ctypes.addressof(program)))
-            crowd.watch(listener.fileno(), functools.partial(caught, number, listener))
-
     def read_table(self, number: int) -> None:
         def ask(question: str) -> Any:
             return json.loads(subprocess.check_output(
                 [BUILD / "tidemeshctl", "--socket", self.routers[number].folder / "control",
                  "--json", question], stderr=subprocess.DEVNULL, timeout=2))
 
-        def phone(mac: str) -> int:
-            return phone_of(octets(mac))
-
-        began = self.now()
+        began, log = self.now(), self.routers[number].daemon.log
+        logged = log.stat().st_size
         try:
             leases, conflicts = ask("leases"), ask("conflicts")
         except subprocess.SubprocessError:
             return  # A router that should have answered is missed by check_answers.
+        self._logged[str(log)] = logged
         self.record.tables.append(Table(
             began, self.now(), number,
             [Lease(row["address"], phone(row["phone"]), row["state"], row["holder"], row["remaining_s"],
                    bool(row["location"] and row["location"]["here"])) for row in leases],
-            [Conflict(row["address"], phone(row["winner"]), phone(row["loser"])) for row in conflicts]))
+            [Conflict(row["address"], phone(row["winner"]), phone(row["loser"])) for row in conflicts
+             if row["kind"] == "address"],
+            [phone(row["winner"]) for row in conflicts if row["kind"] == "clone"]))

@@ -1,13 +1,16 @@
-"""The frames that phones send, and the parts of the answers that they read."""
+"""The IP, ARP and DHCP frames that phones send, and the parts of the answers that they read."""
 
 import socket
 import struct
+from ipaddress import IPv4Address
 from typing import NamedTuple
 
 from rig import GATEWAY, GATEWAY_MAC
-from rig.packets import ARP, IPV4, octets
+from rig.packets import ARP, IPV4, IPV6, octets
 
-DISCOVER, OFFER, REQUEST, ACK, NAK, RELEASE = 1, 2, 3, 5, 6, 7
+from .record import Terms
+
+DISCOVER, OFFER, REQUEST, DECLINE, ACK, NAK, RELEASE = 1, 2, 3, 4, 5, 6, 7
 NOWHERE, EVERYWHERE = "0.0.0.0", "255.255.255.255"
 PROBE_PORT, CLIENT_PORT = 9, 68
 ROUTER = octets(GATEWAY_MAC)
@@ -22,12 +25,45 @@ def phone_of(mac: bytes) -> int:
     return int.from_bytes(mac[2:], "big") if mac[:2] == b"\x02\xaa" else -1
 
 
-def udp(phone: int, source: str, target: str, ports: tuple[int, int], payload: bytes) -> bytes:
-    header = bytearray(struct.pack("!BBHIBBH4s4s", 0x45, 0, 28 + len(payload), 0, 64, 17, 0,
-                                   socket.inet_aton(source), socket.inet_aton(target)))
-    header[10:12] = (-int.from_bytes(header, "big") % 0xFFFF).to_bytes(2, "big")
-    return b"".join([b"\xff" * 6 if target == EVERYWHERE else ROUTER, mac_of(phone), IPV4.to_bytes(2, "big"),
-                     header, struct.pack("!4H", *ports, 8 + len(payload), 0), payload])
+def ethernet(to: bytes, sender: bytes, packet: bytes) -> bytes:
+    return to + sender + (IPV4 if packet[0] >> 4 == 4 else IPV6).to_bytes(2, "big") + packet
+
+
+def ethertype(frame: bytes) -> int:
+    return int.from_bytes(frame[12:14], "big")
+
+
+def checksum(data: bytes) -> bytes:
+    return (0xFFFF - int.from_bytes(data, "big") % 0xFFFF).to_bytes(2, "big")
+
+
+def ip(source: str, target: str, protocol: int, payload: bytes, options: bytes = b"") -> bytes:
+    """Over IPv6 it fills in the checksum of a UDP or ICMP payload."""
+    if ":" in source:
+        ends = socket.inet_pton(socket.AF_INET6, source) + socket.inet_pton(socket.AF_INET6, target)
+        at, hops = (6, 64) if protocol == socket.IPPROTO_UDP else (2, 255)
+        total = checksum(ends + struct.pack("!HH", protocol, len(payload)) + payload)
+        return (struct.pack("!IHBB", 6 << 28, len(payload), protocol, hops) + ends
+                + payload[:at] + total + payload[at + 2:])
+    start = struct.pack("!BBHIBB", 0x45 + len(options) // 4, 0, 20 + len(options + payload), 0, 64, protocol)
+    rest = socket.inet_aton(source) + socket.inet_aton(target) + options
+    return start + checksum(start + rest) + rest + payload
+
+
+def udp(source: str, target: str, ports: tuple[int, int], payload: bytes, options: bytes = b"") -> bytes:
+    return ip(source, target, socket.IPPROTO_UDP, struct.pack("!4H", *ports, 8 + len(payload), 0) + payload,
+              options)
+
+
+def unwrap(packet: bytes) -> tuple[int, bytes]:
+    """The protocol and the payload of an IP packet."""
+    return (packet[9], packet[4 * (packet[0] & 15):]) if packet[0] >> 4 == 4 else (packet[6], packet[40:])
+
+
+def probe_number(packet: bytes) -> int | None:
+    protocol, payload = unwrap(packet)
+    is_probe = protocol == socket.IPPROTO_UDP and int.from_bytes(payload[:2], "big") == PROBE_PORT
+    return int.from_bytes(payload[8:12], "big") if is_probe else None
 
 
 def arp(phone: int, operation: int, own: str, other: str) -> bytes:
@@ -40,8 +76,9 @@ def dhcp(phone: int, kind: int, xid: int, own: str = NOWHERE, wish: str = "", op
     fixed = struct.pack("!4BI4x4s12x6s202x", 1, 1, 6, 0, xid, socket.inet_aton(own), mac_of(phone))
     if wish:
         options += bytes([50, 4]) + socket.inet_aton(wish)
-    return udp(phone, own, EVERYWHERE if own == NOWHERE else GATEWAY, (CLIENT_PORT, 67),
-               fixed + COOKIE + bytes([53, 1, kind]) + options + b"\xff")
+    to_mac, to = (b"\xff" * 6, EVERYWHERE) if own == NOWHERE else (ROUTER, GATEWAY)
+    return ethernet(to_mac, mac_of(phone), udp(own, to, (CLIENT_PORT, 67),
+                                               fixed + COOKIE + bytes([53, 1, kind]) + options + b"\xff"))
 
 
 RAPID_COMMIT = bytes([80, 0])
@@ -52,7 +89,7 @@ class Reply(NamedTuple):
     kind: int
     xid: int
     address: str
-    lease_s: int
+    terms: Terms
 
 
 def read_reply(message: bytes) -> Reply:
@@ -65,5 +102,6 @@ def read_reply(message: bytes) -> Reply:
         end = at + 2 + message[at + 1]
         options[message[at]] = int.from_bytes(message[at + 2:end], "big")
         at = end
-    return Reply(options[53], int.from_bytes(message[4:8], "big"), socket.inet_ntoa(message[16:20]),
-                 options.get(51, 0))
+    terms = Terms(options.get(51, 0), options.get(58, 0), options.get(59, 0),
+                  *(str(IPv4Address(options.get(code, 0))) for code in (1, 3, 54)))
+    return Reply(options[53], int.from_bytes(message[4:8], "big"), socket.inet_ntoa(message[16:20]), terms)

@@ -1,6 +1,5 @@
 """Turns a lab run's scenario and history into a record, for the checks that need only what phones saw."""
 
-import ipaddress
 import json
 from pathlib import Path
 from typing import Any
@@ -19,9 +18,8 @@ def read_lab_run(scenario: Path, history: Path) -> Record:
     routers = [line for line in lines if "router" in line and "do" not in line]
     links = [line for line in lines if "link" in line]
     ends = [line["link"] for line in links]
-    pool = ipaddress.ip_network(header.get("pool", "100.64.0.0/14"))
     record = Record(1 + max(line["router"] for line in routers), [(a, b) for a, b in ends],
-                    header.get("lease_s", 3600), pool.num_addresses - 3, header["seconds"])
+                    header.get("lease_s", 3600), header.get("pool", "100.64.0.0/14"), header["seconds"])
     record.faults += [Fault(LONG_AGO, "cut", *line["link"]) for line in links if not line.get("up", True)]
     record.faults += [Fault(LONG_AGO, "start", line["router"]) for line in routers if line.get("up", True)]
     for line in lines:

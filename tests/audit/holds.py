@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 
 from .record import Record, Sight
 
+GRANTS, MISSED = ("ack", "advertised"), ("unheard", "unused")
+
 
 @dataclass(eq=False)
 class Hold:
@@ -16,6 +18,7 @@ class Hold:
     phone: int
     address: str
     acks: list[Sight]
+    kind: str
     ending: Sight | None = None
     rivals: list["Hold"] = field(default_factory=list)
 
@@ -31,13 +34,19 @@ class Hold:
     def refused(self) -> bool:
         """In its last second a lease may have run out at the router, which counts from a little earlier."""
         last = self.acks[-1]
-        return bool(self.ending and self.ending.saw in ("nak", "ack")) and self.end < last.t + last.lease_s - 1
+        return bool(self.ending and self.ending.saw in ("nak", *GRANTS)
+                    and self.end < last.t + last.lease_s - 1)
+
+    @property
+    def by_dhcp(self) -> bool:
+        """Otherwise the phone is told what is left of its lease, and so not whether it is firm."""
+        return self.acks[0].saw == "ack"
 
     def acks_before(self, t: float) -> list[Sight]:
         return [ack for ack in self.acks if ack.t <= t]
 
     def __str__(self) -> str:
-        return f"phone {self.phone} ({self.address})"
+        return f"{self.kind} {self.phone} ({self.address})"
 
 
 @dataclass
@@ -54,30 +63,34 @@ class Holds:
         self.of: dict[int, list[Hold]] = defaultdict(list)
         self.stays: dict[int, list[Stay]] = defaultdict(list)
         self.sights: dict[int, list[Sight]] = defaultdict(list)
-        self.unheard = [sight for sight in record.sights if sight.saw == "unheard"]
-        for sight in record.sights:
+        for sight in (sight for sight in record.sights if sight.saw not in MISSED):
             self.sights[sight.phone].append(sight)
-        for sights in self.sights.values():
-            self._follow_leases(sights)
+        for phone, sights in self.sights.items():
+            self._follow_leases(sights, record.kinds[phone] if record.kinds else "Phone")
             self._follow_stays(sights)
-        by_address: dict[str, list[Hold]] = defaultdict(list)
+        self.unheard = [sight for sight in record.sights if sight.saw in MISSED and not any(
+            # Any that the phone was told of anyway is left out.
+            hold.address == sight.address and hold.start - 1 < sight.t < hold.end
+            and sight.t + sight.lease_s < hold.acks[-1].t + hold.acks[-1].lease_s + 3
+            for hold in self.of[sight.phone])]
+        self.on: dict[str, list[Hold]] = defaultdict(list)  # by address
         for hold in sorted(self.all, key=lambda hold: hold.start):
-            by_address[hold.address].append(hold)
-        self.duplicates = [(a, b) for holds in by_address.values() for a, b in itertools.combinations(holds, 2)
+            self.on[hold.address].append(hold)
+        self.duplicates = [(a, b) for holds in self.on.values() for a, b in itertools.combinations(holds, 2)
                            if a.phone != b.phone and b.start < a.end]
         for a, b in self.duplicates:
             a.rivals.append(b)
             b.rivals.append(a)
 
-    def _follow_leases(self, sights: list[Sight]) -> None:
+    def _follow_leases(self, sights: list[Sight], kind: str) -> None:
         hold: Hold | None = None
         for sight in sights:
-            if hold and sight.saw == "ack" and sight.address == hold.address:
+            if hold and sight.saw in GRANTS and sight.address == hold.address:
                 hold.acks.append(sight)
-            elif sight.saw in ("ack", "nak", "released", "expired"):
+            elif sight.saw in (*GRANTS, "nak", "released", "declined", "expired"):
                 if hold:
                     hold.ending = sight
-                hold = Hold(sight.phone, sight.address, [sight]) if sight.saw == "ack" else None
+                hold = Hold(sight.phone, sight.address, [sight], kind) if sight.saw in GRANTS else None
                 if hold:
                     self.all.append(hold)
                     self.of[sight.phone].append(hold)
@@ -89,7 +102,7 @@ class Holds:
                 reconnects = following.saw == "asked" and following.t - sight.t < 0.01
                 roams = not reconnects and stays and stays[-1].online < math.inf
                 stays.append(Stay(sight.router, sight.t, online=sight.t if roams else math.inf))
-            elif sight.saw == "ack" and stays:
+            elif sight.saw in GRANTS and stays:
                 stays[-1].online = min(stays[-1].online, sight.t)
             elif sight.saw in ("left", "deauth") and stays:
                 stays[-1].end = min(stays[-1].end, sight.t)

@@ -1,41 +1,25 @@
 """One router's access point: a TAP device for the frames, and a stand-in for hostapd's control socket."""
 
 import contextlib
-import fcntl
-import os
 import socket
-import struct
-from typing import Callable, Iterator
+from typing import Callable
 
 from rig import Router
 from rig.packets import octets
 
+from .device import Device
 from .frames import mac_of, phone_of
 
-TUNSETIFF, TAP_WITHOUT_PREFIX = 0x400454CA, 0x1002
 
-
-class Radio:
+class Radio(Device):
     def __init__(self, router: Router) -> None:
-        with router.inside():
-            self.tap = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-            fcntl.ioctl(self.tap, TUNSETIFF, struct.pack("16sH22x", b"wlan0", TAP_WITHOUT_PREFIX))
-        router.run("ip link set wlan0 up")
+        super().__init__(router, "wlan0")
         self.control = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         self.control.bind(str(router.folder / "hostapd"))
         self.control.setblocking(False)
         router.settings.update(access="wlan0", hostapd=[router.folder / "hostapd"])
         self._listed: set[int] = set()
         self._listener = ""
-
-    def send(self, frame: bytes) -> None:
-        with contextlib.suppress(OSError):  # the daemon takes the interface down to set its MAC address
-            os.write(self.tap, frame)
-
-    def frames(self) -> Iterator[bytes]:
-        with contextlib.suppress(BlockingIOError):
-            while True:
-                yield os.read(self.tap, 2048)
 
     def _say(self, text: str, to: str) -> None:
         with contextlib.suppress(OSError):  # as with hostapd, a dead or slow listener loses it

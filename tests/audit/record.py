@@ -1,14 +1,18 @@
 """Everything that a run did and saw. The checks read nothing else."""
 
+import ipaddress
 import json
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+INTERNET = -2  # in place of a phone, or of its router
+
 
 class Sight(NamedTuple):
-    """As in the lab's history, plus `asked` (a DISCOVER or REQUEST) and `unheard` (an ACK that came late)."""
+    """As in the lab's history. `saw` may also be `asked` (for a lease), `declined`, `unheard` (an answer that
+    came late), `advertised` (an IPv6-only phone's ACK) or `unused` (a dual-stack phone's second prefix)."""
 
     t: float
     phone: int
@@ -21,7 +25,7 @@ class Sight(NamedTuple):
 
 class Fault(NamedTuple):
     t: float
-    what: str  # start, kill, pause, resume, cut or mend
+    what: str  # start, kill, stop, pause, resume, cut, mend, forget; or an uplink's unplug or plug
     router: int
     peer: int = -1  # the link's other end
     disk: str = "kept"  # at a start; or old, or empty
@@ -31,7 +35,69 @@ class Probe(NamedTuple):
     t: float
     source: int
     target: int
-    arrived: bool
+    start: int  # the routers at which those two stood
+    goal: int
+    at: int = -1  # the router that handed it to the target's MAC address, or to its upstream
+    path: tuple[int, ...] = ()  # the routers that it was sent to
+    ipv6: bool = False
+    forbidden: str = ""  # why the guards must drop it
+    alias: str = ""  # the other phone's address that it came from
+
+    @property
+    def arrived(self) -> bool:
+        return self.at >= 0 and self.goal in (self.at, INTERNET)
+
+
+class Advert(NamedTuple):
+    """One prefix of a router advertisement."""
+
+    t: float
+    phone: int
+    router: int
+    address: str  # the pool address that goes with the prefix
+    valid_s: int
+    preferred_s: int
+    form: str  # the fields that never change
+
+
+class Arp(NamedTuple):
+    """An answer, which gave this MAC address for `address`."""
+
+    t: float
+    phone: int
+    router: int
+    address: str
+    mac: str
+
+
+class Terms(NamedTuple):
+    """What an ACK said besides the address."""
+
+    lease_s: int
+    renew_s: int
+    rebind_s: int
+    mask: str
+    gateway: str
+    server: str
+
+
+class Spell(NamedTuple):
+    """A time for which a router had a phone's MAC address, though the phone was elsewhere."""
+
+    t: float
+    until: float
+    phone: int
+    router: int
+
+
+class Call(NamedTuple):
+    """A TCP connection to the internet, which the phone kept for as long as its address."""
+
+    t: float
+    until: float
+    phone: int
+    echoes: list[float]
+    error: str = ""
 
 
 class Loop(NamedTuple):
@@ -65,6 +131,7 @@ class Table(NamedTuple):
     router: int
     leases: list[Lease]
     conflicts: list[Conflict]
+    clones: list[int] = []
 
 
 @dataclass
@@ -72,15 +139,28 @@ class Record:
     routers: int
     links: list[tuple[int, int]]
     lease_s: int
-    pool_size: int
+    pool: str
     end: float = 0
     lag_s: float = 0  # the longest that the phones were kept waiting by this machine
+    uplinks: list[int] = field(default_factory=list)
+    kinds: list[str] = field(default_factory=list)  # of each phone
+    last_words: list[tuple[float, Conflict]] = field(default_factory=list)  # logged just before a death
     crashes: list[str] = field(default_factory=list)
     sights: list[Sight] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
     loops: list[Loop] = field(default_factory=list)
     tables: list[Table] = field(default_factory=list)
+    adverts: list[Advert] = field(default_factory=list)
+    arps: list[Arp] = field(default_factory=list)
+    terms: list[Terms] = field(default_factory=list)  # each only once
+    twins: list[Spell] = field(default_factory=list)  # on a second phone
+    stale: list[Spell] = field(default_factory=list)  # in its list of stations
+    calls: list[Call] = field(default_factory=list)
+
+    @property
+    def pool_size(self) -> int:
+        return ipaddress.ip_network(self.pool).num_addresses - 3
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(vars(self)))
@@ -88,12 +168,15 @@ class Record:
     @staticmethod
     def load(path: Path) -> "Record":
         saved = json.loads(path.read_text())
-        for key, kind in [("sights", Sight), ("faults", Fault), ("probes", Probe), ("loops", Loop)]:
+        for key, kind in [("sights", Sight), ("faults", Fault), ("probes", Probe), ("loops", Loop),
+                          ("adverts", Advert), ("arps", Arp), ("terms", Terms), ("twins", Spell),
+                          ("stale", Spell), ("calls", Call)]:
             saved[key] = [kind(*row) for row in saved[key]]
+        saved["last_words"] = [(t, Conflict(*row)) for t, row in saved["last_words"]]
         saved["links"] = [tuple(link) for link in saved["links"]]
         saved["tables"] = [Table(t, until, router, [Lease(*row) for row in leases],
-                                 [Conflict(*row) for row in conflicts])
-                           for t, until, router, leases, conflicts in saved["tables"]]
+                                 [Conflict(*row) for row in conflicts], clones)
+                           for t, until, router, leases, conflicts, clones in saved["tables"]]
         return Record(**saved)
 
 

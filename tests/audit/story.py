@@ -7,37 +7,40 @@ from functools import partial
 from pathlib import Path
 from typing import Callable
 
-from rig import Network
+from rig import KEY, Network
 
+from .crowd import Crowd
+from .discovery import prefix_for
 from .district import District, grid
-from .phones import Crowd
 from .record import Clock, Record
 
-POOL, POOL_SIZE = "100.64.0.0/24", 253
-RESIDENTS = 170
+RESIDENTS, VISITORS = 170, 24  # for each 256 addresses
 LEASE_S = 40
 CALM_S = 14  # longer than any deadline, so that each is tried
 
 
 class Story:
-    def __init__(self, district: District, crowd: Crowd, seed: int) -> None:
+    def __init__(self, district: District, crowd: Crowd, seed: int, load: int) -> None:
         self.district = district
         self.crowd = crowd
         self.random = random.Random(seed)
+        self.load = load
+        self._key = KEY
         self.everyone = range(len(district.routers))
 
     def _wait(self, least: float, most: float) -> None:
         time.sleep(self.random.uniform(least, most))
 
     def _rush(self, border: int) -> None:
-        self.crowd.after(0, lambda: self.crowd.rush([self.everyone[:border], self.everyone[border:]], 24))
+        sides = [self.everyone[:border], self.everyone[border:]]
+        self.crowd.loop.after(0, lambda: self.crowd.rush(sides, VISITORS * self.load))
 
     def crash(self) -> None:
         """Three times, the router that has just sent an ACK dies. One comes back with each kind of disk."""
         for disk in self.random.sample(["kept", "old", "empty"], 3):
-            self.crowd.granted.clear()
-            self.crowd.granted.wait(5)
-            victim = self.crowd.last_granter
+            self.crowd.air.granted.clear()
+            self.crowd.air.granted.wait(5)
+            victim = self.crowd.air.last_granter
             self.district.kill(victim)
             if self.random.random() < 0.5:
                 self.district.forget(victim)
@@ -53,13 +56,24 @@ class Story:
             self._wait(0.3, 5)
             self.district.resume(victim)
 
-    def blackout(self) -> None:
+    def _power_cut(self, *waves: range) -> None:
         self.district.kill(*self.everyone)
         for router in self.everyone:
             self.district.forget(router)
-        for router in self.random.sample(self.everyone, len(self.everyone)):
-            self.district.start(router)
-            self._wait(0, 0.15)
+        for wave in waves:
+            if wave is not waves[0]:
+                self._wait(2, 7)
+            for router in self.random.sample(wave, len(wave)):
+                self.district.start(router)
+                self._wait(0, 0.15)
+
+    def blackout(self) -> None:
+        self._power_cut(self.everyone)
+
+    def dawn(self) -> None:
+        """Power returns to one side first, whose disks may have older renewals than the other's."""
+        border = self.random.randrange(6, 16)
+        self._power_cut(*self.random.sample([self.everyone[:border], self.everyone[border:]], 2))
 
     def flap(self) -> None:
         for _ in range(6):
@@ -115,11 +129,46 @@ class Story:
             action()
         district.cut_only(set())
 
+    def restart(self) -> None:
+        """Six routers in turn are stopped cleanly and started again, as for an upgrade."""
+        for victim in self.random.sample(self.everyone, 6):
+            self.district.stop(victim)
+            self._wait(0, 3)
+            self.district.start(victim)
+            self._wait(4, 6)
+
+    def rekey(self) -> None:
+        """The key is changed as the manual says. That is no fault, so it excuses nothing."""
+        old, self._key = self._key, self.random.randbytes(32).hex()
+        for keys in [(old, self._key), (self._key,)]:
+            for router in self.random.sample(self.everyone, len(self.everyone)):
+                self.district.set_keys(router, *keys)
+                self._wait(0, 0.3)
+            time.sleep(1)
+
+    def upstream(self) -> None:
+        """Each uplink in turn loses the internet, with no change of carrier."""
+        for uplink in self.district.record.uplinks:
+            for plugged in (False, True):
+                self.district.plug(uplink, plugged)
+                self._wait(3, 6)
+
+    def ferry(self) -> None:
+        """Everyone walks to three routers within 4 s. A router dies at the peak, just after phones left it."""
+        terminal = self.random.sample(self.everyone, 3)
+        self.crowd.loop.after(0, lambda: self.crowd.gather(terminal, 4))
+        self._wait(1, 3)
+        victim = self.random.choice([router for router in self.everyone if router not in terminal])
+        self.district.kill(victim)
+        self.district.forget(victim)
+        self._wait(4, 7)
+        self.district.start(victim)
+
     def tell(self, acts: list[str]) -> None:
         for router in self.everyone:
             self.district.start(router)
         time.sleep(5)
-        self.crowd.after(0, lambda: self.crowd.populate(RESIDENTS))
+        self.crowd.loop.after(0, lambda: self.crowd.populate(RESIDENTS * self.load))
         time.sleep(6)
         self.district.back_up()
         for act in acts:
@@ -131,19 +180,19 @@ class Story:
 ACTS: dict[str, Callable[[Story], None]] = {
     act.__name__: act
     for act in [Story.crash, Story.pause, Story.blackout, Story.flap, Story.split, Story.clash, Story.mayhem,
-                Story.gale]}
+                Story.gale, Story.dawn, Story.restart, Story.rekey, Story.upstream, Story.ferry]}
 
 
-def perform(folder: Path, routers: int, routes: str, seed: int, acts: list[str]) -> Record:
-    record = Record(routers, grid(routers), LEASE_S, POOL_SIZE)
+def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], **settings: object) -> Record:
+    pool = f"100.64.0.0/{25 - load.bit_length()}"
+    record = Record(routers, grid(routers), LEASE_S, pool, uplinks=[0, routers - 1])
     network, now = Network(folder), Clock()
     try:
-        district = District(network, record, now, seed, pool=POOL, routes=routes, lease_s=LEASE_S,
-                            log_movements=True)
-        crowd = Crowd(record, now, district.radios, POOL, seed)
-        district.watch_loops(crowd)
+        district = District(network, record, now, seed, pool=pool, ipv6=prefix_for(pool), lease_s=LEASE_S,
+                            log_movements=True, **settings)
+        crowd = Crowd(network, district, seed)
         with ThreadPoolExecutor() as threads:
-            told = threads.submit(Story(district, crowd, seed).tell, acts)
+            told = threads.submit(Story(district, crowd, seed, load).tell, acts)
 
             def keep_asking() -> None:
                 while not told.done():
@@ -154,7 +203,6 @@ def perform(folder: Path, routers: int, routes: str, seed: int, acts: list[str])
 
             asking = threads.submit(keep_asking)
             crowd.run_while(lambda: not told.done())
-            record.end = now()
             told.result()
             asking.result()
     finally:

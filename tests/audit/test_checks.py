@@ -1,13 +1,18 @@
 """Each check passes a record of correct behaviour, and catches that record once it is doctored."""
 
+import re
+from pathlib import Path
 from typing import Callable
 
 import pytest
 
 from .checks import judge
-from .record import Conflict, Fault, Lease, Loop, Probe, Record, Sight, Table
+from .checks.access import ADVERT_FORM, GATEWAY_MAC
+from .record import INTERNET, Advert, Arp, Call, Conflict, Fault, Lease, Loop, Probe, Record, Sight, Table
+from .record import Terms, Spell
 
-A, B, C = "100.64.0.2", "100.64.0.3", "100.64.0.4"
+POOL = "100.64.0.0/24"
+GATEWAY, A, B, C = (f"100.64.0.{host}" for host in range(1, 5))
 FIRM, TENTATIVE = 100, 50
 
 
@@ -15,12 +20,20 @@ def ack(t: float, phone: int, router: int, address: str, lease_s: int) -> Sight:
     return Sight(t, phone, "ack", router, address, lease_s, t - 0.01)
 
 
+def probe(t: float, source: int, target: int, start: int, goal: int, arrived: bool = True) -> Probe:
+    """Along a line of routers, whose first is the uplink."""
+    end = 0 if goal == INTERNET else goal
+    step = 1 if start <= end else -1
+    path = tuple(range(start, end + step, step))
+    return Probe(t, source, target, start, goal, end if arrived else -1, path if arrived else path[:1])
+
+
 def correct() -> Record:
     """Twelve routers in a line. Router 1 restarts, and later the last two are cut off from t=30 to t=50.
 
     Phones 0 and 1 stand at routers 1 and 11 throughout. Phones 2 and 3 get one address on each side of the cut.
     """
-    record = Record(12, [(a, a + 1) for a in range(11)], FIRM, 253, end=80)
+    record = Record(12, [(a, a + 1) for a in range(11)], FIRM, POOL, end=80)
     record.faults = [*(Fault(0, "start", router) for router in range(12)), Fault(14, "kill", 1),
                      Fault(15, "start", 1), Fault(30, "cut", 9, 10), Fault(50, "mend", 9, 10)]
     record.sights = [Sight(11, 0, "associated", 1), Sight(11, 1, "associated", 11),
@@ -28,13 +41,53 @@ def correct() -> Record:
                      Sight(39, 2, "associated", 5), Sight(39, 3, "associated", 10), Sight(39, 3, "asked", 10),
                      ack(40, 2, 5, C, FIRM), ack(41, 3, 10, C, TENTATIVE), ack(42, 1, 11, B, FIRM),
                      Sight(45, 3, "left", 10), Sight(70, 3, "associated", 10), Sight(71, 3, "nak", 10, C)]
-    record.probes = [Probe(t, 0, 1, not 29 < t < 55) for t in range(13, 80)]
+    record.probes = [probe(t, 0, 1, 1, 11, not 29 < t < 55) for t in range(13, 80)]
     record.loops = [Loop(30.1, 9, B), Loop(30.6, 9, B)]
     record.tables = [Table(t, t + 0.1, router, [
         Lease(A, 0, "firm", True, 112 - t, router == 1), Lease(B, 1, "firm", True, 100, router == 11),
         Lease(C, 2, "firm", True, 100, router == 5),
         Lease(C, 3, "tentative" if t < 52 else "revoked", False, 50, False)],
         [Conflict(C, 2, 3)] if t > 52 else []) for t in range(1, 80) for router in range(12)]
+    return record
+
+
+def advert(t: float, address: str, valid_s: int) -> Advert:
+    return Advert(t, 1, 3, address, valid_s, valid_s * 3 // 4, ADVERT_FORM)
+
+
+def promenade() -> Record:
+    """Twelve routers in a line, the first an uplink. Router 2 has a way round it, and stops cleanly at t=60.
+
+    Phone 0 declines one address, and then talks to the internet from router 4. Phone 1 is dual-stack, roams to
+    router 3, and is renumbered there after a clash with phone 3. Phone 2 has a twin from t=20 to t=50.
+    """
+    record = Record(12, [(1, 3), *((a, a + 1) for a in range(11))], FIRM, POOL, end=80, uplinks=[0],
+                    kinds=["Decliner", "DualStack", "Cloned", "Phone", "Rogue"])
+    record.faults = [*(Fault(0, "start", router) for router in range(12)), Fault(55, "cut", 10, 11),
+                     Fault(60, "stop", 2)]
+    declined, second = "100.64.0.9", "100.64.0.10"
+    record.sights = [Sight(11, 0, "associated", 4), Sight(11, 1, "associated", 2),
+                     Sight(11, 2, "associated", 7),
+                     ack(11.5, 0, 4, declined, FIRM), Sight(11.6, 0, "declined", 4, declined),
+                     ack(12, 0, 4, A, FIRM), ack(12, 1, 2, B, FIRM), ack(12, 2, 7, C, FIRM),
+                     ack(13, 3, 9, B, FIRM), Sight(14, 1, "left", 2), Sight(14.1, 1, "associated", 3),
+                     Sight(15, 1, "nak", 3, B), ack(15.1, 1, 3, second, FIRM),
+                     Sight(30, 1, "left", 3), Sight(30.1, 1, "associated", 3)]
+    record.terms = [Terms(FIRM, 50, 87, "255.255.255.0", GATEWAY, GATEWAY)]
+    record.arps = [Arp(30.1, 1, 3, GATEWAY, GATEWAY_MAC)]
+    record.adverts = [advert(14.1, B, 97), advert(15.1, B, 0), advert(15.1, second, 99),
+                      advert(30.1, second, 84)]
+    record.twins = [Spell(20, 50, 2, 9)]
+    record.calls = [Call(13, 80, 0, list(range(14, 80)))]
+    record.probes = [Probe(12.5, 4, 0, 5, 4, forbidden="to everyone")]
+    for t in range(13, 80):
+        record.probes += [probe(t, 0, INTERNET, 4, INTERNET), probe(t, INTERNET, 0, 0, 4), probe(t, 0, 2, 4, 7),
+                          Probe(t, 4, INTERNET, 5, INTERNET, forbidden="as another", alias=A)]
+    record.tables = [Table(t, t + 0.1, router, [
+        Lease(A, 0, "firm", True, 100, router == 4), Lease(second, 1, "firm", True, 100, router == 3),
+        Lease(C, 2, "firm", True, 100, router == 7), Lease(B, 3, "firm", True, 100, False),
+        Lease(declined, 0, "declined", False, 0, False)],
+        [Conflict(B, 3, 1)] * (t > 13), [2] * (t > 22)) for t in range(1, 80) for router in range(12)]
     return record
 
 
@@ -73,7 +126,7 @@ def lapse(record: Record) -> None:
 
 
 def lose_a_probe(record: Record) -> None:
-    record.probes.append(Probe(60.1, 0, 1, False))
+    record.probes.append(probe(60.1, 0, 1, 1, 11, False))
 
 
 DOCTORS: dict[str, Doctor] = {
@@ -103,14 +156,69 @@ DOCTORS: dict[str, Doctor] = {
 }
 
 
-def test_the_correct_record_passes_and_every_check_has_a_doctor() -> None:
-    verdict = judge(correct())
+def came_out(t: float, source: int, target: int, at: int) -> Doctor:
+    def doctor(record: Record) -> None:
+        record.probes = [sent._replace(at=at) if sent[:3] == (t, source, target) else sent
+                         for sent in record.probes]
+    return doctor
+
+
+def hide_the_clone(record: Record) -> None:
+    for table in record.tables:
+        table.clones[:] = table.clones * (table.t > 32)
+
+
+def steal_the_address(record: Record) -> None:
+    record.probes = [sent for sent in record.probes if not sent.alias or 38 <= sent.t <= 40]
+    seen(Sight(40.5, 0, "nak", 4, A))(record)
+    said(40, 5, conflicts=[Conflict(A, 4, 0)])(record)
+
+
+PROMENADE_DOCTORS: dict[str, Doctor] = {
+    "address_kept.not_refused": steal_the_address,
+    "arp.answered": lambda record: record.arps.clear(),
+    "arp.only_the_gateway": lambda record: record.arps.append(Arp(12, 0, 4, A, GATEWAY_MAC)),
+    "clones.reported": hide_the_clone,
+    "clones.settled": came_out(40, 0, 2, 9),
+    "connections.resume": lambda record: record.calls.append(Call(13, 80, 0, [*range(14, 40), *range(45, 80)])),
+    "connections.unbroken": lambda record: record.calls.append(Call(13, 14, 0, [], "reset")),
+    "dhcp.declined_rests": seen(ack(70, 4, 5, "100.64.0.9", FIRM)),
+    "dhcp.terms": lambda record: record.terms.append(record.terms[0]._replace(server=A)),
+    "guards.dropped": came_out(12.5, 4, 0, 4),
+    "guards.own_address": came_out(40, 4, INTERNET, 0),
+    "ipv6.advertised": lambda record: record.adverts.pop(),
+    "ipv6.deprecated": lambda record: record.adverts.pop(1),
+    "ipv6.form": lambda record: record.adverts.append(record.adverts[-1]._replace(form="multicast")),
+    "ipv6.goes_with_the_lease": lambda record: record.adverts.append(advert(40, A, 60)),
+    "restart.drained": came_out(61, INTERNET, 0, -1),
+    "roam_reached.internet": came_out(40, 0, INTERNET, -1),
+    "roam_reached.probe": came_out(56, 0, 2, -1),  # just after a fault elsewhere
+}
+CASES = [pytest.param(make, check, doctor, id=f"{make.__name__}-{check}")
+         for make, doctors in [(correct, DOCTORS), (promenade, PROMENADE_DOCTORS)]
+         for check, doctor in doctors.items()]
+
+
+@pytest.mark.parametrize("make", [correct, promenade])
+def test_a_correct_record_passes(make: Callable[[], Record]) -> None:
+    verdict = judge(make())
     assert not verdict.broken, verdict.summary()
-    assert set(verdict.checked) <= set(DOCTORS)
 
 
-@pytest.mark.parametrize("check", DOCTORS)
-def test_a_doctored_record_is_caught(check: str) -> None:
-    record = correct()
-    DOCTORS[check](record)
+@pytest.mark.parametrize("make, check, doctor", CASES)
+def test_a_doctored_record_is_caught(make: Callable[[], Record], check: str, doctor: Doctor) -> None:
+    record = make()
+    doctor(record)
     assert check in judge(record).broken
+
+
+def names_in(*files: Path, quote: str) -> set[str]:
+    pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
+    return {name for file in files for name in re.findall(pattern, file.read_text())
+            if not name.endswith((".py", ".md"))}
+
+
+def test_every_check_has_a_doctor_and_a_promise() -> None:
+    here = Path(__file__).parent
+    checks = names_in(*here.glob("checks/*.py"), quote='"')
+    assert checks == {*DOCTORS, *PROMENADE_DOCTORS} == names_in(here / "promises.md", quote="`")

@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from .record import Fault, Record, Sight
 
 KNOWN_S, MERGE_S, CATCH_UP_S = 5, 10, 5
+ENDS = ("kill", "stop")
+UPSTREAM = ("unplug", "plug")
 
 
 @dataclass
@@ -47,12 +49,12 @@ class Truth:
                              never, never, never)]
         awake: set[int] = set()
         links = {frozenset(link) for link in record.links}
-        for fault in record.faults:
+        for fault in (fault for fault in record.faults if fault.what not in (*UPSTREAM, "forget")):
             ends = frozenset([fault.router, fault.peer])
             if fault.what in ("cut", "mend"):
                 links = links - {ends} if fault.what == "cut" else links | {ends}
             else:
-                awake = awake - ends if fault.what in ("kill", "pause") else awake | {fault.router}
+                awake = awake - ends if fault.what in (*ENDS, "pause") else awake | {fault.router}
             neighbours: list[set[int]] = [set() for _ in routers]
             for a, b in (link for link in links if link <= awake):
                 neighbours[a].add(b)
@@ -98,12 +100,14 @@ class Truth:
         witnesses = first.neighbours[ack.router]
         proven = any(near in self.at(ack.t - CATCH_UP_S).neighbours[ack.router] for near in witnesses)
         disks = [{ack.router}, witnesses] if proven else [{ack.router}]
+        if ack.saw != "ack":
+            disks = []  # The router shows that it knows of it, but another may have saved it, or none.
         duties = [due if first.fragment[ack.router] else {}]
         for epoch in self.during(ack.t, ack.t + ack.lease_s)[1:]:
             fault = epoch.fault
             if fault.disk != "kept":
                 disks = [disk for disk in disks if fault.router not in disk]
-            due = {router: t for router, t in due.items() if (fault.what, fault.router) != ("kill", router)}
+            due = {router: t for router, t in due.items() if fault.what not in ENDS or fault.router != router}
             knowing = {router: t for router, t in due.items() if t <= epoch.t}
             informed = {fragment for fragment in set(epoch.fragment)
                         if not fragment.isdisjoint(knowing) or any(disk <= fragment for disk in disks)}

@@ -1,0 +1,128 @@
+"""Packets: that those which are owed arrive, that none loops, and that connections last."""
+
+import bisect
+import itertools
+
+from ..holds import Hold, Stay
+from ..record import INTERNET, Fault, Probe
+from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM
+from ..ways import lies_on
+from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry, has_lost
+
+CROSSING_S = 0.1  # Kernels forward a probe at once, and it counts where it comes out however late it is read.
+UPSTREAM_S = 8 * 0.15  # the answers that restore a default route
+
+
+def owed(case: Inquiry, phone: int, t: float) -> bool:
+    """Whether the phone has stood long enough, with an address that is its own."""
+    hold = case.holds.hold(phone, t)
+    stay = hold and case.standing(hold, t - ROAM_S, t + CROSSING_S)
+    if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t) \
+            or case.hidden(hold, stay, t):
+        return False
+    merging = t < case.truth.at(t).merged[stay.router] + MERGE_S
+    if merging and placed_across(case, hold, stay, t) or has_lost(case, hold, stay.router, t + ASKING_S):
+        return False
+    return not any(rival.start - FLIGHT_S < t < max(rival.start, hold.start) + MERGE_S for rival in hold.rivals)
+
+
+def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
+    """Its router has started where nobody need know the lease, and the phone has sent nothing since."""
+    awake = case.truth.at(t).woke[stay.router] + CATCH_UP_S
+    return stay.online < awake and not case.known(stay.router, hold, t) \
+        and not any(awake <= sent <= t - ROAM_S for sent in case.sent[hold.phone])
+
+
+def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
+    """Lately the address was in use across a split from here, by this phone or another."""
+    since = t - case.record.lease_s - MERGE_S
+    places = {old.router for old in case.visits(hold.phone) if since < old.end <= stay.start
+              and old.router not in case.truth.at(old.end).fragment[stay.router]}
+    places |= {claim.router for claim in case.unseen_on[hold.address] if since < claim.t < t}
+    places |= {visit.router for other in case.holds.on[hold.address] if other.phone != hold.phone
+               for visit in case.visits(other.phone) if max(since, other.start) < min(visit.end, other.end)
+               and visit.start < min(t, other.end)}
+    return any(t < case.truth.joined(stay.router, place, case.truth.index(t)) for place in places)
+
+
+def may_send(case: Inquiry, probe: Probe) -> bool:
+    return probe.source == INTERNET or owed(case, probe.source, probe.t)
+
+
+def joined(case: Inquiry, a: int, b: int, t: float) -> bool:
+    return (case.truth.joined(a, b, case.truth.index(t)) <= t
+            and case.truth.healthy(a, t, t + FLIGHT_S) and case.truth.healthy(b, t, t + FLIGHT_S))
+
+
+def exits(case: Inquiry, router: int, t: float) -> list[int]:
+    """The uplinks through which the router must be able to reach the internet."""
+    def plugged(uplink: int) -> bool:
+        changes = [fault for fault in case.upstream_faults if fault.router == uplink and fault.t < t + FLIGHT_S]
+        return not changes or changes[-1].what == "plug" and changes[-1].t + UPSTREAM_S + ROAM_S <= t
+
+    return [uplink for uplink in case.record.uplinks if plugged(uplink) and joined(case, router, uplink, t)]
+
+
+def blows(case: Inquiry, start: int, goal: int, t: float, taken: tuple[int, ...] = ()) -> list[Fault]:
+    """The faults that restart the deadline between two routers: those that hit their path.
+
+    Routes may just have turned a packet off the usual path, so the one that it has `taken` counts too.
+    """
+    faults = case.record.faults
+    first, last = (bisect.bisect(faults, at, key=lambda fault: fault.t) for at in (t - ROAM_S, t + FLIGHT_S))
+    return [fault for fault in faults[first:last] if (goal == INTERNET or fault.what not in UPSTREAM)
+            and (lies_on(taken, fault)
+                 or any(case.ways.hit(router, goal, fault) for router in (start, *taken[-1:])))]
+
+
+def check_reach(case: Inquiry) -> None:
+    for probe in case.record.probes:
+        t, start, goal = probe.t, probe.start, probe.goal
+        if probe.forbidden or t > case.record.end - FLIGHT_S or not may_send(case, probe):
+            continue
+        if not (exits(case, start, t) if goal == INTERNET
+                else owed(case, probe.target, t) and joined(case, start, goal, t)):
+            continue
+        hits = blows(case, start, goal, t, probe.path)
+        if all(fault.what == "stop" for fault in hits):
+            check = ("restart.drained" if hits else "roam_reached.internet" if goal == INTERNET
+                     else "roam_reached.probe")
+            case.require(check, probe.arrived, t, "" if probe.arrived else describe(case, probe),
+                         (probe.target, goal))
+
+
+def describe(case: Inquiry, probe: Probe) -> str:
+    source, target = (case.holds.hold(phone, probe.t) or "the internet"
+                      for phone in (probe.source, probe.target))
+    place = "" if probe.goal == INTERNET else f" at router {probe.goal}"
+    return (f"{target}{place} missed an IPv{6 if probe.ipv6 else 4} packet from {source} at router "
+            f"{probe.start}, which went by {list(probe.path[:8])}")
+
+
+def check_calls(case: Inquiry) -> None:
+    def open_both_ways(phone: int, t: float) -> bool:
+        stay = case.holds.stay(phone, t)
+        return bool(stay and owed(case, phone, t) and not blows(case, stay.router, INTERNET, t) and any(
+            not blows(case, uplink, stay.router, t) for uplink in exits(case, stay.router, t)))
+
+    for call in case.record.calls:
+        case.require("connections.unbroken", not call.error, call.until, f"phone {call.phone}: {call.error}")
+        for silent, heard in itertools.pairwise([call.t, *call.echoes, call.until]):
+            since = heard
+            while heard - silent > ROAM_S and since > silent and open_both_ways(call.phone, since - FLIGHT_S):
+                since -= FLIGHT_S
+            # Each end waits about as long again as it has waited already, before it retries.
+            case.require("connections.resume", heard - since <= 2 * (since - silent) + ROAM_S + 1, heard,
+                         f"phone {call.phone} had no echo from t={silent:.2f}, and a way from t={since:.2f}")
+
+
+def check_loops(case: Inquiry) -> None:
+    """Packets for one address that keep dying of age, with no gap of three probes, are in one loop."""
+    case.verdict.checked["no_long_loop.hops"] += len(case.record.probes)
+    latest: dict[str, tuple[float, float]] = {}
+    for loop in case.record.loops:
+        first, last = latest.get(loop.address, (loop.t, loop.t))
+        first = first if loop.t - last < 0.7 else loop.t
+        latest[loop.address] = first, loop.t
+        case.require("no_long_loop.hops", loop.t - first <= 1, first,
+                     f"packets for {loop.address} looped at router {loop.router}")

@@ -1,0 +1,69 @@
+"""IPv6: the /64 that goes with each pool address, and the neighbour discovery that phones speak."""
+
+import socket
+import struct
+
+from . import frames
+
+BASE, GATEWAY6 = 0x20010DB8 << 96, "fe80::1"
+FIRST_OF_POOL = 100 << 24 | 64 << 16
+PING, PONG, SOLICIT_ROUTER, ADVERTISE_ROUTER, SOLICIT, ADVERTISE = 128, 129, 133, 134, 135, 136
+PREFIX_OPTION = 3
+
+
+def _text(address: int) -> str:
+    return socket.inet_ntop(socket.AF_INET6, address.to_bytes(16, "big"))
+
+
+def prefix_for(pool: str) -> str:
+    return f"{_text(BASE)}/{32 + int(pool.split('/')[1])}"
+
+
+def ipv6_of(address: str) -> str:
+    return _text(BASE + (int.from_bytes(socket.inet_aton(address), "big") - FIRST_OF_POOL << 64) + 0x77)
+
+
+def _link_local(phone: int) -> str:
+    return f"fe80::aa:{phone:x}"
+
+
+def _message(phone: int, to_mac: bytes, source: str, target: str, kind: int, body: bytes) -> bytes:
+    own_mac = b"" if kind == PONG else bytes([2 if kind == ADVERTISE else 1, 1]) + frames.mac_of(phone)
+    return frames.ethernet(to_mac, frames.mac_of(phone), frames.ip(
+        source, target, socket.IPPROTO_ICMPV6, bytes([kind, 0, 0, 0]) + body + own_mac))
+
+
+def solicit_router(phone: int) -> bytes:
+    return _message(phone, b"\x33\x33\0\0\0\2", _link_local(phone), "ff02::2", SOLICIT_ROUTER, bytes(4))
+
+
+def solicit_gateway(phone: int, own: str) -> bytes:
+    return _message(phone, frames.ROUTER, own, GATEWAY6, SOLICIT,
+                    bytes(4) + socket.inet_pton(socket.AF_INET6, GATEWAY6))
+
+
+def answer(phone: int, own: str, question: bytes) -> bytes | None:
+    """To a ping, or to a solicitation for one of the phone's two addresses."""
+    if question[0] == PING:
+        return _message(phone, frames.ROUTER, _link_local(phone), GATEWAY6, PONG, question[4:])
+    asked = question[0] == SOLICIT and socket.inet_ntop(socket.AF_INET6, question[8:24])
+    if not asked or asked not in (own, _link_local(phone)):
+        return None
+    return _message(phone, frames.ROUTER, asked, GATEWAY6, ADVERTISE, b"\x60\0\0\0" + question[8:24])
+
+
+def read_advert(frame: bytes) -> list[tuple[str, int, int, str]]:
+    """The last fields of an Advert for each prefix, the deprecated ones first."""
+    hops, flags, lifetime = struct.unpack_from("!BBH", frame, 58)
+    sender = socket.inet_ntop(socket.AF_INET6, frame[22:38])
+    found: list[tuple[str, int, int, str]] = []
+    at = 70
+    while at < len(frame):
+        if frame[at] == PREFIX_OPTION:
+            length, kind, valid, preferred, prefix = struct.unpack_from("!BBII4xQ", frame, at + 2)
+            address = (prefix - (BASE >> 64) + FIRST_OF_POOL) % (1 << 32)
+            found.append((socket.inet_ntoa(address.to_bytes(4, "big")), valid, preferred,
+                          f"{'multicast' if frame[0] & 1 else 'unicast'} from {sender} for {lifetime} s, "
+                          f"{hops} hops, MO={flags >> 6:02b} LA={kind >> 6:02b} /{length}"))
+        at += 8 * frame[at + 1]
+    return sorted(found, key=lambda prefix: prefix[1])

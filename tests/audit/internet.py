@@ -1,0 +1,47 @@
+"""What lies beyond an uplink: a gateway that answers pings, and passes everything else to this program."""
+
+import socket
+from typing import Iterator
+
+from rig import Router
+from rig.packets import IPV4, IPV6
+
+from . import frames
+from .device import Device
+
+SERVER, SERVER6 = "198.51.100.9", "2001:db8:ffff::9"
+UPLINK, PROVIDER, PROVIDER6 = "192.0.2.1", "192.0.2.2", "fe80::2"
+UPLINK_MAC, PROVIDER_MAC = b"\x02\xbb\0\0\0\1", b"\x02\xbb\0\0\0\2"
+ECHOES = {(socket.IPPROTO_ICMP, 8): 0, (socket.IPPROTO_ICMPV6, 128): 129}
+
+
+class Upstream:
+    def __init__(self, router: Router) -> None:
+        self.device = Device(router, "wan0")
+        self.plugged = True
+        lines = [f"link set wan0 address {UPLINK_MAC.hex(':')}", f"address add {UPLINK}/24 dev wan0"]
+        for provider in (PROVIDER, PROVIDER6):
+            lines += [f"neighbour add {provider} lladdr {PROVIDER_MAC.hex(':')} dev wan0",
+                      f"route add default via {provider} dev wan0"]
+        router.run("ip -batch -", stdin="\n".join(lines) + "\n")
+        router.settings["uplink"] = "wan0"
+
+    def send(self, packet: bytes) -> None:
+        if self.plugged:
+            self.device.send(frames.ethernet(UPLINK_MAC, PROVIDER_MAC, packet))
+
+    def packets(self) -> Iterator[bytes]:
+        for frame in self.device.frames():
+            if self.plugged and frames.ethertype(frame) in (IPV4, IPV6):
+                protocol, payload = frames.unwrap(frame[14:])
+                if (protocol, payload[0]) in ECHOES:
+                    self._answer(frame[14:], protocol, bytes([ECHOES[protocol, payload[0]], 0]), payload[4:])
+                else:
+                    yield frame[14:]
+
+    def _answer(self, ping: bytes, protocol: int, kind: bytes, rest: bytes) -> None:
+        if protocol == socket.IPPROTO_ICMP:
+            self.send(frames.ip(PROVIDER, UPLINK, protocol, kind + frames.checksum(kind + rest) + rest))
+        else:
+            self.send(frames.ip(PROVIDER6, socket.inet_ntop(socket.AF_INET6, ping[8:24]), protocol,
+                                kind + bytes(2) + rest))

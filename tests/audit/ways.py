@@ -1,0 +1,35 @@
+"""Which faults hit the path between two routers, by the ways that probes were seen to go."""
+
+import bisect
+import functools
+import itertools
+from collections import defaultdict
+
+from .record import Fault, Record
+
+SEEN_S = 3  # on each side of a fault
+
+
+def lies_on(path: tuple[int, ...], fault: Fault) -> bool:
+    if fault.peer < 0:
+        return fault.router in path
+    return any({fault.router, fault.peer} == {*hop} for hop in itertools.pairwise(path))
+
+
+class Ways:
+    def __init__(self, record: Record) -> None:
+        self._seen: dict[tuple[int, int], list[tuple[float, tuple[int, ...]]]] = defaultdict(list)
+        for probe in record.probes:
+            for step, router in enumerate(probe.path if probe.arrived else []):
+                self._seen[router, probe.goal].append((probe.t, tuple(probe.path[step:])))
+        self.hit = functools.cache(self._hit)
+
+    def _hit(self, start: int, goal: int, fault: Fault) -> bool:
+        """A fault counts as a hit unless packets went that way before and after it, and none by its place."""
+        if start == goal:
+            return fault.peer < 0 and fault.router == start
+        seen = self._seen[start, goal]
+        first, middle, last = (bisect.bisect(seen, fault.t + offset, key=lambda way: way[0])
+                               for offset in (-SEEN_S, 0, SEEN_S))
+        paths = {path for _, path in seen[first:last]}
+        return not first < middle < last or any(lies_on(path, fault) for path in paths)
