@@ -108,7 +108,7 @@ void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uin
   // A wide search will most likely come from the next hop too, and then there is nobody to ask.
   if (next_hop(anchor) != neighbour) return help(anchor, bound, pace, depth > kNearby ? kEcho : 0ms);
   if (draining_) return;
-  from_next_hop_[anchor] = {bound, bound, context_.now, pace};
+  from_next_hop_[anchor] = {bound, bound, context_.now, pace, pace != Pace::urgent && depth <= kNearby};
   from_others_.erase(anchor);
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
@@ -163,9 +163,9 @@ void Routes::pass_on_wish(Anchor anchor) {
 std::optional<NeighbourId> Routes::detour(Anchor anchor) const {
   const auto plea = from_next_hop_.find(anchor);
   if (plea == from_next_hop_.end()) return std::nullopt;
-  return best(anchor, [&](NeighbourId, const Offers& offers) {
+  return best(anchor, [&](NeighbourId neighbour, const Offers& offers) {
     return strictly_better(offers.of(anchor), tightened(plea->second.bound)) && feasible(offers, anchor) &&
-           !offers.shunned(anchor);
+           !offers.shunned(anchor) && (!plea->second.voluntary || fit(neighbour, anchor));
   });
 }
 

@@ -69,6 +69,7 @@ class Routes {
     Distance strictest;  // of those asked for since; it is taken up once `bound` is met
     Time at;
     Pace pace = Pace::live;
+    bool voluntary = false;  // the asker's route works, so no packet may be dropped for its sake
   };
 
   // This router's own hunt for a feasible route.

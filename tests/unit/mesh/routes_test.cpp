@@ -225,6 +225,21 @@ TEST(Routes, LeaveALinkThatTurnsBad) {
   EXPECT_TRUE(net.run_until([&] { return net.follow(0, 1).hops == 3; }, 30s));
 }
 
+TEST(Routes, TakeNoDetourThroughARouterThatIsBehindForALinkThatStillWorks) {
+  MeshNetwork net(4);
+  net.ring();
+  net.cut(2, 3);
+  settle(net);
+  net.mend(2, 3);
+  settle(net);
+  const RouterId far = net.context(1).id;
+  ASSERT_EQ(net.next(3, far), 0);
+  net[3].behind = true;
+  net.wire(0, 1).loss = net.wire(1, 0).loss = 0.6;
+  EXPECT_FALSE(net.run_until([&] { return net.next(3, far) != 0; }, 25s));
+  EXPECT_EQ(net.counted("neighbour_downs"), 0);
+}
+
 TEST(Routes, GoRoundADrainingRouterWithNoGap) {
   MeshNetwork net(21);
   net.grid(3);
