@@ -41,3 +41,11 @@ round trips in a row have a chance of 1e-9, and a bad link falls silent about on
 
 A link with 200 ms of delay takes 1.4 s to give up. One that loses 50% with no retries still fails falsely about once in
 three hours.
+
+## Routers that run late
+
+On an overloaded machine, daemons that waited 400 ms for a core were given up by their neighbours, and the searches and
+new sessions added to the load. A late neighbour cannot be told from a dead one, but a router knows when it is late
+itself, from the kernel's time on each packet, and the two go together. It now waits eight times its own lateness longer,
+up to 0.9 s, which still leaves time to reroute within 2 s. A router that keeps up is as quick as before. The factor was
+reasoned, not tuned: the simulator's daemons are never late, and the unit test holds routers up for 180 and 700 ms.

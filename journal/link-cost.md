@@ -46,3 +46,13 @@ is precision: at 30% loss the reported delivery may be off by 0.13.
 Suppressing a flapping link, as BGP does, would delay a merge whenever that link is the only way. A damped link instead
 comes up at once at the highest cost, so it is used only if nothing else is near. This was reasoned, not measured against
 suppression.
+
+## A link that turns bad
+
+That stillness took up to two minutes to leave a link that had gone from no loss to 60%. A second average, of 32 Hellos,
+now restarts the first when they part by 0.1 plus 4.5 standard errors, and a cost set from few Hellos is corrected once.
+Changes an hour stay at 0.10 for 5% loss and 0.15 for 30% (`bench_babel_links 20`).
+
+The test then passed, but on only 26 of 40 other seeds, and we blamed the average. The cause was the search for a shorter
+route. It went 0 hops, which fails if the other neighbour routes through the searcher: 32 of 40 with 2 hops. It then
+came back to the searcher, which granted its own wish: 38 of 40 once it no longer did.

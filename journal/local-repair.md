@@ -51,3 +51,66 @@ wish with a bound of 0, since only a newer seqno beats a metric of 0, so one mec
   seqno. A rise in cost now starts one shallow search, if some neighbour looks two hops better.
 - A feasibility distance was kept as long as the table had records of its router. After a month apart it could have
   been half the seqno space behind, and looked newer. It now expires after 10 minutes with no route.
+
+## The burst after a cut
+
+1,200 real daemons on 32 cores could not keep up with the seconds after a cut. In the simulator, counting frames by
+kind showed the mean router waking 650 times a second instead of 75. Every search, wish, retraction and seqno request
+went in an urgent batch, 2 ms after the last, and each such batch was repeated after 8 and 32 ms. Most of it was for
+routers that were dead or cut off.
+
+The first idea was a small allowance of urgent batches, with the rest going as news. It looked free in `storm` and in
+a sparse `day`, and a named scenario then failed: a cut and a long way round look the same until the search ends, and
+each leg of a long repair now waited 25 to 50 ms at every hop. So every option was measured both ways. Wake-ups and
+frames are the mean router's worst second in `bench_mesh storm 400 29 300 3`, against 70 and 131 before the faults. Rings
+are medians of 3 to 16 seeds, with 10% loss unless noted, from an earlier form of `bench_detour`. The rows between the
+first and the last are changes of constants and of a few lines, and were not kept as commits.
+
+| Design | Wake-ups | Frames | Ring of 65 | 3 wide | Ring of 60, 30% loss |
+|---|---|---|---|---|---|
+| Bursts of 40 urgent batches, 16-hop search, then seqnos (acf87a9) | 430 | 415 | 1.68 s | 2.16 s | |
+| The same with bursts of 8, then 5 a second | 172 | 262 | 2.74 s | 3.74 s | |
+| Last round of 127 hops; only some searches urgent; 8 ms apart | 293 | 296 | 1.44 s | 1.70 s | 4.42 s |
+| **The same, with urgent batches by unicast and no early reminders** | **200** | **242** | **1.20 s** | **1.36 s** | **1.34 s** |
+
+- **The search goes all the way.** A long repair took four legs after 650 ms of failed search and waiting: retraction,
+  request, new seqno, new route. It now starts on four legs of its own after 250 ms. Retracting while the answer is on its way
+  cost 0.5 s, so the last round waits 600 ms.
+- **Urgency is inherited.** A way round of n hops serves about n/2 routers, so a search for one or two that fails nearby
+  is for the dead. It goes on as news, and one bit keeps its wishes and answers that way.
+- **Unicast** was the surprise. We expected six copies to cost more. But the radio's retries make reminders needless,
+  and a wave that loses nothing stays together, so there are fewer batches.
+
+At full size the gain is smaller, since a cut's search must still cross the whole fragment at once. These are for the
+mean router in `storm --phones 6000 --seed 101` with `--full-probes 2000`, in the simulator.
+
+| | Extra wake-ups in all | Extra frames received | Worst second: wake-ups, frames |
+|---|---|---|---|
+| acf87a9 | 1,413 | 1,215 | 604, 711 |
+| a089bdf | 660 | 447 | 500, 506 |
+
+A router also sends more frames than before in that second, being copies. These did not lower the peak by enough to
+pay for themselves:
+
+| Tried | Effect |
+|---|---|
+| 100 to 150 urgent frames a second for each router | A quarter fewer wake-ups; a wide ring at 30% loss took 2.3 to 3.1 s |
+| No urgent wish from a router that has itself just been searched | 6 to 10% fewer; that ring took 0.3 s longer |
+| Not passing on the same wide search twice | No gain |
+| Seqno requests as news | 14% fewer urgent batches; a ring of 270 missed its time |
+
+So the rest is left to feedback: a router that reads packets late spaces its urgent batches, and
+[waits longer for its neighbours](failure-detection.md#routers-that-run-late).
+
+## Control share on an ordinary day
+
+We had blamed the 6.4% on repairs round dead rooftops. The bytes on the busiest link of `day --seconds 60 --seed 101`
+said otherwise: 2.4% were pages and 1.2% urgent batches and their reminders. A link that had come back was fetching
+slowly, and any search for a router that it had not yet fetched, even a dead one far away, made it fetch everything at
+once. The urgent batches were mostly for roams off dead routers, which every router in the district hurried on.
+
+| Commit | Change | Busiest link |
+|---|---|---|
+| acf87a9 | | 6.4% |
+| ec21d58 | [Trails](trails.md), no early reminders, and the table's shorter records | 5.6% |
+| 45a09d2 | Only an urgent search that has failed nearby hurries a session | 3.9% |

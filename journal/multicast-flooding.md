@@ -22,6 +22,8 @@ Unicast is 12% quicker, since a loss is made good in a millisecond and not at th
 would also use less of a poor link, having no requests, but the Hellos cancel that. Multicast stays: it sends a
 third as many frames, and frames are what cost processor time and air time.
 
+Urgent batches are the exception, and go by unicast: see [local-repair.md](local-repair.md#the-burst-after-a-cut).
+
 ## A lost last batch
 
 Reminders first went at doubling intervals. On a link that loses 30%, two of 20,000 explorer runs then held a record

@@ -1,0 +1,27 @@
+# A default route that cannot loop
+
+## The problem
+
+One overloaded storm on real processes had a loop of 2.7 s on the default route. Each uplink was an origin of its own,
+and Babel's feasibility compares only routes of one origin (RFC 8966 §2.7). When two uplinks fail, two routers can each
+take the other's stale route, and the loop lasts until one of them reads an update. That is milliseconds, unless it is late.
+
+## The options
+
+**Follow the route to one chosen uplink**, with an order on the choices as for host routes. Versions must then never
+fall along a path, so a router that loses its uplink needs a newer version from some other, and stock Babel routers
+would need the old scheme beside it. This was not built.
+
+**One origin for all uplinks.** Babel's proof needs only that feasibility distances fall strictly along a path. It does
+not need the origin to be one router, since any uplink ends the path. So all announce under one router-id. It changes
+no wire format, and stock routers relay it unchanged.
+
+Two things follow from sharing a seqno. An uplink that is asked for one must jump to it, where RFC 8966 §3.8.1.2 allows a
+step of 1, because another may have raised it often. And seqnos wrap, so three uplinks a third of a turn apart would have
+no order; a router that hears one 1,024 ahead asks its own uplink to catch up.
+
+## What it costs
+
+When an uplink dies, the next one's route may be unfeasible at the border between them, which adds a seqno request's
+round trip. The unit test still sees every router served within 1 s. `tidemeshctl routes` no longer names the uplink. A
+default route from a stock router is still a second origin.
