@@ -47,7 +47,7 @@ Duration outage(const Ring& ring, uint64_t seed) {
 }  // namespace
 }  // namespace tidemesh::test
 
-int main() {
+int main() try {
   using namespace tidemesh;
   for (const test::Ring ring :
        {test::Ring{65, 1, 0.1}, {60, 1, 0.3}, {40, 3, 0.1}, {40, 3, 0.3}, {65, 3, 0.1}}) {
@@ -57,4 +57,7 @@ int main() {
     fmt::print("{} long, {} wide, {:.0f}% loss: median {} ms, worst {} ms\n", ring.length, ring.width,
                100 * ring.loss, outages[outages.size() / 2] / 1ms, outages.back() / 1ms);
   }
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "bench_detour: %s\n", error.what());
+  return 2;
 }
