@@ -29,7 +29,7 @@ The p99 hardly moved, and we had expected it to. In 16 storms of 120 to 600 rout
 gaps were over 1 s. In every one the phone had been reached within 200 ms. A gap ends only when delivery stays up for a
 second, so a router or link that dies up to 1 s *after* the roam adds its whole reroute: 1 s plus about 0.45 s, and more
 if a second fault follows. The p99 of those storms was 0.1 to 1.4 s, and over 1 s in four of them; at full size it
-was 2.1 s.
+was 1.4 to 2.1 s.
 
 Only reroutes under 200 ms would change that. We considered, and did not build, suspecting a link after about 140 ms
 and routing round it while it is still up. A daemon that is 35 ms late would then set off searches, which is the feedback
@@ -38,4 +38,5 @@ that overloads real processes.
 On an ordinary day the slowest were of two kinds. A restarted uplink announced the default route after 0.6 s, and
 dropped the answers until it had its host routes; it now waits until it has caught up. We first took those for a
 starting router used as transit, and keep traffic off such a router for 10 s too, though no measured gap was traced to
-that. The others are roams *to* a router that is still catching up, which hosts nobody until it has: 1.7 to 2.6 s.
+that. The others are roams *to* a router that is still catching up, which hosts nobody until it has. With the uplink's wait, and a
+quicker catch-up, the p99 of `day --seconds 60 --seed 101` fell from 1.94 s to 0.67 s at d45a3f0, and the worst gap was 1.4 s.
