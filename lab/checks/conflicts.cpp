@@ -108,7 +108,9 @@ class Conflict {
 
   // It is late news, from across a split, of the end of that phone's earlier lease.
   bool predates(const TableEvent& revoked, const Hold& hold) const {
-    return inquiry_.said.first(address_, [&](const TableEvent& event) {
+    const auto [answer, fresh] = predating_.try_emplace({&hold, revoked.phone, revoked.version});
+    if (!fresh) return answer->second;
+    return answer->second = inquiry_.said.first(address_, [&](const TableEvent& event) {
       return event.kind == EventKind::revoked && event.phone == revoked.phone &&
              event.version == revoked.version && event.t < hold.begin();
     }) != nullptr;
@@ -296,6 +298,8 @@ class Conflict {
     if (t == loser->end + kMergeLimit) agree(routers, t);
   }
 
+  // Every router hears of a revocation, and each answer takes a walk through all their events.
+  mutable std::map<std::tuple<const Hold*, PhoneIndex, uint32_t>, bool> predating_;
   Inquiry& inquiry_;
   const Timeline& timeline_;
   std::array<const Hold*, 2> holds_;
