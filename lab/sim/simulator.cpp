@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kRoutersPerThread = 36;
 // More shards than threads let the threads even out each window's work.
-constexpr uint32_t kShardsPerThread = 4;
+constexpr uint32_t kShardsPerThread = 8;
 
 uint32_t threads_for(const Scenario& scenario, const RunOptions& options) {
   if (options.tracing()) return 1;  // so that the lines come in order
