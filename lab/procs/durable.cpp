@@ -19,9 +19,13 @@ fs::path state_root(const ProcsOptions& options) {
   fs::path root = fs::canonical(options.state);
   if (*root.lexically_relative(own).begin() != "..")
     throw BadInput(fmt::format("--state cannot lie in {}, which the lab replaces", own.native()));
-  if (fs::is_empty(root) == options.recover.empty()) return root;
-  throw BadInput(fmt::format("--state: {} {}", options.state,
-                             options.recover.empty() ? "is not empty" : "has nothing to recover from"));
+  // A run that never began leaves only empty folders.
+  const bool used =
+      std::ranges::any_of(fs::recursive_directory_iterator(root),
+                          [](const fs::directory_entry& entry) { return !entry.is_directory(); });
+  if (used != options.recover.empty()) return root;
+  throw BadInput(
+      fmt::format("--state: {} {}", options.state, used ? "is not empty" : "has nothing to recover from"));
 }
 
 LeaseFile::LeaseFile(const Scenario& scenario, const std::string& path)
