@@ -9,41 +9,13 @@
 #include "procs/peers.hpp"
 #include "procs/procs.hpp"
 #include "procs/recovery.hpp"
+#include "procs/sizing.hpp"
 #include "span/party.hpp"
 #include "world/plan.hpp"
 
 namespace tidemesh::lab {
 namespace procs {
 namespace {
-
-constexpr size_t kRoutersPerShard = 40;
-constexpr size_t kRoutersPerBusyCore = 24;
-constexpr size_t kLeasesPerCoreSecond = 27'000;
-constexpr uint32_t kTickUs = 200;
-constexpr uint32_t kPinnedTickUs = 500;
-
-// A wake-up on another core costs several times one on the same core. But pinned runs cannot avoid each
-// other, so only one that fills the machine is pinned.
-std::vector<int> choose_pins(size_t routers, const ProcsOptions& procs) {
-  std::vector<int> cpus = allowed_cpus();
-  if (!procs.pin.value_or(routers >= kRoutersPerBusyCore * cpus.size())) cpus.clear();
-  return cpus;
-}
-
-uint32_t choose_shards(size_t routers, const RunOptions& options, size_t pins) {
-  if (options.threads != 0) return options.threads;
-  if (pins != 0) return pins;
-  return std::min(1 + routers / kRoutersPerShard, (allowed_cpus().size() + 1) / 2);
-}
-
-// Every router takes in every lease, so the usual rate of admission would overload a full machine.
-RunOptions pace_warm_up(size_t routers, RunOptions options) {
-  const size_t bearable = kLeasesPerCoreSecond * allowed_cpus().size() / (routers + 1);
-  if (options.admit_per_s == RunOptions{}.admit_per_s) {
-    options.admit_per_s = std::clamp<size_t>(bearable, 1, options.admit_per_s);
-  }
-  return options;
-}
 
 // Joins the World to the threads: a Carrier for each shard, and a Caretaker for each router.
 class ProcsEngine : public Engine {
@@ -55,10 +27,8 @@ class ProcsEngine : public Engine {
         party_(party),
         patience_(Seconds(procs.wait_s)),
         progress_(options.progress),
-        pins_(choose_pins(stretch.routers.size(), procs)),
-        tick_(procs.tick_us.value_or(pins_.empty() ? kTickUs : kPinnedTickUs)),
-        world_(scenario, options, choose_shards(stretch.routers.size(), options, pins_.size()), *this,
-               stretch),
+        sizing_(stretch.routers.size(), options, procs),
+        world_(scenario, sizing_.paced, sizing_.shards, *this, stretch),
         epoch_(party != nullptr ? party->courier().epoch() : own_epoch_),
         posts_(scenario.routers.size()),
         unfinished_(stretch.routers.size()) {
@@ -76,7 +46,7 @@ class ProcsEngine : public Engine {
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
                    .wrong_clock = wrong_clocks.contains(router),
-                   .cpu = cpu_of(world_.shard_of(router)),
+                   .cpu = sizing_.cpu_of(world_.shard_of(router)),
                    .settings = settings_of(scenario, options, router),
                    .folder = fs::path(Sandbox::kRoot) / name,
                    .state = states / name,
@@ -146,9 +116,6 @@ class ProcsEngine : public Engine {
   };
 
   Carrier& carrier_of(RouterIndex router) { return carriers_[world_.shard_of(router)]; }
-  std::optional<int> cpu_of(uint32_t shard) const {
-    return pins_.empty() ? std::nullopt : std::optional(pins_[shard % pins_.size()]);
-  }
   Caretaker::Listener listener_for(RouterIndex router);
   bool serve_for_peer(Time now, RouterIndex router, Bytes frame);
   void move_route(PhoneIndex phone, RouterIndex to);
@@ -161,8 +128,7 @@ class ProcsEngine : public Engine {
   span::Party* party_;
   Duration patience_;
   bool progress_;
-  std::vector<int> pins_;
-  Duration tick_;
+  Sizing sizing_;
   Sandbox sandbox_;
   World world_;
   std::optional<Registrar> registrar_;  // for babeld and bird
@@ -248,7 +214,7 @@ void ProcsEngine::fail(const std::exception_ptr& error) {
 
 // Frames go on while the tables are dumped, or the routers would lose their neighbours first.
 void ProcsEngine::carry(uint32_t shard) try {
-  if (const auto cpu = cpu_of(shard)) pin_thread(*cpu);
+  if (const auto cpu = sizing_.cpu_of(shard)) pin_thread(*cpu);
   carriers_[shard].run([&] { return stop_ || world_.finished(shard); });
   for (Post& post : posts_) {
     if (!stop_ && post.caretaker && world_.shard_of(post.site.router) == shard)
@@ -267,7 +233,7 @@ std::optional<Record> ProcsEngine::run() {
                             .failed = [this](const std::exception_ptr& error) { fail(error); }});
   }
   for (uint32_t shard = 0; shard < world_.shards(); ++shard)
-    carriers_.emplace_back(world_, shard, epoch_, tick_);
+    carriers_.emplace_back(world_, shard, epoch_, sizing_.tick);
   {
     std::vector<std::jthread> threads;
     for (uint32_t shard = 0; shard < world_.shards(); ++shard)
@@ -342,12 +308,11 @@ std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& opti
   procs::require_capacity(routers,
                           scenario.links.size() * routers / std::max<size_t>(scenario.routers.size(), 1));
   procs::find_program(chosen.daemon);
-  const RunOptions paced = procs::pace_warm_up(routers, options);
   std::optional<Record> record;
   std::string logs;
   // The calling thread keeps the machine's own mounts, where the report goes.
   procs::in_new_thread([&] {
-    procs::ProcsEngine engine(scenario, paced, chosen, stretch, party ? &*party : nullptr);
+    procs::ProcsEngine engine(scenario, options, chosen, stretch, party ? &*party : nullptr);
     record = engine.run();
     logs = engine.logs();
   });

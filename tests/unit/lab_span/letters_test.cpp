@@ -12,6 +12,8 @@
 namespace tidemesh::lab::span {
 namespace {
 
+static_assert(enumerators<Port>() == 3);
+
 Scenario district() { return generate({.workload = "demo", .routers = 12, .phones = 60, .ipv6 = true}); }
 
 // Simulates a district in several Worlds, between which only bytes pass.

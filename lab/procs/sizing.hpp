@@ -1,0 +1,21 @@
+#pragma once
+
+#include "procs/procs.hpp"
+
+namespace tidemesh::lab::procs {
+
+// How the lab fits so many routers to this machine's cores, where the options leave that open.
+struct Sizing {
+  Sizing(size_t routers, const RunOptions& options, const ProcsOptions& procs);
+
+  std::optional<int> cpu_of(uint32_t shard) const {
+    return pins.empty() ? std::nullopt : std::optional(pins[shard % pins.size()]);
+  }
+
+  std::vector<int> pins;
+  uint32_t shards;
+  Duration tick;
+  RunOptions paced;
+};
+
+}  // namespace tidemesh::lab::procs
