@@ -36,6 +36,20 @@ took 1,191 ms and 1,761 ms at 1,200 a second.
 
 The shortest gap hardly matters: 2, 5 and 12 ms gave p99 of 956, 947 and 937 ms.
 
+## The mean interval
+
+The chosen rule with other values of `kBatchInterval`: `bench_mesh ferry 500 20 480` at 58f4d32.
+
+| Mean interval | Batches a second | Spread p50 | p99 | Max | Busiest link | Wake-ups a second |
+|---|---|---|---|---|---|---|
+| 30 ms | 33.5 | 288 ms | 809 ms | 1,361 ms | 5.4% | 93 |
+| **50 ms** | 20.9 | 403 ms | 1,145 ms | 1,637 ms | 4.4% | 70 |
+| 70 ms | 15.6 | 515 ms | 1,468 ms | 2,135 ms | 4.3% | 61 |
+| 100 ms | 11.6 | 657 ms | 1,921 ms | 2,498 ms | 4.3% | 56 |
+
+Longer intervals save nothing on the busiest link, since reminders take the batches' place, and they pass 2 s with only
+500 routers. A shorter one passes 5%.
+
 ## Letting routine batches wait for a wake-up
 
 We expected that a router which does not wake for each multicast would lose the whole gain. It loses little, because

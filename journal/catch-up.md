@@ -28,7 +28,24 @@ both sides' backlogs in each direction, and multicasts have no retries. Multicas
 neighbour lacks anything then and only marks are sent. A dump costs the same after a blink as after a split.
 
 Pulls were kept. Marks find the difference with no round trip of their own, since they ride in the rows that a new
-session exchanges anyway. Range-based reconciliation was not built.
+session exchanges anyway.
+
+## Marks against range-based reconciliation
+
+`bench_reconcile` (5cd6067) runs both on two real tables of 60,000 locations at 1,200 routers, with no network. Ranges get
+their best case: 4-byte sums, implied bounds, and sorted, bit-packed leaves. Cells are kB to find the difference + kB to move it.
+
+| Apart for | Marks, 1 round trip | Ranges down to 2 records, 3 round trips | Down to 15, 3 round trips |
+|---|---|---|---|
+| 0 s | 4.8 + 0 | 0.03 + 0 (1 round trip) | the same |
+| 1 s | 6.0 + 1.3 | 19 + 2.5 | 10 + 14 |
+| 10 s | 10 + 11 | 87 + 23 | 19 + 102 |
+| 1 min | 11 + 51 | 151 + 96 | 19 + 193 |
+| 20 min | 11 + 220 | 154 + 192 | 19 + 197 |
+
+We expected ranges to lose most after a long split, and they lose least there: it is then a sorted dump, which needs no
+record numbers. They lose by 3 to 5 times on the short gaps that happen all day. They also leave a router with no marks,
+and the order of host routes rests on those.
 
 ## Making it fit
 
@@ -68,6 +85,57 @@ With `--heal-links 50`, the short split takes 2.0 s and 6.0 s, and the full-size
   the cause, and was not. A count of messages by type showed up to 535 handover notices and answers a second, for a
   neighbour too far behind to install any of them.
 
+## Bits, not bytes
+
+*The squeezed split* is `generate split --split-share 0.8 --seed 101` with the cut and the lease ten times shorter, as above.
+At 1,200 routers its healed link loses 28.5%. A count of that link's messages showed it busy from 0.35 s after the mend until
+the end, with a tail of under a second beyond it. So pipelining was not the trouble, and bytes were.
+
+| | Byte codec (3aa3e82) | Bit codec (5a8f250) |
+|---|---|---|
+| Pulled across the healed link, from the larger side | 603 kB | 447 kB |
+| Live batches on it | 11.6 kB/s | 7.0 kB/s |
+| Squeezed, 300 routers: owners agree, tables equal | 2.6 s, 9.0 s | 2.5 s, 6.6 s |
+| Squeezed, 1,200 routers | 4.7 s, 13.8 s | 4.1 s, 9.8 s |
+| The real 20 minutes, 1,200 routers (677afe5, 4326d8b) | 4.5 s, 12.2 s | 3.9 s, 9.5 s |
+
+The 447 kB hold 62,500 locations at 3.0 bytes, 36,800 renewals at 3.5 and 12,600 leases at 10. An address is 18 bits of
+each and a MAC 48, and the stamps' gaps are 5 to 9 bits, so by our estimate a tenth is left to gain at most.
+
+- **Sorting by address gains nothing.** It saves the bits that say the order, and the stamps and record numbers then cost them again.
+- **The lab's MACs are consecutive,** and real ones are random, so they are sent whole.
+- **In the flood, half of a roam said where it belonged.** Anchors in order cost a few bits, and a run that follows the last
+  needs no number. One bit remains, because a row can overtake one batch.
+- **A sharper estimate of the link's loss was dropped.** Retries are invisible, so the budget rests on an estimate, and seed 101
+  draws a high one: its link is 39% full of the 45% allowed. Over 100 seeds of a link that loses 28.5%, counting repairs alone
+  raised the median from 44% to 47%, but the worst 5 s then passed 50% far more often (p95 52.6% against 50.4%). Remembering
+  the loss from before the cut gained 1 point, and reached 60% if the link had worsened meanwhile.
+
+Other districts, with `--routers 300 --phones 60000` at 58f4d32. All but the last are squeezed. Every promise held, and no route flapped.
+
+| `generate split` | Owners agree | Tables equal | Busiest link |
+|---|---|---|---|
+| `--seed 7`, which has 70% of the phones on one side | 3.6 s | 8.1 s | 41% |
+| `--seed 8 --split-share 0.8 --shape compact`, the healed link set to lose 30% each way | 2.3 s | 6.9 s | 47% |
+| `--seed 9 --split-share 0.2 --shape sparse` | 2.8 s | 6.9 s | 44% |
+| `--seed 10 --split-share 0.8 --heal-links 50` | 1.4 s | 3.7 s | 33% |
+| `--seed 11 --cut-seconds 30` | 2.7 s | 3.6 s | 21% |
+
+## A starting router
+
+Ten restarts in `generate ferry --routers 60 --phones 3000 --seed 7 --departed N`. Cells are the median and the worst time to be
+ready, which is never under 3.5 s.
+
+| | 60,000 leases | 140,000 | 140,000, sparse |
+|---|---|---|---|
+| acf87a9 | 4.2, 5.2 s | 9.7, 12.1 s | 10.2, 23.7 s |
+| Bit codec | 4.0, 4.6 s | 8.3, 10.4 s | 9.3, 18.8 s |
+| All links kept busy (58f4d32) | 3.5, 3.5 s | 3.5, 6.8 s | 7.0, 19.0 s |
+
+Here bytes were not the trouble. A request named more large logs than its answer could hold, so they waited on one link while
+the others were idle. Sizes are now guessed from how much of recent gaps still stood. Locations, which only the next hop can
+give, go first, and the claims fill in round them.
+
 ## The fastest roaming
 
 `generate churn` climbs to 12,300 roams a second, and stays there for 15 s.
@@ -86,5 +154,14 @@ queues dropped 1,400 to 2,500 frames where that was counted.
 
 Far past the limit (`generate churn --routers 100 --phones 60000 --peak-rate 24000 --seconds 30`, which is 24 times the
 target rate for each router, with probes that overflow the links too) no phone lost its address and no link went down.
-But 97 sessions broke, a lease took 16 s to spread, and two loops lasted nearly 2 s. Their cause was not found. Tables
-still differed 17 s after the roaming stopped, and were equal after 50 s.
+But 97 sessions broke, a lease took 16 s to spread, and two loops lasted nearly 2 s, for the reason given in
+[host-routes.md](host-routes.md). Tables still differed 17 s after the roaming stopped, and were equal after 50 s.
+
+With a roam in under 4 bytes, at full size (`generate churn --seconds 45 --peak-rate R`):
+
+| Peak | Seed, commit | Busiest link | `roam_reached` first broke at | Loops | Lease known |
+|---|---|---|---|---|---|
+| 20,000 | 101, 5a8f250 | 53% | never | 0 | 1.3 s |
+| 36,000 | 102, ef8d533 | 72% | 21,005 | 0 | 1.5 s |
+CHURNROW
+No other promise broke, and the tables ended equal.

@@ -17,6 +17,9 @@ loses 30% of attempts each way. Times are median / p99 of 2,000 cuts, and false 
 | 50 | 110 | 5 to 14, 20 ms apart | 198 / 267 | 0 | 3 | 2,729 |
 | 200 | 440 | 5 to 14, 40 ms apart | 580 / 706 | 0 | 10 | 693 |
 
+Commit 0b6446e holds the first row, and 30fda59 the 50 ms one. Run again there for 20 hours, they gave the same times and
+bytes, with 8,564 false alarms and none.
+
 Hellos alone cannot do it. Probes can, because unicast is retried: one round trip fails 1.6% of the time, where one Hello
 fails 30%. They add 15% to a bad link's idle traffic.
 

@@ -52,6 +52,48 @@ pass when paths are symmetric: on a 100-router ferry, 2,338 roams needed 162 que
 - **Only a fresh frame may justify a route.** A phone that spoke to a paused or starting router and then slept had no
   route until it woke. Since a version says when the phone was seen, an old sighting can safely beat an older location.
 
+## A mark did not mean "installed"
+
+Far past the roam limit, two loops lasted nearly 2 s. A run that is over 4 s late skips superseded locations, and the newer
+location is in another router's log, which may be later still. Its taker then has a high mark and an old route. That is
+harmless while next hops stay put, since those behind it get only what it got. But a router that had the skipped location
+by another path could take it as its next hop, on the strength of its mark.
+
+Loops are too rare to test for, so `Overload.VersionsNeverFallAlongAPath` checks the rule itself: 12 routers, 60 kbit/s
+links, 1,000 roams a second and a link failure every 2 s, with every hop of every address examined ten times a second.
+Eight seeds:
+
+| | Hops where the version falls | Host routes held | Recovery after the load |
+|---|---|---|---|
+| Marks alone (acf87a9) | 33 to 598 | 1,300 to 3,800 | 6 to 8 s |
+| Never skip (`Table::needed` true for every known address) | 0 | 1,500 to 5,000 | 15 to 35 s |
+| **Vouch only up to the first skip (3aa3e82)** | 0 | 4,900 to 7,400 | 6 to 8 s |
+
+The second row proved the cause, and is no cure: skipping is how the flood sheds load, and a 20-minute split would send every
+phone's whole trail. With the third, a router that is forced onto a next hop in doubt pulls that stretch of the log from it
+again, and releases what it finds there. Without that, the restart of a router in a line would cut off all beyond it for 15 s.
+
+The doubt ends after 15 s with no skip in any log. That is a timeout, not a proof. An exact end needs a consistent cut of all
+the logs, since the newer location may have been skipped too; a wave that would find one was designed and not built. What
+remains takes two neighbours that both still lack the newer location 15 s after the last skip, and then a change of next hop.
+
+## A next hop that is too slow
+
+Leases come from any neighbour, and so go round a bad link. Locations cannot. The runs are
+`generate arrivals --routers 100 --phones 15000 --seed 5 --seconds 30`, with a fifth of the links made worse at 2 s.
+Leases were known everywhere within 0.6 s in all of them.
+
+| Links | Before | After (c3a5e33) |
+|---|---|---|
+| 48 kbit/s, with a spanning tree left healthy | Tables still unequal 12 s after the end; 22 roams over 2 s | Equal; 2 roams over 2 s |
+| 65% loss each way | 16 sessions broke | None broke |
+
+- A neighbour whose batches are 0.7 s late now costs as much as a link can, so routes leave it where they feasibly may.
+  Such links still drop phones' packets, and `roam_reached` is broken about as often as before (184 times against 201).
+- Lost repairs were read as congestion, and slowed further repairs sixteenfold, so a merely lossy link fell behind for good.
+  Telling noise from a full queue by Babel's loss figure hardly helped: 13 sessions broke. Slowing repairs by half at most
+  let a slow neighbour hold back the news for a good one. A quarter does neither.
+
 ## A limit that remains
 
 The logical clock ticks every 250 ms. If a phone associates at two routers within one tick and then ignores ARP,
