@@ -42,6 +42,7 @@ class Mesh {
     virtual News news() const = 0;
     // Appends at most `room` bytes. If news() then says that more is left, that goes as soon as it can.
     virtual void write_batch(Writer& out, size_t room) = 0;
+    // Failing `in` ends the session.
     virtual void read_batch(NeighbourId neighbour, Reader& in) = 0;
 
     // False if the neighbour lacks host routes to that anchor which this router has installed. A working

@@ -107,13 +107,19 @@ void Session::apply_batch(Bytes message) {
   if (!apply_entries(in)) return;
   if (type == Message::draining_batch) shared_.routes.on_draining(neighbour_);
   if (!in.empty()) shared_.listener.read_batch(neighbour_, in);
+  if (!in.ok()) on_malformed();
+}
+
+// What follows may build on what could not be read.
+void Session::on_malformed() {
+  shared_.context.count("mesh.malformed");
+  broken_ = true;
 }
 
 bool Session::apply_entries(Reader& in) {
   const auto entries = read_entries(in);
   if (!entries) {
-    shared_.context.count("mesh.malformed");
-    broken_ = true;
+    on_malformed();
     return false;
   }
   for (const Entry& entry : *entries) apply(entry);

@@ -61,6 +61,7 @@ class Session {
   void deliver();
   void apply_page(const Page& page);
   void apply_batch(Bytes message);
+  void on_malformed();
   bool apply_entries(Reader& in);
   void apply(const Entry& entry);
   void define(const Entry& entry);

@@ -240,7 +240,8 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
     RunReader reader;
   };
   boost::container::small_vector<Skimmed, 128> runs;
-  for (RunReader reader(codec, in); !reader.empty();) {
+  RunReader reader(codec, in);
+  while (!reader.empty()) {
     const LogId named = reader.read_name();
     const auto origin = mesh_.ours(neighbour, named.origin);
     const RunReader start = reader;
@@ -255,6 +256,7 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in) {
     runs.push_back({log, run_.from, run_.to, address, start});
     table_.prefetch_log(log);
   }
+  reader.finish(in);
   for (const Skimmed& run : runs) {
     if (run.to <= table_.mark(run.log)) continue;
     prefetch_memory(&grown_to(progress_, run.log.origin));

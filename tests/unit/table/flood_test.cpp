@@ -127,6 +127,18 @@ TEST(Flood, KeepsUpThroughALinkThatLosesMostFrames) {
   EXPECT_EQ(net.counted("mesh.sessions_broken"), 0U);
 }
 
+// The runs after the bad one are lost, and later ones say only that they follow those.
+TEST(Flood, ABatchThatCannotBeReadEndsTheSession) {
+  TableNetwork net(2);
+  net.link(0, 1);
+  net.run(5s);
+  const Ipv4 gateway = net.context(0).settings.pool.gateway();
+  net[0].table.publish(net[0].table.new_claim({{2}}, gateway, table::Claim::State::firm, 1h));
+  net.roam(0, 0);
+  net.run(1s);
+  EXPECT_EQ(net.counted("mesh.sessions_broken"), 1U);
+}
+
 TEST(CatchUp, SpreadsLargeLogsOverAllItsLinks) {
   constexpr size_t kLate = 4;
   constexpr uint32_t kClaims = 20'000;
