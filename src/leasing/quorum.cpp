@@ -17,7 +17,7 @@ constexpr size_t kMaxWaiting = 2048;
 
 // Requests that come closer together share a round, so a crowd cannot fill the links with confirmations.
 constexpr Duration kRoundGap = 35ms;
-constexpr double kRoundsPerSecond = 9;
+constexpr double kRoundsPerSecond = 8;
 constexpr double kRoundsInBurst = 6;
 constexpr Duration kFirstRetry = 90ms;
 constexpr Duration kLongestRetry = 250ms;
