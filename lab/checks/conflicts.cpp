@@ -72,6 +72,16 @@ class Conflict {
     return must;
   }
 
+  // Its granter, or a neighbour of that, started in that time, and after the ACK.
+  bool recalled(const Sight& ack, Duration from, Duration to) const {
+    const auto started = [&](RouterIndex keeper) {
+      return std::ranges::any_of(timeline_.spells(keeper), [&](const Spell& spell) {
+        return std::max(ack.t, from) < spell.booted && spell.booted <= to;
+      });
+    };
+    return started(ack.router) || std::ranges::any_of(timeline_.edges(ack.router), started, &Truth::Edge::to);
+  }
+
   // The winner has just changed: a merge brought a better claim, or a phone came back whose lease had been
   // known only from a disk.
   bool reopened(RouterIndex router, Duration t) const {
@@ -85,8 +95,13 @@ class Conflict {
       return spared(merge.t) != nullptr && timeline_.together(merge.sides[0][0], router, merge.t, merge.t);
     };
     const auto by_return = [&](const Hold* hold) {
-      return std::ranges::any_of(inquiry_.ledger.stays(hold->phone),
-                                 [&](const Stay& stay) { return spared(stay.begin) == hold; });
+      Duration last_seen = kLongAgo;
+      for (const Stay& stay : inquiry_.ledger.stays(hold->phone)) {
+        if (spared(stay.begin) == hold && recalled(hold->ack_at(stay.begin), last_seen, stay.begin))
+          return true;
+        last_seen = stay.begin;
+      }
+      return false;
     };
     return std::ranges::any_of(timeline_.merges(), by_merge) || std::ranges::any_of(holds_, by_return);
   }
@@ -122,7 +137,11 @@ class Conflict {
     const Hold* loser = nullptr;
     bool final = false;
     for (const TableEvent* event : inquiry_.said.about(address_, router)) {
-      if (event->t > t || spell == nullptr || event->t < spell->booted || final) continue;
+      if (event->t > t || spell == nullptr || event->t < spell->booted) continue;
+      // A revocation is final for its claim, but the phone may have another.
+      if (final && event->kind == EventKind::lease && event->phone == inquiry_.ledger.identity(loser->phone))
+        final = false;
+      if (final) continue;
       for (const Hold* hold : holds_) {
         const PhoneIndex phone = inquiry_.ledger.identity(hold->phone);
         const bool revoked =

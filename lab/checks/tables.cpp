@@ -87,20 +87,19 @@ bool renewed_after_end(const Inquiry& inquiry, RouterIndex router, Ipv4 address,
   });
 }
 
-// A phone that crossed a split has two claims, and a table shows the older until it runs out, which routers
-// see a few seconds apart.
-bool older_claim_expiring(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
+// A phone may have two records that run out at different times. A table shows the better one until that runs
+// out, which routers see a few seconds apart.
+bool record_expiring(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
   if (first.claims.size() != 1 || second.claims.size() != 1 || first.location != second.location ||
-      first.version != second.version || first.claims[0].phone != second.claims[0].phone ||
-      first.claims[0].granted == second.claims[0].granted) {
+      first.version != second.version || first.claims[0].phone != second.claims[0].phone) {
     return false;
   }
-  const Claim older = std::min(first.claims[0], second.claims[0], [](const Claim& a, const Claim& b) {
-    return std::pair(a.state, a.granted) < std::pair(b.state, b.granted);
+  const Claim better = std::min(first.claims[0], second.claims[0], [](const Claim& a, const Claim& b) {
+    return std::tuple(a.state, a.granted, ~a.renewed) < std::tuple(b.state, b.granted, ~b.renewed);
   });
   const TableEvent* made = inquiry.said.first(address, [&](const TableEvent& event) {
-    return event.kind == EventKind::lease && event.phone == number_of(older.phone) &&
-           event.version == older.renewed;
+    return event.kind == EventKind::lease && event.phone == number_of(better.phone) &&
+           event.version == better.renewed;
   });
   const auto ends_now = [&](Seconds length) {
     return made->t + length <= inquiry.end && inquiry.end < made->t + length + kAboutToExpire;
@@ -119,8 +118,7 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
                          first.version == second.version;
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
-      if (in_flux(inquiry, lease.address) || older_claim_expiring(inquiry, lease.address, first, second))
-        continue;
+      if (in_flux(inquiry, lease.address) || record_expiring(inquiry, lease.address, first, second)) continue;
       if (renewed_after_end(inquiry, one.router, lease.address, first) ||
           renewed_after_end(inquiry, other.router, lease.address, second))
         continue;
