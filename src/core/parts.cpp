@@ -168,6 +168,10 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
       return witness.on_keep(from, in);
     case Topic::kept:
       return witness.on_kept(in);
+    case Topic::ask_hosting:
+      return presence.on_ask_hosting(from, in);
+    case Topic::not_hosting:
+      return presence.on_not_hosting(from, in);
     case Topic::ask_present:
       return clones.on_ask_present(from, in);
     case Topic::present:
@@ -178,11 +182,14 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
 }
 
 void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
-  context.host.report({.kind = event_for(record),
-                       .address = record.address,
-                       .phone = record.phone,
-                       .version = std::max(record.renewed, record.ended_at),
-                       .firm = record.firm()});
+  // An ending is news only if it leaves the phone no claim on the address.
+  if (!record.ended() || !table.standing(record.phone, record.address).own) {
+    context.host.report({.kind = event_for(record),
+                         .address = record.address,
+                         .phone = record.phone,
+                         .version = std::max(record.renewed, record.ended_at),
+                         .firm = record.firm()});
+  }
   if (record.recalled && !table.just_granted(record)) readiness.on_recalled_claim();
   if (record.ended()) store.note(record);
   routes.on_claim_merged(record, origin);

@@ -24,6 +24,8 @@ enum class Topic : uint8_t {
   present,
   borrow,
   lent,
+  ask_hosting,
+  not_hosting,
 };
 
 inline Writer message(Topic topic) {

@@ -133,18 +133,21 @@ void Conflicts::settle(Ipv4 address) {
 }
 
 // A phone that crossed a split may have taken a new lease there. Its old one must not evict anyone. The
-// phone's own router knows which it is using; if that has not said, the stamps are the best guess.
+// phone's own router knows which it is using; if that has not said, a refusal or the stamps are the best
+// guess.
 void Conflicts::release_abandoned(Ipv4 address) {
   const auto winner = table::holder(table_.claims().at(address), context_.now);
   if (!winner || losers(address).empty()) return;
   table::Stamp last_here = 0;
   table::Stamp last_elsewhere = 0;
+  bool refused = false;
   for (const Claim& claim : table_.claims().of(winner->phone)) {
+    refused = refused || (claim.address == address && claim.state == Claim::State::revoked);
     if (!claim.live(context_.now) || claim.recalled) continue;
     table::Stamp& last = claim.address == address ? last_here : last_elsewhere;
     last = std::max(last, claim.renewed);
   }
-  if (table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange) {
+  if (table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange || (refused && last_elsewhere > 0)) {
     table_.end_claims(winner->phone, address, Claim::State::released, table::kRest);
   }
 }

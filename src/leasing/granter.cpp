@@ -34,6 +34,10 @@ Granter::Granter(Context& context, table::Table& table, const table::Readiness& 
       on_granted_(std::move(on_granted)) {}
 
 std::optional<Ipv4> Granter::offer(Mac phone, std::optional<Ipv4> wish) {
+  // It has given up any lease that it was asking to keep.
+  if (const auto old = exchanges_.find(phone);
+      old != exchanges_.end() && old->second.request.address && !old->second.request.discovering)
+    exchanges_.erase(old);
   if (!readiness_.ready()) return std::nullopt;
   return helpers_.allocator.choose(phone, wish);
 }
@@ -86,8 +90,18 @@ Granter::Verdict Granter::judge_new_claim(const Exchange& exchange, const Standi
   return standing.own || allocator.may_claim_another(phone) ? Verdict::proceed : Verdict::wait;
 }
 
+// The phone has been kept waiting, and has a record that is newer than its request: it has walked on, and
+// been served there.
+bool Granter::overtaken(const Exchange& exchange) const {
+  if (!exchange.request.discovering || exchange.asked >= context_.now - kSurelyHere) return false;
+  const table::Stamp asked = table_.clock().ago(context_.now - exchange.asked);
+  return std::ranges::any_of(table_.claims().at(exchange.address), [&](const Claim& record) {
+    return record.phone == exchange.request.phone && record.live(context_.now) && record.renewed + 1 >= asked;
+  });
+}
+
 Granter::Verdict Granter::judge(const Exchange& exchange) {
-  if (!readiness_.ready()) return Verdict::wait;
+  if (!readiness_.ready() || overtaken(exchange)) return Verdict::wait;
   const auto standing = [&] { return table_.standing(exchange.request.phone, exchange.address); };
   if (const auto own = standing().own; own && own->recalled && !exchange.request.discovering)
     table_.revive(*own);
@@ -139,7 +153,7 @@ void Granter::begin(Ticket ticket) {
 }
 
 void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
-  const Exchange* exchange = resume(ticket);
+  Exchange* exchange = resume(ticket);
   if (exchange == nullptr) return;
   const Ipv4 address = exchange->address;
   const Standing standing = table_.standing(ticket.phone, address);
@@ -163,8 +177,9 @@ Seconds Granter::length(Claim::State state) const {
 
 // A phone that starts from DISCOVER may have released the address, or been refused it, at a router that has
 // not been heard from yet. So it gets a claim of its own, which no ending of the earlier one touches.
-Claim Granter::record_for(const Exchange& exchange, const Standing& standing, bool firm) const {
+Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool firm) const {
   const access::LeaseRequest& request = exchange.request;
+  exchange.renewing = has_lease(request, standing);
   const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
   Claim record = table_.new_claim(request.phone, exchange.address, state, length(state));
   if (!standing.own) return record;
@@ -213,8 +228,9 @@ void Granter::withdraw(Claim record) {
 }
 
 void Granter::acknowledge(Ticket ticket, Claim record) {
-  // The phone's own release has overtaken its request, so there is nothing to renew.
-  if (record.renewed != record.granted && !table_.standing(ticket.phone, record.address).own)
+  // The lease that was to be renewed has just run out, or the phone's own release has overtaken its request.
+  if (const Exchange& open = *find(ticket);
+      open.renewing && !has_lease(open.request, table_.standing(ticket.phone, record.address)))
     return begin(ticket);
   const auto finished = exchanges_.extract(ticket.phone);
   const Exchange& exchange = finished.mapped();

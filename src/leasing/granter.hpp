@@ -41,20 +41,22 @@ class Granter {
     access::LeaseRequest request;
     uint32_t number = 0;
     Ipv4 address;
-    Time asked;         // most recently
-    bool held = false;  // until this router is ready
+    Time asked;             // most recently
+    bool renewing = false;  // its record rests on a lease that the phone has
+    bool held = false;      // until this router is ready
     Timer deadline;
   };
   enum class Verdict : uint8_t { proceed, wait, refuse };
 
   Exchange* find(Ticket ticket);
+  bool overtaken(const Exchange& exchange) const;
   Verdict judge(const Exchange& exchange);
   Verdict judge_new_claim(const Exchange& exchange, const table::Standing& standing) const;
   Exchange* resume(Ticket ticket);
   void refuse(const access::LeaseRequest& request);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
-  Claim record_for(const Exchange& exchange, const table::Standing& standing, bool firm) const;
+  Claim record_for(Exchange& exchange, const table::Standing& standing, bool firm) const;
   bool goes_on(Ticket ticket, bool succeeded);
   void save(Ticket ticket, const Claim& record);
   void withdraw(Claim record);

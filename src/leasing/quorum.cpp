@@ -101,6 +101,10 @@ bool Quorum::conclude(uint32_t nonce) {
   const Duration waited = context_.now - round.attempts[0];
   const bool hopeless = waited >= kDeadline || !within_reach();
   const size_t unready = std::ranges::count(round.candidates, Answer::not_ready, &Candidate::answer);
+  // Where the nearest routers were slow to answer, a steward will be too.
+  const Duration patience =
+      allocator_.scarce() ? kStewardWaitWhenScarce
+                          : std::clamp(3 * round.proved.value_or(0s), kStewardWait, kStewardWaitWhenScarce);
   for (auto& [grant, done, steward] : round.petitions) {
     if (!done) continue;
     const bool patient = grant && grant->patient;
@@ -109,7 +113,7 @@ bool Quorum::conclude(uint32_t nonce) {
     } else if (round.proved) {
       const bool awaited =
           steward && std::ranges::find(round.candidates, steward, &Candidate::id)->answer == Answer::none &&
-          waited < (allocator_.scarce() ? kStewardWaitWhenScarce : kStewardWait);
+          waited < patience;
       if (!awaited) {
         std::exchange(done, {})(Outcome::confirmed);
       } else if (mesh_.id_of(allocator_.steward(grant->address)) != steward) {
@@ -180,10 +184,12 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
     candidate->to = std::max(candidate->to, sent);
   }
   // Answers may come from before a cut and after a mend, so nine must span one moment.
-  round.proved = round.proved || std::ranges::any_of(round.attempts, [&](Time t) {
-                   const auto spans = [t](const Candidate& c) { return c.from <= t && t <= c.to; };
-                   return std::cmp_greater_equal(std::ranges::count_if(round.candidates, spans), kOthers);
-                 });
+  const auto together = [&](Time t) {
+    const auto spans = [t](const Candidate& c) { return c.from <= t && t <= c.to; };
+    return std::cmp_greater_equal(std::ranges::count_if(round.candidates, spans), kOthers);
+  };
+  if (!round.proved && std::ranges::any_of(round.attempts, together))
+    round.proved = context_.now - round.attempts[0];
   conclude(nonce);
 }
 

@@ -55,8 +55,8 @@ class Quorum {
     std::vector<Candidate> candidates;
     size_t stewards = 0;
     size_t asked = 0;
-    std::vector<Time> attempts;  // when each was sent
-    bool proved = false;
+    std::vector<Time> attempts;      // when each was sent
+    std::optional<Duration> proved;  // how long that took
     Timer retry;
   };
 

@@ -51,13 +51,15 @@ void Presence::review(Mac phone, Station& station) {
     if (!station.address) use(phone, station, leased_address(phone));
     if (station.address) {
       Standing standing = table_.standing(phone, *station.address);
-      if (standing.own && standing.own->recalled && station.sent_from_it && seen_last_here(station)) {
+      // To evict another phone, it must be seen to use the address. Otherwise it need only answer.
+      const bool shown = station.sent_from_it || (station.answered && !standing.contested());
+      if (standing.own && standing.own->recalled && shown && (station.hosted || seen_last_here(station))) {
         table_.revive(*standing.own);
         standing = table_.standing(phone, *station.address);
       }
       if (standing.own) station.unleased_since = kNever;
       // It need only show itself for its claim to count.
-      if (standing.own && standing.own->recalled && standing.rival) server_.ask(phone, *station.address);
+      if (standing.own && standing.own->recalled && !station.asking) server_.ask(phone, *station.address);
       release_unused_leases(phone, station);
       if (standing.holds()) {
         review_holder(phone, station, standing);
@@ -75,9 +77,10 @@ void Presence::review(Mac phone, Station& station) {
 }
 
 void Presence::review_holder(Mac phone, Station& station, const Standing& standing) {
-  displaced_by_loser(phone, station) ? announce(phone, station) : host(phone, station);
+  host(phone, station);
   // The winner has gone, but its location may remain.
   if (std::exchange(station.losing, false) && !station.hosted) suspect(phone, kAskWhileAsleep);
+  if (!station.hosted) doubt_location(phone, station);
   const Time last_call = standing.lapses - kLastCall;
   if (context_.now < last_call) return review_after(phone, station, last_call - context_.now);
   review_after(phone, station, standing.lapses - context_.now);
@@ -216,11 +219,8 @@ void Presence::announce(Mac phone, Station& station) {
     hosted_[address] = phone;
     helpers_.routes.deliver(address, phone);
   }
-  // The location is no older than the claim, which is how a rival's router tells whose it is.
-  const auto own = table_.standing(phone, address).own;
-  const table::Stamp above =
-      std::max(station.beaten, own && table_.just_granted(*own) && station.asking ? own->granted - 1 : 0);
-  const Move move = table_.publish_location(address, above, context_.now - station.seen);
+  const Duration age = context_.now - std::max(station.seen, context_.started);
+  const Move move = table_.publish_location(address, station.beaten, age);
   if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
   if (!arriving) return;
   // What it sent on an earlier visit is only a guess too.

@@ -25,8 +25,8 @@ constexpr Duration kRivalWait = 500ms;
 
 }  // namespace
 
-Presence::Presence(Context& context, table::Table& table, const table::Readiness& readiness,
-                   const mesh::Mesh& mesh, Helpers helpers, access::Server& server)
+Presence::Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
+                   Helpers helpers, access::Server& server)
     : context_(context),
       table_(table),
       readiness_(readiness),
@@ -65,24 +65,6 @@ bool Presence::seen_last_here(const Station& station) const {
   return fresh(station) || station.seen > context_.now - table_.clock().since(version) + kClockSkew;
 }
 
-// The location that a merge brought was a rival's, which has lost since. The winner may be asleep, and need
-// not answer to get its route back.
-bool Presence::displaced_by_loser(Mac phone, const Station& station) const {
-  if (station.hosted || station.beaten == 0 || helpers_.clones.giving_way(phone)) return false;
-  if (table_.location(*station.address).version != station.beaten) return false;
-  const bool across_split =
-      station.displaced >= context_.now - table_.clock().since(station.beaten) + kClockSkew;
-  return std::ranges::any_of(table_.claims().at(*station.address), [&](const Claim& record) {
-    if (record.phone == phone) return false;
-    // A recent location may be the phone's own move, unless it came with the rival's grant.
-    if (!across_split && station.beaten - record.granted > 1) return false;
-    // In a small fragment, a firm loser is not revoked.
-    return record.live(context_.now)
-               ? record.granted <= station.beaten
-               : record.state == Claim::State::revoked && station.beaten <= record.ended_at;
-  });
-}
-
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   const auto found = stations_.find(phone);
   return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
@@ -110,7 +92,7 @@ std::optional<Ipv4> Presence::leased_address(Mac phone) const {
 void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
   if (station.address == address) return;
   stop_hosting(phone, station);
-  station.address = address;
+  if (std::exchange(station.address, address)) station.answered = false;
   station.sent_from_it = false;
   station.beaten = 0;
   station.unleased_since = kNever;
@@ -119,6 +101,7 @@ void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
 void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
   Station& station = this->station(phone);
   station.seen = std::max(station.seen, arrived);
+  if (arrived >= station.displaced) station.moved_on = false;
   if (arrived < std::max(context_.now - kFresh, station.displaced)) {
     if (!station.address) use(phone, station, address);
     if (address && address == station.address) station.sent_from_it = true;
@@ -135,6 +118,8 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     station.asking = false;
     station.last_sent = arrived;
   }
+  // An IPv6-only phone shows no address to a router that hosts it.
+  if (how == Sighting::answer && (station.hosted || !station.asking)) station.answered = true;
   if (how == Sighting::arrival) station.reclaims = 0;
   station.ask.cancel();
   station.let_go.cancel();
@@ -182,6 +167,7 @@ void Presence::on_asking(Mac phone) {
   if (found == stations_.end()) return;
   Station& station = found->second;
   station.asking = true;
+  station.answered = false;
   // Deauthentication has done its work, so a later one is not held back by it.
   station.oustings = std::min<uint8_t>(station.oustings, 1);
   station.defiant_since = kNever;
@@ -197,9 +183,11 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
       helpers_.clones.giving_way(phone)) {
     return review(phone, station);
   }
+  const bool unseen = table_.standing(phone, address).own->recalled;
   // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
   if (!station.hosted || table_.age(table_.location(address)) > 2s) announce(phone, station);
   review(phone, station);
+  if (unseen) suspect(phone, kAskBriefly);
 }
 
 void Presence::suspect(Mac phone, Duration ask_for) {
@@ -248,7 +236,9 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
   stop_hosting(phone, station);
   station.beaten = version;
   station.displaced = context_.now;
+  station.listed = false;
   const Duration age = table_.clock().since(version);
+  station.moved_on = age < kRecent && !shared(phone, address);
   const bool surely_gone = age < kRecent && station.seen < context_.now - age - kClockSkew;
   suspect(phone, surely_gone ? kAskBriefly : kAskWhileAsleep);
 }
@@ -272,7 +262,6 @@ bool Presence::earlier_self(Anchor anchor) const {
 void Presence::on_caught_up() {
   for (auto& [phone, station] : stations_) {
     if (station.listed) on_station(phone, StationEvent::listed, context_.now);
-    station.listed = station.listed && !readiness_.ready();
     if (station.hosted) {
       review_after(phone, station, 0s);
     } else {

@@ -21,7 +21,7 @@ class Presence {
     leasing::Conflicts& conflicts;
   };
 
-  Presence(Context& context, table::Table& table, const table::Readiness& readiness, const mesh::Mesh& mesh,
+  Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
            Helpers helpers, access::Server& server);
 
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived);
@@ -36,6 +36,8 @@ class Presence {
   void on_displaced(Ipv4 address, table::Stamp version);
   void on_rival_route(Ipv4 address, RouterId origin);
   void on_caught_up();
+  void on_ask_hosting(RouterId from, Reader& in);
+  void on_not_hosting(RouterId from, Reader& in);
 
   size_t hosted() const { return hosted_.size(); }
   std::optional<Ipv4> address_hosted(Mac phone) const;
@@ -52,12 +54,15 @@ class Presence {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
-    bool listed = false;           // by its access point, before this router was ready
+    bool moved_on = false;         // it was last displaced by what could only be its own roam
+    bool answered = false;         // a probe, since it last asked for a lease
+    bool listed = false;           // by its access point, when this router started
     bool losing = false;           // a conflict over it, when last reviewed
     bool asking = false;           // for a lease, since it last sent from an address
     Time last_sent = Time::min();  // when it last did so
     uint8_t reclaims = 0;          // routes taken back since it last arrived
     table::Stamp beaten = 0;
+    table::Stamp queried = 0;  // the version of the location whose router is being asked
     Time seen = Time::min();
     Time displaced = Time::min();
     Time ask_until = Time::min();
@@ -72,12 +77,12 @@ class Presence {
     Timer let_go;
     Timer remind;
     Timer welcome;
+    Timer query;
   };
 
   Station& station(Mac phone);
   bool fresh(const Station& station) const;
   bool seen_last_here(const Station& station) const;
-  bool displaced_by_loser(Mac phone, const Station& station) const;
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
   void let_go(Mac phone);
@@ -96,11 +101,15 @@ class Presence {
   void stop_hosting(Mac phone, Station& station);
   void ask(Mac phone, Duration interval);
   bool earlier_self(Anchor anchor) const;
+  bool shared(Mac phone, Ipv4 address) const;
+  bool stranded(Mac phone, const Station& station) const;
+  void doubt_location(Mac phone, Station& station);
+  void query_after(Mac phone, Station& station, Duration delay);
 
   Context& context_;
   table::Table& table_;
   const table::Readiness& readiness_;
-  const mesh::Mesh& mesh_;
+  mesh::Mesh& mesh_;
   Helpers helpers_;
   access::Server& server_;
   std::map<Mac, Station> stations_;  // at most kMaxStations

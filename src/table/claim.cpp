@@ -7,6 +7,7 @@ namespace {
 
 // Once a phone has been seen with an address, all its claims on it count as seen.
 void keep_better(std::optional<Claim>& best, Claim claim, const ClaimList& records, Time now) {
+  claim.revived = claim.revived || claim.recalled;
   claim.recalled = claim.recalled && std::ranges::none_of(records, [&](const Claim& other) {
                      return other.phone == claim.phone && !other.recalled && other.live(now);
                    });
@@ -60,7 +61,7 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
     return record.phone == phone && record.ended() && record.ended_at > own->renewed;
   };
   sure =
-      own && !own->recalled && own->live(now + kMargin + Ticks(1)) && std::ranges::none_of(records, given_up);
+      own && !own->revived && own->live(now + kMargin + Ticks(1)) && std::ranges::none_of(records, given_up);
 }
 
 std::optional<Claim> holder(const ClaimList& records, Time now) {

@@ -25,6 +25,7 @@ struct Claim {
   Mac phone;
   State state = State::tentative;
   bool recalled = false;  // read from a disk, or acknowledged late, and the phone has not been seen since
+  bool revived = false;   // it was recalled, so its lifetime says little until it is renewed
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }

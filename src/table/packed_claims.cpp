@@ -31,6 +31,7 @@ PackedClaims::Slot PackedClaims::pack(const Logged& record) {
           .state = static_cast<uint64_t>(claim.state),
           .recalled = claim.recalled,
           .renewed = claim.renewed,
+          .revived = claim.revived,
           .held = claim.renewed - claim.granted,
           .tag = record.seq};
 }
@@ -44,7 +45,8 @@ Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) co
                     .ended_at = ended_at,
                     .phone = mac_of(slot.phone),
                     .state = static_cast<Claim::State>(slot.state),
-                    .recalled = slot.recalled != 0},
+                    .recalled = slot.recalled != 0,
+                    .revived = slot.revived != 0},
           .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
 }
 

@@ -212,7 +212,7 @@ ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration 
     if (record.phone != phone || !record.live(context_.now)) continue;
     Claim& ending = endings.emplace_back(record);
     ending.state = how;
-    ending.recalled = false;
+    ending.recalled = ending.revived = false;
     ending.ended_at = clock_.now();
     ending.until = std::max(record.until, context_.now + at_least);
   }

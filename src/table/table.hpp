@@ -45,6 +45,7 @@ class Table {
   // The phone has been seen, so its claim no longer rests on a disk alone.
   void revive(Claim record) {
     record.recalled = false;
+    record.revived = true;
     publish(record);
   }
   // The phone has a lease that is unknown here. How long it was promised is unknown too, so the claim lasts

@@ -168,6 +168,7 @@ TEST(Claims, EveryRecordComesBackExactlyWhetherItPacksOrNot) {
     record.renewed += random.below(40'000'000);
     record.ended_at = record.ended() ? record.renewed + 1 : 0;
     record.recalled = random.below(4) == 0;
+    record.revived = seq % 5 == 0;
     model.push_back({record, {static_cast<Anchor>(random.below(kMaxAnchors)), kLanes[seq % 2 * 2]}, seq});
     ASSERT_TRUE(claims.merge(record, model.back().log, seq));
 

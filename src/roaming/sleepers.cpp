@@ -1,0 +1,70 @@
+#include <utility>
+
+#include "core/topic.hpp"
+#include "roaming/presence.hpp"
+
+// A sleeping phone answers nothing, so it cannot take back a route that went to another phone with its
+// address. Its router asks the location's router instead, and takes the route if that is not hosting the
+// holder.
+namespace tidemesh::roaming {
+namespace {
+
+// A phone that is awake has answered by the first of these, and routes cross a merge by the last.
+constexpr Duration kFirstQuery = 400ms;
+constexpr Duration kLastQuery = 3200ms;
+
+}  // namespace
+
+bool Presence::shared(Mac phone, Ipv4 address) const {
+  return std::ranges::any_of(table_.claims().at(address),
+                             [&](const table::Claim& record) { return record.phone != phone; });
+}
+
+// Whether it may be here, and holds the address, while the location that it queried still stands.
+bool Presence::stranded(Mac phone, const Station& station) const {
+  return !station.hosted && station.address && (station.listed || station.seen != Time::min()) &&
+         table_.location(*station.address).version == station.queried &&
+         table_.standing(phone, *station.address).holds() && !helpers_.clones.giving_way(phone);
+}
+
+void Presence::doubt_location(Mac phone, Station& station) {
+  if (station.moved_on ||
+      (station.ask_until <= context_.now + kAskBriefly && !shared(phone, *station.address)))
+    return;
+  const Location location = table_.location(*station.address);
+  if (!location.known() || std::exchange(station.queried, location.version) == location.version) return;
+  query_after(phone, station, kFirstQuery);
+}
+
+void Presence::query_after(Mac phone, Station& station, Duration delay) {
+  context_.after(station.query, delay, [=, this] {
+    Station& due = stations_.at(phone);
+    if (!stranded(phone, due)) return static_cast<void>(due.queried = 0);
+    const Anchor anchor = table_.location(*due.address).anchor;
+    if (anchor != kSelf && mesh_.next_hop(anchor)) {
+      Writer out = message(Topic::ask_hosting);
+      mesh_.send_routed(anchor, out.u32(due.address->value).put(phone.bytes).bytes());
+    } else if ((anchor == kSelf || delay == kLastQuery) && shared(phone, *due.address)) {
+      return announce(phone, due);
+    }
+    if (delay < kLastQuery) query_after(phone, due, 2 * delay);
+  });
+}
+
+void Presence::on_ask_hosting(RouterId from, Reader& in) {
+  const Ipv4 address{in.u32()};
+  const Mac phone{in.array<6>()};
+  const auto asker = mesh_.find(from);
+  if (!in.ok() || !asker || !readiness_.ready() || address_hosted(phone) == address) return;
+  mesh_.send_routed(*asker, message(Topic::not_hosting).put(phone.bytes).bytes());
+}
+
+void Presence::on_not_hosting(RouterId from, Reader& in) {
+  const auto found = stations_.find({in.array<6>()});
+  if (!in.ok() || found == stations_.end()) return;
+  auto& [phone, station] = *found;
+  if (stranded(phone, station) && mesh_.id_of(table_.location(*station.address).anchor) == from)
+    announce(phone, station);
+}
+
+}  // namespace tidemesh::roaming
