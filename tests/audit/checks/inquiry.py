@@ -92,15 +92,20 @@ class Inquiry:
         return self.holds.stays[phone] + ([Stay(twin.router, twin.t, twin.until)] if twin else [])
 
     def hidden(self, hold: Hold, stay: Stay, t: float) -> bool:
-        """Only the phone could say where it is, and it sleeps. Since it last woke, it came to a router that
-        was not running, or its router started while another still listed it."""
+        """Only the phone could say where it is, and it has slept since the routers lost track."""
         if hold.kind != "Sleeper":
             return False
-        seen, woke = max(stay.start, hold.acks_before(t - ROAM_S)[-1].t), self.truth.at(t).woke[stay.router]
-        return seen < woke + FLIGHT_S and (stay.start == seen and not self.truth.at(seen).fragment[stay.router]
-                                           or any(old.phone == hold.phone and old.router != stay.router
-                                                  and old.t < woke + FLIGHT_S and woke < old.until
-                                                  for old in self.record.stale))
+        acked = hold.acks_before(t - ROAM_S)[-1].t
+        seen, woke = max(stay.start, acked), self.truth.at(t).woke[stay.router]
+        fragment = self.truth.at(seen).fragment[stay.router]
+        listings = [old for old in self.record.stale if old.phone == hold.phone and old.router != stay.router]
+        # Its router has started while another still listed it.
+        tied = seen < woke + FLIGHT_S and any(old.t < woke + FLIGHT_S and woke < old.until for old in listings)
+        # It was heard on both sides of a split within a second, which their logical clocks cannot order.
+        close = any(old.router not in fragment and old.t <= seen and t < old.until + MERGE_S
+                    and any(seen - 1 < sight.t <= old.t and sight.saw != "left"
+                            for sight in self.holds.sights[hold.phone]) for old in listings)
+        return not fragment or tied or close
 
     def firm(self, ack: Sight) -> bool:
         return ack.lease_s == self.record.lease_s

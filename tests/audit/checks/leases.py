@@ -148,7 +148,7 @@ def check_service(case: Inquiry) -> None:
             hold = case.holds.hold(phone, last.t)
             has_one = hold and case.known(last.router, hold, first.t) and not case.lost(hold, last.t)
             full = not has_one and last.t - first.t >= SERVED_S and case.record.pool_size - OFFERS <= len(
-                {row.address for table in case.tables if table.router == last.router
+                {row.address for table in case.record.tables if table.router == last.router
                  and first.t - REST_S <= table.t <= last.t for row in table.leases})
             case.require("small_fragment.served", last.t - first.t < SERVED_S or full, first.t,
                          f"phone {phone} ({last.address}) asked router {last.router} until t={last.t:.2f}")

@@ -23,7 +23,9 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     merging = t < case.truth.at(t).merged[stay.router] + MERGE_S
     if merging and placed_across(case, hold, stay, t) or has_lost(case, hold, stay.router, t + ASKING_S):
         return False
-    return not any(rival.start - FLIGHT_S < t < max(rival.start, hold.start) + MERGE_S for rival in hold.rivals)
+    # A duplicate also arises when a phone takes its address to where its lease is unknown.
+    arose = hold.start if not hold.rivals or case.known(stay.router, hold, t) else max(hold.start, stay.start)
+    return not any(rival.start - FLIGHT_S < t < max(rival.start, arose) + MERGE_S for rival in hold.rivals)
 
 
 def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
@@ -110,7 +112,7 @@ def check_calls(case: Inquiry) -> None:
         for silent, heard in itertools.pairwise([call.t, *call.echoes, call.until]):
             since = heard
             while heard - silent > ROAM_S and since > silent and open_both_ways(call.phone, since - FLIGHT_S):
-                since -= FLIGHT_S
+                since = max(since - FLIGHT_S, silent)
             # Each end waits about as long again as it has waited already, before it retries.
             case.require("connections.resume", heard - since <= 2 * (since - silent) + ROAM_S + 1, heard,
                          f"phone {call.phone} had no echo from t={silent:.2f}, and a way from t={since:.2f}")
