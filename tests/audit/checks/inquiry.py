@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 
 from ..holds import Hold, Holds, Stay
 from ..record import Probe, Record, Sight
-from ..truth import UPSTREAM, Truth
+from ..truth import MERGE_S, UPSTREAM, Truth
 from ..ways import Ways
 
 SHOWN = 40  # findings of each check
