@@ -101,10 +101,11 @@ bool Quorum::conclude(uint32_t nonce) {
   const Duration waited = context_.now - round.attempts[0];
   const bool hopeless = waited >= kDeadline || !within_reach();
   const size_t unready = std::ranges::count(round.candidates, Answer::not_ready, &Candidate::answer);
-  // Where the nearest routers were slow to answer, a steward will be too.
+  // A steward is slower where the nearest routers were, and may be further off in a larger district.
+  const Duration due =
+      std::max(3 * round.proved.value_or(0s), 500us * static_cast<int64_t>(mesh_.reachable()));
   const Duration patience =
-      allocator_.scarce() ? kStewardWaitWhenScarce
-                          : std::clamp(3 * round.proved.value_or(0s), kStewardWait, kStewardWaitWhenScarce);
+      allocator_.scarce() ? kStewardWaitWhenScarce : std::clamp(due, kStewardWait, kStewardWaitWhenScarce);
   for (auto& [grant, done, steward] : round.petitions) {
     if (!done) continue;
     const bool patient = grant && grant->patient;
