@@ -98,7 +98,7 @@ bool Allocator::unused(Mac phone, Ipv4 address) const {
 std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) const {
   std::optional<Claim> best;
   const auto preference = [&](const Claim& c) {
-    return std::tuple(c.live(context_.now), c.address == wish, !c.recalled, c.firm(), c.renewed);
+    return std::tuple(c.live(context_.now), c.address == wish, !c.recalled, c.renewed);
   };
   for (const Claim& record : table_.claims().of(phone)) {
     const table::Standing standing = table_.standing(phone, record.address);

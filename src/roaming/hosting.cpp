@@ -39,8 +39,8 @@ void Presence::review_after(Mac phone, Station& station, Duration delay) {
     // A loser is kept until it has been thrown off, however long it has been silent.
     const bool in_conflict = due.address && !table_.standing(phone, *due.address).holds() &&
                              !table_.claims().at(*due.address).empty();
-    const bool done_with =
-        !due.hosted && !in_conflict && readiness_.caught_up() && latest < context_.now - kRemember;
+    const bool done_with = !due.hosted && !in_conflict && !due.losing && readiness_.caught_up() &&
+                           latest < context_.now - kRemember;
     if (done_with) return static_cast<void>(stations_.erase(phone));
     review(phone, due);
   });
@@ -51,6 +51,7 @@ void Presence::review(Mac phone, Station& station) {
     if (!station.address) use(phone, station, leased_address(phone));
     if (station.address) {
       Standing standing = table_.standing(phone, *station.address);
+      if (standing.holds()) presume_if_listed(station);
       // To evict another phone, it must be seen to use the address. Otherwise it need only answer.
       const bool shown = station.sent_from_it || (station.answered && !standing.contested());
       if (standing.own && standing.own->recalled && shown && (station.hosted || seen_last_here(station))) {
@@ -148,6 +149,7 @@ void Presence::throw_off(Mac phone, Station& station) {
 
 void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
   const auto& ending = standing.ending;
+  station.losing = false;
   if (ending && !ending->ended() && !standing.rival && station.seen < ending->until - table::kRest) {
     // It may have renewed across a split. The address is resting, so the route can stay while it is asked.
     if (std::exchange(station.sent_from_it, false) || station.ask_until < ending->until - table::kRest) {

@@ -76,12 +76,9 @@ bool Presence::in_dispute(Mac phone) const {
          (found->second.losing || found->second.unleased_since != kNever);
 }
 
-// Of two leases, one that it was seen with, a firm one, or the one renewed last, until a frame shows
-// otherwise.
+// Of two leases, the one that it was seen with and renewed last, until a frame shows otherwise.
 std::optional<Ipv4> Presence::leased_address(Mac phone) const {
-  const auto likelihood = [](const Claim& record) {
-    return std::tuple(!record.recalled, record.firm(), record.renewed);
-  };
+  const auto likelihood = [](const Claim& record) { return std::pair(!record.recalled, record.renewed); };
   std::optional<Claim> latest;
   for (const Claim& record : table_.claims().of(phone)) {
     if (record.live(context_.now) && (!latest || likelihood(record) > likelihood(*latest))) latest = record;
@@ -151,14 +148,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     return await_loser(phone, stations_.at(phone));
   }
   if (address_hosted(phone)) return;
-  // Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
-  // After a power cut no location is left, and phones that are awake elsewhere get theirs first.
-  if (const auto address = readiness_.caught_up() ? leased_address(phone) : std::nullopt) {
-    const Location location = table_.location(*address);
-    if (location.known() ? earlier_self(location.anchor) : readiness_.ready() && station(phone).listed)
-      return on_sighting(phone, std::nullopt, Sighting::answer, context_.now);
-  }
-  if (!readiness_.ready()) station(phone).listed = true;
+  station(phone).listed = true;
   suspect(phone, 0s);
 }
 
@@ -178,6 +168,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
   // It has been using another address since it asked, so this answer is too late.
   if (station.hosted && station.sent_from_it && !station.asking && station.address != address) return;
   use(phone, station, address);
+  if (!station.hosted && !seen_last_here(station)) return suspect(phone, kAskBriefly);
   // It left in the middle of the exchange, or has a lease but no right to the route.
   if (station.seen <= station.displaced || !table_.standing(phone, address).holds() ||
       helpers_.clones.giving_way(phone)) {
@@ -261,7 +252,6 @@ bool Presence::earlier_self(Anchor anchor) const {
 
 void Presence::on_caught_up() {
   for (auto& [phone, station] : stations_) {
-    if (station.listed) on_station(phone, StationEvent::listed, context_.now);
     if (station.hosted) {
       review_after(phone, station, 0s);
     } else {

@@ -56,7 +56,7 @@ class Presence {
     bool sent_from_it = false;
     bool moved_on = false;         // it was last displaced by what could only be its own roam
     bool answered = false;         // a probe, since it last asked for a lease
-    bool listed = false;           // by its access point, when this router started
+    bool listed = false;           // by its access point, and not displaced since
     bool losing = false;           // a conflict over it, when last reviewed
     bool asking = false;           // for a lease, since it last sent from an address
     Time last_sent = Time::min();  // when it last did so
@@ -101,6 +101,7 @@ class Presence {
   void stop_hosting(Mac phone, Station& station);
   void ask(Mac phone, Duration interval);
   bool earlier_self(Anchor anchor) const;
+  void presume_if_listed(Station& station);
   bool shared(Mac phone, Ipv4 address) const;
   bool stranded(Mac phone, const Station& station) const;
   void doubt_location(Mac phone, Station& station);

@@ -15,6 +15,16 @@ constexpr Duration kLastQuery = 3200ms;
 
 }  // namespace
 
+// Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
+// After a power cut no location is left, and phones that are awake elsewhere get theirs first.
+void Presence::presume_if_listed(Station& station) {
+  if (!station.listed || station.hosted) return;
+  const Location location = table_.location(*station.address);
+  if (location.known() ? !earlier_self(location.anchor) : !readiness_.ready()) return;
+  station.seen = context_.now;
+  station.answered = !station.asking;
+}
+
 bool Presence::shared(Mac phone, Ipv4 address) const {
   return std::ranges::any_of(table_.claims().at(address),
                              [&](const table::Claim& record) { return record.phone != phone; });

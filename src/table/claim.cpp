@@ -7,7 +7,6 @@ namespace {
 
 // Once a phone has been seen with an address, all its claims on it count as seen.
 void keep_better(std::optional<Claim>& best, Claim claim, const ClaimList& records, Time now) {
-  claim.revived = claim.revived || claim.recalled;
   claim.recalled = claim.recalled && std::ranges::none_of(records, [&](const Claim& other) {
                      return other.phone == claim.phone && !other.recalled && other.live(now);
                    });
@@ -57,11 +56,14 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
     }
   }
   if (own) ending.reset();
-  const auto given_up = [&](const Claim& record) {
-    return record.phone == phone && record.ended() && record.ended_at > own->renewed;
-  };
-  sure =
-      own && !own->revived && own->live(now + kMargin + Ticks(1)) && std::ranges::none_of(records, given_up);
+  sure = own && std::ranges::any_of(records, [&](const Claim& record) {
+           const auto ends_it = [&](const Claim& other) {
+             return other.phone == phone && other.ended() && other.ended_at > record.renewed;
+           };
+           return record.phone == phone && record.state == own->state && !record.recalled &&
+                  !record.revived && record.live(now + kMargin + Ticks(1)) &&
+                  std::ranges::none_of(records, ends_it);
+         });
 }
 
 std::optional<Claim> holder(const ClaimList& records, Time now) {

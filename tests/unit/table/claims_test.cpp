@@ -103,6 +103,17 @@ TEST(Winner, FirmThenOlderThenLowerPhoneAndLiveBeforeRecalled) {
   EXPECT_TRUE(outranks(claim(9, tentative, 50), from_disk));
 }
 
+TEST(Standing, ALeaseIsSureWhileAnyOfItsClaimsSurelyRuns) {
+  const auto sure = [](const ClaimList& records) { return Standing(records, phone(1), kNow).sure; };
+  const Claim lapsing = claim(1, firm, 10, 20, 0s);
+  Claim running = claim(1, firm, 30);
+  EXPECT_FALSE(sure({lapsing}));
+  EXPECT_TRUE(sure({lapsing, running}));
+  EXPECT_FALSE(sure({lapsing, claim(1, tentative, 30)}));
+  running.revived = true;
+  EXPECT_FALSE(sure({lapsing, running}));
+}
+
 TEST(Merge, RivalsStandSideBySide) {
   const Claims claims = merged({{claim(1, firm, 10), {1}, 1}, {claim(2, firm, 20), {2}, 1}});
   EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow).holds());
