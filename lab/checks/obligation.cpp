@@ -75,15 +75,17 @@ bool newly_rivalled(const Inquiry& inquiry, const Hold& hold, const Stay& stay, 
 
 // The winner's lease ended ten seconds ago or more, and the loser's was never revoked.
 bool reprieved(const Inquiry& inquiry, const TableEvent& conflict, RouterIndex router, Duration t) {
-  const auto winner_ended = [&](const TableEvent* event) {
-    return (event->kind == EventKind::released || event->kind == EventKind::revoked) &&
-           event->phone == conflict.phone && conflict.t <= event->t && event->t + kMergeLimit <= t;
-  };
+  const TableEvent* last = nullptr;
+  for (const TableEvent* event : inquiry.said.about(conflict.address, router)) {
+    const bool news = event->kind != EventKind::conflict && event->kind != EventKind::location;
+    if (news && event->phone == conflict.phone && event->t <= t) last = event;
+  }
+  const bool winner_ended = last != nullptr && conflict.t <= last->t && last->t + kMergeLimit <= t &&
+                            (last->kind == EventKind::released || last->kind == EventKind::revoked);
   const auto still_loses = [&](const TableEvent& event) {
     return event.kind == EventKind::revoked && event.phone == conflict.other;
   };
-  return std::ranges::any_of(inquiry.said.about(conflict.address, router), winner_ended) &&
-         inquiry.said.first(conflict.address, still_loses) == nullptr;
+  return winner_ended && inquiry.said.first(conflict.address, still_loses) == nullptr;
 }
 
 }  // namespace
