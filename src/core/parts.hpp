@@ -93,7 +93,10 @@ class Router::Parts final : babel::Speaker::Listener,
     presence.on_asking(request.phone);
     granter.request(request);
   }
-  void release(Mac phone, Ipv4 address) override { granter.release(phone, address); }
+  void release(Mac phone, Ipv4 address) override {
+    granter.release(phone, address);
+    presence.on_released(phone, address);
+  }
   void decline(Mac phone, Ipv4 address) override { granter.decline(phone, address); }
   bool barred(Mac phone, Ipv4 address) const override { return table.standing(phone, address).barred(); }
   std::vector<Ipv4> lost(Mac phone) const override;

@@ -184,7 +184,9 @@ Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool fir
   Claim record = table_.new_claim(request.phone, exchange.address, state, length(state));
   if (!standing.own) return record;
   if (request.discovering) record.renewed += kClockSkew.count();
-  const bool afresh = request.discovering && helpers_.allocator.may_claim_another(request.phone);
+  // In a conflict it keeps its old claim, and with that its place.
+  const bool afresh =
+      request.discovering && !standing.contested() && helpers_.allocator.may_claim_another(request.phone);
   if (afresh || standing.own->state != state) {
     // The address stays the phone's for as long as any earlier ACK may have promised.
     record.until = std::max<Time>(record.until, standing.lapses + table::kRest);

@@ -51,7 +51,7 @@ void Presence::review(Mac phone, Station& station) {
     if (!station.address) use(phone, station, leased_address(phone));
     if (station.address) {
       Standing standing = table_.standing(phone, *station.address);
-      if (standing.holds()) presume_if_listed(station);
+      if (standing.holds()) presume_if_listed(station, *standing.own);
       // To evict another phone, it must be seen to use the address. Otherwise it need only answer.
       const bool shown = station.sent_from_it || (station.answered && !standing.contested());
       if (standing.own && standing.own->recalled && shown && (station.hosted || seen_last_here(station))) {

@@ -181,6 +181,12 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
   if (unseen) suspect(phone, kAskBriefly);
 }
 
+// Its lease may be unknown here, and must not be adopted now.
+void Presence::on_released(Mac phone, Ipv4 address) {
+  const auto found = stations_.find(phone);
+  if (found != stations_.end() && found->second.address == address) use(phone, found->second, std::nullopt);
+}
+
 void Presence::suspect(Mac phone, Duration ask_for) {
   Station& station = this->station(phone);
   station.ask_until = std::max(station.ask_until, context_.now + ask_for);

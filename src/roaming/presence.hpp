@@ -28,6 +28,7 @@ class Presence {
   void on_station(Mac phone, StationEvent event, Time arrived);
   void on_asking(Mac phone);
   void on_granted(Mac phone, Ipv4 address);
+  void on_released(Mac phone, Ipv4 address);
   // There is reason to think that the phone is here.
   void suspect(Mac phone, Duration ask_for);
 
@@ -101,7 +102,7 @@ class Presence {
   void stop_hosting(Mac phone, Station& station);
   void ask(Mac phone, Duration interval);
   bool earlier_self(Anchor anchor) const;
-  void presume_if_listed(Station& station);
+  void presume_if_listed(Station& station, const table::Claim& claim);
   bool shared(Mac phone, Ipv4 address) const;
   bool stranded(Mac phone, const Station& station) const;
   void doubt_location(Mac phone, Station& station);

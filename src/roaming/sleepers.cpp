@@ -17,12 +17,13 @@ constexpr Duration kLastQuery = 3200ms;
 
 // Still listed, and nobody has seen it since this router last ran: it need not wake up to keep its route.
 // After a power cut no location is left, and phones that are awake elsewhere get theirs first.
-void Presence::presume_if_listed(Station& station) {
+void Presence::presume_if_listed(Station& station, const table::Claim& claim) {
   if (!station.listed || station.hosted) return;
   const Location location = table_.location(*station.address);
   if (location.known() ? !earlier_self(location.anchor) : !readiness_.ready()) return;
   station.seen = context_.now;
-  station.answered = !station.asking;
+  // The list may be minutes old, so it vouches only for a lease that the phone is known to have had.
+  station.answered = station.answered || claim.renewed != claim.granted;
 }
 
 bool Presence::shared(Mac phone, Ipv4 address) const {
