@@ -40,6 +40,15 @@ void Links::send(NeighbourId neighbour, Bytes message) {
   speaker_.send(neighbour, message);
 }
 
+void Links::send_express(NeighbourId neighbour, Bytes message) {
+  const auto found = budgets_.find(neighbour);
+  if (found == budgets_.end()) return;
+  TokenBucket& express = found->second.express;
+  if (express.available(context_.now) <= 0) return context_.count("mesh.express_dropped");
+  express.spend(context_.now, unicast_time(neighbour, message));
+  send(neighbour, message);
+}
+
 void Links::repair(NeighbourId neighbour, Bytes message) {
   Budget& budget = budgets_.at(neighbour);
   const double seconds = unicast_time(neighbour, message);

@@ -13,7 +13,7 @@ using babel::NeighbourId;
 template <typename T>
 using ByNeighbour = boost::container::flat_map<NeighbourId, T>;
 
-// Sends messages, and keeps account of the share of each link that they take. Nothing is refused here:
+// Sends messages, and keeps account of the share of each link that they take. Only express ones are refused:
 // senders of traffic that can wait ask when there is room for it.
 class Links {
  public:
@@ -23,6 +23,7 @@ class Links {
   void remove(NeighbourId neighbour) { budgets_.erase(neighbour); }
 
   void send(NeighbourId neighbour, Bytes message);
+  void send_express(NeighbourId neighbour, Bytes message);
   void repair(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message, Urgency urgency);
   // Each repair counts as the loss of one of these.
@@ -53,8 +54,9 @@ class Links {
     TokenBucket live{0.75, 0.04};
     TokenBucket bulk{0.45, 0.02};
     TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
-    Time last_large;                  // when a message of bulk size last went
-    double batches = 10;              // and how many needed repair; a guess at first
+    TokenBucket express{0.25, 0.1};
+    Time last_large;      // when a message of bulk size last went
+    double batches = 10;  // and how many needed repair; a guess at first
     double lost = 2;
     Time last_unicast;
     Time congested;

@@ -288,6 +288,11 @@ void Mesh::send_direct(NeighbourId neighbour, Bytes payload) {
   parts_->links.send(neighbour, begin(Message::direct).put(payload).bytes());
 }
 
+void Mesh::send_express(NeighbourId neighbour, Bytes payload) {
+  assert(payload.size() <= kMaxPayload);
+  parts_->links.send_express(neighbour, begin(Message::direct).put(payload).bytes());
+}
+
 void Mesh::send_routed(Anchor to, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
   parts_->courier.send(to, payload);

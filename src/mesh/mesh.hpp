@@ -95,6 +95,8 @@ class Mesh {
   // Both are unicast, and may be lost. A routed message may wait 15 ms at each busy link.
   void send_direct(NeighbourId neighbour, Bytes payload);
   void send_routed(Anchor to, Bytes payload);
+  // A direct message that only hastens what batches will bring. It is dropped rather than crowd them out.
+  void send_express(NeighbourId neighbour, Bytes payload);
   // When the link's control budget will have room for a whole bulk message to that neighbour.
   Time bulk_ready_at(NeighbourId neighbour) const;
 

@@ -46,7 +46,7 @@ void Handover::send(mesh::NeighbourId neighbour, const Notice& notice, table::Ma
   table_.read(log, from <= mark && !far_behind ? from : mark, kMaxCarried, run_);
   codec.write_run(out, run_, mesh::kMaxPayload - kFieldsSize);
   if (notice.old_router) out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
-  mesh_.send_direct(neighbour, out.bytes());
+  mesh_.send_express(neighbour, out.bytes());
 }
 
 void Handover::send(mesh::NeighbourId neighbour, const Notice& notice) {
@@ -100,7 +100,7 @@ Handover::Waiting* Handover::wait_for(const Notice& notice) {
   context_.count("handover_detours");
   Writer out = message(Topic::ask_installed);
   write_move(table_.start_writing(out), out, notice.move);
-  mesh_.send_direct(*next_hop, out.varint(table_.mark({notice.move.anchor, table::kLocations})).bytes());
+  mesh_.send_express(*next_hop, out.varint(table_.mark({notice.move.anchor, table::kLocations})).bytes());
   Waiting& waiting =
       waiting_.try_emplace(notice.move, Waiting{notice, {}, context_.now + kMaxWait}).first->second;
   if (notice.old_router) waiting.notice = notice;

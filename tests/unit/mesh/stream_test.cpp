@@ -92,6 +92,21 @@ TEST(Stream, KeepsToItsShareOfALossyLink) {
   }
 }
 
+TEST(Stream, ExpressMessagesLeaveRoomForBatches) {
+  MeshNetwork net(2);
+  net.line({.loss = 0.1});
+  net.run(20s);
+  const uint64_t before = net.wire(0, 1).bytes;
+  for (int i = 0; i < 5000; ++i) {
+    net[0].mesh.send_express(*net.peek(0).synced.begin(), Buffer(300));
+    net[0].step(10);
+    net.run(1ms);
+  }
+  EXPECT_LT(net.wire(0, 1).bytes - before, 0.6 * 250'000 * 5);
+  EXPECT_GT(net.peek(1).direct.size(), 500);
+  EXPECT_GT(count_at(net, 1), 45'000);
+}
+
 TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
   MeshNetwork net(3);
   net.link(0, 1);
