@@ -97,6 +97,7 @@ the end, with a tail of under a second beyond it. So pipelining was not the trou
 | Live batches on it | 11.6 kB/s | 7.0 kB/s |
 | Squeezed, 300 routers: owners agree, tables equal | 2.6 s, 9.0 s | 2.5 s, 6.6 s |
 | Squeezed, 1,200 routers | 4.7 s, 13.8 s | 4.1 s, 9.8 s |
+| The even split, squeezed, 1,200 routers (1b47552) | | 3.2 s, 7.0 s |
 | The real 20 minutes, 1,200 routers (677afe5, 4326d8b) | 4.5 s, 12.2 s | 3.9 s, 9.5 s |
 
 The 447 kB hold 62,500 locations at 3.0 bytes, 36,800 renewals at 3.5 and 12,600 leases at 10. An address is 18 bits of
@@ -163,5 +164,12 @@ With a roam in under 4 bytes, at full size (`generate churn --seconds 45 --peak-
 |---|---|---|---|---|---|
 | 20,000 | 101, 5a8f250 | 53% | never | 0 | 1.3 s |
 | 36,000 | 102, ef8d533 | 72% | 21,005 | 0 | 1.5 s |
-CHURNROW
+| 36,000 | 103, 1b47552, with phones' packets paced | 74% | 25,856 | 0 | 1.4 s |
+| 36,000 | 103, 4678d58 | 72% | 24,595 | 0 | 1.5 s |
+
 No other promise broke, and the tables ended equal.
+
+The 100-router overload above then had no loop and no broken session, but leases still took 10.3 s. Express handovers never
+waited for the budget, and filled 98% of a link, so batches had no turn. Dropping them past 25% of a link (4678d58) brought that
+to 0.9 s and 67%, and past 12% to 0.9 s and 58%. The looser limit was kept, since a dropped handover is a slow roam. About half of
+that run's `roam_reached` checks fail either way.
