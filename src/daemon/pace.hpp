@@ -11,7 +11,7 @@ class Pace {
   // While it is, only unicast and phones should end a sleep early.
   bool slowed(Time now) const { return now < slowed_until_; }
   // When a sleep that starts now should end, given when work is due.
-  Time wake_at(Time now, Time due) const { return std::max(due, slowed(now) ? now + kLeastSleep : now); }
+  Time wake_at(Time now, Time due) const { return slowed(now) ? now + kLeastSleep : std::max(due, now); }
   void on_woken(Time now, Time planned) {
     if (now - planned < kLate) return;
     ++late_turns_;
@@ -23,7 +23,7 @@ class Pace {
   static constexpr Duration kLate = 3ms;
   static constexpr Duration kSlowedFor = 250ms;
   // Half the time between a link's probes.
-  static constexpr Duration kLeastSleep = 20ms;
+  static constexpr Duration kLeastSleep = 12ms;
 
   TokenBucket hiccups_{2, 1};  // one late turn alone means nothing
   Time slowed_until_;

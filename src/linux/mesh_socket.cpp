@@ -73,12 +73,12 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
 
 void MeshSocket::read_waiting() {
   read(routine_);
-  if (patient_) read(urgent_);
+  if (patient_) { read(urgent_); read(unicast_); }
 }
 
 void MeshSocket::set_patient(bool patient) {
-  if (std::exchange(patient_, patient) != patient)
-    loop_.set_events(urgent_.fd(), patient ? 0 : uint32_t{EPOLLIN});
+  if (std::exchange(patient_, patient) == patient) return;
+  for (auto* s : {&urgent_, &unicast_}) loop_.set_events(s->fd(), patient ? 0 : uint32_t{EPOLLIN});
 }
 
 void MeshSocket::read(DatagramSocket& socket) {
