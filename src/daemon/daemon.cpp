@@ -88,19 +88,11 @@ void Daemon::run() {
   }
   if (access_ && interfaces_.access() == 0) os::log("waiting for {}", config_.interfaces.access);
   do {
-    wait(poll());
-    mesh_.read_waiting();
+    loop_.wait(poll());
+    mesh_.read_routine();
     loop_.run_handlers();
   } while (os::now() < stop_at_);
   kernel_.netlink.flush();
-}
-
-void Daemon::wait(Time due) {
-  const Time now = os::now();
-  const Time planned = pace_.wake_at(now, due);
-  mesh_.set_patient(pace_.slowed(now));
-  loop_.wait(planned);
-  pace_.on_woken(os::now(), planned);
 }
 
 Time Daemon::poll() {
@@ -221,7 +213,6 @@ Json Daemon::status() {
                         {"guard_not_for_phones", drops[bpf::not_for_phones]},
                         {"guard_management", drops[bpf::management]},
                         {"guard_over_rate", drops[bpf::over_rate]},
-                        {"late_turns", pace_.late_turns()},
                         {"unsent_mesh_packets", unsent_mesh_},
                         {"unsent_access_frames", unsent_access_}});
   Json status = view;

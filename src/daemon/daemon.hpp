@@ -3,7 +3,6 @@
 #include <list>
 
 #include "daemon/control.hpp"
-#include "daemon/pace.hpp"
 #include "daemon/supervisor.hpp"
 #include "linux/access_socket.hpp"
 #include "linux/hostapd.hpp"
@@ -32,7 +31,6 @@ class Daemon final : Host, os::Interfaces::Listener {
   void on_links() override;
 
   Boot boot();
-  void wait(Time due);
   Time poll();
   void on_signal();
   void on_uplink(bool working);
@@ -59,7 +57,6 @@ class Daemon final : Host, os::Interfaces::Listener {
   unsigned hostapd_opened_ = 0;
   uint64_t unsent_mesh_ = 0;
   uint64_t unsent_access_ = 0;
-  Pace pace_;
   Supervisor supervisor_;
   Time stop_at_ = kNever;
   Router router_;

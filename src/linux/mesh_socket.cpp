@@ -29,30 +29,24 @@ void accept_only(const Fd& socket, Urgency urgency) {
                  BPF_STMT(BPF_RET | BPF_K, routine), BPF_STMT(BPF_RET | BPF_K, ~routine)});
 }
 
-DatagramSocket open_ipv6_only() {
-  DatagramSocket socket(AF_INET6, SOCK_DGRAM);
-  set_option(socket.fd(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  return socket;
-}
-
 }  // namespace
 
 DatagramSocket bind_babel_port() {
-  DatagramSocket socket = open_ipv6_only();
+  DatagramSocket socket(AF_INET6, SOCK_DGRAM);
+  set_option(socket.fd(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
   check(bind_to(socket.fd(), babel_at({})), "cannot take UDP port 6696 (is a Babel router running here?)");
   return socket;
 }
 
 MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink, NextHops& next_hops,
                        Handler handler)
-    : unicast_(socket),
-      urgent_(open_ipv6_only()),
-      routine_(open_ipv6_only()),
-      loop_(loop),
+    : urgent_(socket),
+      routine_(AF_INET6, SOCK_DGRAM),
       netlink_(netlink),
       next_hops_(next_hops),
       handler_(std::move(handler)) {
-  for (const DatagramSocket* each : {&unicast_, &urgent_, &routine_}) {
+  set_option(routine_.fd(), IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  for (const DatagramSocket* each : {&urgent_, &routine_}) {
     const Fd& fd = each->fd();
     set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
@@ -60,25 +54,12 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
     set_option(fd, IPPROTO_IPV6, IPV6_UNICAST_HOPS, 1);
     set_option(fd, IPPROTO_IPV6, IPV6_TCLASS, each == &routine_ ? kRoutineTrafficClass : IPTOS_CLASS_CS6);
     set_option(fd, SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);
-    if (each == &unicast_) continue;
     accept_only(fd, each == &routine_ ? Urgency::routine : Urgency::urgent);
-    check(bind_to(fd, babel_at({})), "cannot share UDP port 6696");
   }
-  // Multicast is offered to the other two sockets, and unicast to the one that this picks: the first.
-  set_option(unicast_.fd(), IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0);
+  check(bind_to(routine_.fd(), babel_at({})), "cannot share UDP port 6696");
+  // Multicast is offered to both sockets, and unicast to the one that this picks: the first.
   attach_filter(routine_.fd(), SO_ATTACH_REUSEPORT_CBPF, {BPF_STMT(BPF_RET | BPF_K, 0)});
   loop.watch(urgent_.fd(), [this] { read(urgent_); });
-  loop.watch(unicast_.fd(), [this] { read(unicast_); });
-}
-
-void MeshSocket::read_waiting() {
-  read(routine_);
-  if (patient_) { read(urgent_); read(unicast_); }
-}
-
-void MeshSocket::set_patient(bool patient) {
-  if (std::exchange(patient_, patient) == patient) return;
-  for (auto* s : {&urgent_, &unicast_}) loop_.set_events(s->fd(), patient ? 0 : uint32_t{EPOLLIN});
 }
 
 void MeshSocket::read(DatagramSocket& socket) {
@@ -120,7 +101,7 @@ bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgen
   if (to != kBabelGroup) next_hops_.prepare({interface, to});
   netlink_.flush();
   const in6_pktinfo from{std::bit_cast<in6_addr>(link->address), static_cast<unsigned>(link->index)};
-  return send_from((urgency == Urgency::routine ? routine_ : unicast_).fd(), from, babel_at(to), packet);
+  return send_from((urgency == Urgency::routine ? routine_ : urgent_).fd(), from, babel_at(to), packet);
 }
 
 }  // namespace tidemesh::os

@@ -135,8 +135,7 @@ def test_a_daemon_short_of_processor_time_stays_in_the_mesh(net: Network) -> Non
             starved.daemon.send(signal.SIGCONT)
             time.sleep(0.005)
         still.wait_to_ping(walker.address)
-    counters = starved.ctl("status")["counters"]
-    assert counters["late_turns"] > 10 and not {"pauses", "neighbour_downs"} & counters.keys()
+    assert not {"pauses", "neighbour_downs"} & starved.ctl("status")["counters"].keys()
 
 
 def test_a_second_daemon_is_refused_and_harms_nothing(net: Network) -> None:
