@@ -63,22 +63,35 @@ reached only 61%: the burst grows with the district. 480 routers reproduced it, 
 For two and a half seconds after the cut, each daemon heard 350 urgent multicasts a second and sent 68, against none
 before. It woke 240 times a second in place of 73. The machine gave 60% to the daemons and 30% to carrying their frames.
 
-A rule that always holds urgent multicasts back would add up to 25 ms a hop to every repair. So the daemon holds them only
-while it sees itself wake late, which costs nothing on a router with time to spare.
+A rule that always holds urgent multicasts back would add up to 25 ms a hop to every repair. So the daemon held them only
+while it saw itself wake 3 ms late, which costs nothing on a router with time to spare.
 
 | While late | Longest wait for a core in one second | Handover p99 | Reroute p99 | False pauses |
 |---|---|---|---|---|
 | No change, three runs | 993, 997, 997 ms | 59, 72, 77 ms | 650, 940, 1,200 ms | 0, 58, 3 |
 | Urgent multicasts wait like routine ones (`532c5f1`) | 654 ms | 49 ms | 700 ms | 3 |
-| And timers run at most every 20 ms, two runs | 566 ms, and under 500 (valid) | 45, 50 ms | 700, 640 ms | 0, 0 |
+| And timers run at most every 20 ms (`61cdf41`), two runs | 566 ms, and under 500 (valid) | 45, 50 ms | 700, 640 ms | 0, 0 |
 
-Part of what was a wait for a core is now a sleep, which the lab's void rule does not see. That sleep is at most 25 ms at
-a time, and its cost shows in the handover and reroute figures.
+Part of that gain is only a wait for a core turned into a sleep, which the lab's void rule does not see.
 
 The guess had been that the 700 ms rule for a pause was too hasty. It stayed: by then the neighbours have given the router
 up, whatever kept it. Nor did links fail falsely in this burst: 215 went down in every run, and the cut explains them.
 The collapse showed when 600 daemons started at once. One run without the rule lost 829 links and counted its 58 pauses,
 and no run with it lost more than 12.
+
+The rule did not last. The mesh then came to send urgent batches by unicast, and fewer of them, and to space them out and
+wait longer for its neighbours whenever it reads packets late. No urgent multicast was left to hold back, so a third
+variant held unicast too. All three were run on top of that, with `storm --routers 480 --seed 1`, twice each:
+
+| The shell, while late | Longest wait for a core | Handover p99 | Reroute p99 |
+|---|---|---|---|
+| Does nothing | 372, 365 ms | 42, 42 ms | 1,150, 1,300 ms |
+| Holds multicast and timers | 920, 339 ms | 48, 46 ms | 1,550, 1,250 ms |
+| Holds all mesh packets for 12 ms (`2aa7609`) | 339, 190 ms | 43, 44 ms | 1,850, 1,750 ms |
+
+At 720 routers all three were void, none lost a link falsely in the burst, and doing nothing had the fewest pauses: 1
+against 7 and 76. What a burst costs is its packets, each signed, sent, carried and checked, and only their sender can
+make them fewer. So the shell's rule and its extra socket were removed.
 
 Tuning the flat profile gained almost nothing (`5b53bb2`). Reserving room in `Writer`, a flat table of counters, events
 written without JSON objects and no fast bins took `malloc` from 7.8% to 6.8% of the daemon's time and the events from
