@@ -25,7 +25,7 @@ def _lines(record: Record, address: str) -> Iterator[tuple[float, str]]:
         words = []
         for row in (row for row in table.leases if row.address == address):
             known = ends.setdefault((row.phone, row.state), [])
-            known.append(next((end for end in known if abs(end - table.t - row.remaining_s) < 1.5),
+            known.append(next((end for end in known if abs(end - table.t - row.remaining_s) < 2),
                               table.t + row.remaining_s))
             words.append(f"{row.phone} {row.state}" + f" until {known[-1]:.0f}" * (row.remaining_s > 0)
                          + " beaten" * (not row.holder) + " here" * row.here)

@@ -106,8 +106,9 @@ def check_endings(case: Inquiry) -> None:
 def still_firm(case: Inquiry, hold: Hold, ack: Sight) -> bool:
     """What was firm in this fragment still is, whatever the phone has been told across a split."""
     def stands(own: Hold) -> bool:
-        return own is hold or bool(own.refused and own.ending and not case.truth.must_know(
-            ack.router, own.ending._replace(saw="nak", lease_s=case.record.lease_s), ack.t))
+        revoked = own.ending and own.ending.saw == "nak" and case.truth.must_know(
+            ack.router, own.ending._replace(lease_s=case.record.lease_s), ack.t)
+        return own is hold or own.refused and not revoked
 
     told = [old for own in case.holds.of[hold.phone] if stands(own) for old in own.acks]
     return any(old.lease_s > case.tentative_s and case.truth.must_know(router, old, ack.t)
