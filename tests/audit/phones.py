@@ -47,6 +47,7 @@ class Phone:
         self._xid = 0  # of the open exchange
         self._asked_t = 0.0
         self._asking = b""
+        self._offered = ""
 
     def _note(self, saw: str, lease_s: int = 0) -> None:
         self.air.record.sights.append(
@@ -126,7 +127,7 @@ class Phone:
         self._begin(frames.DISCOVER, wish=wish, options=frames.RAPID_COMMIT * (self.number % 2))
 
     def _begin(self, kind: int, own: str = frames.NOWHERE, wish: str = "", options: bytes = b"") -> None:
-        self._asked_t = self.air.loop.now()
+        self._asked_t, self._offered = self.air.loop.now(), ""
         self._xid = self.air.random.randrange(2, 1 << 32)
         self._ask(self._question(kind, own, wish, options))
 
@@ -148,10 +149,12 @@ class Phone:
             if reply.kind == frames.ACK:
                 self._note_other("unheard", router, reply.address, reply.terms.lease_s)
         elif reply.kind == frames.OFFER:
+            self._offered = reply.address
             self._ask(frames.dhcp(self.number, frames.REQUEST, self._xid, wish=reply.address,
                                   options=frames.SERVER_ID))
         elif reply.kind == frames.NAK:
-            self._lose("nak")
+            if self._offered in ("", self.address):  # or else only the offer was taken back
+                self._lose("nak")
             self._discover()
         elif reply.kind == frames.ACK:
             if reply.terms not in self.air.record.terms:

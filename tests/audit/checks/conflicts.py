@@ -28,7 +28,9 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
         return  # It had lost to a third phone, and only has not heard.
     name = f"{a} and {b}"
     reported = any(winners(table) for table in case.record.tables)
-    named: dict[tuple[int, frozenset[int]], set[int]] = defaultdict(set)
+    # A winner that gives the address up leaves it to the other, and routers may then say so.
+    released = min((one.end for one in (a, b) if one.ending and one.ending.saw == "released"), default=math.inf)
+    named: dict[tuple[int, frozenset[int], bool], set[int]] = defaultdict(set)
     for table in case.tables:
         epoch = case.truth.at(table.t)
         if due(table.router, table.t):
@@ -37,8 +39,9 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
                          else winners(table), table.t, f"{name} are not reported")
         # A link is noted as mended just after it has begun to work.
         merged = case.truth.at(table.until + FLIGHT_S).merged[table.router]
-        if winners(table) and max(b.start, merged) + MERGE_S <= table.t < max(a.end, b.end):
-            seen = named[case.truth.index(table.t), epoch.fragment[table.router]]
+        if winners(table) and max(b.start, merged) + MERGE_S <= table.t < max(a.end, b.end) \
+                and not (released < table.until and table.t < released + KNOWN_S):
+            seen = named[case.truth.index(table.t), epoch.fragment[table.router], released < table.t]
             seen |= winners(table)
             case.require("conflict_settled.same_winner", len(seen) == 1, table.t, f"{name} both win")
     for t in range(int(b.start + MERGE_S) + 1, int(min(a.end, b.end))):

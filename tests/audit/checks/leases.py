@@ -137,6 +137,13 @@ def check_kinds(case: Inquiry) -> None:
                 case.require("small_fragment.large_is_firm", case.firm(ack), ack.t, what)
 
 
+def awaits_ten(case: Inquiry, ask: Sight, since: float) -> bool:
+    """An IPv6-only loser's prefix is withdrawn at once, though its firm lease stands until there are ten."""
+    return case.small(ask.router, since, since) and any(
+        not hold.by_dhcp and hold.refused and case.lost(hold, ask.t) and hold.end <= ask.t
+        and since < hold.acks[-1].t + hold.acks[-1].lease_s for hold in case.holds.of[ask.phone])
+
+
 def check_service(case: Inquiry) -> None:
     """A phone that keeps asking one healthy router is answered, unless that router's pool may be full."""
     for phone, sights in case.holds.sights.items():
@@ -148,6 +155,8 @@ def check_service(case: Inquiry) -> None:
                 continue
             hold = case.holds.hold(phone, last.t)
             has_one = hold and case.known(last.router, hold, first.t) and not case.lost(hold, last.t)
+            if awaits_ten(case, last, first.t):
+                continue
             full = not has_one and last.t - first.t >= SERVED_S and case.record.pool_size - OFFERS <= len(
                 {row.address for table in case.record.tables if table.router == last.router
                  and first.t - REST_S <= table.t <= last.t for row in table.leases})
