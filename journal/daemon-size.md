@@ -45,7 +45,7 @@ one kind of relocation. bpftool's light skeleton would do the same, but was not 
 cross build. The same change made the lab's figure stricter. The daemon used to close its two arrays once it had mapped
 them, so the lab counted only the pages that had been touched, and missed 0.3 MB.
 
-With the table's packed records too, `ferry --seed 101` now takes at most 4.0, 4.3 and 4.3 MB at 15, 30 and 60 routers,
+With the table's packed records too, `ferry --seed 101` now takes at most 4.0, 4.3 and 4.4 MB at 15, 30 and 60 routers,
 against babeld's 3.4, 4.7 and 7.4. Half of babeld's is missed at all three. What is left at 15 routers is 2.2 MB of code,
 a third of it glibc; 0.65 MB of BPF arrays, which are sized for the /14 pool; and about 1 MB of heap and stacks.
 
