@@ -76,3 +76,19 @@ routers and 60,000 phones, and other small changes lie between the rows.
 We expected more urgent news to shorten hard handovers. It hardly did, and it took the storm past its 15%. No row
 meets the ordinary day's 5%: the worst five seconds follow the death of a rooftop router with 13 links, whose
 neighbours must repair hundreds of routes on top of the usual news.
+
+## Very large districts
+
+A new phone has no old router to turn its packets, so its claim must cross the whole district within `roam_reached`'s 2 s. With 5,000
+routers it did not. The mean interval now falls from 50 ms at 2,000 routers to 25 ms at 4,000; the number of routers stands in for the
+number of hops. Single simulated runs of `day --routers 5000`, at 6fab039 and with this change:
+
+| District | Interval | `roam_reached` broken | Lease known, max | Hard handover p99 | Busiest link |
+|---|---|---|---|---|---|
+| `--phones 36000 --seconds 40 --seed 9`, about 93 hops | 50 ms | 9 times | 1.95 s | 0.63 s | 13.5% |
+| | 25 ms | never | 1.34 s | 1.05 s | 15.8% |
+| `--phones 10000 --seconds 30 --shape sparse --seed 7`, about 157 hops | 50 ms | 5 times | 2.13 s | 1.44 s | 24.2% |
+| | 25 ms | 4 times, and 8 with seed 8 | 2.24 s | 1.53 s | 21.1% |
+
+We expected it to mend both. In the sparse district the far end still reaches a new phone after 2.0 to 2.6 s. The likely cause is that
+a hop's 14 ms there are the wait for a wake-up and the repair of losses, with few other paths to outrun them. That is not mended.

@@ -16,6 +16,7 @@ class Batcher {
   void drain() { draining_ = drain_unsaid_ = true; }
   bool draining() const { return draining_; }
 
+  void set_routers(size_t routers) { tempo_.set_routers(routers); }
   Time poll();
 
  private:

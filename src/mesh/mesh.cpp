@@ -175,6 +175,7 @@ void Mesh::Parts::sweep() {
       anchors.forget(anchor);
     }
   }
+  batcher.set_routers(routes.reachable());
   sweep_at_ = context.now + kSweepInterval;
 }
 

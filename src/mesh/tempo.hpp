@@ -18,6 +18,12 @@ class Tempo {
 
   Time last() const { return last_; }
 
+  // News has two seconds to cross the district, so a very large one waits less at each hop.
+  void set_routers(size_t routers) {
+    interval_ =
+        std::clamp<Duration>(kBatchInterval * kManyRouters / routers, kBatchInterval / 2, kBatchInterval);
+  }
+
   // When the next batch is due, given how many items are waiting now.
   Time due(Time now, size_t waiting) {
     waited_ += waiting_ * (now - looked_);
@@ -31,7 +37,7 @@ class Tempo {
   // A batch that was urgent, or the rest of a full one, is not `chosen` here.
   void on_batch(Time now, bool chosen) {
     // Rational, since exp() may differ between machines in its last bit.
-    const double gap = std::min<double>(1.0 * (now - last_) / kBatchInterval, 2 / kGain);
+    const double gap = std::min<double>(1.0 * (now - last_) / interval_, 2 / kGain);
     if (chosen)
       patience_ =
           std::clamp<Span>(patience_ * (1 + kGain) / (1 + kGain * gap), kLeastPatience, kMostPatience);
@@ -43,12 +49,14 @@ class Tempo {
  private:
   using Span = std::chrono::duration<double, std::micro>;
 
+  static constexpr size_t kManyRouters = 2000;
   static constexpr Duration kShortestGap = 5ms;
   static constexpr Duration kLongestGap = 3 * kBatchInterval;
   static constexpr Duration kLeastPatience = 2ms;
   static constexpr Duration kMostPatience = 20s;
   static constexpr double kGain = 0.2;
 
+  Duration interval_ = kBatchInterval;
   Time last_;
   Time looked_;
   double waiting_ = 0;

@@ -1,0 +1,30 @@
+#include "mesh/tempo.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh::mesh {
+namespace {
+
+// With an item every millisecond.
+int batches_in_a_minute(size_t routers) {
+  Tempo tempo(Time{});
+  tempo.set_routers(routers);
+  int batches = 0;
+  size_t waiting = 0;
+  for (Time now{}; now < Time{} + 1min; now += 1ms) {
+    if (tempo.due(now, ++waiting) > now) continue;
+    tempo.on_batch(now, true);
+    waiting = 0;
+    ++batches;
+  }
+  return batches;
+}
+
+TEST(Tempo, QuickensOnlyInAVeryLargeDistrict) {
+  EXPECT_NEAR(batches_in_a_minute(1), 1200, 60);
+  EXPECT_EQ(batches_in_a_minute(2000), batches_in_a_minute(1));
+  EXPECT_NEAR(batches_in_a_minute(5000), 2400, 120);
+}
+
+}  // namespace
+}  // namespace tidemesh::mesh
