@@ -44,20 +44,17 @@ A clean batch proves nothing about a case that it never reaches, so the summary 
 failures. It showed that those 3,000 seeds had brought two firm leases together in a small fragment only once: that
 takes 20 routers, a tight pool and two cuts. With a story of its own, it came up 6 times in the next 1,000.
 
+## Aiming at the rare cases
+
+Batches of 20,000 seeds had one to five failures each, nearly all about conflicts, so a clean batch would have been luck. `--conflicts` draws
+tight pools and more stories, among them phones that go to and fro across a split in the middle of DHCP. It meets 7 duplicates a seed
+where the full mix meets 1. Once the known failures were fixed, the full mix passed 10,000 seeds and this one still failed 7 in 8,000.
+It is an option, so that old seeds keep their meaning.
+
+About a quarter of what it found were faults of the checks. Most gave a router less than the promised ten seconds, because a renewal or a change
+of winner made a duplicate fall due at once. Several others were made by the fix before: the table in
+[leases-and-conflicts.md](leases-and-conflicts.md#who-has-a-lease) lists them. So every change to the granter needs a batch of its own.
+
 ## Where it stands
 
-At 1d91368, `explore --first 7000000 --seeds 20000` fails on five seeds, all under `conflict_settled`:
-
-| Seeds | Failure |
-|---|---|
-| 7003772 | The loser was between routers when it was deauthenticated, and came back. It was refused 3.4 s later, by a NAK alone. |
-| 7006912, 7017697 | At the end, a phone's router has no live lease for it. In the first, it had walked back across a split, and was being reached. Not traced further. |
-| 7012015 | Both phones were refused. |
-| 7015252 | The loser was not refused in time. Not traced. |
-
-The batch before, from 6000000 at 0e77924, failed on one. In 6000110 a phone with a lease from another fragment was backing off
-at a router that had restarted with an empty disk, which could report the duplicate only when the phone next asked.
-
-Other batches of 20,000 on the last few commits had one to five failures each. What was fixed is a `found-*` scenario or is
-named in its commit. What was not is under "What cannot be done" in [leases-and-conflicts.md](leases-and-conflicts.md),
-apart from one seed that was not traced (5000959 at 54fab38, packets between two phones lost for over a second).
+See the commit that follows.

@@ -26,9 +26,79 @@ disk has a clock near zero, and all its leases would expire at the moment of the
 | A token that walks through ten routers | About 14 packets in place of 35, but one loss restarts the walk, and the delays add up. Not built. |
 | **Ask the nearest eleven at once** | Chosen. DHCP p99 was 44 ms on a full-size ordinary day. |
 
-No exchange of messages can prove that ten routers were joined at one instant. Nine answers to one request leave a
-window of one round trip, in which one router must drop out and another, gone for under half a second, return. The explorer
-hit it with a 200 ms pause, so an answer that takes over 150 ms is now asked for a second time.
+No exchange of messages can prove that ten routers were joined at one instant. Nine prompt answers to one request leave a
+window of one round trip, in which one router must drop out and another return. The explorer hit it with a 200 ms pause, so
+an answer that takes over 150 ms says nothing about the time of the request.
+
+The first rule was that nine must answer *one* request. On links with 10% loss and no retries that seldom happened, and a settled
+fragment gave tentative leases. Now each router's answers give a span, from its first to the last request that it answered,
+and nine spans must share a moment. Spans only grow, so every retry makes progress, and the special second proof is gone.
+
+### Making it fast
+
+`arrivals --seed 101` in the simulator, at full size:
+
+| Commit | Change | DHCP p99 | Control share | Flash a day |
+|---|---|---|---|---|
+| 3f09d8f | Rounds paced by a bucket, nine a second | 257 ms | 15.0% | 185 MB |
+| 4495824 | Loans, and eight rounds a second | 183 ms | 14.5% | 156 MB |
+
+Timing each stage on a district of 380 routers showed where the tail was. The nine answers took 66 ms at the 98th percentile and
+the witness 28 ms, but a third of all grants then waited for a distant steward, up to the limit of 150 ms. These were tried there:
+
+| Option | DHCP p99 | Share | Outcome |
+|---|---|---|---|
+| As it was | 223 ms | 13.6% | |
+| Borrow only from emptier and larger arcs | 220 ms | 13.5% | Refusals fell from 143 to 53, but they were not the tail. A wrong guess. |
+| The same, with 13 rounds a second | 183 ms | 15.3% | One target for the other |
+| The same, with fewer and fuller frames | 245 ms | 17.3% | Letters waited, and so were sent again |
+| **Loans of 8 addresses in advance** | 164 ms | 13.4% | Chosen |
+| Loans, asking nine routers and no spare | 263 ms | 13.6% | Every loss costs a retry |
+| Loans, 7 rounds a second | 193 ms | 12.7% | Eight was chosen |
+
+The demo's p99 of 950 ms was one round just after the cut, waiting 700 ms for a steward on the far side, with every phone in that
+round behind it. Now each grant waits only for its own steward, and for 150 ms; the demo's p99 is 200 ms. A flat 150 ms (1a046ce) let 126
+duplicates through while 2,500 routers admitted 2,000 phones a second, so the wait grows with load and with the district.
+When addresses are scarce it is 2 s, and a steward that is still catching up can object. Its silence is how several routers came to
+grant the last address at once (`race-while-stewards-start`).
+
+Flash in `arrivals` stays a miss. 50 MB a day leaves each of the 60 routers about four syncs a second, for its own grants and those
+that it witnesses. Two syncs in turn at that pace cannot fit in 250 ms. The figure scales a 30 s burst to a whole day.
+
+## Who has a lease
+
+The granter had gathered special cases for recalled and lapsing claims in three places. One question replaces them: *has this phone
+the lease?* If it names the address unprompted, yes. If it starts from DISCOVER, only if a claim is surely running. Otherwise it is a new phone.
+
+The independent check's seed 609 was one of those cases. Just after a blackout a phone sent DISCOVER, the other routers were not ready
+yet, and its recalled firm claim was replaced by a shorter, tentative one. The phone left before that ACK, and still counted on its
+firm lease. Now such a request waits for routers that are not ready, and a replacement lasts as long as what it replaces.
+
+| Choice | What went wrong without it |
+|---|---|
+| DISCOVER gets a new claim, stamped 1 s ahead | A release or revocation of the old one, still on its way, ended the new lease. Stamping only the renewal ahead cured releases, but not revocations. |
+| Except in a conflict | The winner lost its place when its old claim ran out. |
+| A revived claim is still not sure | Downtime had stretched it, and a phone whose lease had ended got a firm one among two routers. |
+| A late ACK is published as recalled | A lease whose phone had walked on evicted a live phone. Demoting the claim afterwards would need a merge rule that is not transitive. |
+| A late exchange is dropped if the phone has a newer record | It released the lease that the next router had just given. |
+| Only use, or an answer to a probe, revives | Reviving on association, or on a stale station list, brought back leases that nobody had heard of. |
+
+## Waiting before a revocation
+
+Both phones were renumbered when each one's router heard the other's better claim first.
+
+| Option | Why not |
+|---|---|
+| Revoke only when caught up | That includes locations and renewals, 9 s after a long split, against a target of 5. And a router cannot see a backlog two hops off. |
+| A revocation is void if its winner is revoked | The NAK may have gone by then. |
+| Let the address's steward decide | Just after a merge, routers do not yet agree who that is. |
+| **Wait 3 s, only if the verdict is open to doubt** | Chosen. Opposite verdicts need a winner with a worse claim too, or a verdict that has turned, and the router can see both. |
+
+A winner with two addresses also waits, while its own router asks which it uses. Guessing from stamps released the one in use after
+a restart had slowed one side's clock.
+
+A sleeping winner used to get its route back by a guess, from stamps, that the location was the loser's. Three rounds of
+patches still missed strangers with no claim. Asking the location's router replaced it.
 
 ## What the explorer found
 
@@ -41,7 +111,7 @@ In order. Each is now a scenario in `tests/scenarios` or a unit test, unless the
 | A phone was evicted by a lease that nobody held | A claim was published before its witness had answered, and then never acknowledged. | Publish with the ACK. Withdrawing the witness's copy was tried next, and failed when the link was cut; so a witness publishes its copy as known only from a disk. |
 | The same, after a restart | A disk held a claim whose ACK never left, and the phone's retry revived it. | Only a phone that is sending from the address revives a contested claim. |
 | A new firm lease among 7 routers | A phone released, and its DISCOVER outran the release, so the old claim was renewed. | Start the exchange again if the release arrives during it. Asking ten routers at every DISCOVER was tried first, and ended the firm leases of phones that reconnect that way. |
-| Both phones lost, in a merge | Two routers each heard part of the story and revoked at once. | Wait 200 ms before revoking. |
+| Both phones lost, in a merge | Two routers each heard part of the story and revoked at once. | Wait 200 ms before revoking, and [longer in doubt](#waiting-before-a-revocation). |
 | A silent loser was never thrown off | Its station was forgotten at the moment its claim was revoked. | Keep it until it has been deauthenticated. |
 | Both phones lost | A phone crossed a split, was refused, and renumbered. After the merge its old claim evicted the winner. | A revocation voids the phone's older claims on the address. |
 | A duplicate went unreported | Claims known only from a disk were assumed stale, but the phone was standing at a dead router. | They are reported against a live claim, and lose. |
@@ -54,6 +124,19 @@ In order. Each is now a scenario in `tests/scenarios` or a unit test, unless the
 The [independent check](independent-check.md) found three that the lab had excused: INIT-REBOOT after crossing a split was
 refused for an address that was only resting, or only recalled; a lease that its phone had abandoned evicted a live holder; and
 when each phone lost on its own side, the two sides named different winners for good.
+
+Later batches, most of them with `--conflicts`, found these:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A loser was refused late | It was between routers when it was thrown off, or came back in the quiet time, or in silence. | Throw it off again if it does not ask within 0.7 s of coming back. |
+| A phone was in no table for 2.5 s | It had renewed across a split, and adoption began only when the claim lapsed. | Ask in the claim's last second. |
+| A duplicate went unreported | A phone's request met a failing disk, and its address went to another while it backed off. | Adopt it. A named address also beats a mere offer. |
+| The same | Both claims were known only from disks. | Report them after 4 s, and revoke neither. |
+| A promotion among two routers | A firm claim whose save had failed was written with the next success. | Keep a record only once it is synced. |
+| A refused phone's claim evicted the winner | It was newer than the claim that was revoked. | The NAK revokes all that came before it. Doing so at the revocation would let a small fragment end a firm lease that was promoted elsewhere. |
+| A loser never got its route back | The winner had gone, and nobody asked. | Remember that it was losing. |
+| A released lease was adopted | The release named a lease that was unknown there. | It ends the adoption too. |
 
 The fuzzer found one more: two stations sending from one unleased address ousted each other for ever, inside one call.
 
@@ -68,10 +151,15 @@ the phone never heard of, may therefore be renewed as firm in a small fragment: 
 Nor can it tell a phone that reconnects from one whose release is still on its way. If the release comes after the ACK, the
 phone has its firm lease back, however small the fragment.
 
-A fragment that knows one claim only from a disk names the other, live phone as the winner. If the first phone is in fact
-using a firm lease in another fragment, the winner changes when they merge. All routers agree in the end, but the explorer
-reports it, about once in 20,000 seeds. Rarer still, a merge brings each of two routers the other phone's better claim first,
-and both phones are renumbered.
+A fragment that knows one claim only from a disk names the other, live phone as the winner. If the first phone turns up with a firm lease before
+it has been revoked, the winner changes, and the ten seconds start again.
+
+An ACK is not itself acknowledged. A phone that leaves within 250 ms of asking may or may not have had it, so its lease stands, and can win a conflict.
+
+A firm holder that steps into a fragment where a tentative phone has its address is only a new claim there, and loses. Nothing that a phone
+sends says whether its lease is firm. If it falls asleep within 1 s, even that waits until it wakes: it may be back where its lease is known.
+
+Two pauses of 100 ms that overlap by less than a round trip can give a firm lease although ten routers never ran at once.
 
 If every router within reach has a failing disk, nothing is acknowledged, renewals included. A copy in a neighbour's
 memory would survive the loss of the granter, and the granter's disk would survive a power cut, but neither survives both.

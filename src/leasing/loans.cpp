@@ -32,7 +32,9 @@ void Loans::ask(Anchor lender) {
 
 std::optional<Ipv4> Loans::take() {
   for (auto& [address, loan] : borrowed_) {
-    if (loan.until > context_.now && !std::exchange(loan.taken, true)) return address;
+    if (loan.until <= context_.now || std::exchange(loan.taken, true)) continue;
+    context_.count("loaned_addresses_used");
+    return address;
   }
   return std::nullopt;
 }

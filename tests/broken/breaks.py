@@ -47,7 +47,8 @@ BREAKS = [
           "if (BROKEN && request.address && table_.standing(phone, *request.address).own)"
           " return server_.refuse(phone); OLD"),
     Break("ignore_renewals", "address_kept", "ran out", "expiry-and-reuse", "leasing/granter.cpp",
-          "const Mac phone = request.phone;\n  if (const auto old", "if (BROKEN && request.in_use) return; OLD"),
+          "const Mac phone = request.phone;\n  if (const auto old",
+          "if (BROKEN && request.in_use) return; OLD"),
     Break("ignore_a_returning_phone", "roam_reached", "lost every", "there-and-back", "roaming/hosting.cpp",
           "if (station.hosted || !seen_last_here(station)", "if (BROKEN && station.beaten != 0) return; OLD"),
     Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
