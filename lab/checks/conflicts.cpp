@@ -248,10 +248,19 @@ class Conflict {
                event->version == revoked.version && grant.t < timeline_.next_kill(grant.router, event->t);
       });
     };
+    // One that never reached the router which refused the phone is not why it was refused.
+    const auto acted_on = [&](const TableEvent& revoked) {
+      if (hold.ending == nullptr || hold.ending->saw != Saw::nak) return true;
+      return std::ranges::any_of(inquiry_.said.about(address_, hold.ending->router),
+                                 [&](const TableEvent* event) {
+                                   return event->kind == EventKind::revoked && event->phone == hold.phone &&
+                                          event->t <= hold.end && event->version == revoked.version;
+                                 });
+    };
     return inquiry_.said.first(address_, [&](const TableEvent& event) {
       return event.kind == EventKind::revoked && event.phone == hold.phone &&
              hold.begin() - inquiry_.scenario.lease <= event.t && event.t < hold.end &&
-             unknown_to_granter(event);
+             unknown_to_granter(event) && acted_on(event);
     });
   }
 

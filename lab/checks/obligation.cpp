@@ -46,13 +46,16 @@ bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay) {
            ((earlier.router == stay.router && earlier.end + kListed > stay.begin) ||
             earlier.begin + 1s > stay.begin);
   };
+  // A lease that the router has only from the phone's own renewal came too late to name it.
+  const auto next = std::ranges::lower_bound(hold.acks, stay.begin, {}, &Sight::t);
+  const Duration renewed = next == hold.acks.end() ? kForever : std::max(stay.begin, (*next)->asked - 1us);
   // A router that was paused could ask only later.
   const auto spells = inquiry.timeline.spells(stay.router);
   const auto spell = std::ranges::upper_bound(spells, stay.begin, {}, &Spell::end);
   const Duration asked = spell == spells.end() ? stay.begin : std::max(stay.begin, spell->begin);
   return inquiry.ledger.slept(hold.phone, asked, asked) &&
          (std::ranges::any_of(inquiry.ledger.stays(hold.phone), misleads) ||
-          !holds_or_must(inquiry, hold, stay.router, stay.begin + kReachLimit));
+          !holds_or_must(inquiry, hold, stay.router, std::min(stay.begin + kReachLimit, renewed)));
 }
 
 // It has just brought an unknown lease across a split, and routers will find that the address is taken.
