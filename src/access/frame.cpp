@@ -42,6 +42,7 @@ class Decoder {
 
   void sent_from(Ipv4 source) {
     if (pool_.leasable(source)) frame_.address = source;
+    frame_.foreign = !frame_.address && source != Ipv4{};
   }
 
   std::optional<Fault> arp() {

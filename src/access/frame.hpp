@@ -14,6 +14,7 @@ struct Frame {
   bool unicast = false;
   Sighting how = Sighting::traffic;
   std::optional<Ipv4> address;  // the leasable address that it came from, or whose /64 it came from
+  bool foreign = false;         // it came from an IPv4 address outside the pool
   std::optional<Ipv6> source6;
   // Empty unless it is ARP, DHCP or neighbour discovery, and meant for the gateway or for everyone.
   std::variant<std::monostate, ArpMessage, DhcpMessage, NdMessage> message;

@@ -32,7 +32,9 @@ class Server::Parts {
     const auto& frame = std::get<Frame>(decoded);
     if (!guard_.admit(frame.phone, kind_of(frame))) return;
     if (frame.address && !guard_.admit_claim(frame.phone, frame.address)) return;
-    authority_.on_sighting(frame.phone, frame.address, frame.how, arrived);
+    // Whoever uses another network's address is not using this MAC address's lease.
+    if (!frame.foreign || frame.how != Sighting::traffic)
+      authority_.on_sighting(frame.phone, frame.address, frame.how, arrived);
     if (context_.now - arrived > kMaxFrameAge) return context_.count("access_stale");
 
     if (const auto* dhcp = std::get_if<DhcpMessage>(&frame.message)) {

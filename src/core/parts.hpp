@@ -91,7 +91,7 @@ class Router::Parts final : babel::Speaker::Listener,
     // A solicitation must not bring a second lease to a phone whose first is in dispute.
     if (!request.address && !request.discovering && presence.in_dispute(request.phone)) return;
     presence.on_asking(request.phone);
-    granter.request(request);
+    granter.request(request, presence.last_seen(request.phone));
   }
   void release(Mac phone, Ipv4 address) override {
     granter.release(phone, address);

@@ -101,16 +101,20 @@ bool Conflicts::proving(Ipv4 address) const {
   return open != open_.end() && open->second.proving;
 }
 
-// A verdict is open to doubt if a router that lacks one of the winner's claims would give the other, or if
-// the winner may be using another address. Then the other router's revocation or release is waited for.
+// A verdict is open to doubt if a router would give the other for lack of one of the winner's claims, or of
+// the end of one of the loser's, or if the winner may be using another address. Then that router's revocation
+// or release is waited for.
 bool Conflicts::ripe(const Claim& loser) const {
   const auto report = reports_.find({loser.address, loser.phone});
   if (report == reports_.end()) return true;
   const bool doubtful = std::ranges::any_of(table_.claims().of(report->second.winner), [&](Claim claim) {
     return claim.live(context_.now) && (claim.address != loser.address || outranks(loser, claim));
   });
+  const bool just_ended = std::ranges::any_of(table_.claims().at(loser.address), [&](const Claim& claim) {
+    return claim.phone == loser.phone && claim.ended() && table_.clock().since(claim.ended_at) < kDoubt;
+  });
   return context_.now - report->second.since >=
-         (doubtful || report->second.reversed ? kDoubt : kSecondThoughts);
+         (doubtful || just_ended || report->second.reversed ? kDoubt : kSecondThoughts);
 }
 
 bool Conflicts::revoking(const Claim& loser) const {

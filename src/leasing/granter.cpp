@@ -39,13 +39,19 @@ std::optional<Ipv4> Granter::offer(Mac phone, std::optional<Ipv4> wish) {
       old != exchanges_.end() && old->second.request.address && !old->second.request.discovering)
     exchanges_.erase(old);
   if (!readiness_.ready()) return std::nullopt;
+  // A lease that it does not have must evict nobody.
+  for (const Claim& record : table_.claims().of(phone)) {
+    const Standing standing = table_.standing(phone, record.address);
+    if (standing.holds() && standing.contested() && !standing.sure)
+      table_.end_claims(phone, record.address, Claim::State::released, table::kRest);
+  }
   return helpers_.allocator.choose(phone, wish);
 }
 
-void Granter::request(const access::LeaseRequest& request) {
+void Granter::request(const access::LeaseRequest& request, Time asked) {
   const Mac phone = request.phone;
   if (const auto old = exchanges_.find(phone); old != exchanges_.end()) {
-    old->second.asked = context_.now;
+    old->second.asked = asked;
     if (old->second.request == request) return;
     exchanges_.erase(old);
   }
@@ -53,7 +59,7 @@ void Granter::request(const access::LeaseRequest& request) {
   Exchange& exchange = exchanges_[phone];
   exchange.request = request;
   exchange.request.anew = false;  // so that its retransmissions are equal to it
-  exchange.asked = context_.now;
+  exchange.asked = asked;
   exchange.number = next_number_++;
   context_.after(exchange.deadline, kDeadline, [=, this] { exchanges_.erase(phone); });
   if (readiness_.ready()) return begin({phone, exchange.number});

@@ -26,7 +26,8 @@ class Granter {
           access::Server& server, OnGranted on_granted);
 
   std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish);
-  void request(const access::LeaseRequest& request);
+  // `asked` is when its frame arrived, which after a pause is long ago.
+  void request(const access::LeaseRequest& request, Time asked);
   void on_ready();
   void release(Mac phone, Ipv4 address);
   void decline(Mac phone, Ipv4 address);

@@ -183,10 +183,10 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
 void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
   const Ipv4 address = *station.address;
   const bool contested = standing.contested();
-  // A phone whose lease has run out, and that has not answered since, keeps the route from nobody.
+  // A phone that has not been seen to use its lease, or since that ran out, keeps the route from nobody.
   const auto other = hosted_.find(address);
   const bool vacant =
-      other == hosted_.end() || (!standing.rival && stations_.at(other->second).unleased_since == kNever);
+      other == hosted_.end() || (!contested && stations_.at(other->second).unleased_since == kNever);
   if (contested) {
     stop_hosting(phone, station);
   } else if (vacant) {

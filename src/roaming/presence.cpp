@@ -70,6 +70,11 @@ std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
 }
 
+Time Presence::last_seen(Mac phone) const {
+  const auto found = stations_.find(phone);
+  return found == stations_.end() ? context_.now : std::max(found->second.seen, context_.started);
+}
+
 bool Presence::in_dispute(Mac phone) const {
   const auto found = stations_.find(phone);
   return found != stations_.end() && found->second.sent_from_it && !found->second.hosted &&
@@ -100,7 +105,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   station.seen = std::max(station.seen, arrived);
   if (arrived >= station.displaced) station.moved_on = false;
   if (arrived < std::max(context_.now - kFresh, station.displaced)) {
-    if (!station.address) use(phone, station, address);
+    if (!station.address || (address && !station.sent_from_it)) use(phone, station, address);
     if (address && address == station.address) station.sent_from_it = true;
     return suspect(phone, kAskBriefly);
   }

@@ -42,6 +42,7 @@ class Presence {
 
   size_t hosted() const { return hosted_.size(); }
   std::optional<Ipv4> address_hosted(Mac phone) const;
+  Time last_seen(Mac phone) const;
   // It is using an address that it has neither been given a route for nor lost.
   bool in_dispute(Mac phone) const;
 
