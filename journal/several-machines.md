@@ -35,22 +35,18 @@ puts the fault in the scenario. The one thing that it cannot show is what a real
 
 ## Power
 
-Each run is `arrivals --seed 101` on four machines, 1.5 to 1.8 ms apart, with 300 routers sharing one ext4 disk. Cutting
+The runs are `arrivals`, most on four machines, with 300 routers sharing one ext4 disk. Cutting
 the power killed every process and dropped all that had not been synced. The file of leases lay on another disk.
 
 Restarting with the phones present would prove little, since a phone that asks for its address again gets it whether or
 not any router remembered. So the second run has no phones. Whole tables would be 90 million entries, so each is compared
 where it is read, and only counts travel.
 
-| Cut, 20 to 25 s into the run | Commit | Leases held by phones | Missing from any of 1,200 tables |
-|---|---|---|---|
-| All four machines | 08fe139 | 73,185 | 0 |
-| The one with the terminal; the others stopped 10 s later | ef8d533 | 73,953 | 0 |
-| All four, on disks held to 200 operations a second | ca1393e | 61,829 | 0 |
-| All four, with `--drop-syncs` | ef8d533 | 68,504 | 68,504 |
+[The manual](../docs/several-machines.md#after-a-real-power-cut) has the counts: no lease was lost in four cuts, and
+every one was lost when the syncs were dropped.
 
-On a fast disk a sync takes under a millisecond, so an ACK sent just before its sync would seldom be caught. The slow
-disk is the sharp test: ACKs took 1.7 s at the median and 9 s at worst, and none ran ahead of its disk. No holder was
+On a fast disk a sync takes under a millisecond, so an ACK sent just before its sync would seldom be caught. The disk
+held to 200 operations a second is the sharp test: ACKs took 1.7 s at the median and 9 s at worst, and none ran ahead of its disk. No holder was
 refused there, but new phones got 1,506 NAKs for 1,829 ACKs; the cause was not traced. At 2,000 operations a second, a
 whole run held every promise, and DHCP took 90 ms at the median and 268 ms at p99, against 71 and 269 ms with no cap.
 
@@ -89,3 +85,22 @@ and the bursts lack far more than that, so it was left alone.
 | `sim` | 12.6, 32.0 ms | 345 ms | 1.73 s | 8.6% | 62 |
 
 The duplicates come from admitting 1,400 to 2,000 phones a second, faster than leases cross the district. All were settled.
+
+## Runs along the way
+
+1,200 routers on eight machines, 1.5 to 1.9 ms apart, with `--full-probes 2000` except for `churn`. These are all the
+full-size runs before the final ones, apart from the power cuts.
+
+| Workload | Commit | Result |
+|---|---|---|
+| `storm --seed 101`, pinned and then not | 3c4317b | Void twice, by a wait of 700 ms. `roam_reached` broke twice in each. |
+| `arrivals --seed 101` | 3c4317b | Held. DHCP p99 234 ms, share 19%. |
+| `split --cut-seconds 30 --seed 101` | 3c4317b, ef8d533 | Void twice, by a wait of 700 ms. No violation. |
+| `storm --seed 101` | ef8d533 | `roam_reached` broke 127 times, and link queues dropped 17,364 frames. |
+| `ferry --seed 101`, stretch 3 cut off, and lost | ef8d533 | Held. Handover p99 45 and 59 ms. |
+| `storm`, seeds 101 and 202 | e7ee2e1 | Held, now with [pacing](pacing.md). Handover p99 36 and 35 ms; hard 1.5 and 2.0 s; reroute 0.7 and 1.9 s. |
+| `storm --seed 101`, stretch 4 cut off, and lost | e7ee2e1 | Held. Hard p99 1.2 and 1.0 s. |
+| `split --cut-seconds 30`, `day --seconds 60`, seed 101 | e7ee2e1 | Held. Steady share 7.4% and 5.3%. |
+| `storm`: sparse, seed 303; compact with IPv6, seed 304 | 6a273ef | Held. Hard p99 1.6 and 0.9 s. |
+| `split --cut-seconds 30 --split-share 0.8 --seed 305` | 6a273ef | Void: one frame between machines was 145 ms late. No violation, and one route flap. |
+| `churn --seed 306` | 6a273ef | `roam_reached` broke 5,362 times, from 10,345 roams a second. In the simulator it broke 638 times, from 11,767. The first 200 were all to the internet or from one router, and pacing dropped 11.7 MB, so the probes' own load is the likely cause. |
