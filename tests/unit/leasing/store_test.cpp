@@ -62,6 +62,31 @@ TEST(Store, DowntimeDoesNotCountButUptimeDoes) {
   EXPECT_TRUE(recalled[0].recalled && recalled[0].firm());
 }
 
+// Written by 0.1.0: a firm lease, and a minute later a tentative one and a release.
+TEST(Store, OpensAFileOfTheFirstRelease) {
+  using namespace std::string_view_literals;
+  constexpr auto kFile =
+      "\x74\x69\x64\x65\x6d\x65\x73\x68\x00\x01\xcc\x36\xf6\xad\xa7\x1b\x64\x40\x00\x02\x00\x00\x00\x07"
+      "\x00\x00\x00\x09\x02\x00\x00\x00\x00\x01\x01\x00\x00\x00\x00\x00\x00\x0e\x1c\x52\xf6\xb9\xd7\xa7"
+      "\x1b\x64\x40\x00\x03\x00\x00\x00\x07\x00\x00\x00\x09\x02\x00\x00\x00\x00\x02\x00\x00\x00\x00\x3c"
+      "\x00\x00\x00\xc0\x5a\xa8\x95\x46\xa7\x1b\x64\x40\x00\x04\x00\x00\x00\x07\x00\x00\x00\x09\x02\x00"
+      "\x00\x00\x00\x03\x02\x00\x00\x00\x3c\x00\x00\x0e\x1c\xbb\x62\x52\xf8"sv;
+  Buffer disk(kFile.begin(), kFile.end());
+  Life life(disk);
+  const std::vector<Claim> recalled = life.store.recall();
+  EXPECT_TRUE(life.problems.empty());
+  ASSERT_EQ(recalled.size(), 3U);
+  const std::array states{Claim::State::firm, Claim::State::tentative, Claim::State::released};
+  const std::array<Seconds, 3> left{59min, 2min, 59min};
+  for (uint8_t i = 0; i < 3; ++i) {
+    EXPECT_EQ(recalled[i].address, life.lease(i).address);
+    EXPECT_EQ(recalled[i].phone, (Mac{{2, 0, 0, 0, 0, static_cast<uint8_t>(i + 1)}}));
+    EXPECT_EQ(std::pair(recalled[i].granted, recalled[i].renewed), std::pair(7U, 9U));
+    EXPECT_EQ(recalled[i].state, states[i]);
+    EXPECT_EQ(recalled[i].until, table::until_for(life.context.now, left[i]));
+  }
+}
+
 TEST(Store, RecordsThatComeTogetherShareASync) {
   Buffer disk;
   Life life(disk);
