@@ -20,6 +20,8 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers $<$<BOOL:${TIDEMESH_WERROR}>:-Werror>)
+# A fused multiply-add rounds differently, and a seed must repeat on every processor.
+add_compile_options(-ffp-contract=off)
 if(TIDEMESH_FUZZ)
   set(TIDEMESH_SANITIZE address,undefined,fuzzer-no-link)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
