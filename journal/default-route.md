@@ -25,3 +25,8 @@ no order; a router that hears one 1,024 ahead asks its own uplink to catch up.
 When an uplink dies, the next one's route may be unfeasible at the border between them, which adds a seqno request's
 round trip. The unit test still sees every router served within 1 s. `tidemeshctl routes` no longer names the uplink. A
 default route from a stock router is still a second origin.
+
+The explorer found a third cost (seed 910243: no way out for 2.4 s). The other uplink's route is often both behind in seqno and longer.
+A router then asked for the seqno that it knew, got a route that was still unfeasible, and asked again only after its back-off, which had
+grown to 1.2 s while a late neighbour still forwarded requests to the dead uplink. Asking for the right seqno at once cut the outage to
+1.2 s, and ten retries before backing off to 0.8 s.

@@ -12,6 +12,9 @@ constexpr uint8_t kRequestHops = 255;
 constexpr Duration kRequestDelay = 200ms;
 constexpr Duration kStarvedHostDelay = 20ms;
 constexpr Duration kFirstRetry = 150ms;
+// Requests are lost until every router on their way has noticed the failure, which takes a late one 1.4 s.
+constexpr int kQuickDefaultRetries = 10;
+constexpr int kMaxRetryDoublings = 5;
 constexpr Duration kDuplicateRequest = 100ms;
 constexpr Duration kSweepInterval = 4s;
 constexpr uint32_t kDrainPenalty = 16384;
@@ -306,15 +309,16 @@ void PrefixRoutes::send_request(Index index) {
   Destination& destination = table_[index];
   const Route* route = unfeasible_but_wanted(destination);
   if (!route) return;
-  // A route that is only behind needs the seqno that exists, and not a flood of a new one.
-  const uint16_t known = destination.source_of(route->origin)->feasibility.seqno;
-  const uint16_t seqno = known + (route->distance.seqno == known ? 1 : 0);
+  // A route that would be feasible at the seqno that exists needs no flood of a new one.
+  const Distance known = destination.source_of(route->origin)->feasibility;
+  const uint16_t seqno = known.seqno + (route->distance.metric < known.metric ? 0 : 1);
   advertisers_.at(route->neighbour).request({destination.prefix, route->origin, seqno, kRequestHops});
   context_.count("babel_seqno_requests");
 
-  // The first retries come quickly, since the whole reroute has a second.
-  const Duration retry = kFirstRetry * (1 << std::max(destination.requests - 1, 0));
-  destination.requests = std::min(destination.requests + 1, 6);
+  const bool everyone_waits = destination.prefix.length == 0 && destination.installed != Installed::route;
+  const int quick = everyone_waits ? kQuickDefaultRetries : 1;
+  const Duration retry = kFirstRetry * (1 << std::clamp(destination.requests - quick, 0, kMaxRetryDoublings));
+  destination.requests = std::min(destination.requests + 1, quick + kMaxRetryDoublings);
   if (!std::exchange(destination.request_planned, true)) requests_.emplace(context_.now + retry, index);
 }
 
