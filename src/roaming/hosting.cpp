@@ -78,7 +78,8 @@ void Presence::review(Mac phone, Station& station) {
 }
 
 void Presence::review_holder(Mac phone, Station& station, const Standing& standing) {
-  host(phone, station);
+  // A phone that has not been seen to use its lease would take turns with one that is using the address.
+  if (!standing.own->recalled || !adopting(*station.address)) host(phone, station);
   // The winner has gone, but its location may remain.
   if (std::exchange(station.losing, false) && !station.hosted) suspect(phone, kAskWhileAsleep);
   if (!station.hosted) doubt_location(phone, station);
@@ -179,17 +180,19 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   if (leased_address(phone)) review_after(phone, station, 0s);
 }
 
+bool Presence::adopting(Ipv4 address) const {
+  const auto host = hosted_.find(address);
+  return host != hosted_.end() && stations_.at(host->second).unleased_since != kNever;
+}
+
 // The phone has come from across a split, or outrun its lease.
 void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
   const Ipv4 address = *station.address;
   const bool contested = standing.contested();
-  // A phone that has not been seen to use its lease, or since that ran out, keeps the route from nobody.
-  const auto other = hosted_.find(address);
-  const bool vacant =
-      other == hosted_.end() || (!contested && stations_.at(other->second).unleased_since == kNever);
   if (contested) {
     stop_hosting(phone, station);
-  } else if (vacant) {
+  } else if (!adopting(address)) {
+    // A phone that has not been seen to use its lease, or since that ran out, keeps the route from nobody.
     host(phone, station);
   }
   const Time due = station.unleased_since + (contested ? kContestWait : kAdoptionWait);

@@ -189,7 +189,9 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
 // Its lease may be unknown here, and must not be adopted now.
 void Presence::on_released(Mac phone, Ipv4 address) {
   const auto found = stations_.find(phone);
-  if (found != stations_.end() && found->second.address == address) use(phone, found->second, std::nullopt);
+  if (found == stations_.end() || found->second.address != address) return;
+  use(phone, found->second, std::nullopt);
+  found->second.moved_on = true;
 }
 
 void Presence::suspect(Mac phone, Duration ask_for) {

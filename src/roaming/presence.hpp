@@ -56,7 +56,7 @@ class Presence {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
-    bool moved_on = false;         // it was last displaced by what could only be its own roam
+    bool moved_on = false;         // since it was seen, it has released its lease or surely roamed
     bool answered = false;         // a probe, since it last asked for a lease
     bool listed = false;           // by its access point, and not displaced since
     bool losing = false;           // a conflict over it, when last reviewed
@@ -97,6 +97,8 @@ class Presence {
   void remind(Mac phone, Station& station, Duration delay);
   void await_loser(Mac phone, Station& station);
   void throw_off(Mac phone, Station& station);
+  // The phone that has the route is using the address, and has no lease that is known here.
+  bool adopting(Ipv4 address) const;
   void adopt(Mac phone, Station& station, const table::Standing& standing);
   void host(Mac phone, Station& station);
   void announce(Mac phone, Station& station);
