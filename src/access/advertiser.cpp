@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kDhcpHeadStart = 1s;
 constexpr Duration kWantLifetime = 15s;
 constexpr Duration kRetry = 2s;
+// RFC 4861 section 10.
+constexpr Duration kLeastGap = 3s;
 constexpr size_t kMaxPrefixes = 4;
 
 bool link_local(const Ipv6& address) { return Prefix::of(address, 64) == Prefix::of(kGatewayLinkLocal, 64); }
@@ -44,6 +46,14 @@ void Advertiser::on_frame(const Frame& frame) {
   if (!held) phone->wanted_until = context_.now + kWantLifetime;
   if (solicits || newly_barred || newly_wanted) schedule(mac, *phone, 0s);
   if (held && needs_renewal(*held)) request(*phone, {.phone = mac, .address = held->address, .in_use = true});
+}
+
+// It may be back from across a split, where it was told of another prefix, with no sign that it ever left.
+void Advertiser::on_greeting(Mac mac) {
+  const auto found = phones_.find(mac);
+  if (found == phones_.end()) return;
+  Phone& phone = found->second;
+  if (phone.hosting && phone.last_advertised < context_.now - kLeastGap) schedule(mac, phone, 0s);
 }
 
 void Advertiser::on_granted(Mac mac) {
@@ -97,6 +107,7 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
   if (phone.advertised && *phone.advertised != held.address) withdraw(phone, *phone.advertised);
   if (phone.withdrawn == held.address || context_.now >= phone.withdrawn_until) phone.withdrawn.reset();
   phone.advertised = held.address;
+  phone.last_advertised = context_.now;
   phone.lease_ends = context_.now + held.remaining;
   phone.wanted_until = Time::min();
   advertise(mac, phone, held);

@@ -19,6 +19,8 @@ class Advertiser {
 
   // Takes every fresh IPv6 frame.
   void on_frame(const Frame& frame);
+  // It has asked for the gateway's IPv4 address, as it does after a roam.
+  void on_greeting(Mac phone);
   void on_granted(Mac phone);
   void on_hosting(Mac phone, bool hosting);
   // The phone's lease, if it was got here by a solicitation.
@@ -35,6 +37,7 @@ class Advertiser {
     Time lease_ends;                // of `advertised`
     std::optional<Ipv4> withdrawn;  // deprecated in every advertisement until `withdrawn_until`
     Time withdrawn_until = Time::min();
+    Time last_advertised = Time::min();
     Time wanted_from = kNever;  // it has no lease, and has shown that it wants one
     Time wanted_until = Time::min();
     Time quiet_until = Time::min();  // no request before this

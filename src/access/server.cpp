@@ -67,6 +67,7 @@ class Server::Parts {
     if (gateway_answers(message, frame.unicast, pool(), authority_) &&
         guard_.admit_answer(frame.phone, frame.address)) {
       context_.host.send_access(arp_reply(message));
+      if (advertiser_ && frame.how == Sighting::arrival) advertiser_->on_greeting(frame.phone);
     }
   }
 
