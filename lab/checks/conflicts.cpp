@@ -82,8 +82,8 @@ class Conflict {
     return started(ack.router) || std::ranges::any_of(timeline_.edges(ack.router), started, &Truth::Edge::to);
   }
 
-  // The winner has just changed: a merge brought a better claim, or a phone came back whose lease had been
-  // known only from a disk.
+  // The winner has just changed: a merge brought a better claim, or a phone came back or woke whose lease
+  // had been known in this fragment only from a disk.
   bool reopened(RouterIndex router, Duration t) const {
     const auto spared = [&](Duration cause) -> const Hold* {
       if (cause > t || cause + kMergeLimit <= t) return nullptr;
@@ -97,9 +97,11 @@ class Conflict {
     const auto by_return = [&](const Hold* hold) {
       Duration last_seen = kLongAgo;
       for (const Stay& stay : inquiry_.ledger.stays(hold->phone)) {
-        if (spared(stay.begin) == hold && recalled(hold->ack_at(stay.begin), last_seen, stay.begin))
-          return true;
-        last_seen = stay.begin;
+        const Duration seen = inquiry_.ledger.awake_from(hold->phone, stay.begin);
+        if (seen >= stay.end) continue;
+        const auto from_disk = [&](const Sight* ack) { return recalled(*ack, last_seen, seen); };
+        if (spared(seen) == hold && std::ranges::any_of(hold->acks, from_disk)) return true;
+        if (timeline_.together(stay.router, router, seen, seen)) last_seen = seen;
       }
       return false;
     };
@@ -259,7 +261,7 @@ class Conflict {
     };
     return inquiry_.said.first(address_, [&](const TableEvent& event) {
       return event.kind == EventKind::revoked && event.phone == hold.phone &&
-             hold.begin() - inquiry_.scenario.lease <= event.t && event.t < hold.end &&
+             hold.begin() - inquiry_.scenario.lease <= event.t && event.t <= hold.end &&
              unknown_to_granter(event) && acted_on(event);
     });
   }

@@ -65,7 +65,10 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
       const auto passes_on = [&](RouterIndex keeper) {
         const bool spread = keeper == router || timeline.settled(keeper, ack.t, t) ||
                             timeline.settled(keeper, t - kKnownLimit, t);
-        return spread && timeline.bound(keeper, router, t) && timeline.disk_kept(keeper, ack.requested, t);
+        // It was written between these two, and an old disk may be from then.
+        const bool kept =
+            timeline.disk_kept(keeper, ack.requested, t) && timeline.disk_kept(keeper, ack.t, t);
+        return spread && kept && timeline.bound(keeper, router, t);
       };
       RouterIndex source = kNone;
       if (passes_on(ack.router)) {

@@ -106,6 +106,13 @@ std::vector<const Sight*> Ledger::unanswered(PhoneIndex phone, Duration t) const
   return found;
 }
 
+Duration Ledger::awake_from(PhoneIndex phone, Duration t) const {
+  for (const auto& [from, to] : phones_[phone].naps) {
+    if (from <= t && t < to) t = to;
+  }
+  return t;
+}
+
 bool Ledger::slept(PhoneIndex phone, Duration from, Duration to) const {
   return std::ranges::any_of(phones_[phone].naps,
                              [&](const auto& nap) { return nap.first <= to && from <= nap.second; });

@@ -57,6 +57,8 @@ class Ledger {
   // may have granted it a lease that it never heard of.
   std::vector<const Sight*> unanswered(PhoneIndex phone, Duration t) const;
   bool slept(PhoneIndex phone, Duration from, Duration to) const;
+  // The first moment, from `t` on, at which it is not asleep.
+  Duration awake_from(PhoneIndex phone, Duration t) const;
   bool declines(PhoneIndex phone) const { return phones_[phone].declines; }
   bool firm(const Sight& ack) const { return Seconds(ack.lease_s) > tentative_; }
   Seconds tentative_length() const { return tentative_; }

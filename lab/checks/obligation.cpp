@@ -40,7 +40,10 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
 // Asleep, it sends nothing. Only its association shows it, if the access point did not still list it, and
 // that names an address only to a router that has its lease. Nor can it be asked which of two associations
 // in quick succession came last.
-bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay) {
+bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
+  // An exchange that it began here has shown it, and named its address.
+  const auto shown = [&](const Sight* ack) { return stay.begin <= ack->asked && ack->t + kReachLimit <= t; };
+  if (std::ranges::any_of(hold.acks, shown)) return false;
   const auto misleads = [&](const Stay& earlier) {
     return earlier.begin < stay.begin &&
            ((earlier.router == stay.router && earlier.end + kListed > stay.begin) ||
@@ -105,7 +108,7 @@ Duration findable_from(const Hold& hold, const Stay& stay) {
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   if (inquiry.ledger.cloned(hold.phone, t) || !inquiry.belongs(hold.address, stay.router)) return true;
-  if (came_unseen(inquiry, hold, stay) || crossed_into_conflict(inquiry, hold, stay, t)) return true;
+  if (came_unseen(inquiry, hold, stay, t) || crossed_into_conflict(inquiry, hold, stay, t)) return true;
   if (!timeline.disk_works(stay.router, t - kReachLimit, t) && !holds_or_must(inquiry, hold, stay.router, t))
     return true;
   if (!inquiry.contested(hold, t)) return false;
