@@ -18,15 +18,15 @@ add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_obje
   COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -fno-exceptions -Wall -Wextra
           -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
           -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
-set_source_files_properties(linux/programs.cpp PROPERTIES
+set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
 
 # The daemon but for main(), so that tests can link it.
-file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp daemon/*.cpp)
+file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
 target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE})
-target_compile_definitions(tidemesh_shell PUBLIC TIDEMESH_VERSION="${PROJECT_VERSION}" 
+target_compile_definitions(tidemesh_shell PUBLIC TIDEMESH_VERSION="${PROJECT_VERSION}"
   PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json Threads::Threads)
 # JSON and TOML are large and seldom run.

@@ -2,7 +2,7 @@
 #include <ctime>
 
 #include "ctl/tables.hpp"
-#include "linux/system.hpp"
+#include "linux/io/system.hpp"
 
 namespace {
 

@@ -5,7 +5,7 @@
 #include <charconv>
 
 #include "daemon/config_file.hpp"
-#include "linux/text.hpp"
+#include "linux/io/text.hpp"
 
 namespace tidemesh::shell {
 namespace {

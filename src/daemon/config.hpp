@@ -3,7 +3,7 @@
 #include <stdexcept>
 
 #include "core/settings.hpp"
-#include "linux/interfaces.hpp"
+#include "linux/kernel/interfaces.hpp"
 #include "linux/uplink.hpp"
 
 namespace tidemesh::shell {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <strings.h>
 
-#include "linux/text.hpp"
+#include "linux/io/text.hpp"
 
 namespace tidemesh::shell {
 namespace {

@@ -3,7 +3,7 @@
 #include "core/router.hpp"
 #include "ctl/json.hpp"
 #include "daemon/config.hpp"
-#include "linux/stream_server.hpp"
+#include "linux/io/stream_server.hpp"
 
 namespace tidemesh::shell {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/system.hpp"
+#include "linux/io/system.hpp"
 
 namespace tidemesh::shell {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "linux/datagrams.hpp"
-#include "linux/event_loop.hpp"
+#include "linux/io/datagrams.hpp"
+#include "linux/io/event_loop.hpp"
 
 namespace tidemesh::os {
 

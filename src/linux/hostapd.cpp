@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "linux/text.hpp"
+#include "linux/io/text.hpp"
 
 namespace tidemesh::os {
 namespace {

@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "core/router.hpp"
-#include "linux/datagrams.hpp"
-#include "linux/event_loop.hpp"
+#include "linux/io/datagrams.hpp"
+#include "linux/io/event_loop.hpp"
 
 namespace tidemesh::os {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "linux/datagrams.hpp"
-#include "linux/event_loop.hpp"
-#include "linux/next_hops.hpp"
+#include "linux/io/datagrams.hpp"
+#include "linux/io/event_loop.hpp"
+#include "linux/kernel/next_hops.hpp"
 
 namespace tidemesh::os {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "linux/event_loop.hpp"
+#include "linux/io/event_loop.hpp"
 
 namespace tidemesh::os {
 

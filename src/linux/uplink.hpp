@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "linux/datagrams.hpp"
-#include "linux/event_loop.hpp"
-#include "linux/netlink.hpp"
+#include "linux/io/datagrams.hpp"
+#include "linux/io/event_loop.hpp"
+#include "linux/kernel/netlink.hpp"
 
 namespace tidemesh::os {
 

@@ -5,7 +5,7 @@
 #include <ctime>
 
 #include "base/random.hpp"
-#include "linux/interfaces.hpp"
+#include "linux/kernel/interfaces.hpp"
 
 namespace {
 

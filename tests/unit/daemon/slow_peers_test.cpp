@@ -6,8 +6,8 @@
 
 #include "daemon/control.hpp"
 #include "linux/hostapd.hpp"
+#include "linux/io/text.hpp"
 #include "linux/store_file.hpp"
-#include "linux/text.hpp"
 #include "support/idle_host.hpp"
 #include "unit/daemon/folder.hpp"
 

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "linux/bpf_object.hpp"
-#include "linux/netlink.hpp"
+#include "linux/kernel/bpf_object.hpp"
+#include "linux/kernel/netlink.hpp"
 
 namespace tidemesh::os {
 

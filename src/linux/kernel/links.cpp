@@ -1,4 +1,4 @@
-#include "linux/links.hpp"
+#include "linux/kernel/links.hpp"
 
 #include <linux/if.h>
 #include <linux/if_arp.h>

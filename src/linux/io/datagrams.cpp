@@ -1,4 +1,4 @@
-#include "linux/datagrams.hpp"
+#include "linux/io/datagrams.hpp"
 
 #include <cstring>
 

@@ -1,4 +1,4 @@
-#include "linux/forwarding.hpp"
+#include "linux/kernel/forwarding.hpp"
 
 #include <cassert>
 

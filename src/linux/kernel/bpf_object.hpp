@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "linux/bpf/tables.hpp"
-#include "linux/system.hpp"
+#include "linux/io/system.hpp"
 
 // BPF through the bare system call. libbpf, with what it links, would be a quarter of the daemon's code.
 namespace tidemesh::os {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/host.hpp"
-#include "linux/links.hpp"
-#include "linux/programs.hpp"
+#include "linux/kernel/links.hpp"
+#include "linux/kernel/programs.hpp"
 
 namespace tidemesh::os {
 

@@ -1,4 +1,4 @@
-#include "linux/bpf_object.hpp"
+#include "linux/kernel/bpf_object.hpp"
 
 #include <linux/bpf.h>
 #include <sys/mman.h>
@@ -6,7 +6,7 @@
 
 #include <cstring>
 
-#include "linux/text.hpp"
+#include "linux/io/text.hpp"
 
 namespace tidemesh::os {
 namespace {

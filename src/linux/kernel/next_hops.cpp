@@ -1,4 +1,4 @@
-#include "linux/next_hops.hpp"
+#include "linux/kernel/next_hops.hpp"
 
 namespace tidemesh::os {
 namespace {

@@ -1,4 +1,4 @@
-#include "linux/stream_server.hpp"
+#include "linux/io/stream_server.hpp"
 
 #include <netinet/in.h>
 #include <poll.h>

@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "base/address.hpp"
-#include "linux/system.hpp"
+#include "linux/io/system.hpp"
 
 namespace tidemesh::os {
 

@@ -1,4 +1,4 @@
-#include "linux/interfaces.hpp"
+#include "linux/kernel/interfaces.hpp"
 
 #include <linux/if.h>
 #include <linux/if_ether.h>

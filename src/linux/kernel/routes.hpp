@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/settings.hpp"
-#include "linux/next_hops.hpp"
+#include "linux/kernel/next_hops.hpp"
 
 namespace tidemesh::os {
 

@@ -1,4 +1,4 @@
-#include "linux/programs.hpp"
+#include "linux/kernel/programs.hpp"
 
 #include <linux/if_ether.h>
 #include <linux/pkt_cls.h>

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "linux/event_loop.hpp"
-#include "linux/kernel.hpp"
+#include "linux/io/event_loop.hpp"
+#include "linux/kernel/kernel.hpp"
 
 namespace tidemesh::os {
 

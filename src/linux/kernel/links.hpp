@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "linux/netlink.hpp"
+#include "linux/kernel/netlink.hpp"
 
 // The kernel's interfaces, addresses and neighbours.
 namespace tidemesh::os {

@@ -1,4 +1,4 @@
-#include "linux/system.hpp"
+#include "linux/io/system.hpp"
 
 #include <fcntl.h>
 #include <sys/stat.h>

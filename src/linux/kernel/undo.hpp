@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "linux/links.hpp"
+#include "linux/kernel/links.hpp"
 
 namespace tidemesh::os {
 

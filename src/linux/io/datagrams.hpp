@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "linux/system.hpp"
+#include "linux/io/system.hpp"
 
 namespace tidemesh::os {
 

@@ -1,4 +1,4 @@
-#include "linux/routes.hpp"
+#include "linux/kernel/routes.hpp"
 
 #include <linux/fib_rules.h>
 #include <linux/nexthop.h>

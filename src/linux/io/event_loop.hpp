@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "linux/system.hpp"
+#include "linux/io/system.hpp"
 
 namespace tidemesh::os {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/address.hpp"
-#include "linux/event_loop.hpp"
+#include "linux/io/event_loop.hpp"
 
 namespace tidemesh::os {
 

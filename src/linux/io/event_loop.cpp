@@ -1,4 +1,4 @@
-#include "linux/event_loop.hpp"
+#include "linux/io/event_loop.hpp"
 
 #include <linux/time_types.h>
 #include <sys/syscall.h>

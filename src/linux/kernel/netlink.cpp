@@ -1,4 +1,4 @@
-#include "linux/netlink.hpp"
+#include "linux/kernel/netlink.hpp"
 
 namespace tidemesh::os {
 namespace {

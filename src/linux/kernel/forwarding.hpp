@@ -1,7 +1,7 @@
 #pragma once
 
-#include "linux/routes.hpp"
-#include "linux/undo.hpp"
+#include "linux/kernel/routes.hpp"
+#include "linux/kernel/undo.hpp"
 
 namespace tidemesh::os {
 

@@ -1,9 +1,9 @@
-#include "linux/undo.hpp"
+#include "linux/kernel/undo.hpp"
 
 #include <fcntl.h>
 
-#include "linux/programs.hpp"
-#include "linux/text.hpp"
+#include "linux/io/text.hpp"
+#include "linux/kernel/programs.hpp"
 
 namespace tidemesh::os {
 namespace {

@@ -1,6 +1,6 @@
 #include <linux/nexthop.h>
 
-#include "linux/forwarding.hpp"
+#include "linux/kernel/forwarding.hpp"
 
 namespace tidemesh::os {
 namespace {

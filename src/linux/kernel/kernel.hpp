@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/forwarding.hpp"
+#include "linux/kernel/forwarding.hpp"
 
 namespace tidemesh::os {
 
