@@ -23,10 +23,6 @@ sockaddr_un unix_address(const fs::path& path) {
 
 }  // namespace
 
-Fd::~Fd() {
-  if (fd_ >= 0) close(fd_);
-}
-
 int must(long result, std::string_view what) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), std::string(what));
   return static_cast<int>(result);

@@ -8,30 +8,13 @@
 #include <utility>
 #include <vector>
 
-#include "base/time.hpp"
+#include "linux/io/system.hpp"
 
 // Small wrappers round system calls.
 namespace tidemesh::lab::procs {
 
 namespace fs = std::filesystem;
-
-class Fd {
- public:
-  Fd() = default;
-  explicit Fd(int fd) : fd_(fd) {}
-  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Fd& operator=(Fd&& other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Fd();
-
-  int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-
- private:
-  int fd_ = -1;
-};
+using os::Fd;
 
 // Gives back a system call's result, or throws std::system_error if it is negative.
 int must(long result, std::string_view what);

@@ -97,7 +97,7 @@ void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, fra
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }
 void Server::refuse(Mac phone) { parts_->refuse(phone); }
 void Server::ask(Mac phone, Ipv4 address) { parts_->ask(phone, address); }
-void Server::on_hosting(Mac phone, Ipv4 /*address*/) { parts_->on_hosting(phone, true); }
-void Server::on_not_hosting(Mac phone, Ipv4 /*address*/) { parts_->on_hosting(phone, false); }
+void Server::on_hosting(Mac phone) { parts_->on_hosting(phone, true); }
+void Server::on_not_hosting(Mac phone) { parts_->on_hosting(phone, false); }
 
 }  // namespace tidemesh::access

@@ -69,8 +69,8 @@ class Server {
   // Asks the phone whether it is here.
   void ask(Mac phone, Ipv4 address);
   // This router has begun to host the phone, or has stopped.
-  void on_hosting(Mac phone, Ipv4 address);
-  void on_not_hosting(Mac phone, Ipv4 address);
+  void on_hosting(Mac phone);
+  void on_not_hosting(Mac phone);
 
  private:
   class Parts;

@@ -36,8 +36,6 @@ uint32_t tag_of(const Settings& settings) {
   return tag;
 }
 
-bool link_local(const Ipv6& address) { return address.bytes[0] == 0xfe && (address.bytes[1] & 0xc0) == 0x80; }
-
 std::string_view note_for(const Neighbour& neighbour, Time now) {
   const Link& link = neighbour.link;
   if (link.kind() == Link::Kind::foreign) return kForeignNote;
@@ -79,7 +77,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   const Interface* interface = find_interface(from.interface);
   if (!interface || from.address == interface->address()) return;
   const bool multicast = to == kAllRouters;
-  if (!link_local(from.address) || (!multicast && to != interface->address())) {
+  if (!from.address.link_local() || (!multicast && to != interface->address())) {
     return context_.count("babel_misaddressed");
   }
   if (context_.now - arrived > kLongStall) return context_.count("babel_stale");

@@ -32,7 +32,7 @@ bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4
 bool martian(const Prefix& prefix) {
   const uint8_t first = prefix.bytes[0];
   if (prefix.v4) return (prefix.length >= 8 && (first == 0 || first == 127)) || first >= 224;
-  if (first == 0xff || (first == 0xfe && (prefix.bytes[1] & 0xc0) == 0x80)) return true;
+  if (first == 0xff || Ipv6{prefix.bytes}.link_local()) return true;
   return prefix.length >= 127 && Prefix::of(Ipv6{prefix.bytes}, 127).bytes == Ipv6{}.bytes;
 }
 

@@ -65,7 +65,7 @@ void Speaker::on_packet(Time arrived, InterfaceId interface, const Ipv6& from, c
   parts_->neighbours.on_packet(arrived, {interface, from}, to, packet);
 }
 
-void Speaker::on_keys_changed() { parts_->neighbours.on_settings_changed(); }
+void Speaker::on_settings_changed() { parts_->neighbours.on_settings_changed(); }
 
 void Speaker::drain() { parts_->routes.drain(); }
 

@@ -38,7 +38,7 @@ class Speaker {
 
   void on_interface(InterfaceId interface, const std::optional<Ipv6>& address);
   void on_packet(Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to, Bytes packet);
-  void on_keys_changed();
+  void on_settings_changed();
   void drain();
 
   // Runs the timers.

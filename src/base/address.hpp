@@ -29,6 +29,7 @@ struct Ipv4 {
 
 struct Ipv6 {
   std::array<uint8_t, 16> bytes{};
+  constexpr bool link_local() const { return bytes[0] == 0xfe && (bytes[1] & 0xc0) == 0x80; }
   auto operator<=>(const Ipv6&) const = default;
 };
 

@@ -38,7 +38,7 @@ void Router::reconfigure(Time now, const Settings& settings) {
   const Settings old = std::exchange(parts.context.settings, settings);
   parts.context.settings.pool = old.pool;
   parts.context.settings.routes = old.routes;
-  parts.speaker.on_keys_changed();
+  parts.speaker.on_settings_changed();
 }
 
 void Router::drain(Time now) {

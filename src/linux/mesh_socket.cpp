@@ -4,15 +4,17 @@
 #include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 
+#include "babel/wire.hpp"
+
 namespace tidemesh::os {
 namespace {
 
-constexpr Ipv6 kBabelGroup{{0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x01, 0, 0x06}};
+static_assert(bpf::kBabelPort == babel::kPort);
 constexpr Mac kBabelGroupMac{{0x33, 0x33, 0, 0x01, 0, 0x06}};
 
 sockaddr_in6 babel_at(const Ipv6& address) {
   return {.sin6_family = AF_INET6,
-          .sin6_port = htons(bpf::kBabelPort),
+          .sin6_port = htons(babel::kPort),
           .sin6_addr = std::bit_cast<in6_addr>(address)};
 }
 
@@ -68,7 +70,7 @@ void MeshSocket::read(DatagramSocket& socket) {
 
 // A socket hears every group that another has joined.
 void MeshSocket::set_membership(int option, const MeshLink& link) {
-  const ipv6_mreq group{std::bit_cast<in6_addr>(kBabelGroup), static_cast<unsigned>(link.index)};
+  const ipv6_mreq group{std::bit_cast<in6_addr>(babel::kAllRouters), static_cast<unsigned>(link.index)};
   if (setsockopt(urgent_.fd().get(), IPPROTO_IPV6, option, &group, sizeof group) < 0 &&
       option == IPV6_JOIN_GROUP) {
     log("cannot join Babel's multicast group: {}", std::strerror(errno));
@@ -81,13 +83,13 @@ void MeshSocket::set_link(InterfaceId interface, const std::optional<MeshLink>& 
   if (!link) return;
   set_membership(IPV6_JOIN_GROUP, *link);
   // Only permanent entries are exempt from the size limit of the kernel's neighbour table.
-  if (link->mac) netlink_.queue(add_neighbour(link->index, kBabelGroup, kBabelGroupMac));
+  if (link->mac) netlink_.queue(add_neighbour(link->index, babel::kAllRouters, kBabelGroupMac));
 }
 
 void MeshSocket::on_datagram(const Datagram& datagram) {
   const std::optional<InterfaceId> interface = next_hops_.interface_at(datagram.to.ipi6_ifindex);
   // RFC 8966 section 4.
-  if (!interface || datagram.from.sin6_port != htons(bpf::kBabelPort) ||
+  if (!interface || datagram.from.sin6_port != htons(babel::kPort) ||
       !IN6_IS_ADDR_LINKLOCAL(&datagram.from.sin6_addr))
     return;
   const NextHop from{*interface, std::bit_cast<Ipv6>(datagram.from.sin6_addr)};
@@ -98,7 +100,7 @@ void MeshSocket::on_datagram(const Datagram& datagram) {
 bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
   const std::optional<MeshLink>& link = next_hops_.link(interface);
   if (!link) return false;
-  if (to != kBabelGroup) next_hops_.prepare({interface, to});
+  if (to != babel::kAllRouters) next_hops_.prepare({interface, to});
   netlink_.flush();
   const in6_pktinfo from{std::bit_cast<in6_addr>(link->address), static_cast<unsigned>(link->index)};
   return send_from((urgency == Urgency::routine ? routine_ : urgent_).fd(), from, babel_at(to), packet);

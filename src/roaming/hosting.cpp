@@ -230,8 +230,7 @@ void Presence::announce(Mac phone, Station& station) {
   if (!arriving) return;
   // What it sent on an earlier visit is only a guess too.
   const bool shown = station.sent_from_it && station.last_sent > context_.now - kGuessStands;
-  context_.after(station.welcome, shown ? 0s : kGuessStands,
-                 [=, this] { server_.on_hosting(phone, address); });
+  context_.after(station.welcome, shown ? 0s : kGuessStands, [=, this] { server_.on_hosting(phone); });
 }
 
 void Presence::stop_hosting(Mac phone, Station& station) {
@@ -240,7 +239,7 @@ void Presence::stop_hosting(Mac phone, Station& station) {
   helpers_.routes.stop_delivering(*station.address);
   station.welcome.cancel();
   station.let_go.cancel();
-  server_.on_not_hosting(phone, *station.address);
+  server_.on_not_hosting(phone);
   review_after(phone, station, 0s);
 }
 

@@ -36,12 +36,12 @@ class NdTest : public Bench {
 
   std::vector<Buffer> host(uint32_t index, Seconds length = 1h) {
     lease(phone(1), address(index), length);
-    server.on_hosting(phone(1), address(index));
+    server.on_hosting(phone(1));
     return wait(0s);
   }
-  std::vector<Buffer> stop_hosting(uint32_t index) {
+  std::vector<Buffer> stop_hosting() {
     hosting.clear();
-    server.on_not_hosting(phone(1), address(index));
+    server.on_not_hosting(phone(1));
     return wait(0s);
   }
   // Answers every probe for that long.
@@ -91,14 +91,14 @@ TEST_F(NdTest, RepeatsItselfButNeverPromisesMoreThanTheLease) {
 
 TEST_F(NdTest, ForgetsAPhoneThatRoamsAwayWithoutDeprecatingItsPrefix) {
   host(9);
-  EXPECT_THAT(stop_hosting(9), IsEmpty());
+  EXPECT_THAT(stop_hosting(), IsEmpty());
   EXPECT_EQ(context.timers.next(), kNever);
 }
 
 TEST_F(NdTest, DeprecatesTheOldPrefixAfterARenumbering) {
   host(9);
   holders[address(9)] = phone(2);
-  const Buffer withdrawal = stop_hosting(9).at(0);
+  const Buffer withdrawal = stop_hosting().at(0);
   EXPECT_THAT(prefixes_in(withdrawal), ElementsAre(Advertised{9, 0, 0}));
   EXPECT_NE(field(withdrawal, kIcmp + 6, 2), 0);
   wait(5s);
@@ -116,14 +116,14 @@ TEST_F(NdTest, SaysNothingWhenALeaseSeemsToRunOut) {
   wait(119s + 500ms);
   holders.clear();
   wait(500ms);
-  EXPECT_THAT(stop_hosting(9), IsEmpty());
+  EXPECT_THAT(stop_hosting(), IsEmpty());
   EXPECT_THAT(wait(1h), IsEmpty());
 }
 
 TEST_F(NdTest, RenumbersAnIdleLoserIfItAnswers) {
   host(9);
   holders[address(9)] = phone(2);
-  EXPECT_EQ(type_of(stop_hosting(9).at(1)), Icmpv6Type::echo_request);
+  EXPECT_EQ(type_of(stop_hosting().at(1)), Icmpv6Type::echo_request);
   wait(5s);
   EXPECT_THAT(requests, IsEmpty());
   hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
@@ -134,7 +134,7 @@ TEST_F(NdTest, RenumbersAnIdleLoserIfItAnswers) {
 TEST_F(NdTest, OnlyDeprecatesAPrefixThatWasReleased) {
   host(9);
   holders.clear();
-  EXPECT_THAT(prefixes_in(only(stop_hosting(9))), ElementsAre(Advertised{9, 0, 0}));
+  EXPECT_THAT(prefixes_in(only(stop_hosting())), ElementsAre(Advertised{9, 0, 0}));
   EXPECT_THAT(wait(1h), IsEmpty());
   EXPECT_THAT(requests, IsEmpty());
 }
@@ -198,7 +198,7 @@ TEST_F(NdTest, LeavesADualStackPhoneToDhcp) {
 }
 
 TEST_F(NdTest, WaitsForTheAddressThatAPhoneCameWithToBeAdopted) {
-  server.on_hosting(phone(1), address(9));
+  server.on_hosting(phone(1));
   hear(solicit_router(phone(1)));
   EXPECT_THAT(wait(2500ms), IsEmpty());
   lease(phone(1), address(9));

@@ -116,7 +116,7 @@ TEST(Auth, KeysRotateWithNoOutage) {
   for (const std::vector<Key>& keys : {std::vector{Key{1}, Key{2}}, std::vector{Key{2}}}) {
     for (const size_t router : {0, 1}) {
       net.context(router).settings.keys = keys;
-      net[router].speaker.on_keys_changed();
+      net[router].speaker.on_settings_changed();
       net.run(3s);
     }
   }

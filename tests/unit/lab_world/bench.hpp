@@ -99,7 +99,7 @@ class Bench : Engine {
       }
       const Ipv4 address = offer(request.phone, {}).value_or(Ipv4{});
       server_.grant(request.phone, address, context_.settings.lease);
-      server_.on_hosting(request.phone, address);
+      server_.on_hosting(request.phone);
     }
     void release(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
