@@ -58,6 +58,8 @@ void HelloHistory::on_hello(uint16_t seqno) {
     samples_ = kFirstSamples;
   }
   const bool moved = std::abs(estimate_ - reported_) > kSigmas * sigma(samples_) + kLeastChange;
+  // The first guess may stand unless it flatters the link, which catch-up would then overfill.
+  if (samples_ < kEnoughSamples && reported_ - estimate_ > kLeastChange) rough_ = true;
   if (!sudden && !moved && !(rough_ && samples_ >= kEnoughSamples)) return;
   reported_ = estimate_;
   rough_ = samples_ < kEnoughSamples;

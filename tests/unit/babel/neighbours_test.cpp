@@ -165,6 +165,14 @@ TEST(Neighbours, HelloSeqnosWrapAndArriveLate) {
   }
 }
 
+TEST(Neighbours, AFirstGuessThatFlattersALinkIsCorrected) {
+  babel::HelloHistory history;
+  for (uint16_t seqno = 0; seqno < 150; ++seqno) {
+    if (seqno % 5 != 4) history.on_hello(seqno);
+  }
+  EXPECT_NEAR(babel::delivery_of(history.rxcost()), 0.8, 0.02);
+}
+
 TEST(Neighbours, AnInterfaceGoesDownAndComesBackWhileAnotherWorks) {
   Net net(3);
   net.link(0, 1);
