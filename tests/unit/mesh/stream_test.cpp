@@ -14,6 +14,11 @@ double share_during(MeshNetwork& net, size_t to, Duration time) {
   return (net.wire(0, to).bytes - before) / (250'000 * std::chrono::duration<double>(time).count());
 }
 
+double quantile(std::vector<double> values, double rank) {
+  std::ranges::sort(values);
+  return values[std::lround(rank * (values.size() - 1))];
+}
+
 uint32_t count_at(MeshNetwork& net, size_t router) { return net.peek(router).count_of(net.context(0).id); }
 
 TEST(Stream, DeliversEverythingInOrderDespiteLossAndReordering) {
@@ -78,17 +83,23 @@ TEST(Stream, BatchesBusyNewsButNotLoneOrUrgentNews) {
   for (int i = 0; i < 10; ++i) EXPECT_TRUE(arrives_soon());
 }
 
+// Retries are unseen, so the share rests on a sampled loss, and differs from seed to seed.
 TEST(Stream, KeepsToItsShareOfALossyLink) {
   for (const auto& [bulk, low, high] : {std::tuple{true, 0.42, 0.5}, {false, 0.65, 0.8}}) {
-    MeshNetwork net(2);
-    net.line({.loss = 0.3});
-    net.run(20s);
-    net[0].pouring = bulk;
-    net[0].step(bulk ? 1 : 1'000'000);
-    const double share = share_during(net, 1, 5s);
-    EXPECT_GT(share, low);
-    EXPECT_LT(share, high);
-    EXPECT_EQ(net.counted("mesh.sessions"), 2);
+    std::vector<double> shares;
+    for (uint64_t seed = 1; seed <= 200; ++seed) {
+      MeshNetwork net(2, seed);
+      net.line({.loss = 0.3});
+      net.run(20s);
+      net[0].pouring = bulk;
+      net[0].step(bulk ? 1 : 1'000'000);
+      shares.push_back(share_during(net, 1, 5s));
+      EXPECT_EQ(net.counted("mesh.sessions"), 2) << "seed " << seed;
+    }
+    EXPECT_GT(quantile(shares, 0), low - 0.1);
+    EXPECT_GT(quantile(shares, 0.5), low);
+    EXPECT_LT(quantile(shares, 0.95), high);
+    EXPECT_LT(quantile(shares, 1), high + 0.05);
   }
 }
 
@@ -107,22 +118,35 @@ TEST(Stream, ExpressMessagesLeaveRoomForBatches) {
   EXPECT_GT(count_at(net, 1), 45'000);
 }
 
+// The sender tries the full rate again every few seconds, and news that meets such a try is late.
 TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
-  MeshNetwork net(3);
-  net.link(0, 1);
-  net.link(0, 2, {.loss = 0.1, .kbps = 300});
-  net.run(10s);
-  net[0].pouring = true;
-  for (int i = 0; i < 500; ++i) {
-    net[0].step();
-    net.run(20ms);
+  std::vector<double> late_s;
+  std::vector<double> recovered;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    MeshNetwork net(3, seed);
+    net.link(0, 1);
+    net.link(0, 2, {.loss = 0.1, .kbps = 300});
+    net.run(10s);
+    net[0].pouring = true;
+    for (int i = 0; i < 500; ++i) {
+      net[0].step();
+      net.run(20ms);
+    }
+    const Time stopped = net.now();
+    EXPECT_TRUE(net.run_until([&] { return count_at(net, 2) == 500; }, 8s));
+    late_s.push_back((net.now() - stopped) / 1.0s);
+    EXPECT_GT(share_during(net, 1, 1s), 0.4);
+    EXPECT_EQ(net.counted("mesh.sessions"), 4);
+    net.wire(0, 2).kbps = 2000;
+    net.run(10s);
+    recovered.push_back(share_during(net, 2, 2s));
   }
-  EXPECT_GT(share_during(net, 1, 1s), 0.4);
-  EXPECT_EQ(count_at(net, 2), 500);
-  EXPECT_EQ(net.counted("mesh.sessions"), 4);
-  net.wire(0, 2).kbps = 2000;
-  net.run(10s);
-  EXPECT_GT(share_during(net, 2, 2s), 0.3);  // not quite all: Babel still thinks the link lossy
+  EXPECT_LT(quantile(late_s, 0.75), 1);
+  EXPECT_LT(quantile(late_s, 0.95), 2.5);
+  // Not quite all: Babel still thinks the link lossy.
+  EXPECT_GT(quantile(recovered, 0), 0.25);
+  EXPECT_GT(quantile(recovered, 0.05), 0.3);
 }
 
 TEST(Session, StartsAgainWhenItFallsOutOfTheRing) {
