@@ -226,7 +226,10 @@ void Presence::announce(Mac phone, Station& station) {
   }
   const Duration age = context_.now - std::max(station.seen, context_.started);
   const Move move = table_.publish_location(address, station.beaten, age);
-  if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
+  // Word that a location has lost can come before the winner itself, which the old router knows.
+  const bool winner_unheard = before.known() && before.anchor == kSelf && station.beaten >= before.version;
+  if (!winner_unheard) station.came_from = before.known() ? before.anchor : kSelf;
+  if (station.came_from != kSelf) helpers_.handover.begin(move, station.came_from);
   if (!arriving) return;
   // What it sent on an earlier visit is only a guess too.
   const bool shown = station.sent_from_it && station.last_sent > context_.now - kGuessStands;

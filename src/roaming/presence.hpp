@@ -63,6 +63,7 @@ class Presence {
     bool asking = false;           // for a lease, since it last sent from an address
     Time last_sent = Time::min();  // when it last did so
     uint8_t reclaims = 0;          // routes taken back since it last arrived
+    Anchor came_from = kSelf;      // by the table, when it last arrived
     table::Stamp beaten = 0;
     table::Stamp queried = 0;  // the version of the location whose router is being asked
     Time seen = Time::min();
