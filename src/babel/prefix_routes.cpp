@@ -51,12 +51,20 @@ void PrefixRoutes::on_up(const Neighbour& neighbour) {
 void PrefixRoutes::on_down(const Neighbour& neighbour) {
   advertisers_.at(neighbour.id).abandon();
   advertisers_.erase(neighbour.id);
+  tolls_.at(neighbour.id) = 0;
   drop_routes_from(neighbour.id);
 }
 
 void PrefixRoutes::on_cost_changed(const Neighbour& neighbour) {
   table_.for_each([&](Index index) {
     if (table_[index].route_from(neighbour.id)) select(index);
+  });
+}
+
+void PrefixRoutes::set_toll(NeighbourId neighbour, uint16_t toll) {
+  if (std::exchange(tolls_.at(neighbour), toll) == toll) return;
+  table_.for_each([&](Index index) {
+    if (table_[index].prefix.length == 0) select(index);
   });
 }
 
@@ -215,7 +223,7 @@ void PrefixRoutes::select(Index index) {
   if (changed) install(destination, route);
   if (route) {
     const uint32_t metric =
-        std::min<uint32_t>(metric_of(*route) + (draining_ ? kDrainPenalty : 0), kInfinity - 1);
+        std::min<uint32_t>(metric_of(destination, *route) + (draining_ ? kDrainPenalty : 0), kInfinity - 1);
     advertise(index, route->origin, {route->distance.seqno, static_cast<uint16_t>(metric)}, changed);
   } else {
     advertise(index, {}, {}, changed);
@@ -224,8 +232,9 @@ void PrefixRoutes::select(Index index) {
   settle(index);
 }
 
-uint32_t PrefixRoutes::metric_of(const Route& route) const {
-  return uint32_t{route.distance.metric} + neighbours_.find(route.neighbour)->cost;
+uint32_t PrefixRoutes::metric_of(const Destination& destination, const Route& route) const {
+  const uint16_t toll = destination.prefix.length == 0 ? tolls_.at(route.neighbour) : 0;
+  return uint32_t{route.distance.metric} + neighbours_.find(route.neighbour)->cost + toll;
 }
 
 const Route* PrefixRoutes::choose(Destination& destination) const {
@@ -236,11 +245,12 @@ const Route* PrefixRoutes::choose(Destination& destination) const {
     // (§3.5.3): the neighbour's feasibility distance is as low as when the route was chosen.
     const bool selected = destination.installed == Installed::route &&
                           destination.next_hop == route.neighbour && destination.origin == route.origin;
-    if (metric_of(route) >= kInfinity || !(selected || destination.is_feasible(route))) continue;
+    if (metric_of(destination, route) >= kInfinity || !(selected || destination.is_feasible(route))) continue;
     if (selected) current = &route;
-    if (!best || metric_of(route) < metric_of(*best)) best = &route;
+    if (!best || metric_of(destination, route) < metric_of(destination, *best)) best = &route;
   }
-  return current && !clearly_less(metric_of(*best), metric_of(*current)) ? current : best;
+  if (!current) return best;
+  return clearly_less(metric_of(destination, *best), metric_of(destination, *current)) ? best : current;
 }
 
 void PrefixRoutes::install(Destination& destination, const Route* route) {
@@ -283,12 +293,12 @@ const Route* PrefixRoutes::unfeasible_but_wanted(Destination& destination) const
   if (destination.local) return nullptr;
   const Route* best = nullptr;
   for (const Route& route : destination.routes) {
-    if (metric_of(route) >= kInfinity || destination.is_feasible(route)) continue;
-    if (!best || metric_of(route) < metric_of(*best)) best = &route;
+    if (metric_of(destination, route) >= kInfinity || destination.is_feasible(route)) continue;
+    if (!best || metric_of(destination, route) < metric_of(destination, *best)) best = &route;
   }
   if (!best || destination.installed != Installed::route) return best;
   const Route* current = destination.route_from(destination.next_hop);
-  if (clearly_less(metric_of(*best), metric_of(*current))) return best;
+  if (clearly_less(metric_of(destination, *best), metric_of(destination, *current))) return best;
   return destination.is_feasible(*current) ? nullptr : current;
 }
 

@@ -14,6 +14,7 @@ class PrefixRoutes {
   void on_up(const Neighbour& neighbour);
   void on_down(const Neighbour& neighbour);
   void on_cost_changed(const Neighbour& neighbour);
+  void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
 
   void announce(const Prefix& prefix);
@@ -38,7 +39,7 @@ class PrefixRoutes {
   void select(Index index);
   void select_all();
   const Route* choose(Destination& destination) const;
-  uint32_t metric_of(const Route& route) const;
+  uint32_t metric_of(const Destination& destination, const Route& route) const;
   void install(Destination& destination, const Route* route);
   void advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed);
   void originate(Index index, uint16_t raise);
@@ -56,6 +57,7 @@ class PrefixRoutes {
   RouteTable table_;
   std::map<NeighbourId, Advertiser> advertisers_;
   std::array<uint16_t, kMaxNeighbours> batch_numbers_{};
+  std::array<uint16_t, kMaxNeighbours> tolls_{};
   // Each destination is here once at most.
   std::priority_queue<std::pair<Time, Index>, std::vector<std::pair<Time, Index>>, std::greater<>> requests_;
   Time sweep_due_;

@@ -85,6 +85,8 @@ void Speaker::retract(const Prefix& prefix) { parts_->routes.retract(prefix); }
 
 bool Speaker::reaches(const Prefix& prefix) const { return parts_->routes.reaches(prefix); }
 
+void Speaker::set_toll(NeighbourId neighbour, uint16_t toll) { parts_->routes.set_toll(neighbour, toll); }
+
 void Speaker::send(NeighbourId neighbour, Bytes message) {
   parts_->neighbours.send(neighbour, message_chunk(message));
 }

@@ -51,6 +51,9 @@ class Speaker {
   // Whether a route to exactly this prefix is installed, through some neighbour.
   bool reaches(const Prefix& prefix) const;
 
+  // Adds to the link's cost for default routes alone, since host routes are too many to move.
+  void set_toll(NeighbourId neighbour, uint16_t toll);
+
   void send(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message, Urgency urgency = Urgency::routine);
 

@@ -40,6 +40,13 @@ void Links::send(NeighbourId neighbour, Bytes message) {
   speaker_.send(neighbour, message);
 }
 
+void Links::send_bulk(NeighbourId neighbour, Bytes message) {
+  const auto found = budgets_.find(neighbour);
+  if (found == budgets_.end()) return;
+  found->second.spent_on_bulk += unicast_time(neighbour, message);
+  send(neighbour, message);
+}
+
 void Links::send_express(NeighbourId neighbour, Bytes message) {
   const auto found = budgets_.find(neighbour);
   if (found == budgets_.end()) return;

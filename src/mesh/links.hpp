@@ -23,6 +23,8 @@ class Links {
   void remove(NeighbourId neighbour) { budgets_.erase(neighbour); }
 
   void send(NeighbourId neighbour, Bytes message);
+  // For pages and catch-up.
+  void send_bulk(NeighbourId neighbour, Bytes message);
   void send_express(NeighbourId neighbour, Bytes message);
   void repair(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message, Urgency urgency);
@@ -39,6 +41,7 @@ class Links {
 
   // Seconds of the link's time that messages have taken so far.
   double spent(NeighbourId neighbour) const { return budgets_.at(neighbour).spent; }
+  double spent_on_bulk(NeighbourId neighbour) const { return budgets_.at(neighbour).spent_on_bulk; }
 
   Duration grace() const { return speaker_.grace(); }
   Time repair_ready_at(NeighbourId neighbour) const;
@@ -51,6 +54,7 @@ class Links {
   struct Budget {
     Time added;
     double spent = 0;
+    double spent_on_bulk = 0;
     TokenBucket live{0.75, 0.04};
     TokenBucket bulk{0.45, 0.02};
     TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches

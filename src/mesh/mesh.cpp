@@ -140,7 +140,7 @@ void Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
   Writer page = begin(Message::page);
   entries.finish(
       page.u16(outbox.next()).u16(fetch.first).u16(next < anchors.end() ? next : Session::kNoMore));
-  links.send(neighbour, page.bytes());
+  links.send_bulk(neighbour, page.bytes());
   context.count("mesh.page_bytes", page.size());
 }
 
@@ -286,7 +286,7 @@ std::vector<RouteView> Mesh::routes() const { return parts_->routes.views(); }
 
 void Mesh::send_direct(NeighbourId neighbour, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
-  parts_->links.send(neighbour, begin(Message::direct).put(payload).bytes());
+  parts_->links.send_bulk(neighbour, begin(Message::direct).put(payload).bytes());
 }
 
 void Mesh::send_express(NeighbourId neighbour, Bytes payload) {

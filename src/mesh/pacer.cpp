@@ -32,7 +32,7 @@ constexpr double kMostToll = 207;
 constexpr double kTollRise = 60;
 constexpr double kTollFall = 1;
 constexpr int kTollStep = 16;
-constexpr double kCatchingUp = 0.2;
+constexpr double kCatchingUp = 0.1;
 
 uint32_t stamp_of(Time time) { return time.time_since_epoch() / 1us; }
 
@@ -68,13 +68,17 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   const Traffic traffic = context_.host.forwarding().traffic(pace.hop);
   const Traffic before = std::exchange(pace.seen, traffic);
   const uint32_t passed = traffic.passed - before.passed;
-  const double control = links_.spent(neighbour);
+  const auto follow = [&](double& share, double& seen, double spent) {
+    share += ((spent - std::exchange(seen, spent)) / seconds - share) / 4;
+  };
   pace.seen_at = now;
   pace.phones = (pace.phones + passed / seconds / bytes_per_second(neighbour)) / 2;
-  pace.control += ((control - std::exchange(pace.control_seen, control)) / seconds - pace.control) / 4;
+  follow(pace.control, pace.control_seen, links_.spent(neighbour));
+  follow(pace.bulk, pace.bulk_seen, links_.spent_on_bulk(neighbour));
   // A catch-up soon ends, and must not move routes.
-  const bool overloaded = traffic.dropped - before.dropped > passed / 20 && pace.control < kCatchingUp;
+  const bool overloaded = traffic.dropped - before.dropped > passed / 20 && pace.bulk < kCatchingUp;
   pace.toll = std::clamp(pace.toll + seconds * (overloaded ? kTollRise : -kTollFall), 0.0, kMostToll);
+  speaker_.set_toll(neighbour, 2 * toll(neighbour));  // Babel's costs are twice the mesh's
   if (traffic.dropped != before.dropped) {
     pace.dropped_at = now;
     context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);

@@ -29,10 +29,12 @@ class Pacer {
     Traffic seen;
     Time seen_at;
     double control_seen = 0;
+    double bulk_seen = 0;
     // Shares of the configured rate.
     double capacity = 1;
     double ceiling = 1;  // the last that proved too much
     double control = 0;
+    double bulk = 0;  // a part of `control`
     double phones = 0;
     double toll = 0;
 

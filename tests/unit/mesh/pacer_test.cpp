@@ -33,6 +33,7 @@ class Pacer : public testing::Test {
       for (uint32_t index = 0; index < flows.size(); ++index) {
         for (; flows[index].next <= net.now(); flows[index].next += flows[index].interval) send(index, wire);
       }
+      if (news_steps > 0 && t % 10ms == 0us) net[0].step(news_steps);
       total_queue += std::max(0us, wire.free_at - net.now());
       net.run(kStep);
     }
@@ -53,6 +54,7 @@ class Pacer : public testing::Test {
   Random random{1};
   bpf::Usage usage{};
   std::vector<Flow> flows;
+  uint32_t news_steps = 0;  // of router 0's counter, every 10 ms
   Duration mean_queue{};
   double used = 0;
 };
@@ -116,6 +118,36 @@ TEST_F(Pacer, RoutesLeaveAnOverloadedLinkAndComeBack) {
   EXPECT_EQ(next_hop(), 2U);
   net.run(5min);
   EXPECT_EQ(next_hop(), 1U);
+}
+
+TEST_F(Pacer, TheDefaultRouteLeavesAnOverloadedLinkAndComesBack) {
+  net.link(0, 2);
+  net.link(2, 1);
+  const Prefix everything = Prefix::of(Ipv4{}, 0);
+  net[1].speaker.announce(everything);
+  connect({});
+  const auto next_hop = [&] { return router_at(net.host(0).prefixes.at(everything).value().address); };
+  EXPECT_EQ(next_hop(), 1U);
+  flows = {flood(4000)};
+  offer(5s);
+  EXPECT_EQ(next_hop(), 2U);
+  net.run(5min);
+  EXPECT_EQ(next_hop(), 1U);
+}
+
+TEST_F(Pacer, ACatchUpHoldsBackTheTollButLiveNewsDoesNot) {
+  net.link(0, 2);
+  net.link(2, 1);
+  connect({});
+  flows = {flood(1700)};
+  net[0].pouring = true;
+  offer(5s);
+  EXPECT_GT(net.host(0).outlets[1].dropped, 100'000U);
+  EXPECT_EQ(net.next(0, net.context(1).id), 1U);
+  net[0].pouring = false;
+  news_steps = 150;  // over 30% of the link
+  offer(8s);
+  EXPECT_EQ(net.next(0, net.context(1).id), 2U);
 }
 
 TEST_F(Pacer, DropsNothingThatFits) {
