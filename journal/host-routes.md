@@ -77,6 +77,16 @@ The doubt ends after 15 s with no skip in any log. That is a timeout, not a proo
 the logs, since the newer location may have been skipped too; a wave that would find one was designed and not built. What
 remains takes two neighbours that both still lack the newer location 15 s after the last skip, and then a change of next hop.
 
+### Showing was too slow
+
+`day --seconds 40 --seed 412 --shape sparse` broke `roam_reached` with a plain cut and a way round of two hops. The router on that way had
+restarted 13 s before, so it vouched for nothing. The cut's end held 46,501 host routes, and pulling them again took 1.7 s after the 0.4 s of
+detection. With few phones the same faults gave 0.4 s, which is why no small test had seen it.
+
+Pulling the nearest routers' logs first would only have moved the wait to other phones, and a shorter doubt only makes it rarer. But the two tables are
+nearly always the same, so each request now carries a sum for each log. In the same run 99% of the routes were back in 0.3 s. With every sum
+taken as matching, `Overload.VersionsNeverFallAlongAPath` fails on 6 seeds of 30.
+
 ## A next hop that is too slow
 
 Leases come from any neighbour, and so go round a bad link. Locations cannot. The runs are

@@ -136,6 +136,8 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
       return catch_up.on_pull(neighbour, in);
     case Topic::pulled:
       return catch_up.on_pulled(neighbour, in);
+    case Topic::agreed:
+      return catch_up.on_agreed(neighbour, in);
     case Topic::digest:
       return audit.on_digest(neighbour, in);
     case Topic::suspects:

@@ -13,6 +13,7 @@ enum class Topic : uint8_t {
   suspects,
   handover,
   ask_installed,
+  agreed,
   // To any router.
   handed_over = 32,
   outdated,

@@ -10,7 +10,9 @@ namespace {
 // Three requests of about 5 kB keep a link busy, and a new gap waits behind them for 150 ms at most.
 constexpr size_t kWindow = 3;
 constexpr size_t kRequestBytes = 5000;
-constexpr size_t kMaxRequestLogs = 64;
+constexpr size_t kMaxRequestLogs = 60;
+constexpr size_t kMaxItemBytes = 18;
+static_assert(2 + kMaxRequestLogs * kMaxItemBytes <= mesh::kMaxPayload);
 // The asker can only guess at sizes. It asks again for the rest, unless it has found a greater need.
 constexpr size_t kMaxAnswerMessages = 6;
 
@@ -21,6 +23,7 @@ constexpr Duration kMaxServingGap = 60ms;
 
 constexpr size_t kMaxRunRecords = 400;
 constexpr uint8_t kBriefPlease = 0x80;
+constexpr uint8_t kSumFollows = 0x40;
 
 // The latest answers count for most, in the guess at how much of a gap still stands.
 constexpr double kFading = 0.9;
@@ -65,6 +68,32 @@ size_t CatchUp::expected_bytes(NeighbourId neighbour, LogId log) const {
   return 4 + gap * records / marks * (log.lane == kLocations || wants_brief(log) ? 3 : 9);
 }
 
+uint32_t CatchUp::sum_of_locations(Anchor origin, Mark to) const {
+  uint32_t sum = 0;
+  for (const Move& move : table_.moves_after(origin, 0)) sum += move.seq <= to ? mix(move.seq) : 0;
+  return sum;
+}
+
+// Host routes are down while they are rechecked, and the neighbour nearly always has the very same ones.
+void CatchUp::write_item(Writer& out, NeighbourId neighbour, LogId log) const {
+  const Mark from = flood_.wanted_from(neighbour, log);
+  const bool recheck = from < table_.mark(log);
+  out.varint(mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors))
+      .u8(log.lane | (wants_brief(log) ? kBriefPlease : 0) | (recheck ? kSumFollows : 0))
+      .varint(from);
+  if (!recheck) return;
+  const Mark to = std::min(table_.mark(log), flood_.heard(neighbour, log));
+  out.varint(to).u32(sum_of_locations(log.origin, to));
+}
+
+void CatchUp::on_agreed(NeighbourId neighbour, Reader& in) {
+  while (!in.empty()) {
+    const auto origin = mesh_.ours(neighbour, in.varint());
+    const Mark to = in.varint();
+    if (in.ok() && origin) flood_.on_agreed(neighbour, *origin, to);
+  }
+}
+
 void CatchUp::drop_satisfied() {
   for (auto& queue : wanted_) {
     behind_ -=
@@ -93,9 +122,7 @@ bool CatchUp::ask(NeighbourId neighbour) {
   Writer out = message(Topic::pull);
   out.u8(next_number_++);
   for (const LogId log : request.logs) {
-    out.varint(mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors))
-        .u8(log.lane | (wants_brief(log) ? kBriefPlease : 0));
-    out.varint(flood_.wanted_from(neighbour, log));
+    write_item(out, neighbour, log);
     if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
   mesh_.send_direct(neighbour, out.bytes());
@@ -171,14 +198,24 @@ Time CatchUp::poll_asking() {
 
 void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
   Order order{.number = in.u8()};
+  Writer agreed;
   while (!in.empty()) {
     const auto origin = static_cast<Anchor>(std::min<uint32_t>(in.varint(), kMaxAnchors));
     const uint8_t log = in.u8();
-    const Item item{{origin, static_cast<Lane>(log & ~kBriefPlease)}, (log & kBriefPlease) != 0, in.varint()};
-    if (item.log.lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
+    const auto lane = static_cast<Lane>(log & ~(kBriefPlease | kSumFollows));
+    Item item{{origin, lane}, (log & kBriefPlease) != 0, in.varint()};
+    if (lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
+    if ((log & kSumFollows) != 0) {
+      const Mark to = in.varint();
+      if (in.u32() == sum_of_locations(origin, to) && to <= table_.mark({origin, kLocations})) {
+        agreed.varint(origin).varint(to);
+        item.from = to;
+      }
+    }
     order.items.push_back(item);
   }
   if (!in.ok()) return;
+  if (!agreed.empty()) mesh_.send_direct(neighbour, message(Topic::agreed).put(agreed.bytes()).bytes());
   Serving& serving = serving_.try_emplace(neighbour, Serving{.overdue = context_.now}).first->second;
   if (serving.orders.size() == kWindow) serving.orders.pop_front();
   serving.orders.push_back(std::move(order));

@@ -18,6 +18,7 @@ class CatchUp {
   void on_session_closed(NeighbourId neighbour);
   void on_pull(NeighbourId neighbour, Reader& in);
   void on_pulled(NeighbourId neighbour, Reader& in);
+  void on_agreed(NeighbourId neighbour, Reader& in);
   Time poll();
 
   size_t behind() const { return behind_; }
@@ -55,7 +56,9 @@ class CatchUp {
   bool offered(LogId log) const;
   bool wants_brief(LogId log) const;
   size_t expected_bytes(NeighbourId neighbour, LogId log) const;
+  uint32_t sum_of_locations(Anchor origin, Mark to) const;
   void drop_satisfied();
+  void write_item(Writer& out, NeighbourId neighbour, LogId log) const;
   bool ask(NeighbourId neighbour);
   void finish(Asking& asking, size_t requests);
   void serve(NeighbourId neighbour, Serving& serving);

@@ -44,6 +44,8 @@ class Flood {
   bool joining() const;
   Mark heard(NeighbourId neighbour, LogId log) const;
   Mark vouched(NeighbourId neighbour, Anchor origin) const { return vouching_.by(neighbour, origin); }
+  // The neighbour has every location that is in force here, up to `mark`.
+  void on_agreed(NeighbourId neighbour, Anchor origin, Mark mark) { vouching_.note(neighbour, origin, mark); }
   // Where a pull from that neighbour would start.
   Mark wanted_from(NeighbourId neighbour, LogId log) const;
   // Whether that neighbour has something of the log that is wanted, and may be the source of it.

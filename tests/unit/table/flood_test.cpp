@@ -45,11 +45,13 @@ TEST_P(Overload, VersionsNeverFallAlongAPath) {
   EXPECT_EQ(falls, 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Flood, Overload, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Flood, Overload, testing::Range<uint64_t>(1, 11));
 
 // Router 2 starts late, and skips a location. It is the only way to router 3 once a link has failed.
 class Skipped : public testing::Test {
  protected:
+  static constexpr uint32_t kPhones = 200;
+
   Skipped() {
     net.link(0, 1);
     net.link(1, 3);
@@ -57,7 +59,7 @@ class Skipped : public testing::Test {
     net.link(2, 3);
     net.kill(2);
     net.run(3s);
-    for (const uint32_t phone : {0, 1}) net.roam(phone, 3);
+    for (uint32_t phone = 0; phone < kPhones; ++phone) net.roam(phone, 3);
     net.run(1s);
     net.roam(0, 1);
     net.run(10s);
@@ -81,6 +83,14 @@ TEST_F(Skipped, ANextHopShowsWhatItCannotVouchFor) {
   net.cut(0, 1);
   EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 1s));
   EXPECT_GT(net.counted("host_routes_held"), 0U);
+}
+
+TEST_F(Skipped, ANextHopWithTheSameLocationsNeedNotSendThem) {
+  const uint64_t pulled = net.counted("records_pulled");
+  net.cut(0, 1);
+  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(kPhones - 1)) == 2U; }, 1s));
+  EXPECT_GE(net.counted("host_routes_held"), kPhones - 1);
+  EXPECT_LT(net.counted("records_pulled") - pulled, 10U);
 }
 
 TEST_F(Skipped, TheDoubtEndsThoughTheLogKeepsGrowing) {

@@ -76,7 +76,9 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
     flood.on_next_hop_changed(anchor);
   }
   void on_direct(NeighbourId neighbour, Reader& in) override {
-    if (static_cast<Topic>(in.u8()) == Topic::pulled) return catch_up.on_pulled(neighbour, in);
+    const auto topic = static_cast<Topic>(in.u8());
+    if (topic == Topic::pulled) return catch_up.on_pulled(neighbour, in);
+    if (topic == Topic::agreed) return catch_up.on_agreed(neighbour, in);
     if (serves_pulls) catch_up.on_pull(neighbour, in);
   }
   void on_routed(RouterId, Reader&) override {}
