@@ -70,6 +70,8 @@ class Prober:
         probe = self.probes[number]
         if receiver == probe.target or probe.forbidden:
             self.probes[number] = probe._replace(at=router)
+        elif receiver == INTERNET:
+            self.probes[number] = probe._replace(leaked=router)
 
     def finish(self) -> None:
         for number, hops in self._hops.items():

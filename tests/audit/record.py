@@ -42,6 +42,7 @@ class Probe(NamedTuple):
     ipv6: bool = False
     forbidden: str = ""  # why the guards must drop it
     alias: str = ""  # the other phone's address that it came from
+    leaked: int = -1  # the uplink that sent it to the internet, though it was for a phone
 
     @property
     def arrived(self) -> bool:

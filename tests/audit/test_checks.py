@@ -186,6 +186,7 @@ PROMENADE_DOCTORS: dict[str, Doctor] = {
     "dhcp.terms": lambda record: record.terms.append(record.terms[0]._replace(server=A)),
     "guards.dropped": came_out(12.5, 4, 0, 4),
     "guards.own_address": came_out(40, 4, INTERNET, 0),
+    "guards.pool_stays_inside": lambda record: record.probes.append(Probe(12.5, 0, 2, 4, 7, leaked=0)),
     "ipv6.advertised": lambda record: record.adverts.pop(),
     "ipv6.deprecated": lambda record: record.adverts.pop(1),
     "ipv6.form": lambda record: record.adverts.append(record.adverts[-1]._replace(form="multicast")),

@@ -5,7 +5,7 @@ from collections import defaultdict
 from typing import Iterator
 
 from ..holds import Hold
-from ..record import Advert, Arp
+from ..record import INTERNET, Advert, Arp
 from .inquiry import FLIGHT_S, Inquiry, has_rival
 
 GATEWAY_MAC = "02:74:69:64:65:01"
@@ -100,6 +100,9 @@ def check_guards(case: Inquiry) -> None:
                        and case.truth.at(t - FLIGHT_S).woke[router] < fault.t for fault in case.record.faults)
 
     for probe in case.record.probes:
+        if probe.target != INTERNET and not probe.forbidden:
+            case.require("guards.pool_stays_inside", probe.leaked < 0 or not guarded(probe.leaked, probe.t),
+                         probe.t, f"router {probe.leaked} sent a packet for phone {probe.target} upstream")
         if probe.forbidden and (not probe.alias or case.known_taken(probe)) \
                 and all(guarded(router, probe.t) for router in {probe.start, probe.at}):
             case.require("guards.own_address" if probe.alias else "guards.dropped", probe.at < 0, probe.t,
