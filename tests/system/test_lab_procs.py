@@ -45,7 +45,7 @@ def test_nothing_is_left_behind(run: Run, ending: signal.Signals) -> None:
         return [Path(name).read_text() for name in ("/proc/self/mounts", "/proc/sys/net/ipv4/ip_forward")]
 
     before = machine()
-    run.start()
+    run.start(prefix=("env", "--default-signal=INT"))  # a shell's background jobs ignore it
     wait_for("the daemons to start", lambda: len(run.daemons()) == ROUTERS)
     children = run.children()
     os.kill(run.daemons()[0], signal.SIGSTOP)
@@ -55,7 +55,7 @@ def test_nothing_is_left_behind(run: Run, ending: signal.Signals) -> None:
     assert machine() == before
 
     os.killpg(run.pid, ending)
-    assert run.status() != 0
+    assert run.status() == -ending
     wait_for("the lab's children to end", lambda: not any(map(alive, children)))
     assert machine() == before
     assert not list(run.temporary.iterdir()) and not Path("/run/0").exists()
