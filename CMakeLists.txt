@@ -47,6 +47,7 @@ file(GLOB CORE_SOURCES CONFIGURE_DEPENDS
   src/access/*.cpp src/core/*.cpp)
 add_library(tidemesh_core STATIC ${CORE_SOURCES})
 target_include_directories(tidemesh_core PUBLIC src ${CORE_INCLUDE_DIRS})
+target_compile_definitions(tidemesh_core INTERFACE TIDEMESH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tidemesh_core PUBLIC Boost::headers ${CORE_LDFLAGS})
 if(TIDEMESH_SANITIZE)
   # Instrumenting fmt again in every file that uses it would be a quarter of the build.

@@ -71,6 +71,7 @@ int execute(RunCommand& run) {
 int dispatch(int argc, char** argv) {
   CLI::App app("Generates districts, runs tidemesh in them, and checks its promises.", "tidemesh-lab");
   app.require_subcommand(1);
+  app.set_version_flag("--version", "tidemesh-lab " TIDEMESH_VERSION);
   GenerateOptions workload;
   CLI::App* generate_command = app.add_subcommand("generate", "Write a scenario to standard output");
   add_generate_options(*generate_command, workload);

@@ -26,8 +26,7 @@ file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kerne
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
 target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE})
-target_compile_definitions(tidemesh_shell PUBLIC TIDEMESH_VERSION="${PROJECT_VERSION}"
-  PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
+target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp

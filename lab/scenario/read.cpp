@@ -128,7 +128,8 @@ class Reader {
     scenario_.length = from_seconds(as_number(fields.need("seconds"), "seconds", 0.001, kMaxSeconds));
     scenario_.seed = fields.whole("seed", 0, UINT64_MAX).value_or(scenario_.seed);
     scenario_.pool = read_pool(fields).value_or(scenario_.pool);
-    scenario_.lease = Seconds(fields.whole("lease_s", 10, 10'000'000).value_or(scenario_.lease.count()));
+    scenario_.lease =
+        Seconds(fields.whole("lease_s", 10, kLongestLease.count()).value_or(scenario_.lease.count()));
     if (!fields.has("ipv6")) return;
     const auto ipv6 = parse_prefix(fields.text("ipv6"));
     const int longest = 64 - std::countr_zero(Pool{scenario_.pool}.size());

@@ -35,6 +35,8 @@ struct Pool {
 // A range that no pool may touch, if the prefix does.
 std::optional<Prefix> reserved_overlap(const Prefix& prefix);
 
+inline constexpr Seconds kLongestLease = 7 * 24h;
+
 enum class RouteMode : uint8_t { plain, anchored };
 enum class MacAlgorithm : uint8_t { blake2s128, hmac_sha256 };
 

@@ -132,7 +132,8 @@ Settings read_settings(const ConfigFile& file) {
   if (const auto value = file.find("routes")) {
     settings.routes = value->one_of({"plain", "anchored"}) == 0 ? RouteMode::plain : RouteMode::anchored;
   }
-  if (const auto value = file.find("lease_s")) settings.lease = Seconds(value->number(4, 7 * 24 * 3600));
+  if (const auto value = file.find("lease_s"))
+    settings.lease = Seconds(value->number(4, kLongestLease.count()));
   if (const auto value = file.find("link_kbps")) settings.link_kbps = value->number(64, 100'000'000);
   if (const auto value = file.find("dns")) {
     for (const Value& item : value->list(8)) {

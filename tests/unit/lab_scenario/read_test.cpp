@@ -106,6 +106,7 @@ TEST(Read, RefusesABadHeader) {
   for (const char* text :
        {"", R"({"router": 0})", R"({"scenario": "x", "seconds": 1, "pool": "10.0.0.0/29"})",
         R"({"scenario": "x", "seconds": 1, "lease_s": 9})",
+        R"({"scenario": "x", "seconds": 1, "lease_s": 604801})",
         R"({"scenario": "x", "seconds": 1, "ipv6": "2001:db8::/48"})"}) {
     EXPECT_THAT([&] { read(text); }, ThrowsMessage<BadInput>(HasSubstr("line 1: "))) << text;
   }
