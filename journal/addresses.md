@@ -35,3 +35,7 @@ Routers that have lost their route stay on the ring, so both sides go on agreein
 - **Confirmations starved the flood.** A grant costs about 35 packets. At 100 a second on one router, its neighbour had not
   heard of a lease 10 s later, and witnesses published 4,590 claims again. With requests sharing a round every 70 ms that
   fell to 1. The price is up to 70 ms on an ACK when a router is busy.
+- **Far stewards were sent every request of a round, every 60 ms.** With 5,000 routers, crowds used up the arcs for kilometres
+  round. A round then had up to 32 stewards, whose answers took longer than that to come back. The flood fell over 10 s behind, and
+  544 addresses were granted twice. Now a far steward gets only its own addresses, and the retries slow down. With 4,000 phones
+  joining at one end of 160 routers, the busiest link went from 102% to 31%, and duplicates from 90 to none.

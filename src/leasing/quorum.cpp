@@ -46,9 +46,11 @@ void Quorum::gather(std::optional<Grant> grant, Done done) {
 }
 
 void Quorum::choose_candidates(Round& round) {
+  const std::vector<Anchor> nearest = mesh_.nearest(kCandidates);
   const auto add = [&](Anchor anchor) {
     const RouterId id = mesh_.id_of(anchor);
-    if (std::ranges::count(round.candidates, id, &Candidate::id) == 0) round.candidates.push_back({id});
+    if (std::ranges::count(round.candidates, id, &Candidate::id) == 0)
+      round.candidates.push_back({.id = id, .far = std::ranges::count(nearest, anchor) == 0});
     return id;
   };
   for (auto& [grant, done, steward] : round.petitions) {
@@ -56,7 +58,7 @@ void Quorum::choose_candidates(Round& round) {
     if (const Anchor anchor = allocator_.steward(grant->address); anchor != kSelf) steward = add(anchor);
   }
   round.stewards = round.candidates.size();
-  for (const Anchor anchor : mesh_.nearest(kCandidates)) add(anchor);
+  for (const Anchor anchor : nearest) add(anchor);
 }
 
 void Quorum::begin_round() {
@@ -74,25 +76,29 @@ void Quorum::begin_round() {
 
 void Quorum::ask(uint32_t nonce, Duration interval) {
   Round& round = rounds_.at(nonce);
-  Writer out = message(Topic::confirm);
-  out.u32(nonce).u8(round.attempts.size());
   round.attempts.push_back(context_.now);
   if (conclude(nonce)) return;
-  for (const Petition& petition : round.petitions) {
-    const Grant grant = petition.grant.value_or(Grant{});
-    out.u32(grant.address.value).put(grant.phone.bytes);
-  }
   const size_t wider = std::max({kFirstAsked, round.stewards, round.asked + kAskedMore});
   round.asked = round.proved ? round.stewards : std::min(round.candidates.size(), wider);
   // Asking everyone every time would add to the congestion that usually causes a retry.
   const Time together = round.proved ? kNever : moment(round);
   for (const Candidate& candidate : std::span(round.candidates).first(round.asked)) {
-    const auto anchor = mesh_.find(candidate.id);
     const bool stale = together != kNever && candidate.to < together;
-    if ((stale || candidate.answer != Answer::yes) && anchor) mesh_.send_routed(*anchor, out.bytes());
+    if (stale || candidate.answer != Answer::yes) send(nonce, round, candidate);
   }
-  context_.after(round.retry, round.proved ? kStewardRetry : interval,
+  const Duration for_stewards = std::max(kStewardRetry, (context_.now - round.attempts[0]) / 3);
+  context_.after(round.retry, round.proved ? for_stewards : interval,
                  [=, this] { ask(nonce, std::min(interval * 3 / 2, kLongestRetry)); });
+}
+
+void Quorum::send(uint32_t nonce, const Round& round, const Candidate& candidate) {
+  Writer out = message(Topic::confirm);
+  out.u32(nonce).u8(round.attempts.size() - 1);
+  for (const Petition& petition : round.petitions) {
+    const Grant grant = petition.grant.value_or(Grant{});
+    if (candidate.sees(petition)) out.u32(grant.address.value).put(grant.phone.bytes);
+  }
+  if (const auto anchor = mesh_.find(candidate.id)) mesh_.send_routed(*anchor, out.bytes());
 }
 
 // Answers the petitions that can be answered, and says whether the round is over.
@@ -174,8 +180,10 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
   const auto candidate = std::ranges::find(round.candidates, from, &Candidate::id);
   if (candidate == round.candidates.end()) return;
 
-  for (size_t i = 0; i < round.petitions.size(); ++i) {
-    if (objections[i] && round.petitions[i].done) std::exchange(round.petitions[i].done, {})(Outcome::rival);
+  size_t bit = 0;
+  for (Petition& petition : round.petitions) {
+    if (candidate->sees(petition) && objections[bit++] && petition.done)
+      std::exchange(petition.done, {})(Outcome::rival);
   }
   candidate->answer = answer;
   if (answer == Answer::yes) {

@@ -44,10 +44,13 @@ class Quorum {
   };
   struct Candidate {
     RouterId id;
+    bool far = false;  // a steward beyond the nearest routers, which is shown only its own addresses
     Answer answer = Answer::none;
     // It was within reach by the first of these, and still at the second.
     Time from = kNever;
     Time to = Time::min();
+
+    bool sees(const Petition& petition) const { return !far || petition.steward == id; }
   };
   struct Round {
     std::vector<Petition> petitions;
@@ -63,6 +66,7 @@ class Quorum {
   void begin_round();
   void choose_candidates(Round& round);
   void ask(uint32_t nonce, Duration interval);
+  void send(uint32_t nonce, const Round& round, const Candidate& candidate);
   bool objects(RouterId asker, const Grant& grant);
   static Time moment(const Round& round);
   bool conclude(uint32_t nonce);
