@@ -91,4 +91,4 @@ number of hops. Single simulated runs of `day --routers 5000`, at 6fab039 and wi
 | | 25 ms | 4 times, and 8 with seed 8 | 2.24 s | 1.53 s | 21.1% |
 
 We expected it to mend both. In the sparse district the far end still reaches a new phone after 2.0 to 2.6 s. The likely cause is that
-a hop's 14 ms there are the wait for a wake-up and the repair of losses, with few other paths to outrun them. That is not mended.
+a hop's 14 ms there are the wait for a wake-up and the repair of losses, with few other paths to outrun them. [Unicast](multicast-flooding.md#long-sparse-districts) now answers that.

@@ -24,6 +24,26 @@ third as many frames, and frames are what cost processor time and air time.
 
 Urgent batches are the exception, and go by unicast: see [local-repair.md](local-repair.md#the-burst-after-a-cut).
 
+## Long, sparse districts
+
+The comparison above had six neighbours a router, where a batch that is lost on one link arrives by another. On fresh seeds of
+`day --shape sparse` (3 to 4 neighbours, about 90 hops across), four runs of five broke `roam_reached`, up to 37 times: a new phone's lease took over 2 s to reach
+the far end. Each loss there costs the wait for the next batch. Single simulated runs at 0179217, with `--seconds 40 --seed 412` and a constant changed:
+
+| Routers with four neighbours or fewer | Interval | Lease known, max | Busiest link |
+|---|---|---|---|
+| As the rest | 50 ms | 1.96 s | 6.4% |
+| As the rest | 30 ms | 1.91 s | 6.8% |
+| Wake their neighbours with each multicast | 50 ms | 1.78 s | 6.1% |
+| Unicast, if three or fewer | 50 ms | 1.49 s | 5.5% |
+| Unicast | 50 ms | 1.28 s | 5.8% |
+| Unicast | 35 ms | 1.00 s | 6.1% |
+
+We had blamed the wait for a wake-up, but it is the losses: a shorter interval alone does nothing. Unicast at every such router would also cost an
+ordinary strip about 16 more wake-ups a second in each router, for time that it does not need. So a router allows itself one copy for each 14 hops of its longest route.
+That alone still broke the promise once in each of two runs out of four. With the interval also following the longest route, those four held,
+and leases were known in 1.3 to 1.4 s, for up to 1.2% more of the busiest link.
+
 ## A lost last batch
 
 Reminders first went at doubling intervals. On a link that loses 30%, two of 20,000 explorer runs then held a record

@@ -16,7 +16,7 @@ class Batcher {
   void drain() { draining_ = drain_unsaid_ = true; }
   bool draining() const { return draining_; }
 
-  void set_routers(size_t routers) { tempo_.set_routers(routers); }
+  void set_district(size_t routers, uint32_t farthest) { tempo_.set_district(routers, farthest); }
   Time poll();
 
  private:

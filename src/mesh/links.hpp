@@ -22,6 +22,8 @@ class Links {
   void add(NeighbourId neighbour) { budgets_.insert_or_assign(neighbour, Budget{.added = context_.now}); }
   void remove(NeighbourId neighbour) { budgets_.erase(neighbour); }
 
+  void set_farthest(uint32_t metric) { farthest_ = metric; }
+
   void send(NeighbourId neighbour, Bytes message);
   // For pages and catch-up.
   void send_bulk(NeighbourId neighbour, Bytes message);
@@ -76,6 +78,7 @@ class Links {
   Context& context_;
   babel::Speaker& speaker_;
   ByNeighbour<Budget> budgets_;
+  uint32_t farthest_ = 0;  // the metric of the longest route
 };
 
 }  // namespace tidemesh::mesh

@@ -175,7 +175,9 @@ void Mesh::Parts::sweep() {
       anchors.forget(anchor);
     }
   }
-  batcher.set_routers(routes.reachable());
+  const uint32_t farthest = routes.farthest();
+  batcher.set_district(routes.reachable(), farthest);
+  links.set_farthest(farthest);
   sweep_at_ = context.now + kSweepInterval;
 }
 

@@ -274,6 +274,13 @@ std::vector<Anchor> Routes::nearest(size_t count) const {
   return found;
 }
 
+uint32_t Routes::farthest() const {
+  uint32_t metric = 0;
+  for (const Route& route : routes_)
+    metric = std::max<uint32_t>(metric, route.via ? route.distance.metric : 0);
+  return metric;
+}
+
 std::vector<RouteView> Routes::views() const {
   std::vector<RouteView> views;
   for (Anchor anchor = 0; anchor < end(); ++anchor) {

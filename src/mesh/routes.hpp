@@ -51,6 +51,8 @@ class Routes {
   // Anchors whose routes were lost or are widely sought since the last call, perhaps with repeats.
   std::vector<Anchor> take_missed() { return std::exchange(missed_, {}); }
   std::vector<Anchor> nearest(size_t count) const;
+  // The metric of the longest route.
+  uint32_t farthest() const;
   std::vector<RouteView> views() const;
 
  private:

@@ -18,10 +18,10 @@ class Tempo {
 
   Time last() const { return last_; }
 
-  // News has two seconds to cross the district, so a very large one waits less at each hop.
-  void set_routers(size_t routers) {
-    interval_ =
-        std::clamp<Duration>(kBatchInterval * kManyRouters / routers, kBatchInterval / 2, kBatchInterval);
+  // News has two seconds to cross the district, so a very large or long one waits less at each hop.
+  void set_district(size_t routers, uint32_t farthest) {
+    const double excess = std::max(routers / kManyRouters, farthest / kLongMetric);
+    interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
   }
 
   // When the next batch is due, given how many items are waiting now.
@@ -49,7 +49,8 @@ class Tempo {
  private:
   using Span = std::chrono::duration<double, std::micro>;
 
-  static constexpr size_t kManyRouters = 2000;
+  static constexpr double kManyRouters = 2000;
+  static constexpr double kLongMetric = 2000;  // about 55 hops
   static constexpr Duration kShortestGap = 5ms;
   static constexpr Duration kLongestGap = 3 * kBatchInterval;
   static constexpr Duration kLeastPatience = 2ms;

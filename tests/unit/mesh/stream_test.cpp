@@ -83,6 +83,25 @@ TEST(Stream, BatchesBusyNewsButNotLoneOrUrgentNews) {
   for (int i = 0; i < 10; ++i) EXPECT_TRUE(arrives_soon());
 }
 
+TEST(Stream, NewsCrossesAHundredLossyHopsWithinTwoSeconds) {
+  MeshNetwork net(101);
+  net.lazy = true;
+  net.line({.loss = 0.15});
+  Random random(1);
+  const auto chatter = [&](Duration time) {
+    for (; time > 0ms; time -= 5ms) {
+      net[1 + random.below(100)].step();
+      net.run(5ms);
+    }
+  };
+  chatter(15s);
+  for (uint32_t count = 1; count <= 5; ++count) {
+    net[0].step();
+    chatter(2s);
+    EXPECT_EQ(count_at(net, 100), count);
+  }
+}
+
 // Retries are unseen, so the share rests on a sampled loss, and differs from seed to seed.
 TEST(Stream, KeepsToItsShareOfALossyLink) {
   for (const auto& [bulk, low, high] : {std::tuple{true, 0.42, 0.5}, {false, 0.65, 0.8}}) {

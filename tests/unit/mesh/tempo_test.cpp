@@ -6,9 +6,9 @@ namespace tidemesh::mesh {
 namespace {
 
 // With an item every millisecond.
-int batches_in_a_minute(size_t routers) {
+int batches_in_a_minute(size_t routers, uint32_t farthest = 0) {
   Tempo tempo(Time{});
-  tempo.set_routers(routers);
+  tempo.set_district(routers, farthest);
   int batches = 0;
   size_t waiting = 0;
   for (Time now{}; now < Time{} + 1min; now += 1ms) {
@@ -24,6 +24,11 @@ TEST(Tempo, QuickensOnlyInAVeryLargeDistrict) {
   EXPECT_NEAR(batches_in_a_minute(1), 1200, 60);
   EXPECT_EQ(batches_in_a_minute(2000), batches_in_a_minute(1));
   EXPECT_NEAR(batches_in_a_minute(5000), 2400, 120);
+}
+
+TEST(Tempo, ALongDistrictWaitsLessToo) {
+  EXPECT_EQ(batches_in_a_minute(1200, 2000), batches_in_a_minute(1200));
+  EXPECT_EQ(batches_in_a_minute(1200, 3000), batches_in_a_minute(3000));
 }
 
 }  // namespace
