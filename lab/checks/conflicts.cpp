@@ -224,11 +224,15 @@ class Conflict {
     const Duration since = loser.end - kTimeToThrowOff;
     const Stay* stay = inquiry_.served(loser.phone, since, loser.end);
     if (stay == nullptr || loser.ending->asking != Asking::renew || thrown_off(loser, loser.end)) return;
-    const auto revokes = [&](const TableEvent* event) {
-      return event->kind == EventKind::revoked && event->phone == loser.phone && arose_ <= event->t &&
-             event->t <= since && timeline_.settled(stay->router, event->t, loser.end);
-    };
-    if (std::ranges::none_of(inquiry_.said.about(address_, stay->router), revokes)) return;
+    bool revoked = false;
+    for (const TableEvent* event : inquiry_.said.about(address_, stay->router)) {
+      if (event->phone != loser.phone || event->t < arose_ || event->t > since) continue;
+      // Another of its claims has arrived, and must be judged first.
+      if (event->kind == EventKind::lease) revoked = false;
+      if (event->kind == EventKind::revoked && timeline_.settled(stay->router, event->t, loser.end))
+        revoked = true;
+    }
+    if (!revoked) return;
     fail(loser.end, "{} lost, and {} has not deauthenticated it", inquiry_.phone(loser.phone),
          inquiry_.router(stay->router));
   }
@@ -275,7 +279,9 @@ class Conflict {
                               : std::pair(hold->end, hold->ending->router);
     });
     std::ranges::sort(judges);
-    return timeline_.together(judges[0].second, judges[1].second, judges[0].first, judges[1].first);
+    const auto [first, second] = judges;
+    return timeline_.together(first.second, second.second, first.first, second.first) &&
+           timeline_.next_kill(first.second, first.first) > second.first;
   }
 
   // That happened, and the router has taken both revocations, so it has no winner to name.

@@ -37,18 +37,33 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
   });
 }
 
-// Asleep, it sends nothing. Only its association shows it, if the access point did not still list it, and
-// that names an address only to a router that has its lease. Nor can it be asked which of two associations
-// in quick succession came last.
+// Its association does not show where it is: the access point still listed it, or another had just reported
+// it too.
+bool association_misleads(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
+  return std::ranges::any_of(ledger.stays(phone), [&](const Stay& earlier) {
+    return earlier.begin < stay.begin &&
+           ((earlier.router == stay.router && earlier.end + kListed > stay.begin) ||
+            earlier.begin + 1s > stay.begin);
+  });
+}
+
+// It has slept since before its first ACK, so no router can tell it from a phone that had walked on.
+bool slept_through_its_ack(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
+  const Duration awake = inquiry.ledger.awake_from(hold.phone, hold.begin());
+  if (awake == hold.begin() || awake + kReachLimit <= t) return false;
+  const auto names_it = [&](const TableEvent& event) {
+    return event.kind == EventKind::conflict && (event.phone == hold.phone || event.other == hold.phone);
+  };
+  return inquiry.contested(hold, t) || inquiry.said.first(hold.address, names_it) != nullptr ||
+         association_misleads(inquiry.ledger, hold.phone, stay);
+}
+
+// Asleep, it sends nothing. Only its association shows it, and that names an address only to a router that
+// has its lease.
 bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   // An exchange that it began here has shown it, and named its address.
   const auto shown = [&](const Sight* ack) { return stay.begin <= ack->asked && ack->t + kReachLimit <= t; };
   if (std::ranges::any_of(hold.acks, shown)) return false;
-  const auto misleads = [&](const Stay& earlier) {
-    return earlier.begin < stay.begin &&
-           ((earlier.router == stay.router && earlier.end + kListed > stay.begin) ||
-            earlier.begin + 1s > stay.begin);
-  };
   // A lease that the router has only from the phone's own renewal came too late to name it.
   const auto next = std::ranges::lower_bound(hold.acks, stay.begin, {}, &Sight::t);
   const Duration renewed = next == hold.acks.end() ? kForever : std::max(stay.begin, (*next)->asked - 1us);
@@ -57,7 +72,7 @@ bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Dur
   const auto spell = std::ranges::upper_bound(spells, stay.begin, {}, &Spell::end);
   const Duration asked = spell == spells.end() ? stay.begin : std::max(stay.begin, spell->begin);
   return inquiry.ledger.slept(hold.phone, asked, asked) &&
-         (std::ranges::any_of(inquiry.ledger.stays(hold.phone), misleads) ||
+         (association_misleads(inquiry.ledger, hold.phone, stay) ||
           !holds_or_must(inquiry, hold, stay.router, std::min(stay.begin + kReachLimit, renewed)));
 }
 
@@ -65,6 +80,18 @@ bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Dur
 bool crossed_into_conflict(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Duration due = stay.begin + kMergeLimit;
   return t < due && inquiry.contested(hold, due) && !holds_or_must(inquiry, hold, stay.router, stay.begin);
+}
+
+// The same, but it fell asleep before the router could ask whether it had stayed, and so was to lose.
+bool sleeps_on_a_taken_address(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
+  const auto known = [&](const Hold* rival) {
+    return std::ranges::any_of(inquiry.said.about(hold.address, stay.router), [&](const TableEvent* event) {
+      return event->kind == EventKind::lease && event->phone == rival->phone && event->t <= t;
+    });
+  };
+  return inquiry.ledger.slept(hold.phone, t - kMergeLimit, t) &&
+         !holds_or_must(inquiry, hold, stay.router, std::max(stay.begin, t - kMergeLimit)) &&
+         std::ranges::any_of(inquiry.ledger.rivals(hold), known);
 }
 
 // The phone has met a rival for its address less than ten seconds ago, so routers need not have spoken yet.
@@ -109,6 +136,8 @@ bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay
   const Timeline& timeline = inquiry.timeline;
   if (inquiry.ledger.cloned(hold.phone, t) || !inquiry.belongs(hold.address, stay.router)) return true;
   if (came_unseen(inquiry, hold, stay, t) || crossed_into_conflict(inquiry, hold, stay, t)) return true;
+  if (sleeps_on_a_taken_address(inquiry, hold, stay, t) || slept_through_its_ack(inquiry, hold, stay, t))
+    return true;
   if (!timeline.disk_works(stay.router, t - kReachLimit, t) && !holds_or_must(inquiry, hold, stay.router, t))
     return true;
   if (!inquiry.contested(hold, t)) return false;

@@ -171,6 +171,9 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
   command.add_flag_callback(
       "--conflicts", [&options] { options.mix = Mix::conflicts; },
       "Draw tight pools, and only stories that make duplicates or disturb their settling");
+  command.add_flag_callback(
+      "--sleepers", [&options] { options.mix = Mix::sleepers; },
+      "As --conflicts, with phones that fall asleep soon after they arrive");
   add_routes_option(
       command, [&options](RouteMode mode) { options.routes = mode; }, "plain for every fourth seed");
   command.add_option("--out", options.out, "The folder for shrunk failures");

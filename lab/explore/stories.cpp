@@ -33,9 +33,21 @@ class Storyteller {
       (this->*pick(stories, random_))(t);
       t = random_.chance(0.4) ? t + brief(2s) : between(0s, scenario_.length * 3 / 4);
     }
+    if (mix == Mix::sleepers) doze();
   }
 
  private:
+  // Phones fall asleep soon after they arrive, and so cannot say which router has them.
+  void doze() {
+    for (const Step& step : std::vector(scenario_.steps)) {
+      if ((step.verb != Verb::join && step.verb != Verb::roam) || random_.chance(0.5)) continue;
+      add({.t = step.t + between(300ms, 3s),
+           .verb = Verb::sleep,
+           .phone = step.phone,
+           .length = between(5s, 40s)});
+    }
+  }
+
   void walk(Duration t) {
     for (uint64_t walkers = 1 + random_.below(4); walkers > 0; --walkers) {
       const PhoneIndex phone = any_phone(t);

@@ -8,6 +8,7 @@ namespace tidemesh::lab {
 enum class Mix : uint8_t {
   all,
   conflicts,  // more stories, in tight pools, and only those that make duplicates or disturb their settling
+  sleepers,   // those, and phones fall asleep soon after they arrive
 };
 
 // Adds a few short stories to a district, each a fault and what phones do around it. They overlap and know
