@@ -134,12 +134,14 @@ bool Quorum::conclude(uint32_t nonce) {
   return over;
 }
 
-// The first moment by which nine had answered, or kNever.
+// When the last of those that have answered first did so, or kNever if they are fewer than nine. An earlier
+// moment might count on one that has gone since.
 Time Quorum::moment(const Round& round) {
   std::vector<Time> firsts;
-  for (const Candidate& candidate : round.candidates) firsts.push_back(candidate.from);
-  std::ranges::sort(firsts);
-  return firsts.size() < kOthers ? kNever : firsts[kOthers - 1];
+  for (const Candidate& candidate : round.candidates) {
+    if (candidate.from != kNever) firsts.push_back(candidate.from);
+  }
+  return firsts.size() < kOthers ? kNever : std::ranges::max(firsts);
 }
 
 bool Quorum::objects(RouterId asker, const Grant& grant) {
