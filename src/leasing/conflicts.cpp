@@ -68,7 +68,11 @@ void Conflicts::on_claims_changed(Ipv4 address) {
     }
   }
   const std::vector<Claim> unsettled = losers(address);
-  for (const Claim& loser : unsettled) report(address, winner->phone, loser.phone, reversed);
+  for (const Claim& loser : unsettled) {
+    report(address, winner->phone, loser.phone, reversed);
+    auto& doubted = reports_.at({address, loser.phone}).doubted;
+    if (!doubted && doubtful(winner->phone, loser)) doubted = context_.now;
+  }
   if (!unsettled.empty() && !open_.contains(address) && open_.size() < kMaxConflicts) settle_later(address);
 }
 
@@ -101,20 +105,25 @@ bool Conflicts::proving(Ipv4 address) const {
   return open != open_.end() && open->second.proving;
 }
 
-// A verdict is open to doubt if a router would give the other for lack of one of the winner's claims, or of
-// the end of one of the loser's, or if the winner may be using another address. Then that router's revocation
-// or release is waited for.
+// A router would give the other verdict for lack of one of the winner's claims, or the winner may be using
+// another address.
+bool Conflicts::doubtful(Mac winner, const Claim& loser) const {
+  return std::ranges::any_of(table_.claims().of(winner), [&](const Claim& claim) {
+    return claim.live(context_.now) && (claim.address != loser.address || outranks(loser, claim));
+  });
+}
+
+// Then, or if a router may lack the end of one of the loser's claims, its revocation or release is waited
+// for.
 bool Conflicts::ripe(const Claim& loser) const {
   const auto report = reports_.find({loser.address, loser.phone});
   if (report == reports_.end()) return true;
-  const bool doubtful = std::ranges::any_of(table_.claims().of(report->second.winner), [&](Claim claim) {
-    return claim.live(context_.now) && (claim.address != loser.address || outranks(loser, claim));
-  });
+  const auto& [winner, since, reversed, doubted] = report->second;
   const bool just_ended = std::ranges::any_of(table_.claims().at(loser.address), [&](const Claim& claim) {
     return claim.phone == loser.phone && claim.ended() && table_.clock().since(claim.ended_at) < kDoubt;
   });
-  return context_.now - report->second.since >=
-         (doubtful || just_ended || report->second.reversed ? kDoubt : kSecondThoughts);
+  return context_.now - doubted.value_or(since) >=
+         (doubtful(winner, loser) || just_ended || reversed ? kDoubt : kSecondThoughts);
 }
 
 bool Conflicts::revoking(const Claim& loser) const {

@@ -23,7 +23,8 @@ class Conflicts {
   struct Report {
     Mac winner;
     Time since;
-    bool reversed = false;  // the winner had been named as a loser
+    bool reversed = false;        // the winner had been named as a loser
+    std::optional<Time> doubted;  // a merge may bring doubt about a verdict that has stood for long
   };
   struct Open {
     bool proving = false;
@@ -34,6 +35,7 @@ class Conflicts {
   void report(Ipv4 address, Mac winner, Mac loser, bool reversed);
   void report_unseen_later(Ipv4 address);
   bool proving(Ipv4 address) const;
+  bool doubtful(Mac winner, const table::Claim& loser) const;
   bool ripe(const table::Claim& loser) const;
   void settle_later(Ipv4 address);
   void release_abandoned(Ipv4 address);
