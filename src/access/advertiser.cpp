@@ -10,8 +10,7 @@ namespace {
 constexpr Duration kDhcpHeadStart = 1s;
 constexpr Duration kWantLifetime = 15s;
 constexpr Duration kRetry = 2s;
-// RFC 4861 section 10.
-constexpr Duration kLeastGap = 3s;
+constexpr Duration kLeastGap = 1s;
 constexpr size_t kMaxPrefixes = 4;
 
 bool link_local(const Ipv6& address) { return Prefix::of(address, 64) == Prefix::of(kGatewayLinkLocal, 64); }
@@ -53,7 +52,8 @@ void Advertiser::on_greeting(Mac mac) {
   const auto found = phones_.find(mac);
   if (found == phones_.end()) return;
   Phone& phone = found->second;
-  if (phone.hosting && phone.last_advertised < context_.now - kLeastGap) schedule(mac, phone, 0s);
+  if (phone.hosting)
+    schedule(mac, phone, std::max(phone.last_advertised + kLeastGap, context_.now) - context_.now);
 }
 
 void Advertiser::on_granted(Mac mac) {
@@ -114,7 +114,7 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
   if (needs_renewal(held)) probe(mac);
   // Several advertisements fit in any lifetime, so one or two may be lost.
   const Duration interval =
-      std::clamp<Duration>(Duration(held.remaining) / 4, 1s, context_.random.between(300s, 600s));
+      std::clamp<Duration>(Duration(held.remaining) / 4, kLeastGap, context_.random.between(300s, 600s));
   schedule(mac, phone, interval);
 }
 
