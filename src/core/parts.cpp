@@ -172,8 +172,8 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
       return witness.on_kept(in);
     case Topic::ask_hosting:
       return presence.on_ask_hosting(from, in);
-    case Topic::not_hosting:
-      return presence.on_not_hosting(from, in);
+    case Topic::hosting:
+      return presence.on_hosting(from, in);
     case Topic::ask_present:
       return clones.on_ask_present(from, in);
     case Topic::present:

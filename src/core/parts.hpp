@@ -85,11 +85,13 @@ class Router::Parts final : babel::Speaker::Listener,
     presence.on_sighting(phone, address, how, arrived);
   }
   std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish) override {
+    presence.on_discovering(phone);
     return granter.offer(phone, wish);
   }
   void request(const access::LeaseRequest& request) override {
     // A solicitation must not bring a second lease to a phone whose first is in dispute.
     if (!request.address && !request.discovering && presence.in_dispute(request.phone)) return;
+    if (request.discovering) presence.on_discovering(request.phone);
     presence.on_asking(request.phone);
     granter.request(request, presence.last_seen(request.phone));
   }

@@ -26,7 +26,7 @@ enum class Topic : uint8_t {
   borrow,
   lent,
   ask_hosting,
-  not_hosting,
+  hosting,
 };
 
 inline Writer message(Topic topic) {

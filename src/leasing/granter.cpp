@@ -109,8 +109,7 @@ bool Granter::overtaken(const Exchange& exchange) const {
 Granter::Verdict Granter::judge(const Exchange& exchange) {
   if (!readiness_.ready() || overtaken(exchange)) return Verdict::wait;
   const auto standing = [&] { return table_.standing(exchange.request.phone, exchange.address); };
-  if (const auto own = standing().own; own && own->recalled && !exchange.request.discovering)
-    table_.revive(*own);
+  if (!exchange.request.discovering) table_.revive(exchange.request.phone, exchange.address);
   if (standing().loses()) helpers_.conflicts.settle(exchange.address);
   const Standing now = standing();
   if (!has_lease(exchange.request, now)) return judge_new_claim(exchange, now);
@@ -245,14 +244,12 @@ void Granter::acknowledge(Ticket ticket, Claim record) {
   // If saving took longer than the margin, the phone would outlast its claim. It asks again.
   const Seconds lease = length(record.state);
   if (record.until - table::kRest < context_.now + lease) return context_.count("grants_too_late");
-  if ((exchange.request.discovering || !exchange.request.address) &&
-      !table_.standing(ticket.phone, record.address).sure) {
-    // Left standing, a claim that the phone does not have would be renewed in place of this one.
-    if (exchange.request.discovering)
-      table_.end_claims(ticket.phone, record.address, Claim::State::released, table::kRest);
-    // A lease that its phone never heard of must evict nobody. The phone's first frame shows that it did.
+  // Left standing, a claim that the phone does not have would be renewed in place of this one.
+  if (exchange.request.discovering && !table_.standing(ticket.phone, record.address).sure)
+    table_.end_claims(ticket.phone, record.address, Claim::State::released, table::kRest);
+  // A lease that its phone never heard of must evict nobody. The phone's first frame shows that it did.
+  if (exchange.request.discovering || !exchange.request.address)
     record.recalled = exchange.asked < context_.now - kSurelyHere;
-  }
   table_.publish(record);
   if (!table_.standing(ticket.phone, record.address).own) return;
   context_.count(record.firm() ? "acks_firm" : "acks_tentative");

@@ -18,7 +18,10 @@ constexpr Duration kPruneInterval = 1min;
 Store::Store(Context& context, Bytes file)
     : context_(context), epoch_(context.now), last_write_(context.now) {
   load(file);
-  for (const auto& [key, record] : kept_) recalled_.emplace_back(record).recalled = !record.ended();
+  for (const auto& [key, record] : kept_) {
+    Claim& claim = recalled_.emplace_back(record);
+    claim.recalled = claim.stretched = !record.ended();
+  }
   prune();
 }
 

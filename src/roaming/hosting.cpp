@@ -54,13 +54,14 @@ void Presence::review(Mac phone, Station& station) {
       if (standing.holds()) presume_if_listed(station, *standing.own);
       // To evict another phone, it must be seen to use the address. Otherwise it need only answer.
       const bool shown = station.sent_from_it || (station.answered && !standing.contested());
-      if (standing.own && standing.own->recalled && shown && (station.hosted || seen_last_here(station))) {
-        table_.revive(*standing.own);
+      if (standing.unseen && shown && (station.hosted || seen_last_here(station))) {
+        table_.revive(phone, *station.address);
         standing = table_.standing(phone, *station.address);
       }
       if (standing.own) station.unleased_since = kNever;
       // It need only show itself for its claim to count.
-      if (standing.own && standing.own->recalled && !station.asking) server_.ask(phone, *station.address);
+      if (standing.own && standing.own->recalled && (!station.asking || !fresh(station)))
+        server_.ask(phone, *station.address);
       release_unused_leases(phone, station);
       if (standing.holds()) {
         review_holder(phone, station, standing);
@@ -171,11 +172,10 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
     station.unleased_since = context_.now;
     if (!standing.rival) helpers_.allocator.set_aside(phone, *station.address);
   }
-  if (in_use && station.unleased_since != kNever) {
-    if (station.seen > context_.now - kRemember) return adopt(phone, station, standing);
-    // This router may have been paused, and an answer starts the adoption again.
-    server_.ask(phone, *station.address);
-  }
+  if (in_use && station.unleased_since != kNever && station.seen > context_.now - kRemember)
+    return adopt(phone, station, standing);
+  // It may only have been quiet, or this router paused. An answer starts an adoption.
+  if (in_use && !fresh(station)) server_.ask(phone, *station.address);
   use(phone, station, std::nullopt);
   if (leased_address(phone)) review_after(phone, station, 0s);
 }
@@ -224,7 +224,8 @@ void Presence::announce(Mac phone, Station& station) {
     hosted_[address] = phone;
     helpers_.routes.deliver(address, phone);
   }
-  const Duration age = context_.now - std::max(station.seen, context_.started);
+  // A presumption is dated by the last real sighting, so that it does not pass for a roam.
+  const Duration age = context_.now - (station.heard != Time::min() ? station.heard : context_.started);
   const Move move = table_.publish_location(address, station.beaten, age);
   // Word that a location has lost can come before the winner itself, which the old router knows.
   const bool winner_unheard = before.known() && before.anchor == kSelf && station.beaten >= before.version;

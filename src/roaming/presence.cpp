@@ -65,6 +65,11 @@ bool Presence::seen_last_here(const Station& station) const {
   return fresh(station) || station.seen > context_.now - table_.clock().since(version) + kClockSkew;
 }
 
+// The earliest that the sighting behind a location can have been.
+Time Presence::earliest(table::Stamp version) const {
+  return context_.now - table_.clock().since(version) - kClockSkew;
+}
+
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   const auto found = stations_.find(phone);
   return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
@@ -103,7 +108,7 @@ void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
 void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
   Station& station = this->station(phone);
   station.seen = std::max(station.seen, arrived);
-  if (arrived >= station.displaced) station.moved_on = false;
+  station.heard = std::max(station.heard, arrived);
   if (arrived < std::max(context_.now - kFresh, station.displaced)) {
     if (!station.address || (address && !station.sent_from_it)) use(phone, station, address);
     if (address && address == station.address) station.sent_from_it = true;
@@ -150,6 +155,8 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   }
   if (event == StationEvent::connected) {
     on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
+    // However long it waited, it came after any disconnection.
+    stations_.at(phone).let_go.cancel();
     return await_loser(phone, stations_.at(phone));
   }
   if (address_hosted(phone)) return;
@@ -166,6 +173,11 @@ void Presence::on_asking(Mac phone) {
   // Deauthentication has done its work, so a later one is not held back by it.
   station.oustings = std::min<uint8_t>(station.oustings, 1);
   station.defiant_since = kNever;
+}
+
+// It has given up the address that it was using, so that must not be adopted.
+void Presence::on_discovering(Mac phone) {
+  if (const auto found = stations_.find(phone); found != stations_.end()) found->second.sent_from_it = false;
 }
 
 void Presence::on_granted(Mac phone, Ipv4 address) {
@@ -189,9 +201,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
 // Its lease may be unknown here, and must not be adopted now.
 void Presence::on_released(Mac phone, Ipv4 address) {
   const auto found = stations_.find(phone);
-  if (found == stations_.end() || found->second.address != address) return;
-  use(phone, found->second, std::nullopt);
-  found->second.moved_on = true;
+  if (found != stations_.end() && found->second.address == address) use(phone, found->second, std::nullopt);
 }
 
 void Presence::suspect(Mac phone, Duration ask_for) {
@@ -241,9 +251,7 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
   station.beaten = version;
   station.displaced = context_.now;
   station.listed = false;
-  const Duration age = table_.clock().since(version);
-  station.moved_on = age < kRecent && !shared(phone, address);
-  const bool surely_gone = age < kRecent && station.seen < context_.now - age - kClockSkew;
+  const bool surely_gone = table_.clock().since(version) < kRecent && station.heard < earliest(version);
   suspect(phone, surely_gone ? kAskBriefly : kAskWhileAsleep);
 }
 

@@ -27,6 +27,7 @@ class Presence {
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived);
   void on_station(Mac phone, StationEvent event, Time arrived);
   void on_asking(Mac phone);
+  void on_discovering(Mac phone);
   void on_granted(Mac phone, Ipv4 address);
   void on_released(Mac phone, Ipv4 address);
   // There is reason to think that the phone is here.
@@ -38,7 +39,7 @@ class Presence {
   void on_rival_route(Ipv4 address, RouterId origin);
   void on_caught_up();
   void on_ask_hosting(RouterId from, Reader& in);
-  void on_not_hosting(RouterId from, Reader& in);
+  void on_hosting(RouterId from, Reader& in);
 
   size_t hosted() const { return hosted_.size(); }
   std::optional<Ipv4> address_hosted(Mac phone) const;
@@ -56,7 +57,6 @@ class Presence {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
-    bool moved_on = false;         // since it was seen, it has released its lease or surely roamed
     bool answered = false;         // a probe, since it last asked for a lease
     bool listed = false;           // by its access point, and not displaced since
     bool losing = false;           // a conflict over it, when last reviewed
@@ -66,7 +66,8 @@ class Presence {
     Anchor came_from = kSelf;      // by the table, when it last arrived
     table::Stamp beaten = 0;
     table::Stamp queried = 0;  // the version of the location whose router is being asked
-    Time seen = Time::min();
+    Time seen = Time::min();   // or presumed to be here; forgotten once it is known to have gone
+    Time heard = Time::min();  // for certain
     Time displaced = Time::min();
     Time ask_until = Time::min();
     Ipv4 ousted_from;
@@ -86,6 +87,7 @@ class Presence {
   Station& station(Mac phone);
   bool fresh(const Station& station) const;
   bool seen_last_here(const Station& station) const;
+  Time earliest(table::Stamp version) const;
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
   void let_go(Mac phone);

@@ -50,7 +50,9 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
   for (const Claim& record : records) {
     if (record.live(now)) {
       keep_better(record.phone == phone ? own : rival, record, records, now);
-      if (record.phone == phone) lapses = std::max<Time>(lapses, record.until - kRest);
+      if (record.phone != phone) continue;
+      lapses = std::max<Time>(lapses, record.until - kRest);
+      unseen = unseen || record.recalled;
     } else if (record.phone == phone && (!ending || ends_later(record, *ending))) {
       ending = record;
     }
@@ -61,7 +63,7 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
              return other.phone == phone && other.ended() && other.ended_at > record.renewed;
            };
            return record.phone == phone && record.state == own->state && !record.recalled &&
-                  !record.revived && record.live(now + kMargin + Ticks(1)) &&
+                  !record.stretched && record.live(now + kMargin + Ticks(1)) &&
                   std::ranges::none_of(records, ends_it);
          });
 }

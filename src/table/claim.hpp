@@ -24,8 +24,8 @@ struct Claim {
   Stamp ended_at = 0;
   Mac phone;
   State state = State::tentative;
-  bool recalled = false;  // read from a disk, or acknowledged late, and the phone has not been seen since
-  bool revived = false;   // it was recalled, so its lifetime says little until it is renewed
+  bool recalled = false;   // read from a disk, or acknowledged late, and the phone has not been seen since
+  bool stretched = false;  // read from a disk, so its lifetime says little until it is renewed
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
@@ -63,8 +63,10 @@ struct Standing {
   std::optional<Claim> rival;   // the best live claim of any other phone
   std::optional<Claim> ending;  // with no live claim, its last record
   Time lapses = Time::min();    // when its last live claim does
-  // The phone's lease is surely still running. Downtime may have stretched a recalled claim, whose ACK may
-  // never have left. Any claim outlasts its lease a little, and a release may have missed one across a split.
+  bool unseen = false;          // one of its live claims is recalled
+  // The phone's lease is surely still running. Downtime may have stretched a claim, and a recalled one's ACK
+  // may never have come. Any claim outlasts its lease a little, and a release may have missed one across a
+  // split.
   bool sure = false;
 
   bool holds() const { return own && (!rival || outranks(*own, *rival)); }

@@ -31,7 +31,7 @@ PackedClaims::Slot PackedClaims::pack(const Logged& record) {
           .state = static_cast<uint64_t>(claim.state),
           .recalled = claim.recalled,
           .renewed = claim.renewed,
-          .revived = claim.revived,
+          .stretched = claim.stretched,
           .held = claim.renewed - claim.granted,
           .tag = record.seq};
 }
@@ -46,7 +46,7 @@ Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) co
                     .phone = mac_of(slot.phone),
                     .state = static_cast<Claim::State>(slot.state),
                     .recalled = slot.recalled != 0,
-                    .revived = slot.revived != 0},
+                    .stretched = slot.stretched != 0},
           .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
 }
 

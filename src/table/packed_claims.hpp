@@ -57,7 +57,7 @@ class PackedClaims {
     uint64_t recalled : 1;
 
     uint64_t renewed : 32;
-    uint64_t revived : 1;
+    uint64_t stretched : 1;
     uint64_t held : 24;  // ticks from the grant to the renewal
     uint64_t tag : kTagBits;
   };

@@ -14,11 +14,11 @@ constexpr uint8_t kStateMask = 0x07;
 constexpr uint8_t kRecalled = 0x08;
 constexpr uint8_t kRenewed = 0x10;
 constexpr uint8_t kBrief = 0x20;
-constexpr uint8_t kRevived = 0x40;
+constexpr uint8_t kStretched = 0x40;
 
 uint8_t flags_of(const Claim& claim, const Claims* shared) {
-  const uint8_t flags =
-      static_cast<uint8_t>(claim.state) | (claim.recalled ? kRecalled : 0) | (claim.revived ? kRevived : 0);
+  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.recalled ? kRecalled : 0) |
+                        (claim.stretched ? kStretched : 0);
   const auto youngest = shared != nullptr ? shared->youngest(claim.address) : std::nullopt;
   if (youngest && youngest->same_claim(claim)) return flags | kBrief;
   return flags | (claim.renewed != claim.granted ? kRenewed : 0);
@@ -113,7 +113,7 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
               .renewed = sighting.version,
               .state = static_cast<Claim::State>(flags & kStateMask),
               .recalled = (flags & kRecalled) != 0,
-              .revived = (flags & kRevived) != 0};
+              .stretched = (flags & kStretched) != 0};
   if (claim.state > Claim::State::revoked) bits_.fail();
   if ((flags & kBrief) == 0) {
     for (uint8_t& byte : claim.phone.bytes) byte = bits_.take(8);

@@ -1,5 +1,7 @@
 #include "table/table.hpp"
 
+#include <utility>
+
 namespace tidemesh::table {
 namespace {
 
@@ -190,6 +192,13 @@ void Table::publish(const Claim& record) {
   observer_.on_published(log.lane);
 }
 
+void Table::revive(Mac phone, Ipv4 address) {
+  for (Claim record : claims_.at(address)) {
+    if (record.phone == phone && record.live(context_.now) && std::exchange(record.recalled, false))
+      publish(record);
+  }
+}
+
 Claim Table::new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const {
   Stamp stamp = clock_.now();
   for (const Claim& record : claims_.at(address)) stamp = std::max(stamp, record.granted + 1);
@@ -212,7 +221,7 @@ ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration 
     if (record.phone != phone || !record.live(context_.now)) continue;
     Claim& ending = endings.emplace_back(record);
     ending.state = how;
-    ending.recalled = ending.revived = false;
+    ending.recalled = ending.stretched = false;
     ending.ended_at = clock_.now();
     ending.until = std::max(record.until, context_.now + at_least);
   }

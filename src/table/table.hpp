@@ -42,12 +42,8 @@ class Table {
 
   // These append to this router's own logs.
   void publish(const Claim& record);
-  // The phone has been seen, so its claim no longer rests on a disk alone.
-  void revive(Claim record) {
-    record.recalled = false;
-    record.revived = true;
-    publish(record);
-  }
+  // The phone has been seen with the address, so none of its claims on it is recalled any longer.
+  void revive(Mac phone, Ipv4 address);
   // The phone has a lease that is unknown here. How long it was promised is unknown too, so the claim lasts
   // as long as any lease could.
   void adopt(Mac phone, Ipv4 address) {

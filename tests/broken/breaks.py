@@ -50,7 +50,8 @@ BREAKS = [
           "const Mac phone = request.phone;\n  if (const auto old",
           "if (BROKEN && request.in_use) return; OLD"),
     Break("ignore_a_returning_phone", "roam_reached", "lost every", "there-and-back", "roaming/hosting.cpp",
-          "if (station.hosted || !seen_last_here(station)", "if (BROKEN && station.beaten != 0) return; OLD"),
+          "void Presence::announce(Mac phone, Station& station) {",
+          "OLD if (BROKEN && station.beaten != 0) return;"),
     Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
           "if (event == StationEvent::disconnected)",
           "if (const auto address = leased_address(phone);"

@@ -110,7 +110,7 @@ TEST(Standing, ALeaseIsSureWhileAnyOfItsClaimsSurelyRuns) {
   EXPECT_FALSE(sure({lapsing}));
   EXPECT_TRUE(sure({lapsing, running}));
   EXPECT_FALSE(sure({lapsing, claim(1, tentative, 30)}));
-  running.revived = true;
+  running.stretched = true;
   EXPECT_FALSE(sure({lapsing, running}));
 }
 
@@ -179,7 +179,7 @@ TEST(Claims, EveryRecordComesBackExactlyWhetherItPacksOrNot) {
     record.renewed += random.below(40'000'000);
     record.ended_at = record.ended() ? record.renewed + 1 : 0;
     record.recalled = random.below(4) == 0;
-    record.revived = seq % 5 == 0;
+    record.stretched = seq % 5 == 0;
     model.push_back({record, {static_cast<Anchor>(random.below(kMaxAnchors)), kLanes[seq % 2 * 2]}, seq});
     ASSERT_TRUE(claims.merge(record, model.back().log, seq));
 
