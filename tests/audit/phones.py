@@ -46,12 +46,13 @@ class Phone:
         self._acks = 0
         self._xid = 0  # of the open exchange
         self._asked_t = 0.0
+        self._afresh = False
         self._asking = b""
         self._offered = ""
 
     def _note(self, saw: str, lease_s: int = 0) -> None:
-        self.air.record.sights.append(
-            Sight(self.air.loop.now(), self.number, saw, self.router, self.address, lease_s, self._asked_t))
+        self.air.record.sights.append(Sight(self.air.loop.now(), self.number, saw, self.router, self.address,
+                                            lease_s, self._asked_t, self._afresh))
 
     def _note_other(self, saw: str, router: int, address: str, lease_s: int) -> None:
         self.air.record.sights.append(Sight(self.air.loop.now(), self.number, saw, router, address, lease_s))
@@ -127,7 +128,7 @@ class Phone:
         self._begin(frames.DISCOVER, wish=wish, options=frames.RAPID_COMMIT * (self.number % 2))
 
     def _begin(self, kind: int, own: str = frames.NOWHERE, wish: str = "", options: bytes = b"") -> None:
-        self._asked_t, self._offered = self.air.loop.now(), ""
+        self._asked_t, self._offered, self._afresh = self.air.loop.now(), "", kind == frames.DISCOVER
         self._xid = self.air.random.randrange(2, 1 << 32)
         self._ask(self._question(kind, own, wish, options))
 

@@ -21,6 +21,7 @@ class Sight(NamedTuple):
     address: str = ""
     lease_s: int = 0
     asked_t: float = 0
+    afresh: bool = False  # whether that exchange began with DISCOVER
 
 
 class Fault(NamedTuple):

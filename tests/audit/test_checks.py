@@ -1,5 +1,6 @@
 """Each check passes a record of correct behaviour, and catches that record once it is doctored."""
 
+import itertools
 import re
 from pathlib import Path
 from typing import Callable
@@ -211,6 +212,26 @@ def test_a_doctored_record_is_caught(make: Callable[[], Record], check: str, doc
     record = make()
     doctor(record)
     assert check in judge(record).broken
+
+
+@pytest.mark.parametrize("afresh, dark", itertools.product([False, True], repeat=2))
+def test_only_a_discover_after_a_power_cut_may_make_a_firm_lease_tentative(afresh: bool, dark: bool) -> None:
+    record = correct()
+    record.faults[14:14] = [Fault(t, what, router) for t, what in [(18, "kill"), (19, "start")]
+                            for router in range(12 if dark else 11)]
+    seen(ack(42, 1, 11, B, TENTATIVE)._replace(afresh=afresh), without=42)(record)
+    assert ("small_fragment.renews_firm" in judge(record).broken) != (afresh and dark)
+
+
+@pytest.mark.parametrize("kind, dark", itertools.product(["Phone", "Sleeper"], [False, True]))
+def test_only_a_sleeper_after_a_power_cut_may_lose_packets_to_a_stranger(kind: str, dark: bool) -> None:
+    record = correct()
+    record.kinds = [kind, "Phone", "Phone", "Phone", "Rogue"]
+    record.faults[14:14] = [Fault(t, what, router) for t, what in [(18, "kill"), (19, "start")]
+                            for router in range(12 if dark else 11)]
+    record.probes = [Probe(64.9, 4, INTERNET, 5, INTERNET, forbidden="as another", alias=A),
+                     probe(65, 1, 0, 11, 1, False)]
+    assert ("roam_reached.probe" in judge(record).broken) != (kind == "Sleeper" and dark)
 
 
 def names_in(*files: Path, quote: str) -> set[str]:

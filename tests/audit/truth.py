@@ -82,6 +82,10 @@ class Truth:
         return all(epoch.fragment[router] and epoch.woke[router] + CATCH_UP_S <= start
                    for epoch in self.during(start, end))
 
+    def went_dark(self, start: float, end: float) -> bool:
+        """Every router was down at once. None has a clock, so none knows what is left of an earlier lease."""
+        return any(not any(epoch.fragment) for epoch in self.during(start, end))
+
     def _joined(self, a: int, b: int, index: int) -> float:
         """From when two routers are past the allowance for their latest meeting."""
         if b not in self.epochs[index].fragment[a]:

@@ -130,7 +130,8 @@ def check_kinds(case: Inquiry) -> None:
                     case.require("small_fragment.no_new_firm",
                                  not case.firm(ack) or still_firm(case, hold, ack), ack.t, what)
                 elif any(case.firm(old) and case.truth.must_know(ack.router, old, ack.t) for old in hold.acks
-                         if old.t < ack.t):
+                         # A DISCOVER does not show that the lease still runs, and if not, it may not be firm.
+                         if old.t < ack.t and not (ack.afresh and case.truth.went_dark(old.t, ack.t))):
                     case.require("small_fragment.renews_firm", case.firm(ack), ack.t, what)
             elif sum(case.settled(ack.router, other, began) and case.settled(ack.router, other, ack.t)
                      for other in case.truth.at(began).fragment[ack.router]) >= QUORUM:
