@@ -172,7 +172,7 @@ void Granter::on_outcome(Ticket ticket, Quorum::Outcome outcome) {
   helpers_.allocator.avoid(ticket.phone, address);
   if (!exchange->request.address) return begin(ticket);
   const bool discovering = exchange->request.discovering;
-  exchanges_.erase(ticket.phone);
+  give_up(*exchange);
   if (discovering) server_.refuse(ticket.phone);
 }
 
@@ -205,12 +205,17 @@ Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool fir
 bool Granter::goes_on(Ticket ticket, bool succeeded) {
   const Exchange* exchange = resume(ticket);
   if (exchange == nullptr || succeeded) return exchange != nullptr;
-  // There will be no ACK, but a phone from across a split still has its lease, and may not ask again for a
-  // minute. Its address must not go to another meanwhile.
-  if (!exchange->request.discovering && !table_.standing(ticket.phone, exchange->address).own)
-    table_.adopt(ticket.phone, exchange->address);
-  exchanges_.erase(ticket.phone);
+  give_up(*exchange);
   return false;
+}
+
+// There will be no ACK, but a phone from across a split still has its lease, and may not ask again for a
+// minute. Its address must not go to another meanwhile.
+void Granter::give_up(const Exchange& exchange) {
+  const Mac phone = exchange.request.phone;
+  if (!exchange.request.discovering && !table_.standing(phone, exchange.address).own)
+    table_.adopt(phone, exchange.address);
+  exchanges_.erase(phone);
 }
 
 void Granter::save(Ticket ticket, const Claim& record) {

@@ -59,6 +59,7 @@ class Granter {
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
   Claim record_for(Exchange& exchange, const table::Standing& standing, bool firm) const;
   bool goes_on(Ticket ticket, bool succeeded);
+  void give_up(const Exchange& exchange);
   void save(Ticket ticket, const Claim& record);
   void withdraw(Claim record);
   void acknowledge(Ticket ticket, Claim record);
