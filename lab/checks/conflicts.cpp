@@ -272,16 +272,27 @@ class Conflict {
 
   // Two fragments may each revoke the other's phone, and a revocation is final.
   bool judged_together() const {
-    std::array<std::pair<Duration, RouterIndex>, 2> judges;
-    std::ranges::transform(holds_, judges.begin(), [this](const Hold* hold) {
+    struct Judgement {
+      Duration t;
+      RouterIndex router;
+      PhoneIndex loser;
+    };
+    std::array<Judgement, 2> both{};
+    std::ranges::transform(holds_, both.begin(), [this](const Hold* hold) {
       const TableEvent* first = revocation(*hold);
-      return first != nullptr ? std::pair(first->t, first->router)
-                              : std::pair(hold->end, hold->ending->router);
+      return first != nullptr ? Judgement{first->t, first->router, hold->phone}
+                              : Judgement{hold->end, hold->ending->router, hold->phone};
     });
-    std::ranges::sort(judges);
-    const auto [first, second] = judges;
-    return timeline_.together(first.second, second.second, first.first, second.first) &&
-           timeline_.next_kill(first.second, first.first) > second.first;
+    std::ranges::sort(both, {}, &Judgement::t);
+    const Judgement& first = both[0];
+    const Judgement& second = both[1];
+    const auto heard = [&](const TableEvent* event) {
+      return event->kind == EventKind::revoked && event->phone == first.loser && event->t <= second.t &&
+             second.t < timeline_.next_kill(second.router, event->t);
+    };
+    const bool died_with_it = timeline_.next_kill(first.router, first.t) <= second.t &&
+                              std::ranges::none_of(inquiry_.said.about(address_, second.router), heard);
+    return timeline_.together(first.router, second.router, first.t, second.t) && !died_with_it;
   }
 
   // That happened, and the router has taken both revocations, so it has no winner to name.
