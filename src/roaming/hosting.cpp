@@ -51,7 +51,8 @@ void Presence::review(Mac phone, Station& station) {
     if (!station.address) use(phone, station, leased_address(phone));
     if (station.address) {
       Standing standing = table_.standing(phone, *station.address);
-      if (standing.holds()) presume_if_listed(station, *standing.own);
+      if (standing.holds() || (standing.own && !standing.contested()))
+        presume_if_listed(station, *standing.own);
       // To evict another phone, it must be seen to use the address. Otherwise it need only answer.
       const bool shown = station.sent_from_it || (station.answered && !standing.contested());
       if (standing.unseen && shown && (station.hosted || seen_last_here(station))) {
@@ -66,10 +67,7 @@ void Presence::review(Mac phone, Station& station) {
       if (standing.holds()) {
         review_holder(phone, station, standing);
       } else if (standing.loses()) {
-        station.losing = true;
-        stop_hosting(phone, station);
-        helpers_.conflicts.settle(*station.address);
-        review_after(phone, station, kLoserReview);
+        review_loser(phone, station, standing);
       } else {
         review_unleased(phone, station, standing);
       }
@@ -91,6 +89,19 @@ void Presence::review_holder(Mac phone, Station& station, const Standing& standi
   // A phone that still uses the address has renewed across a split, and its claim must not lapse meanwhile.
   if (station.last_sent < last_call) return server_.ask(phone, *station.address);
   if (station.adoptions.try_spend(context_.now)) table_.adopt(phone, *station.address);
+}
+
+void Presence::review_loser(Mac phone, Station& station, const Standing& standing) {
+  station.losing = true;
+  // A winner that is known only from a disk may be long gone, so the route is free until a router takes it.
+  const Location location = table_.location(*station.address);
+  if (standing.contested()) {
+    stop_hosting(phone, station);
+  } else if (!location.known() || earlier_self(location.anchor)) {
+    host(phone, station);
+  }
+  helpers_.conflicts.settle(*station.address);
+  review_after(phone, station, kLoserReview);
 }
 
 // A phone that walked on in the middle of DHCP, or crossed a split, may have a lease that it is not using.

@@ -95,6 +95,7 @@ class Presence {
   void review_after(Mac phone, Station& station, Duration delay);
   void review(Mac phone, Station& station);
   void review_holder(Mac phone, Station& station, const table::Standing& standing);
+  void review_loser(Mac phone, Station& station, const table::Standing& standing);
   void release_unused_leases(Mac phone, const Station& station);
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);
   void remind(Mac phone, Station& station, Duration delay);

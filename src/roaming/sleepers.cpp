@@ -66,8 +66,7 @@ void Presence::query_after(Mac phone, Station& station, Duration delay) {
     if (anchor != kSelf && mesh_.next_hop(anchor)) {
       Writer out = message(Topic::ask_hosting);
       mesh_.send_routed(anchor, out.u32(due.address->value).put(phone.bytes).bytes());
-    } else if ((anchor != kSelf && delay == kLastQuery) ||
-               ((anchor == kSelf || readiness_.settled()) && shared(phone, *due.address))) {
+    } else if (anchor == kSelf ? shared(phone, *due.address) : readiness_.settled() || delay == kLastQuery) {
       return announce(phone, due);
     }
     if (delay < kLastQuery) query_after(phone, due, 2 * delay);

@@ -15,10 +15,14 @@ constexpr Ipv4 kLeased = address(7);
 
 // A router that starts alone after a power cut, with phone 1's firm lease of an hour on its disk.
 struct AfterPowerCut : testing::Test, IdleHost {
-  AfterPowerCut() {
+  explicit AfterPowerCut(std::optional<Mac> earlier_holder = std::nullopt) {
     Context before(settings(false), *this, {1}, 1, now);
     Store store(before, {});
     store.save({table::until_for(now, 1h), kLeased, 7, 7, 0, phone(1), Claim::State::firm}, [](bool) {});
+    if (earlier_holder) {
+      store.save({table::until_for(now, 1h), kLeased, 3, 3, 0, *earlier_holder, Claim::State::firm},
+                 [](bool) {});
+    }
     before.timers.run(now);
     router.emplace(settings(false), *this, Boot{.disk = std::exchange(written, {})}, now);
     router->on_station(now, now, phone(1), StationEvent::listed);
@@ -26,6 +30,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
   }
 
   void save(Bytes bytes, bool /*replace*/) override { written.assign(bytes.begin(), bytes.end()); }
+  void report(const Event& event) override { endings += event.kind == EventKind::released ? 1 : 0; }
 
   void run(Duration length) {
     for (const Time end = now + length; now < end; now += 10ms) {
@@ -41,6 +46,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
 
   Time now = Time{} + 1h;
   Buffer written;
+  int endings = 0;
   std::optional<Router> router;
 };
 
@@ -70,6 +76,25 @@ TEST_F(AfterPowerCut, ASleepingPhoneThatIsStillListedGetsItsRoute) {
 TEST_F(AfterPowerCut, ALateAckCountsOnlyOnceThePhoneUsesTheAddress) {
   EXPECT_TRUE(lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame()).recalled);
   EXPECT_FALSE(lease_after(arp(1, phone(1), kLeased, kGateway)).recalled);
+}
+
+TEST_F(AfterPowerCut, ALateLeaseThatWasUsedOutlivesANewDiscover) {
+  const Buffer discover = Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame();
+  lease_after(discover);
+  lease_after(arp(1, phone(1), kLeased, kGateway));
+  endings = 0;
+  lease_after(discover);
+  EXPECT_EQ(endings, 0);
+}
+
+struct AfterPowerCutWithARival : AfterPowerCut {
+  AfterPowerCutWithARival() : AfterPowerCut(phone(2)) {}
+};
+
+TEST_F(AfterPowerCutWithARival, AListedSleeperHasTheRouteWhileTheWinnerIsUnseen) {
+  const std::vector<LeaseView> leases = router->leases(kLeased, 2);
+  ASSERT_EQ(leases.size(), 2);
+  EXPECT_TRUE(leases[0].location && leases[0].location->here);
 }
 
 }  // namespace
