@@ -20,11 +20,14 @@ Moving a veth end to another namespace takes it down, which tells both kernels, 
 phone's far end is a port in a third namespace, and moves between bridges there. Loss is an nftables `numgen` rule on
 ingress, since not every kernel has netem. Offloads are off, so that a loss is of one frame and not of a 64 kB segment.
 
-## A test that was wrong
+## Tests that were wrong
 
 The first hostapd test expected a router to stop hosting a phone when hostapd reports a disconnection. The router ignores
 those on purpose, because they can come minutes late. The test now checks what is promised: the phone comes back at another
 router, keeps its address and is reached there, and the old router lets go.
+
+The test of Ctrl-C asked only that the lab end in failure. Started as a background job, the lab inherited an ignored SIGINT,
+failed by itself 150 s later, and passed. Only its duration gave it away. It now demands death by that signal.
 
 ## Cross-building
 
@@ -33,6 +36,10 @@ and C++ libraries. Multiarch would also change the machine's own package state. 
 from Debian's sources into a folder, once, by one script. The core's tests passed on both
 at the first try. Two things did not: MIPS's kernel headers refuse to compile for BPF unless `__MIPSEB__` is defined, and
 under qemu-user 7.2 the daemon stops at a socket option that the emulator lacks, so only `--check` runs under it.
+
+Later one seeded test failed on arm64 alone. GCC fuses multiplication and addition there, 65 times in the core, so its
+estimates rounded differently and the run took another course. The build now forbids that. The test was also close to its
+limit: a cut in a ring of 270 was mended in 4.53 to 5.27 s over 40 seeds, and it allowed 5 s.
 
 ## Booting whole machines
 
