@@ -78,7 +78,8 @@ firm lease. Now such a request waits for routers that are not ready, and a repla
 |---|---|
 | DISCOVER gets a new claim, stamped 1 s ahead | A release or revocation of the old one, still on its way, ended the new lease. Stamping only the renewal ahead cured releases, but not revocations. |
 | Except in a conflict | The winner lost its place when its old claim ran out. |
-| A revived claim is still not sure | Downtime had stretched it, and a phone whose lease had ended got a firm one among two routers. |
+| A claim from a disk is not sure, even once revived | Downtime had stretched it, and a phone whose lease had ended got a firm one among two routers. |
+| A late ACK's claim is sure once it has been used | The two shared one flag at first. In a split most ACKs are late, so phones that reconnected with DISCOVER lost their firm leases. The lab's phones never do that; the independent check's do. |
 | A late ACK is published as recalled | A lease whose phone had walked on evicted a live phone. Demoting the claim afterwards would need a merge rule that is not transitive. |
 | A late exchange is dropped if the phone has a newer record | It released the lease that the next router had just given. |
 | Only use, or an answer to a probe, revives | Reviving on association, or on a stale station list, brought back leases that nobody had heard of. |
@@ -97,8 +98,22 @@ Both phones were renumbered when each one's router heard the other's better clai
 A winner with two addresses also waits, while its own router asks which it uses. Guessing from stamps released the one in use after
 a restart had slowed one side's clock.
 
-A sleeping winner used to get its route back by a guess, from stamps, that the location was the loser's. Three rounds of
-patches still missed strangers with no claim. Asking the location's router replaced it.
+The 3 s run from when the doubt arose. Counted from the verdict, they were long over for one that had waited for ten routers, and a
+merge of three fragments renumbered both phones.
+
+## Sleeping phones
+
+A phone that ignores ARP cannot take back its route, so routers must settle among themselves where it is.
+
+| Option | Outcome |
+|---|---|
+| Guess from stamps that the location is the loser's | Three rounds of patches still missed strangers with no claim. |
+| Ask the location's router whether it hosts the holder | A router that the phone had *left* asked too, and kept the route if it came first. With the late ACKs above, this broke 17 of 39 runs of the independent check at ac789de. |
+| **The answer says how long ago the phone was heard** | Chosen. The later sighting takes the route. Ages mean the same on both sides of a split, and the answer's delay can only favour the router that has the route, so two never take turns. |
+
+Since a wrong taking now corrects itself, a router no longer waits 6 s before taking a route from one that is out of reach. A flag that spared
+ordinary roams the question went too: it hid real disputes, and `churn` with 100 routers and 5,000 phones takes 5.5% of the busiest link with it or without.
+A route that rests on a station list is dated by the last real sighting, or it would pass for a fresh roam.
 
 ## What the explorer found
 
@@ -137,6 +152,12 @@ Later batches, most of them with `--conflicts`, found these:
 | A refused phone's claim evicted the winner | It was newer than the claim that was revoked. | The NAK revokes all that came before it. Doing so at the revocation would let a small fragment end a firm lease that was promoted elsewhere. |
 | A loser never got its route back | The winner had gone, and nobody asked. | Remember that it was losing. |
 | A released lease was adopted | The release named a lease that was unknown there. | It ends the adoption too. |
+| A lease ran out with no conflict | Two phones at one router took the route in turn, which used up the adoptions. | A phone that has not used its lease takes no route from one that is being adopted. |
+| The same | A router with a full disk kept offering the address, so its steward opposed the phone that had it. | An opposed reconnection is adopted, like one whose save failed. |
+| A tentative lease among 15 routers | One of the first nine to answer died, and only those that lagged the ninth were asked again. | Ask again all that lag the last. |
+| An expired lease was adopted, and evicted a phone | Its frame had waited through a pause. | DISCOVER ends an adoption. |
+| A quiet phone lost its route | Its own older release arrived, and it was forgotten without being asked. | Ask it first. |
+| No IPv6 after a return across a split | Its router had never missed it, and so did not advertise. | Advertise when it asks for the gateway. |
 
 The fuzzer found one more: two stations sending from one unleased address ousted each other for ever, inside one call.
 
