@@ -172,7 +172,7 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   }
   // With another lease, it may never have used this address.
   if (standing.barred())
-    station.sent_from_it || !leased_address(phone) ? throw_off(phone, station) : remind(phone, station, 0s);
+    station.has_it() || !leased_address(phone) ? throw_off(phone, station) : remind(phone, station, 0s);
   const Duration hush = ending && ending->ended() ? kLastFrames - table_.clock().since(ending->ended_at) : 0s;
   const bool just_ended = hush > 0s;
   // It may already have had the address again, across a split.

@@ -82,7 +82,7 @@ Time Presence::last_seen(Mac phone) const {
 
 bool Presence::in_dispute(Mac phone) const {
   const auto found = stations_.find(phone);
-  return found != stations_.end() && found->second.sent_from_it && !found->second.hosted &&
+  return found != stations_.end() && found->second.has_it() && !found->second.hosted &&
          (found->second.losing || found->second.unleased_since != kNever);
 }
 
@@ -100,7 +100,7 @@ void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
   if (station.address == address) return;
   stop_hosting(phone, station);
   if (std::exchange(station.address, address)) station.answered = false;
-  station.sent_from_it = false;
+  station.sent_from_it = station.given_it = false;
   station.beaten = 0;
   station.unleased_since = kNever;
 }
@@ -177,7 +177,8 @@ void Presence::on_asking(Mac phone) {
 
 // It has given up the address that it was using, so that must not be adopted.
 void Presence::on_discovering(Mac phone) {
-  if (const auto found = stations_.find(phone); found != stations_.end()) found->second.sent_from_it = false;
+  const auto found = stations_.find(phone);
+  if (found != stations_.end()) found->second.sent_from_it = found->second.given_it = false;
 }
 
 void Presence::on_granted(Mac phone, Ipv4 address) {
@@ -185,6 +186,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
   // It has been using another address since it asked, so this answer is too late.
   if (station.hosted && station.sent_from_it && !station.asking && station.address != address) return;
   use(phone, station, address);
+  station.given_it = true;
   if (!station.hosted && !seen_last_here(station)) return suspect(phone, kAskBriefly);
   // It left in the middle of the exchange, or has a lease but no right to the route.
   if (station.seen <= station.displaced || !table_.standing(phone, address).holds() ||

@@ -57,6 +57,7 @@ class Presence {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
+    bool given_it = false;         // by this router
     bool answered = false;         // a probe, since it last asked for a lease
     bool listed = false;           // by its access point, and not displaced since
     bool losing = false;           // a conflict over it, when last reviewed
@@ -82,6 +83,9 @@ class Presence {
     Timer remind;
     Timer welcome;
     Timer query;
+
+    // The address is more than a guess from the table.
+    bool has_it() const { return sent_from_it || given_it; }
   };
 
   Station& station(Mac phone);
