@@ -22,6 +22,10 @@ bool has_lease(const access::LeaseRequest& request, const Standing& standing) {
   return request.discovering ? standing.sure : standing.own.has_value();
 }
 
+std::optional<Claim::State> lease_had(const access::LeaseRequest& request, const Standing& standing) {
+  return has_lease(request, standing) ? std::optional(standing.own->state) : std::nullopt;
+}
+
 }  // namespace
 
 Granter::Granter(Context& context, table::Table& table, const table::Readiness& readiness, Helpers helpers,
@@ -184,7 +188,7 @@ Seconds Granter::length(Claim::State state) const {
 // not been heard from yet. So it gets a claim of its own, which no ending of the earlier one touches.
 Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool firm) const {
   const access::LeaseRequest& request = exchange.request;
-  exchange.renewing = has_lease(request, standing);
+  exchange.renewing = lease_had(request, standing);
   const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
   Claim record = table_.new_claim(request.phone, exchange.address, state, length(state));
   if (!standing.own) return record;
@@ -240,9 +244,11 @@ void Granter::withdraw(Claim record) {
 }
 
 void Granter::acknowledge(Ticket ticket, Claim record) {
-  // The lease that was to be renewed has just run out, or the phone's own release has overtaken its request.
+  // The lease that was to be renewed has just run out or been replaced, or its release has overtaken the
+  // request.
   if (const Exchange& open = *find(ticket);
-      open.renewing && !has_lease(open.request, table_.standing(ticket.phone, record.address)))
+      open.renewing &&
+      open.renewing != lease_had(open.request, table_.standing(ticket.phone, record.address)))
     return begin(ticket);
   const auto finished = exchanges_.extract(ticket.phone);
   const Exchange& exchange = finished.mapped();

@@ -42,9 +42,9 @@ class Granter {
     access::LeaseRequest request;
     uint32_t number = 0;
     Ipv4 address;
-    Time asked;             // most recently
-    bool renewing = false;  // its record rests on a lease that the phone has
-    bool held = false;      // until this router is ready
+    Time asked;                            // most recently
+    std::optional<Claim::State> renewing;  // the lease that its record rests on
+    bool held = false;                     // until this router is ready
     Timer deadline;
   };
   enum class Verdict : uint8_t { proceed, wait, refuse };
