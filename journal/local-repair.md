@@ -102,6 +102,16 @@ pay for themselves:
 So the rest is left to feedback: a router that reads packets late spaces its urgent batches, and
 [waits longer for its neighbours](failure-detection.md#routers-that-run-late).
 
+## Two ways to lose a search
+
+The last round of a search is sent once, over reliable streams, so we took it that it could not be lost. When it is, the route is retracted and waits
+for a seqno, which from 60 hops away takes over 2 s in all. Fresh seeds of `day --seconds 60 --shape sparse` showed two ways:
+
+| Seed | `roam_reached` broken | Cause | Now |
+|---|---|---|---|
+| 441 | 25 times | The way round crossed a link that had come back 4 s before. The search hurried its fetch, but named routers that were not yet fetched, and was dropped. | It is kept until the page comes. On a ring of 80, repair went from 2.0 s to 1.4 s. |
+| 447 | Once | A router on the edge of the search moved to a better next hop just then, and forgot what the old one had asked. | It asks the new one. |
+
 ## Control share on an ordinary day
 
 We had blamed the 6.4% on repairs round dead rooftops. The bytes on the busiest link of `day --seconds 60 --seed 101`

@@ -30,7 +30,6 @@ constexpr uint32_t kMuchShorter = 64;
 // Pleas this close together are echoes of one search.
 constexpr Duration kEcho = 35ms;
 constexpr Duration kWishRetry = 120ms;
-constexpr Duration kPleaLifetime = 1s;
 
 // What a next hop must beat for this router to beat `bound`. Nothing beats metric 0 but a newer seqno, so a
 // bound that runs out has become a seqno request.

@@ -210,7 +210,10 @@ void Routes::review(Anchor anchor) {
   if (!better) return;
   if (fit(*better, anchor)) {
     context_.count(settled(anchor) ? "mesh.voluntary_changes" : "mesh.early_changes");
-    from_next_hop_.erase(anchor);
+    // The old next hop still needs the answer to its search, which must now be asked of the new one.
+    if (auto plea = from_next_hop_.extract(anchor); plea && !plea.mapped().voluntary) {
+      from_others_.insert(std::move(plea));
+    }
     set_next_hop(anchor, better);
   }
   select(anchor);

@@ -9,6 +9,8 @@ namespace tidemesh::mesh {
 
 // The depth of search within which most repairs end.
 inline constexpr uint8_t kNearby = 2;
+// How long a search or wish is worth answering.
+inline constexpr Duration kPleaLifetime = 1s;
 
 // Babel routes to routers (RFC 8966 §3.5), with local repair.
 //

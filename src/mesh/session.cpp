@@ -96,7 +96,10 @@ void Session::apply_page(const Page& page) {
   Reader in(page.entries);
   if (!apply_entries(in)) return;
   cursor_ = page.next;
-  if (synced()) return shared_.listener.on_session_synced(neighbour_);
+  if (synced()) {
+    early_pleas_.clear();
+    return shared_.listener.on_session_synced(neighbour_);
+  }
   fetch_at_ = shared_.context.now + (hurried_ || !named_.empty() ? 0s : kSlowPageGap);
 }
 
@@ -135,6 +138,7 @@ void Session::apply(const Entry& entry) {
     if (for_us || (entry.kind == Kind::search && entry.urgent && entry.scope > kNearby)) {
       hurried_ = true;
       fetch_soon();
+      if (!synced() && entry.anchor < kMaxAnchors) early_pleas_[entry.anchor] = {entry, shared_.context.now};
     }
     return;
   }
@@ -163,6 +167,8 @@ void Session::define(const Entry& entry) {
   Reader row(entry.row);
   shared_.listener.read_row(neighbour_, *anchor, row);
   shared_.routes.on_update(neighbour_, *anchor, entry.distance);
+  const auto early = early_pleas_.extract(entry.anchor);
+  if (early && shared_.context.now < early.mapped().second + kPleaLifetime) apply(early.mapped().first);
 }
 
 void Session::undefine(Anchor theirs) {

@@ -76,6 +76,8 @@ class Session {
   std::optional<Page> page_;    // waiting for the stream to reach it
   uint16_t cursor_ = 0;
   std::vector<RouterId> named_;
+  // Searches and wishes that came before their anchor's page, by the neighbour's number. None is sent twice.
+  std::map<Anchor, std::pair<Entry, Time>> early_pleas_;
   Time fetch_at_;
   uint8_t unanswered_ = 0;
   bool hurried_;

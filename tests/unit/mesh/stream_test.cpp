@@ -242,6 +242,18 @@ TEST(Session, FetchesAheadWhenTheOtherWayFails) {
   EXPECT_TRUE(net.connected());
 }
 
+TEST(Session, AnswersASearchThatCameBeforeItsPage) {
+  MeshNetwork net(80);
+  keep_strangers(net, 1200);
+  net.line();
+  net.run(15s);
+  net.link(0, 79);
+  net.run(2s);
+  net.cut(12, 13);
+  net.run(500ms);
+  EXPECT_TRUE(net.run_until([&] { return net.connected(); }, 1200ms));
+}
+
 TEST(Anchors, AreForgottenAfterTenIdleMinutesAndTheirNumbersReused) {
   MeshNetwork net(4);
   net.line();
