@@ -38,4 +38,5 @@ Routers that have lost their route stay on the ring, so both sides go on agreein
 - **Far stewards were sent every request of a round, every 60 ms.** With 5,000 routers, crowds used up the arcs for kilometres
   round. A round then had up to 32 stewards, whose answers took longer than that to come back. The flood fell over 10 s behind, and
   544 addresses were granted twice. Now a far steward gets only its own addresses, and the retries slow down. With 4,000 phones
-  joining at one end of 160 routers, the busiest link went from 102% to 31%, and duplicates from 90 to none.
+  joining at one end of 160 routers, the busiest link went from 102% to 31%, and duplicates from 90 to none. That last was luck: 4 of 16 seeds
+  had one or two, since a far steward was given up before it could answer. Waiting 2 s for one left none in 16.

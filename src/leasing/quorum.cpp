@@ -118,9 +118,10 @@ bool Quorum::conclude(uint32_t nonce) {
     if (hopeless || (!round.proved && !patient && round.candidates.size() - unready < kOthers)) {
       std::exchange(done, {})(Outcome::too_few);
     } else if (round.proved) {
-      const bool awaited =
-          steward && std::ranges::find(round.candidates, steward, &Candidate::id)->answer == Answer::none &&
-          waited < patience;
+      const auto asked = std::ranges::find(round.candidates, steward, &Candidate::id);
+      // Addresses are borrowed from afar only once those nearby are scarce.
+      const bool awaited = steward && asked->answer == Answer::none &&
+                           waited < (asked->far ? kStewardWaitWhenScarce : patience);
       if (!awaited) {
         std::exchange(done, {})(Outcome::confirmed);
       } else if (mesh_.id_of(allocator_.steward(grant->address)) != steward) {
