@@ -223,6 +223,14 @@ def test_only_a_discover_after_a_power_cut_may_make_a_firm_lease_tentative(afres
     assert ("small_fragment.renews_firm" in judge(record).broken) != (afresh and dark)
 
 
+@pytest.mark.parametrize("left_s", [0.2, 0.3])
+def test_a_discover_may_also_do_so_in_the_last_tick_of_the_lease(left_s: float) -> None:
+    record = correct()
+    record.faults.pop()  # The cut stays.
+    seen(ack(142 - left_s, 1, 11, B, TENTATIVE)._replace(afresh=True))(record)
+    assert ("small_fragment.renews_firm" in judge(record).broken) == (left_s > 0.25)
+
+
 @pytest.mark.parametrize("kind, dark", itertools.product(["Phone", "Sleeper"], [False, True]))
 def test_only_a_sleeper_after_a_power_cut_may_lose_packets_to_a_stranger(kind: str, dark: bool) -> None:
     record = correct()

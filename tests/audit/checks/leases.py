@@ -8,6 +8,7 @@ from ..truth import ENDS, MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, OFFERS, QUORUM, REST_S, SERVED_S, Inquiry, has_lost, met_rival
 
 DECLINED_S = 600
+TICK_S = 0.25  # in which routers count a lease's time
 
 
 def check_answers(case: Inquiry) -> None:
@@ -117,6 +118,11 @@ def still_firm(case: Inquiry, hold: Hold, ack: Sight) -> bool:
                for router in case.truth.at(ack.t).fragment[ack.router])
 
 
+def may_have_ended(case: Inquiry, old: Sight, ack: Sight) -> bool:
+    """A DISCOVER does not show that the old lease still runs. If it does not, the new one may not be firm."""
+    return ack.afresh and (case.truth.went_dark(old.t, ack.t) or old.t + old.lease_s < ack.t + TICK_S)
+
+
 def check_kinds(case: Inquiry) -> None:
     for hold in (hold for hold in case.holds.all if hold.by_dhcp):
         for before, ack in itertools.pairwise([None, *hold.acks]):
@@ -130,8 +136,7 @@ def check_kinds(case: Inquiry) -> None:
                     case.require("small_fragment.no_new_firm",
                                  not case.firm(ack) or still_firm(case, hold, ack), ack.t, what)
                 elif any(case.firm(old) and case.truth.must_know(ack.router, old, ack.t) for old in hold.acks
-                         # A DISCOVER does not show that the lease still runs, and if not, it may not be firm.
-                         if old.t < ack.t and not (ack.afresh and case.truth.went_dark(old.t, ack.t))):
+                         if old.t < ack.t and not may_have_ended(case, old, ack)):
                     case.require("small_fragment.renews_firm", case.firm(ack), ack.t, what)
             elif sum(case.settled(ack.router, other, began) and case.settled(ack.router, other, ack.t)
                      for other in case.truth.at(began).fragment[ack.router]) >= QUORUM:
@@ -140,7 +145,7 @@ def check_kinds(case: Inquiry) -> None:
 
 def awaits_ten(case: Inquiry, ask: Sight, since: float) -> bool:
     """An IPv6-only loser's prefix is withdrawn at once, though its firm lease stands until there are ten."""
-    return case.small(ask.router, since, since) and any(
+    return case.small(ask.router, since + FLIGHT_S, ask.t) and any(
         not hold.by_dhcp and hold.refused and case.lost(hold, ask.t) and hold.end <= ask.t
         and since < hold.acks[-1].t + hold.acks[-1].lease_s for hold in case.holds.of[ask.phone])
 
