@@ -113,7 +113,11 @@ A phone that ignores ARP cannot take back its route, so routers must settle amon
 
 Since a wrong taking now corrects itself, a router no longer waits 6 s before taking a route from one that is out of reach. A flag that spared
 ordinary roams the question went too: it hid real disputes, and `churn` with 100 routers and 5,000 phones takes 5.5% of the busiest link with it or without.
-A route that rests on a station list is dated by the last real sighting, or it would pass for a fresh roam.
+A route that rests on a station list is dated by the last real sighting, or it would pass for a fresh roam. The first version of that still let the presumption
+itself count as a sighting, and two routers took the route in turn for 11 s.
+
+A sleeper on a taken address cannot be told from a phone that has gone back to where its lease is known, so it is not revoked. It is deauthenticated, which
+harms neither.
 
 ## What the explorer found
 
@@ -178,7 +182,7 @@ it has been revoked, the winner changes, and the ten seconds start again.
 An ACK is not itself acknowledged. A phone that leaves within 250 ms of asking may or may not have had it, so its lease stands, and can win a conflict.
 
 A firm holder that steps into a fragment where a tentative phone has its address is only a new claim there, and loses. Nothing that a phone
-sends says whether its lease is firm. If it falls asleep within 1 s, even that waits until it wakes: it may be back where its lease is known.
+sends says whether its lease is firm.
 
 Two pauses of 100 ms that overlap by less than a round trip can give a firm lease although ten routers never ran at once.
 

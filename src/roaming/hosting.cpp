@@ -142,6 +142,12 @@ void Presence::await_loser(Mac phone, Station& station) {
   });
 }
 
+void Presence::deauthenticate(Mac phone, Station& station) {
+  station.ousted = context_.now;
+  context_.count("deauthentications");
+  context_.host.deauthenticate(phone);
+}
+
 void Presence::throw_off(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
   if (std::exchange(station.ousted_from, address) != address) station.oustings = 0;
@@ -152,10 +158,8 @@ void Presence::throw_off(Mac phone, Station& station) {
     if (context_.now < due) return remind(phone, station, due - context_.now);
   }
   station.oustings = std::min<uint8_t>(station.oustings + 1, kDeauthenticationGaps.size() - 1);
-  station.ousted = context_.now;
   station.defiant_since = kNever;
-  context_.count("deauthentications");
-  context_.host.deauthenticate(phone);
+  deauthenticate(phone, station);
   // It may have been away just then, and come back in silence.
   remind(phone, station, std::max<Duration>(gap(), 2s));
 }
@@ -210,8 +214,11 @@ void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
   review_after(phone, station, due > context_.now ? due - context_.now : kLoserReview);
   if (context_.now < due || !readiness_.ready() || (contested && !readiness_.settled())) return;
   // It is about to lose the address for good, so it must be here, and not back where its lease is known.
-  if (contested && station.seen < context_.now - kJustNow) return server_.ask(phone, address);
-  table_.adopt(phone, address);
+  if (!contested || station.seen >= context_.now - kJustNow) return table_.adopt(phone, address);
+  server_.ask(phone, address);
+  // One that is asleep wakes, asks for the address and is refused. One that has gone is none the worse.
+  if (context_.now >= due + kContestWait && station.ousted < station.unleased_since)
+    deauthenticate(phone, station);
 }
 
 void Presence::host(Mac phone, Station& station) {

@@ -62,7 +62,8 @@ bool Presence::seen_last_here(const Station& station) const {
   // This router's clock started again, but any sighting is later than all that it said before.
   const bool ours_before = station.beaten == 0 && earlier_self(table_.location(*station.address).anchor);
   if (version == 0 || ours_before) return station.seen > context_.now - kRemember;
-  return fresh(station) || station.seen > context_.now - table_.clock().since(version) + kClockSkew;
+  const Time sighted = std::min(station.seen, station.heard);
+  return fresh(station) || sighted > context_.now - table_.clock().since(version) + kClockSkew;
 }
 
 // The earliest that the sighting behind a location can have been.

@@ -104,6 +104,7 @@ class Presence {
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);
   void remind(Mac phone, Station& station, Duration delay);
   void await_loser(Mac phone, Station& station);
+  void deauthenticate(Mac phone, Station& station);
   void throw_off(Mac phone, Station& station);
   // The phone that has the route is using the address, and has no lease that is known here.
   bool adopting(Ipv4 address) const;

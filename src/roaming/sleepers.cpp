@@ -77,9 +77,11 @@ void Presence::on_ask_hosting(RouterId from, Reader& in) {
   const Ipv4 address{in.u32()};
   const Mac phone{in.array<6>()};
   const auto asker = mesh_.find(from);
-  if (!in.ok() || !asker || !readiness_.ready()) return;
+  if (!in.ok() || !asker) return;
+  const bool hosting = address_hosted(phone) == address;
+  if (!hosting && !readiness_.ready()) return;
   uint32_t silence = kNotHosting;
-  if (address_hosted(phone) == address) {
+  if (hosting) {
     const Time heard = std::max(stations_.at(phone).heard, context_.now - 1ms * kNeverHeard);
     silence = (context_.now - heard) / 1ms;
   }
