@@ -88,7 +88,8 @@ class Conflict {
     const auto spared = [&](Duration cause) -> const Hold* {
       if (cause > t || cause + kMergeLimit <= t) return nullptr;
       const Hold* before = loser_at(router, cause - 1us);
-      const Hold* after = loser_at(router, cause + kMergeLimit);
+      const Hold* after =
+          loser_at(router, std::min(cause + kMergeLimit, timeline_.next_kill(router, t) - 1us));
       return after != nullptr && before != after ? before : nullptr;
     };
     const auto by_merge = [&](const Merge& merge) {
