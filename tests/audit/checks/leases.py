@@ -41,7 +41,7 @@ def check_tables(case: Inquiry) -> None:
             stay = case.standing(hold, table.t - MERGE_S, table.until)
             if row and row.holder and stay and case.settled(table.router, stay.router, table.t) \
                     and case.truth.at(table.t).merged[table.router] <= table.t - MERGE_S \
-                    and not case.hidden(hold, stay, table.t) \
+                    and not (case.hidden(hold, stay, table.t) or case.supplanted(hold, table.t, table.until)) \
                     and not (case.cloned(hold.phone, table.t) or case.cloned(hold.phone, table.until)):
                 case.require("conflict_settled.location", row.here == (table.router == stay.router), table.t,
                              f"{hold} is at router {stay.router}; router {table.router} says here={row.here}")

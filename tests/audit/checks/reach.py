@@ -18,12 +18,11 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     hold = case.holds.hold(phone, t)
     stay = hold and case.standing(hold, t - ROAM_S, t + CROSSING_S)
     if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t) \
-            or case.hidden(hold, stay, t):
+            or case.hidden(hold, stay, t) or case.supplanted(hold, t, t + CROSSING_S):
         return False
     # A link is noted as mended just after it has begun to work.
     merging = t < case.truth.at(t + CROSSING_S).merged[stay.router] + MERGE_S
-    if merging and placed_across(case, hold, stay, t) or has_lost(case, hold, stay.router, t + ASKING_S) \
-            or supplanted(case, hold, t):
+    if merging and placed_across(case, hold, stay, t) or has_lost(case, hold, stay.router, t + ASKING_S):
         return False
     # A duplicate also arises when a phone takes its address to where its lease is unknown.
     arose = hold.start if not hold.rivals or case.known(stay.router, hold, t) else max(hold.start, stay.start)
@@ -39,16 +38,6 @@ def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
         ack = case.known(stay.router, hold, ack.t - CROSSING_S)
     return stay.online < awake and not ack \
         and not any(awake <= sent <= t - ROAM_S for sent in case.sent[hold.phone])
-
-
-def supplanted(case: Inquiry, hold: Hold, t: float) -> bool:
-    """It has slept since a power cut, and another phone has just used its address. For all that routers know,
-    its own lease ran out in the dark."""
-    if hold.kind != "Sleeper":
-        return False
-    awake = max(sight.t for sight in case.holds.sights[hold.phone] if sight.t <= t - ROAM_S)
-    return any(claim.phone != hold.phone and t - MERGE_S < claim.t < t + CROSSING_S
-               and case.truth.went_dark(awake, claim.t) for claim in case.unseen_on[hold.address])
 
 
 def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
