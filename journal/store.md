@@ -24,7 +24,8 @@ torn by the simulator at any byte.
 - A router writes only what it granted or witnessed, about 200 entries. The whole table on every disk would cost 600 times
   the wear. After a power cut the district puts the table together again from 1,200 small files.
 - A witness is asked one at a time. Asking two at once would hide a lost packet, for half as much wear again.
-- Releases ride with the next write. Losing one only reserves an address for longer.
+- Releases ride with the next write. Losing one only reserves an address for longer. Revocations did too, until a power cut
+  brought back a firm loser in a fragment too small to revoke it again. They are rare, so each now gets a sync.
 - The file has its own clock, which moves only when something is written. A router with no phones would then recall long-gone
   leases, so it rewrites the file once they have expired.
 - The first write after a start replaces the file. That is simpler than finding where a torn tail begins.

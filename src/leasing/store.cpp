@@ -89,6 +89,8 @@ void Store::note(const Claim& record) {
   if (!kept_.contains({record.address, record.phone, record.granted})) return;
   keep(record);
   if (unwritten_.size() < kMaxUnwritten) unwritten_.push_back(record);
+  // Losing a release only reserves an address for longer, but this would bring back a loser.
+  if (record.state == Claim::State::revoked) write_soon();
 }
 
 void Store::forget(const Claim& record) {

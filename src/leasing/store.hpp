@@ -23,7 +23,7 @@ class Store {
 
   // Calls `done` once the record is synced, or has failed to be.
   void save(const Claim& record, Done done);
-  // Saves the record along with the next one that must be: it is not worth a page of flash by itself.
+  // Saves the ending of a claim that is kept here. Only a revocation is worth a page of flash by itself.
   void note(const Claim& record);
   // Drops a first record that will not be acknowledged, at the next write. Recalled, it could pass for a
   // firm lease.
