@@ -63,7 +63,7 @@ void Witness::on_keep(RouterId from, Reader& in) {
     if (!saved) return;
     // Whether the granter lived to acknowledge it is unknown, so it must evict nobody.
     Claim from_disk = record;
-    from_disk.recalled = from_disk.stretched = true;
+    from_disk.recalled = true;
     audit_.expect(from_disk, kFloodWait);
     if (const auto granter = mesh_.find(from))
       mesh_.send_routed(*granter, message(Topic::kept).u32(nonce).bytes());

@@ -46,8 +46,8 @@ bool Presence::stranded(Mac phone, const Station& station) const {
 void Presence::doubt_location(Mac phone, Station& station) {
   const Location location = table_.location(*station.address);
   if (!location.known()) return;
-  const bool gone =
-      station.ask_until <= context_.now + kAskBriefly && station.heard < earliest(location.version);
+  const bool gone = !station.listed && station.ask_until <= context_.now + kAskBriefly &&
+                    station.heard < earliest(location.version);
   if (gone && !shared(phone, *station.address)) return;
   if (std::exchange(station.queried, location.version) == location.version) return;
   query_after(phone, station, kFirstQuery);
