@@ -1,49 +1,77 @@
 # Tuning babeld and BIRD
 
-A comparison is worth nothing if the peers are set up badly. Earlier trials on links with no loss favoured short
-Hellos and rare full updates for small districts. On the lab's lossy links that was the wrong way round.
+A comparison is worth nothing if the peers are set up badly, and the first one that was published had them so. It gave
+tidemesh a median gap 4.8 to 6.7 times shorter, and a p99 53 to 730 times shorter, at 15 to 60 routers.
+[The figures now](../docs/comparison.md) are much closer.
 
-The figures are single runs of a 30 s `ferry`, with probes that slowed to 50 ms once they arrived. About eight runs
-shared a busy machine, so they are noisy. "Metric" is `in metric 2000`, a constant cost for each hop, so that small
-changes of link quality leave routes feasible. "Wired" is `type wired; limit 2;`, which gives BIRD constant link costs.
+## Ways in which the comparison was unfair
 
-| Routers | Daemon | Hello, update (s) | Also | Gap p50 | Gap p99 | Over 2 s |
-|---|---|---|---|---|---|---|
-| 30 | babeld | 0.1, 4 | unicast, metric | never | never | 92% |
-| 30 | babeld | 1, 8 | unicast, metric | 1.6 s | never | 57% |
-| 30 | babeld | 4, 8 | unicast, metric | 173 ms | 1.8 s | 0.7% |
-| 30 | babeld | 4, 20 | unicast, no link quality | 211 ms | never | 7.8% |
-| 30 | babeld | 10, 2 | unicast, metric | 100 ms | 9.0 s | 10% |
-| 30 | babeld | 10, 10 | metric | 100 ms | 0.9 s | 1.1% |
-| 30 | babeld | 10, 10 | unicast | 119 ms | 0.4 s | 0.4% |
-| 30 | babeld | 20, 10 | unicast, metric | 109 ms | 0.5 s | 0.5% |
-| 60 | babeld | 10, 10 | unicast, metric | 4.2 s | never | 71% |
-| 60 | babeld | 20, 20 | unicast, metric | 66 ms | never | 6.8% |
-| 15 | BIRD | 4, 0.4 | | never | never | 89% |
-| 15 | BIRD | 1, 1 | wired | 181 ms | 1.3 s | 0.3% |
-| 30 | BIRD | 4, 4 | wired | 528 ms | 6.0 s | 6.5% |
-| 30 | BIRD | 4, 10 | | 583 ms | never | 7.1% |
-| 60 | BIRD | 4, 10 | | 602 ms | never | 9.3% |
+- **An old babeld.** Debian 12 has 1.12.1. By babeld's CHANGES, 1.12.2 fixed "reinstalling a Babel route after a
+  redistributed route is retracted", which is what a phone's old router must do at every roam. And 1.13 stopped dumping
+  the kernel's routes at every change.
+- **Bursts.** A TAP takes a full update at once, and a link's queue holds 25 kB, so its tail was dropped. A radio's
+  driver would hold it back, and since 5ae6ab1 a shaper does. At 30 routers, BIRD had a p99 of 1.2 to 1.7 s and at most
+  0.3% of roams over 2 s with it. With it opened wide, 3 to 6% were over 2 s and queues dropped 284,000 frames or more.
+  Two of those three runs were narrowly void.
+- **One lock for all kernel routes.** A profile of 60 babelds showed 22% of their time in it, and sleeping on it does
+  not make a run void. Running 18 runs at once took BIRD at 15 routers from 0.8% to 88% of roams over 2 s, so those
+  figures were thrown away. One run at a time is not enough either. With quiet babeld at 240 routers, the share was 88%
+  on one machine (void), 50% on three (not void), and 4% on six.
+- **Too many probes.** Probing every roam each 10 ms overloaded the one uplink of a small district. With that, babeld
+  had 66% of roams over 2 s at 30 routers; with the lab's cap on such probes, 3.9%. The machine's load also differed.
+- **The control share of a peer tuned for speed.** That can be made as large as one likes, so a second tuning of
+  babeld now sends as little as it can. It ties with tidemesh at 15 routers.
 
-With a 600 s update interval, both daemons lost 60% of probes or more at 30 routers.
+## Wrong guesses
 
-The likely causes, inferred from the counts of queue drops and not traced:
+- That babeld wants slow Hellos, of 10 s, on lossy links. Each lost Hello changed a link's cost, and with it thousands
+  of routes. But `rxcost 1` with `in metric 1000` makes costs nearly constant. Then short Hellos help, because babeld
+  holds an urgent update for about a Hello interval, or 100 ms if that is less.
+- That unicast, which the links retry, would beat multicast. It never had the better median, and with Hellos of 1 s or
+  less it collapsed.
+- That 60 routers have no good setting. babeld survives 240.
 
-- Neither daemon acknowledges an update, so one that is lost waits for the next full update. That interval must be
-  short.
-- A full update is sent in one burst, and a link's queue holds 25 kB, which is one or two thousand routes. Beyond
-  that its tail is dropped. So the interval cannot be short either, and 60 routers have no good setting.
-- Each Hello that is lost changes a link's cost, and with it thousands of routes. Slow Hellos hide that.
+## The search
 
-`bench/compare` keeps three settings for each peer. Not tried: babeld's `-A`, which matters when a withdrawal comes
-late, and here none does; and running without authentication.
+These are single runs with seed 1, with babeld 1.13.1 and BIRD 2.17.6, on one 8-core machine unless noted.
+Settings that were kept are in bold.
 
-## Two ways in which the comparison was unfair
+| Routers | Daemon | Hello, update (s) | Also | Gap p50 | Gap p99 | Over 2 s | Control |
+|---|---|---|---|---|---|---|---|
+| 15 | babeld | **0.01, 4** | | 15 ms | 99 ms | 0.2% | 14% |
+| 15 | babeld | 0.01, 1 | | 15 ms | 108 ms | 0% | 20% |
+| 15 | babeld | 0.02, 4 | | 18 ms | 359 ms | 1.0% | 7.9% |
+| 15 | babeld | 0.01, 4 | unicast | never | never | 83% | 29% |
+| 30 | babeld | 0.01, 4 | | 2.0 s | never | 66% | 78% |
+| 30 | babeld | **0.02, 4** | | 21 ms | 843 ms | 0.4% | 13% |
+| 30 | babeld | 0.02, 1 | | 22 ms | 277 ms | 0.3% | 67% |
+| 30 | babeld | 0.05, 2 | | 29 ms | 171 ms | 0.5% | 13% |
+| 30 | babeld | 0.1, 2 | | 35 ms | 689 ms | 0.8% | 11% |
+| 60 | babeld | 0.05, 2 | three machines | 36 ms | 333 ms | 0.3% | 23% |
+| 60 | babeld | **0.1, 4** | | 42 ms | 441 ms | 1.0% | 15% |
+| 60 | babeld | 0.1, 4 | no link quality | never | never | 97% | 65% |
+| 60 | babeld | 1, 4 | | 45 ms | 1.4 s | 1.4% | 15% |
+| 60 | babeld | 4, 30 | | 45 ms | 428 ms | 1.5% | 9.8% |
+| 60 | babeld | **4, 600** | quiet | 44 ms | never | 1.8% | 5.2% |
+| 60 | babeld | 4, 600 | unicast | 52 ms | never | 1.3% | 8.3% |
+| 120 | babeld | 0.1, 4 | six machines, void | 5.5 s | never | 77% | 81% |
+| 120 | babeld | **1, 4** | three machines | 47 ms | 23 s | 3.2% | 30% |
+| 120 | babeld | 4, 30 | | 41 ms | never | 4.9% | 18% |
+| 120 | babeld | **4, 600** | quiet | 41 ms | never | 4.4% | 9.4% |
+| 120 | babeld | 4, 600 | unicast, default costs | 114 ms | never | 19% | 14% |
+| 240 | babeld | **4, 600** | quiet, six machines | 46 ms | 4.5 s | 2.2% | 24% |
+| 60 | BIRD | **1, 1.5** | | 535 ms | 9.3 s | 5.6% | 66% |
+| 60 | BIRD | 1, 3 | | 616 ms | 5.6 s | 8.7% | 53% |
+| 120 | BIRD | **1, 3** | three machines | 721 ms | 9.6 s | 11% | 74% |
+| 120 | BIRD | 1, 6 | | 683 ms | never | 15% | 61% |
 
-- Probing every roam each 10 ms overloaded the one uplink of a small district. With that, babeld had 66% of roams over
-  2 s at 30 routers; with the lab's cap on such probes, 3.9%. The machine's load also differed between the two.
-- Running 18 peers' runs at once looked safe, since 17 were not void and most cores were idle. But BIRD at 15 routers
-  went from 0.8% to 88% with the same settings. The suspect is the kernel's one routing lock: a profile of 60 babelds
-  already showed 22% of their time in it, and sleeping on it is not a wait for a core. Those figures were thrown
-  away. Repeated on quiet 8-core machines, one at a time and three at a time, the medians agreed within 26%.
-  The p99 did not, and [the published figure](../docs/benchmarks.md#beside-babeld-and-bird) is the best of both.
+The shaper's rate was 800 to 1,600 kbit/s in these runs.
+
+babeld's best Hello interval lies next to a collapse, which was not traced, and which may be the machines'. At 60
+routers, 0.05 s was chosen first, and collapsed in two void runs of the three published seeds. At 30, a full update
+every 2 s collapsed in one. So where two settings were run on those seeds, the better for the peer was kept.
+
+BIRD sends a triggered update at most once in half an update interval. So a short gap costs it constant full updates,
+and from 120 routers the links cannot carry enough of them.
+
+Not tried: running without authentication, BIRD 3, and any workload but `ferry`.

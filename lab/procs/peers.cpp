@@ -74,7 +74,9 @@ class Peer : public Daemon {
                            fmt::arg("hello_ms", std::lround(options_.hello_s * 1000)),
                            fmt::arg("update_ms", std::lround(options_.update_s * 1000))));
     if (bird) return {.arguments = {program_, "-f", "-c", file, "-s", site_.folder / "control"}};
-    return {.arguments = {program_, "-c", file}};
+    // The file sets the real Hello interval, and -h only makes babeld repeat urgent updates sooner.
+    // -A is not in the file because babeld 1.12.1 misreads it there.
+    return {.arguments = {program_, "-c", file, "-h", "0.1", "-A", "1"}};
   }
 
   Wait listen(const Process& process, const Report& report) override {
