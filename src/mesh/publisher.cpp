@@ -39,16 +39,15 @@ void Publisher::advertise(Anchor anchor, Distance distance, Pace pace) {
 
 void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope, Pace pace) {
   define(anchor);
-  asks_[{anchor, kind}] = {
-      .kind = kind, .anchor = anchor, .scope = scope, .urgent = pace == Pace::urgent, .distance = bound};
+  slots_[anchor].ask(kind) = {bound, scope, pace == Pace::urgent, true};
   live_.insert(anchor);
   urgent_ |= pace == Pace::urgent;
 }
 
 void Publisher::write_changes(EntryWriter& out, size_t room) {
-  for (std::set<Anchor>* queue : {&live_, &routine_}) {
+  for (AnchorSet* queue : {&live_, &routine_}) {
     while (!queue->empty() && out.size() + kMaxChange <= room) {
-      const Anchor anchor = *queue->begin();
+      const Anchor anchor = queue->least();
       live_.erase(anchor);
       routine_.erase(anchor);
       write_change(out, anchor);
@@ -70,7 +69,10 @@ void Publisher::write_change(EntryWriter& out, Anchor anchor) {
     out.add({.kind = kind_of_change(last, slot.sent), .anchor = anchor, .distance = slot.sent}, last);
   }
   for (const Kind kind : {Kind::search, Kind::wish}) {
-    if (const auto ask = asks_.extract({anchor, kind})) out.add(ask.mapped(), slot.sent);
+    const Ask ask = std::exchange(slot.ask(kind), {});
+    if (!ask.waiting) continue;
+    out.add({.kind = kind, .anchor = anchor, .scope = ask.scope, .urgent = ask.urgent, .distance = ask.bound},
+            slot.sent);
   }
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
-#include <set>
-
+#include "mesh/anchor_set.hpp"
 #include "mesh/anchors.hpp"
 #include "mesh/mesh.hpp"
 #include "mesh/wire.hpp"
@@ -38,11 +36,22 @@ class Publisher {
   void write_known(EntryWriter& out, Anchor anchor);
 
  private:
+  struct Ask {
+    Distance bound;
+    uint8_t scope = 0;
+    bool urgent : 1 = false;
+    bool waiting : 1 = false;
+  };
+
   struct Slot {
     Distance current;
     Distance sent;
     bool wanted = false;
     bool defined = false;
+    Ask search;
+    Ask wish;
+
+    Ask& ask(Entry::Kind kind) { return kind == Entry::Kind::search ? search : wish; }
   };
 
   void set_wanted(Anchor anchor, bool wanted);
@@ -51,10 +60,9 @@ class Publisher {
   const Anchors& anchors_;
   Mesh::Listener& listener_;
   std::vector<Slot> slots_;
-  std::set<Anchor> live_;
+  AnchorSet live_;
   bool urgent_ = false;  // some of those are
-  std::set<Anchor> routine_;
-  std::map<std::pair<Anchor, Entry::Kind>, Entry> asks_;
+  AnchorSet routine_;
   size_t undefined_ = 0;
 };
 

@@ -195,7 +195,8 @@ std::optional<Pace> Routes::grant_pleas(Anchor anchor, Distance& distance) {
 
 void Routes::expire_pleas() {
   for (auto* pleas : {&from_next_hop_, &from_others_}) {
-    std::erase_if(*pleas, [&](const auto& plea) { return plea.second.at + kPleaLifetime <= context_.now; });
+    erase_if(*pleas, [&](const auto& plea) { return plea.second.at + kPleaLifetime <= context_.now; });
+    pleas->rehash(0);  // gives back the memory of a burst
   }
   expire_at_ = from_next_hop_.empty() && from_others_.empty() ? kNever : context_.now + kPleaLifetime;
 }

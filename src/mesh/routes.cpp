@@ -211,8 +211,9 @@ void Routes::review(Anchor anchor) {
   if (fit(*better, anchor)) {
     context_.count(settled(anchor) ? "mesh.voluntary_changes" : "mesh.early_changes");
     // The old next hop still needs the answer to its search, which must now be asked of the new one.
-    if (auto plea = from_next_hop_.extract(anchor); plea && !plea.mapped().voluntary) {
-      from_others_.insert(std::move(plea));
+    if (const auto plea = from_next_hop_.find(anchor); plea != from_next_hop_.end()) {
+      if (!plea->second.voluntary) from_others_.insert(*plea);
+      from_next_hop_.erase(plea);
     }
     set_next_hop(anchor, better);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <queue>
 
 #include "mesh/offers.hpp"
@@ -122,9 +123,9 @@ class Routes {
   ByNeighbour<Offers> offers_;
   std::vector<Route> routes_;
   size_t reachable_ = 1;
-  std::map<Anchor, Search> searches_;
-  std::map<Anchor, Plea> from_next_hop_;  // met by finding another next hop
-  std::map<Anchor, Plea> from_others_;    // met through the present one
+  boost::unordered_flat_map<Anchor, Search> searches_;
+  boost::unordered_flat_map<Anchor, Plea> from_next_hop_;  // met by finding another next hop
+  boost::unordered_flat_map<Anchor, Plea> from_others_;    // met through the present one
   std::vector<Anchor> missed_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Time refresh_at_;

@@ -111,6 +111,7 @@ void EntryWriter::add(const Entry& entry, Distance last) {
 std::optional<std::vector<Entry>> read_entries(Reader& in) {
   Reader section(in.take(in.varint()));
   std::vector<Entry> entries;
+  entries.reserve(section.size() / 3);
   Anchor anchor = 0;
   while (!section.empty()) {
     const uint32_t head = section.varint();
