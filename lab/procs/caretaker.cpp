@@ -94,6 +94,7 @@ void Caretaker::run() {
   process_.reset();
   // After a failure, frames may still be passing through the board.
   if (stopped_) board_.reset();
+  dead_board_.reset();
 }
 
 void Caretaker::wait_for_work() {
@@ -125,7 +126,8 @@ void Caretaker::carry_out(const Step& step) {
       if (!step.power) return;
       // A start that was still queued when the power went has switched the flash on again.
       flash_.cut_power();
-      return board_.reset();
+      if (board_) dead_board_ = std::move(board_);
+      return;
     case Verb::pause:
     case Verb::resume:
       if (process_) process_->signal(step.verb == Verb::pause ? SIGSTOP : SIGCONT);
@@ -141,7 +143,7 @@ void Caretaker::carry_out(const Step& step) {
 
 void Caretaker::start(Disk disk) {
   if (!board_) {
-    board_.emplace(site_);
+    board_ = std::make_unique<Board>(site_);
     if (!radio_up_) board_->network.set_up(board_->tap(Port::radio).index, false);
     listener_.powered(*board_, ++boots_);
   }

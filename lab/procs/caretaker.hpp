@@ -72,7 +72,10 @@ class Caretaker {
   bool finished_ = false;
   bool radio_up_ = true;
   uint32_t boots_ = 0;
-  std::optional<Board> board_;
+  std::unique_ptr<Board> board_;
+  // Removing a namespace holds a lock that every router needs to change a route, for seconds if the machine
+  // is busy. So a board that loses its power is only unplugged, and goes at the next such loss or at the end.
+  std::unique_ptr<Board> dead_board_;
   std::optional<Process> process_;
   Fd syncs_;
 

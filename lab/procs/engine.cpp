@@ -305,8 +305,12 @@ std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& opti
   if (!chosen.machines.empty()) party.emplace(scenario, options, chosen);
   const Stretch stretch = party ? party->courier().stretch() : whole_district(scenario);
   const size_t routers = stretch.routers.size();
-  procs::require_capacity(routers,
-                          scenario.links.size() * routers / std::max<size_t>(scenario.routers.size(), 1));
+  size_t power_cuts = 0;
+  for (const Step& step : scenario.steps) {
+    if (step.verb == Verb::kill && step.power) power_cuts += step.routers.size();
+  }
+  procs::require_capacity(
+      routers, scenario.links.size() * routers / std::max<size_t>(scenario.routers.size(), 1), power_cuts);
   procs::find_program(chosen.daemon);
   std::optional<Record> record;
   std::string logs;

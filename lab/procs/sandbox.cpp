@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <spawn.h>
 #include <sys/mount.h>
+#include <sys/personality.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -23,6 +24,7 @@ namespace {
 
 // A namespace, two TAPs, netlink, hostapd, events, syncs, chores, and one for passing use.
 constexpr size_t kFilesPerRouter = 9;
+constexpr size_t kFilesPerDeadBoard = 5;
 constexpr size_t kSpareFiles = 200;
 constexpr int kFirstFiles = 32;
 
@@ -166,13 +168,15 @@ Sandbox::Sandbox() {
 
 pid_t Sandbox::spawn(const Command& command) const {
   must(setns(pid_namespace_.get(), CLONE_NEWPID), "enter the PID namespace");
+  // With their code at the same addresses, daemons share what the processor has learned of its branches.
+  personality(ADDR_NO_RANDOMIZE);
   const Fd nothing(must(open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
   return spawn_reading(nothing.get(), command);
 }
 
-void require_capacity(size_t routers, size_t links) {
+void require_capacity(size_t routers, size_t links, size_t power_cuts) {
   require_privilege();
-  require_files(routers * kFilesPerRouter + kSpareFiles);
+  require_files(routers * kFilesPerRouter + std::min(power_cuts, routers) * kFilesPerDeadBoard + kSpareFiles);
   // Each end of a link, and the multicast groups of each router.
   require_neighbours("ipv6", 2 * links + 6 * routers);
   require_neighbours("ipv4", 2 * routers);

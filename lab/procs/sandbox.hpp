@@ -78,6 +78,6 @@ class Sandbox {
 };
 
 // Throws BadInput, with the cause, if this user or this machine's limits cannot hold such a district.
-void require_capacity(size_t routers, size_t links);
+void require_capacity(size_t routers, size_t links, size_t power_cuts);
 
 }  // namespace tidemesh::lab::procs
