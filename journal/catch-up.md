@@ -173,3 +173,21 @@ The 100-router overload above then had no loop and no broken session, but leases
 waited for the budget, and filled 98% of a link, so batches had no turn. Dropping them past 25% of a link (4678d58) brought that
 to 0.9 s and 67%, and past 12% to 0.9 s and 58%. The looser limit was kept, since a dropped handover is a slow roam. About half of
 that run's `roam_reached` checks fail either way.
+
+Seeds 101 to 103 were kind ones. Seed 306 broke `roam_reached` below the target, for two reasons. One was a full link beside an uplink
+([pacing.md](pacing.md#under-the-fastest-roaming)). The other was a phone that roamed twice in 68 ms, the second time 40 hops. Both
+locations had one version, and the earlier won. The new router was told so, and published a higher version, but sent no handover,
+since its table still named itself. On a line of 60 routers, handing over again (122208f) cut the worst such gap from 1.33 to 0.58 s.
+
+| `generate churn` | Commit | Peak | `roam_reached` broken | Handover p99 | Busiest link |
+|---|---|---|---|---|---|
+| `--seed 306` | ac789de | 12,300 | 763 times, from 6,248 a second | 4.9 s | 37% |
+| `--seed 306` | b473e7b | 12,300 | never | 45 ms | 37% |
+| `--seed 611` | 26c9e1a | 12,300 | never | 43 ms | 37% |
+| `--seed 612` | 26c9e1a | 12,300 | never | 44 ms | 35% |
+| `--seed 614` | a498c80 | 12,300 | never | 46 ms | 34% |
+| `--seed 613 --seconds 45 --peak-rate 36000` | 93fe0a9 | 36,300 | 56 times, from 33,564 a second | 108 ms | 75% |
+
+In the last run the busiest link reached the budget for batches, and 57 of 820,000 roams took over 2 s. The last outage ended 6.2 s after
+the churn did, and every roam from 2.5 s after it was reached within a second. No session broke, no other promise did, and the
+tables ended equal.

@@ -56,3 +56,13 @@ Changes an hour stay at 0.10 for 5% loss and 0.15 for 30% (`bench_babel_links 20
 The test then passed, but on only 26 of 40 other seeds, and we blamed the average. The cause was the search for a shorter
 route. It went 0 hops, which fails if the other neighbour routes through the searcher: 32 of 40 with 2 hops. It then
 came back to the searcher, which granted its own wish: 38 of 40 once it no longer did.
+
+## The first guess
+
+A new link is taken to deliver 90%, and that stood until the average had moved far enough. On a link that loses 30% it could still stand
+after 20 s, and catch-up, whose budget rests on it, then took up to 61% of the link. A guess that looks too high is now corrected
+at 128 Hellos. Over 400 seeds catch-up takes 35 to 54%, with a median of 44%; the rest is the error of the sample.
+
+The unit tests of that share, and of a link with a seventh of its stated rate, had passed on their one seed and failed on 31% and 15% of
+others. They now bound quantiles over many seeds. On the slow link, news is over 1 s late for 15% of seeds, and was 5.7 s late for one
+in 400. Treating a second request as congestion, once the link was known to be slow, changed nothing and was dropped.

@@ -93,3 +93,16 @@ repairs them. `ferry --routers 400`, on the three of twelve seeds that overloade
 It has a price where the overload is everywhere and lasts. With 10, 20 and 30 flows of 0.2 to 1 Mbit/s among 150
 routers, 7 to 17% less was dropped, but p99 went from 47, 40 and 44 ms to 61, 46 and 56 ms, since paths are longer. Routes changed 5 to 35
 times as often, for under 0.2% of a link. With 40 such flows some go without for over a second, toll or no toll.
+
+### Under the fastest roaming
+
+`churn --seed 306` broke `roam_reached` 763 times in the simulator (ac789de). We had blamed the probes, and they did fill the link: one
+pair of uplinks served 2,300 roams a second, and a link to one that loses 24% carried 71% probes and 29% control traffic. But the
+same router had a link to the other, which was far from full. The toll should have moved routes, and had two faults:
+
+- It stood still while control traffic took a fifth of the link. That was meant to spare merges, but at 12,000 roams a second the live
+  news takes as much. Now only catch-up and pages hold it back.
+- It left the default route alone, so packets for the internet never moved.
+
+With both mended (26c9e1a) and the same probes, that seed holds, and handover p99 falls from 4.9 s to 44 ms. The two were not measured
+apart. One of the 763 had another cause; see [catch-up.md](catch-up.md#the-fastest-roaming).

@@ -103,4 +103,4 @@ full-size runs before the final ones, apart from the power cuts.
 | `split --cut-seconds 30`, `day --seconds 60`, seed 101 | e7ee2e1 | Held. Steady share 7.4% and 5.3%. |
 | `storm`: sparse, seed 303; compact with IPv6, seed 304 | 6a273ef | Held. Hard p99 1.6 and 0.9 s. |
 | `split --cut-seconds 30 --split-share 0.8 --seed 305` | 6a273ef | Void: one frame between machines was 145 ms late. No violation, and one route flap. |
-| `churn --seed 306` | 6a273ef | `roam_reached` broke 5,362 times, from 10,345 roams a second. In the simulator it broke 638 times, from 11,767. The first 200 were all to the internet or from one router, and pacing dropped 11.7 MB, so the probes' own load is the likely cause. |
+| `churn --seed 306` | 6a273ef | `roam_reached` broke 5,362 times, from 10,345 roams a second. In the simulator it broke 638 times, from 11,767. The first 200 were all to the internet or from one router, and pacing dropped 11.7 MB, so the probes' own load looked like the cause. The rest is in [pacing.md](pacing.md#under-the-fastest-roaming). |

@@ -37,7 +37,7 @@ at a load of about 60:
 
 A barrier waits for every thread a thousand times a virtual second, so one thread that the system has put aside
 stops all. With stealing a window waits only for shards that have been begun. The two were not compared on an idle
-machine. Huge pages are left to the user, because the setting is read before `main` and daemons would inherit it.
+machine.
 
 ## Where the time goes
 
@@ -58,9 +58,37 @@ We expected the lab's own queue and links to matter. In a profile of the admissi
 top twenty functions: the time is the core's, and mostly in table lookups. Every router takes every lease, and
 each event wakes a different router, whose memory has long left the cache.
 
-Memory is the core's too. 100 routers with 250,000 leases peaked at 3.3 GB, phones included. The model kernel
-takes 2 bytes for each address in the pool, 1 MB there. At that rate 5,000 routers need well over 100 GB, so that
-size was not run.
+## Making it faster
+
+The first three rows are each change's own measurements, on a busy machine.
+
+| Change | Gain |
+|---|---|
+| Each router's residents join together, so their records cross the district as a few long runs (7a93b85) | a third of a ferry's CPU |
+| Eight shards for each thread, so that windows end more evenly (6fab039) | 5 to 10% of the wall time |
+| The heap in huge pages (5255929). The setting is read before `main`, so the lab runs itself again, and only for `sim` | a tenth, in the table above |
+| Only sampled leases are dumped, and tables are freed in parallel (33d8ca2) | a serial tail that grew with routers times leases |
+| Packed tables and prefetching | see [table-memory.md](table-memory.md) |
+
+The full-size `ferry` took about 1,670 s of CPU and 11.9 GB at ac2d38a. At a498c80 it takes 600 s and 5.8 GB (seed 615, 4 threads,
+191 s of wall time). The two ran on different AMD EPYC machines, both shared, so not all of the time saved is the code's.
+
+## 5,000 routers and 250,000 phones
+
+`generate ferry --routers 5000 --phones 250000`, with the lab's defaults: residents join at 2,000 a second, and the ferry takes 50 s
+and brings 4,400 roams a second. Each is one run on 11 threads of a shared AMD EPYC.
+
+| Seed | Commit | Promises | Handover p99 | Lease known | Busiest link | Wall | CPU | Memory |
+|---|---|---|---|---|---|---|---|---|
+| 5101 | ac789de | `conflict_settled` broke 56 times | 35 ms | 1.4 s | 19% | 23 min | 8,400 s | 78 GB |
+| 5101 | 93fe0a9 | held | 35 ms | 1.2 s | 19% | 18 min | 8,100 s | 76 GB |
+| 5202 | b473e7b | held | 34 ms | 0.9 s | 20% | 20 min | 9,800 s | 76 GB |
+
+The first broke in the warm-up, where no smaller district had: confirmations to far stewards starved the flood
+([addresses.md](addresses.md#what-went-wrong)). We expected 60 GB, from 47 bytes for each router and lease. But each router also keeps routes
+and marks for every other, and the model kernel 2 bytes for each address of the pool.
+
+The busiest link is over the 15% that a storm is allowed at 1,200 routers. Only `ferry` was run at this size. Merges and failures were not.
 
 ## Probes that changed what they measured
 
