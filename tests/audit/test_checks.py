@@ -242,6 +242,23 @@ def test_only_a_sleeper_after_a_power_cut_may_lose_packets_to_a_stranger(kind: s
     assert ("roam_reached.probe" in judge(record).broken) != (kind == "Sleeper" and dark)
 
 
+@pytest.mark.parametrize("granted_at", [5, 10])
+def test_a_lease_given_up_is_a_rival_only_if_the_far_side_granted_it_too(granted_at: int) -> None:
+    record, address = correct(), "100.64.0.9"
+    seen(ack(33, 4, granted_at, address, TENTATIVE), ack(40, 4, 5, address, FIRM),
+         Sight(41, 4, "released", 5, address), ack(48, 5, 5, address, FIRM),
+         Sight(51, 5, "nak", 5, address))(record)
+    assert ("address_kept.not_refused" in judge(record).broken) == (granted_at == 5)
+
+
+@pytest.mark.parametrize("cut, lost, excused", [(49.7, 51.9, True), (49.7, 52.1, False), (49.4, 51.9, False)])
+def test_a_merge_excuses_a_moment_beyond_a_fresh_cut(cut: float, lost: float, excused: bool) -> None:
+    record = correct()
+    record.faults.insert(-1, Fault(cut, "cut", 6, 7))
+    record.probes = [probe(t, 0, 2, 1, 5, t != lost) for t in (49, 50.5, lost)]
+    assert ("roam_reached.probe" in judge(record).broken) != excused
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

@@ -24,6 +24,9 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
         return {found.winner for found in table.conflicts
                 if found.address == a.address and {found.winner, found.loser} == {a.phone, b.phone}}
 
+    def both_lose(table: Table) -> bool:
+        return {a.phone, b.phone} <= {found.loser for found in table.conflicts if found.address == a.address}
+
     if case.lost(a, b.start):
         return  # It had lost to a third phone, and only has not heard.
     name = f"{a} and {b}"
@@ -36,7 +39,7 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
         if due(table.router, table.t):
             # A router that starts after the revocation has no conflict left to report.
             case.require("conflict_settled.reported", reported if epoch.woke[table.router] > b.start
-                         else winners(table), table.t, f"{name} are not reported")
+                         else winners(table) or both_lose(table), table.t, f"{name} are not reported")
         # A link is noted as mended just after it has begun to work.
         merged = case.truth.at(table.until + FLIGHT_S).merged[table.router]
         if winners(table) and max(b.start, merged) + MERGE_S <= table.t < max(a.end, b.end) \

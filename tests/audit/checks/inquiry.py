@@ -147,7 +147,7 @@ def has_lost(case: Inquiry, hold: Hold, router: int, t: float) -> bool:
 
 def met_rival(case: Inquiry, hold: Hold, router: int, t: float) -> bool:
     """At this router, or at one to which it took its address."""
-    visited = (stay.router for stay in case.visits(hold.phone) if hold.start < stay.start < t)
+    visited = (stay.router for stay in case.visits(hold.phone) if hold.start < stay.end and stay.start < t)
     return any(has_rival(case, hold, judge) for judge in (router, *visited))
 
 
@@ -166,7 +166,11 @@ def has_rival(case: Inquiry, hold: Hold, judge: int) -> bool:
         # Its own earlier loss counts too, since a revocation is final.
         if other.phone != hold.phone or (other.refused and other.start < hold.start
                                          and has_rival(case, other, other.ending.router)):
+            # Its ending leaves what the far side of a split granted it.
+            apart = (ack.router for ack in other.acks
+                     if overlaps(ack) and not case.truth.must_know(other.ending.router, ack, other.ending.t)
+                     and other.ending.t < ack.t + ack.lease_s)
             if not all(case.settled(other.ending.router, router, other.ending.t)
-                       for router in (judge, other.acks[-1].router)):
+                       for router in (judge, other.acks[-1].router, *apart)):
                 return True
     return False

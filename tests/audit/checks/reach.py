@@ -20,9 +20,8 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t) \
             or case.hidden(hold, stay, t) or case.supplanted(hold, t, t + CROSSING_S):
         return False
-    # A link is noted as mended just after it has begun to work.
-    merging = t < case.truth.at(t + CROSSING_S).merged[stay.router] + MERGE_S
-    if merging and placed_across(case, hold, stay, t) or has_lost(case, hold, stay.router, t + ASKING_S):
+    if merging(case, stay.router, t) and placed_across(case, hold, stay, t) \
+            or has_lost(case, hold, stay.router, t + ASKING_S):
         return False
     # A duplicate also arises when a phone takes its address to where its lease is unknown.
     arose = hold.start if not hold.rivals or case.known(stay.router, hold, t) else max(hold.start, stay.start)
@@ -38,6 +37,14 @@ def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
         ack = case.known(stay.router, hold, ack.t - CROSSING_S)
     return stay.online < awake and not ack \
         and not any(awake <= sent <= t - ROAM_S for sent in case.sent[hold.phone])
+
+
+def merging(case: Inquiry, router: int, t: float) -> bool:
+    """News of a merge also comes over a link that has only just been cut, until its ends have noticed."""
+    merged = case.truth.at(t + CROSSING_S).merged  # A link is noted as mended just after it has begun to work.
+    return t < merged[router] + MERGE_S or any(
+        t < when + ROAM_S and other in case.truth.at(when - FLIGHT_S).fragment[router]
+        for other, when in enumerate(merged))
 
 
 def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
