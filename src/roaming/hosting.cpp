@@ -80,7 +80,12 @@ void Presence::review_holder(Mac phone, Station& station, const Standing& standi
   // A phone that has not been seen to use its lease would take turns with one that is using the address.
   if (!standing.own->recalled || !adopting(*station.address)) host(phone, station);
   // The winner has gone, but its location may remain.
-  if (std::exchange(station.losing, false) && !station.hosted) suspect(phone, kAskWhileAsleep);
+  if (std::exchange(station.losing, false) && !station.hosted) {
+    const Location location = table_.location(*station.address);
+    const bool undisturbed = location.known() && location.anchor == kSelf && station.seen != Time::min() &&
+                             !hosted_.contains(*station.address);
+    undisturbed ? announce(phone, station) : suspect(phone, kAskWhileAsleep);
+  }
   if (!station.hosted) doubt_location(phone, station);
   const Time last_call = standing.lapses - kLastCall;
   if (context_.now < last_call) return review_after(phone, station, last_call - context_.now);
