@@ -259,6 +259,15 @@ def test_a_merge_excuses_a_moment_beyond_a_fresh_cut(cut: float, lost: float, ex
     assert ("roam_reached.probe" in judge(record).broken) != excused
 
 
+@pytest.mark.parametrize("until", [55, 57])
+def test_an_ipv6_only_loser_waits_for_ten_routers_and_no_longer(until: int) -> None:
+    record = correct()
+    seen(Sight(43, 4, "associated", 10), Sight(43, 4, "advertised", 10, B, FIRM), Sight(44, 4, "nak", 10, B),
+         *(Sight(t, 4, "asked", 10) for t in range(45, until + 1)))(record)
+    said(44, 10, conflicts=[Conflict(B, 1, 4)])(record)
+    assert ("small_fragment.served" in judge(record).broken) == (until == 57)
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

@@ -5,7 +5,7 @@ import itertools
 from ..holds import Hold
 from ..record import Sight
 from ..truth import ENDS, MERGE_S
-from .inquiry import ASKING_S, FLIGHT_S, OFFERS, QUORUM, REST_S, ROAM_S, SERVED_S, Inquiry, has_lost, met_rival
+from .inquiry import ASKING_S, FLIGHT_S, OFFERS, QUORUM, REST_S, SERVED_S, Inquiry, has_lost, met_rival
 
 DECLINED_S = 600
 TICK_S = 0.25  # in which routers count a lease's time
@@ -145,7 +145,7 @@ def check_kinds(case: Inquiry) -> None:
 
 def awaits_ten(case: Inquiry, ask: Sight, since: float) -> bool:
     """An IPv6-only loser's prefix is withdrawn at once, though its firm lease stands until there are ten."""
-    return case.small(ask.router, since + FLIGHT_S, ask.t - ROAM_S) and any(
+    return case.small(ask.router, since + FLIGHT_S, since + FLIGHT_S) and any(
         not hold.by_dhcp and hold.refused and case.lost(hold, ask.t) and hold.end <= ask.t
         and since < hold.acks[-1].t + hold.acks[-1].lease_s for hold in case.holds.of[ask.phone])
 
