@@ -38,4 +38,5 @@ promises at 600, and larger sizes were not run.
 
 With real processes, plain routes collapse at 240. The simulator does not, and the machine's load average was over 20,
 so that is taken as the machine's limit. The suspect is the kernel's one routing lock, with 12,000 routes in each of
-240 namespaces. The lab did not call the run void, since it does not count waits for that lock.
+240 namespaces. The lab did not call the run void, since it does not count waits for that lock. Spread over six
+machines, at b472253, plain routes [ran well at 240](../docs/comparison.md#figures), which bears that out.

@@ -8,7 +8,8 @@ tidemesh a median gap 4.8 to 6.7 times shorter, and a p99 53 to 730 times shorte
 
 - **An old babeld.** Debian 12 has 1.12.1. By babeld's CHANGES, 1.12.2 fixed "reinstalling a Babel route after a
   redistributed route is retracted", which is what a phone's old router must do at every roam. And 1.13 stopped dumping
-  the kernel's routes at every change.
+  the kernel's routes at every change. Quiet babeld at 60 routers had 21 to 24% of roams over 2 s with 1.12.1,
+  and 1.5 to 5.1% with 1.13.1, on the same three seeds and one machine.
 - **Bursts.** A TAP takes a full update at once, and a link's queue holds 25 kB, so its tail was dropped. A radio's
   driver would hold it back, and since 5ae6ab1 a shaper does. At 30 routers, BIRD had a p99 of 1.2 to 1.7 s and at most
   0.3% of roams over 2 s with it. With it opened wide, 3 to 6% were over 2 s and queues dropped 284,000 frames or more.
@@ -20,7 +21,7 @@ tidemesh a median gap 4.8 to 6.7 times shorter, and a p99 53 to 730 times shorte
 - **Too many probes.** Probing every roam each 10 ms overloaded the one uplink of a small district. With that, babeld
   had 66% of roams over 2 s at 30 routers; with the lab's cap on such probes, 3.9%. The machine's load also differed.
 - **The control share of a peer tuned for speed.** That can be made as large as one likes, so a second tuning of
-  babeld now sends as little as it can. It ties with tidemesh at 15 routers.
+  babeld now sends as little as it can. It beats tidemesh on that figure at 15 routers.
 
 ## Wrong guesses
 
