@@ -254,7 +254,9 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
   station.beaten = version;
   station.displaced = context_.now;
   station.listed = false;
-  const bool surely_gone = table_.clock().since(version) < kRecent && station.heard < earliest(version);
+  // In a merge it may be a stranger's, whose claim has yet to come.
+  const bool surely_gone =
+      readiness_.settled() && table_.clock().since(version) < kRecent && station.heard < earliest(version);
   suspect(phone, surely_gone ? kAskBriefly : kAskWhileAsleep);
 }
 

@@ -117,6 +117,7 @@ class Presence {
   void presume_if_listed(Station& station, const table::Claim& claim);
   bool shared(Mac phone, Ipv4 address) const;
   bool stranded(Mac phone, const Station& station) const;
+  bool gone(Mac phone, const Station& station, table::Stamp version) const;
   void doubt_location(Mac phone, Station& station);
   void query_after(Mac phone, Station& station, Duration delay);
 

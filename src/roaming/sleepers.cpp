@@ -43,12 +43,19 @@ bool Presence::stranded(Mac phone, const Station& station) const {
          table_.standing(phone, *station.address).holds() && !helpers_.clones.giving_way(phone);
 }
 
+// The location looks like the phone's own roam away from here, and no other phone had the address then.
+bool Presence::gone(Mac phone, const Station& station, table::Stamp version) const {
+  const auto rival = [&](const table::Claim& record) {
+    return record.phone != phone && (record.live(context_.now) || record.ended_at >= version);
+  };
+  return std::ranges::none_of(table_.claims().at(*station.address), rival) &&
+         station.ask_until <= context_.now + kAskBriefly && station.heard < earliest(version);
+}
+
 void Presence::doubt_location(Mac phone, Station& station) {
   const Location location = table_.location(*station.address);
   if (!location.known()) return;
-  const bool gone = !station.listed && station.ask_until <= context_.now + kAskBriefly &&
-                    station.heard < earliest(location.version);
-  if (gone && !shared(phone, *station.address)) return;
+  if (gone(phone, station, location.version) && !station.listed && !shared(phone, *station.address)) return;
   if (std::exchange(station.queried, location.version) == location.version) return;
   query_after(phone, station, kFirstQuery);
 }
@@ -63,10 +70,12 @@ void Presence::query_after(Mac phone, Station& station, Duration delay) {
       return;
     }
     const Anchor anchor = table_.location(*due.address).anchor;
-    if (anchor != kSelf && mesh_.next_hop(anchor)) {
+    if (anchor == kSelf) {
+      if (shared(phone, *due.address)) return announce(phone, due);
+    } else if (mesh_.next_hop(anchor)) {
       Writer out = message(Topic::ask_hosting);
       mesh_.send_routed(anchor, out.u32(due.address->value).put(phone.bytes).bytes());
-    } else if (anchor == kSelf ? shared(phone, *due.address) : readiness_.settled() || delay == kLastQuery) {
+    } else if (!gone(phone, due, due.queried) && (readiness_.settled() || delay == kLastQuery)) {
       return announce(phone, due);
     }
     if (delay < kLastQuery) query_after(phone, due, 2 * delay);
