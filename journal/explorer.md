@@ -55,6 +55,39 @@ About a quarter of what it found were faults of the checks. Most gave a router l
 of winner made a duplicate fall due at once. Several others were made by the fix before: the table in
 [leases-and-conflicts.md](leases-and-conflicts.md#who-has-a-lease) lists them. So every change to the granter needs a batch of its own.
 
+## Sleepers
+
+The [independent check](independent-check.md) kept finding sleeping phones without routes, where the explorer found none: its sleepers seldom
+had moved. `--sleepers` puts half of all arrivals to sleep within 3 s. A first version, which did that in half its seeds, failed 46 of 4,000.
+Over half of those were phones that no router can serve, and became two allowances in the checks. The rest led to
+[the rule for sleepers](leases-and-conflicts.md#sleeping-phones). What is left was not excused, so the mix fails about one seed in 1,000.
+
+Fixes in this corner broke one another. Taking a route at once from a router out of reach cured one finding, and let a router that a phone had left
+take its route. Forbidding that outright lost winners whose rival's router had died, in 4 of 4,000 seeds, until a live rival was made an exception.
+
 ## Where it stands
 
-See the commit that follows.
+[docs/promises.md](../docs/promises.md#known-failures) has the run on the final code, and the kinds of failure that remain. The failing seeds there
+are 90037272 (a cut and a mend 61 ms apart), 91009517 (a firm renewal back from the disk) and 91030882 (clocks apart after a power cut). The ten with
+`--sleepers` were not traced. Earlier runs, each on fresh seeds:
+
+| Commit | Mix | First seed | Seeds | Failed |
+|---|---|---|---|---|
+| ac789de | Full | 50000000 | 100,000 | 3 |
+| ac789de | `--conflicts` | 51000000, 52000000 | 40,000 and 10,000 | 7 |
+| 440febd | Full | 61000000 | 70,000 | 0 |
+| 440febd | `--conflicts` | 60000000 | 60,000 | 3 |
+| b472253 | Full | 80000000 | 150,000 | 3: 80015442, 80017213, 80120304 |
+| b472253 | `--conflicts` | 81000000 | 50,000 | 3: 81024013, 81025464, 81031584 |
+| b472253 | `--sleepers` | 82000000 | 20,000 | 27 |
+| 8a85555 | `--conflicts` | 84000000 | 8,000 | 1: 84001596 |
+
+All ten failures at ac789de are fixed: five in the router and five in the checks. Yet the full mix fails about as often as it did then, one seed in 50,000, so the tail is long.
+Seed 41000641, which had failed once on older code, passes in both mixes and was never traced.
+
+Four later seeds were not traced either: 80120304 (two clones move the route, with plain routes), 81024013 (a phone is not served in a nearly full
+pool), 84001596 (no IPv6 packets after a roam, with plain routes) and 63059821 (a loser is not deauthenticated, with `--conflicts`). Two are faults of the checks that were left alone: 60049241 compares tables just as a recalled
+claim runs out, and 63024202 blames a router for a loser that came back with no sign.
+
+The commonest of the real ones is the firm renewal that comes back from a disk. Letting a later release erase it was not tried, since it could also erase a renewal
+that is about to be acknowledged. It gives a phone its own address for longer, and makes no duplicate by itself.

@@ -111,7 +111,7 @@ A phone that ignores ARP cannot take back its route, so routers must settle amon
 | Ask the location's router whether it hosts the holder | A router that the phone had *left* asked too, and kept the route if it came first. With the late ACKs above, this broke 17 of 39 runs of the independent check at ac789de. |
 | **The answer says how long ago the phone was heard** | Chosen. The later sighting takes the route. Ages mean the same on both sides of a split, and the answer's delay can only favour the router that has the route, so two never take turns. |
 
-Since a wrong taking now corrects itself, a router no longer waits 6 s before taking a route from one that is out of reach. A flag that spared
+Since a wrong taking now corrects itself, a router no longer waits 6 s before taking a route from one that is out of reach, unless the location looks like the phone's own roam, when it never does. A flag that spared
 ordinary roams the question went too: it hid real disputes, and `churn` with 100 routers and 5,000 phones takes 5.5% of the busiest link with it or without.
 A route that rests on a station list is dated by the last real sighting, or it would pass for a fresh roam. The first version of that still let the presumption
 itself count as a sighting, and two routers took the route in turn for 11 s.
