@@ -82,7 +82,7 @@ are 90037272 (a cut and a mend 61 ms apart), 91009517 (a firm renewal back from 
 | b472253 | `--sleepers` | 82000000 | 20,000 | 27 |
 | 8a85555 | `--conflicts` | 84000000 | 8,000 | 1: 84001596 |
 
-All ten failures at ac789de are fixed: five in the router and five in the checks. Yet the full mix fails about as often as it did then, one seed in 50,000, so the tail is long.
+All ten failures at ac789de are fixed: four in the router and six in the checks. Yet the full mix fails about as often as it did then, one seed in 50,000, so the tail is long.
 Seed 41000641, which had failed once on older code, passes in both mixes and was never traced.
 
 Four later seeds were not traced either: 80120304 (two clones move the route, with plain routes), 81024013 (a phone is not served in a nearly full
