@@ -5,277 +5,185 @@
 The lab's checks grew up beside the router. They read the router's own events, and whenever the explorer found a case
 that no router could meet, they gained an exemption. A mistake shared by both, or an exemption cut too wide, would pass
 unseen. `tests/audit/` is a second opinion, written from the promises and the manual, with no code from `lab/`.
-
-    sudo tests/audit/run --seed 3 --routes anchored     # every kind of fault, about 7 minutes
-    sudo tests/audit/run --acts clash crash blackout    # what ./test runs, about 100 s
-    tests/audit/run --record DIR/record.json            # judge a saved run again
-    tests/audit/run --lab SCENARIO.jsonl history.jsonl  # judge what the lab's phones saw
-
-[tests/audit/promises.md](../tests/audit/promises.md) lists every promise with its check. The sections down to
-[The second pass](#the-second-pass) describe the audit as it was first written.
+[Its list](../tests/audit/promises.md) gives every promise with its check, and the commands.
 
 ## What it does
 
-21 daemons stand on a 3 by 7 grid of veth links, with a /24 pool and 40 s leases. 170 residents, replaced as they go,
-and 48 visitors at each split speak raw DHCP, ARP and UDP through TAP devices: about 600 leases a run. They roam,
-reconnect, renew, release and vanish. Each is probed five times a second from another phone, and `tidemeshctl` is asked
-for every router's leases and conflicts about once a second. The seed fixes the faults and the draws, not the timing.
+21 daemons stand on a 3 by 7 grid of veth links, with two uplinks, a /24 pool and 40 s leases. 170 residents, replaced as
+they go, and 48 visitors at each split speak raw DHCP, ARP and neighbour discovery through TAP devices. They roam, reconnect,
+renew, release and vanish. A quarter are dual-stack, 8% speak only IPv6, 11% sleep and 1% decline. Every 15 s one gets a twin,
+every 4 s an impostor uses another's address, and about 20 hold kernel TCP connections.
+
+Each phone is probed five times a second, and every router's leases and conflicts are read about once a second. A full run
+takes 7 minutes, and judges about 190,000 probes with 39 checks. The seed fixes the faults and the draws, not the timing.
 
 | Act | Faults |
 |---|---|
 | `crash` | The router that has just sent an ACK is killed, and returns with a kept, old or empty disk |
-| `pause` | Three routers are stopped for up to 15 s |
-| `blackout` | All are killed at once, and their kernel state is removed |
-| `flap` | Three links at a time are cut and mended |
+| `pause`, `flap` | Three routers are stopped for up to 15 s; three links at a time are cut and mended |
+| `blackout`, `dawn` | All are killed, and their kernel state is removed. They return together, or one side first. |
 | `split` | One side has 1 to 9 routers, and one link heals first |
 | `clash` | Sides of 10 and 11 grant the same addresses, which then meet in a fragment of 8 |
 | `mayhem`, `gale` | Crashes during a split; faults of every kind overlapping |
-
-| Promise | Checks |
-|---|---|
-| `lease_saved` | In every table after its granter's death, or a power cut; no grant of an address that the router must know is taken |
-| `lease_known` | In every table that is due, at every reading, and not cut short |
-| `address_kept` | No NAK, new address or deauthentication without a rival; no lapse at a healthy router |
-| `roam_reached` | Every probe that is owed arrives |
-| `no_long_loop` | Packets for one address do not run out of hops for over 1 s |
-| `conflict_settled` | Reported; one winner; the loser is told; not both refused; firm beats tentative; locations are true |
-| `small_fragment` | Lease lengths; no new firm lease; firm renews firm and is not revoked; firm among ten; phones are served |
+| `restart`, `rekey`, `upstream` | Clean stops; a change of key; an uplink loses the internet |
+| `ferry` | Everyone walks to three routers, and another dies at the peak |
 
 ## Choices
 
-- **Links lose control frames only** (1 to 10%, a fifth of them 20 to 30%; unicasts after two retries). The lab loses
-  probes too, so it needs five in a row, over a second, to call an outage. Here one lost probe is a violation.
+- **Links lose control frames only** (1 to 10%, a fifth of them 20 to 30%; unicasts after two retries), and half of all cuts are
+  one-way. The lab loses probes too, so it needs five in a row to call an outage. Here one lost probe is a violation.
 - **Tables are read throughout**, not events. A router that reports a lease and then drops it is caught.
-- **Duplicates are made on purpose.** Half the visitors wish for the same free addresses on both sides, and the rest
-  fill the pool.
-
-## What it found
-
-| Finding | How often | Fixed in |
-|---|---|---|
-| A phone that crossed a split and reconnected got a NAK if another phone had released its address there, or let it expire, in the last 10 s. No conflict was reported. Roaming across kept the address. | 6 phones in 11 runs | d4978b2 |
-| The same NAK came from a claim known only from an old disk, long since released. | 2 phones in 11 runs | d4978b2 |
-| After each of two phones had lost on the other's side, `tidemeshctl conflicts` named different winners in one fragment for good. | 2 of the first 4 runs | 11253d8 |
-| Since 11253d8, a phone that reconnected with DISCOVER in a small fragment had its firm lease ended, and got a tentative one. | Every run | Fixed: only a claim known from a disk alone needs ten routers again |
-| After a power cut, a quiet phone that also had an abandoned lease was unreachable for 10 s, until that lease expired. | 1 phone in 7 runs | The likely cause is fixed: the router now asks for each of the phone's leases |
-
-The lab's phones reconnect across a split too, but the NAKs need a nearly full pool, releases and crossings together.
-Its phones also rejoin by asking for their old address, where 40% of these start again with DISCOVER.
-
-Three things are allowed, and worth knowing:
-
-- A firm holder that steps into a fragment where a tentative phone has its address is only a new claim there. It loses,
-  and the revocation ends its firm lease everywhere.
-- A lease whose phone left before the ACK, or released it across a split, can still evict a phone that uses the address.
-- With the pool nearly full, three routers of one fragment acknowledged one address as firm within 10 ms.
+- **Duplicates are made on purpose.** Half the visitors wish for the same free addresses on both sides.
+- **Each probe's path is traced.** When any fault in a fragment excused all its probes, a run judged 55,000. Now a fault must lie
+  on the path, and a rival must have been across the merge.
+- **A failed run keeps its record.** Two early failures, in seeds 609 and 610, were not kept, and 45 runs did not bring them back.
+  609 returned with the act `dawn` (bf108d5, below). 610, one lost probe, was never explained.
 
 ## Runs
 
-On an 8-core virtual machine, 4 to 14 at once. A long run judges about 60,000 probes and 750,000 table rows.
+Fresh seeds, each run once with every act, up to 13 at a time on 8-core virtual machines. About one in ten is in plain mode,
+and a few use netlink or two to four times the phones. "Held" is by the checks as they then were.
 
-| Commit | Runs | Result |
+| Router at | Runs | Held | What broke |
+|---|---|---|---|
+| acf87a9 (0.1.0) | 20 | 0 | Sleepers, DECLINE, prefixes |
+| 3c4317b, 8ebcf3e | 34, 4 void | 0 | The same; a lease cut short; second leases; twins |
+| 3f09d8f, ca1393e | 24 | 0 | Sleepers, DECLINE, lifetimes, second leases |
+| ef42403 | 18, of some acts | 14 | The impostor; sleepers |
+| d45a3f0 | 16 | 3 | The impostor; sleepers; firm made tentative; four false alarms |
+| 2540cab | 16 | 6 | Sleepers; firm made tentative; five false alarms |
+| ac789de | 39 | 22 | Sleepers; late leases; a clean stop; a promotion put off |
+| A draft of 440febd | 28 | 17 | Sleepers; a prefix withdrawn; a slow grant; four false alarms |
+| 440febd | 28 | 21 | Sleepers; two losers never told; a prefix withdrawn; two false alarms |
+| 6b0ee86 | 31 | 23 | Sleepers; three clean stops; a witness's copy; two false alarms |
+| 96f8317 | 31 | 24 | Sleepers; a prefix withdrawn; three false alarms |
+| 0681485 | 31 | 23 | A sleeper; seven false alarms |
+| 6c78109 | 31 | 25 | Two sleepers; four false alarms |
+| b472253 | 72 | 49 | Routes taken by a router that the phone had left; clean stops; false alarms; those listed below. Not all were traced. |
+| **8a85555** | **50** | **45** | The five below |
+
+The checks gained excuses between these rows, so the rows do not measure the router alone. The last is the one to go by: it is
+the final router, and the checks were fixed at 564ddb1 before it began. It had five runs in plain mode, one on netlink and six
+with twice the phones, and none was void. No lease was lost, no duplicate went unsettled, and no loop lasted.
+
+| Seed | Check | What the record shows |
 |---|---|---|
-| 5a6e41a | 3 anchored, 1 plain | Only the different winners |
-| 81ee928 | 8 anchored, 3 plain | The two NAKs |
-| 1458c1b | 6 anchored, 1 plain | Firm leases made tentative; the quiet phone |
-| 189acce | 5 anchored, 1 plain | No wrong NAK. 10 to 25 firm leases made tentative in each run. Three other `small_fragment` findings were not traced. |
-| f3a2c28, with DISCOVER needing ten routers only for a recalled claim | 6 anchored, of 3 or 5 acts | Nothing broken |
+| 4008, 4016 | `restart.drained` | Two and four probes were lost at a clean stop. `docs/mesh.md` allows it, and the check does not. |
+| 4011 | `roam_reached.probe` | Two probes died, at one instant, at a router that had lost another link 0.4 s before. The cause was not found. |
+| 4057 | `roam_reached` | A phone crossed a split onto an address that another's unused claim held. It lost one probe each way, 2.2 s after it arrived. |
+| 4055 | `no_new_firm` | A false alarm. The phone's firm lease was in that fragment's tables, though the audit could not show that it had to be. |
 
-No run had a loop over 1 s, or a crash.
+These were seen at b472253, and nothing since has addressed them:
 
-## The repeat, after the last router fixes
+- An IPv6-only phone's prefix is withdrawn for about 0.1 s at a merge, if it loses for that moment. That is about one run in 40.
+- After a power cut, an impostor was adopted while the firm holder's lease was still on a dead router's disk. The holder came
+  back, and was renumbered though no router named it the loser (seed 3048).
+- Two phones were turned away in loaded runs, and no table that was read named them losers (3070, 3071). The first had crossed
+  a split to its rival a second before a merge. The second was not explained.
+- A phone that has one address on both sides of a split, and releases it on one, can still evict another at the merge. The
+  promises allow it.
 
-Fresh seeds, each run once, two at a time on an 8-core virtual machine. No run was void.
+## What it found in the router
 
-| Commit | Runs | Result |
-|---|---|---|
-| 06ebceb | 6 anchored, 2 plain (seeds 501 to 508) | One false alarm, in seed 502 |
-| 54fab38 | 3 anchored, 1 plain (509 to 512) | One firm lease made tentative, in seed 511 |
-| 9a44675 | 4 anchored, of 3 acts (513 to 516) | Nothing broken |
-
-- **Seed 511 broke `small_fragment`.** A phone crossed into a small fragment and sent DISCOVER, 1.4 s before its firm
-  lease ran out as known there. It kept its address, but as tentative until its next renewal. Since 5585928 a lease in
-  its last 2 s counts as in doubt. 1d91368 cut that to its last quarter second.
-- **Seed 502 is the check's fault.** A fragment of 9 renewed a firm lease that it had granted as 10, after the phone had
-  lost that address across the split. `no_new_firm` allows that only if the router must know the lease, and this one had
-  restarted 4 s before. Since 1d91368 it accepts a lease that any router of the fragment must know.
-
-Six more full runs at 1d91368 (seeds 601, 602 in plain mode, 609, 610, 613 and 614) broke two checks, once each. Both are
-followed up [below](#seeds-609-and-610). In seed 609, after a blackout, a table's copy of one lease ended sooner than its phone had been told. In seed 610, one
-of 54,767 judged probes between two phones was lost.
-
-Reading the lab's newest allowances, at 9a44675, found these wider than their reasons:
-
-| Allowance | What else it lets through |
+| Finding | Fixed in |
 |---|---|
-| `renewed_after_end` | Any difference at an address with a stamp that no router reported, however old, in the simulator too |
-| `anew`, and `revocation` looking back a whole lease | Both phones refused, given any later rival, or an earlier revocation and a split since |
-| `left_an_exchange` in `surely_free` | One leaked address for each such phone, for good |
-| `older_claim_expiring` | A different grant for one phone, if any ACK for the address ends within 10 s of the run's end |
-| `only_renewal_was_late` | A late promotion, and a late renewal after a restart or pause |
+| A phone that crossed a split got a NAK for an address that was only resting, or known from an old disk | d4978b2 |
+| After each of two phones had lost on the other's side, one fragment named different winners for good | 11253d8 |
+| A witness published a refused grant, and a phone was thrown off for an address that it never had | 8ebcf3e |
+| Just after a power cut, a DISCOVER cut a firm lease short, and the phone had walked on before the ACK | bf108d5 |
+| A sleeping phone had no route after its router restarted, in every run | c5b7322 |
+| A phone that solicited across a split was given a second lease, which later evicted another phone | c5b7322 |
+| Advertised lifetimes came from an older claim; a lagging router withdrew a good prefix; a lost one was not withdrawn | 579a954, c5b7322 |
+| A twin kept the route for 3 s after it had gone | 5378b01 |
+| After a power cut, an impostor took the firm lease of an IPv6-only phone that was using it | 2540cab |
+| DISCOVER in a small fragment made a firm lease tentative. It came back three times, by different ways. | 1d91368, 208dc6c, 440febd, dc39432 |
+| A lease that was acknowledged late stayed in doubt after use. Its phone lost to a tentative one, or was released though it had won. | 440febd |
+| A sleeper lost its route to a conflict's loser, or to a router that it had left, until it next woke | 2540cab, 440febd, 6b0ee86 |
+| A loser with a second lease was never deauthenticated, and used the winner's address for 18 s | 6e38cf0 |
+| Two routers took a sleeper's route from each other for 11 s | 6479b6f |
+| A sleeper that crossed a split onto a taken address was neither reported nor thrown off | 6479b6f |
+| A witness's copy of a renewal was doubted like a disk's; a restarted router did not ask after a sleeper that it listed | dc39432 |
+| Since 6b0ee86, a router that a phone had left took its route whenever the phone's router was out of reach | 8a85555 |
+
+Several were regressions that the simulator's tests had passed. Its phones seldom started again from DISCOVER, or fell asleep
+just after a roam; `explore --sleepers` now does the latter. Twice the manual was wrong and the router right: on how long a
+declined address rests, and on the phones at a stopped router.
+
+## Where the audit was wrong
+
+Each check was changed only after reading the trace, and judged again on the same record.
+
+- **The guard's check excused its own failure.** It held an impostor to the guards only while the victim kept its lease, so a
+  successful theft was exempt.
+- A NAK of an offered address was taken for a NAK of the phone's own. A conflict reported just before a death was missed.
+- A packet may turn onto a link that was cut a moment ago. A link works up to 0.1 s before it is noted as mended.
+- A lease that was given up on one side of a split is still a rival if the other side granted it too.
+- An address rests for 10 s, so a pool can be full with no table showing it.
+
+These are excused because no router can know:
+
+| Excuse | Why |
+|---|---|
+| A DISCOVER across a split gets a new address | It names none |
+| A DISCOVER in a small fragment gets a tentative lease, after a power cut to all or in the firm lease's last quarter second | The lease may have ended, and then a firm one is forbidden |
+| A sleeper that has not woken since such a power cut loses packets to a phone that uses its address | For all that routers know, its lease ran out in the dark. This is looser than the promises, and is a stated limit. |
+| A phone with a rival loses packets for 2 s after a merge just beyond a cut | News crosses a cut that is under half a second old, and looks like a roam |
+| A silent phone is not reached at a router that started without its lease | Nothing names its address |
+| A sleeper is misplaced if two routers list it after a restart, if it came to a dead router, or if it was heard on both sides of a split within a second | Only the phone could say |
 
 ## Can it fail?
 
-`test_checks.py` doctors a correct record once for each of the 22 checks. Daemons were also built with ten of the
-faults in `tests/broken/breaks.py`, and run through `split clash blackout`:
+`test_checks.py` doctors a correct record once for each check, and a test fails if a check lacks one or is missing from the list.
+Daemons at ac789de were also built with each of the 18 faults in `tests/broken/breaks.py`, and run once through
+`split clash blackout flap`. The same build with no fault held. The expected check caught 16:
 
-| Fault | Caught by |
+| Fault | Caught by, and how often |
 |---|---|
-| ACK before saving | `outlives_granter` (25 leases) |
-| Dropping flooded leases | `in_table`, and most others |
-| Refusing a reconnection | `not_refused` (241) |
-| Ignoring renewals | `renewed` (33)* |
-| Ignoring a returning phone | `probe` (2,149 pairs), `location`* |
-| No deauthentication | `loser_told` (10) |
-| A stale count of the fragment | `no_new_firm` (8) |
-| Never promoting | `large_is_firm` (26)* |
-| Revoking without ten | **Missed at first**, then `firm_not_revoked` (6) |
-| No conflict event | **Missed**: the fault leaves `tidemeshctl conflicts` right, and events are not read* |
-
-\* The machine held the phones up for 0.6 to 0.9 s once in these runs, so they also count as void.
-
-The first `firm_not_revoked` asked that the fragment had been small since the duplicate arose, which is never so when
-both leases are firm. It now asks whether ten routers can have heard of both. A hand-made routing loop between two
-routers was caught by `no_long_loop`.
-
-The first versions of other checks were too strict, and each was relaxed after reading the trace: a DISCOVER names no
-address, so across a split it gets a new one; an absent phone that has lost has no lease; and an address rests for 10 s,
-so a pool can be full with no table showing it.
+| ACK before saving; granting a taken address | `outlives_granter` (23); `no_second_grant` (93) |
+| Dropping flooded leases; shortening them | `in_table` (1,145; 1,523) |
+| Refusing a reconnection; ignoring renewals | `not_refused` (248); `renewed` (59) |
+| Ignoring a returning phone; believing a late disconnection; dropping flooded locations | `probe` (469; 322; 420) |
+| No feasibility test | `hops` (1,256) |
+| A winner by arrival order; no deauthentication; clones that fight on | `same_winner` (2); `loser_told` (4); `clones.settled` (7) |
+| A stale count of the fragment; revoking without ten; never promoting | `no_new_firm` (3); `firm_not_revoked` (2); `large_is_firm` (47) |
+| ACK before a neighbour saves | **Missed.** These acts lose no disk, and the flood takes only milliseconds here. |
+| No conflict event | **Missed.** `tidemeshctl conflicts` stays right, and events are not read. |
 
 ## The lab, read against the promises
 
-The phone-side checks found nothing in the lab's histories of `day`, `storm`, `arrivals` and `split` (40 routers, 1,500
-phones, simulated). Of the named scenarios they flagged five: four use what the reader does not model (another key,
-another pool, clones, DECLINE), and in one each phone loses on the other's side, which is allowed.
-
-Reading `lab/checks/` gave eleven exemptions wider than the promises. The worst:
+The audit's phone-side checks found nothing in the lab's histories of `day`, `storm`, `arrivals` and `split` (40 routers, 1,500
+phones, simulated). Reading `lab/checks/` gave eleven exemptions wider than the promises. Most were then narrowed, and
+`docs/promises.md` lists what remains. The worst:
 
 | Exemption | Why it was too wide |
 |---|---|
 | Both phones may be refused, if by routers that were apart in the 10 s before | True of every ordinary merge, so the check could not fire |
-| A fault within two hops, or a fifth, of the shortest path restarts the deadline | On `day` at full size it covered 58% of all moments for a random source, and 11% for the uplink |
+| A fault within two hops, or a fifth, of the shortest path restarts the deadline | On `day` at full size it covered 58% of all moments for a random source |
 | A lease that was ever contested is not held to `address_kept` | That covered the winner, for good |
 | A lapse is excused by any link change in the lease's second half | That is 30 minutes |
 
-Most were then narrowed, and `docs/promises.md` lists what remains. The path rule is now one hop or a tenth, which
-covers 34% and 5%; shortest paths alone would cover 7% and 1.4%.
-
-## The second pass
-
-### Seeds 609 and 610
-
-A seed fixes the faults but not the timing, and the two records had not been kept. So the old audit was run again at acf87a9:
-30 full runs, these two seeds among them, and 15 made mostly of blackouts. Neither failure came back. Four others did:
-
-| Seed | At fault | What the record showed |
-|---|---|---|
-| 702 | The router | Two refused grants were published by their witness. One lost a conflict, and its phone was thrown off for an address that it never had. Fixed in 8ebcf3e. |
-| 704 | The check | A phone's earlier loss counted only if its rival was a live lease, not one released across the split. |
-| 708 | The check | The router that settled a conflict was killed 10 ms later. Its log had the report, so logs are now read at each death. |
-| 7311 | The check | The loser had lost to a third phone, which left before its ACK. |
-
-**609 was a lost lease.** In `blackout` all routers return within 3 s, which leaves little time for the fault. The new act
-`dawn` brings one side back 2 to 7 s before the other, and seed 1012 then gave the same finding. A phone sent DISCOVER 2 s after
-the start. Too few routers were ready to confirm, so its firm lease was released for a 20 s one. The phone had walked on before
-that ACK, and still counted on the firm lease. Fixed in bf108d5, and not seen since. The first guess was wrong: that an
-older renewal from one disk had shut out a newer one from another.
-
-**610 was not reproduced**, in about 1.7 million probes judged by the old rule. The old record could not have said where
-the probe died; the new one does. Two causes of a single lost probe have been seen since, and either would fit:
-a location conflict that outlasts 2 s after a merge, which the promises allow and the old check did not, and a request
-that a starting router held and then took for a fresh sighting (seed 1616, below).
-
-### What was added
-
-| Gap | Now |
-|---|---|
-| IPv6 | A quarter of the phones are dual-stack, and 8% speak only IPv6 |
-| Uplinks | Two, with a scripted upstream that `upstream` takes away. A third of the probes go to or from the internet. |
-| Sleepers, DECLINE, clones | 11% of phones ignore ARP; 1% decline; every 15 s one gets a twin at another router |
-| Guards | Every 4 s a phone sends eight forbidden packets, and then uses another's address for 2 s |
-| Connections | About 20 kernel TCP connections, carried over the scripted phones' radios |
-| Faults | `restart`, `rekey`, `ferry`, `dawn`; half of all cuts are one-way |
-| Load | `--load 8` is 1,360 residents. It needs a quiet machine, and 4 is the most that shares one. |
-
-All but the new acts run in the background of every run, so the part in `./test` takes as long as before. There are 38 checks.
-Each has a doctored record, and a test fails if a check lacks one or is missing from the list of promises.
-
-**Judging more probes.** Every router's interfaces are tapped, so each probe has a path. A fault now excuses a pair only if
-it lay on a path that their packets took within 3 s, or if none was seen. A full run judges about 200,000 of its 400,000
-probes, against 55,000 before. That is two thirds of those whose ends are connected and whose target has stood for 2 s. The
-rest mostly fall in the allowances after a start or a merge. Tracing alone gave only 41%. Counting the excuses showed why: any
-rival at any time excused a phone at every merge, and the impostor made rivals of 190 more leases in 1,000. Now the
-rival must have been across that merge.
-
-### What it found in the router
-
-| Finding | How often | Outcome |
-|---|---|---|
-| A sleeping phone had no route after its router restarted | Every run | c5b7322 |
-| An impostor took a firm lease. After a power cut an IPv6-only phone's claim stayed *recalled* while it was in use. | 2 of 34 runs | 2540cab |
-| A phone that solicited across a split and walked on was given a second lease, which later replaced its own or evicted another phone | About 1 run in 5 | c5b7322 |
-| Advertised lifetimes came from an older claim; a lagging router withdrew a good prefix; a lost one was not withdrawn | Most runs | 579a954, c5b7322 |
-| A twin kept the route for 3 s after it had gone | Half of all twins, from 8ebcf3e | 5378b01 |
-| DISCOVER in a small fragment made a firm lease tentative, if an older claim had just run out | 3 of 32 runs, from 0c8f1da | 208dc6c |
-| A sleeper lost its route to a location that was made for another phone | 1 run in 5 | Mostly 2540cab; see the runs |
-| A request that a starting router had held counted as a fresh sighting | 2 runs in plain mode | See the runs |
-| A clean stop lost packets for 200 ms, two hops away | 1 stop in about 200 | Not fixed. `docs/mesh.md` now allows it, and the check does not. |
-| A declined address was reused after a lease's length, not 10 minutes | Every run | The manual was wrong, and the check follows the new text |
-| Phones at a stopped router are cut off, though the manual said otherwise | Every stop | The manual was wrong |
-
-Two of these were hours-old regressions that the simulator's tests had passed.
-
-### Where the new checks were wrong
-
-Each was changed after reading the trace, and judged again on the same record.
-
-- **The guard's check excused its own failure.** It held an impostor to the guards only while the victim had not lost its lease,
-  so a successful theft was exempt. The theft showed up only as lost probes. It now has a doctored record.
-- The links' loss rule also dropped IPv6 probes. The IPv6-only phone ignored pings, and all questions while it had no prefix.
-- A NAK of an offered address was taken for a NAK of the phone's own.
-- A packet may turn onto a link that was cut a moment ago, so its own path counts too.
-- Some things nobody can know, and these are now excused: a silent phone's address at a router that started without its lease;
-  where a sleeper is, if two routers list it after a restart, if it came to a dead router, or if it was heard on both sides of a
-  split within a second; and which of two leases a phone means when it names neither and missed the later ACK.
-
-### Runs
-
-Fresh seeds, each run once, 4 to 13 at a time on each of two 8-core virtual machines. Most are anchored, with some in plain
-mode and some on netlink. "Held" is by the checks of that hour.
-
-| Router at | Runs | Held | What broke |
-|---|---|---|---|
-| acf87a9 | 20 | 0 | Sleepers, DECLINE, prefixes |
-| 3c4317b | 18, 1 void | 0 | The same; 609; the second lease; the clean stop |
-| 8ebcf3e | 16, 3 void | 0 | The same but for 609; twins |
-| 3f09d8f, ca1393e | 24 | 0 | Sleepers, DECLINE, lifetimes, the second lease |
-| 173d7ed | 20 | not counted | The audit's own IPv6-only phone, and sleepers listed twice |
-| ef42403 | 18 | 14 | The impostor; sleepers |
-| d45a3f0 | 16, full | 3 | The impostor; sleepers; firm made tentative; a held request; four false alarms |
-| 2540cab | 16, 6 of them loaded | 6 | Sleepers; firm made tentative; a held request; five false alarms |
-
-### Reviews of changed tests and checks
-
-Each was read against the promises, and against what it replaced.
+Since then each change to a test or a check has been read against the promises, and against what it replaced.
 
 | Commit | Change | Verdict |
 |---|---|---|
-| 1d91368 | `only_renewal_was_late`, `renewed_after_end` | Narrower, but still wider than their reasons until 9cf11c7 |
-| 1d91368 | The audit's `no_new_firm` | **Wider**, though its subject says otherwise. The reason is sound, but it also passed a lease that the router knew to be revoked. That is closed. |
+| 1d91368 | Five allowances in the lab | Wider than their reasons until 9cf11c7 |
+| 1d91368 | The audit's `no_new_firm` | **Wider**, though its subject says otherwise: it passed a lease that the router knew to be revoked. That is closed. |
 | 9e19925 | Probes lost by a working link's own chance do not count | Accepted. Queue drops, cuts and black holes still count. |
-| 235b7c5, 6b402c7 | A merge that changes the winner restarts the 10 s | Accepted, once a router that had died no longer counted as a change (3f09d8f) |
-| 9cf11c7 | The five allowances listed above | Narrowed to their reasons |
-| 4f99ccb | A returning loser restarts the 10 s | **Refused**: any roam would do, with no restart in the run. Accepted as of 669839f. |
-| 669839f, 034cc2b | A new lease reopens a revocation; two records of one claim; the winner's last word | Accepted, as each is bounded by its reason |
-| bf108d5, ec21d58, ab40d93, 497cbe5, 098bdb2 | `granter-lost-after-ack`, and four unit tests | Restored, or stricter |
+| 235b7c5, 6b402c7, 0681485 | A merge that changes the winner restarts the 10 s | Accepted, once a router that had died no longer counted as a change (3f09d8f) |
+| 4f99ccb | A returning loser restarts the 10 s | **Refused**: any roam would do. Accepted as of 669839f. |
+| 669839f, 034cc2b, 518003e | When a revocation or a verdict is reopened; an old disk in mid-renewal | Accepted, as each is bounded by its reason |
 | edf8176 | `FallBackOnSeqnosWhenTheDetourIsTooLong` has a longer ring and more time | Accepted, as a new test keeps a bound on the old ring |
 | 07e36de | Each series of probes has its own port | Accepted. Under pacing it is then a light flow, so the gap is not that of a phone in mid-download. |
 | 88c6c52 | The pacer's test asks for 81% of the link, not 85% | **Looser.** It is the documented floor, and touches no promise. |
-| Others up to 0b05609 | Moved code, new interfaces, new cases | None is weaker |
+| 1224ee2 | The hostapd test lets both phones use their address first | Accepted. Its assertions are unchanged. |
+| 0163305 | Three checks judge by another moment | **Refused** in part: a sleeper was excused for its whole stay, even after an ACK there. Narrowed in 518003e. |
+| 0375a43 | Two stream tests bound quantiles over 100 and 200 seeds | Accepted. **Looser** for any one seed: catch-up may take 55% of a link, not 50%. |
+| 21f96e9 | Two allowances for sleepers; both refused, if the first judge died | **Refused** in part: the second judge might have heard the first. Narrowed in 5cd79be. |
+| 22002c3, c50db79, a498c80, 6f6f1ba | The audit's own excuses above, in a separate review | Accepted, the sleeper's only as a stated limit |
+| Others up to 8a85555 | Moved code, new interfaces, new cases | None is weaker |
 
 ## What it does not cover
 
 - Scale, link rates, delay and the figures; NAT; rate limits; failing disks; events.
 - A kill keeps the page cache, so a missing `fsync` would pass. The simulator, and runs on several machines, lose unsynced writes.
 - About four leases in ten have a rival at some time, and such a phone may be refused so long as a router names it the loser.
-- The new checks were shown to fail on doctored records, and eight on real faults. None was tried on a router broken on purpose.
