@@ -96,3 +96,10 @@ make them fewer. So the shell's rule and its extra socket were removed.
 Tuning the flat profile gained almost nothing (`5b53bb2`). Reserving room in `Writer`, a flat table of counters, events
 written without JSON objects and no fast bins took `malloc` from 7.8% to 6.8% of the daemon's time and the events from
 3.1% to 2.8%. The total moved less than it does between runs, and memory rose 0.13 MB, so they were taken out again.
+
+## Flat containers
+
+The profile of the two seconds after a full-size cut was less flat. In the simulator each router then reads about 6,000
+searches and 2,800 wishes, and each went through several trees. Hash tables and bit sets (ed004f9) took `grant_pleas`,
+`help` and `detour` from 4.6% of the machine to 1.6%, and the allocator from 5.6% to 3.6%. Those are single profiles of
+overloaded runs that differed in [other ways](procs-engine.md#the-storm-on-one-machine) too.

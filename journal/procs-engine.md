@@ -44,5 +44,55 @@ once left 279 unserved. At 720 a second they took 84 s, with no router falling b
 The first rule used the frames' lag and the daemons' mean wait for a core. A full `storm` passed it, with a lag of
 1.2 ms and a mean wait of 1.7 ms, though routers counted 2,821 pauses that the scenario did not hold. The lab's threads
 have real-time priority, so they stay punctual while the daemons starve, and a mean hides a few bad seconds. Each
-daemon's wait is now read every second (1624c41). The next `storm` showed 1,270 ms, and was void. It remains so:
-the burst after the cut needs more than 32 cores.
+daemon's wait is now read every second (1624c41). The next `storm` showed 1,270 ms, and was void.
+
+## The storm on one machine
+
+At d45a3f0, `storm --seed 301` broke `roam_reached` 11,298 times on one machine, though such storms held in the simulator
+and on eight. The guess was that a busy thread of the lab starved the daemons pinned beside it. That was not the cause:
+with free daemons, all 32 cores were full for at least five seconds, where the simulator's burst lasts two.
+
+Counting in each daemon, second by second, showed over 2,000 links given up, where the faults explain about 400. It also
+showed daemons that had paused for over 700 ms in seconds when none had waited that long for a core. So they were blocked.
+A storm cuts the power of 60 routers, and the lab removed their namespaces at once. That holds the routing lock of the
+whole machine, just as hundreds of daemons change their default route. The lock was inferred, not traced; with the
+namespaces kept (6c78109), the pauses and the false alarms were gone.
+
+Each row is one run of that storm with `--full-probes 2000`, on 32 virtual cores of a Zen 3. From the third on, runs are
+cut to 42 s, and have a 1 ms tick, no address randomization and the [flat containers](event-loop.md#flat-containers).
+Most carried extra counters, and the variants that lost were not kept as commits.
+
+| Dead namespaces | Daemons | Longest wait in a second | `roam_reached` broken |
+|---|---|---|---|
+| Removed | Pinned | 1,212 ms | 13,168 |
+| Removed | Free | 1,003 ms | 8,321 |
+| Removed | Pinned | 1,250 ms | 3,721 |
+| Removed | Free | 986 ms | 2,942 |
+| Removed | Real-time, pinned; the host took 289 core-seconds away | 1,137 ms | 12,261 |
+| Removed | Real-time, in groups of 8 cores | 690 ms | 7,270 |
+| **Kept** | Real-time, in groups of 8 cores | 634 ms | 0 |
+| **Kept** | Free | 623 ms | 0 |
+| Kept | Free, and busy daemons get more weight | 752 ms | 0 |
+| Kept | Pinned, and busy daemons get more weight | 1,016 ms | 0 |
+| Kept | Real-time and free, and busy daemons go first | 7,232 ms | 10,504 |
+
+Every row is void: the repair fills that machine for two to three seconds. On a Zen 5 at b472253, two storms and a split
+were valid with the default options, and held.
+
+Pinning stayed the default, since free daemons use 13% more CPU. The price shows on the Zen 3, where a pinned `ferry`
+waited 446 to 510 ms, and free daemons about 120 ms before a storm's cut.
+
+Four cheaper tricks were each given to half of the cores, crosswise, in one run on a crowded host:
+
+| Trick | Daemons' CPU, before and in the burst | Kept |
+|---|---|---|
+| No address randomization | −2%, −6% | Yes: one line in the lab |
+| Huge pages for the heap | −2%, −2% | No: it would distort the memory figure |
+| Link-time optimization | −2%, 0% | No |
+| `SCHED_BATCH` | +1%, +5% | No |
+
+## Not explained
+
+At b472253 on the Zen 3, with free daemons and a 1 ms tick, `day --seconds 60 --seed 724` was valid, and broke
+`conflict_settled` and `tables_equal` once each. Its report was not kept. A `day` with 60 routers and 137,000 departed
+phones was void there, by one stall of 255 ms on a nearly idle machine.
