@@ -18,8 +18,8 @@ constexpr size_t kRoutersPerThread = 36;
 constexpr uint32_t kShardsPerThread = 8;
 
 uint32_t threads_for(const Scenario& scenario, const RunOptions& options) {
-  if (options.tracing() && options.threads == 0) return 1;  // so that the lines come in order
   if (options.threads != 0) return options.threads;
+  if (options.tracing()) return 1;  // so that the lines come in order
   return std::clamp<size_t>(scenario.routers.size() / kRoutersPerThread, 1,
                             std::thread::hardware_concurrency());
 }

@@ -15,6 +15,8 @@ struct Flow {
   size_t carried = 0;
 };
 
+constexpr Flow flood(uint32_t kbps) { return {Duration(1500 * 8000 / kbps), 1500}; }
+
 class Pacer : public testing::Test {
  protected:
   void connect(const Wire& wire) {
@@ -50,6 +52,18 @@ class Pacer : public testing::Test {
   }
 
   static constexpr Duration kStep = 250us;
+
+  // The route goes to router 1, or round by router 2.
+  template <typename NextHopOf>
+  void expect_detour_while_overloaded(NextHopOf next_hop) {
+    EXPECT_EQ(next_hop(), 1U);
+    flows = {flood(4000)};
+    offer(5s);
+    EXPECT_EQ(next_hop(), 2U);
+    net.run(5min);
+    EXPECT_EQ(next_hop(), 1U);
+  }
+
   MeshNetwork net{3};
   Random random{1};
   bpf::Usage usage{};
@@ -60,7 +74,6 @@ class Pacer : public testing::Test {
 };
 
 constexpr Flow kCall{20ms, 200};
-constexpr Flow flood(uint32_t kbps) { return {Duration(1500 * 8000 / kbps), 1500}; }
 
 TEST_F(Pacer, ACallAndTheLinkOutlastAFlood) {
   connect({.loss = 0.25});
@@ -112,12 +125,7 @@ TEST_F(Pacer, RoutesLeaveAnOverloadedLinkAndComeBack) {
   const auto next_hop = [&] { return net.next(0, net.context(1).id); };
   flows = {flood(1500)};
   offer(10s);
-  EXPECT_EQ(next_hop(), 1U);
-  flows = {flood(4000)};
-  offer(5s);
-  EXPECT_EQ(next_hop(), 2U);
-  net.run(5min);
-  EXPECT_EQ(next_hop(), 1U);
+  expect_detour_while_overloaded(next_hop);
 }
 
 TEST_F(Pacer, TheDefaultRouteLeavesAnOverloadedLinkAndComesBack) {
@@ -127,12 +135,7 @@ TEST_F(Pacer, TheDefaultRouteLeavesAnOverloadedLinkAndComesBack) {
   net[1].speaker.announce(everything);
   connect({});
   const auto next_hop = [&] { return router_at(net.host(0).prefixes.at(everything).value().address); };
-  EXPECT_EQ(next_hop(), 1U);
-  flows = {flood(4000)};
-  offer(5s);
-  EXPECT_EQ(next_hop(), 2U);
-  net.run(5min);
-  EXPECT_EQ(next_hop(), 1U);
+  expect_detour_while_overloaded(next_hop);
 }
 
 TEST_F(Pacer, ACatchUpHoldsBackTheTollButLiveNewsDoesNot) {
