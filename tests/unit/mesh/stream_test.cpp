@@ -115,6 +115,8 @@ TEST(Stream, KeepsToItsShareOfALossyLink) {
       shares.push_back(share_during(net, 1, 5s));
       EXPECT_EQ(net.counted("mesh.sessions"), 2) << "seed " << seed;
     }
+    EXPECT_GT(shares.front(), low);
+    EXPECT_LT(shares.front(), high);
     EXPECT_GT(quantile(shares, 0), low - 0.1);
     EXPECT_GT(quantile(shares, 0.5), low);
     EXPECT_LT(quantile(shares, 0.95), high);
@@ -161,6 +163,8 @@ TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
     net.run(10s);
     recovered.push_back(share_during(net, 2, 2s));
   }
+  EXPECT_LE(late_s.front(), 1);
+  EXPECT_GT(recovered.front(), 0.3);
   EXPECT_LT(quantile(late_s, 0.75), 1);
   EXPECT_LT(quantile(late_s, 0.95), 2.5);
   // Not quite all: Babel still thinks the link lossy.
