@@ -149,6 +149,9 @@ Daemons at ac789de were also built with each of the 18 faults in `tests/broken/b
 | ACK before a neighbour saves | **Missed.** These acts lose no disk, and the flood takes only milliseconds here. |
 | No conflict event | **Missed.** `tidemeshctl conflicts` stays right, and events are not read. |
 
+`guards.pool_stays_inside` came later. A daemon built without its two routes for the pool broke it 94 times, in
+`--seed 1 --forwarding netlink --acts split crash`.
+
 ## The lab, read against the promises
 
 The audit's phone-side checks found nothing in the lab's histories of `day`, `storm`, `arrivals` and `split` (40 routers, 1,500
