@@ -19,6 +19,7 @@ from .prober import Prober
 from .record import INTERNET
 
 ROUND_S = 0.2
+WATCH_S = 0.02
 KINDS: dict[type[Phone], int] = {Phone: 55, DualStack: 25, Ipv6Only: 8, Sleeper: 11, Decliner: 1}  # per cent
 MOST_CALLS = 20
 
@@ -42,12 +43,17 @@ class Crowd:
                             functools.partial(radio.serve, functools.partial(self._deauthenticate, router)))
         for router, upstream in district.upstreams.items():
             self.loop.watch(upstream.device.descriptor, functools.partial(self._send_out, router))
+        self._watch(district)
 
     def run_while(self, going: Callable[[], bool]) -> None:
         self.record.lag_s = self.loop.run_while(going)
         self.record.end = self.loop.now()
         self._prober.finish()
         self._calls.finish()
+
+    def _watch(self, district: District) -> None:
+        self.loop.after(WATCH_S, lambda: self._watch(district))
+        district.watch()
 
     def _deliver(self, router: int) -> None:
         for frame in self.air.radios[router].frames():

@@ -8,12 +8,12 @@ import subprocess
 from typing import Any
 
 from rig import BUILD, Network
-from rig.packets import octets
 
-from .frames import phone_of
 from .internet import Upstream
+from .logs import Logs, phone
 from .radio import Radio
 from .record import Clock, Conflict, Fault, Lease, Record, Table
+from .stalls import Stalls, progress
 
 ROWS = 3
 
@@ -22,10 +22,6 @@ def grid(routers: int) -> list[tuple[int, int]]:
     """Numbered column by column, so that any four or more consecutive routers are connected."""
     return [(a, b) for a in range(routers) for b in (a + 1, a + ROWS)
             if b < routers and (b == a + ROWS or b % ROWS)]
-
-
-def phone(mac: str) -> int:
-    return phone_of(octets(mac))
 
 
 class District:
@@ -38,7 +34,8 @@ class District:
         self.answering: set[int] = set()
         self._draw = draw = random.Random(seed)
         self._loss: dict[tuple[int, int], float] = {}
-        self._logged: dict[str, int] = {}  # the size of each log when its router last answered
+        self._logs = Logs(record, now)
+        self._stalls = Stalls()
         self._cut: set[tuple[int, int]] = set()
         for a, b in record.links:
             network.link(self.routers[a], self.routers[b])
@@ -83,6 +80,7 @@ class District:
         if disk == "old":
             shutil.copytree(router.folder / "backup", router.folder / "state")
         router.start()
+        self._logs.follow(number, router.daemon.log)
         self._note("start", number, disk=disk)
         self.answering.add(number)
 
@@ -99,23 +97,12 @@ class District:
             self.routers[number].daemon.send(signal.SIGKILL)
         for number in numbers:
             self.routers[number].daemon.wait()
-            self._read_last_words(number)
-
-    def _read_last_words(self, number: int) -> None:
-        """A conflict may be found and settled between the last reading of a table and its router's death."""
-        with self.routers[number].daemon.log.open() as log:
-            log.seek(self._logged.get(str(log.name), 0))
-            for line in (line for line in log if line.startswith("conflict ") and line.endswith("\n")):
-                said = dict(word.split("=") for word in line.split()[1:])
-                self.record.last_words.append((self.now(), Conflict(
-                    said["address"], phone(said["phone"]), phone(said["other"]))))
 
     def stop(self, number: int) -> None:
         self.note_crashes()
         self.answering.discard(number)
         self._note("stop", number)
         self.routers[number].stop()
-        self._read_last_words(number)
 
     def set_keys(self, number: int, *keys: str) -> None:
         self.routers[number].write("key", "".join(f"{key}\n" for key in keys))
@@ -145,19 +132,26 @@ class District:
         self.record.crashes += [f"router {number} ended: {self.routers[number].daemon.output()[-300:]}"
                                 for number in self.answering if not self.routers[number].daemon.running()]
 
+    def watch(self) -> None:
+        self._logs.read()
+        self._stalls.look(self.now(), {number: progress(self.routers[number].daemon.pid)
+                                       for number in self.answering.copy()})
+
+    def finish(self) -> None:
+        self._logs.read()
+        self.record.faults = sorted(self.record.faults + self._stalls.faults, key=lambda fault: fault.t)
+
     def read_table(self, number: int) -> None:
         def ask(question: str) -> Any:
             return json.loads(subprocess.check_output(
                 [BUILD / "tidemeshctl", "--socket", self.routers[number].folder / "control",
                  "--json", question], stderr=subprocess.DEVNULL, timeout=2))
 
-        began, log = self.now(), self.routers[number].daemon.log
-        logged = log.stat().st_size
+        began = self.now()
         try:
             leases, conflicts = ask("leases"), ask("conflicts")
         except subprocess.SubprocessError:
             return  # A router that should have answered is missed by check_answers.
-        self._logged[str(log)] = logged
         self.record.tables.append(Table(
             began, self.now(), number,
             [Lease(row["address"], phone(row["phone"]), row["state"], row["holder"], row["remaining_s"],

@@ -30,6 +30,7 @@ class Fault(NamedTuple):
     router: int
     peer: int = -1  # the link's other end
     disk: str = "kept"  # at a start; or old, or empty
+    ordered: bool = True  # or else the machine held the daemon up
 
 
 class Probe(NamedTuple):
@@ -136,6 +137,14 @@ class Table(NamedTuple):
     clones: list[int] = []
 
 
+class Logged(NamedTuple):
+    """Whole lines that a daemon had just written."""
+
+    t: float
+    router: int
+    text: str
+
+
 @dataclass
 class Record:
     routers: int
@@ -146,7 +155,7 @@ class Record:
     lag_s: float = 0  # the longest that the phones were kept waiting by this machine
     uplinks: list[int] = field(default_factory=list)
     kinds: list[str] = field(default_factory=list)  # of each phone
-    last_words: list[tuple[float, Conflict]] = field(default_factory=list)  # logged just before a death
+    logs: list[Logged] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
     sights: list[Sight] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
@@ -172,9 +181,8 @@ class Record:
         saved = json.loads(path.read_text())
         for key, kind in [("sights", Sight), ("faults", Fault), ("probes", Probe), ("loops", Loop),
                           ("adverts", Advert), ("arps", Arp), ("terms", Terms), ("twins", Spell),
-                          ("stale", Spell), ("calls", Call)]:
+                          ("stale", Spell), ("calls", Call), ("logs", Logged)]:
             saved[key] = [kind(*row) for row in saved[key]]
-        saved["last_words"] = [(t, Conflict(*row)) for t, row in saved["last_words"]]
         saved["links"] = [tuple(link) for link in saved["links"]]
         saved["tables"] = [Table(t, until, router, [Lease(*row) for row in leases],
                                  [Conflict(*row) for row in conflicts], clones)

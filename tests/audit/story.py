@@ -205,6 +205,7 @@ def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], *
             crowd.run_while(lambda: not told.done())
             told.result()
             asking.result()
+            district.finish()
     finally:
         network.close()
     return record

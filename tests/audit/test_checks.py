@@ -9,8 +9,9 @@ import pytest
 
 from .checks import judge
 from .checks.access import ADVERT_FORM, GATEWAY_MAC
+from .frames import mac_of
 from .record import INTERNET, Advert, Arp, Call, Conflict, Fault, Lease, Loop, Probe, Record, Sight, Table
-from .record import Terms, Spell
+from .record import Logged, Terms, Spell
 
 POOL = "100.64.0.0/24"
 GATEWAY, A, B, C = (f"100.64.0.{host}" for host in range(1, 5))
@@ -27,6 +28,11 @@ def probe(t: float, source: int, target: int, start: int, goal: int, arrived: bo
     step = 1 if start <= end else -1
     path = tuple(range(start, end + step, step))
     return Probe(t, source, target, start, goal, end if arrived else -1, path if arrived else path[:1])
+
+
+def logged(t: float, router: int, found: Conflict) -> Logged:
+    winner, loser = (mac_of(phone).hex(":") for phone in found[1:])
+    return Logged(t, router, f"conflict address={found.address} phone={winner} other={loser}")
 
 
 def correct() -> Record:
@@ -49,6 +55,7 @@ def correct() -> Record:
         Lease(C, 2, "firm", True, 100, router == 5),
         Lease(C, 3, "tentative" if t < 52 else "revoked", False, 50, False)],
         [Conflict(C, 2, 3)] if t > 52 else []) for t in range(1, 80) for router in range(12)]
+    record.logs = [logged(52.5, router, Conflict(C, 2, 3)) for router in range(12)]
     return record
 
 
@@ -110,6 +117,7 @@ def said(t: int, router: int, leases: list[Lease] | None = None,
         table = next(table for table in record.tables if (table.t, table.router) == (t, router))
         table.leases[:len(leases or [])] = leases or []
         table.conflicts[:] = table.conflicts if conflicts is None else conflicts
+        record.logs += [logged(t, router, found) for found in conflicts or [] if record.logs]
     return doctor
 
 
@@ -135,6 +143,7 @@ DOCTORS: dict[str, Doctor] = {
     "address_kept.renewed": lapse,
     "conflict_settled.firm_wins": seen(Sight(53, 2, "nak", 5, C), without=71),
     "conflict_settled.location": said(65, 7, [Lease(A, 0, "firm", True, 47, True)]),
+    "conflict_settled.logged": lambda record: record.logs.pop(),
     "conflict_settled.loser_told": seen(without=71),
     "conflict_settled.not_silent": seen(Sight(65, 2, "deauth", 5, C)),
     "conflict_settled.one_keeps_it": seen(Sight(53, 2, "nak", 5, C)),

@@ -1,7 +1,9 @@
 """Tells what a record holds about one address, to follow up a finding."""
 
+import re
 from typing import Iterator
 
+from . import logs
 from .record import Record
 
 BEFORE_S, AFTER_S = 45, 6
@@ -9,6 +11,7 @@ BEFORE_S, AFTER_S = 45, 6
 
 def _lines(record: Record, address: str) -> Iterator[tuple[float, str]]:
     phones = {sight.phone for sight in record.sights if sight.address == address}
+    numbers = {line.text.split()[-1]: line.router for line in logs.lines(record, "router")}
     for fault in record.faults:
         place = f"{fault.router}-{fault.peer}" if fault.peer >= 0 else str(fault.router)
         yield fault.t, f"{fault.what} {place}" + f" with an {fault.disk} disk" * (fault.disk != "kept")
@@ -19,6 +22,10 @@ def _lines(record: Record, address: str) -> Iterator[tuple[float, str]]:
     for probe in record.probes:
         if probe.alias == address:
             yield probe.t, f"phone {probe.source} sends from it at {probe.start}"
+    for line in logs.lines(record, f"address={address}"):
+        said = re.sub(r"=((..:){5}..)", lambda mac: f" {logs.phone(mac[1])}", line.text)
+        said = re.sub(r"router=(\S+)", lambda found: f"router {numbers.get(found[1])}", said)
+        yield line.t, f"  log of {line.router}: " + said.replace(f" address={address}", "")
     ends: dict[tuple[int, str], list[float]] = {}  # that have been named, so that one end has one name
     last: dict[int, str] = {}
     for table in record.tables:
@@ -37,7 +44,7 @@ def _lines(record: Record, address: str) -> Iterator[tuple[float, str]]:
 
 
 def trace(record: Record, address: str, t: float) -> str:
-    """Tables that change alike, one after another, share a line."""
+    """Routers that say the same, one after another, share a line."""
     lines: list[str] = []
     for at, text in sorted(_lines(record, address), key=lambda line: line[0]):
         who, _, said = text.partition(": ")

@@ -7,7 +7,7 @@ from .inquiry import Inquiry, Verdict
 CHECKS = [leases.check_answers, leases.check_tables, leases.check_grants, leases.check_declines,
           leases.check_endings, leases.check_kinds, leases.check_service,
           reach.check_reach, reach.check_calls, reach.check_loops,
-          conflicts.check_duplicates, conflicts.check_clones,
+          conflicts.check_duplicates, conflicts.check_events, conflicts.check_clones,
           access.check_terms, access.check_arp, access.check_adverts, access.check_prefixes,
           access.check_guards]
 

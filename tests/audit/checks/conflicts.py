@@ -15,6 +15,14 @@ def check_duplicates(case: Inquiry) -> None:
         check_duplicate(case, a, b)
 
 
+def check_events(case: Inquiry) -> None:
+    logged = {(line.router, found) for line, found in case.logged}
+    for table in case.tables if case.record.logs else []:
+        for found in table.conflicts:
+            case.require("conflict_settled.logged", (table.router, found) in logged, table.t,
+                         f"router {table.router} lists {found}, and did not log it")
+
+
 def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
     def due(router: int, t: float) -> bool:
         return bool(b.start + MERGE_S <= t < min(a.end, b.end) - 1

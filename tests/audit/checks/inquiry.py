@@ -4,9 +4,10 @@ import functools
 import math
 from collections import Counter, defaultdict
 
+from .. import logs
 from ..holds import Hold, Holds, Stay
-from ..record import Probe, Record, Sight
-from ..truth import MERGE_S, UPSTREAM, Truth
+from ..record import Logged, Probe, Record, Sight
+from ..truth import ENDS, MERGE_S, UPSTREAM, Truth
 from ..ways import Ways
 
 SHOWN = 40  # findings of each check
@@ -53,7 +54,10 @@ class Inquiry:
         self.require = self.verdict.require
         self.tables = [table for table in record.tables
                        if self.truth.healthy(table.router, table.t, table.until)]
-        named = record.last_words + [(table.t, found) for table in record.tables for found in table.conflicts]
+        self.logged = list(logs.conflicts(record))
+        # A conflict may be found and settled between the last reading of a table and its router's death.
+        named = [(line.t, found) for line, found in self.logged if self._last_words(line)]
+        named += [(table.t, found) for table in record.tables for found in table.conflicts]
         self._named_loser = {(found.address, found.loser): t for t, found in sorted(named, reverse=True)}
         self.upstream_faults = [fault for fault in record.faults if fault.what in UPSTREAM]
         self.sent: dict[int, list[float]] = defaultdict(list)  # when each phone sent a probe
@@ -66,6 +70,10 @@ class Inquiry:
                 Sight(probe.t, probe.source, "unheard", probe.start, probe.alias, record.lease_s)
                 for probe in record.probes if probe.alias and not self.known_taken(probe)]:
             self.unseen_on[claim.address].append(claim)
+
+    def _last_words(self, line: Logged) -> bool:
+        return any(fault.what in ENDS and fault.router == line.router
+                   and -FLIGHT_S < fault.t - line.t < ASKING_S for fault in self.record.faults)
 
     def known_taken(self, probe: Probe) -> bool:
         """Whether the router had to know that the alias was another's, until it had dealt with the sender."""

@@ -92,7 +92,8 @@ def check_endings(case: Inquiry) -> None:
         case.require("address_kept.not_refused",
                      not refusals or met_rival(case, hold, refusals[0].router, refusals[0].t),
                      hold.end, f"{hold} was turned away with no rival")
-        lost = case.lost(hold)
+        lost = case.lost(hold) or any((found.address, found.loser) == (hold.address, hold.phone)
+                                      and line.t < hold.end + FLIGHT_S for line, found in case.logged)
         if refusals and case.record.tables:
             case.require("conflict_settled.not_silent", lost, hold.end,
                          f"{hold} was turned away, and no router named it a loser")
