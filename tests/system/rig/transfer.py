@@ -10,6 +10,7 @@ from .node import Node
 from .waiting import wait_for
 
 CHUNK = 8192
+TCP_RTO_MAX_MS = 44  # since Linux 6.15
 
 
 class Transfer:
@@ -29,6 +30,10 @@ class Transfer:
         self._in.settimeout(None)
         # A small backlog lets the transfer end soon after it is told to.
         self._out.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * CHUNK)
+        # On links that lose a tenth of all packets, TCP's own backoff can idle a working path for a minute. With
+        # this bound it cannot, and the connection breaks after an outage of half a minute instead.
+        with contextlib.suppress(OSError):
+            self._out.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 2000)
         self._ending = False
         self._threads = ThreadPoolExecutor(2)
         self._sent_hash = self._threads.submit(self._send)
