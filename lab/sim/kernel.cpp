@@ -100,8 +100,8 @@ bool Kernel::sends(Time now, Mac neighbour, const Packet& packet, size_t bytes) 
   if (!phone) phone = in_pool(packet.v6, packet.destination, packet.destination6);
   const Udp udp = parse_udp(packet).value_or(Udp{});
   const uint32_t ports = uint32_t{udp.source_port} << 16 | udp.destination_port;
-  return outlets_[neighbour].admit(now.time_since_epoch() / 1ns, bytes, phone.value_or(Ipv4{}).value, ports,
-                                   usage_);
+  return outlets_[neighbour].admit(now.time_since_epoch() / 1ns, bytes, neighbour.bytes.back(),
+                                   phone.value_or(Ipv4{}).value, ports, usage_);
 }
 
 void Kernel::flush() {

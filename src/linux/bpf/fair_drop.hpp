@@ -16,12 +16,12 @@ inline constexpr __u64 kMostRoom = 26'000'000;
 
 inline __u64 scattered(__u64 value) { return value * 0x9e3779b97f4a7c15; }
 
-// What each phone and each of its flows has sent lately. That fades in 67 ms, so none is shut out for long.
-// The lightest are forgotten first, which loses little.
+// What each phone and each of its flows has sent by each link lately. That fades in 67 ms, so none is shut
+// out for long. The lightest are forgotten first, which loses little.
 class Usage {
  public:
-  __attribute__((always_inline)) __u32& of(__u64 now, __u32 phone, __u32 ports) {
-    const __u64 hash = scattered(__u64{ports} << 32 | phone);
+  __attribute__((always_inline)) __u32& of(__u64 now, __u32 link, __u32 phone, __u32 ports) {
+    const __u64 hash = scattered(__u64{ports} << 32 | (phone ^ link << 22));
     const auto tag = static_cast<__u16>(hash >> 40);
     const auto tick = static_cast<__u16>(now >> 20);
     auto& set = sets_[hash >> 56];
@@ -61,10 +61,11 @@ struct Outlet {
   __u32 passed;
   __u32 dropped;
 
-  // A flow is a phone and a pair of ports.
-  __attribute__((always_inline)) bool admit(__u64 now, __u32 bytes, __u32 phone, __u32 ports, Usage& usage) {
-    __u32& flow = usage.of(now, phone, ports);
-    __u32& all = usage.of(now, phone, ~0U);
+  // A flow is a phone and a pair of ports. `link` tells this outlet from the others that share `usage`.
+  __attribute__((always_inline)) bool admit(__u64 now, __u32 bytes, __u32 link, __u32 phone, __u32 ports,
+                                            Usage& usage) {
+    __u32& flow = usage.of(now, link, phone, ports);
+    __u32& all = usage.of(now, link, phone, ~0U);
     // A phone's download leaves room for its call, but many flows get it eight shares at most.
     const __u32 own = flow > all / 8 ? flow : all / 8;
     if (empty_at <= now) empty_at = last_empty = now;

@@ -174,7 +174,7 @@ INLINE bool within_pace(__sk_buff* frame, const Packet& packet, __u32 header) {
   const __u32 sender = index_of(packet, packet.source);
   const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
-  return tables.outlets[*place].admit(now, frame->len, phone, packet.ports(frame), tables.usage);
+  return tables.outlets[*place].admit(now, frame->len, *place, phone, packet.ports(frame), tables.usage);
 }
 
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {

@@ -47,7 +47,7 @@ class Pacer : public testing::Test {
     Flow& flow = flows[index];
     ++flow.sent;
     const uint64_t now = net.now().time_since_epoch() / 1ns;
-    if (!net.host(0).outlets[1].admit(now, flow.bytes, flow.phone.value_or(index), index, usage)) return;
+    if (!net.host(0).outlets[1].admit(now, flow.bytes, 1, flow.phone.value_or(index), index, usage)) return;
     flow.carried += wire.carry(net.now(), flow.bytes, 1 + wire.retries, random).has_value();
   }
 
@@ -98,6 +98,22 @@ TEST_F(Pacer, APhonesDownloadLeavesRoomForItsCall) {
   flows[0].phone = flows[1].phone = 7;
   offer(20s);
   EXPECT_GT(flows[0].carried, flows[0].sent * 0.98);
+}
+
+TEST(FairDrop, APhonesTrafficOnOneLinkCostsItNothingOnAnother) {
+  bpf::Usage usage{};
+  bpf::Outlet full{.ns_per_byte = 4000};
+  bpf::Outlet idle{};
+  size_t passed = 0;
+  for (uint64_t ms = 1; ms <= 2000; ++ms) {
+    const uint64_t now = ms * 1'000'000;
+    idle.admit(now, 1500, 1, 7, 0, usage);
+    for (uint32_t other = 0; other < 10; ++other)
+      full.admit(now, 60, 0, 100 + ms % 10 * 10 + other, 0, usage);
+    passed += ms % 200 == 0 && full.admit(now, 60, 0, 7, 1, usage);
+  }
+  EXPECT_GT(full.dropped, full.passed);
+  EXPECT_EQ(passed, 10U);
 }
 
 TEST_F(Pacer, ManyFlowsGetAPhoneEightSharesAtMost) {
