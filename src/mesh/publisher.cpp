@@ -37,9 +37,9 @@ void Publisher::advertise(Anchor anchor, Distance distance, Pace pace) {
   urgent_ |= pace == Pace::urgent;
 }
 
-void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope, Pace pace) {
+void Publisher::ask(Anchor anchor, Kind kind, Distance bound, uint8_t scope, Pace pace, bool voluntary) {
   define(anchor);
-  slots_[anchor].ask(kind) = {bound, scope, pace == Pace::urgent, true};
+  slots_[anchor].ask(kind) = {bound, scope, pace == Pace::urgent, voluntary, true};
   live_.insert(anchor);
   urgent_ |= pace == Pace::urgent;
 }
@@ -71,7 +71,12 @@ void Publisher::write_change(EntryWriter& out, Anchor anchor) {
   for (const Kind kind : {Kind::search, Kind::wish}) {
     const Ask ask = std::exchange(slot.ask(kind), {});
     if (!ask.waiting) continue;
-    out.add({.kind = kind, .anchor = anchor, .scope = ask.scope, .urgent = ask.urgent, .distance = ask.bound},
+    out.add({.kind = kind,
+             .anchor = anchor,
+             .scope = ask.scope,
+             .urgent = ask.urgent,
+             .voluntary = ask.voluntary,
+             .distance = ask.bound},
             slot.sent);
   }
 }

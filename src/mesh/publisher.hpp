@@ -23,7 +23,7 @@ class Publisher {
 
   void advertise(Anchor anchor, Distance distance, Pace pace);
   // `kind` is search or wish. It replaces one of that kind that has not gone yet.
-  void ask(Anchor anchor, Entry::Kind kind, Distance bound, uint8_t scope, Pace pace);
+  void ask(Anchor anchor, Entry::Kind kind, Distance bound, uint8_t scope, Pace pace, bool voluntary = false);
 
   size_t live() const { return live_.size(); }
   bool has_urgent() const { return urgent_; }
@@ -40,6 +40,7 @@ class Publisher {
     Distance bound;
     uint8_t scope = 0;
     bool urgent : 1 = false;
+    bool voluntary : 1 = false;
     bool waiting : 1 = false;
   };
 

@@ -70,7 +70,7 @@ void Routes::continue_search(Anchor anchor) {
     if (round.depth > kNearby) missed_.push_back(anchor);
     const bool urgent = round.depth <= kNearby || searches_.size() > kFew;
     publisher_.ask(anchor, Entry::Kind::search, route.distance, round.depth,
-                   urgent ? Pace::urgent : Pace::live);
+                   urgent ? Pace::urgent : Pace::live, route.via.has_value());
     const Duration enough = std::max<Duration>(kAmpleWait, kWaitPerRouter * (urgent ? reachable_ : 0));
     search.due = context_.now + std::min(round.wait, enough);
   } else if (route.via || !asked) {
@@ -97,23 +97,24 @@ void Routes::seek_shorter(Anchor anchor) {
     return offers.metric(anchor) + kMuchShorter <= present;
   });
   if (!shorter || improvement(anchor) || searches_.contains(anchor)) return;
-  publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, kNearby, Pace::live);
+  publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, kNearby, Pace::live, true);
   // It has no more rounds, but keeps this router from answering its own search when that comes back.
   start_search(anchor, kPleaLifetime);
   searches_.at(anchor).round = kRounds.size();
 }
 
-void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace) {
+void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace,
+                       bool voluntary) {
   // A wide search will most likely come from the next hop too, and then there is nobody to ask.
   if (next_hop(anchor) != neighbour) return help(anchor, bound, pace, depth > kNearby ? kEcho : 0ms);
   if (draining_) return;
-  from_next_hop_[anchor] = {bound, bound, context_.now, pace, pace != Pace::urgent && depth <= kNearby};
+  from_next_hop_[anchor] = {bound, bound, context_.now, pace, voluntary};
   from_others_.erase(anchor);
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
   if (depth == 0 || !from_next_hop_.contains(anchor)) return;
   if (depth > kNearby) missed_.push_back(anchor);
-  publisher_.ask(anchor, Entry::Kind::search, tightened(bound), depth - 1, pace);
+  publisher_.ask(anchor, Entry::Kind::search, tightened(bound), depth - 1, pace, voluntary);
 }
 
 // A wish may reach a router that only shares the tag of the one meant. Wishes must never go uphill, or one
@@ -164,7 +165,8 @@ std::optional<NeighbourId> Routes::detour(Anchor anchor) const {
   if (plea == from_next_hop_.end()) return std::nullopt;
   return best(anchor, [&](NeighbourId neighbour, const Offers& offers) {
     return strictly_better(offers.of(anchor), tightened(plea->second.bound)) && feasible(offers, anchor) &&
-           !offers.shunned(anchor) && (!plea->second.voluntary || fit(neighbour, anchor));
+           !offers.shunned(anchor) &&
+           (!plea->second.voluntary || fit(neighbour, anchor, plea->second.pace == Pace::urgent));
   });
 }
 

@@ -100,8 +100,10 @@ bool Routes::feasible(const Offers& offers, Anchor anchor) const {
          babel::feasible(offers.of(anchor), own.retraction() ? std::nullopt : std::optional(own));
 }
 
-bool Routes::fit(NeighbourId neighbour, Anchor anchor) const {
-  return (context_.now >= offers_.at(neighbour).fit_at || !settled(anchor)) &&
+// A route that is `pressed` is about to fail, and cannot wait out a doubt about a neighbour that has just
+// started.
+bool Routes::fit(NeighbourId neighbour, Anchor anchor, bool pressed) const {
+  return (pressed || context_.now >= offers_.at(neighbour).fit_at || !settled(anchor)) &&
          listener_.up_to_date(neighbour, anchor);
 }
 
@@ -112,7 +114,7 @@ std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
     return usable(neighbour, offers) && !offers.shunned(anchor);
   };
   const auto ready = [&](NeighbourId neighbour, const Offers& offers) {
-    return staying(neighbour, offers) && fit(neighbour, anchor);
+    return staying(neighbour, offers) && fit(neighbour, anchor, false);
   };
   if (const auto found = best(anchor, ready)) return found;
   const auto via = routes_[anchor].via;
@@ -197,22 +199,24 @@ void Routes::retract(Anchor anchor) {
   context_.count("mesh.retractions");
 }
 
+bool Routes::leaving(Anchor anchor) const { return offers_.at(routes_[anchor].via.value()).shunned(anchor); }
+
 void Routes::consider_review(Anchor anchor) {
   if (routes_[anchor].in_review || !improvement(anchor)) return;
   routes_[anchor].in_review = true;
-  const bool leaving = offers_.at(routes_[anchor].via.value()).shunned(anchor);
-  timers_.emplace(context_.now + (settled(anchor) && !leaving ? kHold : kYoungHold), anchor, Task::review);
+  timers_.emplace(context_.now + (settled(anchor) && !leaving(anchor) ? kHold : kYoungHold), anchor,
+                  Task::review);
 }
 
 void Routes::review(Anchor anchor) {
   routes_[anchor].in_review = false;
   const auto better = improvement(anchor);
   if (!better) return;
-  if (fit(*better, anchor)) {
+  if (fit(*better, anchor, leaving(anchor))) {
     context_.count(settled(anchor) ? "mesh.voluntary_changes" : "mesh.early_changes");
     // The old next hop still needs the answer to its search, which must now be asked of the new one.
     if (const auto plea = from_next_hop_.find(anchor); plea != from_next_hop_.end()) {
-      if (!plea->second.voluntary) from_others_.insert(*plea);
+      if (!plea->second.voluntary || plea->second.pace == Pace::urgent) from_others_.insert(*plea);
       from_next_hop_.erase(plea);
     }
     set_next_hop(anchor, better);

@@ -38,7 +38,8 @@ class Routes {
   void on_update(NeighbourId neighbour, Anchor anchor, Distance distance);
   // The neighbour wants to be offered something strictly better than `bound`. A search is put to all its
   // neighbours, and spreads `depth` hops among those that route through it.
-  void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace);
+  void on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace,
+                 bool voluntary);
   void on_wish(NeighbourId neighbour, Anchor anchor, Distance bound, Pace pace);
 
   // Drops the feasibility distance of an anchor that has long had no route. True if it has none now.
@@ -92,13 +93,14 @@ class Routes {
   bool feasible(const Offers& offers, Anchor anchor) const;
   template <typename Filter>
   std::optional<NeighbourId> best(Anchor anchor, Filter allowed) const;
-  bool fit(NeighbourId neighbour, Anchor anchor) const;
+  bool fit(NeighbourId neighbour, Anchor anchor, bool pressed) const;
   std::optional<NeighbourId> replacement(Anchor anchor) const;
   std::optional<NeighbourId> improvement(Anchor anchor) const;
   void select(Anchor anchor, bool retracted = false);
   void set_next_hop(Anchor anchor, std::optional<NeighbourId> via);
   void advertise(Anchor anchor);
   void retract(Anchor anchor);
+  bool leaving(Anchor anchor) const;
   void consider_review(Anchor anchor);
   void review(Anchor anchor);
   void raise_seqno();

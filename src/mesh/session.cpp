@@ -150,7 +150,7 @@ void Session::apply(const Entry& entry) {
   } else if (distance.retraction()) {
     shared_.context.count("mesh.malformed");
   } else if (entry.kind == Kind::search) {
-    routes.on_search(neighbour_, *anchor, distance, entry.scope, pace);
+    routes.on_search(neighbour_, *anchor, distance, entry.scope, pace, entry.voluntary);
   } else if (for_us) {
     routes.on_wish(neighbour_, *anchor, distance, pace);
   }

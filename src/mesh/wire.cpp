@@ -20,16 +20,18 @@ Distance read_distance(Reader& in) {
   return {seqno, read_metric(in)};
 }
 
-void write_bound(Writer& out, Distance bound, Distance last) {
-  if (!last.retraction() && bound.seqno == last.seqno && bound.metric <= last.metric) {
-    out.varint(last.metric - bound.metric + 1);
-  } else {
-    write_distance(out.varint(0), bound);
-  }
+void write_bound(Writer& out, const Entry& entry, Distance last) {
+  const Distance bound = entry.distance;
+  const bool relative = !last.retraction() && bound.seqno == last.seqno && bound.metric <= last.metric;
+  out.varint((relative ? last.metric - bound.metric + 1 : 0) << 1 | (entry.voluntary ? 1 : 0));
+  if (!relative) write_distance(out, bound);
 }
 
 void read_bound(Reader& in, Entry& entry) {
-  const uint16_t below = read_metric(in);
+  const uint32_t head = in.varint();
+  const uint32_t below = head >> 1;
+  if (below > 0xffff) in.fail();
+  entry.voluntary = head % 2 != 0;
   entry.relative = below != 0;
   entry.distance = entry.relative ? Distance{0, static_cast<uint16_t>(below - 1)} : read_distance(in);
 }
@@ -103,7 +105,7 @@ void EntryWriter::add(const Entry& entry, Distance last) {
       break;
     case Kind::search:
     case Kind::wish:
-      write_bound(out_.u8(entry.scope << 1 | (entry.urgent ? 1 : 0)), entry.distance, last);
+      write_bound(out_.u8(entry.scope << 1 | (entry.urgent ? 1 : 0)), entry, last);
       break;
   }
 }

@@ -46,11 +46,12 @@ struct Entry {
 
   Kind kind{};
   Anchor anchor = 0;
-  RouterId id;          // define
-  Bytes row;            // define
-  uint8_t scope = 0;    // search: how many hops it may still spread; wish: the tag of the neighbour asked
-  bool urgent = false;  // search, wish: it is to be passed on, and answered, at once
-  Distance distance;    // what is advertised, or the bound that is asked for
+  RouterId id;             // define
+  Bytes row;               // define
+  uint8_t scope = 0;       // search: how many hops it may still spread; wish: the tag of the neighbour asked
+  bool urgent = false;     // search, wish: it is to be passed on, and answered, at once
+  bool voluntary = false;  // search: the route that it would replace still works
+  Distance distance;       // what is advertised, or the bound that is asked for
   // Set by reading: `distance` holds only how far the metric is below the last one. Use resolve().
   bool relative = false;
 

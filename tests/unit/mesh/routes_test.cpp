@@ -250,6 +250,35 @@ TEST(Routes, GoRoundADrainingRouterWithNoGap) {
   EXPECT_TRUE(net.connected());
 }
 
+TEST(Routes, GoRoundADrainingRouterByOneThatHasJustStarted) {
+  MeshNetwork net(4);
+  net.ring();
+  net.kill(1);
+  settle(net);
+  net.start(1);
+  net.run(4s);
+  ASSERT_EQ(net.next(0, net.context(2).id), 3);
+  net[3].mesh.drain();
+  net.run(500ms);
+  net.kill(3);
+  EXPECT_TRUE(net.connected());
+}
+
+TEST(Routes, GoRoundADrainingRouterOnlyByOnesThatHaveTheHostRoutes) {
+  MeshNetwork net(7);
+  net.ring();
+  settle(net);
+  const RouterId far = net.context(2).id;
+  ASSERT_EQ(net.next(6, far), 0);
+  net[6].behind = true;
+  net[1].mesh.drain();
+  EXPECT_FALSE(net.run_until([&] { return net.next(6, far) != 0; }, 80ms));
+  net[6].behind = false;
+  net.run(420ms);
+  net.kill(1);
+  EXPECT_TRUE(net.connected());
+}
+
 // Does one random thing to a grid that is three routers high.
 void upset(MeshNetwork& net, Random& random) {
   const size_t a = random.below(net.size() - 3);
