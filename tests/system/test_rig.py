@@ -43,6 +43,12 @@ def test_system_folders_are_private(net: Network) -> None:
         assert not path.exists()
 
 
+def test_a_node_sees_no_interface_of_the_machine_and_mounts_no_sysfs(net: Network) -> None:
+    node = net.node("a")
+    assert node.run("ls /sys/class/net") == ""
+    assert int(node.run("stat --format %d /sys")) == Path("/sys").stat().st_dev
+
+
 def test_processes_die_with_a_killed_test(tmp_path: Path) -> None:
     script = ("import pathlib, sys, time, rig\n"
               "node = rig.Node('a', pathlib.Path(sys.argv[1]))\n"

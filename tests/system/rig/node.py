@@ -16,9 +16,11 @@ Argument = str | int | Path
 
 # Process 1 of a node. It lives until its input closes, which the kernel sees to however the test ends,
 # and every other process of the node dies with it. It ignores SIGCHLD so that orphans are reaped.
+# The machine's interfaces are hidden, and the node's own are not shown: to remove any interface, the kernel
+# searches every mounted sysfs, while it holds the lock that all namespaces share.
 INIT = """
 mount -t tmpfs tmpfs /run
-mount -t sysfs sysfs /sys
+mount -t tmpfs tmpfs /sys/class/net
 for folder in etc var; do
   scratch=/run/overlay/$folder
   mkdir -p $scratch/upper $scratch/work
