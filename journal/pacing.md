@@ -53,7 +53,9 @@ middle of a download is not.
 
 A fixed pace of `link_kbps` would hold a wired link to 2 Mbit/s, so it has to be learned. What went wrong on the way:
 
-- **A full queue gives no signal.** It drops the echoes, and then the link dies. Hence the brake on silence.
+- **A full queue gives no signal.** It drops the echoes, and then the link dies. Hence the brake on silence. When a link
+  fell to 400 kbit/s under a flood of 1,500, it still died in 48 of 200 seeds. Sending echoes from the first busy look made
+  that 23, and braking by quarters 13. In those the queue was still draining when the probes ran out.
 - **Doubling the rise** reached 1.9 times the rate before the first late echo came back. It now rises by 2% until it is
   well past where it last failed.
 - **The least of the last 32 round trips** was the baseline at first. Under a standing queue it crept upward, and the pace with it.

@@ -55,7 +55,7 @@ void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   // A queue that overflows drops the echoes too, so silence calls for a brake until one gets through.
   const int missing = pace.unanswered - pace.round_trip / kInterval - 2;
   if (missing > 0) {
-    share = std::max(std::ldexp(std::min(share, pace.phones), -missing), kLeast);
+    share = std::max(std::ldexp(std::min(share, pace.phones), -2 * missing), kLeast);
     pace.held_until = context_.now + kHold;
   }
   context_.host.forwarding().pace(pace.hop, 1e9 / (share * bytes_per_second(neighbour)));
@@ -72,7 +72,8 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
     share += ((spent - std::exchange(seen, spent)) / seconds - share) / 4;
   };
   pace.seen_at = now;
-  pace.phones = (pace.phones + passed / seconds / bytes_per_second(neighbour)) / 2;
+  const double latest = passed / seconds / bytes_per_second(neighbour);
+  pace.phones = (pace.phones + latest) / 2;
   follow(pace.control, pace.control_seen, links_.spent(neighbour));
   follow(pace.bulk, pace.bulk_seen, links_.spent_on_bulk(neighbour));
   // A catch-up soon ends, and must not move routes.
@@ -85,8 +86,8 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   }
   apply(neighbour, pace);
 
-  const bool busy =
-      pace.dropped_at == now || pace.phones > std::min(pace.capacity, 1.0) / 2 || pace.unanswered > 0;
+  const bool busy = pace.dropped_at == now ||
+                    std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2 || pace.unanswered > 0;
   busy_ = busy_ || busy;
   pace.unechoed += passed;
   const bool enough = pace.unechoed >= kBytesPerEcho || pace.round_trip == 0us;
