@@ -128,7 +128,7 @@ bool Mesh::Parts::on_fetch(NeighbourId neighbour, Reader& in) {
 }
 
 void Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
-  constexpr size_t kRoom = babel::kMaxMessage - 9;
+  constexpr size_t kRoom = babel::kMaxMessage - 13;
   EntryWriter entries;
   for (const RouterId id : fetch.named) {
     if (const auto anchor = anchors.find(id)) publisher.write_known(entries, *anchor);
@@ -138,8 +138,8 @@ void Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
     publisher.write_known(entries, next++);
   }
   Writer page = begin(Message::page);
-  entries.finish(
-      page.u16(outbox.next()).u16(fetch.first).u16(next < anchors.end() ? next : Session::kNoMore));
+  page.u16(outbox.next()).u16(fetch.first).u16(next < anchors.end() ? next : Session::kNoMore);
+  entries.finish(page.u32(routes.reach_sum()));
   links.send_bulk(neighbour, page.bytes());
   context.count("mesh.page_bytes", page.size());
 }
@@ -286,7 +286,7 @@ std::vector<Anchor> Mesh::nearest(size_t count) const { return parts_->routes.ne
 
 std::vector<RouteView> Mesh::routes() const { return parts_->routes.views(); }
 
-void Mesh::send_direct(NeighbourId neighbour, Bytes payload) {
+void Mesh::send_bulk(NeighbourId neighbour, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
   parts_->links.send_bulk(neighbour, begin(Message::direct).put(payload).bytes());
 }

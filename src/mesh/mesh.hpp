@@ -92,8 +92,9 @@ class Mesh {
   std::vector<Anchor> nearest(size_t count) const;  // other routers with a route, nearest first
   std::vector<RouteView> routes() const;
 
-  // Both are unicast, and may be lost. A routed message may wait 15 ms at each busy link.
-  void send_direct(NeighbourId neighbour, Bytes payload);
+  // These three are unicast, and may be lost. A direct message that mends the table counts as bulk.
+  void send_bulk(NeighbourId neighbour, Bytes payload);
+  // It may wait 15 ms at each busy link.
   void send_routed(Anchor to, Bytes payload);
   // A direct message that only hastens what batches will bring. It is dropped rather than crowd them out.
   void send_express(NeighbourId neighbour, Bytes payload);

@@ -177,6 +177,7 @@ void Routes::advertise(Anchor anchor) {
     }
     route.since = last_gain_ = context_.now;
     ++reachable_;
+    reach_sum_ += mix(anchors_.id_of(anchor).value);
   }
   const Distance actual{offers.of(anchor).seqno, static_cast<uint16_t>(offers.metric(anchor))};
   Distance distance = route.distance;
@@ -194,6 +195,7 @@ void Routes::retract(Anchor anchor) {
   if (!std::exchange(routes_[anchor].advertised, false)) return;
   routes_[anchor].since = context_.now;
   --reachable_;
+  reach_sum_ -= mix(anchors_.id_of(anchor).value);
   missed_.push_back(anchor);
   publisher_.advertise(anchor, {}, Pace::live);
   context_.count("mesh.retractions");

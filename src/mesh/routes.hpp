@@ -50,6 +50,8 @@ class Routes {
   bool has_trail(Anchor anchor) const { return anchor < end() && routes_[anchor].trail; }
   void drop_trail(Anchor anchor);
   size_t reachable() const { return reachable_; }
+  // A checksum of the ids of those routers.
+  uint32_t reach_sum() const { return reach_sum_; }
   // True for a route that has lasted a while.
   bool settled(Anchor anchor) const;
   // Anchors whose routes were lost or are widely sought since the last call, perhaps with repeats.
@@ -125,6 +127,7 @@ class Routes {
   ByNeighbour<Offers> offers_;
   std::vector<Route> routes_;
   size_t reachable_ = 1;
+  uint32_t reach_sum_ = mix(context_.id.value);
   boost::unordered_flat_map<Anchor, Search> searches_;
   boost::unordered_flat_map<Anchor, Plea> from_next_hop_;  // met by finding another next hop
   boost::unordered_flat_map<Anchor, Plea> from_others_;    // met through the present one

@@ -7,6 +7,8 @@ using Kind = Entry::Kind;
 
 // Under half a percent of a lossy 2 Mbit/s link.
 constexpr Duration kSlowPageGap = 1750ms;
+// Long enough for most news of a route to have come by another way.
+constexpr Duration kSecondLook = 400ms;
 // Batches this old are mostly outdated, and a new session fetches only what is true by now.
 constexpr Duration kHopelessLag = 8s;
 constexpr Duration kFetchRetry = 60ms;
@@ -61,6 +63,7 @@ bool Session::on_page(Bytes message) {
   const Sequence stamp = in.u16();
   const uint16_t first = in.u16();
   const uint16_t next = in.u16();
+  const uint32_t reach_sum = in.u32();
   const Bytes entries = in.rest();
   if (!in.ok() || next < first) return false;
   if (first != cursor_ || synced() || page_) return true;
@@ -71,7 +74,7 @@ bool Session::on_page(Bytes message) {
     fetch_at_ = shared_.context.now;
     return true;
   }
-  page_ = {stamp, next, Buffer(entries.begin(), entries.end())};
+  page_ = {stamp, next, reach_sum, Buffer(entries.begin(), entries.end())};
   fetch_at_ = kNever;
   expect(stamp);
   deliver();
@@ -100,7 +103,11 @@ void Session::apply_page(const Page& page) {
     early_pleas_.clear();
     return shared_.listener.on_session_synced(neighbour_);
   }
-  fetch_at_ = shared_.context.now + (hurried_ || !named_.empty() ? 0s : kSlowPageGap);
+  // A neighbour that goes on reaching other routers than this one does may be the only way to them.
+  const uint32_t difference = page.reach_sum - shared_.routes.reach_sum();
+  hurried_ |= std::exchange(reach_difference_, difference) == difference && difference != 0;
+  const Duration gap = difference != 0 ? kSecondLook : kSlowPageGap;
+  fetch_at_ = shared_.context.now + (hurried_ || !named_.empty() ? 0s : gap);
 }
 
 void Session::apply_batch(Bytes message) {
@@ -207,7 +214,7 @@ Time Session::poll() {
   if (fetch_at_ <= now) {
     Writer fetch = begin(Message::fetch);
     fetch.u16(cursor_);
-    for (const RouterId id : std::exchange(named_, {})) fetch.u64(id.value);
+    for (const RouterId id : named_) fetch.u64(id.value);
     shared_.links.send(neighbour_, fetch.bytes());
     fetch_at_ = now + kFetchRetry * (1 << unanswered_);
     if (unanswered_ < kMaxFetchDoublings) ++unanswered_;

@@ -50,6 +50,7 @@ class Session {
   struct Page {
     Sequence stamp;
     uint16_t next;
+    uint32_t reach_sum;
     Buffer entries;
   };
 
@@ -75,7 +76,8 @@ class Session {
   std::optional<Inbox> inbox_;  // from the first page on
   std::optional<Page> page_;    // waiting for the stream to reach it
   uint16_t cursor_ = 0;
-  std::vector<RouterId> named_;
+  std::vector<RouterId> named_;    // until their rows come
+  uint32_t reach_difference_ = 0;  // at the last page
   // Searches and wishes that came before their anchor's page, by the neighbour's number. None is sent twice.
   std::map<Anchor, std::pair<Entry, Time>> early_pleas_;
   Time fetch_at_;

@@ -51,7 +51,7 @@ void Audit::send_digest() {
   Writer out = message(Topic::digest);
   out.varint(slice.number).varint(slice.count);
   for (const uint32_t part : digest) out.u32(part);
-  mesh_.send_direct(neighbours[turn_ % neighbours.size()], out.bytes());
+  mesh_.send_bulk(neighbours[turn_ % neighbours.size()], out.bytes());
 }
 
 void Audit::on_digest(NeighbourId neighbour, Reader& in) {
@@ -72,7 +72,7 @@ void Audit::on_digest(NeighbourId neighbour, Reader& in) {
     if (out.size() + Codec::kMaxRecordSize > mesh::kMaxPayload) break;
     if (difference[hash(record) % kParts] != 0) codec.write_claim(out, record);
   }
-  mesh_.send_direct(neighbour, out.bytes());
+  mesh_.send_bulk(neighbour, out.bytes());
 }
 
 void Audit::on_suspects(Reader& in) {

@@ -125,7 +125,7 @@ bool CatchUp::ask(NeighbourId neighbour) {
     write_item(out, neighbour, log);
     if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
-  mesh_.send_direct(neighbour, out.bytes());
+  mesh_.send_bulk(neighbour, out.bytes());
   Asking& asking = asking_.try_emplace(neighbour, Asking{.patience = kFirstPatience}).first->second;
   if (asking.requests.empty()) asking.deadline = context_.now + asking.patience;
   asking.requests.push_back(std::move(request));
@@ -215,7 +215,7 @@ void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
     order.items.push_back(item);
   }
   if (!in.ok()) return;
-  if (!agreed.empty()) mesh_.send_direct(neighbour, message(Topic::agreed).put(agreed.bytes()).bytes());
+  if (!agreed.empty()) mesh_.send_bulk(neighbour, message(Topic::agreed).put(agreed.bytes()).bytes());
   Serving& serving = serving_.try_emplace(neighbour, Serving{.overdue = context_.now}).first->second;
   if (serving.orders.size() == kWindow) serving.orders.pop_front();
   serving.orders.push_back(std::move(order));
@@ -244,7 +244,7 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
     out.patch(2, 1, 1);
     serving.orders.pop_front();
   }
-  mesh_.send_direct(neighbour, out.bytes());
+  mesh_.send_bulk(neighbour, out.bytes());
   serving.overdue = context_.now + kMaxServingGap;
 }
 

@@ -129,7 +129,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
     if (!pouring) return due;
     for (const NeighbourId neighbour : synced) {
       while (mesh.bulk_ready_at(neighbour) <= context_.now)
-        mesh.send_direct(neighbour, Buffer(mesh::kMaxPayload));
+        mesh.send_bulk(neighbour, Buffer(mesh::kMaxPayload));
       due = std::min(due, mesh.bulk_ready_at(neighbour));
     }
     return due;

@@ -246,6 +246,47 @@ TEST(Session, FetchesAheadWhenTheOtherWayFails) {
   EXPECT_TRUE(net.connected());
 }
 
+// Router 2 fetches slowly from router 0, and has not come to the row of router 3, which is cut off from 0.
+MeshNetwork with_a_late_row() {
+  MeshNetwork net(4);
+  net.link(0, 1);
+  net.link(1, 2);
+  keep_strangers(net, 1200);
+  net.link(0, 3);
+  net.run(15s);
+  net.cut(0, 3);
+  net.run(3s);
+  net.link(0, 2);
+  net.run(2s);
+  return net;
+}
+
+TEST(Session, AsksAgainForARouterWhoseFetchWasLost) {
+  MeshNetwork net = with_a_late_row();
+  net.mend(0, 3);
+  net.run(4s);
+  Writer name;
+  name.u64(net.context(3).id.value);
+  int fetches = 0;
+  net.tap = [&](const Packet& packet) {
+    const bool names_it = packet.sender == 2 && !std::ranges::search(packet.bytes, name.bytes()).empty();
+    net.wire(2, 0).up = !names_it || ++fetches > 1;
+  };
+  net.kill(1);
+  net.run(1s);
+  EXPECT_EQ(fetches, 2);
+  EXPECT_TRUE(net.connected());
+}
+
+TEST(Session, FindsARouterThatComesBackBeyondANeighbourThatIsFetchedSlowly) {
+  MeshNetwork net = with_a_late_row();
+  net.kill(1);
+  net.run(2s);
+  net[3].step();
+  net.mend(0, 3);
+  EXPECT_TRUE(net.run_until([&] { return net.connected() && net.counts_agree(); }, 3500ms));
+}
+
 TEST(Session, AnswersASearchThatCameBeforeItsPage) {
   MeshNetwork net(80);
   keep_strangers(net, 1200);
@@ -306,7 +347,7 @@ TEST(Messages, ReachANeighbourOrAnyRouter) {
   mesh::Mesh& mesh = net[0].mesh;
   const Anchor far = mesh.find(net.context(5).id).value_or(kSelf);
   mesh.send_routed(far, payload);
-  mesh.send_direct(mesh.next_hop(far).value_or(0), payload);
+  mesh.send_bulk(mesh.next_hop(far).value_or(0), payload);
   net.run(100ms);
   EXPECT_EQ(net.peek(5).routed, (std::vector{std::pair{net.context(0).id, payload}}));
   EXPECT_EQ(net.peek(1).direct, std::vector<Buffer>{payload});
