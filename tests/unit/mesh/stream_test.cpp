@@ -265,11 +265,12 @@ TEST(Session, AsksAgainForARouterWhoseFetchWasLost) {
   MeshNetwork net = with_a_late_row();
   net.mend(0, 3);
   net.run(4s);
-  Writer name;
-  name.u64(net.context(3).id.value);
+  Writer id;
+  const Bytes name = id.u64(net.context(3).id.value).bytes();
   int fetches = 0;
   net.tap = [&](const Packet& packet) {
-    const bool names_it = packet.sender == 2 && !std::ranges::search(packet.bytes, name.bytes()).empty();
+    const auto found = std::search(packet.bytes.begin(), packet.bytes.end(), name.begin(), name.end());
+    const bool names_it = packet.sender == 2 && found != packet.bytes.end();
     net.wire(2, 0).up = !names_it || ++fetches > 1;
   };
   net.kill(1);
