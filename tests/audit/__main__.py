@@ -53,7 +53,7 @@ def main() -> int:
     verdict = judge(record)
     print(verdict.summary())
     stalls = sum(fault.what == "pause" and not fault.ordered for fault in record.faults)
-    print(f"The machine delayed the phones by {record.lag_s:.2f} s at most, and paused a daemon {stalls} times.")
+    print(f"The machine delayed phones by {record.lag_s:.2f} s at most, and paused a daemon {stalls} times.")
     if record.lag_s > MAX_LAG_S:
         print("void")
         return 3
