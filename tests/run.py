@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import time
@@ -13,8 +14,13 @@ from xml.etree import ElementTree
 
 SOURCE = Path(__file__).resolve().parents[1]
 BUILD = SOURCE / "build"
+SUMMARY = BUILD / "results/summary.txt"
 CORES = len(os.sched_getaffinity(0))
 SHOWN_LINES = 150  # of a failure's output; the log has it all
+GIST_LINES, GIST_WIDTH = 6, 160  # of each failure, in the summary
+# The lines that say why: from pytest, the lab and the audit, GoogleTest, the sanitizers, and the build.
+TELLING = re.compile(r"^(?:E  .*|\S+\.py:\d+: .*|VOID: .*|tidemesh-lab: .*| *t=[\d.]+ .*|seed \d+.*"
+                     r"|.*: Failure\n.*\n.*\n.*|SUMMARY: .*|.*error: .*)", re.MULTILINE)
 SUDO = ["sudo", "--"] if os.geteuid() != 0 else []
 TRIPLES = {"arm64": "aarch64-linux-gnu", "mips": "mips-linux-gnu"}
 
@@ -27,6 +33,12 @@ class StepFailed(Exception):
 
 def tail(text: str) -> str:
     return "\n".join(text.splitlines()[-SHOWN_LINES:])
+
+
+def gist(output: str) -> list[str]:
+    telling = [line for line in "\n".join(TELLING.findall(output)).splitlines() if " where " not in line]
+    lines = telling[:GIST_LINES] or output.splitlines()[-GIST_LINES:]
+    return ["  " + " ".join(line.split())[:GIST_WIDTH] for line in lines]
 
 
 @dataclass
@@ -66,7 +78,7 @@ class Stage:
         succeeded = self.attempt(*argv, junit_option, junit)
         for case in ElementTree.parse(junit).iter("testcase") if junit.exists() else []:
             if case.find("failure") is not None or case.find("error") is not None:
-                self.failures[case.attrib["name"]] = tail("".join(case.itertext()))
+                self.failures[case.attrib["name"]] = "\n".join(tail(part.text) for part in case if part.text)
             elif case.find("skipped") is not None:
                 self.skipped += 1
             else:
@@ -83,7 +95,8 @@ class Stage:
         if root:
             self.step(*sudo, "unshare", "--net", "--mount", "true")
         self.tests("--junitxml", *sudo, sys.executable, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-v",
-                   "--durations", 10, "--numprocesses", max(workers, 1), *options)
+                   "--tb", "short", "--override-ini", "junit_logging=system-out", "--durations", 10,
+                   "--numprocesses", max(workers, 1), *options)
 
 
 def unit(stage: Stage) -> None:
@@ -175,6 +188,14 @@ def run(work: Work, werror: bool, jobs: int) -> Stage:
     return stage
 
 
+def summary(stages: list[Stage]) -> str:
+    """Short, for a reader who sees only the end of the output."""
+    lines = [line for stage in stages for name, output in stage.failures.items()
+             for line in [f"FAILED {stage.name}: {name}", *gist(output)]]
+    passed, failed = sum(stage.passed for stage in stages), sum(len(stage.failures) for stage in stages)
+    return "\n".join([*lines, f"{passed} passed, {failed} failed\n"])
+
+
 def main() -> int:
     names = [work.__name__ for work in BUSY + REAL_TIME]
     parser = argparse.ArgumentParser(
@@ -187,6 +208,7 @@ def main() -> int:
     if unknown := [name for name in chosen if name not in names]:
         parser.error(f"no stage is called {unknown[0]}; there are {', '.join(names)}")
 
+    SUMMARY.unlink(missing_ok=True)
     stages = [run(build, options.werror, CORES)]
     if not stages[0].failures:
         busy = [work for work in BUSY if work.__name__ in chosen]
@@ -196,11 +218,9 @@ def main() -> int:
         with ThreadPoolExecutor(at_once) as pool:
             stages += pool.map(lambda work: run(work, options.werror, jobs), busy)
         stages += [run(work, options.werror, CORES) for work in REAL_TIME if work.__name__ in chosen]
-    failures = [f"{stage.name}: {name}" for stage in stages for name in stage.failures]
-    for failure in failures:
-        print("FAILED", failure)
-    print(f"{sum(stage.passed for stage in stages)} passed, {len(failures)} failed")
-    return 1 if failures else 0
+    SUMMARY.write_text(summary(stages))
+    print(SUMMARY.read_text(), end="")
+    return 1 if any(stage.failures for stage in stages) else 0
 
 
 if __name__ == "__main__":
