@@ -86,7 +86,7 @@ void Caretaker::post(Mailbox::Job job) {
 
 void Caretaker::run() {
   try {
-    if (site_.cpu) pin_thread(*site_.cpu);
+    if (site_.cpu) allow_cpus({*site_.cpu});
     while (!stopped_) wait_for_work();
   } catch (...) {
     listener_.failed(std::current_exception());

@@ -16,29 +16,30 @@ Carrier::Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, D
     : world_(world),
       shard_(shard),
       epoch_(epoch),
-      tick_(tick),
+      ticker_("carrier", tick),
       epoll_(must(epoll_create1(EPOLL_CLOEXEC), "make an epoll")) {}
 
 // The thread wakes on a tick, not for each frame: to wake it would cost more than the frame does.
 void Carrier::run(const std::function<bool()>& done) {
-  run_before_daemons("carrier");
-  for (Time due = now(); !done(); sleep_until(epoch_.load() + due.time_since_epoch())) {
+  ticker_.run([&](Duration late) {
+    if (done()) {
+      set_measuring(false);
+      return false;
+    }
     const Time woke = now();
     set_measuring(woke >= world_.origin(shard_).value_or(kNever) && !world_.finished(shard_));
-    if (measuring_) lag_.tick(woke - due);
+    if (measuring_) lag_.tick(late);
     mailbox_.run_jobs();
     world_.advance(shard_, woke);
     // The kernel forwards inside write(), so a packet that was just delivered goes on in the same tick.
     for (int round = 0; round < kReadsPerTick && read_once(); ++round) continue;
-    due = woke + tick_;
-  }
-  set_measuring(false);
+    return true;
+  });
   mailbox_.run_jobs();
 }
 
 void Carrier::set_measuring(bool measuring) {
-  if (std::exchange(measuring_, measuring) != measuring)
-    cpu_used_ = cpu_time(CLOCK_THREAD_CPUTIME_ID) - cpu_used_;
+  if (std::exchange(measuring_, measuring) != measuring) cpu_used_ = ticker_.cpu_used() - cpu_used_;
 }
 
 // Takes one message from each descriptor that has any, which spares the read that would find nothing.

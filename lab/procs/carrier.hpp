@@ -7,6 +7,7 @@
 #include "procs/hostapd.hpp"
 #include "procs/lag.hpp"
 #include "procs/mailbox.hpp"
+#include "procs/ticker.hpp"
 #include "world/world.hpp"
 
 namespace tidemesh::lab::procs {
@@ -47,7 +48,7 @@ class Carrier {
   World& world_;
   uint32_t shard_;
   const std::atomic<Time>& epoch_;
-  Duration tick_;
+  Ticker ticker_;
   Fd epoll_;
   Mailbox mailbox_;
   std::unordered_map<RouterIndex, Plug> plugs_;

@@ -214,7 +214,7 @@ void ProcsEngine::fail(const std::exception_ptr& error) {
 
 // Frames go on while the tables are dumped, or the routers would lose their neighbours first.
 void ProcsEngine::carry(uint32_t shard) try {
-  if (const auto cpu = sizing_.cpu_of(shard)) pin_thread(*cpu);
+  if (const auto cpu = sizing_.cpu_of(shard)) allow_cpus({*cpu});
   carriers_[shard].run([&] { return stop_ || world_.finished(shard); });
   for (Post& post : posts_) {
     if (!stop_ && post.caretaker && world_.shard_of(post.site.router) == shard)

@@ -154,6 +154,9 @@ Sandbox::Sandbox() {
   must(unshare(CLONE_NEWNS), "make a mount namespace");
   must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make the lab's mounts private");
   must(mount("tidemesh-lab", kRoot, "tmpfs", MS_NOSUID | MS_NODEV, "mode=755"), "mount a private /run");
+  // To open a network setting, the kernel goes through every namespace that has used the same /proc, under a
+  // spin lock. With a /proc of their own, routers that start do not stall the cores of other runs.
+  mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr);
   std::array<int, 2> ends{};
   must(pipe2(ends.data(), O_CLOEXEC), "open a pipe");
   const Fd far_end(ends[0]);

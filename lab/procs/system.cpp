@@ -48,10 +48,10 @@ std::vector<int> allowed_cpus() {
   return cpus;
 }
 
-void pin_thread(int cpu) {
+void allow_cpus(const std::vector<int>& cpus) {
   cpu_set_t set;
   CPU_ZERO(&set);
-  CPU_SET(cpu, &set);
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
   must(sched_setaffinity(0, sizeof set, &set), "pin a thread");
 }
 

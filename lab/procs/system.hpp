@@ -26,7 +26,7 @@ void sleep_until(Time time);
 // The processors that this thread may use.
 std::vector<int> allowed_cpus();
 // Threads and processes that it starts later stay there too.
-void pin_thread(int cpu);
+void allow_cpus(const std::vector<int>& cpus);
 // Gives this thread real-time priority if it may: the lag is measured either way.
 void run_before_daemons(const char* name);
 Duration cpu_time(clockid_t clock);

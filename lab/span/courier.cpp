@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "procs/ticker.hpp"
 #include "span/letters.hpp"
 
 namespace tidemesh::lab::span {
@@ -56,7 +57,8 @@ Stretch Courier::stretch() {
 void Courier::meet(World& world, Duration patience, Listener listener) {
   world_ = &world;
   const Time limit = monotonic_now() + patience;
-  for (; monotonic_now() < epoch_.load(); turn()) {
+  for (; monotonic_now() < epoch_.load(); procs::sleep_until(monotonic_now() + kTick)) {
+    turn();
     const auto waiting = others([](const Peer& peer) { return !peer.acquainted; });
     if (roster_.own() == 0 && waiting.empty() && first_epoch_ == kNever)
       epoch_ = first_epoch_ = monotonic_now() + kNotice;
@@ -76,18 +78,19 @@ void Courier::meet(World& world, Duration patience, Listener listener) {
 }
 
 void Courier::watch(const std::stop_token& stop, const Listener& listener) {
-  procs::run_before_daemons("courier");
   bool over = false;
-  while (!stop.stop_requested()) {
+  procs::Ticker("courier", kTick).run([&](Duration /*late*/) {
+    if (stop.stop_requested()) return false;
     turn();
-    if (over) continue;
+    if (over) return true;
     over = finished_ && others([](const Peer& peer) { return !peer.finished; }).empty();
     if (over) listener.all_finished();
     const Time long_ago = monotonic_now() - kSilence;
     const auto lost = others([&](const Peer& peer) { return peer.heard < long_ago; });
     if (!lost.empty())
       throw procs::Void(fmt::format("{} has been silent for {} s", roster_.describe(lost[0]), kSilence / 1s));
-  }
+    return true;
+  });
 }
 
 Span Courier::measured() const {
@@ -129,7 +132,6 @@ void Courier::send(const Letter& letter) {
 }
 
 void Courier::turn() {
-  procs::sleep_until(monotonic_now() + kTick);
   read_datagrams();
   const Time now = monotonic_now();
   for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
