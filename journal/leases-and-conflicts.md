@@ -138,6 +138,7 @@ In order. Each is now a scenario in `tests/scenarios` or a unit test, unless the
 | A phone lost its route with a valid lease | It had renewed across a split, and the copy here expired. | Ask a hosted phone when its lease expires, and adopt it if it answers. |
 | A departed phone's address was never freed | The fix for sleeping phones made an old frame count as use. | Adopt only a phone seen since the lease ended. |
 | Clones never settled | Each renewal announced the route again. | Not while giving way. |
+| Clones fought for 10 s unreported, in 5% of runs | Word of a defeat came before the winning location. The router that gave way saw its own location still standing, and took the route back. | It waits for the winner. None of 600 runs fails. |
 | A phone flipped between two leases | A half-finished exchange left a second lease, and its prefix was advertised on a guess. | Wait 500 ms before advertising a guess, and ask before switching. |
 
 The [independent check](independent-check.md) found three that the lab had excused: INIT-REBOOT after crossing a split was

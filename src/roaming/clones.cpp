@@ -21,10 +21,11 @@ Clones::Clones(Context& context, const table::Table& table, mesh::Mesh& mesh, ac
                OnVacated on_vacated)
     : context_(context), table_(table), mesh_(mesh), server_(server), on_vacated_(std::move(on_vacated)) {}
 
-void Clones::give_way(Mac phone, Ipv4 address) {
+void Clones::give_way(Mac phone, Ipv4 address, table::Stamp beaten) {
   if (yielded_.size() == kMaxClones) return;
   Yielded& yielded = yielded_[phone];
   yielded.address = address;
+  yielded.beaten = beaten;
   yielded.here = yielded.there = context_.now;
   context_.after(yielded.timer, 0s, [=, this] { check(phone); });
 }
@@ -32,10 +33,14 @@ void Clones::give_way(Mac phone, Ipv4 address) {
 void Clones::check(Mac phone) {
   Yielded& yielded = yielded_.at(phone);
   const table::Location location = table_.location(yielded.address);
-  if (context_.now - std::min(yielded.here, yielded.there) > kPatience || location.anchor == kSelf) {
+  // Word that a location has lost can come before the winner itself, and then there is nobody to ask yet.
+  const bool winner_unheard = location.anchor == kSelf && yielded.beaten >= location.version;
+  const bool ours = location.anchor == kSelf && !winner_unheard;
+  if (context_.now - std::min(yielded.here, yielded.there) > kPatience || ours) {
     yielded_.erase(phone);
     return on_vacated_(phone);
   }
+  if (winner_unheard) return context_.after(yielded.timer, kRetry, [=, this] { check(phone); });
   server_.ask(phone, yielded.address);
   Writer out = message(Topic::ask_present);
   out.u32(yielded.address.value).put(phone.bytes).u8(yielded.proved ? 1 : 0);

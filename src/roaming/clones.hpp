@@ -15,7 +15,8 @@ class Clones {
   Clones(Context& context, const table::Table& table, mesh::Mesh& mesh, access::Server& server,
          OnVacated on_vacated);
 
-  void give_way(Mac phone, Ipv4 address);
+  // `beaten` is the version of the other router's location.
+  void give_way(Mac phone, Ipv4 address, table::Stamp beaten);
   bool giving_way(Mac phone) const { return yielded_.contains(phone); }
   void on_sighting(Mac phone, access::Sighting how);
 
@@ -27,6 +28,7 @@ class Clones {
  private:
   struct Yielded {
     Ipv4 address;
+    table::Stamp beaten = 0;
     Time here;   // the phone at this router last showed itself
     Time there;  // the other router last vouched for its phone
     bool proved = false;

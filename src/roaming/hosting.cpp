@@ -231,7 +231,7 @@ void Presence::host(Mac phone, Station& station) {
   if (station.displaced < context_.now - kRemember) station.reclaims = 0;
   if (station.reclaims++ <= kMaxReclaims) return announce(phone, station);
   station.reclaims = 0;
-  helpers_.clones.give_way(phone, *station.address);
+  helpers_.clones.give_way(phone, *station.address, station.beaten);
 }
 
 void Presence::announce(Mac phone, Station& station) {
