@@ -63,9 +63,9 @@ void PrefixRoutes::on_cost_changed(const Neighbour& neighbour) {
 
 void PrefixRoutes::set_toll(NeighbourId neighbour, uint16_t toll) {
   if (std::exchange(tolls_.at(neighbour), toll) == toll) return;
-  table_.for_each([&](Index index) {
-    if (table_[index].prefix.length == 0) select(index);
-  });
+  for (const Prefix& everything : {Prefix::of(Ipv4{}, 0), Prefix::of(Ipv6{}, 0)}) {
+    if (const auto index = table_.find(everything)) select(*index);
+  }
 }
 
 void PrefixRoutes::drop_routes_from(NeighbourId neighbour) {
