@@ -112,6 +112,31 @@ for a seqno, which from 60 hops away takes over 2 s in all. Fresh seeds of `day 
 | 441 | 25 times | The way round crossed a link that had come back 4 s before. The search hurried its fetch, but named routers that were not yet fetched, and was dropped. | It is kept until the page comes. On a ring of 80, repair went from 2.0 s to 1.4 s. |
 | 447 | Once | A router on the edge of the search moved to a better next hop just then, and forgot what the old one had asked. | It asks the new one. |
 
+## The living, taken for dead
+
+The rule that a search for one or two routers is for the dead was judged afresh at each round. But a repair serves the
+farthest routers first, so the last one or two of any repair met it too. We had put the slowest reroutes in a storm down to
+second failures. Tracing one of 1.54 s showed 370 routes mended within 150 ms, and one left to a seqno request. The rings that we had timed
+were too long to show it.
+
+Now the third round is always urgent, and the last one is if the third sought more than four. These are the median and the worst of ten seeds, from a
+cut until all pairs are joined, with 10% loss, steady news and a tail of 12 routers:
+
+| Ring | Before | Third round urgent | And the last by the third's count |
+|---|---|---|---|
+| 10 | 0.98, 1.16 s | 0.62, 0.64 s | 0.62, 0.64 s |
+| 20 | 1.42, 1.60 s | 1.42, 1.60 s | 0.84, 0.86 s |
+| 22 | | 1.48, 1.64 s | 0.90, 0.90 s |
+| 30 | 0.96, 0.98 s | 0.96, 0.98 s | 0.96, 0.98 s |
+
+In eight runs of `bench_mesh storm 400`, the mean router's worst second of wake-ups changed by between -6% and +5%.
+
+## A clean stop
+
+The independent check lost a few probes at one clean stop in 150. The stopping router's neighbours waited for a next hop that had
+their host routes, but the routers that they searched did not, since an urgent search looked like a real failure. One bit now says that the
+route still works. A neighbour that had itself restarted within 10 s was also passed over until the stopping router had gone.
+
 ## Control share on an ordinary day
 
 We had blamed the 6.4% on repairs round dead rooftops. The bytes on the busiest link of `day --seconds 60 --seed 101`

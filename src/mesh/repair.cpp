@@ -12,8 +12,9 @@ struct Round {
 };
 constexpr std::array kRounds{Round{0, 40ms}, Round{2, 70ms}, Round{8, 140ms}, Round{Entry::kMaxScope, 600ms}};
 // Each hop of an urgent search wakes all that hear it. A long way round would serve every router along it, so
-// a few that are not found nearby have most likely died, and the rest of their search is not urgent.
-constexpr size_t kFew = 2;
+// if the last round but one sought only a few, those still missing have died, and the last round is not
+// urgent.
+constexpr size_t kFew = 4;
 // No way round is longer than the district, so a small one need not wait for a whole round.
 constexpr Duration kAmpleWait = 200ms;
 constexpr Duration kWaitPerRouter = 10ms;
@@ -68,7 +69,8 @@ void Routes::continue_search(Anchor anchor) {
     context_.count(search.round == 0 ? "mesh.searches" : "mesh.wider_searches");
     const Round round = kRounds[search.round++];
     if (round.depth > kNearby) missed_.push_back(anchor);
-    const bool urgent = round.depth <= kNearby || searches_.size() > kFew;
+    const bool urgent = search.round < kRounds.size() || search.among_many;
+    search.among_many = searches_.size() > kFew;
     publisher_.ask(anchor, Entry::Kind::search, route.distance, round.depth,
                    urgent ? Pace::urgent : Pace::live, route.via.has_value());
     const Duration enough = std::max<Duration>(kAmpleWait, kWaitPerRouter * (urgent ? reachable_ : 0));

@@ -83,6 +83,7 @@ class Routes {
   // This router's own hunt for a feasible route.
   struct Search {
     uint8_t round = 0;
+    bool among_many = false;  // in its last round so far
     Time due;
   };
 

@@ -78,6 +78,27 @@ TEST(Routes, FindTheLongWayRoundALossyRingInTime) {
   }
 }
 
+// Some lengths leave only one or two routers for a round of the search, as a death does.
+TEST(Routes, FindTheWayRoundARingOfAnyLengthWithinASecond) {
+  for (size_t length = 4; length <= 24; ++length) {
+    MeshNetwork net(length);
+    // With news to wait for, only urgent batches are quick.
+    const auto run_with_news = [&](Duration time) {
+      for (Duration t = 0ms; t < time; t += 20ms) {
+        for (size_t i = 0; i < length; i += 3) net[i].step();
+        net.run(20ms);
+      }
+    };
+    net.lazy = true;
+    net.ring({.loss = 0.1});
+    settle(net);
+    run_with_news(2s);
+    net.cut(0, 1);
+    run_with_news(1s);
+    EXPECT_TRUE(net.connected()) << length;
+  }
+}
+
 TEST(Routes, FallQuietSoonEvenWhenAllTagsClash) {
   MeshNetwork net(40);
   for (size_t i = 0; i < net.size(); ++i) {
