@@ -50,5 +50,21 @@ three hours.
 On an overloaded machine, daemons that waited 400 ms for a core were given up by their neighbours, and the searches and
 new sessions added to the load. A late neighbour cannot be told from a dead one, but a router knows when it is late
 itself, from the kernel's time on each packet, and the two go together. It now waits eight times its own lateness longer,
-up to 0.9 s, which still leaves time to reroute within 2 s. A router that keeps up is as quick as before. The factor was
+up to 0.55 s. The limit was 0.9 s, until the explorer found a loop of 1.06 s: a router woke from a pause and went on using a neighbour that had
+restarted meanwhile, and so had lost its feasibility distances. A router that keeps up is as quick as before. The factor was
 reasoned, not tuned: the simulator's daemons are never late, and the unit test holds routers up for 180 and 700 ms.
+
+## What quicker detection would buy
+
+The slowest hard handovers in a storm are [roams that a failure follows](trails.md#what-the-slowest-1-really-are), and only an outage under 200 ms
+would not count. So we ran the whole router with Hellos every 30 ms, 65 ms of silence and probes 12 ms apart, which notices a cut in about 115 ms.
+Commit FASTHELLO holds it. These are seeds 1001 to 1008 of `storm --routers 600 --phones 3000` in the simulator, with `--full-probes 2000`.
+
+| | Hard handover, p99 | Runs within 1 s | Reroute, p99 | Busiest link |
+|---|---|---|---|---|
+| **100 ms** | 0.70 to 1.85 s | 1 of 8 | 0.50 to 1.05 s | 4.4 to 5.2% |
+| 30 ms | 0.35 to 1.12 s | 5 of 8 | 0.22 to 0.46 s | 5.2 to 6.1% |
+
+It still misses in three storms of eight. It more than trebles the idle Hellos, which would put an ordinary day over its 5%, and a daemon that waits 125 ms for a
+core would be given up, which the simulator cannot show. So we kept 100 ms. A design that avoids both costs is an echo that the kernel sends and reflects, only while it
+forwards phones' packets. It was not built, since the table shows that it would not be enough.

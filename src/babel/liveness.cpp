@@ -12,10 +12,13 @@ constexpr Duration kVouchLifetime = 7s;
 constexpr double kMostExtraProbes = 9;
 constexpr int kLapseProbes = 50;
 
-// A neighbour may well be several times later. The most still leaves time to reroute within the promised 2 s.
+// A neighbour may well be several times later.
 constexpr int kGracePerLateness = 8;
 constexpr Duration kLongestGrace = 900ms;
 constexpr int kGraceFading = 5;  // seconds, for each second of it
+// This still gives one up within a second. If it has restarted unheard, it has forgotten its feasibility
+// distances, and packets that are sent to it can loop until then.
+constexpr Duration kMostGraceForProbes = 550ms;
 
 }  // namespace
 
@@ -94,7 +97,8 @@ Liveness::Action Liveness::poll(Time now) {
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
   Random jitter(now.time_since_epoch().count());
   next_step_ = now + (probes_ < limit ? jitter.between(timing_.probe * 3 / 4, timing_.probe * 5 / 4)
-                                      : std::max(timing_.probe, round_trip() * 5 / 4) + timing_.grace);
+                                      : std::max(timing_.probe, round_trip() * 5 / 4) +
+                                            std::min(timing_.grace, kMostGraceForProbes));
   return Action::probe;
 }
 

@@ -12,7 +12,7 @@ constexpr uint8_t kRequestHops = 255;
 constexpr Duration kRequestDelay = 200ms;
 constexpr Duration kStarvedHostDelay = 20ms;
 constexpr Duration kFirstRetry = 150ms;
-// Requests are lost until every router on their way has noticed the failure, which takes a late one 1.4 s.
+// Requests are lost until every router on their way has noticed the failure, which takes a late one a second.
 constexpr int kQuickDefaultRetries = 10;
 constexpr int kMaxRetryDoublings = 5;
 constexpr Duration kDuplicateRequest = 100ms;
