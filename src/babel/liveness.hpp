@@ -7,9 +7,9 @@
 namespace tidemesh::babel {
 
 struct Timing {
-  Duration hello = 30ms;    // the longest gap between multicast packets
-  Duration silence = 65ms;  // before the first probe
-  Duration probe = 12ms;     // between probes
+  Duration hello = 100ms;    // the longest gap between multicast packets
+  Duration silence = 220ms;  // before the first probe
+  Duration probe = 40ms;     // between probes
   int probes = 5;            // the fewest that must go unanswered
   Duration grace{};          // more time for the last of them, while this router itself runs late
 
