@@ -58,7 +58,7 @@ reasoned, not tuned: the simulator's daemons are never late, and the unit test h
 
 The slowest hard handovers in a storm are [roams that a failure follows](trails.md#what-the-slowest-1-really-are), and only an outage under 200 ms
 would not count. So we ran the whole router with Hellos every 30 ms, 65 ms of silence and probes 12 ms apart, which notices a cut in about 115 ms.
-Commit FASTHELLO holds it. These are seeds 1001 to 1008 of `storm --routers 600 --phones 3000` in the simulator, with `--full-probes 2000`.
+Commit 6444728 holds it. These are seeds 1001 to 1008 of `storm --routers 600 --phones 3000` in the simulator, with `--full-probes 2000`.
 
 | | Hard handover, p99 | Runs within 1 s | Reroute, p99 | Busiest link |
 |---|---|---|---|---|
