@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTimeToRefuse = 3s;
 // From coming back until that deauthentication.
 constexpr Duration kTimeToThrowOff = 1s;
+// A phone that is kept waiting for longer may have walked on.
+constexpr Duration kPromptAck = 250ms;
 
 // Two holds of one address that overlap in time.
 class Conflict {
@@ -66,6 +68,8 @@ class Conflict {
     std::vector<bool> must = must_hold(inquiry_, hold, t, false, kMergeLimit);
     const Stay* stay = inquiry_.served(hold.phone, t - kMergeLimit, t);
     if (stay == nullptr || !inquiry_.belongs(address_, stay->router)) return must;
+    // One that arrived asleep has named no address, and waking sends nothing.
+    if (inquiry_.ledger.slept(hold.phone, stay->begin, stay->begin)) return must;
     for (RouterIndex router = 0; router < must.size(); ++router) {
       must[router] = must[router] || timeline_.bound(stay->router, router, t);
     }
@@ -82,8 +86,17 @@ class Conflict {
     return started(ack.router) || std::ranges::any_of(timeline_.edges(ack.router), started, &Truth::Edge::to);
   }
 
+  // In the ten seconds from `cause`, which include `t`, the router took back its word that this one had lost.
+  bool turned(const Hold& hold, RouterIndex router, Duration cause, Duration t) const {
+    if (cause > t || cause + kMergeLimit <= t || loser_at(router, cause - 1us) != &hold) return false;
+    const Duration until = std::min(cause + kMergeLimit, timeline_.next_kill(router, t));
+    return std::ranges::any_of(inquiry_.said.about(address_, router), [&](const TableEvent* event) {
+      return cause <= event->t && event->t < until && loser_at(router, event->t) != &hold;
+    });
+  }
+
   // The winner has just changed: a merge brought a better claim, or a phone came back or woke whose lease
-  // had been known in this fragment only from a disk.
+  // had been known in this fragment only from a disk, or which had slept since before a late ACK.
   bool reopened(RouterIndex router, Duration t) const {
     const auto spared = [&](Duration cause) -> const Hold* {
       if (cause > t || cause + kMergeLimit <= t) return nullptr;
@@ -96,12 +109,17 @@ class Conflict {
       return spared(merge.t) != nullptr && timeline_.together(merge.sides[0][0], router, merge.t, merge.t);
     };
     const auto by_return = [&](const Hold* hold) {
+      const auto slept_through = [&](const Sight* ack) {
+        const Duration woke = inquiry_.ledger.awake_from(hold->phone, ack->t);
+        return ack->t > ack->requested + kPromptAck && woke > ack->t && turned(*hold, router, woke, t);
+      };
+      if (std::ranges::any_of(hold->acks, slept_through)) return true;
       Duration last_seen = kLongAgo;
       for (const Stay& stay : inquiry_.ledger.stays(hold->phone)) {
         const Duration seen = inquiry_.ledger.awake_from(hold->phone, stay.begin);
         if (seen >= stay.end) continue;
         const auto from_disk = [&](const Sight* ack) { return recalled(*ack, last_seen, seen); };
-        if (spared(seen) == hold && std::ranges::any_of(hold->acks, from_disk)) return true;
+        if (turned(*hold, router, seen, t) && std::ranges::any_of(hold->acks, from_disk)) return true;
         if (timeline_.together(stay.router, router, seen, seen)) last_seen = seen;
       }
       return false;

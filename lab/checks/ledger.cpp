@@ -15,7 +15,12 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
       phones_(scenario.phones.size()) {
   for (const Step& step : scenario.steps) {
     if (step.verb == Verb::join) phones_[step.phone].joins.push_back(step.t);
-    if (step.verb == Verb::sleep) phones_[step.phone].naps.emplace_back(step.t, step.t + step.length);
+    if (step.verb == Verb::sleep) {
+      auto& naps = phones_[step.phone].naps;
+      // A phone wakes when its latest step says, even if an earlier one said later.
+      if (!naps.empty()) naps.back().second = std::min(naps.back().second, step.t);
+      naps.emplace_back(step.t, step.t + step.length);
+    }
     if (step.verb == Verb::decline) phones_[step.phone].declines = true;
     if (step.verb == Verb::join && identity(step.phone) != step.phone) {
       Duration& cloned = phones_[identity(step.phone)].cloned;

@@ -73,7 +73,8 @@ bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Dur
   const Duration asked = spell == spells.end() ? stay.begin : std::max(stay.begin, spell->begin);
   return inquiry.ledger.slept(hold.phone, asked, asked) &&
          (association_misleads(inquiry.ledger, hold.phone, stay) ||
-          !holds_or_must(inquiry, hold, stay.router, std::min(stay.begin + kReachLimit, renewed)));
+          !holds_or_must(inquiry, hold, stay.router,
+                         std::min(std::max(stay.begin, t - kReachLimit), renewed)));
 }
 
 // It has just brought an unknown lease across a split, and routers will find that the address is taken.

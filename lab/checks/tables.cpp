@@ -64,9 +64,13 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
     if (event->t < since) old.emplace(event->kind, event->phone, event->version);
   }
   const auto holds = inquiry.ledger.holds_of(address);
+  const auto woke = [&](PhoneIndex phone) {
+    const Duration awake = inquiry.ledger.awake_from(phone, since);
+    return since < awake && awake <= inquiry.end;
+  };
   const bool moving = std::ranges::any_of(holds, [&](const Hold* hold) {
     return inquiry.ledger.stays(hold->phone).back().begin >= since || hold->acks.back()->t >= since ||
-           inquiry.ledger.cloned(hold->phone, since);
+           inquiry.ledger.cloned(hold->phone, since) || woke(hold->phone);
   });
   return std::ranges::any_of(inquiry.said.about(address), [&](const TableEvent* event) {
     return event->t >= since && (moving || event->kind != EventKind::location) &&
