@@ -47,6 +47,10 @@ if(TIDEMESH_LAB)
     add_test(NAME explore.from_${first} COMMAND tidemesh-lab explore --first ${first} --seeds 50 --jobs 1 --shrink 0)
   endforeach()
   add_test(NAME explore.conflicts COMMAND tidemesh-lab explore --conflicts --seeds 50 --jobs 1 --shrink 0)
+  foreach(first 1 51)
+    add_test(NAME explore.sleepers_from_${first}
+             COMMAND tidemesh-lab explore --sleepers --first ${first} --seeds 50 --jobs 1 --shrink 0)
+  endforeach()
 endif()
 
 if(TIDEMESH_FUZZ)

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kDhcpHeadStart = 1s;
 constexpr Duration kWantLifetime = 15s;
 constexpr Duration kRetry = 2s;
+constexpr Duration kVerdictWait = 250ms;
 constexpr Duration kLeastGap = 1s;
 constexpr size_t kMaxPrefixes = 4;
 
@@ -56,8 +57,12 @@ void Advertiser::on_greeting(Mac mac) {
     schedule(mac, phone, std::max(phone.last_advertised + kLeastGap, context_.now) - context_.now);
 }
 
-void Advertiser::on_granted(Mac mac) {
-  if (Phone* phone = track(mac, kMaxPhones)) schedule(mac, *phone, 0s);
+void Advertiser::on_granted(Mac mac, Ipv4 address, Seconds lease) {
+  Phone* phone = track(mac, kMaxPhones);
+  if (!phone) return;
+  phone->granted = address;
+  phone->granted_until = context_.now + lease;
+  schedule(mac, *phone, 0s);
 }
 
 void Advertiser::on_hosting(Mac mac, bool hosting) {
@@ -103,7 +108,11 @@ void Advertiser::withdraw(Phone& phone, Ipv4 address) const {
   phone.withdrawn_until = context_.now + kAdvertisedLifetime;
 }
 
-void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
+void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
+  // The table's figure leaves out the time that saving took, and a sleeping phone would lose its prefix
+  // early.
+  if (phone.granted == held.address && phone.granted_until > context_.now + held.remaining)
+    held.remaining = std::chrono::floor<Seconds>(phone.granted_until - context_.now);
   if (phone.advertised && *phone.advertised != held.address) withdraw(phone, *phone.advertised);
   if (phone.withdrawn == held.address || context_.now >= phone.withdrawn_until) phone.withdrawn.reset();
   phone.advertised = held.address;
@@ -121,6 +130,9 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, const Held& held) {
 void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   // The address that it came with is about to be its lease. Asking for one now would make two.
   if (phone.hosting) return schedule(mac, phone, 1s);
+  // Only the end of a lease withdraws its prefix, since a merge can turn a verdict.
+  if (phone.advertised && authority_.losing(mac, *phone.advertised))
+    return schedule(mac, phone, kVerdictWait);
   const Time now = context_.now;
   // If the phone still holds the address, it has only roamed away. If the lease has run out, so has the
   // prefix, unless the phone has renewed it where this router has not heard yet.

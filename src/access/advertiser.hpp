@@ -21,7 +21,7 @@ class Advertiser {
   void on_frame(const Frame& frame);
   // It has asked for the gateway's IPv4 address, as it does after a roam.
   void on_greeting(Mac phone);
-  void on_granted(Mac phone);
+  void on_granted(Mac phone, Ipv4 address, Seconds lease);
   void on_hosting(Mac phone, bool hosting);
   // The phone's lease, if it was got here by a solicitation.
   std::optional<Ipv4> solicited_lease(Mac phone) const;
@@ -34,6 +34,8 @@ class Advertiser {
   struct Phone {
     std::optional<Ipv6> link_local;
     std::optional<Ipv4> advertised;
+    Ipv4 granted;  // by this router, until `granted_until`
+    Time granted_until = Time::min();
     Time lease_ends;                // of `advertised`
     std::optional<Ipv4> withdrawn;  // deprecated in every advertisement until `withdrawn_until`
     Time withdrawn_until = Time::min();
@@ -49,7 +51,7 @@ class Advertiser {
   Phone* track(Mac mac, size_t limit);
   void schedule(Mac mac, Phone& phone, Duration delay);
   void withdraw(Phone& phone, Ipv4 address) const;
-  void serve_hosted(Mac mac, Phone& phone, const Held& held);
+  void serve_hosted(Mac mac, Phone& phone, Held held);
   void serve_unhosted(Mac mac, Phone& phone);
   void advertise(Mac mac, const Phone& phone, const std::optional<Held>& held);
   bool needs_renewal(const Held& held) const;

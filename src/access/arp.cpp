@@ -37,7 +37,9 @@ bool gateway_answers(const ArpMessage& message, bool unicast, const Pool& pool,
   if (authority.barred(message.sender_mac, message.sender)) return false;
   if (message.target == pool.gateway()) return true;
   if (!pool.leasable(message.target)) return false;
-  if (const auto holder = authority.holder(message.target)) return *holder != message.sender_mac;
+  // A lease that the asker holds and is not using may be another phone's as well.
+  if (const auto holder = authority.holder(message.target))
+    return *holder != message.sender_mac || authority.holder(message.sender) == message.sender_mac;
   // The table may lag. A phone that is refreshing its cache would fail open connections if it got no
   // answer. One that asks for the first time holds its packet and asks again.
   return unicast || authority.routed(message.target);

@@ -51,7 +51,7 @@ class Server::Parts {
 
   void grant(Mac phone, Ipv4 address, Seconds lease) {
     dhcp_.grant(phone, address, lease);
-    if (advertiser_) advertiser_->on_granted(phone);
+    if (advertiser_) advertiser_->on_granted(phone, address, lease);
   }
 
   void refuse(Mac phone) { dhcp_.refuse(phone); }

@@ -44,8 +44,10 @@ class Server {
 
     // The phone has lost that address, so the gateway does not answer it.
     virtual bool barred(Mac phone, Ipv4 address) const = 0;
-    // The addresses that it is barred from, or has lost but may still renew.
+    // The addresses that it is barred from.
     virtual std::vector<Ipv4> lost(Mac phone) const = 0;
+    // Another phone's claim beats its own, which has not been revoked and may yet win.
+    virtual bool losing(Mac phone, Ipv4 address) const = 0;
     virtual std::optional<Mac> holder(Ipv4 address) const = 0;
     // Leases do not cross a stock Babel router, but the routes to them do.
     virtual bool routed(Ipv4 address) const = 0;

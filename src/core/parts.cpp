@@ -123,6 +123,7 @@ void Router::Parts::on_session_closed(NeighbourId neighbour) {
 void Router::Parts::on_next_hop_changed(Anchor anchor) {
   routes.on_next_hop_changed(anchor);
   flood.on_next_hop_changed(anchor);
+  presence.on_next_hop_changed(anchor);
 }
 
 void Router::Parts::on_forgotten(Anchor anchor) {
@@ -174,6 +175,8 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
       return presence.on_ask_hosting(from, in);
     case Topic::hosting:
       return presence.on_hosting(from, in);
+    case Topic::rouse:
+      return presence.on_rouse(in);
     case Topic::ask_present:
       return clones.on_ask_present(from, in);
     case Topic::present:
@@ -225,8 +228,7 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
 std::vector<Ipv4> Router::Parts::lost(Mac phone) const {
   std::vector<Ipv4> addresses;
   for (const Claim& record : table.claims().of(phone)) {
-    const table::Standing standing = table.standing(phone, record.address);
-    if (standing.barred() || standing.loses()) addresses.push_back(record.address);
+    if (barred(phone, record.address)) addresses.push_back(record.address);
   }
   return addresses;
 }

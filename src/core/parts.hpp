@@ -102,6 +102,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void decline(Mac phone, Ipv4 address) override { granter.decline(phone, address); }
   bool barred(Mac phone, Ipv4 address) const override { return table.standing(phone, address).barred(); }
   std::vector<Ipv4> lost(Mac phone) const override;
+  bool losing(Mac phone, Ipv4 address) const override { return table.standing(phone, address).loses(); }
   std::optional<Mac> holder(Ipv4 address) const override;
   bool routed(Ipv4 address) const override {
     return table.location(address).known() || speaker.reaches(Prefix::of(address, 32));

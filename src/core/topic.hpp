@@ -27,6 +27,7 @@ enum class Topic : uint8_t {
   lent,
   ask_hosting,
   hosting,
+  rouse,
 };
 
 inline Writer message(Topic topic) {

@@ -21,6 +21,8 @@ class HostRoutes {
 
   void deliver(Ipv4 address, Mac phone);
   void stop_delivering(Ipv4 address);
+  // Only plain routes can have one.
+  bool has_other_origin(Ipv4 address) const { return speaker_.reaches(Prefix::of(address, 32)); }
 
   void on_claim_merged(const table::Claim& record, Anchor origin);
   void drop_presumed(Ipv4 address);

@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "core/topic.hpp"
 #include "roaming/presence.hpp"
 
 // What is done about a station, given its standing in the table: it is hosted, adopted or thrown off.
@@ -23,25 +24,40 @@ constexpr Duration kTimeToAsk = 700ms;
 // A lease that is only on its way has arrived by then.
 constexpr Duration kAdoptionWait = 2500ms;
 constexpr Duration kContestWait = 1s;
+// A phone that has been deauthenticated has asked for its lease again by then.
+constexpr Duration kRousing = 1200ms;
+constexpr Duration kAskUnseen = 500ms;
+// Routers free a location that has no lease when it is twice as old.
+constexpr Duration kRepeatUnleased = 1min;
 // A phone that has given up an address sends nothing from it after this long.
 constexpr Duration kLastFrames = 1s;
 constexpr Duration kJustNow = 20ms;
+constexpr Duration kClearMargin = 200ms;
 // By then any lease that the table knows of has run out.
 constexpr Duration kLastCall = table::kMargin / 2;
 
 }  // namespace
 
+bool Presence::done_with(Mac phone, const Station& station) const {
+  if (station.hosted || station.losing || !station.spares.empty() || !station.queries.empty()) return false;
+  // A loser is kept until it has been thrown off, however long it has been silent.
+  if (station.address && !table_.standing(phone, *station.address).holds() &&
+      !table_.claims().at(*station.address).empty()) {
+    return false;
+  }
+  // A merge may yet bring the lease of a phone that has said nothing since it came.
+  const bool awaited = station.link == Link::associated && !station.address && station.present();
+  const Time latest = std::max({station.seen, station.displaced, station.ask_until});
+  return readiness_.caught_up() &&
+         latest <
+             context_.now - (awaited ? std::max<Duration>(context_.settings.lease, kRemember) : kRemember);
+}
+
 void Presence::review_after(Mac phone, Station& station, Duration delay) {
   if (station.review.due() <= context_.now + delay) return;
   context_.after(station.review, delay, [=, this] {
     Station& due = stations_.at(phone);
-    const Time latest = std::max({due.seen, due.displaced, due.ask_until});
-    // A loser is kept until it has been thrown off, however long it has been silent.
-    const bool in_conflict = due.address && !table_.standing(phone, *due.address).holds() &&
-                             !table_.claims().at(*due.address).empty();
-    const bool done_with = !due.hosted && !in_conflict && !due.losing && readiness_.caught_up() &&
-                           latest < context_.now - kRemember;
-    if (done_with) return static_cast<void>(stations_.erase(phone));
+    if (done_with(phone, due)) return static_cast<void>(stations_.erase(phone));
     review(phone, due);
   });
 }
@@ -61,8 +77,10 @@ void Presence::review(Mac phone, Station& station) {
       }
       if (standing.own) station.unleased_since = kNever;
       // It need only show itself for its claim to count.
-      if (standing.own && standing.own->recalled && (!station.asking || !fresh(station)))
-        server_.ask(phone, *station.address);
+      if (standing.own && standing.own->recalled) {
+        if (!station.asking || !fresh(station)) server_.ask(phone, *station.address);
+        if (station.hosted) review_after(phone, station, kAskUnseen);
+      }
       release_unused_leases(phone, station);
       if (standing.holds()) {
         review_holder(phone, station, standing);
@@ -72,21 +90,20 @@ void Presence::review(Mac phone, Station& station) {
         review_unleased(phone, station, standing);
       }
     }
+    seek_routes(phone, station);
   }
   if (!station.hosted) review_after(phone, station, kRemember);
 }
 
 void Presence::review_holder(Mac phone, Station& station, const Standing& standing) {
-  // A phone that has not been seen to use its lease would take turns with one that is using the address.
-  if (!standing.own->recalled || !adopting(*station.address)) host(phone, station);
+  // A claim that may be spent must not take turns with another phone's, so it waits for a query.
+  if (!standing.own->recalled || !(standing.rival || station.discovering || adopting(*station.address)))
+    host(phone, station);
   // The winner has gone, but its location may remain.
   if (std::exchange(station.losing, false) && !station.hosted) {
-    const Location location = table_.location(*station.address);
-    const bool undisturbed = location.known() && location.anchor == kSelf && station.seen != Time::min() &&
-                             !hosted_.contains(*station.address);
-    undisturbed ? announce(phone, station) : suspect(phone, kAskWhileAsleep);
+    station.loss = Loss::doubtful;
+    suspect(phone, kAskWhileAsleep);
   }
-  if (!station.hosted) doubt_location(phone, station);
   const Time last_call = standing.lapses - kLastCall;
   if (context_.now < last_call) return review_after(phone, station, last_call - context_.now);
   review_after(phone, station, standing.lapses - context_.now);
@@ -98,13 +115,8 @@ void Presence::review_holder(Mac phone, Station& station, const Standing& standi
 
 void Presence::review_loser(Mac phone, Station& station, const Standing& standing) {
   station.losing = true;
-  // A winner that is known only from a disk may be long gone, so the route is free until a router takes it.
-  const Location location = table_.location(*station.address);
-  if (standing.contested()) {
-    stop_hosting(phone, station);
-  } else if (!location.known() || earlier_self(location.anchor)) {
-    host(phone, station);
-  }
+  // A winner that has not been seen may be long gone.
+  if (standing.contested()) stop_hosting(phone, station);
   helpers_.conflicts.settle(*station.address);
   review_after(phone, station, kLoserReview);
 }
@@ -119,7 +131,7 @@ void Presence::release_unused_leases(Mac phone, const Station& station) {
   };
   const auto wins = [&](const Claim& claim) {
     const Standing standing = table_.standing(phone, claim.address);
-    return standing.holds() && standing.contested();
+    return standing.holds() && standing.rival;
   };
   if (std::ranges::none_of(claims, elsewhere) || std::ranges::none_of(claims, wins)) return;
   if (!station.sent_from_it || station.last_sent < context_.now - kJustNow)
@@ -172,18 +184,23 @@ void Presence::throw_off(Mac phone, Station& station) {
 void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
   const auto& ending = standing.ending;
   station.losing = false;
-  if (ending && !ending->ended() && !standing.rival && station.seen < ending->until - table::kRest) {
-    // It may have renewed across a split. The address is resting, so the route can stay while it is asked.
-    if (std::exchange(station.sent_from_it, false) || station.ask_until < ending->until - table::kRest) {
-      suspect(phone, kAskBriefly);
-    }
-    if (station.hosted) return;
+  const bool lapsed =
+      ending && !ending->ended() && !standing.rival && station.seen < ending->until - table::kRest;
+  if (lapsed &&
+      (std::exchange(station.sent_from_it, false) || station.ask_until < ending->until - table::kRest))
+    suspect(phone, kAskBriefly);
+  // It may have renewed across a split, at any time before it was last heard, and be asleep.
+  const Time latest_end = station.heard + context_.settings.lease;
+  const bool may_run = !ending && !standing.rival && !station.sent_from_it && context_.now < latest_end;
+  if (station.hosted && (lapsed || may_run)) {
+    if (table_.age(table_.location(*station.address)) > kRepeatUnleased) announce(phone, station);
+    return review_after(phone, station, kRemember);
   }
   // With another lease, it may never have used this address.
   if (standing.barred())
     station.has_it() || !leased_address(phone) ? throw_off(phone, station) : remind(phone, station, 0s);
   const Duration hush = ending && ending->ended() ? kLastFrames - table_.clock().since(ending->ended_at) : 0s;
-  const bool just_ended = hush > 0s;
+  const bool just_ended = hush > 0s && !station.back_with_it;
   // It may already have had the address again, across a split.
   if (just_ended && !standing.barred() && station.sent_from_it) remind(phone, station, hush);
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
@@ -211,7 +228,7 @@ void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
   const bool contested = standing.contested();
   if (contested) {
     stop_hosting(phone, station);
-  } else if (!adopting(address)) {
+  } else if (!adopting(address) && !awaits_holder(phone, station, standing)) {
     // A phone that has not been seen to use its lease, or since that ran out, keeps the route from nobody.
     host(phone, station);
   }
@@ -226,6 +243,25 @@ void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
     deauthenticate(phone, station);
 }
 
+// The claim in its way may be a sleeping phone's, which is given time to wake and prove it.
+bool Presence::awaits_holder(Mac phone, Station& station, const Standing& standing) {
+  const Ipv4 address = *station.address;
+  const Location location = table_.location(address);
+  const Time due = station.unleased_since + kRousing;
+  if (station.hosted || !standing.rival || !location.known() || context_.now >= due) return false;
+  if (location.anchor == kSelf) {
+    if (!occupied(phone, address)) return false;
+    rouse_guest(phone, address);
+  } else {
+    if (!mesh_.next_hop(location.anchor)) return false;
+    mesh_.send_routed(location.anchor, message(Topic::rouse).u32(address.value).put(phone.bytes).bytes());
+  }
+  review_after(phone, station, std::min(kLoserReview, due - context_.now));
+  // An answer now would only bring the next review forward.
+  remind(phone, station, due - context_.now);
+  return true;
+}
+
 void Presence::host(Mac phone, Station& station) {
   if (station.hosted || !seen_last_here(station) || helpers_.clones.giving_way(phone)) return;
   if (station.displaced < context_.now - kRemember) station.reclaims = 0;
@@ -234,22 +270,26 @@ void Presence::host(Mac phone, Station& station) {
   helpers_.clones.give_way(phone, *station.address, station.beaten);
 }
 
+void Presence::deliver(Mac phone, Ipv4 address) {
+  if (const auto other = guest_at(address); other && other != phone)
+    displace(*other, address, Loss::doubtful);
+  hosted_[address] = phone;
+  helpers_.routes.deliver(address, phone);
+}
+
+// A presumption is dated by the last real sighting, so that it does not pass for a roam.
+Duration Presence::silence(const Station& station) const {
+  return context_.now - (station.heard != Time::min() ? station.heard : context_.started);
+}
+
 void Presence::announce(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
-  if (const auto other = hosted_.find(address); other != hosted_.end() && other->second != phone) {
-    const Mac ousted = other->second;
-    let_go(ousted);
-    suspect(ousted, kAskBriefly);
-  }
+  std::erase(station.spares, address);
+  station.loss = Loss::none;
   const Location before = table_.location(address);
   const bool arriving = !std::exchange(station.hosted, true);
-  if (arriving) {
-    hosted_[address] = phone;
-    helpers_.routes.deliver(address, phone);
-  }
-  // A presumption is dated by the last real sighting, so that it does not pass for a roam.
-  const Duration age = context_.now - (station.heard != Time::min() ? station.heard : context_.started);
-  const Move move = table_.publish_location(address, station.beaten, age);
+  if (arriving) deliver(phone, address);
+  const Move move = table_.publish_location(address, station.beaten, silence(station));
   // Word that a location has lost can come before the winner itself, which the old router knows.
   const bool winner_unheard = before.known() && before.anchor == kSelf && station.beaten >= before.version;
   if (!winner_unheard) station.came_from = before.known() ? before.anchor : kSelf;
@@ -257,7 +297,20 @@ void Presence::announce(Mac phone, Station& station) {
   if (!arriving) return;
   // What it sent on an earlier visit is only a guess too.
   const bool shown = station.sent_from_it && station.last_sent > context_.now - kGuessStands;
-  context_.after(station.welcome, shown ? 0s : kGuessStands, [=, this] { server_.on_hosting(phone); });
+  welcome_after(phone, station, shown ? 0s : kGuessStands);
+  // Its last router cannot be told. If they meet, this one must have the later sighting by a clear margin.
+  if (!station.given_it && fresh(station) &&
+      (station.came_from == kSelf || !mesh_.next_hop(station.came_from)))
+    remind(phone, station, kClearMargin);
+}
+
+// Told of the prefix of a lease that it is not using, a phone would change to it.
+void Presence::welcome_after(Mac phone, Station& station, Duration delay) {
+  context_.after(station.welcome, delay, [=, this] {
+    Station& due = stations_.at(phone);
+    if (due.spares.empty() && due.queries.empty()) return server_.on_hosting(phone);
+    welcome_after(phone, due, kGuessStands);
+  });
 }
 
 void Presence::stop_hosting(Mac phone, Station& station) {

@@ -17,6 +17,8 @@ constexpr Duration kFresh = 200ms;
 constexpr Duration kClockSkew = 750ms;
 // A location that is older than this when it arrives has come across a split, and may be long out of date.
 constexpr Duration kRecent = 3s;
+// A router that has been in reach for this long knows the claims that are known here.
+constexpr Duration kMerged = 10s;
 
 constexpr Duration kFirstAsk = 200ms;
 constexpr Duration kLongestAsk = 1s;
@@ -43,7 +45,7 @@ Presence::Station& Presence::station(Mac phone) {
     std::ranges::sort(order);
     for (const auto& [hosted, seen, mac] : std::span(order).first(kMaxStations / 8)) {
       if (hosted && stations_.size() < kMaxStations) break;
-      stop_hosting(mac, stations_.at(mac));
+      let_go(mac);
       stations_.erase(mac);
       context_.count("stations_evicted");
     }
@@ -58,6 +60,7 @@ bool Presence::fresh(const Station& station) const {
 // A version says when the phone was seen, so an old sighting still beats an older location. That keeps
 // the route of a phone that fell asleep while this router was paused, starting or cut off.
 bool Presence::seen_last_here(const Station& station) const {
+  if (station.loss == Loss::foreign_route) return false;
   const table::Stamp version = std::max(station.beaten, table_.location(*station.address).version);
   // This router's clock started again, but any sighting is later than all that it said before.
   const bool ours_before = station.beaten == 0 && earlier_self(table_.location(*station.address).anchor);
@@ -101,8 +104,9 @@ void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
   if (station.address == address) return;
   stop_hosting(phone, station);
   if (std::exchange(station.address, address)) station.answered = false;
-  station.sent_from_it = station.given_it = false;
+  station.sent_from_it = station.given_it = station.back_with_it = false;
   station.beaten = 0;
+  station.loss = Loss::none;
   station.unleased_since = kNever;
 }
 
@@ -110,6 +114,8 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   Station& station = this->station(phone);
   station.seen = std::max(station.seen, arrived);
   station.heard = std::max(station.heard, arrived);
+  if (station.link == Link::disconnected) station.link = Link::unknown;
+  if (address) station.silent = station.discovering = station.roused = false;
   if (arrived < std::max(context_.now - kFresh, station.displaced)) {
     if (!station.address || (address && !station.sent_from_it)) use(phone, station, address);
     if (address && address == station.address) station.sent_from_it = true;
@@ -120,10 +126,15 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
       address != station.address) {
     return doubt(phone, kRivalWait);
   }
+  station.loss = Loss::none;
   if (address) {
     use(phone, station, address);
     station.sent_from_it = true;
     station.asking = false;
+    if (how == Sighting::arrival) {
+      const auto ending = table_.standing(phone, *address).ending;
+      station.back_with_it = ending && ending->ended();
+    }
     station.last_sent = arrived;
   }
   // An IPv6-only phone shows no address to a router that hosts it.
@@ -138,6 +149,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
 void Presence::let_go(Mac phone) {
   Station& station = stations_.at(phone);
   stop_hosting(phone, station);
+  while (!station.spares.empty()) drop_spare(station, station.spares.back());
   station.seen = Time::min();
 }
 
@@ -151,17 +163,27 @@ void Presence::doubt(Mac phone, Duration patience) {
 void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   // The report may be minutes late, and the phone back by now.
   if (event == StationEvent::disconnected) {
-    if (const auto found = stations_.find(phone); found != stations_.end()) found->second.listed = false;
+    const auto found = stations_.find(phone);
+    if (found == stations_.end()) return;
+    found->second.listed = false;
+    found->second.link = Link::disconnected;
+    review_after(phone, found->second, 0s);
     return doubt(phone, kLetGo);
   }
   if (event == StationEvent::connected) {
+    Station& station = this->station(phone);
+    station.link = Link::associated;
+    // Its first frames may have outrun the report.
+    if (station.heard < arrived - kFresh) station.discovering = false;
+    if (station.last_sent < arrived - kFresh) station.silent = true;
     on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
     // However long it waited, it came after any disconnection.
-    stations_.at(phone).let_go.cancel();
-    return await_loser(phone, stations_.at(phone));
+    station.let_go.cancel();
+    return await_loser(phone, station);
   }
   if (address_hosted(phone)) return;
   station(phone).listed = true;
+  station(phone).link = Link::associated;
   suspect(phone, 0s);
 }
 
@@ -179,7 +201,9 @@ void Presence::on_asking(Mac phone) {
 // It has given up the address that it was using, so that must not be adopted.
 void Presence::on_discovering(Mac phone) {
   const auto found = stations_.find(phone);
-  if (found != stations_.end()) found->second.sent_from_it = found->second.given_it = false;
+  if (found == stations_.end()) return;
+  found->second.sent_from_it = found->second.given_it = false;
+  found->second.discovering = true;
 }
 
 void Presence::on_granted(Mac phone, Ipv4 address) {
@@ -188,6 +212,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
   if (station.hosted && station.sent_from_it && !station.asking && station.address != address) return;
   use(phone, station, address);
   station.given_it = true;
+  station.silent = station.discovering = false;
   if (!station.hosted && !seen_last_here(station)) return suspect(phone, kAskBriefly);
   // It left in the middle of the exchange, or has a lease but no right to the route.
   if (station.seen <= station.displaced || !table_.standing(phone, address).holds() ||
@@ -237,7 +262,9 @@ void Presence::on_claims_changed(const Claim& record) {
   const auto found = stations_.find(record.phone);
   if (found == stations_.end()) return;
   review_after(record.phone, found->second, 0s);
-  const Station& station = found->second;
+  Station& station = found->second;
+  if (record.state == Claim::State::revoked && !station.address && station.link == Link::associated)
+    await_loser(record.phone, station);
   const bool unsure =
       station.hosted ? !station.sent_from_it && record.address != station.address : !fresh(station);
   if (unsure && !record.ended()) suspect(record.phone, kAskBriefly);
@@ -250,14 +277,30 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
   if (current.known() && current.anchor == kSelf && current.version > version) return;
   const Mac phone = host->second;
   Station& station = stations_.at(phone);
-  stop_hosting(phone, station);
-  station.beaten = version;
-  station.displaced = context_.now;
-  station.listed = false;
-  // In a merge it may be a stranger's, whose claim has yet to come.
-  const bool surely_gone =
-      readiness_.settled() && table_.clock().since(version) < kRecent && station.heard < earliest(version);
-  suspect(phone, surely_gone ? kAskBriefly : kAskWhileAsleep);
+  // A router gives the route to a stranger only if it lacks the phone's claim, or doubts it.
+  const bool informed = current.anchor < reached_.size() && reached_[current.anchor] &&
+                        *reached_[current.anchor] < context_.now - kMerged;
+  const bool roam = informed && !unseen(phone, address) && table_.clock().since(version) < kRecent &&
+                    station.heard < earliest(version);
+  if (address == station.address) station.beaten = version;
+  displace(phone, address, roam ? Loss::roam : Loss::doubtful);
+}
+
+void Presence::displace(Mac phone, Ipv4 address, Loss loss) {
+  Station& station = stations_.at(phone);
+  drop_spare(station, address);
+  if (address == station.address) {
+    stop_hosting(phone, station);
+    station.displaced = context_.now;
+    station.loss = loss;
+    if (loss == Loss::roam) station.listed = false;
+  }
+  suspect(phone, loss == Loss::doubtful ? kAskWhileAsleep : kAskBriefly);
+}
+
+void Presence::on_next_hop_changed(Anchor anchor) {
+  std::optional<Time>& since = table::grown_to(reached_, anchor);
+  since = mesh_.next_hop(anchor) ? std::optional(since.value_or(context_.now)) : std::nullopt;
 }
 
 // The table does not cross stock Babel routers, but a route from another origin does.
@@ -268,7 +311,8 @@ void Presence::on_rival_route(Ipv4 address, RouterId origin) {
   suspect(phone, kAskBriefly);
   context_.after(stations_.at(phone).let_go, kRivalWait, [=, this] {
     const auto anchor = mesh_.find(origin);
-    if (!anchor || !mesh_.next_hop(*anchor)) let_go(phone);
+    if (guest_at(address) == phone && (!anchor || !mesh_.next_hop(*anchor)))
+      displace(phone, address, Loss::foreign_route);
   });
 }
 

@@ -38,8 +38,10 @@ class Presence {
   void on_displaced(Ipv4 address, table::Stamp version);
   void on_rival_route(Ipv4 address, RouterId origin);
   void on_caught_up();
+  void on_next_hop_changed(Anchor anchor);
   void on_ask_hosting(RouterId from, Reader& in);
   void on_hosting(RouterId from, Reader& in);
+  void on_rouse(Reader& in);
 
   size_t hosted() const { return hosted_.size(); }
   std::optional<Ipv4> address_hosted(Mac phone) const;
@@ -53,11 +55,28 @@ class Presence {
   static constexpr Duration kAskBriefly = 700ms;
   static constexpr Duration kAskWhileAsleep = 2min;
 
+  // What the access point said last.
+  enum class Link : uint8_t { unknown, associated, disconnected };
+  // What took the phone's route, since it was last heard.
+  enum class Loss : uint8_t {
+    none,
+    roam,           // a location that can only be its own, unless another phone's claim turns up
+    doubtful,       // one that may be another phone's, or an older one of its own
+    foreign_route,  // a route from beyond a stock Babel router
+  };
+  // The search for the route to one address.
+  struct Query {
+    Time begun;
+    Time asked = kNever;
+    Timer timer;
+  };
+
   struct Station {
     std::optional<Ipv4> address;  // the one that it uses, as far as is known
     bool hosted = false;          // at `address`
     bool sent_from_it = false;
     bool given_it = false;         // by this router
+    bool back_with_it = false;     // it greeted this router from it, after it was known to have given it up
     bool answered = false;         // a probe, since it last asked for a lease
     bool listed = false;           // by its access point, and not displaced since
     bool losing = false;           // a conflict over it, when last reviewed
@@ -66,7 +85,11 @@ class Presence {
     uint8_t reclaims = 0;          // routes taken back since it last arrived
     Anchor came_from = kSelf;      // by the table, when it last arrived
     table::Stamp beaten = 0;
-    table::Stamp queried = 0;  // the version of the location whose router is being asked
+    Link link = Link::unknown;
+    Loss loss = Loss::none;
+    bool silent = false;       // it has associated, and shown no address since
+    bool discovering = false;  // it has said that it has no address, and has been given none since
+    bool roused = false;       // by a deauthentication, since it last showed an address
     Time seen = Time::min();   // or presumed to be here; forgotten once it is known to have gone
     Time heard = Time::min();  // for certain
     Time displaced = Time::min();
@@ -82,10 +105,14 @@ class Presence {
     Timer let_go;
     Timer remind;
     Timer welcome;
-    Timer query;
+    // Both have one entry at most for each lease of the phone's.
+    std::vector<Ipv4> spares;  // also routed to it, since it has not shown which it uses
+    std::map<Ipv4, Query> queries;
 
     // The address is more than a guess from the table.
     bool has_it() const { return sent_from_it || given_it; }
+    bool shown() const { return has_it() && !silent; }
+    bool present() const { return link != Link::disconnected && (listed || seen != Time::min()); }
   };
 
   Station& station(Mac phone);
@@ -95,6 +122,7 @@ class Presence {
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
   void let_go(Mac phone);
+  bool done_with(Mac phone, const Station& station) const;
   void doubt(Mac phone, Duration patience);
   void review_after(Mac phone, Station& station, Duration delay);
   void review(Mac phone, Station& station);
@@ -110,16 +138,32 @@ class Presence {
   bool adopting(Ipv4 address) const;
   void adopt(Mac phone, Station& station, const table::Standing& standing);
   void host(Mac phone, Station& station);
+  bool awaits_holder(Mac phone, Station& station, const table::Standing& standing);
+  void deliver(Mac phone, Ipv4 address);
+  Duration silence(const Station& station) const;
   void announce(Mac phone, Station& station);
+  void welcome_after(Mac phone, Station& station, Duration delay);
+  void displace(Mac phone, Ipv4 address, Loss loss);
   void stop_hosting(Mac phone, Station& station);
   void ask(Mac phone, Duration interval);
   bool earlier_self(Anchor anchor) const;
   void presume_if_listed(Station& station, const table::Claim& claim);
   bool shared(Mac phone, Ipv4 address) const;
-  bool stranded(Mac phone, const Station& station) const;
-  bool gone(Mac phone, const Station& station, table::Stamp version) const;
-  void doubt_location(Mac phone, Station& station);
-  void query_after(Mac phone, Station& station, Duration delay);
+  // The phone's claim is recalled, so it may be spent.
+  bool unseen(Mac phone, Ipv4 address) const;
+  bool may_use(Mac phone, const Station& station, Ipv4 address) const;
+  std::optional<Mac> guest_at(Ipv4 address) const;
+  // Another phone has the route here.
+  bool occupied(Mac phone, Ipv4 address) const;
+  bool stranded(Mac phone, const Station& station, Ipv4 address) const;
+  bool gone(Mac phone, const Station& station, Ipv4 address, table::Stamp version) const;
+  void seek_routes(Mac phone, Station& station);
+  void query_at(Mac phone, Station& station, Ipv4 address, Time when);
+  void query(Mac phone, Station& station, Ipv4 address);
+  void take(Mac phone, Station& station, Ipv4 address, bool occupied);
+  void drop_spare(Station& station, Ipv4 address);
+  void rouse(Mac phone, Station& station);
+  void rouse_guest(Mac rival, Ipv4 address);
 
   Context& context_;
   table::Table& table_;
@@ -129,6 +173,7 @@ class Presence {
   access::Server& server_;
   std::map<Mac, Station> stations_;  // at most kMaxStations
   std::map<Ipv4, Mac> hosted_;
+  std::vector<std::optional<Time>> reached_;  // since when, by anchor
 };
 
 }  // namespace tidemesh::roaming

@@ -3,19 +3,20 @@
 #include "core/topic.hpp"
 #include "roaming/presence.hpp"
 
-// A sleeping phone answers nothing, so it cannot take back a route that went to another phone with its
-// address, or to a router that it has left. Its router asks the location's router instead, and takes the
-// route unless that is hosting the holder and has heard it since. Ages settle that, where stamps from two
-// sides of a split cannot.
+// A sleeping phone answers nothing, so it can neither name its address nor take its route back. For each
+// address that it may be using and has no route for, its router asks the location's router when that last
+// heard the phone, and the later sighting has the route. Ages settle that, where stamps from two sides of a
+// split cannot.
 namespace tidemesh::roaming {
 namespace {
 
-// A phone that is awake has answered by the first of these, and routes cross a merge by the last.
-constexpr Duration kFirstQuery = 400ms;
-constexpr Duration kLastQuery = 3200ms;
-// In place of the milliseconds since a hosted phone was heard.
-constexpr uint32_t kNotHosting = UINT32_MAX;
-constexpr uint32_t kNeverHeard = kNotHosting - 1;
+// A phone that is awake has answered by the first query, and routes cross a merge while they are brisk.
+constexpr Duration kQueryInterval = 400ms;
+constexpr Duration kBriskFor = 6s;
+constexpr Duration kSlowQueryInterval = 3s;
+// In place of the milliseconds since a phone was heard.
+constexpr uint32_t kNotHere = UINT32_MAX;
+constexpr uint32_t kNeverHeard = kNotHere - 1;
 
 }  // namespace
 
@@ -36,77 +37,163 @@ bool Presence::shared(Mac phone, Ipv4 address) const {
                              [&](const table::Claim& record) { return record.phone != phone; });
 }
 
-// Whether it may be here, and holds the address, while the location that it queried still stands.
-bool Presence::stranded(Mac phone, const Station& station) const {
-  return !station.hosted && station.address && (station.listed || station.seen != Time::min()) &&
-         table_.location(*station.address).version == station.queried &&
-         table_.standing(phone, *station.address).holds() && !helpers_.clones.giving_way(phone);
+bool Presence::unseen(Mac phone, Ipv4 address) const {
+  const auto own = table_.standing(phone, address).own;
+  return own && own->recalled;
+}
+
+// For all that is known, the phone is here and the address is rightly its own.
+bool Presence::may_use(Mac phone, const Station& station, Ipv4 address) const {
+  if (!station.present() || station.discovering || helpers_.clones.giving_way(phone)) return false;
+  const table::Standing standing = table_.standing(phone, address);
+  return (address == station.address || !station.shown()) &&
+         (standing.holds() || (standing.own && !standing.contested()));
+}
+
+std::optional<Mac> Presence::guest_at(Ipv4 address) const {
+  const auto host = hosted_.find(address);
+  return host != hosted_.end() ? std::optional(host->second) : std::nullopt;
+}
+
+bool Presence::occupied(Mac phone, Ipv4 address) const {
+  const auto guest = guest_at(address);
+  return guest && guest != phone && !stations_.at(*guest).discovering;
 }
 
 // The location looks like the phone's own roam away from here, and no other phone had the address then.
-bool Presence::gone(Mac phone, const Station& station, table::Stamp version) const {
+bool Presence::gone(Mac phone, const Station& station, Ipv4 address, table::Stamp version) const {
   const auto rival = [&](const table::Claim& record) {
     return record.phone != phone && (record.live(context_.now) || record.ended_at >= version);
   };
-  return std::ranges::none_of(table_.claims().at(*station.address), rival) &&
-         station.ask_until <= context_.now + kAskBriefly && station.heard < earliest(version);
+  return std::ranges::none_of(table_.claims().at(address), rival) && station.loss != Loss::doubtful &&
+         station.heard < earliest(version);
 }
 
-void Presence::doubt_location(Mac phone, Station& station) {
-  const Location location = table_.location(*station.address);
-  if (!location.known()) return;
-  if (gone(phone, station, location.version) && !station.listed && !shared(phone, *station.address)) return;
-  if (std::exchange(station.queried, location.version) == location.version) return;
-  query_after(phone, station, kFirstQuery);
+void Presence::seek_routes(Mac phone, Station& station) {
+  for (const Ipv4 address : std::vector(station.spares)) {
+    if (!may_use(phone, station, address)) drop_spare(station, address);
+  }
+  if (station.hosted && station.shown()) return;
+  for (const table::Claim& claim : table_.claims().of(phone)) {
+    const Ipv4 address = claim.address;
+    if (!stranded(phone, station, address) || station.queries.contains(address)) continue;
+    station.queries[address].begun = context_.now;
+    const Time due = std::max(station.heard, station.displaced) + kQueryInterval;
+    query_at(phone, station, address, std::max(due, context_.now));
+  }
 }
 
-void Presence::query_after(Mac phone, Station& station, Duration delay) {
-  context_.after(station.query, delay, [=, this] {
+bool Presence::stranded(Mac phone, const Station& station, Ipv4 address) const {
+  return guest_at(address) != phone && may_use(phone, station, address) &&
+         (station.loss != Loss::roam || address != station.address || shared(phone, address));
+}
+
+void Presence::query_at(Mac phone, Station& station, Ipv4 address, Time when) {
+  context_.after(station.queries.at(address).timer, when - context_.now, [=, this] {
     Station& due = stations_.at(phone);
-    if (!stranded(phone, due)) {
-      // The route may have gone to a third router.
-      if (due.address && table_.location(*due.address).version != due.queried) review_after(phone, due, 0s);
-      due.queried = 0;
-      return;
-    }
-    const Anchor anchor = table_.location(*due.address).anchor;
-    if (anchor == kSelf) {
-      if (shared(phone, *due.address)) return announce(phone, due);
-    } else if (mesh_.next_hop(anchor)) {
-      Writer out = message(Topic::ask_hosting);
-      mesh_.send_routed(anchor, out.u32(due.address->value).put(phone.bytes).bytes());
-    } else if (!gone(phone, due, due.queried) && (readiness_.settled() || delay == kLastQuery)) {
-      return announce(phone, due);
-    }
-    if (delay < kLastQuery) query_after(phone, due, 2 * delay);
+    if (!stranded(phone, due, address)) return static_cast<void>(due.queries.erase(address));
+    const bool brisk = context_.now < due.queries.at(address).begun + kBriskFor;
+    query_at(phone, due, address, context_.now + (brisk ? kQueryInterval : kSlowQueryInterval));
+    query(phone, due, address);
   });
+}
+
+void Presence::query(Mac phone, Station& station, Ipv4 address) {
+  if (!readiness_.caught_up()) return;
+  Query& query = station.queries.at(address);
+  const Location location = table_.location(address);
+  const bool beaten = address == station.address && station.beaten > location.version;
+  if (location.known() && location.anchor != kSelf && mesh_.next_hop(location.anchor)) {
+    query.asked = context_.now;
+    Writer out = message(Topic::ask_hosting);
+    return mesh_.send_routed(location.anchor, out.u32(address.value).put(phone.bytes).bytes());
+  }
+  if (location.known() && location.anchor == kSelf && !beaten) {
+    if (station.loss != Loss::foreign_route || !helpers_.routes.has_other_origin(address))
+      take(phone, station, address, occupied(phone, address));
+    return;
+  }
+  // There is nobody to ask, unless a merge is about to bring the location or the way to its router.
+  if (!readiness_.settled() && context_.now < query.begun + kBriskFor) return;
+  if (!location.known() || earlier_self(location.anchor) ||
+      !gone(phone, station, address, beaten ? station.beaten : location.version)) {
+    take(phone, station, address, occupied(phone, address));
+  }
 }
 
 void Presence::on_ask_hosting(RouterId from, Reader& in) {
   const Ipv4 address{in.u32()};
   const Mac phone{in.array<6>()};
   const auto asker = mesh_.find(from);
-  if (!in.ok() || !asker) return;
-  const bool hosting = address_hosted(phone) == address;
-  if (!hosting && !readiness_.ready()) return;
-  uint32_t silence = kNotHosting;
-  if (hosting) {
-    const Time heard = std::max(stations_.at(phone).heard, context_.now - 1ms * kNeverHeard);
-    silence = (context_.now - heard) / 1ms;
+  if (!in.ok() || !asker || !context_.settings.pool.leasable(address)) return;
+  uint32_t silence = kNotHere;
+  if (const auto found = stations_.find(phone);
+      found != stations_.end() && (found->second.hosted || found->second.present())) {
+    silence = (context_.now - std::max(found->second.heard, context_.now - 1ms * kNeverHeard)) / 1ms;
+  } else if (!readiness_.caught_up() || table_.location(address).anchor != kSelf) {
+    return;
   }
-  mesh_.send_routed(*asker, message(Topic::hosting).put(phone.bytes).u32(silence).bytes());
+  Writer out = message(Topic::hosting);
+  out.u32(address.value).put(phone.bytes).u32(silence).u8(occupied(phone, address) ? 1 : 0);
+  mesh_.send_routed(*asker, out.bytes());
 }
 
 void Presence::on_hosting(RouterId from, Reader& in) {
+  const Ipv4 address{in.u32()};
   const auto found = stations_.find({in.array<6>()});
   const uint32_t silence = in.u32();
+  const bool occupied = in.u8() != 0;
   if (!in.ok() || found == stations_.end()) return;
   auto& [phone, station] = *found;
-  if (!stranded(phone, station) || mesh_.id_of(table_.location(*station.address).anchor) != from) return;
-  // The answer's own delay counts for the router that has the route.
-  if (silence == kNotHosting || station.heard > context_.now - 1ms * silence) return announce(phone, station);
-  station.seen = Time::min();
+  const auto query = station.queries.find(address);
+  if (query == station.queries.end() || !stranded(phone, station, address) ||
+      mesh_.id_of(table_.location(address).anchor) != from) {
+    return;
+  }
+  const Time answered = context_.now - (context_.now - std::min(query->second.asked, context_.now)) / 2;
+  if (silence == kNotHere || station.heard > answered - 1ms * silence)
+    return take(phone, station, address, occupied);
+  let_go(phone);
   station.listed = false;
+  station.ask_until = std::min(station.ask_until, context_.now);
+}
+
+// A claim that may be spent takes the route from no other phone. Only its own phone can say if it is.
+void Presence::take(Mac phone, Station& station, Ipv4 address, bool occupied) {
+  if (occupied && unseen(phone, address)) {
+    if (context_.now >= station.queries.at(address).begun + kQueryInterval) rouse(phone, station);
+    return;
+  }
+  station.queries.erase(address);
+  if (address == station.address) return announce(phone, station);
+  deliver(phone, address);
+  station.spares.push_back(address);
+  const Location before = table_.location(address);
+  const Move move = table_.publish_location(address, 0, silence(station));
+  if (before.known() && before.anchor != kSelf) helpers_.handover.begin(move, before.anchor);
+}
+
+void Presence::drop_spare(Station& station, Ipv4 address) {
+  if (std::erase(station.spares, address) == 0) return;
+  hosted_.erase(address);
+  helpers_.routes.stop_delivering(address);
+}
+
+// A phone that ignores ARP still asks for its lease when it has to associate again.
+void Presence::rouse(Mac phone, Station& station) {
+  if (station.discovering || context_.now < station.heard + kQueryInterval) return;
+  if (!std::exchange(station.roused, true)) deauthenticate(phone, station);
+}
+
+void Presence::rouse_guest(Mac rival, Ipv4 address) {
+  const auto guest = guest_at(address);
+  if (guest && guest != rival && unseen(*guest, address)) rouse(*guest, stations_.at(*guest));
+}
+
+void Presence::on_rouse(Reader& in) {
+  const Ipv4 address{in.u32()};
+  const Mac rival{in.array<6>()};
+  if (in.ok()) rouse_guest(rival, address);
 }
 
 }  // namespace tidemesh::roaming

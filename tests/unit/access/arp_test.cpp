@@ -30,6 +30,11 @@ TEST_F(ArpTest, StandsInForAnotherPhone) {
   EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5))), ElementsAre(from_gateway(2, address(5))));
 }
 
+TEST_F(ArpTest, StandsInForALeaseThatTheAskerHoldsBesideTheOneItUses) {
+  holders = {{address(5), phone(1)}, {address(9), phone(1)}};
+  EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5))), ElementsAre(from_gateway(2, address(5))));
+}
+
 TEST_F(ArpTest, ConfirmsAnUnknownAddressButDoesNotIntroduceIt) {
   EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5))), IsEmpty());
   EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5), kGatewayMac)), SizeIs(1));

@@ -63,6 +63,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
     }
     return addresses;
   }
+  bool losing(Mac mac, Ipv4 from) const override { return disputes.contains({mac, from}); }
   std::optional<Mac> holder(Ipv4 held) const override {
     return holders.contains(held) ? std::optional(holders.at(held)) : std::nullopt;
   }
@@ -78,6 +79,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   std::map<Ipv4, Mac> holders;
   std::map<Mac, std::pair<Ipv4, Time>> hosting;
   std::set<std::pair<Mac, Ipv4>> bars;
+  std::set<std::pair<Mac, Ipv4>> disputes;
   std::set<Ipv4> routes;
 
   std::vector<Seen> seen;

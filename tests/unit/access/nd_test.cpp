@@ -106,6 +106,22 @@ TEST_F(NdTest, DeprecatesTheOldPrefixAfterARenumbering) {
   EXPECT_THAT(prefixes_in(only(host(9))), ElementsAre(Advertised{9, 3600, 2700}, Advertised{10, 0, 0}));
 }
 
+TEST_F(NdTest, WithdrawsALosersPrefixOnlyOnceItsLeaseHasEnded) {
+  host(9);
+  holders[address(9)] = phone(2);
+  disputes.emplace(phone(1), address(9));
+  EXPECT_THAT(stop_hosting(), IsEmpty());
+  EXPECT_THAT(wait(5s), IsEmpty());
+  disputes.clear();
+  EXPECT_THAT(prefixes_in(wait(250ms).at(0)), ElementsAre(Advertised{9, 0, 0}));
+}
+
+TEST_F(NdTest, AdvertisesAllOfALeaseThatWasSlowToSave) {
+  lease(phone(1), address(9), 118s);
+  server.grant(phone(1), address(9), 120s);
+  EXPECT_THAT(prefixes_in(only(wait(0s))), ElementsAre(Advertised{9, 120, 90}));
+}
+
 TEST_F(NdTest, DeprecatesAPrefixThatWasLostElsewhere) {
   bars.emplace(phone(1), address(9));
   EXPECT_THAT(prefixes_in(only(host(10))), ElementsAre(Advertised{10, 3600, 2700}, Advertised{9, 0, 0}));

@@ -105,6 +105,7 @@ class Bench : Engine {
     void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     bool barred(Mac, Ipv4) const override { return false; }
     std::vector<Ipv4> lost(Mac) const override { return {}; }
+    bool losing(Mac, Ipv4) const override { return false; }
     bool routed(Ipv4) const override { return false; }
     std::optional<Mac> holder(Ipv4 address) const override { return bench_.holder(address); }
     std::optional<Held> hosted(Mac phone) const override {
