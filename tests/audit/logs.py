@@ -36,7 +36,17 @@ def lines(record: Record, word: str) -> Iterator[Logged]:
             for line in logged.text.splitlines() if word in line.split())
 
 
+def _fields(line: Logged) -> dict[str, str]:
+    return dict(word.split("=") for word in line.text.split()[1:])
+
+
 def conflicts(record: Record) -> Iterator[tuple[Logged, Conflict]]:
     for line in lines(record, "conflict"):
-        said = dict(word.split("=") for word in line.text.split()[1:])
+        said = _fields(line)
         yield line, Conflict(said["address"], phone(said["phone"]), phone(said["other"]))
+
+
+def revocations(record: Record) -> Iterator[tuple[float, str, int]]:
+    for line in lines(record, "revoked"):
+        said = _fields(line)
+        yield line.t, said["address"], phone(said["phone"])

@@ -35,6 +35,10 @@ def logged(t: float, router: int, found: Conflict) -> Logged:
     return Logged(t, router, f"conflict address={found.address} phone={winner} other={loser}")
 
 
+def revocation(t: float, address: str, phone: int) -> Logged:
+    return Logged(t, 1, f"revoked address={address} phone={mac_of(phone).hex(':')}")
+
+
 def correct() -> Record:
     """Twelve routers in a line. Router 1 restarts, and later the last two are cut off from t=30 to t=50.
 
@@ -275,6 +279,50 @@ def test_an_ipv6_only_loser_waits_for_ten_routers_and_no_longer(until: int) -> N
          *(Sight(t, 4, "asked", 10) for t in range(45, until + 1)))(record)
     said(44, 10, conflicts=[Conflict(B, 1, 4)])(record)
     assert ("small_fragment.served" in judge(record).broken) == (until == 57)
+
+
+@pytest.mark.parametrize("revoked", [False, True])
+def test_a_verdict_that_no_table_showed_counts_only_if_it_was_carried_out(revoked: bool) -> None:
+    record = correct()
+    for table in record.tables:
+        table.conflicts.clear()
+    record.logs += [revocation(53, C, 3)] * revoked
+    assert ("conflict_settled.not_silent" in judge(record).broken) != revoked
+
+
+@pytest.mark.parametrize("thrown_off", [60.1, 62])
+def test_a_phone_may_be_thrown_off_as_its_second_prefix_is_revoked(thrown_off: float) -> None:
+    record, second = correct(), "100.64.0.9"
+    seen(Sight(58, 0, "unused", 1, second, TENTATIVE), Sight(thrown_off, 0, "deauth", 1, A))(record)
+    record.logs += [logged(59.8, 1, Conflict(second, 4, 0)), revocation(60, second, 0)]
+    assert ("address_kept.not_refused" in judge(record).broken) == (thrown_off == 62)
+
+
+@pytest.mark.parametrize("saw", ["deauth", "nak"])
+def test_a_newcomer_may_be_woken_without_a_report_but_not_refused(saw: str) -> None:
+    record = correct()
+    seen(Sight(43, 2, "left", 5), Sight(43.1, 2, "associated", 11), Sight(45, 2, saw, 11, C))(record)
+    assert ("conflict_settled.not_silent" in judge(record).broken) == (saw == "nak")
+
+
+@pytest.mark.parametrize("state, granted, excused", [
+    ("firm", FIRM, True), ("revoked", FIRM, False), ("firm", TENTATIVE, False)])
+def test_a_firm_lease_that_came_early_may_be_given_again(state: str, granted: int, excused: bool) -> None:
+    record, address = correct(), "100.64.0.9"
+    seen(ack(29, 4, 5, address, granted), ack(33, 4, 11, "100.64.0.10", TENTATIVE),
+         ack(35.5, 4, 11, address, FIRM))(record)
+    said(35, 11, [Lease(address, 4, state, True, 90, False)])(record)
+    assert ("small_fragment.no_new_firm" in judge(record).broken) != excused
+
+
+@pytest.mark.parametrize("shown", [False, True])
+def test_a_cut_beside_a_router_excuses_it_until_a_packet_shows_its_way(shown: bool) -> None:
+    record = promenade()
+    record.links.append((2, 4))
+    record.faults.insert(-1, Fault(57.1, "cut", 2, 4))
+    record.probes = [probe(t, INTERNET, 1, 0, 3) for t in (56, 57.2 if shown else 56.5, 58)]
+    record.probes.insert(2, Probe(57.5, INTERNET, 1, 0, 3, path=(0, 1, 2)))
+    assert ("roam_reached.probe" in judge(record).broken) == shown
 
 
 def names_in(*files: Path, quote: str) -> set[str]:

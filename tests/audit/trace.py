@@ -1,5 +1,6 @@
 """Tells what a record holds about one address, to follow up a finding."""
 
+import math
 import re
 from typing import Iterator
 
@@ -44,14 +45,17 @@ def _lines(record: Record, address: str) -> Iterator[tuple[float, str]]:
 
 
 def trace(record: Record, address: str, t: float) -> str:
-    """Routers that say the same, one after another, share a line."""
+    """Routers that say the same within a second share a line."""
     lines: list[str] = []
+    shared: dict[str, tuple[float, int]] = {}
     for at, text in sorted(_lines(record, address), key=lambda line: line[0]):
         who, _, said = text.partition(": ")
         if not t - BEFORE_S <= at <= t + AFTER_S:
             continue
-        if said and lines and lines[-1].endswith(f": {said}"):
-            lines[-1] = lines[-1].replace(":", f" {who.split()[-1]}:", 1)
+        first, index = shared.get(said, (-math.inf, 0))
+        if said and at < first + 1:
+            lines[index] = lines[index].replace(":", f" {who.split()[-1]}:", 1)
         else:
+            shared[said] = at, len(lines)
             lines.append(f"{at:7.2f} {text}")
     return "\n".join(lines)

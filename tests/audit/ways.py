@@ -24,6 +24,13 @@ class Ways:
                 self._seen[router, probe.goal].append((probe.t, tuple(probe.path[step:])))
         self.hit = functools.cache(self._hit)
 
+    def unseen_beside(self, router: int, goal: int, fault: Fault, t: float) -> bool:
+        """One of the router's own links was cut, and no packet has shown since that its way is another."""
+        seen = self._seen[router, goal]
+        first, last = (bisect.bisect(seen, at, key=lambda way: way[0]) for at in (fault.t, t))
+        return fault.what == "cut" and router in (fault.router, fault.peer) and router != goal \
+            and fault.t < t and first == last
+
     def _hit(self, start: int, goal: int, fault: Fault) -> bool:
         """A fault counts as a hit unless packets went that way before and after it, and none by its place."""
         if start == goal:

@@ -58,6 +58,10 @@ class Inquiry:
         # A conflict may be found and settled between the last reading of a table and its router's death.
         named = [(line.t, found) for line, found in self.logged if self._last_words(line)]
         named += [(table.t, found) for table in record.tables for found in table.conflicts]
+        # A verdict may be carried out between two readings too: when each such loser was first revoked.
+        losers = {(found.address, found.loser) for _, found in self.logged}
+        self.revoked = {(address, phone): t for t, address, phone in reversed([*logs.revocations(record)])
+                        if (address, phone) in losers}
         self._named_loser = {(found.address, found.loser): t for t, found in sorted(named, reverse=True)}
         self.upstream_faults = [fault for fault in record.faults if fault.what in UPSTREAM]
         self.sent: dict[int, list[float]] = defaultdict(list)  # when each phone sent a probe

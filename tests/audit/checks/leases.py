@@ -1,6 +1,7 @@
 """Leases: that they are saved, known, kept, served, and firm when they should be."""
 
 import itertools
+import math
 
 from ..holds import Hold
 from ..record import Sight
@@ -80,21 +81,29 @@ def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
         and hold.acks[-1].t < min(late.t, grant.asked_t) and late.t < grant.t for late in case.holds.unheard)
 
 
+def lost_another(case: Inquiry, hold: Hold, t: float) -> bool:
+    """It may be thrown off for a second prefix that it has just lost, or by a router that was cut off for an
+    address that it lost before."""
+    return any(own.refused and t - case.record.lease_s < own.end <= hold.start
+               for own in case.holds.of[hold.phone]) or any(
+        (second.saw, second.phone) == ("unused", hold.phone) and second.address != hold.address
+        and abs(t - case.revoked.get((second.address, hold.phone), math.inf)) < ASKING_S
+        for second in case.holds.unheard)
+
+
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
-        refusals = [sight for sight in case.holds.sights[hold.phone]
-                    if sight.saw == "deauth" and hold.start < sight.t < hold.end and not any(
-                        # A router that was cut off may throw it off again for an address that it lost before.
-                        own.refused and sight.t - case.record.lease_s < own.end <= hold.start
-                        for own in case.holds.of[hold.phone])]
+        refusals = [sight for sight in case.holds.sights[hold.phone] if sight.saw == "deauth"
+                    and hold.start < sight.t < hold.end and not lost_another(case, hold, sight.t)]
         if hold.ending and hold.refused and (hold.ending.saw == "nak" or recognisable(case, hold, hold.ending)):
             refusals.append(hold.ending)
         case.require("address_kept.not_refused",
                      not refusals or met_rival(case, hold, refusals[0].router, refusals[0].t),
                      hold.end, f"{hold} was turned away with no rival")
-        lost = case.lost(hold) or any((found.address, found.loser) == (hold.address, hold.phone)
-                                      and line.t < hold.end + FLIGHT_S for line, found in case.logged)
-        if refusals and case.record.tables:
+        lost = case.lost(hold) or case.revoked.get((hold.address, hold.phone), math.inf) < hold.end + FLIGHT_S
+        # A silent newcomer is thrown off to make it ask. If its rival has gone by then, it has lost nothing.
+        if case.record.tables and any(refusal.saw != "deauth" or case.known(refusal.router, hold, refusal.t)
+                                      for refusal in refusals):
             case.require("conflict_settled.not_silent", lost, hold.end,
                          f"{hold} was turned away, and no router named it a loser")
         if hold.ending and not has_lost(case, hold, hold.acks[-1].router, hold.end + ASKING_S):
@@ -113,10 +122,14 @@ def still_firm(case: Inquiry, hold: Hold, ack: Sight) -> bool:
         return own is hold or own.refused and not revoked
 
     told = [old for own in case.holds.of[hold.phone] if stands(own) for old in own.acks]
-    return any(old.lease_s > case.tentative_s and case.truth.must_know(router, old, ack.t)
-               for old in told + case.holds.unheard
-               if (old.phone, old.address) == (hold.phone, hold.address) and old.t < ack.t
-               for router in case.truth.at(ack.t).fragment[ack.router])
+    firm = [old for old in told + case.holds.unheard if old.lease_s > case.tentative_s
+            and (old.phone, old.address) == (hold.phone, hold.address) and old.t < ack.t < old.t + old.lease_s]
+    # A lease may have come sooner than it had to.
+    last = [table.leases for table in case.record.tables if table.router == ack.router
+            and ack.t - 2 * ASKING_S < table.until < ack.t][-1:]
+    listed = any(row[:3] == (hold.address, hold.phone, "firm") for leases in last for row in leases)
+    return any(listed or case.truth.must_know(router, old, ack.t)
+               for old in firm for router in case.truth.at(ack.t).fragment[ack.router])
 
 
 def may_have_ended(case: Inquiry, old: Sight, ack: Sight) -> bool:

@@ -85,7 +85,7 @@ def blows(case: Inquiry, start: int, goal: int, t: float, taken: tuple[int, ...]
     faults = case.record.faults
     first, last = (bisect.bisect(faults, at, key=lambda fault: fault.t) for at in (t - ROAM_S, t + FLIGHT_S))
     return [fault for fault in faults[first:last] if (goal == INTERNET or fault.what not in UPSTREAM)
-            and (lies_on(taken, fault)
+            and (lies_on(taken, fault) or taken and case.ways.unseen_beside(taken[-1], goal, fault, t)
                  or any(case.ways.hit(router, goal, fault) for router in (start, *taken[-1:])))]
 
 
