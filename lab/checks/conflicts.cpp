@@ -13,6 +13,8 @@ constexpr Duration kTimeToRefuse = 3s;
 constexpr Duration kTimeToThrowOff = 1s;
 // A phone that is kept waiting for longer may have walked on.
 constexpr Duration kPromptAck = 250ms;
+// From a merge until a router must have had some news from the other side.
+constexpr Duration kTimeToCross = 2500ms;
 
 // Two holds of one address that overlap in time.
 class Conflict {
@@ -95,6 +97,19 @@ class Conflict {
     });
   }
 
+  // That merge brought a revoked phone's claim that its revocation did not end, so there is a new one to
+  // judge.
+  bool claims_again(RouterIndex router, Duration merge, Duration t) const {
+    const Hold* loser = merge <= t && t < merge + kMergeLimit ? loser_at(router, merge - 1us) : nullptr;
+    bool revoked = false;
+    for (const TableEvent* event : inquiry_.said.about(address_, router)) {
+      if (loser == nullptr || event->phone != loser->phone || event->t > t) continue;
+      if (event->t < merge && event->kind != EventKind::conflict) revoked = event->kind == EventKind::revoked;
+      if (event->t >= merge && event->kind == EventKind::lease && revoked) return true;
+    }
+    return false;
+  }
+
   // The winner has just changed: a merge brought a better claim, or a phone came back or woke whose lease
   // had been known in this fragment only from a disk, or which had slept since before a late ACK.
   bool reopened(RouterIndex router, Duration t) const {
@@ -106,7 +121,8 @@ class Conflict {
       return after != nullptr && before != after ? before : nullptr;
     };
     const auto by_merge = [&](const Merge& merge) {
-      return spared(merge.t) != nullptr && timeline_.together(merge.sides[0][0], router, merge.t, merge.t);
+      return (spared(merge.t) != nullptr || claims_again(router, merge.t, t)) &&
+             timeline_.together(merge.sides[0][0], router, merge.t, merge.t);
     };
     const auto by_return = [&](const Hold* hold) {
       const auto slept_through = [&](const Sight* ack) {
@@ -311,7 +327,38 @@ class Conflict {
     };
     const bool died_with_it = timeline_.next_kill(first.router, first.t) <= second.t &&
                               std::ranges::none_of(inquiry_.said.about(address_, second.router), heard);
-    return timeline_.together(first.router, second.router, first.t, second.t) && !died_with_it;
+    // One from a disk was made in an earlier life, and was out of reach when the other was made.
+    const Spell* life = timeline_.spell_at(second.router, second.t);
+    const bool from_disk = life != nullptr && life->booted != kLongAgo &&
+                           inquiry_.said.ready(second.router, life->booted, second.t) == kLost;
+    // The first was for an earlier lease, and the phone walked to where nothing later was known.
+    const Hold& earlier = *holds_[holds_[1]->phone == first.loser];
+    const bool walked_off = first.t < earlier.begin() && earlier.ending != nullptr &&
+                            second.t < earlier.end &&
+                            !timeline_.together(second.router, earlier.ending->router, second.t, earlier.end);
+    return timeline_.together(first.router, second.router, first.t, second.t) && !died_with_it &&
+           !from_disk && !walked_off && !unaware_of(first.router, second.router, second.t);
+  }
+
+  // A merge has only just joined them, and no word of the address has yet come from that side. For the
+  // router, the split goes on.
+  bool unaware_of(RouterIndex far, RouterIndex router, Duration t) const {
+    return std::ranges::any_of(timeline_.merges(), [&](const Merge& merge) {
+      const auto apart = [&](RouterIndex other) {
+        return !timeline_.together(other, router, merge.t - 1us, merge.t - 1us);
+      };
+      const auto from_beyond = [&](const TableEvent* event) {
+        if (event->t < merge.t || event->t > t ||
+            (event->kind != EventKind::lease && event->kind != EventKind::revoked))
+          return false;
+        const auto same = [&](const TableEvent& other) {
+          return other.kind == event->kind && other.phone == event->phone && other.version == event->version;
+        };
+        return apart(inquiry_.said.first(address_, same)->router);
+      };
+      return merge.t <= t && t < merge.t + kTimeToCross && apart(far) &&
+             std::ranges::none_of(inquiry_.said.about(address_, router), from_beyond);
+    });
   }
 
   // That happened, and the router has taken both revocations, so it has no winner to name.

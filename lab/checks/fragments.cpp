@@ -148,12 +148,12 @@ int64_t surely_free(const Inquiry& inquiry, RouterIndex router, Duration t) {
   // An offer, or a lease that its phone never heard of, keeps an address too.
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
     const auto stays = inquiry.ledger.stays(phone);
-    const bool asking = inquiry.ledger.hold_at(phone, t) == nullptr;
+    const bool asking =
+        !stays.empty() && stays.front().begin <= t && inquiry.ledger.hold_at(phone, t) == nullptr;
     const auto running = [&](const Sight* left) {
       return kept_until(inquiry, *left, inquiry.scenario.lease, t + kTimeToServe) + kRest >= t;
     };
-    free -= !stays.empty() && stays.front().begin <= t &&
-            (asking || std::ranges::any_of(inquiry.ledger.unanswered(phone, t), running));
+    free -= asking || std::ranges::any_of(inquiry.ledger.unanswered(phone, t + kTimeToServe), running);
   }
   return free - static_cast<int64_t>(taken.size());
 }

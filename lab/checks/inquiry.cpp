@@ -128,7 +128,12 @@ bool Inquiry::contested(const Hold& hold, Duration t) const {
       };
       return event.phone == self || std::ranges::any_of(said.about(hold.address, left->router), granted);
     };
+    // Another pool with the same IPv6 prefix gives out the same subnets.
+    const auto foreign = [&](const Hold& other) {
+      return scenario.ipv6 && !belongs(hold.address, other.acks.front()->router) && other.covers(event.t);
+    };
     return std::ranges::any_of(ledger.holds_of(hold.address), lingers) ||
+           std::ranges::any_of(ledger.holds(rival), foreign) ||
            std::ranges::any_of(ledger.unanswered(rival, event.t), missed_it) || ledger.cloned(rival, t);
   }) != nullptr;
 }

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kNotice = 2s;
 // Routers count a lease from a slightly different moment, and in whole seconds.
 constexpr Duration kExpirySlack = 1s;
+// Of routers' stamps.
+constexpr Duration kTick = 250ms;
 
 // The neighbours of which one must have saved the lease. There are none if the router could have been alone.
 std::vector<RouterIndex> possible_witnesses(const Inquiry& inquiry, const Sight& ack) {
@@ -112,6 +114,12 @@ Uptake::Uptake(const Inquiry& inquiry, const Sight& ack)
       published_ = event->t;
     }
   }
+  // Another router, serving an earlier copy of the request, may have superseded this one's record already.
+  const TableEvent* origin = inquiry.said.first(address_, [&](const TableEvent& event) {
+    return event.kind == EventKind::lease && event.phone == phone_ && event.version == stamp_;
+  });
+  if (origin != nullptr && origin->router != ack.router && origin->t >= ack.asked)
+    slack_ = 1 + (ack.t - ack.asked) / kTick;
 }
 
 Duration Uptake::at(RouterIndex router, Duration t) const {
@@ -119,7 +127,7 @@ Duration Uptake::at(RouterIndex router, Duration t) const {
   if (spell == nullptr) return kLost;
   for (const TableEvent* event : inquiry_.said.about(address_, router)) {
     if (event->kind == EventKind::lease && event->phone == phone_ && event->t >= spell->booted &&
-        event->version >= stamp_ && (event->firm || !firm_)) {
+        event->version + slack_ >= stamp_ && (event->firm || !firm_)) {
       return event->t < inquiry_.timeline.next_kill(router, t) ? event->t : kLost;
     }
   }

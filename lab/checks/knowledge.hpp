@@ -36,6 +36,7 @@ class Uptake {
   PhoneIndex phone_;
   bool firm_;
   uint32_t stamp_ = 0;
+  uint32_t slack_ = 0;  // by which the acknowledged record may be older than that
   Duration published_ = kLongAgo;
 };
 

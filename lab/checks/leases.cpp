@@ -34,11 +34,12 @@ void check_grant(Inquiry& inquiry, const Hold& hold) {
   for (const Hold* rival : inquiry.ledger.rivals(hold)) {
     // A holder that has lost a conflict while it was away no longer has a lease.
     if (!rival->covers(ack.t) || inquiry.contested(*rival, ack.requested - 1us)) continue;
-    const auto revoked = [&](const TableEvent* event) {
-      return event->kind == EventKind::revoked && event->phone == rival->phone && ack.requested <= event->t &&
-             event->t < ack.t && inquiry.beaten(*rival, event->t);
+    const auto lost = [&](const TableEvent* event) {
+      const bool names_it = (event->kind == EventKind::revoked && event->phone == rival->phone) ||
+                            (event->kind == EventKind::conflict && event->other == rival->phone);
+      return names_it && ack.requested <= event->t && event->t < ack.t && inquiry.beaten(*rival, event->t);
     };
-    if (std::ranges::any_of(inquiry.said.about(hold.address, ack.router), revoked)) continue;
+    if (std::ranges::any_of(inquiry.said.about(hold.address, ack.router), lost)) continue;
     if (inquiry.ledger.cloned(rival->phone, ack.t)) continue;
     if (!holds_or_must(inquiry, *rival, ack.router, ack.requested)) continue;
     const Sight& last = rival->ack_at(ack.requested);

@@ -28,6 +28,7 @@ struct Entry {
   RouterId location;
   uint32_t version = 0;
   bool expiring = false;
+  bool turning = false;  // the record that is shown is about to run out
 };
 
 Entry entry_of(std::span<const LeaseView> leases) {
@@ -36,6 +37,7 @@ Entry entry_of(std::span<const LeaseView> leases) {
     if (!live(lease)) continue;
     entry.claims.push_back({lease.phone, lease.state, lease.holder, lease.granted, lease.renewed});
     entry.expiring = entry.expiring || lease.remaining < kAboutToExpire;
+    entry.turning = entry.turning || lease.shown_for < kAboutToExpire;
     if (lease.location)
       std::tie(entry.location, entry.version) = std::tie(lease.location->router, lease.location->version);
   }
@@ -93,22 +95,10 @@ bool renewed_after_end(const Inquiry& inquiry, RouterIndex router, Ipv4 address,
 
 // A phone may have two records that run out at different times. A table shows the better one until that runs
 // out, which routers see a few seconds apart.
-bool record_expiring(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
-  if (first.claims.size() != 1 || second.claims.size() != 1 || first.location != second.location ||
-      first.version != second.version || first.claims[0].phone != second.claims[0].phone) {
-    return false;
-  }
-  const Claim better = std::min(first.claims[0], second.claims[0], [](const Claim& a, const Claim& b) {
-    return std::tuple(a.state, a.granted, ~a.renewed) < std::tuple(b.state, b.granted, ~b.renewed);
-  });
-  const TableEvent* made = inquiry.said.first(address, [&](const TableEvent& event) {
-    return event.kind == EventKind::lease && event.phone == number_of(better.phone) &&
-           event.version == better.renewed;
-  });
-  const auto ends_now = [&](Seconds length) {
-    return made->t + length <= inquiry.end && inquiry.end < made->t + length + kAboutToExpire;
-  };
-  return made != nullptr && (ends_now(inquiry.scenario.lease) || ends_now(inquiry.ledger.tentative_length()));
+bool record_expiring(const Entry& first, const Entry& second) {
+  return first.claims.size() == 1 && second.claims.size() == 1 && first.location == second.location &&
+         first.version == second.version && first.claims[0].phone == second.claims[0].phone &&
+         (first.turning || second.turning);
 }
 
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
@@ -122,7 +112,7 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
                          first.version == second.version;
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
-      if (in_flux(inquiry, lease.address) || record_expiring(inquiry, lease.address, first, second)) continue;
+      if (in_flux(inquiry, lease.address) || record_expiring(first, second)) continue;
       if (renewed_after_end(inquiry, one.router, lease.address, first) ||
           renewed_after_end(inquiry, other.router, lease.address, second))
         continue;

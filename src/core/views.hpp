@@ -64,6 +64,7 @@ struct LeaseView {
   uint32_t granted = 0;   // logical stamps
   uint32_t renewed = 0;
   Seconds remaining{};
+  Seconds shown_for{};  // until the record with those stamps runs out; another may outlast it
   std::optional<LocationView> location;  // of the address
 };
 

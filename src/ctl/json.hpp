@@ -87,6 +87,7 @@ void list(LeaseView& lease, auto&& field) {
   field("granted", lease.granted);
   field("renewed", lease.renewed);
   field("remaining_s", lease.remaining);
+  field("renewal_remaining_s", lease.shown_for);
   field("location", lease.location);
 }
 

@@ -29,16 +29,19 @@ void add_lease_views(const Context& context, const Table& table, const mesh::Mes
     const Standing standing(records, phone, context.now);
     const Claim& shown = standing.own ? *standing.own : *standing.ending;
     if (!standing.own && !shown.ended()) continue;
-    views.push_back(
-        {.address = address,
-         .phone = phone,
-         .state = view_of(shown.state),
-         .holder = standing.holds(),
-         .recalled = shown.recalled,
-         .granted = shown.granted,
-         .renewed = shown.renewed,
-         .remaining = std::chrono::floor<Seconds>(std::max(standing.lapses, context.now) - context.now),
-         .location = where});
+    const auto left = [&](Time end) {
+      return std::chrono::floor<Seconds>(std::max(end, context.now) - context.now);
+    };
+    views.push_back({.address = address,
+                     .phone = phone,
+                     .state = view_of(shown.state),
+                     .holder = standing.holds(),
+                     .recalled = shown.recalled,
+                     .granted = shown.granted,
+                     .renewed = shown.renewed,
+                     .remaining = left(standing.lapses),
+                     .shown_for = left(shown.until - kRest),
+                     .location = where});
   }
 }
 
