@@ -103,6 +103,7 @@ Time Router::Parts::poll() {
 
 void Router::Parts::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   witness.on_neighbour_up();
+  quorum.on_neighbour_up();
   mesh.on_neighbour_up(neighbour, id);
 }
 
@@ -187,8 +188,8 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
 }
 
 void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
-  // An ending is news only if it leaves the phone no claim on the address.
-  if (!record.ended() || !table.standing(record.phone, record.address).own) {
+  // An ending is news only if it leaves the phone no claim on the address, and a lease only while it runs.
+  if (record.ended() ? !table.standing(record.phone, record.address).own : record.live(context.now)) {
     context.host.report({.kind = event_for(record),
                          .address = record.address,
                          .phone = record.phone,
@@ -198,7 +199,7 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
   if (record.recalled && !table.just_granted(record)) readiness.on_recalled_claim();
   if (record.ended()) store.note(record);
   routes.on_claim_merged(record, origin);
-  conflicts.on_claims_changed(record.address);
+  conflicts.on_claim_merged(record);
   presence.on_claims_changed(record);
 }
 
@@ -244,7 +245,7 @@ std::optional<access::Server::Authority::Held> Router::Parts::hosted(Mac phone) 
   const table::Standing standing = table.standing(phone, *address);
   if (!standing.own) return std::nullopt;
   const Duration left = standing.lapses - table::kMargin - context.now;
-  return Held{*address, std::max(0s, std::chrono::floor<Seconds>(left)), standing.own->firm()};
+  return Held{*address, std::max(0s, std::chrono::ceil<Seconds>(left)), standing.own->firm()};
 }
 
 }  // namespace tidemesh

@@ -81,7 +81,7 @@ bool Allocator::resting(Mac phone, Ipv4 address) const {
 bool Allocator::available(Mac phone, Ipv4 address) const {
   if (!context_.settings.pool.leasable(address)) return false;
   const table::Standing standing = table_.standing(phone, address);
-  if (standing.rival || standing.barred()) return false;
+  if (standing.rival || standing.revoked()) return false;
   // A location that has come before its lease shows that the address is in use.
   const table::Location location = table_.location(address);
   const bool awaited = location.known() && table_.age(location) < 3s && table_.claims().at(address).empty();

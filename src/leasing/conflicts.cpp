@@ -1,5 +1,7 @@
 #include "leasing/conflicts.hpp"
 
+#include <utility>
+
 namespace tidemesh::leasing {
 namespace {
 
@@ -14,6 +16,11 @@ constexpr Duration kStandByPerRouter = 100ms;
 constexpr Duration kSecondThoughts = 200ms;
 // Long enough for news to reach the winner's router and for its answer to come back.
 constexpr Duration kDoubt = 3s;
+// Older news has come across a merge.
+constexpr Duration kLate = 1s;
+// A router beyond the merge may have reached the opposite verdict while they were apart. Its revocation has
+// crossed the district by then.
+constexpr Duration kCrossing = 2s;
 // Two leases closer together than this may come from one exchange, and then either may be in use.
 constexpr Duration kOneExchange = 2s;
 
@@ -49,14 +56,23 @@ std::vector<Claim> Conflicts::losers(Ipv4 address) const {
   return found;
 }
 
-void Conflicts::on_claims_changed(Ipv4 address) {
+void Conflicts::notice_merge(const Claim& record) {
+  if (table_.clock().since(std::max(record.renewed, record.ended_at)) <= kLate) return;
+  if (std::exchange(last_late_news_, context_.now) < context_.now - 2 * kCrossing) merged_ = context_.now;
+}
+
+bool Conflicts::merging() const { return context_.now < merged_ + kCrossing; }
+
+void Conflicts::on_claim_merged(const Claim& merged) {
+  notice_merge(merged);
+  const Ipv4 address = merged.address;
   const table::ClaimList records = table_.claims().at(address);
   if (records.size() < 2) return;
   const auto winner = table::holder(records, context_.now);
   const bool reversed = winner && reports_.erase({address, winner->phone}) > 0;
   // Each phone may have lost on its own side of a split, and then neither side's winner stands.
   for (auto it = reports_.lower_bound({address, {}}); it != reports_.end() && it->first.first == address;) {
-    it = table_.standing(it->second.winner, address).barred() ? reports_.erase(it) : std::next(it);
+    it = table_.standing(it->second.winner, address).revoked() ? reports_.erase(it) : std::next(it);
   }
   if (!winner) return;
   if (winner->recalled && table_.standing(winner->phone, address).rival) report_unseen_later(address);
@@ -117,6 +133,7 @@ bool Conflicts::doubtful(Mac winner, const Claim& loser) const {
 // for.
 bool Conflicts::ripe(const Claim& loser) const {
   const auto report = reports_.find({loser.address, loser.phone});
+  if (merging()) return false;
   if (report == reports_.end()) return true;
   const auto& [winner, since, reversed, doubted] = report->second;
   const bool just_ended = std::ranges::any_of(table_.claims().at(loser.address), [&](const Claim& claim) {
@@ -134,7 +151,9 @@ void Conflicts::settle(Ipv4 address) {
   if (!readiness_.ready()) return;
   const auto due = [&](const Claim& loser) { return ripe(loser); };
   if (!std::ranges::all_of(losers(address), due)) return;
-  release_abandoned(address);
+  // Too few to revoke it, they still must not let it evict anyone.
+  if (const auto winner = abandoned(address); winner && winner->firm() && !quorum_.within_reach())
+    table_.end_claims(winner->phone, address, Claim::State::released, table::kRest);
   revoke(address, false);
   if (losers(address).empty() || proving(address) || !quorum_.within_reach()) return;
   if (!open_.contains(address)) settle_later(address);
@@ -148,9 +167,9 @@ void Conflicts::settle(Ipv4 address) {
 // A phone that crossed a split may have taken a new lease there. Its old one must not evict anyone. The
 // phone's own router knows which it is using; if that has not said, a refusal or the stamps are the best
 // guess.
-void Conflicts::release_abandoned(Ipv4 address) {
+std::optional<Claim> Conflicts::abandoned(Ipv4 address) const {
   const auto winner = table::holder(table_.claims().at(address), context_.now);
-  if (!winner || losers(address).empty()) return;
+  if (!winner || losers(address).empty()) return std::nullopt;
   table::Stamp last_here = 0;
   table::Stamp last_elsewhere = 0;
   bool refused = false;
@@ -160,17 +179,21 @@ void Conflicts::release_abandoned(Ipv4 address) {
     table::Stamp& last = claim.address == address ? last_here : last_elsewhere;
     last = std::max(last, claim.renewed);
   }
-  if (table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange || (refused && last_elsewhere > 0)) {
-    table_.end_claims(winner->phone, address, Claim::State::released, table::kRest);
-  }
+  // It has lost here before, and may have been refused. Only a firm lease that was surely given since counts.
+  const bool forsaken = refused && (last_elsewhere > 0 || winner->stretched || !winner->firm());
+  return forsaken || table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange ? winner : std::nullopt;
 }
 
+// A winner that seems to have left the address loses after all. If it is using it, it is then refused like
+// any loser, where a release would leave the duplicate standing.
 void Conflicts::revoke(Ipv4 address, bool proved) {
-  for (const Claim& loser : losers(address)) {
-    if (loser.firm() && !proved) continue;
-    if (!ripe(loser)) continue;
-    // Across a split, the loser may have renewed for a whole lease from now.
-    table_.end_claims(loser.phone, address, Claim::State::revoked, context_.settings.lease + table::kRest);
+  std::vector<Claim> doomed = losers(address);
+  std::erase_if(doomed, [&](const Claim& loser) { return !ripe(loser); });
+  if (const auto winner = abandoned(address); winner && !doomed.empty()) doomed = {*winner};
+  for (const Claim& claim : doomed) {
+    if (claim.firm() && !proved) continue;
+    // Across a split, it may have renewed for a whole lease from now.
+    table_.end_claims(claim.phone, address, Claim::State::revoked, context_.settings.lease + table::kRest);
   }
 }
 

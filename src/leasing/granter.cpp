@@ -9,6 +9,7 @@ using table::Standing;
 
 constexpr size_t kMaxExchanges = 1024;
 constexpr Duration kDeadline = 10s;
+constexpr Duration kAskAgain = 250ms;
 // A phone that has been kept waiting for longer may have walked on.
 constexpr Duration kSurelyHere = 250ms;
 // Two routers may stamp one phone alike within this time.
@@ -85,7 +86,8 @@ Granter::Exchange* Granter::find(Ticket ticket) {
   return found != exchanges_.end() && found->second.number == ticket.number ? &found->second : nullptr;
 }
 
-// Silence makes the phone ask again, so it is the answer whenever the table may just be lagging.
+// No refusal is given while the table may just be lagging. The request is held, since a phone that has been
+// backing off would not ask again for many seconds.
 Granter::Verdict Granter::judge_new_claim(const Exchange& exchange, const Standing& standing) const {
   const Mac phone = exchange.request.phone;
   const Allocator& allocator = helpers_.allocator;
@@ -96,7 +98,10 @@ Granter::Verdict Granter::judge_new_claim(const Exchange& exchange, const Standi
                                           allocator.resting(phone, exchange.address));
   const bool taken = exchange.request.discovering ? standing.rival || promised : standing.contested();
   // The frames of a phone that is using the address make that a conflict, and its next try is refused.
-  if (taken) return readiness_.settled() && !exchange.request.in_use ? Verdict::refuse : Verdict::wait;
+  const bool informed =
+      readiness_.settled() && (exchange.request.discovering || !helpers_.conflicts.merging());
+  if (taken && exchange.request.in_use) return Verdict::wait;
+  if (taken) return informed ? Verdict::refuse : Verdict::hold;
   return standing.own || allocator.may_claim_another(phone) ? Verdict::proceed : Verdict::wait;
 }
 
@@ -126,6 +131,10 @@ Granter::Exchange* Granter::resume(Ticket ticket) {
   if (exchange == nullptr) return nullptr;
   const Verdict verdict = judge(*exchange);
   if (verdict == Verdict::proceed) return exchange;
+  if (verdict == Verdict::hold) {
+    context_.after(exchange->again, kAskAgain, [=, this] { begin(ticket); });
+    return nullptr;
+  }
   const access::LeaseRequest request = exchange->request;
   exchanges_.erase(ticket.phone);
   if (verdict == Verdict::refuse && request.address) refuse(request);
@@ -145,12 +154,22 @@ void Granter::refuse(const access::LeaseRequest& request) {
   server_.refuse(phone);
 }
 
+// A firm record that was saved but never acknowledged would come back after a power cut, and promote whatever
+// lease the phone gets now. Once it is in the table, it ends with the phone's other old claims.
+void Granter::publish_unacknowledged(Mac phone, Ipv4 address) {
+  for (Claim record : helpers_.store.kept(phone, address)) {
+    record.recalled = true;
+    if (record.firm() && record.live(context_.now) && !table_.claims().covers(record)) table_.publish(record);
+  }
+}
+
 void Granter::begin(Ticket ticket) {
   Exchange& exchange = *find(ticket);
   const auto address =
       exchange.request.address ? exchange.request.address : offer(ticket.phone, std::nullopt);
   if (!address) return static_cast<void>(exchanges_.erase(ticket.phone));
   exchange.address = *address;
+  if (exchange.request.discovering) publish_unacknowledged(ticket.phone, *address);
   if (resume(ticket) == nullptr) return;
   const Standing standing = table_.standing(ticket.phone, *address);
   const bool firm = standing.own && standing.own->firm();
@@ -226,21 +245,10 @@ void Granter::save(Ticket ticket, const Claim& record) {
   helpers_.store.save(record, [=, this](bool saved) {
     if (!goes_on(ticket, saved)) return;
     helpers_.witness.find(record, [=, this](bool kept) {
-      const bool offered = find(ticket) != nullptr && find(ticket)->request.discovering;
       if (goes_on(ticket, kept)) return acknowledge(ticket, record);
       if (!kept) helpers_.store.forget(record);
-      if (offered) withdraw(record);
     });
   });
-}
-
-// Another phone took the address first. Unless it hears so, the witness will publish its copy.
-void Granter::withdraw(Claim record) {
-  const Standing standing = table_.standing(record.phone, record.address);
-  if (record.renewed != record.granted || !standing.rival || standing.own) return;
-  record.state = Claim::State::released;
-  record.ended_at = record.granted;
-  table_.publish(record);
 }
 
 void Granter::acknowledge(Ticket ticket, Claim record) {
@@ -256,8 +264,10 @@ void Granter::acknowledge(Ticket ticket, Claim record) {
   const Seconds lease = length(record.state);
   if (record.until - table::kRest < context_.now + lease) return context_.count("grants_too_late");
   // Left standing, a claim that the phone does not have would be renewed in place of this one.
-  if (exchange.request.discovering && !table_.standing(ticket.phone, record.address).sure)
-    table_.end_claims(ticket.phone, record.address, Claim::State::released, table::kRest);
+  if (exchange.request.discovering && !table_.standing(ticket.phone, record.address).sure) {
+    const auto ended = table_.end_claims(ticket.phone, record.address, Claim::State::released, table::kRest);
+    if (!ended.empty() && !record.firm()) helpers_.store.write_soon();
+  }
   // A lease that its phone never heard of must evict nobody. The phone's first frame shows that it did.
   if (exchange.request.discovering || !exchange.request.address)
     record.recalled = exchange.asked < context_.now - kSurelyHere;

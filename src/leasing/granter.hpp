@@ -46,8 +46,9 @@ class Granter {
     std::optional<Claim::State> renewing;  // the lease that its record rests on
     bool held = false;                     // until this router is ready
     Timer deadline;
+    Timer again;  // judges it afresh
   };
-  enum class Verdict : uint8_t { proceed, wait, refuse };
+  enum class Verdict : uint8_t { proceed, wait, hold, refuse };
 
   Exchange* find(Ticket ticket);
   bool overtaken(const Exchange& exchange) const;
@@ -55,13 +56,13 @@ class Granter {
   Verdict judge_new_claim(const Exchange& exchange, const table::Standing& standing) const;
   Exchange* resume(Ticket ticket);
   void refuse(const access::LeaseRequest& request);
+  void publish_unacknowledged(Mac phone, Ipv4 address);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
   Claim record_for(Exchange& exchange, const table::Standing& standing, bool firm) const;
   bool goes_on(Ticket ticket, bool succeeded);
   void give_up(const Exchange& exchange);
   void save(Ticket ticket, const Claim& record);
-  void withdraw(Claim record);
   void acknowledge(Ticket ticket, Claim record);
   Seconds length(Claim::State state) const;
 

@@ -27,6 +27,9 @@ constexpr Duration kStewardWait = 150ms;
 constexpr Duration kStewardWaitWhenScarce = 2s;
 constexpr Duration kStewardRetry = 60ms;
 constexpr Duration kDeadline = 4s;
+// An answer says in these units, in one byte, how long ago a link of its router came up.
+constexpr Duration kAgeUnit = 20ms;
+static_assert(UINT8_MAX * kAgeUnit > kDeadline);
 
 }  // namespace
 
@@ -145,6 +148,20 @@ Time Quorum::moment(const Round& round) {
   return firsts.size() < kOthers ? kNever : std::ranges::max(firsts);
 }
 
+// A link that has come up may have been down between a router's answers, so none from before it counts.
+void Quorum::start_again(Round& round, Time linked) {
+  if (round.proved || linked <= round.linked) return;
+  round.linked = linked;
+  for (Candidate& candidate : round.candidates) {
+    if (candidate.from < linked) candidate = {.id = candidate.id, .far = candidate.far};
+  }
+}
+
+void Quorum::on_neighbour_up() {
+  linked_ = context_.now;
+  for (auto& [nonce, round] : rounds_) start_again(round, linked_);
+}
+
 bool Quorum::objects(RouterId asker, const Grant& grant) {
   if (!context_.settings.pool.leasable(grant.address)) return false;
   const table::Standing standing = table_.standing(grant.phone, grant.address);
@@ -167,7 +184,8 @@ void Quorum::on_confirm(RouterId from, Reader& in) {
   // A router that is catching up does not count, but an objection is sound however little it knows.
   std::bitset<kMaxPetitions> objections;
   for (size_t i = 0; i < grants.size(); ++i) objections[i] = objects(from, grants[i]);
-  out.u8(readiness_.ready() ? 1 : 0).varint(objections.to_ulong());
+  const Duration steady = context_.now - std::max(linked_, context_.now - UINT8_MAX * kAgeUnit);
+  out.u8(readiness_.ready() ? 1 : 0).u8(steady / kAgeUnit).varint(objections.to_ulong());
   mesh_.send_routed(*asker, out.bytes());
 }
 
@@ -175,6 +193,7 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
   const uint32_t nonce = in.u32();
   const size_t attempt = in.u8();
   const Answer answer = in.u8() == 0 ? Answer::not_ready : Answer::yes;
+  const Time linked = context_.now - in.u8() * kAgeUnit;
   const std::bitset<kMaxPetitions> objections = in.varint();
   const auto found = rounds_.find(nonce);
   if (!in.ok() || found == rounds_.end()) return;
@@ -188,11 +207,13 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
     if (candidate->sees(petition) && objections[bit++] && petition.done)
       std::exchange(petition.done, {})(Outcome::rival);
   }
+  start_again(round, linked);
   candidate->answer = answer;
   if (answer == Answer::yes) {
     // A slow answer may have waited at a paused router, so it shows nothing about the time of the request.
     const Time sent = round.attempts[attempt];
-    candidate->from = std::min(candidate->from, context_.now - sent < kPrompt ? sent : context_.now);
+    const bool prompt = context_.now - sent < kPrompt && sent >= round.linked;
+    candidate->from = std::min(candidate->from, prompt ? sent : context_.now);
     candidate->to = std::max(candidate->to, sent);
   }
   // Answers may come from before a cut and after a mend, so nine must span one moment.

@@ -29,6 +29,7 @@ class Quorum {
   // Calls `done` once, perhaps before it returns.
   void gather(std::optional<Grant> grant, Done done);
 
+  void on_neighbour_up();
   void on_confirm(RouterId from, Reader& in);
   void on_confirmed(RouterId from, Reader& in);
 
@@ -59,6 +60,7 @@ class Quorum {
     size_t stewards = 0;
     size_t asked = 0;
     std::vector<Time> attempts;      // when each was sent
+    Time linked = Time::min();       // when a link of one of these routers last came up
     std::optional<Duration> proved;  // how long that took
     Timer retry;
   };
@@ -69,6 +71,7 @@ class Quorum {
   void send(uint32_t nonce, const Round& round, const Candidate& candidate);
   bool objects(RouterId asker, const Grant& grant);
   static Time moment(const Round& round);
+  static void start_again(Round& round, Time linked);
   bool conclude(uint32_t nonce);
 
   Context& context_;
@@ -79,6 +82,7 @@ class Quorum {
   std::deque<Petition> waiting_;  // at most kMaxWaiting
   TokenBucket pace_;
   Time next_round_ = Time::min();
+  Time linked_ = Time::min();
   Timer round_timer_;
   std::map<uint32_t, Round> rounds_;  // at most kDeadline / kRoundGap
   uint32_t next_nonce_ = 0;

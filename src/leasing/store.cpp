@@ -57,7 +57,8 @@ void Store::load(Bytes file) {
   }
   for (auto& [record, until] : loaded) {
     record.until = epoch_ + until;
-    if (record.ended()) record.ended_at = record.renewed;
+    // When it ended is not on the disk. A revocation must not pass for a refusal.
+    if (record.ended()) record.ended_at = record.renewed + (record.state == Claim::State::revoked ? 1 : 0);
     if (record.until > context_.now) keep(record);
   }
 }
@@ -76,6 +77,13 @@ void Store::keep(const Claim& record) {
   const Time until = std::max(kept.until, record.until);
   if (compare_records(record, kept) > 0) kept = record;
   kept.until = until;
+}
+
+table::ClaimList Store::kept(Mac phone, Ipv4 address) const {
+  table::ClaimList records;
+  const auto end = kept_.upper_bound({address, phone, UINT32_MAX});
+  for (auto it = kept_.lower_bound({address, phone, 0}); it != end; ++it) records.push_back(it->second);
+  return records;
 }
 
 void Store::save(const Claim& record, Done done) {

@@ -20,11 +20,14 @@ class Store {
   // What the file held at the start. Given once.
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
   const std::string& error() const { return error_; }
+  table::ClaimList kept(Mac phone, Ipv4 address) const;
 
   // Calls `done` once the record is synced, or has failed to be.
   void save(const Claim& record, Done done);
   // Saves the ending of a claim that is kept here. Only a revocation is worth a page of flash by itself.
   void note(const Claim& record);
+  // Writes the endings that were waiting for the next save.
+  void write_soon();
   // Drops a first record that will not be acknowledged, at the next write. Recalled, it could pass for a
   // firm lease.
   void forget(const Claim& record);
@@ -34,7 +37,6 @@ class Store {
   void load(Bytes file);
   void keep(const Claim& record);
   void encode(Writer& file, const Claim& record) const;
-  void write_soon();
   void write();
   void prune();
 

@@ -109,7 +109,7 @@ void Presence::review_holder(Mac phone, Station& station, const Standing& standi
   review_after(phone, station, standing.lapses - context_.now);
   if (!station.hosted || !readiness_.ready()) return;
   // A phone that still uses the address has renewed across a split, and its claim must not lapse meanwhile.
-  if (station.last_sent < last_call) return server_.ask(phone, *station.address);
+  if (!station.sent_from_it || station.last_sent < last_call) return server_.ask(phone, *station.address);
   if (station.adoptions.try_spend(context_.now)) table_.adopt(phone, *station.address);
 }
 
@@ -155,6 +155,7 @@ void Presence::await_loser(Mac phone, Station& station) {
     Station& silent = stations_.at(phone);
     if (silent.address || silent.asking || leased_address(phone)) return;
     use(phone, silent, address);
+    silent.defiant_since = std::min(silent.defiant_since, context_.now - kTimeToAsk);
     review(phone, silent);
   });
 }

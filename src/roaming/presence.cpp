@@ -209,7 +209,7 @@ void Presence::on_discovering(Mac phone) {
 void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   // It has been using another address since it asked, so this answer is too late.
-  if (station.hosted && station.sent_from_it && !station.asking && station.address != address) return;
+  if (station.sent_from_it && !station.asking && station.address != address) return;
   use(phone, station, address);
   station.given_it = true;
   station.silent = station.discovering = false;

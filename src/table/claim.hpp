@@ -30,6 +30,8 @@ struct Claim {
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
   bool ended() const { return state > State::firm; }
+  // A revocation that ends no one claim, and was published with a NAK.
+  bool refusal() const { return state == State::revoked && granted == ended_at; }
   bool live(Time now) const { return !ended() && now < until - kRest; }
   bool same_claim(const Claim& other) const {
     return address == other.address && phone == other.phone && granted == other.granted;
@@ -71,7 +73,10 @@ struct Standing {
 
   bool holds() const { return own && (!rival || outranks(*own, *rival)); }
   bool loses() const { return own && !holds(); }
-  bool barred() const { return ending && ending->state == Claim::State::revoked; }
+  bool revoked() const { return ending && ending->state == Claim::State::revoked; }
+  // A phone that has had its NAK, and has the address nevertheless, was given it again across a split. Only a
+  // holder stands in its way.
+  bool barred() const { return revoked() && (rival || !ending->refusal()); }
   bool contested() const { return rival && !rival->recalled; }
 };
 

@@ -222,7 +222,7 @@ ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration 
     Claim& ending = endings.emplace_back(record);
     ending.state = how;
     ending.recalled = ending.stretched = false;
-    ending.ended_at = clock_.now();
+    ending.ended_at = how == Claim::State::revoked ? clock_.after(record.granted) : clock_.now();
     ending.until = std::max(record.until, context_.now + at_least);
   }
   for (const Claim& ending : endings) publish(ending);

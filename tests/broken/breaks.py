@@ -74,7 +74,7 @@ BREAKS = [
           "leasing/quorum.cpp", "waiting_.push_back({grant, std::move(done)});",
           "if (BROKEN) return done(Outcome::confirmed); OLD"),
     Break("revoke_without_ten", "small_fragment", "revoked the firm lease", "firm-clash-in-small-fragment",
-          "leasing/conflicts.cpp", "loser.firm() && !proved", "OLD && !BROKEN"),
+          "leasing/conflicts.cpp", "claim.firm() && !proved", "OLD && !BROKEN"),
     Break("never_promote", "small_fragment", "did not promote", "promotion", "leasing/granter.cpp",
           "outcome == Quorum::Outcome::confirmed && !standing.contested()", "!(BROKEN && leased) && OLD"),
     Break("drop_flooded_locations", "tables_equal", "version", "reordering", "table/table.cpp",
