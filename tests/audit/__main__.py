@@ -15,6 +15,7 @@ from .story import ACTS, perform
 from .trace import trace
 
 MAX_LAG_S = 0.5
+MAX_STALLS = 3  # A daemon that kept blocking on its own disk would look the same.
 
 
 def main() -> int:
@@ -54,7 +55,7 @@ def main() -> int:
     print(verdict.summary())
     stalls = sum(fault.what == "pause" and not fault.ordered for fault in record.faults)
     print(f"The machine delayed phones by {record.lag_s:.2f} s at most, and paused a daemon {stalls} times.")
-    if record.lag_s > MAX_LAG_S:
+    if record.lag_s > MAX_LAG_S or stalls > MAX_STALLS:
         print("void")
         return 3
     return 1 if verdict.broken else 0

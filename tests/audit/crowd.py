@@ -19,7 +19,7 @@ from .prober import Prober
 from .record import INTERNET
 
 ROUND_S = 0.2
-WATCH_S = 0.02
+WATCH_S = 0.03
 KINDS: dict[type[Phone], int] = {Phone: 55, DualStack: 25, Ipv6Only: 8, Sleeper: 11, Decliner: 1}  # per cent
 MOST_CALLS = 20
 
