@@ -97,10 +97,9 @@ class Holds:
 
     def _follow_stays(self, sights: list[Sight]) -> None:
         stays = self.stays[sights[0].phone]
-        for sight, following in zip(sights, sights[1:] + sights[-1:]):
+        for sight in sights:
             if sight.saw == "associated":
-                reconnects = following.saw == "asked" and following.t - sight.t < 0.01
-                roams = not reconnects and stays and stays[-1].online < math.inf
+                roams = sight.bound and stays and stays[-1].online < math.inf
                 stays.append(Stay(sight.router, sight.t, online=sight.t if roams else math.inf))
             elif sight.saw in GRANTS and stays:
                 stays[-1].online = min(stays[-1].online, sight.t)

@@ -52,7 +52,7 @@ class Phone:
 
     def _note(self, saw: str, lease_s: int = 0) -> None:
         self.air.record.sights.append(Sight(self.air.loop.now(), self.number, saw, self.router, self.address,
-                                            lease_s, self._asked_t, self._afresh))
+                                            lease_s, self._asked_t, self._afresh, self.bound))
 
     def _note_other(self, saw: str, router: int, address: str, lease_s: int) -> None:
         self.air.record.sights.append(Sight(self.air.loop.now(), self.number, saw, router, address, lease_s))
@@ -96,8 +96,8 @@ class Phone:
         self.send(frames.arp(self.number, 1, self.address, GATEWAY))
 
     def connect(self, router: int, wish: str = "") -> None:
-        self._associate(router)
         self.bound = False
+        self._associate(router)
         if self.address and self.air.random.random() < 0.6:
             self._begin(frames.REQUEST, wish=self.address)
         else:

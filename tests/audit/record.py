@@ -22,6 +22,7 @@ class Sight(NamedTuple):
     lease_s: int = 0
     asked_t: float = 0
     afresh: bool = False  # whether that exchange began with DISCOVER
+    bound: bool = True  # whether it was using the address; after a reconnection it waits for the ACK
 
 
 class Fault(NamedTuple):

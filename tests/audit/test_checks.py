@@ -325,6 +325,22 @@ def test_a_cut_beside_a_router_excuses_it_until_a_packet_shows_its_way(shown: bo
     assert ("roam_reached.probe" in judge(record).broken) == shown
 
 
+@pytest.mark.parametrize("echoes", [1, 2])
+def test_a_connection_may_wait_on_after_one_echo_but_not_once_it_flows(echoes: int) -> None:
+    record = promenade()
+    record.faults[12:12] = [Fault(20, "cut", 0, 1), Fault(25, "mend", 0, 1)]
+    record.calls = [Call(13, 80, 0, [*range(14, 20), *range(36, 36 + echoes), *range(45, 80)])]
+    assert ("connections.resume" in judge(record).broken) == (echoes == 2)
+
+
+@pytest.mark.parametrize("twin_at, excused", [(10, True), (8, False)])
+def test_a_twin_that_was_across_a_split_has_the_time_of_a_merge(twin_at: int, excused: bool) -> None:
+    record = correct()
+    record.twins = [Spell(32, 40, 0, twin_at)]
+    record.probes = [probe(t, INTERNET, 0, 0, 1, t != 50.5) for t in (49, 50.5, 51)]
+    assert ("roam_reached.probe" in judge(record).broken) != excused
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

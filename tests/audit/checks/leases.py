@@ -82,13 +82,13 @@ def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
 
 
 def lost_another(case: Inquiry, hold: Hold, t: float) -> bool:
-    """It may be thrown off for a second prefix that it has just lost, or by a router that was cut off for an
-    address that it lost before."""
-    return any(own.refused and t - case.record.lease_s < own.end <= hold.start
-               for own in case.holds.of[hold.phone]) or any(
-        (second.saw, second.phone) == ("unused", hold.phone) and second.address != hold.address
-        and abs(t - case.revoked.get((second.address, hold.phone), math.inf)) < ASKING_S
-        for second in case.holds.unheard)
+    """It may be thrown off as another address is revoked that it was given or has sent from, or by a router
+    that was cut off, for an address that it lost before."""
+    others = {claim.address for claim in case.holds.unheard if claim.phone == hold.phone}
+    others |= {probe.alias for probe in case.record.probes if probe.source == hold.phone}
+    return any(abs(t - case.revoked.get((other, hold.phone), math.inf)) < ASKING_S
+               for other in others - {hold.address}) or any(
+        own.refused and t - case.record.lease_s < own.end <= hold.start for own in case.holds.of[hold.phone])
 
 
 def check_endings(case: Inquiry) -> None:
@@ -99,12 +99,12 @@ def check_endings(case: Inquiry) -> None:
             refusals.append(hold.ending)
         case.require("address_kept.not_refused",
                      not refusals or met_rival(case, hold, refusals[0].router, refusals[0].t),
-                     hold.end, f"{hold} was turned away with no rival")
+                     refusals[0].t if refusals else 0, f"{hold} was turned away with no rival")
         lost = case.lost(hold) or case.revoked.get((hold.address, hold.phone), math.inf) < hold.end + FLIGHT_S
         # A silent newcomer is thrown off to make it ask. If its rival has gone by then, it has lost nothing.
         if case.record.tables and any(refusal.saw != "deauth" or case.known(refusal.router, hold, refusal.t)
                                       for refusal in refusals):
-            case.require("conflict_settled.not_silent", lost, hold.end,
+            case.require("conflict_settled.not_silent", lost, refusals[0].t,
                          f"{hold} was turned away, and no router named it a loser")
         if hold.ending and not has_lost(case, hold, hold.acks[-1].router, hold.end + ASKING_S):
             half = hold.end - hold.acks[-1].lease_s / 2

@@ -50,7 +50,7 @@ def merging(case: Inquiry, router: int, t: float) -> bool:
 def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     """Lately the address was in use across a split from here, by this phone or another."""
     since = t - case.record.lease_s - MERGE_S
-    places = {old.router for old in case.visits(hold.phone) if since < old.end <= stay.start
+    places = {old.router for old in case.visits(hold.phone) if since < old.end <= t
               and old.router not in case.truth.at(old.end).fragment[stay.router]}
     places |= {claim.router for claim in case.unseen_on[hold.address] if since < claim.t < t}
     places |= {visit.router for other in case.holds.on[hold.address] if other.phone != hold.phone
@@ -121,12 +121,16 @@ def check_calls(case: Inquiry) -> None:
 
     for call in case.record.calls:
         case.require("connections.unbroken", not call.error, call.until, f"phone {call.phone}: {call.error}")
+        began = ended = call.t  # of the last long silence
         for silent, heard in itertools.pairwise([call.t, *call.echoes, call.until]):
+            # One end's retry may bring an echo while the other still waits out the same outage.
+            began = began if silent < ended + FLIGHT_S else silent
+            ended = heard if heard - silent > ROAM_S else ended
             since = heard
             while heard - silent > ROAM_S and since > silent and open_both_ways(call.phone, since - FLIGHT_S):
                 since = max(since - FLIGHT_S, silent)
             # Each end waits about as long again as it has waited already, before it retries.
-            case.require("connections.resume", heard - since <= 2 * (since - silent) + ROAM_S + 1, heard,
+            case.require("connections.resume", heard - since <= 2 * (since - began) + ROAM_S + 1, heard,
                          f"phone {call.phone} had no echo from t={silent:.2f}, and a way from t={since:.2f}")
 
 
