@@ -72,6 +72,9 @@ class Conflict {
     if (stay == nullptr || !inquiry_.belongs(address_, stay->router)) return must;
     // One that arrived asleep has named no address, and waking sends nothing.
     if (inquiry_.ledger.slept(hold.phone, stay->begin, stay->begin)) return must;
+    // Nor has one that arrived in the middle of asking, until its next try, whose wait has been doubling.
+    const bool asking = hold.ack_at(stay->begin).t < stay->asked_again && stay->asked_again < stay->begin;
+    if (asking && t - kMergeLimit < stay->begin + (stay->begin - stay->asked_again) + 1s) return must;
     for (RouterIndex router = 0; router < must.size(); ++router) {
       must[router] = must[router] || timeline_.bound(stay->router, router, t);
     }
@@ -97,21 +100,26 @@ class Conflict {
     });
   }
 
-  // That merge brought a revoked phone's claim that its revocation did not end, so there is a new one to
-  // judge.
-  bool claims_again(RouterIndex router, Duration merge, Duration t) const {
-    const Hold* loser = merge <= t && t < merge + kMergeLimit ? loser_at(router, merge - 1us) : nullptr;
-    bool revoked = false;
-    for (const TableEvent* event : inquiry_.said.about(address_, router)) {
-      if (loser == nullptr || event->phone != loser->phone || event->t > t) continue;
-      if (event->t < merge && event->kind != EventKind::conflict) revoked = event->kind == EventKind::revoked;
-      if (event->t >= merge && event->kind == EventKind::lease && revoked) return true;
-    }
-    return false;
+  // The router's word of a lease or a revocation, by `t`, that began on another side of the merge.
+  template <typename Test>
+  bool heard_across(const Merge& merge, RouterIndex router, Duration t, Test test) const {
+    return std::ranges::any_of(inquiry_.said.about(address_, router), [&](const TableEvent* event) {
+      if (event->t < merge.t || event->t > t ||
+          (event->kind != EventKind::lease && event->kind != EventKind::revoked))
+        return false;
+      const TableEvent& origin = *inquiry_.said.first(address_, [&](const TableEvent& other) {
+        return other.kind == event->kind && other.phone == event->phone && other.version == event->version;
+      });
+      return apart_before(merge, origin.router, router) && test(origin);
+    });
   }
 
-  // The winner has just changed: a merge brought a better claim, or a phone came back or woke whose lease
-  // had been known in this fragment only from a disk, or which had slept since before a late ACK.
+  bool apart_before(const Merge& merge, RouterIndex a, RouterIndex b) const {
+    return !timeline_.together(a, b, merge.t - 1us, merge.t - 1us);
+  }
+
+  // The case is open again: a merge changed the winner or brought another claim, or a phone came back or woke
+  // whose lease had been known in this fragment only from a disk, or which had slept since before a late ACK.
   bool reopened(RouterIndex router, Duration t) const {
     const auto spared = [&](Duration cause) -> const Hold* {
       if (cause > t || cause + kMergeLimit <= t) return nullptr;
@@ -121,8 +129,13 @@ class Conflict {
       return after != nullptr && before != after ? before : nullptr;
     };
     const auto by_merge = [&](const Merge& merge) {
-      return (spared(merge.t) != nullptr || claims_again(router, merge.t, t)) &&
-             timeline_.together(merge.sides[0][0], router, merge.t, merge.t);
+      const auto a_claim = [&](const TableEvent& origin) {
+        return origin.kind == EventKind::lease && origin.t < merge.t;
+      };
+      if (merge.t > t || merge.t + kMergeLimit <= t ||
+          !timeline_.together(merge.sides[0][0], router, merge.t, merge.t))
+        return false;
+      return spared(merge.t) != nullptr || heard_across(merge, router, t, a_claim);
     };
     const auto by_return = [&](const Hold* hold) {
       const auto slept_through = [&](const Sight* ack) {
@@ -344,20 +357,8 @@ class Conflict {
   // router, the split goes on.
   bool unaware_of(RouterIndex far, RouterIndex router, Duration t) const {
     return std::ranges::any_of(timeline_.merges(), [&](const Merge& merge) {
-      const auto apart = [&](RouterIndex other) {
-        return !timeline_.together(other, router, merge.t - 1us, merge.t - 1us);
-      };
-      const auto from_beyond = [&](const TableEvent* event) {
-        if (event->t < merge.t || event->t > t ||
-            (event->kind != EventKind::lease && event->kind != EventKind::revoked))
-          return false;
-        const auto same = [&](const TableEvent& other) {
-          return other.kind == event->kind && other.phone == event->phone && other.version == event->version;
-        };
-        return apart(inquiry_.said.first(address_, same)->router);
-      };
-      return merge.t <= t && t < merge.t + kTimeToCross && apart(far) &&
-             std::ranges::none_of(inquiry_.said.about(address_, router), from_beyond);
+      return merge.t <= t && t < merge.t + kTimeToCross && apart_before(merge, far, router) &&
+             !heard_across(merge, router, t, [](const TableEvent&) { return true; });
     });
   }
 
@@ -463,6 +464,18 @@ void check_clones(Inquiry& inquiry, const Hold& hold, const Stay& one, const Sta
   }
 }
 
+// A third clone, with another address, shares its access point, to which the two are one station.
+bool overshadowed(const Ledger& ledger, const Hold& hold, const Stay& stay, Duration to) {
+  return std::ranges::any_of(ledger.all_holds(), [&](const Hold* third) {
+    const auto beside = [&](const Stay& its) {
+      return its.router == stay.router && its.begin < to && stay.begin < its.end;
+    };
+    return third->phone != hold.phone && third->address != hold.address &&
+           ledger.identity(third->phone) == ledger.identity(hold.phone) &&
+           std::ranges::any_of(ledger.stays(third->phone), beside);
+  });
+}
+
 void check_shared_mac(Inquiry& inquiry, const Hold& first, const Hold& second) {
   if (!inquiry.said.given()) return;
   for (const Stay& one : inquiry.ledger.stays(first.phone)) {
@@ -471,7 +484,9 @@ void check_shared_mac(Inquiry& inquiry, const Hold& first, const Hold& second) {
       const Duration to = std::min({one.end, other.end, first.end, second.end, inquiry.end});
       const bool awake =
           !inquiry.ledger.slept(first.phone, from, to) && !inquiry.ledger.slept(second.phone, from, to);
-      if (awake) check_clones(inquiry, first, one, other, from, to);
+      if (awake && !overshadowed(inquiry.ledger, first, one, to) &&
+          !overshadowed(inquiry.ledger, second, other, to))
+        check_clones(inquiry, first, one, other, from, to);
     }
   }
 }
