@@ -197,7 +197,7 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
                          .firm = record.firm()});
   }
   if (record.recalled && !table.just_granted(record)) readiness.on_recalled_claim();
-  if (record.ended()) store.note(record);
+  store.note(record);
   routes.on_claim_merged(record, origin);
   conflicts.on_claim_merged(record);
   presence.on_claims_changed(record);

@@ -210,7 +210,12 @@ Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool fir
   exchange.renewing = lease_had(request, standing);
   const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
   Claim record = table_.new_claim(request.phone, exchange.address, state, length(state));
-  if (!standing.own) return record;
+  if (!standing.own) {
+    // After a power cut the clock repeats itself, and this must not pass for a copy of the phone's first
+    // grant.
+    if (!request.discovering && request.address) ++record.renewed;
+    return record;
+  }
   if (request.discovering) record.renewed += kClockSkew.count();
   // In a conflict it keeps its old claim, and with that its place.
   const bool afresh =
@@ -246,7 +251,9 @@ void Granter::save(Ticket ticket, const Claim& record) {
     if (!goes_on(ticket, saved)) return;
     helpers_.witness.find(record, [=, this](bool kept) {
       if (goes_on(ticket, kept)) return acknowledge(ticket, record);
-      if (!kept) helpers_.store.forget(record);
+      const auto renews = [&](const Claim& held) { return held.same_claim(record); };
+      if (!kept && std::ranges::none_of(table_.claims().at(record.address), renews))
+        helpers_.store.forget(record);
     });
   });
 }

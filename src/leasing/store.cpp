@@ -94,17 +94,18 @@ void Store::save(const Claim& record, Done done) {
 }
 
 void Store::note(const Claim& record) {
-  if (!kept_.contains({record.address, record.phone, record.granted})) return;
+  const auto kept = kept_.find({record.address, record.phone, record.granted});
+  if (kept == kept_.end()) return;
+  if (!record.ended() && (!kept->second.ended() || compare_records(record, kept->second) < 0)) return;
   keep(record);
   if (unwritten_.size() < kMaxUnwritten) unwritten_.push_back(record);
-  // Losing a release only reserves an address for longer, but this would bring back a loser.
-  if (record.state == Claim::State::revoked) write_soon();
+  // Losing a release only reserves an address for longer. These would bring back a loser, or lose a lease.
+  if (record.state == Claim::State::revoked || !record.ended()) write_soon();
 }
 
 void Store::forget(const Claim& record) {
   const auto kept = kept_.find({record.address, record.phone, record.granted});
-  if (kept == kept_.end() || record.renewed != record.granted || compare_records(kept->second, record) != 0)
-    return;
+  if (kept == kept_.end() || compare_records(kept->second, record) != 0) return;
   kept_.erase(kept);
   must_replace_ = true;
 }

@@ -24,7 +24,7 @@ class Store {
 
   // Calls `done` once the record is synced, or has failed to be.
   void save(const Claim& record, Done done);
-  // Saves the ending of a claim that is kept here. Only a revocation is worth a page of flash by itself.
+  // Saves the ending of a claim that is kept here, or a renewal that outdates its ending.
   void note(const Claim& record);
   // Writes the endings that were waiting for the next save.
   void write_soon();

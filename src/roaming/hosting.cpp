@@ -97,8 +97,10 @@ void Presence::review(Mac phone, Station& station) {
 
 void Presence::review_holder(Mac phone, Station& station, const Standing& standing) {
   // A claim that may be spent must not take turns with another phone's, so it waits for a query.
-  if (!standing.own->recalled || !(standing.rival || station.discovering || adopting(*station.address)))
-    host(phone, station);
+  const bool unproved =
+      standing.own->recalled && (standing.rival || station.discovering || adopting(*station.address));
+  // Nor must a clone that asks for an address in vain. The ACK brings the route.
+  if (!unproved && !(station.discovering && station.beaten != 0)) host(phone, station);
   // The winner has gone, but its location may remain.
   if (std::exchange(station.losing, false) && !station.hosted) {
     station.loss = Loss::doubtful;
@@ -153,7 +155,7 @@ void Presence::await_loser(Mac phone, Station& station) {
   if (revoked == records.end()) return;
   context_.after(station.remind, kTimeToAsk, [=, this, address = revoked->address] {
     Station& silent = stations_.at(phone);
-    if (silent.address || silent.asking || leased_address(phone)) return;
+    if (silent.address || silent.asking || silent.discovering || leased_address(phone)) return;
     use(phone, silent, address);
     silent.defiant_since = std::min(silent.defiant_since, context_.now - kTimeToAsk);
     review(phone, silent);
@@ -205,6 +207,7 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   // It may already have had the address again, across a split.
   if (just_ended && !standing.barred() && station.sent_from_it) remind(phone, station, hush);
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
+  if (in_use && ending && restore_grant(station, *ending)) return review_after(phone, station, 0s);
   if (in_use && station.unleased_since == kNever && seen_last_here(station) &&
       helpers_.allocator.may_claim_another(phone) && station.adoptions.try_spend(context_.now)) {
     station.unleased_since = context_.now;
@@ -216,6 +219,18 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   if (in_use && !fresh(station)) server_.ask(phone, *station.address);
   use(phone, station, std::nullopt);
   if (leased_address(phone)) review_after(phone, station, 0s);
+}
+
+// A phone that is given an address, releases it and is given it again elsewhere, all within one tick of the
+// clock, has two claims with one name. The release was meant for the other, since the phone is still here.
+bool Presence::restore_grant(Station& station, const Claim& ending) {
+  auto grant = std::exchange(station.grant, std::nullopt);
+  if (!grant || !ending.same_claim(*grant) || ending.state != Claim::State::released ||
+      ending.ended_at > grant->granted + 1)
+    return false;
+  grant->renewed = ending.renewed + 1;
+  table_.publish(*grant);
+  return true;
 }
 
 bool Presence::adopting(Ipv4 address) const {
