@@ -30,8 +30,10 @@ class Transfer:
         self._in.settimeout(None)
         # A small backlog lets the transfer end soon after it is told to.
         self._out.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * CHUNK)
-        # On links that lose a tenth of all packets, TCP's own backoff can idle a working path for a minute. With
-        # this bound it cannot, and the connection breaks after an outage of half a minute instead.
+        # Not the machine's choice: BBR takes a token bucket's burst for the link's rate, and then crawls.
+        self._out.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+        # On links that lose a tenth of all packets, TCP's own backoff can idle a working path for a minute.
+        # With this bound it cannot, and the connection breaks after an outage of half a minute instead.
         with contextlib.suppress(OSError):
             self._out.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 2000)
         self._ending = False
