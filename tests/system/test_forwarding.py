@@ -153,6 +153,9 @@ def test_a_packet_leaves_by_the_radio_it_came_in_on_with_no_chatter(net: Network
                                      "link set dev ch-east type bridge_slave isolated on\n")
     for router in routers:
         router.sysctl("net.ipv4.conf.all.rp_filter", 1)
+        # Until then, a kernel forwards what is sent to its new address, and solicits that address itself.
+        wait_for("the kernel to take mesh0's address for its own",
+                 lambda: "local fe80" in router.run("ip -6 route show table local dev mesh0"))
     radio = Capture(middle, "mesh0")
     populate(net, routers)
     types = {frame.icmp_type for frame in radio.frames() if frame.outgoing}

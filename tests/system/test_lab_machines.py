@@ -2,12 +2,12 @@
 
 import os
 import signal
-import socket
 from pathlib import Path
 from typing import Callable, Iterator
 
 import pytest
 
+from rig import Network
 from rig.lab import ROUTERS, Run
 
 pytestmark = pytest.mark.lab
@@ -15,20 +15,15 @@ pytestmark = pytest.mark.lab
 Start = Callable[..., Run]
 
 
-def free_address() -> str:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{probe.getsockname()[1]}"
-
-
 @pytest.fixture
-def start(tmp_path: Path) -> Iterator[Start]:
-    pair = f"{free_address()},{free_address()}"
+def start(net: Network, tmp_path: Path) -> Iterator[Start]:
+    host = net.node("host")  # on its loopback, no other test can take a port
     runs: list[Run] = []
 
-    def start_machine(index: int, *options: str, machines: str = pair) -> Run:
+    def start_machine(index: int, *options: str, machines: str = "127.0.0.1:7100,127.0.0.1:7101") -> Run:
         runs.append(Run(tmp_path / str(len(runs))))
-        runs[-1].start("--machines", machines, "--index", str(index), *options)
+        with host.inside():
+            runs[-1].start("--machines", machines, "--index", str(index), *options)
         return runs[-1]
 
     yield start_machine
