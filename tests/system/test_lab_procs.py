@@ -61,6 +61,12 @@ def test_nothing_is_left_behind(run: Run, ending: signal.Signals) -> None:
     assert not list(run.temporary.iterdir()) and not Path("/run/0").exists()
 
 
+def test_daemons_do_not_share_the_machines_proc(run: Run) -> None:
+    run.start()
+    (daemon, *_) = wait_for("a daemon to start", run.daemons)
+    assert Path(f"/proc/{daemon}/root/proc").stat().st_dev != Path("/proc").stat().st_dev
+
+
 def test_a_starved_lab_is_void(run: Run) -> None:
     run.start()
     run.await_time_zero()

@@ -1,0 +1,21 @@
+"""The summary that ./test ends with."""
+
+from run import Stage, summary
+
+VOID_RUN = """tests/system/test_lab_procs.py:26: in test_a_small_run_passes
+    assert run.status() == 0
+E   assert 3 == 0
+E    +  where 3 = <bound method Run.status>()
+""" + "5 s of 10\n" * 20 + "VOID: the lab stalled for 114.0 ms\n" + "a later line\n" * 20
+
+
+def test_the_summary_says_where_and_why_and_ends_with_the_count() -> None:
+    stages = [Stage("unit", False, 1, passed=5), Stage("procs", False, 1, passed=2, failures={"a": VOID_RUN})]
+    assert summary(stages).splitlines() == [
+        "FAILED procs: a", "  tests/system/test_lab_procs.py:26: in test_a_small_run_passes",
+        "  E assert 3 == 0", "  VOID: the lab stalled for 114.0 ms", "7 passed, 1 failed"]
+
+
+def test_output_of_an_unknown_form_is_shown_by_its_end() -> None:
+    lines = summary([Stage("unit", False, 1, failures={"a": "early\n" * 50 + "last"})]).splitlines()
+    assert len(lines) < 10 and lines[-2:] == ["  last", "0 passed, 1 failed"]
