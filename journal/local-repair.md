@@ -129,6 +129,10 @@ cut until all pairs are joined, with 10% loss, steady news and a tail of 12 rout
 | 22 | | 1.48, 1.64 s | 0.90, 0.90 s |
 | 30 | 0.96, 0.98 s | 0.96, 0.98 s | 0.96, 0.98 s |
 
+That was not the cause of the 1.54 s, which was still there afterwards. A router on its way round had passed the wish to a next hop
+that was failing too. When that one began its own search, the router forgot the wish, as if it were the same search by another way. It now keeps one that is
+over 35 ms old, and that reroute is under a second.
+
 In eight runs of `bench_mesh storm 400`, the mean router's worst second of wake-ups changed by between -6% and +5%.
 
 ## A clean stop

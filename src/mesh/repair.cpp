@@ -111,7 +111,9 @@ void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uin
   if (next_hop(anchor) != neighbour) return help(anchor, bound, pace, depth > kNearby ? kEcho : 0ms);
   if (draining_) return;
   from_next_hop_[anchor] = {bound, bound, context_.now, pace, voluntary};
-  from_others_.erase(anchor);
+  // A plea that has only just come is this search by another way. An older one is for another failure.
+  const auto other = from_others_.find(anchor);
+  if (other != from_others_.end() && context_.now < other->second.at + kEcho) from_others_.erase(other);
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
   if (depth == 0 || !from_next_hop_.contains(anchor)) return;

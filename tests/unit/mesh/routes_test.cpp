@@ -99,6 +99,25 @@ TEST(Routes, FindTheWayRoundARingOfAnyLengthWithinASecond) {
   }
 }
 
+// Router 2's way to router 0 fails, and then so does that of router 6, which it has asked for help.
+TEST(Routes, AnswerASearchThatASecondFailureHeldUp) {
+  MeshNetwork net(60);  // in a district this large, the last round waits its longest
+  const auto chain = [&](const std::vector<size_t>& routers) {
+    for (size_t i = 1; i < routers.size(); ++i) net.link(routers[i - 1], routers[i]);
+  };
+  chain({0, 1, 2, 3, 4, 5, 6});
+  chain({0, 7, 8, 9, 10, 6});
+  chain({0, 11, 12, 13, 14, 10});
+  for (size_t i = 15; i < net.size(); ++i) net.link(0, i);
+  settle(net);
+  net.link(6, 14);  // later, so that it is not router 6's first choice
+  settle(net);
+  net.kill(1);
+  net.run(400ms);
+  net.kill(9);
+  EXPECT_TRUE(net.run_until([&] { return net.reaches(2, 0); }, 700ms));
+}
+
 TEST(Routes, FallQuietSoonEvenWhenAllTagsClash) {
   MeshNetwork net(40);
   for (size_t i = 0; i < net.size(); ++i) {
