@@ -240,8 +240,14 @@ class Conflict {
 
   // A firm lease is revoked only by ten routers, which have ten seconds from when they are ten.
   bool may_wait(const Hold& loser, RouterIndex router, Duration t) const {
-    if (std::ranges::none_of(loser.acks, [&](const Sight* ack) { return inquiry_.ledger.firm(*ack); }))
-      return false;
+    // It may have a firm claim that it never heard of, whose end has not come this far.
+    bool claimed = false;
+    for (const TableEvent* event : inquiry_.said.about(address_, router)) {
+      if (event->phone != loser.phone || event->t > t || event->kind == EventKind::conflict) continue;
+      claimed = event->kind == EventKind::lease && (claimed || event->firm);
+    }
+    const auto firm = [&](const Sight* ack) { return inquiry_.ledger.firm(*ack); };
+    if (!claimed && std::ranges::none_of(loser.acks, firm)) return false;
     size_t sure = 0;
     for (RouterIndex other = 0; other < inquiry_.scenario.routers.size() && sure < kQuorum; ++other) {
       sure += timeline_.bound(router, other, t) && timeline_.together(router, other, t - kMergeLimit, t);
@@ -277,7 +283,13 @@ class Conflict {
       if (event->phone != loser.phone || event->t < arose_ || event->t > since) continue;
       // Another of its claims has arrived, and must be judged first.
       if (event->kind == EventKind::lease) revoked = false;
-      if (event->kind == EventKind::revoked && timeline_.settled(stay->router, event->t, loser.end))
+      // A revocation stands for a lease from when it was made.
+      const auto same = [&](const TableEvent& other) {
+        return other.kind == EventKind::revoked && other.phone == loser.phone &&
+               other.version == event->version;
+      };
+      if (event->kind == EventKind::revoked && timeline_.settled(stay->router, event->t, loser.end) &&
+          since < inquiry_.said.first(address_, same)->t + inquiry_.scenario.lease)
         revoked = true;
     }
     if (!revoked) return;
