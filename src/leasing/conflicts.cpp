@@ -21,6 +21,8 @@ constexpr Duration kLate = 1s;
 // A router beyond the merge may have reached the opposite verdict while they were apart. Its revocation has
 // crossed the district by then.
 constexpr Duration kCrossing = 2s;
+// However many merges come, those who wait have this long to act.
+constexpr Duration kBetweenMerges = 300ms;
 // Two leases closer together than this may come from one exchange, and then either may be in use.
 constexpr Duration kOneExchange = 2s;
 
@@ -58,7 +60,8 @@ std::vector<Claim> Conflicts::losers(Ipv4 address) const {
 
 void Conflicts::notice_merge(const Claim& record) {
   if (table_.clock().since(std::max(record.renewed, record.ended_at)) <= kLate) return;
-  if (std::exchange(last_late_news_, context_.now) < context_.now - 2 * kCrossing) merged_ = context_.now;
+  const bool begins = std::exchange(last_late_news_, context_.now) < context_.now - kLate;
+  if (begins && merged_ < context_.now - kCrossing - kBetweenMerges) merged_ = context_.now;
 }
 
 bool Conflicts::merging() const { return context_.now < merged_ + kCrossing; }
@@ -173,14 +176,17 @@ std::optional<Claim> Conflicts::abandoned(Ipv4 address) const {
   table::Stamp last_here = 0;
   table::Stamp last_elsewhere = 0;
   bool refused = false;
+  Time last_refusal = Time::min();  // by its end, which is a lease later on any clock
   for (const Claim& claim : table_.claims().of(winner->phone)) {
     refused = refused || (claim.address == address && claim.state == Claim::State::revoked);
+    if (claim.address == address && claim.refusal()) last_refusal = std::max(last_refusal, claim.until);
     if (!claim.live(context_.now) || claim.recalled) continue;
     table::Stamp& last = claim.address == address ? last_here : last_elsewhere;
     last = std::max(last, claim.renewed);
   }
   // It has lost here before, and may have been refused. Only a firm lease that was surely given since counts.
-  const bool forsaken = refused && (last_elsewhere > 0 || winner->stretched || !winner->firm());
+  const bool given_since = winner->firm() && !winner->stretched && winner->until > last_refusal;
+  const bool forsaken = refused && (last_elsewhere > 0 || !given_since);
   return forsaken || table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange ? winner : std::nullopt;
 }
 

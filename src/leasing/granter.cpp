@@ -217,9 +217,7 @@ Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool fir
     return record;
   }
   if (request.discovering) record.renewed += kClockSkew.count();
-  // In a conflict it keeps its old claim, and with that its place.
-  const bool afresh =
-      request.discovering && !standing.contested() && helpers_.allocator.may_claim_another(request.phone);
+  const bool afresh = request.discovering && helpers_.allocator.may_claim_another(request.phone);
   if (afresh || standing.own->state != state) {
     // The address stays the phone's for as long as any earlier ACK may have promised.
     record.until = std::max<Time>(record.until, standing.lapses + table::kRest);
@@ -258,6 +256,18 @@ void Granter::save(Ticket ticket, const Claim& record) {
   });
 }
 
+// In a conflict the phone's older claim is what gives it its place, so that must last as long as the new one.
+void Granter::keep_place(const Claim& record) {
+  const Standing standing = table_.standing(record.phone, record.address);
+  if (!standing.contested() || !standing.own || standing.own->same_claim(record) ||
+      standing.own->state != record.state)
+    return;
+  Claim older = record;
+  older.granted = standing.own->granted;
+  older.renewed = table_.clock().after(standing.own->renewed);
+  table_.publish(older);
+}
+
 void Granter::acknowledge(Ticket ticket, Claim record) {
   // The lease that was to be renewed has just run out or been replaced, or its release has overtaken the
   // request.
@@ -278,6 +288,7 @@ void Granter::acknowledge(Ticket ticket, Claim record) {
   // A lease that its phone never heard of must evict nobody. The phone's first frame shows that it did.
   if (exchange.request.discovering || !exchange.request.address)
     record.recalled = exchange.asked < context_.now - kSurelyHere;
+  keep_place(record);
   table_.publish(record);
   if (!table_.standing(ticket.phone, record.address).own) return;
   context_.count(record.firm() ? "acks_firm" : "acks_tentative");

@@ -63,6 +63,7 @@ class Granter {
   bool goes_on(Ticket ticket, bool succeeded);
   void give_up(const Exchange& exchange);
   void save(Ticket ticket, const Claim& record);
+  void keep_place(const Claim& record);
   void acknowledge(Ticket ticket, Claim record);
   Seconds length(Claim::State state) const;
 

@@ -171,17 +171,21 @@ void Presence::deauthenticate(Mac phone, Station& station) {
 void Presence::throw_off(Mac phone, Station& station) {
   const Ipv4 address = *station.address;
   if (std::exchange(station.ousted_from, address) != address) station.oustings = 0;
+  // It may be hosted at another address meanwhile, which must not put this off.
+  const auto ask_after = [&](Duration delay) {
+    context_.after(station.oust, delay, [=, this] { server_.ask(phone, address); });
+  };
   const auto gap = [&] { return kDeauthenticationGaps.at(station.oustings); };
   if (station.oustings > 0) {
     station.defiant_since = std::min(station.defiant_since, context_.now);
     const Time due = std::max(station.ousted + gap(), station.defiant_since + kTimeToAsk);
-    if (context_.now < due) return remind(phone, station, due - context_.now);
+    if (context_.now < due) return ask_after(due - context_.now);
   }
   station.oustings = std::min<uint8_t>(station.oustings + 1, kDeauthenticationGaps.size() - 1);
   station.defiant_since = kNever;
   deauthenticate(phone, station);
   // It may have been away just then, and come back in silence.
-  remind(phone, station, std::max<Duration>(gap(), 2s));
+  ask_after(std::max<Duration>(gap(), 2s));
 }
 
 void Presence::review_unleased(Mac phone, Station& station, const Standing& standing) {
@@ -221,13 +225,13 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   if (leased_address(phone)) review_after(phone, station, 0s);
 }
 
-// A phone that is given an address, releases it and is given it again elsewhere, all within one tick of the
-// clock, has two claims with one name. The release was meant for the other, since the phone is still here.
+// Two routers may give a phone one address with one stamp: within a tick, or when a power cut has set a clock
+// back. If it is still here, the release was meant for the other claim. It may instead have had the address
+// again across a split, so a firm lease comes back only if there was no time for that.
 bool Presence::restore_grant(Station& station, const Claim& ending) {
   auto grant = std::exchange(station.grant, std::nullopt);
-  if (!grant || !ending.same_claim(*grant) || ending.state != Claim::State::released ||
-      ending.ended_at > grant->granted + 1)
-    return false;
+  if (!grant || !ending.same_claim(*grant) || ending.state != Claim::State::released) return false;
+  if (grant->firm() && ending.ended_at > grant->granted + 1) return false;
   grant->renewed = ending.renewed + 1;
   table_.publish(*grant);
   return true;

@@ -105,6 +105,7 @@ class Presence {
     Timer ask;
     Timer let_go;
     Timer remind;
+    Timer oust;
     Timer welcome;
     // Both have one entry at most for each lease of the phone's.
     std::vector<Ipv4> spares;  // also routed to it, since it has not shown which it uses

@@ -60,7 +60,10 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
   if (own) ending.reset();
   sure = own && std::ranges::any_of(records, [&](const Claim& record) {
            const auto ends_it = [&](const Claim& other) {
-             return other.phone == phone && other.ended() && other.ended_at > record.renewed;
+             // A refusal lasts as long as a lease, which tells their order on any clock.
+             return other.phone == phone && other.ended() &&
+                    (other.ended_at > record.renewed ||
+                     (other.refusal() && record.firm() && other.until > record.until));
            };
            return record.phone == phone && record.state == own->state && !record.recalled &&
                   !record.stretched && record.live(now + kMargin + Ticks(1)) &&
