@@ -138,11 +138,19 @@ Duration Uptake::at(RouterIndex router, Duration t) const {
 // before the granter's own event.
 bool Uptake::said_by(RouterIndex router, Duration t) const {
   const Spell* spell = inquiry_.timeline.spell_at(router, t);
-  return spell != nullptr &&
-         std::ranges::any_of(inquiry_.said.about(address_, router), [&](const TableEvent* event) {
-           return event->kind == EventKind::lease && event->phone == phone_ && event->version == stamp_ &&
-                  (event->firm || !firm_) && std::max(spell->booted, published_) <= event->t && event->t <= t;
-         });
+  bool said = false;
+  for (const TableEvent* event : inquiry_.said.about(address_, router)) {
+    if (spell == nullptr || event->phone != phone_ || event->version != stamp_) continue;
+    if (event->t < std::max(spell->booted, published_) || event->t > t) continue;
+    if (event->kind == EventKind::lease && (event->firm || !firm_)) said = true;
+    // It was an earlier claim with that stamp, which the phone had released before this ACK.
+    const auto earlier = [&](const TableEvent& other) {
+      return other.kind == EventKind::released && other.phone == phone_ && other.version == stamp_ &&
+             other.t < published_;
+    };
+    if (event->kind == EventKind::released && inquiry_.said.first(address_, earlier) != nullptr) said = false;
+  }
+  return said;
 }
 
 bool holds_or_must(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t, bool firm_only) {

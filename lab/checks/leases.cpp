@@ -17,7 +17,7 @@ Duration doubtful_from(const Inquiry& inquiry, const Hold& hold) {
   const TableEvent* beaten = inquiry.said.first(hold.address, [&](const TableEvent& event) {
     return event.kind == EventKind::conflict && event.other == self;
   });
-  if (beaten != nullptr && inquiry.contested(hold, beaten->t)) from = std::min(from, beaten->t);
+  if (beaten != nullptr && inquiry.contested(hold, beaten->t + kMergeLimit)) from = std::min(from, beaten->t);
   return from;
 }
 

@@ -71,10 +71,10 @@ bool came_unseen(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Dur
   const auto spells = inquiry.timeline.spells(stay.router);
   const auto spell = std::ranges::upper_bound(spells, stay.begin, {}, &Spell::end);
   const Duration asked = spell == spells.end() ? stay.begin : std::max(stay.begin, spell->begin);
-  return inquiry.ledger.slept(hold.phone, asked, asked) &&
-         (association_misleads(inquiry.ledger, hold.phone, stay) ||
-          !holds_or_must(inquiry, hold, stay.router,
-                         std::min(std::max(stay.begin, t - kReachLimit), renewed)));
+  const bool unasked = inquiry.ledger.slept(hold.phone, asked, asked);
+  if (unasked && association_misleads(inquiry.ledger, hold.phone, stay)) return true;
+  return (unasked || inquiry.ledger.slept(hold.phone, stay.begin, stay.begin)) &&
+         !holds_or_must(inquiry, hold, stay.router, std::min(std::max(stay.begin, t - kReachLimit), renewed));
 }
 
 // It has just brought an unknown lease across a split, and routers will find that the address is taken.
