@@ -39,7 +39,7 @@ void Lateness::on_late(Time now, Duration by) {
 Duration Lateness::grace(Time now) const { return std::max(grace_ - (now - at_) / kGraceFading, Duration{}); }
 
 void Liveness::start(Time arrived) {
-  heard_ = vouched_ = arrived;
+  started_ = heard_ = vouched_ = arrived;
   doubted_.reset();
   probes_ = 0;
 }
@@ -56,7 +56,8 @@ void Liveness::on_vouched(Time arrived) {
 }
 
 void Liveness::on_answer(Time asked, Time arrived) {
-  const Duration sample = arrived - asked;
+  // A probe from before this session may have waited through the neighbour's pause.
+  const Duration sample = asked < started_ ? std::min(arrived - asked, timing_.silence) : arrived - asked;
   // Quick to rise and slow to fall, since a queue that was full may soon be full again.
   round_trip_ = round_trip_ ? std::max((*round_trip_ * 3 + sample) / 4, (*round_trip_ + sample) / 2) : sample;
   if (doubted_ && asked < std::chrono::floor<std::chrono::milliseconds>(*doubted_)) return;

@@ -59,6 +59,7 @@ class Liveness {
   int patience() const;
 
   const Timing& timing_;
+  Time started_;
   Time heard_;
   Time vouched_;
   std::optional<Time> doubted_;
