@@ -81,8 +81,11 @@ void Conflicts::on_claim_merged(const Claim& merged) {
   if (winner->recalled && table_.standing(winner->phone, address).rival) report_unseen_later(address);
   // The revocation may have overtaken the claim that it ended.
   for (const Claim& record : records) {
+    const auto beat_it = [&](const Claim& claim) {
+      return claim.phone == winner->phone && !claim.ended() && claim.granted <= record.ended_at;
+    };
     if (record.state == Claim::State::revoked && record.phone != winner->phone &&
-        (reversed || winner->granted <= record.ended_at)) {
+        (reversed || std::ranges::any_of(records, beat_it))) {
       report(address, winner->phone, record.phone, reversed);
     }
   }
