@@ -90,12 +90,6 @@ class Ipv6Only(DualStack):
     def _greet(self) -> None:
         self.send(discovery.solicit_gateway(self.number, discovery.ipv6_of(self.address)))
 
-    def _give_up(self) -> None:
-        """A deprecated address goes on working, so one that is restored at once is not lost."""
-        if self.address and not self._valid_until:
-            self._lose("nak")
-            self._discover()
-
     def release(self) -> None:
         """It has no way to."""
 
@@ -106,7 +100,8 @@ class Ipv6Only(DualStack):
         if not advert.valid_s:
             if advert.address == self.address:
                 self._valid_until = 0
-                self.air.loop.after(0.1, self._give_up)
+                self._lose("nak")
+                self._discover()
         # RFC 4862 has it ignore a shorter lifetime.
         elif advert.address != self.address or not self.bound or advert.t + advert.valid_s > self._valid_until:
             self._valid_until = advert.t + advert.valid_s

@@ -244,17 +244,6 @@ def test_a_discover_may_also_do_so_in_the_last_tick_of_the_lease(left_s: float) 
     assert ("small_fragment.renews_firm" in judge(record).broken) == (left_s > 0.25)
 
 
-@pytest.mark.parametrize("kind, dark", itertools.product(["Phone", "Sleeper"], [False, True]))
-def test_only_a_sleeper_after_a_power_cut_may_lose_packets_to_a_stranger(kind: str, dark: bool) -> None:
-    record = correct()
-    record.kinds = [kind, "Phone", "Phone", "Phone", "Rogue"]
-    record.faults[14:14] = [Fault(t, what, router) for t, what in [(18, "kill"), (19, "start")]
-                            for router in range(12 if dark else 11)]
-    record.probes = [Probe(64.9, 4, INTERNET, 5, INTERNET, forbidden="as another", alias=A),
-                     probe(65, 1, 0, 11, 1, False)]
-    assert ("roam_reached.probe" in judge(record).broken) != (kind == "Sleeper" and dark)
-
-
 @pytest.mark.parametrize("granted_at", [5, 10])
 def test_a_lease_given_up_is_a_rival_only_if_the_far_side_granted_it_too(granted_at: int) -> None:
     record, address = correct(), "100.64.0.9"
@@ -270,15 +259,6 @@ def test_a_merge_excuses_a_moment_beyond_a_fresh_cut(cut: float, lost: float, ex
     record.faults.insert(-1, Fault(cut, "cut", 6, 7))
     record.probes = [probe(t, 0, 2, 1, 5, t != lost) for t in (49, 50.5, lost)]
     assert ("roam_reached.probe" in judge(record).broken) != excused
-
-
-@pytest.mark.parametrize("until", [55, 57])
-def test_an_ipv6_only_loser_waits_for_ten_routers_and_no_longer(until: int) -> None:
-    record = correct()
-    seen(Sight(43, 4, "associated", 10), Sight(43, 4, "advertised", 10, B, FIRM), Sight(44, 4, "nak", 10, B),
-         *(Sight(t, 4, "asked", 10) for t in range(45, until + 1)))(record)
-    said(44, 10, conflicts=[Conflict(B, 1, 4)])(record)
-    assert ("small_fragment.served" in judge(record).broken) == (until == 57)
 
 
 @pytest.mark.parametrize("revoked", [False, True])
@@ -339,6 +319,17 @@ def test_a_twin_that_was_across_a_split_has_the_time_of_a_merge(twin_at: int, ex
     record.twins = [Spell(32, 40, 0, twin_at)]
     record.probes = [probe(t, INTERNET, 0, 0, 1, t != 50.5) for t in (49, 50.5, 51)]
     assert ("roam_reached.probe" in judge(record).broken) != excused
+
+
+@pytest.mark.parametrize("kind, dark", itertools.product(["Phone", "Sleeper"], [False, True]))
+def test_only_a_sleeper_after_a_power_cut_may_be_woken_for_a_stranger(kind: str, dark: bool) -> None:
+    record = correct()
+    record.kinds = [kind, "Phone", "Phone", "Phone", "Rogue"]
+    record.faults[14:14] = [Fault(t, what, router) for t, what in [(18, "kill"), (19, "start")]
+                            for router in range(12 if dark else 11)]
+    record.probes = [Probe(64.9, 4, INTERNET, 5, INTERNET, forbidden="as another", alias=A)]
+    seen(Sight(65, 0, "deauth", 1, A))(record)
+    assert bool(judge(record).broken) != (kind == "Sleeper" and dark)
 
 
 def names_in(*files: Path, quote: str) -> set[str]:

@@ -119,15 +119,6 @@ class Inquiry:
                             for sight in self.holds.sights[hold.phone]) for old in listings)
         return not fragment or tied or close
 
-    def supplanted(self, hold: Hold, t: float, until: float) -> bool:
-        """It has slept since a power cut, and another phone has just used its address. For all that routers
-        know, its own lease ran out in the dark."""
-        if hold.kind != "Sleeper":
-            return False
-        awake = max(sight.t for sight in self.holds.sights[hold.phone] if sight.t <= t - ROAM_S)
-        return any(claim.phone != hold.phone and t - MERGE_S < claim.t < until
-                   and self.truth.went_dark(awake, claim.t) for claim in self.unseen_on[hold.address])
-
     def firm(self, ack: Sight) -> bool:
         return ack.lease_s == self.record.lease_s
 

@@ -9,6 +9,7 @@ from ..truth import ENDS, MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, OFFERS, QUORUM, REST_S, SERVED_S, Inquiry, has_lost, met_rival
 
 DECLINED_S = 600
+PROMPT_S = 0.25  # A phone may have walked on before a later ACK.
 TICK_S = 0.25  # in which routers count a lease's time
 
 
@@ -42,7 +43,7 @@ def check_tables(case: Inquiry) -> None:
             stay = case.standing(hold, table.t - MERGE_S, table.until)
             if row and row.holder and stay and case.settled(table.router, stay.router, table.t) \
                     and case.truth.at(table.t).merged[table.router] <= table.t - MERGE_S \
-                    and not (case.hidden(hold, stay, table.t) or case.supplanted(hold, table.t, table.until)) \
+                    and not case.hidden(hold, stay, table.t) \
                     and not (case.cloned(hold.phone, table.t) or case.cloned(hold.phone, table.until)):
                 case.require("conflict_settled.location", row.here == (table.router == stay.router), table.t,
                              f"{hold} is at router {stay.router}; router {table.router} says here={row.here}")
@@ -91,6 +92,13 @@ def lost_another(case: Inquiry, hold: Hold, t: float) -> bool:
         own.refused and t - case.record.lease_s < own.end <= hold.start for own in case.holds.of[hold.phone])
 
 
+def only_woken(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
+    """A silent phone with a rival is thrown off to make it ask, if its router cannot be sure of its lease."""
+    ack = case.known(refusal.router, hold, refusal.t)
+    return refusal.saw == "deauth" and (not ack or hold.kind == "Sleeper" and (
+        case.truth.went_dark(ack.t, refusal.t) or ack.t > ack.asked_t + PROMPT_S))
+
+
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
         refusals = [sight for sight in case.holds.sights[hold.phone] if sight.saw == "deauth"
@@ -101,9 +109,7 @@ def check_endings(case: Inquiry) -> None:
                      not refusals or met_rival(case, hold, refusals[0].router, refusals[0].t),
                      refusals[0].t if refusals else 0, f"{hold} was turned away with no rival")
         lost = case.lost(hold) or case.revoked.get((hold.address, hold.phone), math.inf) < hold.end + FLIGHT_S
-        # A silent newcomer is thrown off to make it ask. If its rival has gone by then, it has lost nothing.
-        if case.record.tables and any(refusal.saw != "deauth" or case.known(refusal.router, hold, refusal.t)
-                                      for refusal in refusals):
+        if case.record.tables and not all(only_woken(case, hold, refusal) for refusal in refusals):
             case.require("conflict_settled.not_silent", lost, refusals[0].t,
                          f"{hold} was turned away, and no router named it a loser")
         if hold.ending and not has_lost(case, hold, hold.acks[-1].router, hold.end + ASKING_S):
@@ -157,13 +163,6 @@ def check_kinds(case: Inquiry) -> None:
                 case.require("small_fragment.large_is_firm", case.firm(ack), ack.t, what)
 
 
-def awaits_ten(case: Inquiry, ask: Sight, since: float) -> bool:
-    """An IPv6-only loser's prefix is withdrawn at once, though its firm lease stands until there are ten."""
-    return case.small(ask.router, since + FLIGHT_S, since + FLIGHT_S) and any(
-        not hold.by_dhcp and hold.refused and case.lost(hold, ask.t) and hold.end <= ask.t
-        and since < hold.acks[-1].t + hold.acks[-1].lease_s for hold in case.holds.of[ask.phone])
-
-
 def check_service(case: Inquiry) -> None:
     """A phone that keeps asking one healthy router is answered, unless that router's pool may be full."""
     for phone, sights in case.holds.sights.items():
@@ -175,8 +174,6 @@ def check_service(case: Inquiry) -> None:
                 continue
             hold = case.holds.hold(phone, last.t)
             has_one = hold and case.known(last.router, hold, first.t) and not case.lost(hold, last.t)
-            if awaits_ten(case, last, first.t):
-                continue
             full = not has_one and last.t - first.t >= SERVED_S and case.record.pool_size - OFFERS <= len(
                 {row.address for table in case.record.tables if table.router == last.router
                  and first.t - REST_S <= table.t <= last.t for row in table.leases})

@@ -18,7 +18,7 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     hold = case.holds.hold(phone, t)
     stay = hold and case.standing(hold, t - ROAM_S, t + CROSSING_S)
     if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t) \
-            or case.hidden(hold, stay, t) or case.supplanted(hold, t, t + CROSSING_S):
+            or case.hidden(hold, stay, t):
         return False
     if merging(case, stay.router, t) and placed_across(case, hold, stay, t) \
             or has_lost(case, hold, stay.router, t + ASKING_S):
