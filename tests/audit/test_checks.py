@@ -332,6 +332,15 @@ def test_only_a_sleeper_after_a_power_cut_may_be_woken_for_a_stranger(kind: str,
     assert bool(judge(record).broken) != (kind == "Sleeper" and dark)
 
 
+@pytest.mark.parametrize("winner, revoked_at, excused", [(4, 45, True), (4, 47, False), (2, 45, False)])
+def test_a_lease_that_a_third_phone_ended_at_once_makes_no_duplicate(winner: int, revoked_at: int,
+                                                                     excused: bool) -> None:
+    record = correct()
+    said(61, 2, conflicts=[])(record)
+    record.logs += [logged(44, 10, Conflict(C, winner, 3)), revocation(revoked_at, C, 3)]
+    assert ("conflict_settled.reported" in judge(record).broken) != excused
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

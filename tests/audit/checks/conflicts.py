@@ -35,8 +35,14 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
     def both_lose(table: Table) -> bool:
         return {a.phone, b.phone} <= {found.loser for found in table.conflicts if found.address == a.address}
 
-    if case.lost(a, b.start):
-        return  # It had lost to a third phone, and only has not heard.
+    def lost_to_third(hold: Hold) -> bool:
+        by = b.start + KNOWN_S
+        return case.revoked.get((a.address, hold.phone), math.inf) < by and any(
+            line.t < by and (found.address, found.loser) == (a.address, hold.phone)
+            and found.winner not in (a.phone, b.phone) for line, found in case.logged)
+
+    if case.lost(a, b.start) or lost_to_third(a) or lost_to_third(b):
+        return  # That was before the two leases had to meet, and it only has not heard.
     name = f"{a} and {b}"
     reported = any(winners(table) for table in case.record.tables)
     # A winner that gives the address up leaves it to the other, and routers may then say so.
