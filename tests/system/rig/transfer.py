@@ -10,6 +10,7 @@ from .node import Node
 from .waiting import wait_for
 
 CHUNK = 8192
+TCP_CONGESTION = 13  # Debian's mypy does not know it
 TCP_RTO_MAX_MS = 44  # since Linux 6.15
 
 
@@ -31,7 +32,7 @@ class Transfer:
         # A small backlog lets the transfer end soon after it is told to.
         self._out.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * CHUNK)
         # Not the machine's choice: BBR takes a token bucket's burst for the link's rate, and then crawls.
-        self._out.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+        self._out.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic")
         # On links that lose a tenth of all packets, TCP's own backoff can idle a working path for a minute.
         # With this bound it cannot, and the connection breaks after an outage of half a minute instead.
         with contextlib.suppress(OSError):
