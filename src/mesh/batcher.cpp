@@ -13,8 +13,8 @@ constexpr size_t kUrgentWeight = 20;
 // How long a routine route change waits for a batch that is going anyway.
 constexpr Duration kRoutineDelay = 250ms;
 
-// What is left after the type, the number and the entries' length.
-constexpr size_t kRoom = babel::kMaxMessage - 5;
+// What is left after the type, the number, the span and the entries' length.
+constexpr size_t kRoom = babel::kMaxMessage - 7;
 constexpr size_t kLeastUsefulRoom = 200;
 
 }  // namespace
@@ -53,7 +53,7 @@ void Batcher::send() {
     assert(held_.size() <= room);
   }
   Writer batch = begin(draining_ ? Message::draining_batch : Message::batch);
-  entries.finish(batch.u16(outbox_.next()));
+  entries.finish(batch.u16(outbox_.next()).u16(span_));
   const size_t head = batch.size();
   if (!publisher_.owes_definitions() && entries.size() + held_.size() <= kRoom) {
     batch.put(std::exchange(held_, {}).bytes());

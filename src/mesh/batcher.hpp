@@ -16,7 +16,8 @@ class Batcher {
   void drain() { draining_ = drain_unsaid_ = true; }
   bool draining() const { return draining_; }
 
-  void set_district(size_t routers, uint32_t farthest) { tempo_.set_district(routers, farthest); }
+  // `span` is the metric of the longest route in the district. Every batch passes it on.
+  void set_district(size_t routers, uint16_t span) { tempo_.set_district(routers, span_ = span); }
   Time poll();
 
  private:
@@ -33,6 +34,7 @@ class Batcher {
 
   Writer held_;  // the listener's news, until the anchors that it names are defined
   Tempo tempo_{context_.now};
+  uint16_t span_ = 0;
   Time routine_at_ = kNever;
   bool left_over_ = false;  // the last batch had no room for all that was waiting
   TokenBucket urgent_routes_{40, 60};

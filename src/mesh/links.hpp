@@ -22,7 +22,7 @@ class Links {
   void add(NeighbourId neighbour) { budgets_.insert_or_assign(neighbour, Budget{.added = context_.now}); }
   void remove(NeighbourId neighbour) { budgets_.erase(neighbour); }
 
-  void set_farthest(uint32_t metric) { farthest_ = metric; }
+  void set_span(uint16_t metric) { span_ = metric; }
 
   void send(NeighbourId neighbour, Bytes message);
   // For pages and catch-up.
@@ -78,7 +78,7 @@ class Links {
   Context& context_;
   babel::Speaker& speaker_;
   ByNeighbour<Budget> budgets_;
-  uint32_t farthest_ = 0;  // the metric of the longest route
+  uint16_t span_ = 0;  // the metric of the longest route in the district
 };
 
 }  // namespace tidemesh::mesh

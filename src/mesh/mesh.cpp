@@ -16,6 +16,8 @@ constexpr Duration kStarting = 10s;
 // Repairs on a link that is only lossy take a fraction of this.
 constexpr Duration kMostLag = 700ms;
 constexpr Duration kLagRemembered = 30s;
+// At each hop, so that neighbours cannot keep up each other's belief in a route that has gone.
+constexpr int kSpanFading = 2;
 
 }  // namespace
 
@@ -63,7 +65,9 @@ class Mesh::Parts {
   void send_page(NeighbourId neighbour, const Fetch& fetch);
   Time serve_fetches();
   void sweep();
+  void measure_district();
 
+  uint32_t farthest_ = 0;
   Time sweep_at_ = context.now + kSweepInterval;
 };
 
@@ -175,14 +179,21 @@ void Mesh::Parts::sweep() {
       anchors.forget(anchor);
     }
   }
-  const uint32_t farthest = routes.farthest();
-  batcher.set_district(routes.reachable(), farthest);
-  links.set_farthest(farthest);
+  farthest_ = routes.farthest();
   sweep_at_ = context.now + kSweepInterval;
+}
+
+// A router in the middle has routes half as long as the district, but carries news from end to end.
+void Mesh::Parts::measure_district() {
+  int span = static_cast<int>(farthest_);
+  for (const auto& [neighbour, session] : sessions) span = std::max(span, session.span() - kSpanFading);
+  batcher.set_district(routes.reachable(), span);
+  links.set_span(span);
 }
 
 Time Mesh::Parts::poll() {
   if (sweep_at_ <= context.now) sweep();
+  measure_district();
   Time due = std::min(sweep_at_, routes.poll());
   const std::vector<Anchor> missed = routes.take_missed();
   for (auto& [neighbour, session] : sessions) {

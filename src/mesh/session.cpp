@@ -114,6 +114,7 @@ void Session::apply_batch(Bytes message) {
   Reader in(message);
   const auto type = static_cast<Message>(in.u8());
   in.u16();
+  span_ = in.u16();
   if (!apply_entries(in)) return;
   if (type == Message::draining_batch) shared_.routes.on_draining(neighbour_);
   if (!in.empty()) shared_.listener.read_batch(neighbour_, in);

@@ -31,6 +31,8 @@ class Session {
   // It has missed something for good, and must be replaced.
   bool broken() const { return broken_; }
   Duration lag() const { return inbox_ ? inbox_->lag() : Duration{}; }
+  // How long the neighbour takes the district to be, as a metric.
+  uint16_t span() const { return span_; }
   std::optional<Anchor> translate(uint32_t theirs) const;
   std::optional<Anchor> name_of(Anchor ours) const;
 
@@ -76,6 +78,7 @@ class Session {
   std::optional<Inbox> inbox_;  // from the first page on
   std::optional<Page> page_;    // waiting for the stream to reach it
   uint16_t cursor_ = 0;
+  uint16_t span_ = 0;
   std::vector<RouterId> named_;    // until their rows come
   uint32_t reach_difference_ = 0;  // at the last page
   // Searches and wishes that came before their anchor's page, by the neighbour's number. None is sent twice.

@@ -19,8 +19,8 @@ class Tempo {
   Time last() const { return last_; }
 
   // News has two seconds to cross the district, so a very large or long one waits less at each hop.
-  void set_district(size_t routers, uint32_t farthest) {
-    const double excess = std::max(routers / kManyRouters, farthest / kLongMetric);
+  void set_district(size_t routers, uint32_t span) {
+    const double excess = std::max(routers / kManyRouters, span / kLongMetric);
     interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
   }
 

@@ -6,9 +6,9 @@ namespace tidemesh::mesh {
 namespace {
 
 // With an item every millisecond.
-int batches_in_a_minute(size_t routers, uint32_t farthest = 0) {
+int batches_in_a_minute(size_t routers, uint32_t span = 0) {
   Tempo tempo(Time{});
-  tempo.set_district(routers, farthest);
+  tempo.set_district(routers, span);
   int batches = 0;
   size_t waiting = 0;
   for (Time now{}; now < Time{} + 1min; now += 1ms) {
