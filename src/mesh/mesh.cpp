@@ -56,7 +56,7 @@ class Mesh::Parts {
   // A neighbour's request for a page, until the link has room for it.
   struct Fetch {
     uint16_t first;
-    std::vector<RouterId> named;
+    std::vector<Anchor> out_of_turn;
   };
   std::map<NeighbourId, Fetch> fetches;
 
@@ -125,8 +125,9 @@ bool Mesh::Parts::dispatch(NeighbourId neighbour, Session& session, Bytes messag
 
 bool Mesh::Parts::on_fetch(NeighbourId neighbour, Reader& in) {
   Fetch fetch{.first = in.u16()};
-  while (!in.empty() && fetch.named.size() < Session::kMaxNamed) fetch.named.push_back({in.u64()});
-  if (!in.ok() || !in.empty()) return false;
+  for (uint8_t numbers = in.u8(); numbers > 0; --numbers) fetch.out_of_turn.push_back(in.u16());
+  while (!in.empty()) fetch.out_of_turn.push_back(anchors.find({in.u64()}).value_or(kMaxAnchors));
+  if (!in.ok() || fetch.out_of_turn.size() > Session::kMaxNamed) return false;
   if (!batcher.draining()) fetches[neighbour] = std::move(fetch);
   return true;
 }
@@ -134,9 +135,7 @@ bool Mesh::Parts::on_fetch(NeighbourId neighbour, Reader& in) {
 void Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
   constexpr size_t kRoom = babel::kMaxMessage - 13;
   EntryWriter entries;
-  for (const RouterId id : fetch.named) {
-    if (const auto anchor = anchors.find(id)) publisher.write_known(entries, *anchor);
-  }
+  for (const Anchor anchor : fetch.out_of_turn) publisher.write_known(entries, anchor);
   uint16_t next = fetch.first;
   while (next < anchors.end() && entries.size() + Entry::kMaxSize <= kRoom) {
     publisher.write_known(entries, next++);

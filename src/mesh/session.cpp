@@ -107,7 +107,7 @@ void Session::apply_page(const Page& page) {
   const uint32_t difference = page.reach_sum - shared_.routes.reach_sum();
   hurried_ |= std::exchange(reach_difference_, difference) == difference && difference != 0;
   const Duration gap = difference != 0 ? kSecondLook : kSlowPageGap;
-  fetch_at_ = shared_.context.now + (hurried_ || !named_.empty() ? 0s : gap);
+  fetch_at_ = shared_.context.now + (hurried_ || out_of_turn() > 0 ? 0s : gap);
 }
 
 void Session::apply_batch(Bytes message) {
@@ -143,12 +143,10 @@ void Session::apply(const Entry& entry) {
   const bool for_us = entry.kind == Kind::wish && entry.scope == tag_of(shared_.context.id);
   const auto anchor = translate(entry.anchor);
   if (!anchor) {
-    if (for_us || (entry.kind == Kind::search && entry.urgent && entry.scope > kNearby)) {
-      hurried_ = true;
-      fetch_soon();
-      if (!synced() && entry.anchor < kMaxAnchors) early_pleas_[entry.anchor] = {entry, shared_.context.now};
-    }
-    return;
+    const bool pressing = for_us || (entry.kind == Kind::search && entry.urgent && entry.scope > kNearby);
+    if (!pressing || synced() || entry.anchor >= kMaxAnchors) return;
+    early_pleas_[entry.anchor] = {entry, shared_.context.now};
+    return fetch_out_of_turn();
   }
   Routes& routes = shared_.routes;
   const Distance distance = entry.resolve(routes.heard(neighbour_, *anchor));
@@ -176,7 +174,10 @@ void Session::define(const Entry& entry) {
   shared_.listener.read_row(neighbour_, *anchor, row);
   shared_.routes.on_update(neighbour_, *anchor, entry.distance);
   const auto early = early_pleas_.extract(entry.anchor);
-  if (early && shared_.context.now < early.mapped().second + kPleaLifetime) apply(early.mapped().first);
+  if (!early) return;
+  // Its bound may be relative to a route that has gone since.
+  const auto& [plea, heard] = early.mapped();
+  if (shared_.context.now < heard + kPleaLifetime && !plea.resolve(entry.distance).retraction()) apply(plea);
 }
 
 void Session::undefine(Anchor theirs) {
@@ -194,28 +195,29 @@ void Session::clear() {
   dictionary_.clear();
 }
 
-void Session::fetch_soon() {
-  if (!synced() && !page_ && unanswered_ == 0) fetch_at_ = shared_.context.now;
+void Session::fetch_out_of_turn() {
+  hurried_ |= out_of_turn() > kMaxNamed;
+  if (!page_ && unanswered_ == 0) fetch_at_ = shared_.context.now;
 }
 
 void Session::need(Anchor anchor) {
   if (synced() || hurried_) return;
   const RouterId id = shared_.anchors.id_of(anchor);
   if (name_of(anchor) || std::ranges::count(named_, id) > 0) return;
-  if (named_.size() < kMaxNamed) {
-    named_.push_back(id);
-  } else {
-    hurried_ = true;
-  }
-  fetch_soon();
+  named_.push_back(id);
+  fetch_out_of_turn();
 }
 
 Time Session::poll() {
   const Time now = shared_.context.now;
   if (fetch_at_ <= now) {
     Writer fetch = begin(Message::fetch);
-    fetch.u16(cursor_);
-    for (const RouterId id : named_) fetch.u64(id.value);
+    const bool few = out_of_turn() <= kMaxNamed;
+    fetch.u16(cursor_).u8(few ? early_pleas_.size() : 0);
+    if (few) {
+      for (const auto& [theirs, plea] : early_pleas_) fetch.u16(theirs);
+      for (const RouterId id : named_) fetch.u64(id.value);
+    }
     shared_.links.send(neighbour_, fetch.bytes());
     fetch_at_ = now + kFetchRetry * (1 << unanswered_);
     if (unanswered_ < kMaxFetchDoublings) ++unanswered_;

@@ -69,7 +69,8 @@ class Session {
   void apply(const Entry& entry);
   void define(const Entry& entry);
   void undefine(Anchor theirs);
-  void fetch_soon();
+  size_t out_of_turn() const { return named_.size() + early_pleas_.size(); }
+  void fetch_out_of_turn();
 
   Shared shared_;
   NeighbourId neighbour_;

@@ -35,6 +35,26 @@ TEST(Stream, DeliversEverythingInOrderDespiteLossAndReordering) {
   EXPECT_GT(net.counted("mesh.repairs"), 100);
 }
 
+TEST(Stream, TheMiddleOfALongDistrictHurriesLikeItsEnds) {
+  MeshNetwork net(120);
+  net.line();
+  net.run(9s);
+  const auto batches_in_the_middle = [&](size_t middle, Duration time) {
+    const uint64_t before = net.context(middle).counters["mesh.batches"];
+    for (Duration t = 0s; t < time; t += 10ms) {
+      net[middle].step();
+      net.run(10ms);
+    }
+    return (net.context(middle).counters["mesh.batches"] - before) / (time / 1s);
+  };
+  batches_in_the_middle(60, 4s);
+  EXPECT_GT(batches_in_the_middle(60, 2s), 33U);
+
+  for (size_t i = 5; i < net.size(); ++i) net.kill(i);
+  batches_in_the_middle(2, 60s);
+  EXPECT_LT(batches_in_the_middle(2, 4s), 23U);
+}
+
 TEST(Stream, NumbersWrap) {
   MeshNetwork net(2);
   net.line({.loss = 0.2});
@@ -298,6 +318,39 @@ TEST(Session, AnswersASearchThatCameBeforeItsPage) {
   net.cut(12, 13);
   net.run(500ms);
   EXPECT_TRUE(net.run_until([&] { return net.connected(); }, 1200ms));
+}
+
+TEST(Session, FetchesOnlyTheRowsThatASmallSearchNames) {
+  MeshNetwork net(28);
+  net.link(0, 1);
+  net.link(1, 2);
+  keep_strangers(net, 1200);
+  for (size_t i = 3; i < 24; ++i) net.link(0, i);
+  for (size_t i = 23; i + 1 < net.size(); ++i) net.link(i, i + 1);
+  net.link(23, 22);
+  net.run(15s);
+  net.link(0, 2);
+  net.run(2s);
+  net.cut(23, 24);
+  EXPECT_LT(share_during(net, 2, 5s), 0.02);
+  EXPECT_GT(net.counted("mesh.wider_searches"), 0);
+  EXPECT_EQ(net.peek(2).synced.size(), 1);
+}
+
+TEST(Session, DropsASearchThatFailedBeforeItsPageCame) {
+  MeshNetwork net(44);
+  net.link(0, 1);
+  net.link(1, 2);
+  net.link(0, 3);
+  keep_strangers(net, 3200);
+  for (size_t i = 3; i + 1 < net.size(); ++i) net.link(i, i + 1);
+  for (size_t i = 4; i < 24; ++i) net.link(0, i);
+  net.run(15s);
+  net.link(0, 2);
+  net.run(2s);
+  net.cut(23, 24);
+  net.run(3s);
+  EXPECT_EQ(net.breaches(), 0);
 }
 
 TEST(Anchors, AreForgottenAfterTenIdleMinutesAndTheirNumbersReused) {
