@@ -81,7 +81,11 @@ void Quorum::ask(uint32_t nonce, Duration interval) {
   Round& round = rounds_.at(nonce);
   round.attempts.push_back(context_.now);
   if (conclude(nonce)) return;
-  const size_t wider = std::max({kFirstAsked, round.stewards, round.asked + kAskedMore});
+  // Beside a cut, half of those that seem nearest may now be a long way round.
+  const int missing =
+      static_cast<int>(kOthers) - std::ranges::count(round.candidates, Answer::yes, &Candidate::answer);
+  const size_t more = std::clamp<int>(2 * missing, kAskedMore, 2 * kAskedMore);
+  const size_t wider = std::max({kFirstAsked, round.stewards, round.asked + more});
   round.asked = round.proved ? round.stewards : std::min(round.candidates.size(), wider);
   // Asking everyone every time would add to the congestion that usually causes a retry.
   const Time together = round.proved ? kNever : moment(round);
@@ -208,6 +212,7 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
       std::exchange(petition.done, {})(Outcome::rival);
   }
   start_again(round, linked);
+  const bool had_nine = moment(round) != kNever;
   candidate->answer = answer;
   if (answer == Answer::yes) {
     // A slow answer may have waited at a paused router, so it shows nothing about the time of the request.
@@ -223,6 +228,8 @@ void Quorum::on_confirmed(RouterId from, Reader& in) {
   };
   if (!round.proved && std::ranges::any_of(round.attempts, together))
     round.proved = context_.now - round.attempts[0];
+  // The first of the nine must answer once more, and nothing is gained by waiting to ask.
+  if (!round.proved && !had_nine && moment(round) != kNever) return ask(nonce, kFirstRetry);
   conclude(nonce);
 }
 
