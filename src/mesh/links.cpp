@@ -20,7 +20,8 @@ constexpr size_t kLarge = 128;
 // More neighbours than this would spend too much of the air that they share on copies of one batch.
 constexpr size_t kMaxCopies = 16;
 // News has 2 s to cross the district. The longer that is, the more paths it takes to outrun a lost multicast.
-constexpr size_t kMetricPerCopy = 600;
+constexpr int kShortSpan = 1200;
+constexpr int kMetricPerCopy = 350;
 
 constexpr double kMaxSlowdown = 16;
 // A very lossy link loses repairs too, and with too few of them its neighbour falls behind for good.
@@ -76,8 +77,8 @@ void Links::multicast(Bytes message, Urgency urgency) {
 
 // The radio retries unicast within a millisecond, where a lost multicast is missed only at the next one.
 void Links::send_batch(Bytes batch, Urgency urgency) {
-  const size_t copies =
-      urgency == Urgency::urgent ? kMaxCopies : std::min(span_ / kMetricPerCopy, kMaxCopies);
+  const size_t for_length = std::max(span_ - kShortSpan, 0) / kMetricPerCopy;
+  const size_t copies = urgency == Urgency::urgent ? kMaxCopies : std::min(for_length, kMaxCopies);
   if (budgets_.size() <= copies) {
     for (const auto& [neighbour, budget] : budgets_) send(neighbour, batch);
     return;

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSweepInterval = 5s;
 // A router this new wants the best routes soon, and its links are expected to be busy.
 constexpr Duration kStarting = 10s;
+// Handovers need the shortest paths to this many of the nearest routers.
+constexpr size_t kFetchedFirst = 16;
 // Repairs on a link that is only lossy take a fraction of this.
 constexpr Duration kMostLag = 700ms;
 constexpr Duration kLagRemembered = 30s;
@@ -78,8 +80,7 @@ void Mesh::Parts::open(NeighbourId neighbour, RouterId id) {
   const Session::Shared shared{context, links, anchors, routes, listener};
   Session& session =
       sessions.try_emplace(neighbour, shared, neighbour, id, starting || newcomer).first->second;
-  // Handovers need the shortest paths to these.
-  for (const Anchor near : routes.nearest(Session::kMaxNamed)) session.need(near);
+  for (const Anchor near : routes.nearest(kFetchedFirst)) session.need(near);
   routes.add(neighbour, id, context.now + (newcomer && !starting ? kStarting : 0s));
   context.count("mesh.sessions");
   listener.on_session_opened(neighbour);

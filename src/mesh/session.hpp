@@ -21,7 +21,7 @@ class Session {
 
   // A page gives this as the next anchor to fetch when there is none.
   static constexpr uint16_t kNoMore = 0xffff;
-  static constexpr size_t kMaxNamed = 16;
+  static constexpr size_t kMaxNamed = 24;
 
   // Unless it is `hurried`, the session fetches slowly.
   Session(const Shared& shared, NeighbourId neighbour, RouterId id, bool hurried);

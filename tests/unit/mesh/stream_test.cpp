@@ -338,7 +338,7 @@ TEST(Session, FetchesOnlyTheRowsThatASmallSearchNames) {
 }
 
 TEST(Session, DropsASearchThatFailedBeforeItsPageCame) {
-  MeshNetwork net(44);
+  MeshNetwork net(52);
   net.link(0, 1);
   net.link(1, 2);
   net.link(0, 3);
