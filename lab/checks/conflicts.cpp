@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "checks/knowledge.hpp"
+#include "checks/obligation.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -492,7 +493,9 @@ void check_shared_mac(Inquiry& inquiry, const Hold& first, const Hold& second) {
   if (!inquiry.said.given()) return;
   for (const Stay& one : inquiry.ledger.stays(first.phone)) {
     for (const Stay& other : inquiry.ledger.stays(second.phone)) {
-      const Duration from = std::max({one.begin, other.begin, first.begin(), second.begin()});
+      // One that is reconnecting answers no probe until its ACK.
+      const Duration from =
+          std::max({findable_from(first, one), findable_from(second, other), first.begin(), second.begin()});
       const Duration to = std::min({one.end, other.end, first.end, second.end, inquiry.end});
       const bool awake =
           !inquiry.ledger.slept(first.phone, from, to) && !inquiry.ledger.slept(second.phone, from, to);
