@@ -146,7 +146,11 @@ class Conflict {
       if (std::ranges::any_of(hold->acks, slept_through)) return true;
       Duration last_seen = kLongAgo;
       for (const Stay& stay : inquiry_.ledger.stays(hold->phone)) {
-        const Duration seen = inquiry_.ledger.awake_from(hold->phone, stay.begin);
+        // A paused router sees it only when it resumes.
+        const Duration woke = inquiry_.ledger.awake_from(hold->phone, stay.begin);
+        const auto spells = timeline_.spells(stay.router);
+        const auto spell = std::ranges::upper_bound(spells, woke, {}, &Spell::end);
+        const Duration seen = spell == spells.end() ? woke : std::max(woke, spell->begin);
         if (seen >= stay.end) continue;
         const auto from_disk = [&](const Sight* ack) { return recalled(*ack, last_seen, seen); };
         if (turned(*hold, router, seen, t) && std::ranges::any_of(hold->acks, from_disk)) return true;
