@@ -188,7 +188,7 @@ std::optional<Claim> Conflicts::abandoned(Ipv4 address) const {
     last = std::max(last, claim.renewed);
   }
   // It has lost here before, and may have been refused. Only a firm lease that was surely given since counts.
-  const bool given_since = winner->firm() && !winner->stretched && winner->until > last_refusal;
+  const bool given_since = winner->firm() && winner->until > last_refusal;
   const bool forsaken = refused && (last_elsewhere > 0 || !given_since);
   return forsaken || table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange ? winner : std::nullopt;
 }

@@ -29,7 +29,11 @@ struct AfterPowerCut : testing::Test, IdleHost {
     run(5s);
   }
 
-  void save(Bytes bytes, bool /*replace*/) override { written.assign(bytes.begin(), bytes.end()); }
+  void save(Bytes bytes, bool replace) override {
+    written.assign(bytes.begin(), bytes.end());
+    if (replace) disk.clear();
+    disk.insert(disk.end(), bytes.begin(), bytes.end());
+  }
   void report(const Event& event) override { endings += event.kind == EventKind::released ? 1 : 0; }
 
   void run(Duration length) {
@@ -46,6 +50,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
 
   Time now = Time{} + 1h;
   Buffer written;
+  Buffer disk;
   int endings = 0;
   std::optional<Router> router;
 };
@@ -66,6 +71,14 @@ TEST_F(AfterPowerCut, APhoneThatStartsAgainIsTentativeButItsAddressIsKeptAsLongA
   EXPECT_EQ(renewed.state, LeaseView::State::tentative);
   EXPECT_GT(renewed.renewed, lease.renewed);
   EXPECT_GT(renewed.remaining, 59min);
+}
+
+TEST_F(AfterPowerCut, TheFirmLeaseThatAPhoneGaveUpDoesNotComeBackFromTheDisk) {
+  lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
+  Context after(settings(false), *this, {2}, 1, now);
+  const std::vector<Claim> recalled = Store(after, disk).recall();
+  EXPECT_EQ(std::ranges::count(recalled, Claim::State::tentative, &Claim::state), 1);
+  EXPECT_EQ(std::ranges::count(recalled, Claim::State::firm, &Claim::state), 0);
 }
 
 TEST_F(AfterPowerCut, ASleepingPhoneThatIsStillListedGetsItsRoute) {
