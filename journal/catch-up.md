@@ -191,3 +191,33 @@ since its table still named itself. On a line of 60 routers, handing over again 
 In the last run the busiest link reached the budget for batches, and 57 of 820,000 roams took over 2 s. The last outage ended 6.2 s after
 the churn did, and every roam from 2.5 s after it was reached within a second. No session broke, no other promise did, and the
 tables ended equal.
+
+## Rows that came too late
+
+A link that seems to lead nowhere new fetches its rows over 38 s. Until a router's row has come, the neighbour's word of that router
+means nothing. Two cases then left it with no route, and its records stuck, while the link was the only way to it:
+
+- It came back after the other way had failed. Only a *lost* route was fetched out of turn.
+- The fetch that named it was lost. The retry named nobody.
+
+Each page now carries a checksum of the routers that its sender reaches, which covers both and any third way. A difference that is the
+same at two pages ends the slow fetch. A count would have missed one lost and one gained. Any difference at all would have hurried
+most fetches on a sparse day: in four such days a page differed 68 times, and twice alike only once.
+
+We found those while looking for [a wrong location](procs-engine.md#not-explained) in `day --seconds 60 --seed 724`. They do not explain
+it, since no link in that scenario becomes the only way to anywhere. Nothing audits locations, so one that the logs lost would stay wrong until
+the phone's next roam or renewal. But we found no way for the logs to lose one, by reading or in 320 simulated days and storms with short pauses,
+bursts of loss and reordering. Of those, 116 also had restarts and stalls of the whole district, 4 had 1,200 routers, and the rest checked every address.
+
+## What the slow merges are made of
+
+| Merge | Owners agree | Where the time goes |
+|---|---|---|
+| `split --cut-seconds 30 --shape sparse --seed 701` | 4.2 s | The healed link takes 2.1 s one way and 2.6 s the other. The last pull then takes 31 ms for each of 66 hops. |
+| 46 merges in eight sparse days, by a link | 1.4 s at most | |
+| Five in those days, by a router that restarted | 1.0 s once, else 3.2 to 5.1 s | A log passes only whole, so that router must first pull the table itself. |
+
+Pulling grants first at a start would shorten those by about a quarter, by our estimate. It would leave links idle at the end of every start, so it was not built.
+
+`merge_route_flaps` counts any path that moves off healthy links within 10 s of a merge, and on a day the merge is not why. In four
+sparse days there were 14 such moves in the 194 s after merges, and 46 in the other 94 s.

@@ -62,6 +62,10 @@ duplicates through while 2,500 routers admitted 2,000 phones a second, so the wa
 When addresses are scarce it is 2 s, and a steward that is still catching up can object. Its silence is how several routers came to
 grant the last address at once (`race-while-stewards-start`).
 
+On sparse days DHCP's p99 was 87 to 273 ms. Routers beyond a cut link keep their discounted metrics, so half of the nearest 11 can be a long
+way round. Nine then answered by the second request, but the first of them were asked again only with the third. On a cut ring of 40
+(`join-beside-a-cut`) that took 500 ms, 360 when they are asked again at once, and 200 when a retry also asks more the more are missing (50973f8).
+
 Flash in `arrivals` stays a miss. 50 MB a day leaves each of the 60 routers about four syncs a second, for its own grants and those
 that it witnesses. Two syncs in turn at that pace cannot fit in 250 ms. The figure scales a 30 s burst to a whole day.
 

@@ -44,6 +44,19 @@ ordinary strip about 16 more wake-ups a second in each router, for time that it 
 That alone still broke the promise once in each of two runs out of four. With the interval also following the longest route, those four held,
 and leases were known in 1.3 to 1.4 s, for up to 1.2% more of the busiest link.
 
+That left the middle of the district slow, since a router there has routes half as long. In `day --seconds 60 --shape sparse --seed 41000`
+a lease crossed 71 hops in 1.34 s, a probe was lost, and the next took 0.44 s to come back, which broke `roam_reached`. Each batch now
+carries the longest route that its router has heard of (b66f5df). Adding its two farthest routes by different next hops would
+need no message, but both may lead to the same end. Seeds 41000 to 41003:
+
+| Length taken from | Lease known, max | Busiest link |
+|---|---|---|
+| The router's own routes | 1.43, 1.13, 1.26, 1.40 s | 6.8, 9.4, 6.9, 6.7% |
+| The district's | 1.04, 1.11, 0.92, 0.86 s | 6.9, 8.7, 7.3, 6.8% |
+
+At one copy for each 600 of metric, an ordinary strip's routers with three neighbours then used unicast too. In `day --seconds 60 --seed 702` that took
+a link that loses 28% past 5%, since Hellos no longer ride in the batches. So copies start only beyond a metric of 1,200 (7a8f0f0).
+
 ## A lost last batch
 
 Reminders first went at doubling intervals. On a link that loses 30%, two of 20,000 explorer runs then held a record
