@@ -65,14 +65,24 @@ class Conflict {
     return found;
   }
 
+  // A phone greets the router that it comes to, unless it is asleep. Waking sends nothing.
+  bool named_its_address(PhoneIndex phone, const Stay& stay, Duration by) const {
+    const auto awake = [&](Duration t) {
+      return stay.begin <= t && t <= by && !inquiry_.ledger.slept(phone, t, t);
+    };
+    return awake(stay.begin) || std::ranges::any_of(inquiry_.record.series, [&](const Series& series) {
+             return series.phone == phone && series.upstream &&
+                    std::ranges::any_of(series.probes, awake, &Probe::sent);
+           });
+  }
+
   // A phone takes its claim with it across a split. A router that has just renewed it may only just
   // have met it, and still has its ten seconds.
   std::vector<bool> must_know(const Hold& hold, Duration t) const {
     std::vector<bool> must = must_hold(inquiry_, hold, t, false, kMergeLimit);
     const Stay* stay = inquiry_.served(hold.phone, t - kMergeLimit, t);
     if (stay == nullptr || !inquiry_.belongs(address_, stay->router)) return must;
-    // One that arrived asleep has named no address, and waking sends nothing.
-    if (inquiry_.ledger.slept(hold.phone, stay->begin, stay->begin)) return must;
+    if (!named_its_address(hold.phone, *stay, t - kMergeLimit)) return must;
     // Nor has one that arrived in the middle of asking, until its next try, whose wait has been doubling.
     const bool asking = hold.ack_at(stay->begin).t < stay->asked_again && stay->asked_again < stay->begin;
     if (asking && t - kMergeLimit < stay->begin + (stay->begin - stay->asked_again) + 1s) return must;
@@ -119,8 +129,40 @@ class Conflict {
     return !timeline_.together(a, b, merge.t - 1us, merge.t - 1us);
   }
 
-  // The case is open again: a merge changed the winner or brought another claim, or a phone came back or woke
-  // whose lease had been known in this fragment only from a disk, or which had slept since before a late ACK.
+  bool silent(const Hold& hold, Duration t) const {
+    return inquiry_.ledger.stay_at(hold.phone, t) == nullptr || inquiry_.ledger.slept(hold.phone, t, t);
+  }
+
+  // When the router at which the phone stands at `from` can first hear it: it is awake, and that is not
+  // paused.
+  Duration first_sign(const Hold& hold, Duration from) const {
+    const Stay* stay = inquiry_.ledger.stay_at(hold.phone, from);
+    if (stay == nullptr) return kLost;
+    const Duration woke = inquiry_.ledger.awake_from(hold.phone, from);
+    const auto spells = timeline_.spells(stay->router);
+    const auto spell = std::ranges::upper_bound(spells, woke, {}, &Spell::end);
+    const Duration sign = spell == spells.end() ? woke : std::max(woke, spell->begin);
+    return sign < stay->end ? sign : kLost;
+  }
+
+  // Until `t` the router's fragment could not know that the lease runs: it was known only from a disk, or the
+  // phone has slept since before a late ACK.
+  bool unseen(const Hold& hold, RouterIndex router, Duration t) const {
+    Duration last_seen = kLongAgo;
+    for (const Stay& stay : inquiry_.ledger.stays(hold.phone)) {
+      const Duration seen = first_sign(hold, stay.begin);
+      if (seen < t && timeline_.together(stay.router, router, seen, seen)) last_seen = seen;
+    }
+    const auto seen_since = [&](Duration ack) { return ack < last_seen || first_sign(hold, ack) < t; };
+    return std::ranges::any_of(hold.acks, [&](const Sight* ack) {
+      const bool late = ack->requested + kPromptAck < ack->t && ack->t < t;
+      return recalled(*ack, last_seen, t) ||
+             (late && inquiry_.ledger.slept(hold.phone, ack->t, ack->t) && !seen_since(ack->t));
+    });
+  }
+
+  // The case is open again: a merge changed the winner or brought another claim, or an unseen phone came back
+  // or woke, and either won or was the first of the two to be seen.
   bool reopened(RouterIndex router, Duration t) const {
     const auto spared = [&](Duration cause) -> const Hold* {
       if (cause > t || cause + kMergeLimit <= t) return nullptr;
@@ -139,24 +181,15 @@ class Conflict {
       return spared(merge.t) != nullptr || heard_across(merge, router, t, a_claim);
     };
     const auto by_return = [&](const Hold* hold) {
-      const auto slept_through = [&](const Sight* ack) {
-        const Duration woke = inquiry_.ledger.awake_from(hold->phone, ack->t);
-        return ack->t > ack->requested + kPromptAck && woke > ack->t && turned(*hold, router, woke, t);
+      const Hold& other = *holds_[hold == holds_[0]];
+      const auto decides = [&](Duration from) {
+        const Duration sign = first_sign(*hold, from);
+        if (sign > t || sign + kMergeLimit <= t) return false;
+        return unseen(*hold, router, sign) &&
+               (turned(*hold, router, sign, t) || (silent(other, sign) && unseen(other, router, sign)));
       };
-      if (std::ranges::any_of(hold->acks, slept_through)) return true;
-      Duration last_seen = kLongAgo;
-      for (const Stay& stay : inquiry_.ledger.stays(hold->phone)) {
-        // A paused router sees it only when it resumes.
-        const Duration woke = inquiry_.ledger.awake_from(hold->phone, stay.begin);
-        const auto spells = timeline_.spells(stay.router);
-        const auto spell = std::ranges::upper_bound(spells, woke, {}, &Spell::end);
-        const Duration seen = spell == spells.end() ? woke : std::max(woke, spell->begin);
-        if (seen >= stay.end) continue;
-        const auto from_disk = [&](const Sight* ack) { return recalled(*ack, last_seen, seen); };
-        if (turned(*hold, router, seen, t) && std::ranges::any_of(hold->acks, from_disk)) return true;
-        if (timeline_.together(stay.router, router, seen, seen)) last_seen = seen;
-      }
-      return false;
+      return std::ranges::any_of(inquiry_.ledger.stays(hold->phone), decides, &Stay::begin) ||
+             std::ranges::any_of(hold->acks, decides, &Sight::t);
     };
     return std::ranges::any_of(timeline_.merges(), by_merge) || std::ranges::any_of(holds_, by_return);
   }

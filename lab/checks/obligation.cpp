@@ -9,6 +9,8 @@ namespace {
 
 // An access point lists a station for this long after it has left silently.
 constexpr Duration kListed = 300s;
+// A claim outlasts its lease by 2 s, and a phone that is waiting for its address has 2 s more.
+constexpr Duration kOutlasts = 4s;
 
 // The phone walked across a split that has just healed, so the far side brings a rival location.
 bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
@@ -47,10 +49,14 @@ bool association_misleads(const Ledger& ledger, PhoneIndex phone, const Stay& st
   });
 }
 
-// It has slept since before its first ACK, so no router can tell it from a phone that had walked on.
+// It has slept since before the ACK that it was waiting for, so no router can tell it from a phone that had
+// walked on.
 bool slept_through_its_ack(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
-  const Duration awake = inquiry.ledger.awake_from(hold.phone, hold.begin());
-  if (awake == hold.begin() || awake + kReachLimit <= t) return false;
+  const auto ack = std::ranges::lower_bound(hold.acks, stay.asked_again, {}, &Sight::t);
+  const Duration acked = ack == hold.acks.end() ? hold.begin() : (*ack)->t;
+  const Duration awake = inquiry.ledger.awake_from(hold.phone, acked);
+  if (awake == acked || awake + kReachLimit <= t) return false;
+  if (acked != hold.begin()) return association_misleads(inquiry.ledger, hold.phone, stay);
   const auto names_it = [&](const TableEvent& event) {
     return event.kind == EventKind::conflict && (event.phone == hold.phone || event.other == hold.phone);
   };
@@ -83,16 +89,21 @@ bool crossed_into_conflict(const Inquiry& inquiry, const Hold& hold, const Stay&
   return t < due && inquiry.contested(hold, due) && !holds_or_must(inquiry, hold, stay.router, stay.begin);
 }
 
-// The same, but it fell asleep before the router could ask whether it had stayed, and so was to lose.
+// The same, but it fell asleep before the router could ask whether it had stayed, and so was to lose. A claim
+// can outlast its phone's lease.
 bool sleeps_on_a_taken_address(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const auto known = [&](const Hold* rival) {
-    return std::ranges::any_of(inquiry.said.about(hold.address, stay.router), [&](const TableEvent* event) {
-      return event->kind == EventKind::lease && event->phone == rival->phone && event->t <= t;
-    });
+    return rival->phone != hold.phone &&
+           std::ranges::any_of(inquiry.said.about(hold.address, stay.router), [&](const TableEvent* event) {
+             const bool overlaps = hold.begin() < rival->end && rival->begin() < hold.end;
+             return event->kind == EventKind::lease && event->phone == rival->phone && event->t <= t &&
+                    (overlaps ||
+                     (rival->ending == nullptr && t < event->t + inquiry.scenario.lease + kOutlasts));
+           });
   };
   return inquiry.ledger.slept(hold.phone, t - kMergeLimit, t) &&
          !holds_or_must(inquiry, hold, stay.router, std::max(stay.begin, t - kMergeLimit)) &&
-         std::ranges::any_of(inquiry.ledger.rivals(hold), known);
+         std::ranges::any_of(inquiry.ledger.holds_of(hold.address), known);
 }
 
 // The phone has met a rival for its address less than ten seconds ago, so routers need not have spoken yet.

@@ -157,8 +157,13 @@ void check_series(Inquiry& inquiry, Waits& waits, const Series& series) {
       ++first;
       continue;
     }
-    const auto last = std::ranges::lower_bound(first, series.probes.end(), std::min(stay->end, hold->end), {},
-                                               &Probe::sent);
+    auto last = std::ranges::lower_bound(first, series.probes.end(), std::min(stay->end, hold->end), {},
+                                         &Probe::sent);
+    // A phone sends nothing while it sleeps, so losses before and after are not one outage.
+    const auto awake = [&](const Probe& probe) {
+      return !inquiry.ledger.slept(series.phone, first->sent + 1us, probe.sent);
+    };
+    if (series.upstream) last = std::partition_point(first + 1, last, awake);
     // A sampled roam's first probes belong to the stay before it.
     const bool lead_in = series.kind == Series::Kind::handover && stay != stay_of_roam(inquiry, series);
     if (!lead_in) Stretch(inquiry, waits, series, *hold, *stay, {first, last}).check();
