@@ -38,6 +38,7 @@ void Advertiser::on_frame(const Frame& frame) {
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
 
+  phone->unheard = false;
   if (link_local(*frame.source6)) phone->link_local = frame.source6;
   const bool newly_barred = barred && phone->withdrawn != frame.address;
   if (newly_barred) withdraw(*phone, *frame.address);
@@ -53,6 +54,7 @@ void Advertiser::on_greeting(Mac mac) {
   const auto found = phones_.find(mac);
   if (found == phones_.end()) return;
   Phone& phone = found->second;
+  phone.unheard = false;
   if (phone.hosting)
     schedule(mac, phone, std::max(phone.last_advertised + kLeastGap, context_.now) - context_.now);
 }
@@ -60,7 +62,9 @@ void Advertiser::on_greeting(Mac mac) {
 void Advertiser::on_granted(Mac mac, Ipv4 address, Seconds lease) {
   Phone* phone = track(mac, kMaxPhones);
   if (!phone) return;
+  if (phone->granted != address) phone->unheard = true;
   phone->granted = address;
+  phone->granted_at = context_.now;
   phone->granted_until = context_.now + lease;
   schedule(mac, *phone, 0s);
 }
@@ -115,12 +119,14 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
     held.remaining = std::chrono::floor<Seconds>(phone.granted_until - context_.now);
   if (phone.advertised && *phone.advertised != held.address) withdraw(phone, *phone.advertised);
   if (phone.withdrawn == held.address || context_.now >= phone.withdrawn_until) phone.withdrawn.reset();
+  // It may have left before the ACK, and be back with another lease. So it is told once, and then asked.
+  const bool withheld = phone.unheard && phone.last_advertised >= phone.granted_at;
   phone.advertised = held.address;
   phone.last_advertised = context_.now;
   phone.lease_ends = context_.now + held.remaining;
   phone.wanted_until = Time::min();
-  advertise(mac, phone, held);
-  if (needs_renewal(held)) probe(mac);
+  if (!withheld) advertise(mac, phone, held);
+  if (withheld || needs_renewal(held)) probe(mac);
   // Several advertisements fit in any lifetime, so one or two may be lost.
   const Duration interval =
       std::clamp<Duration>(Duration(held.remaining) / 4, kLeastGap, context_.random.between(300s, 600s));

@@ -35,6 +35,7 @@ class Advertiser {
     std::optional<Ipv6> link_local;
     std::optional<Ipv4> advertised;
     Ipv4 granted;  // by this router, until `granted_until`
+    Time granted_at;
     Time granted_until = Time::min();
     Time lease_ends;                // of `advertised`
     std::optional<Ipv4> withdrawn;  // deprecated in every advertisement until `withdrawn_until`
@@ -44,6 +45,7 @@ class Advertiser {
     Time wanted_until = Time::min();
     Time quiet_until = Time::min();  // no request before this
     bool hosting = false;    // true a little before it has a lease, if it arrives with an unknown address
+    bool unheard = false;    // since it was given a new lease here
     bool solicited = false;  // a lease was requested for it
     Timer timer;
   };

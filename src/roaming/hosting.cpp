@@ -13,6 +13,7 @@ using table::Standing;
 constexpr uint8_t kMaxReclaims = 2;
 // By then the phone has shown which of its leases it is using, and is not given the prefix of another.
 constexpr Duration kGuessStands = 500ms;
+constexpr Duration kLongestWelcome = 16s;
 
 constexpr Duration kLoserReview = 250ms;
 // Phones shun an access point that throws them off again and again. But the first time may have missed one
@@ -91,6 +92,11 @@ void Presence::review(Mac phone, Station& station) {
       }
     }
     seek_routes(phone, station);
+    // It may wake in silence, and its answer would say which of its leases it has.
+    if (!station.spares.empty() || (station.hosted && !station.queries.empty())) {
+      ask_once(phone, station);
+      review_after(phone, station, kAskUnseen);
+    }
   }
   if (!station.hosted) review_after(phone, station, kRemember);
 }
@@ -193,6 +199,8 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   station.losing = false;
   const bool lapsed =
       ending && !ending->ended() && !standing.rival && station.seen < ending->until - table::kRest;
+  // It may have come while this router was catching up.
+  if (lapsed && station.sent_from_it && !guest_at(*station.address)) host(phone, station);
   if (lapsed &&
       (std::exchange(station.sent_from_it, false) || station.ask_until < ending->until - table::kRest))
     suspect(phone, kAskBriefly);
@@ -212,7 +220,7 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   if (just_ended && !standing.barred() && station.sent_from_it) remind(phone, station, hush);
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
   if (in_use && ending && restore_grant(station, *ending)) return review_after(phone, station, 0s);
-  if (in_use && station.unleased_since == kNever && seen_last_here(station) &&
+  if (in_use && station.unleased_since == kNever && may_be_here(station) &&
       helpers_.allocator.may_claim_another(phone) && station.adoptions.try_spend(context_.now)) {
     station.unleased_since = context_.now;
     if (!standing.rival) helpers_.allocator.set_aside(phone, *station.address);
@@ -235,6 +243,13 @@ bool Presence::restore_grant(Station& station, const Claim& ending) {
   grant->renewed = ending.renewed + 1;
   table_.publish(*grant);
   return true;
+}
+
+// Stamps cannot order two sightings that are close together. A query does.
+bool Presence::may_be_here(const Station& station) const {
+  const Location location = table_.location(*station.address);
+  return seen_last_here(station) || (station.present() && station.heard > context_.now - kRemember &&
+                                     location.known() && station.heard >= earliest(location.version));
 }
 
 bool Presence::adopting(Ipv4 address) const {
@@ -324,12 +339,15 @@ void Presence::announce(Mac phone, Station& station) {
     remind(phone, station, kClearMargin);
 }
 
-// Told of the prefix of a lease that it is not using, a phone would change to it.
+// Told of the prefix of a lease that it is not using, a phone would change to it. So a guess is advertised
+// only to a phone that is awake, and could have said otherwise.
 void Presence::welcome_after(Mac phone, Station& station, Duration delay) {
+  if (!context_.settings.pool.ipv6) return;
   context_.after(station.welcome, delay, [=, this] {
     Station& due = stations_.at(phone);
-    if (due.spares.empty() && due.queries.empty()) return server_.on_hosting(phone);
-    welcome_after(phone, due, kGuessStands);
+    if (due.shown() || due.answered) return server_.on_hosting(phone);
+    ask_once(phone, due);
+    welcome_after(phone, due, std::clamp(2 * delay, kGuessStands, kLongestWelcome));
   });
 }
 

@@ -60,7 +60,7 @@ bool Presence::fresh(const Station& station) const {
 // A version says when the phone was seen, so an old sighting still beats an older location. That keeps
 // the route of a phone that fell asleep while this router was paused, starting or cut off.
 bool Presence::seen_last_here(const Station& station) const {
-  if (station.loss == Loss::foreign_route) return false;
+  if (station.loss == Loss::foreign_route || station.link == Link::disconnected) return false;
   const table::Stamp version = std::max(station.beaten, table_.location(*station.address).version);
   // This router's clock started again, but any sighting is later than all that it said before.
   const bool ours_before = station.beaten == 0 && earlier_self(table_.location(*station.address).anchor);
@@ -242,13 +242,18 @@ void Presence::suspect(Mac phone, Duration ask_for) {
   review_after(phone, station, 0s);
 }
 
-void Presence::ask(Mac phone, Duration interval) {
-  Station& station = stations_.at(phone);
+void Presence::ask_once(Mac phone, const Station& station) {
   if (station.address) server_.ask(phone, *station.address);
   // It answers only for the address that it is using, which may be that of another of its leases.
-  for (const Claim& record : station.sent_from_it ? table::ClaimList{} : table_.claims().of(phone)) {
+  for (const Claim& record :
+       station.sent_from_it && !station.silent ? table::ClaimList{} : table_.claims().of(phone)) {
     if (record.live(context_.now) && record.address != station.address) server_.ask(phone, record.address);
   }
+}
+
+void Presence::ask(Mac phone, Duration interval) {
+  Station& station = stations_.at(phone);
+  ask_once(phone, station);
   if (context_.now + interval > station.ask_until) return;
   context_.after(station.ask, interval, [=, this] { ask(phone, std::min(2 * interval, kLongestAsk)); });
 }
@@ -283,8 +288,9 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
   // A router gives the route to a stranger only if it lacks the phone's claim, or doubts it.
   const bool informed = current.anchor < reached_.size() && reached_[current.anchor] &&
                         *reached_[current.anchor] < context_.now - kMerged;
-  const bool roam = informed && !unseen(phone, address) && table_.clock().since(version) < kRecent &&
-                    station.heard < earliest(version);
+  const auto own = table_.standing(phone, address).own;
+  const bool roam = informed && own && !own->recalled && table_.clock().since(own->granted) > kMerged &&
+                    table_.clock().since(version) < kRecent && station.heard < earliest(version);
   if (address == station.address) station.beaten = version;
   displace(phone, address, roam ? Loss::roam : Loss::doubtful);
 }

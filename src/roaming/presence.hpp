@@ -120,6 +120,7 @@ class Presence {
   Station& station(Mac phone);
   bool fresh(const Station& station) const;
   bool seen_last_here(const Station& station) const;
+  bool may_be_here(const Station& station) const;
   Time earliest(table::Stamp version) const;
   std::optional<Ipv4> leased_address(Mac phone) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address);
@@ -148,12 +149,11 @@ class Presence {
   void welcome_after(Mac phone, Station& station, Duration delay);
   void displace(Mac phone, Ipv4 address, Loss loss);
   void stop_hosting(Mac phone, Station& station);
+  void ask_once(Mac phone, const Station& station);
   void ask(Mac phone, Duration interval);
   bool earlier_self(Anchor anchor) const;
   void presume_if_listed(Station& station, const table::Claim& claim);
   bool shared(Mac phone, Ipv4 address) const;
-  // The phone's claim is recalled, so it may be spent.
-  bool unseen(Mac phone, Ipv4 address) const;
   bool may_use(Mac phone, const Station& station, Ipv4 address) const;
   std::optional<Mac> guest_at(Ipv4 address) const;
   // Another phone has the route here.

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kQueryInterval = 400ms;
 constexpr Duration kBriskFor = 6s;
 constexpr Duration kSlowQueryInterval = 3s;
+// A lease may be stamped this long after its phone asked for it, and walked on.
+constexpr Duration kLongestExchange = 11s;
 // In place of the milliseconds since a phone was heard.
 constexpr uint32_t kNotHere = UINT32_MAX;
 constexpr uint32_t kNeverHeard = kNotHere - 1;
@@ -37,17 +39,13 @@ bool Presence::shared(Mac phone, Ipv4 address) const {
                              [&](const table::Claim& record) { return record.phone != phone; });
 }
 
-bool Presence::unseen(Mac phone, Ipv4 address) const {
-  const auto own = table_.standing(phone, address).own;
-  return own && own->recalled;
-}
-
 // For all that is known, the phone is here and the address is rightly its own.
 bool Presence::may_use(Mac phone, const Station& station, Ipv4 address) const {
   if (!station.present() || station.discovering || helpers_.clones.giving_way(phone)) return false;
   const table::Standing standing = table_.standing(phone, address);
-  return (address == station.address || !station.shown()) &&
-         (standing.holds() || (standing.own && !standing.contested()));
+  if (address != station.address && station.shown()) return false;
+  const bool adoptee = address == station.address && station.unleased_since != kNever;
+  return standing.holds() || ((standing.own || adoptee) && !standing.contested());
 }
 
 std::optional<Mac> Presence::guest_at(Ipv4 address) const {
@@ -60,8 +58,14 @@ bool Presence::occupied(Mac phone, Ipv4 address) const {
   return guest && guest != phone && !stations_.at(*guest).discovering;
 }
 
-// The location looks like the phone's own roam away from here, and no other phone had the address then.
+// It has renewed elsewhere since it was here. Or the location looks like its own roam, and no other phone had
+// the address then.
 bool Presence::gone(Mac phone, const Station& station, Ipv4 address, table::Stamp version) const {
+  const Time here = std::max(station.heard, context_.started);
+  const auto renewed_since = [&](const table::Claim& record) {
+    return record.phone == phone && !record.ended() && earliest(record.renewed) > here + kLongestExchange;
+  };
+  if (std::ranges::any_of(table_.claims().at(address), renewed_since)) return true;
   const auto rival = [&](const table::Claim& record) {
     return record.phone != phone && (record.live(context_.now) || record.ended_at >= version);
   };
@@ -74,13 +78,13 @@ void Presence::seek_routes(Mac phone, Station& station) {
     if (!may_use(phone, station, address)) drop_spare(station, address);
   }
   if (station.hosted && station.shown()) return;
-  for (const table::Claim& claim : table_.claims().of(phone)) {
-    const Ipv4 address = claim.address;
-    if (!stranded(phone, station, address) || station.queries.contains(address)) continue;
+  const auto seek = [&](Ipv4 address) {
+    if (!stranded(phone, station, address) || station.queries.contains(address)) return;
     station.queries[address].begun = context_.now;
-    const Time due = std::max(station.heard, station.displaced) + kQueryInterval;
-    query_at(phone, station, address, std::max(due, context_.now));
-  }
+    query_at(phone, station, address, std::max(station.heard + kQueryInterval, context_.now));
+  };
+  if (station.address) seek(*station.address);
+  for (const table::Claim& claim : table_.claims().of(phone)) seek(claim.address);
 }
 
 bool Presence::stranded(Mac phone, const Station& station, Ipv4 address) const {
@@ -155,15 +159,19 @@ void Presence::on_hosting(RouterId from, Reader& in) {
     return take(phone, station, address, occupied);
   let_go(phone);
   station.listed = false;
-  station.ask_until = std::min(station.ask_until, context_.now);
+  station.loss = Loss::roam;
+  // A phone that is waiting for an ACK greets nobody, so it may have come back unheard.
+  if (!station.asking) station.ask_until = std::min(station.ask_until, context_.now);
 }
 
 // A claim that may be spent takes the route from no other phone. Only its own phone can say if it is.
 void Presence::take(Mac phone, Station& station, Ipv4 address, bool occupied) {
-  if (occupied && unseen(phone, address)) {
-    if (context_.now >= station.queries.at(address).begun + kQueryInterval) rouse(phone, station);
+  const auto own = table_.standing(phone, address).own;
+  if (occupied && (!own || own->recalled)) {
+    if (own && context_.now >= station.queries.at(address).begun + kQueryInterval) rouse(phone, station);
     return;
   }
+  context_.count("routes_taken_for_sleepers");
   station.queries.erase(address);
   if (address == station.address) return announce(phone, station);
   deliver(phone, address);
@@ -187,7 +195,9 @@ void Presence::rouse(Mac phone, Station& station) {
 
 void Presence::rouse_guest(Mac rival, Ipv4 address) {
   const auto guest = guest_at(address);
-  if (guest && guest != rival && unseen(*guest, address)) rouse(*guest, stations_.at(*guest));
+  if (!guest || guest == rival) return;
+  const auto own = table_.standing(*guest, address).own;
+  if (own && own->recalled) rouse(*guest, stations_.at(*guest));
 }
 
 void Presence::on_rouse(Reader& in) {
