@@ -257,7 +257,7 @@ Time Routes::poll() {
       review(anchor);
     } else if (task == Task::search) {
       continue_search(anchor);
-    } else {
+    } else if (!just_searched(anchor)) {
       pass_on_wish(anchor);
     }
   }
