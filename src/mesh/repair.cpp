@@ -111,11 +111,9 @@ void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uin
   if (next_hop(anchor) != neighbour) return help(anchor, bound, pace, depth > kNearby ? kEcho : 0ms);
   if (draining_) return;
   from_next_hop_[anchor] = {bound, bound, context_.now, pace, voluntary};
-  // A plea that has only just come is most likely this search by another way. If not, it will come again,
-  // unless this is the last round.
+  // A plea that has only just come is this search by another way. An older one is for another failure.
   const auto other = from_others_.find(anchor);
-  if (other != from_others_.end() && context_.now < other->second.at + kEcho && depth <= kNearby)
-    from_others_.erase(other);
+  if (other != from_others_.end() && context_.now < other->second.at + kEcho) from_others_.erase(other);
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
   if (depth == 0 || !from_next_hop_.contains(anchor)) return;
@@ -140,9 +138,8 @@ void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
   }
   if (draining_ || !next_hop(anchor) || searches_.contains(anchor)) return;
   const Time now = context_.now;
-  // A wide search from another router that lost the same neighbour may ask for more than the next hop does.
-  if (const Plea* own = just_searched(anchor); own && (delay == 0ms || !strictly_better(bound, own->bound)))
-    return;
+  const auto searching = from_next_hop_.find(anchor);
+  if (searching != from_next_hop_.end() && now < searching->second.at + kEcho) return;
   if (strictly_better(routes_[anchor].distance, bound)) {
     return publisher_.advertise(anchor, routes_[anchor].distance, pace);
   }
@@ -156,13 +153,6 @@ void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
   expire_at_ = std::min(expire_at_, now + kPleaLifetime);
   advertise(anchor);
   if (from_others_.contains(anchor)) timers_.emplace(now + delay, anchor, Task::wish);
-}
-
-// The next hop's search, while its echoes are still coming.
-const Routes::Plea* Routes::just_searched(Anchor anchor) const {
-  const auto plea = from_next_hop_.find(anchor);
-  return plea != from_next_hop_.end() && context_.now <= plea->second.at + 2 * kEcho ? &plea->second
-                                                                                     : nullptr;
 }
 
 void Routes::pass_on_wish(Anchor anchor) {

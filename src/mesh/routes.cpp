@@ -257,7 +257,7 @@ Time Routes::poll() {
       review(anchor);
     } else if (task == Task::search) {
       continue_search(anchor);
-    } else if (!just_searched(anchor)) {
+    } else {
       pass_on_wish(anchor);
     }
   }

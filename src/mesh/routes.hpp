@@ -116,7 +116,6 @@ class Routes {
   std::optional<NeighbourId> detour(Anchor anchor) const;
   std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance);
   void help(Anchor anchor, Distance bound, Pace pace, Duration delay);
-  const Plea* just_searched(Anchor anchor) const;
   void pass_on_wish(Anchor anchor);
   void expire_pleas();
 
