@@ -141,6 +141,9 @@ The independent check lost a few probes at one clean stop in 150. The stopping r
 their host routes, but the routers that they searched did not, since an urgent search looked like a real failure. One bit now says that the
 route still works. A neighbour that had itself restarted within 10 s was also passed over until the stopping router had gone.
 
+That left one stop in 90, all in rolling restarts. A router that has just caught up has skipped superseded locations, so for 15 s it vouches for none, and
+the sums that would clear it were compared only after a forced move. They are now compared as soon as the next hop says that it is stopping.
+
 ## Control share on an ordinary day
 
 We had blamed the 6.4% on repairs round dead rooftops. The bytes on the busiest link of `day --seconds 60 --seed 101`

@@ -140,6 +140,8 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
       return catch_up.on_pulled(neighbour, in);
     case Topic::agreed:
       return catch_up.on_agreed(neighbour, in);
+    case Topic::compare:
+      return catch_up.on_compare(neighbour, in);
     case Topic::digest:
       return audit.on_digest(neighbour, in);
     case Topic::suspects:

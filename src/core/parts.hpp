@@ -67,6 +67,7 @@ class Router::Parts final : babel::Speaker::Listener,
   bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
     return routes.up_to_date(neighbour, anchor);
   }
+  void on_needed(NeighbourId neighbour, Anchor anchor) override { catch_up.compare(neighbour, anchor); }
   void on_next_hop_changed(Anchor anchor) override;
   void on_direct(NeighbourId neighbour, Reader& in) override;
   void on_routed(RouterId from, Reader& in) override;

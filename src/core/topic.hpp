@@ -14,6 +14,7 @@ enum class Topic : uint8_t {
   handover,
   ask_installed,
   agreed,
+  compare,
   // To any router.
   handed_over = 32,
   outdated,

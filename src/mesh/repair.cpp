@@ -164,13 +164,13 @@ void Routes::pass_on_wish(Anchor anchor) {
 }
 
 // A neighbour through which this router could offer its starved next hop a route.
-std::optional<NeighbourId> Routes::detour(Anchor anchor) const {
+std::optional<NeighbourId> Routes::detour(Anchor anchor, bool fit_or_not) const {
   const auto plea = from_next_hop_.find(anchor);
   if (plea == from_next_hop_.end()) return std::nullopt;
   return best(anchor, [&](NeighbourId neighbour, const Offers& offers) {
     return strictly_better(offers.of(anchor), tightened(plea->second.bound)) && feasible(offers, anchor) &&
            !offers.shunned(anchor) &&
-           (!plea->second.voluntary || fit(neighbour, anchor, plea->second.pace == Pace::urgent));
+           (!plea->second.voluntary || fit_or_not || fit(neighbour, anchor, false));
   });
 }
 

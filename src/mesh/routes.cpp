@@ -126,6 +126,7 @@ std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
 std::optional<NeighbourId> Routes::improvement(Anchor anchor) const {
   const auto via = routes_[anchor].via;
   if (!via) return std::nullopt;
+  if (const auto other = leaving(anchor) ? detour(anchor, true) : std::nullopt) return other;
   const Offers& present = offers_.at(*via);
   const uint32_t metric = present.metric(anchor);
   const bool calm = calm_until_ != kNever && settled(anchor);
@@ -201,7 +202,13 @@ void Routes::retract(Anchor anchor) {
   context_.count("mesh.retractions");
 }
 
-bool Routes::leaving(Anchor anchor) const { return offers_.at(routes_[anchor].via.value()).shunned(anchor); }
+// The route leads through a router that is stopping.
+bool Routes::leaving(Anchor anchor) const {
+  const auto plea = from_next_hop_.find(anchor);
+  if (plea != from_next_hop_.end() && plea->second.voluntary && plea->second.pace == Pace::urgent)
+    return true;
+  return offers_.at(routes_[anchor].via.value()).shunned(anchor);
+}
 
 void Routes::consider_review(Anchor anchor) {
   if (routes_[anchor].in_review || !improvement(anchor)) return;
@@ -222,6 +229,8 @@ void Routes::review(Anchor anchor) {
       from_next_hop_.erase(plea);
     }
     set_next_hop(anchor, better);
+  } else if (leaving(anchor)) {
+    listener_.on_needed(*better, anchor);
   }
   select(anchor);
 }

@@ -113,7 +113,7 @@ class Routes {
   void start_search(Anchor anchor, Duration delay);
   void continue_search(Anchor anchor);
   void seek_shorter(Anchor anchor);
-  std::optional<NeighbourId> detour(Anchor anchor) const;
+  std::optional<NeighbourId> detour(Anchor anchor, bool fit_or_not = false) const;
   std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance);
   void help(Anchor anchor, Distance bound, Pace pace, Duration delay);
   void pass_on_wish(Anchor anchor);

@@ -28,6 +28,8 @@ constexpr uint8_t kSumFollows = 0x40;
 // The latest answers count for most, in the guess at how much of a gap still stands.
 constexpr double kFading = 0.9;
 
+Anchor read_origin(Reader& in) { return std::min<uint32_t>(in.varint(), kMaxAnchors); }
+
 }  // namespace
 
 CatchUp::CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh)
@@ -46,6 +48,7 @@ void CatchUp::on_behind(LogId log, bool small) {
 
 void CatchUp::on_session_closed(NeighbourId neighbour) {
   serving_.erase(neighbour);
+  to_compare_.erase(neighbour);
   worth_asking_ = true;
   if (auto node = asking_.extract(neighbour)) finish(node.mapped(), node.mapped().requests.size());
 }
@@ -74,6 +77,24 @@ uint32_t CatchUp::sum_of_locations(Anchor origin, Mark to) const {
   return sum;
 }
 
+void CatchUp::write_sum(Writer& out, NeighbourId neighbour, Anchor origin) const {
+  const LogId log{origin, kLocations};
+  const Mark to = std::min(table_.mark(log), flood_.heard(neighbour, log));
+  out.varint(to).u32(sum_of_locations(origin, to));
+}
+
+// Gives the mark up to which the logs are the same, if they are.
+std::optional<Mark> CatchUp::check_sum(Reader& in, Anchor origin, Writer& agreed) const {
+  const Mark to = in.varint();
+  if (in.u32() != sum_of_locations(origin, to) || to > table_.mark({origin, kLocations})) return std::nullopt;
+  agreed.varint(origin).varint(to);
+  return to;
+}
+
+void CatchUp::send_agreed(NeighbourId neighbour, const Writer& agreed) {
+  if (!agreed.empty()) mesh_.send_bulk(neighbour, message(Topic::agreed).put(agreed.bytes()).bytes());
+}
+
 // Host routes are down while they are rechecked, and the neighbour nearly always has the very same ones.
 void CatchUp::write_item(Writer& out, NeighbourId neighbour, LogId log) const {
   const Mark from = flood_.wanted_from(neighbour, log);
@@ -81,9 +102,35 @@ void CatchUp::write_item(Writer& out, NeighbourId neighbour, LogId log) const {
   out.varint(mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors))
       .u8(log.lane | (wants_brief(log) ? kBriefPlease : 0) | (recheck ? kSumFollows : 0))
       .varint(from);
-  if (!recheck) return;
-  const Mark to = std::min(table_.mark(log), flood_.heard(neighbour, log));
-  out.varint(to).u32(sum_of_locations(log.origin, to));
+  if (recheck) write_sum(out, neighbour, log.origin);
+}
+
+void CatchUp::compare(NeighbourId neighbour, Anchor origin) {
+  const LogId log{origin, kLocations};
+  if (flood_.heard(neighbour, log) >= table_.mark(log)) to_compare_[neighbour].insert(origin);
+}
+
+Time CatchUp::poll_comparing() {
+  Time next = kNever;
+  for (auto& [neighbour, origins] : to_compare_) {
+    while (!origins.empty() && mesh_.bulk_ready_at(neighbour) <= context_.now) {
+      Writer out = message(Topic::compare);
+      for (size_t logs = 0; logs < kMaxRequestLogs && !origins.empty(); ++logs) {
+        const Anchor origin = origins.extract(origins.begin()).value();
+        write_sum(out.varint(mesh_.theirs(neighbour, origin).value_or(kMaxAnchors)), neighbour, origin);
+      }
+      mesh_.send_bulk(neighbour, out.bytes());
+    }
+    if (!origins.empty()) next = std::min(next, mesh_.bulk_ready_at(neighbour));
+  }
+  std::erase_if(to_compare_, [](const auto& entry) { return entry.second.empty(); });
+  return next;
+}
+
+void CatchUp::on_compare(NeighbourId neighbour, Reader& in) {
+  Writer agreed;
+  for (size_t logs = 0; logs < kMaxRequestLogs && !in.empty(); ++logs) check_sum(in, read_origin(in), agreed);
+  if (in.ok()) send_agreed(neighbour, agreed);
 }
 
 void CatchUp::on_agreed(NeighbourId neighbour, Reader& in) {
@@ -200,22 +247,16 @@ void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
   Order order{.number = in.u8()};
   Writer agreed;
   while (!in.empty()) {
-    const auto origin = static_cast<Anchor>(std::min<uint32_t>(in.varint(), kMaxAnchors));
+    const Anchor origin = read_origin(in);
     const uint8_t log = in.u8();
     const auto lane = static_cast<Lane>(log & ~(kBriefPlease | kSumFollows));
     Item item{{origin, lane}, (log & kBriefPlease) != 0, in.varint()};
     if (lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
-    if ((log & kSumFollows) != 0) {
-      const Mark to = in.varint();
-      if (in.u32() == sum_of_locations(origin, to) && to <= table_.mark({origin, kLocations})) {
-        agreed.varint(origin).varint(to);
-        item.from = to;
-      }
-    }
+    if ((log & kSumFollows) != 0) item.from = check_sum(in, origin, agreed).value_or(item.from);
     order.items.push_back(item);
   }
   if (!in.ok()) return;
-  if (!agreed.empty()) mesh_.send_bulk(neighbour, message(Topic::agreed).put(agreed.bytes()).bytes());
+  send_agreed(neighbour, agreed);
   Serving& serving = serving_.try_emplace(neighbour, Serving{.overdue = context_.now}).first->second;
   if (serving.orders.size() == kWindow) serving.orders.pop_front();
   serving.orders.push_back(std::move(order));
@@ -266,6 +307,6 @@ Time CatchUp::poll_serving() {
   return next;
 }
 
-Time CatchUp::poll() { return std::min(poll_asking(), poll_serving()); }
+Time CatchUp::poll() { return std::min({poll_comparing(), poll_asking(), poll_serving()}); }
 
 }  // namespace tidemesh::table

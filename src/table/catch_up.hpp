@@ -18,6 +18,9 @@ class CatchUp {
   void on_session_closed(NeighbourId neighbour);
   void on_pull(NeighbourId neighbour, Reader& in);
   void on_pulled(NeighbourId neighbour, Reader& in);
+  // Asks whether the neighbour has the same locations of that router, if it does not vouch for them.
+  void compare(NeighbourId neighbour, Anchor origin);
+  void on_compare(NeighbourId neighbour, Reader& in);
   void on_agreed(NeighbourId neighbour, Reader& in);
   Time poll();
 
@@ -57,6 +60,9 @@ class CatchUp {
   bool wants_brief(LogId log) const;
   size_t expected_bytes(NeighbourId neighbour, LogId log) const;
   uint32_t sum_of_locations(Anchor origin, Mark to) const;
+  void write_sum(Writer& out, NeighbourId neighbour, Anchor origin) const;
+  std::optional<Mark> check_sum(Reader& in, Anchor origin, Writer& agreed) const;
+  void send_agreed(NeighbourId neighbour, const Writer& agreed);
   void drop_satisfied();
   void write_item(Writer& out, NeighbourId neighbour, LogId log) const;
   bool ask(NeighbourId neighbour);
@@ -64,6 +70,7 @@ class CatchUp {
   void serve(NeighbourId neighbour, Serving& serving);
   Time poll_asking();
   Time poll_serving();
+  Time poll_comparing();
 
   Context& context_;
   Table& table_;
@@ -81,6 +88,7 @@ class CatchUp {
   uint8_t next_number_ = 0;
   Time last_pulled_claims_;
   std::map<NeighbourId, Serving> serving_;
+  std::map<NeighbourId, std::set<Anchor>> to_compare_;
   Run run_;
 };
 

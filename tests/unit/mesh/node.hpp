@@ -111,6 +111,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
   bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
     return !behind && (!own_.contains(anchor) || views_.at(neighbour).at(anchor) >= own_.at(anchor).count);
   }
+  void on_needed(NeighbourId, Anchor) override {}
   void on_next_hop_changed(Anchor anchor) override {
     ++next_hop_changes;
     adopt(anchor);

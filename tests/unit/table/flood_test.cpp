@@ -93,6 +93,13 @@ TEST_F(Skipped, ANextHopWithTheSameLocationsNeedNotSendThem) {
   EXPECT_LT(net.counted("records_pulled") - pulled, 10U);
 }
 
+TEST_F(Skipped, ARouterThatStopsIsLeftWithNoGap) {
+  EXPECT_FALSE(vouched());
+  net[1].mesh.drain();
+  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 200ms));
+  EXPECT_EQ(net.counted("host_routes_held"), 0U);
+}
+
 TEST_F(Skipped, TheDoubtEndsThoughTheLogKeepsGrowing) {
   for (uint32_t phone = 2; phone < 4000; ++phone) {
     net.roam(phone, 3);

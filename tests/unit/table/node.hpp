@@ -71,6 +71,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
     return routes.up_to_date(neighbour, anchor);
   }
+  void on_needed(NeighbourId neighbour, Anchor anchor) override { catch_up.compare(neighbour, anchor); }
   void on_next_hop_changed(Anchor anchor) override {
     routes.on_next_hop_changed(anchor);
     flood.on_next_hop_changed(anchor);
@@ -79,6 +80,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
     const auto topic = static_cast<Topic>(in.u8());
     if (topic == Topic::pulled) return catch_up.on_pulled(neighbour, in);
     if (topic == Topic::agreed) return catch_up.on_agreed(neighbour, in);
+    if (topic == Topic::compare) return catch_up.on_compare(neighbour, in);
     if (serves_pulls) catch_up.on_pull(neighbour, in);
   }
   void on_routed(RouterId, Reader&) override {}
