@@ -135,6 +135,10 @@ over 35 ms old, and that reroute is under a second.
 
 In eight runs of `bench_mesh storm 400`, the mean router's worst second of wake-ups changed by between -6% and +5%.
 
+One such loss remains. Two neighbours of a dead router search at once, with different bounds, and a router that depends on one takes the other's
+stricter plea for an echo. In 56 storms that gave one reroute of 1.8 s. Keeping every plea of the last round (commit 347d008) was measured on 16 more, of 400 routers:
+up to a quarter more route bytes, up to half as many wake-ups again in the second-worst second, and no shorter outages. It was taken out again.
+
 ## A clean stop
 
 The independent check lost a few probes at one clean stop in 150. The stopping router's neighbours waited for a next hop that had
