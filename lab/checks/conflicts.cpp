@@ -391,16 +391,17 @@ class Conflict {
     const bool died_with_it = timeline_.next_kill(first.router, first.t) <= second.t &&
                               std::ranges::none_of(inquiry_.said.about(address_, second.router), heard);
     // One from a disk was made in an earlier life, and was out of reach when the other was made.
-    const Spell* life = timeline_.spell_at(second.router, second.t);
-    const bool from_disk = life != nullptr && life->booted != kLongAgo &&
-                           inquiry_.said.ready(second.router, life->booted, second.t) == kLost;
-    // The first was for an earlier lease, and the phone walked to where nothing later was known.
+    const TableEvent* later = revocation(*holds_[holds_[1]->phone == second.loser]);
+    const bool from_disk = later != nullptr && inquiry_.recalled(*later);
+    // The first was for an earlier lease. So was the second, or the phone walked to where only the first was
+    // known.
     const Hold& earlier = *holds_[holds_[1]->phone == first.loser];
-    const bool walked_off = first.t < earlier.begin() && earlier.ending != nullptr &&
-                            second.t < earlier.end &&
-                            !timeline_.together(second.router, earlier.ending->router, second.t, earlier.end);
+    const auto [from, to] = std::minmax(second.t, earlier.end);
+    const bool old_verdict =
+        first.t < earlier.begin() && earlier.ending != nullptr &&
+        (second.t < arose_ || !timeline_.together(second.router, earlier.ending->router, from, to));
     return timeline_.together(first.router, second.router, first.t, second.t) && !died_with_it &&
-           !from_disk && !walked_off && !unaware_of(first.router, second.router, second.t);
+           !from_disk && !old_verdict && !unaware_of(first.router, second.router, second.t);
   }
 
   // A merge has only just joined them, and no word of the address has yet come from that side. For the

@@ -36,9 +36,10 @@ bool was_firm(const Inquiry& inquiry, const Sight& ack) {
         return other->kind == EventKind::lease && other->firm && other->phone == event->phone &&
                other->t < origin.t;
       };
-      const bool entitled =
-          inquiry.timeline.largest_size(origin.router, origin.t - kTimeToServe, origin.t) >= kQuorum ||
-          std::ranges::any_of(inquiry.said.about(ack.address, origin.router), earlier);
+      // One from a disk was confirmed in an earlier life. Nobody can tell now whether its ACK had left.
+      const Duration since = inquiry.recalled(origin) ? kLongAgo : origin.t - kTimeToServe;
+      const bool entitled = inquiry.timeline.largest_size(origin.router, since, origin.t) >= kQuorum ||
+                            std::ranges::any_of(inquiry.said.about(ack.address, origin.router), earlier);
       firm = firm || origin.t < ack.asked || (origin.router != ack.router && entitled);
     } else if (event->kind != EventKind::lease && event->kind != EventKind::conflict) {
       firm = false;

@@ -92,6 +92,12 @@ bool Inquiry::belongs(Ipv4 address, RouterIndex index) const {
   return scenario.pool_of(index).contains(Prefix::of(address, 32));
 }
 
+bool Inquiry::recalled(const TableEvent& origin) const {
+  const Spell* life = timeline.spell_at(origin.router, origin.t);
+  return life != nullptr && life->booted != kLongAgo &&
+         said.ready(origin.router, life->booted, origin.t) == kLost;
+}
+
 bool Inquiry::beaten(const Hold& hold, Duration t) const {
   const auto names = [&](const TableEvent& event) {
     return event.kind == EventKind::conflict && event.other == hold.phone && event.t <= t;

@@ -37,6 +37,8 @@ struct Inquiry {
   bool could_grant(RouterIndex index, Duration from, Duration to) const;
   // The router's pool has the address.
   bool belongs(Ipv4 address, RouterIndex index) const;
+  // The first word of a record came from a router that was still starting, and so from its disk.
+  bool recalled(const TableEvent& origin) const;
   // Another phone had a claim on the address by then that routers could take for a live one.
   bool contested(const Hold& hold, Duration t) const;
   // It was contested, and a router had named it the loser.
