@@ -269,11 +269,11 @@ void Granter::keep_place(const Claim& record) {
 }
 
 void Granter::acknowledge(Ticket ticket, Claim record) {
-  // The lease that was to be renewed has just run out or been replaced, or its release has overtaken the
-  // request.
-  if (const Exchange& open = *find(ticket);
-      open.renewing &&
-      open.renewing != lease_had(open.request, table_.standing(ticket.phone, record.address)))
+  // The lease that was to be renewed has just run out or been replaced, its release has overtaken the
+  // request, or a merge has brought a firm one.
+  const Exchange& open = *find(ticket);
+  const auto had = lease_had(open.request, table_.standing(ticket.phone, record.address));
+  if (open.renewing ? open.renewing != had : had == Claim::State::firm && !record.firm())
     return begin(ticket);
   const auto finished = exchanges_.extract(ticket.phone);
   const Exchange& exchange = finished.mapped();

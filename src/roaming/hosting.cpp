@@ -78,7 +78,7 @@ void Presence::review(Mac phone, Station& station) {
       }
       if (standing.own) station.unleased_since = kNever;
       // It need only show itself for its claim to count.
-      if (standing.own && standing.own->recalled) {
+      if (standing.unseen) {
         if (!station.asking || !fresh(station)) server_.ask(phone, *station.address);
         if (station.hosted) review_after(phone, station, kAskUnseen);
       }

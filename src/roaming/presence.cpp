@@ -220,7 +220,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
       helpers_.clones.giving_way(phone)) {
     return review(phone, station);
   }
-  const bool unseen = table_.standing(phone, address).own->recalled;
+  const bool unseen = table_.standing(phone, address).unseen;
   // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
   if (!station.hosted || table_.age(table_.location(address)) > 2s) announce(phone, station);
   review(phone, station);

@@ -34,6 +34,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
     if (replace) disk.clear();
     disk.insert(disk.end(), bytes.begin(), bytes.end());
   }
+  void send_access(Bytes frame) override { probes += Reader(frame.subspan(12)).u16() == 0x0806 ? 1 : 0; }
   void report(const Event& event) override { endings += event.kind == EventKind::released ? 1 : 0; }
 
   void run(Duration length) {
@@ -52,6 +53,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
   Buffer written;
   Buffer disk;
   int endings = 0;
+  int probes = 0;  // by ARP
   std::optional<Router> router;
 };
 
@@ -98,6 +100,16 @@ TEST_F(AfterPowerCut, ALateLeaseThatWasUsedOutlivesANewDiscover) {
   endings = 0;
   lease_after(discover);
   EXPECT_EQ(endings, 0);
+}
+
+// Its packets pass by the router, so only a probe can show that it had the ACK.
+TEST_F(AfterPowerCut, APhoneIsAskedAfterALateAckThoughItsOlderLeaseStillRuns) {
+  const Buffer discover = Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame();
+  lease_after(discover);
+  lease_after(arp(1, phone(1), kLeased, kGateway));
+  probes = 0;
+  lease_after(discover);
+  EXPECT_GT(probes, 0);
 }
 
 struct AfterPowerCutWithARival : AfterPowerCut {
