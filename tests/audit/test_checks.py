@@ -341,6 +341,16 @@ def test_a_lease_that_a_third_phone_ended_at_once_makes_no_duplicate(winner: int
     assert ("conflict_settled.reported" in judge(record).broken) != excused
 
 
+@pytest.mark.parametrize("tried", [False, True])
+def test_a_cut_is_on_the_way_once_a_packet_has_been_lost_over_it(tried: bool) -> None:
+    record = promenade()
+    record.links.append((2, 4))
+    record.faults.insert(-1, Fault(57.1, "cut", 2, 4))
+    record.probes = [probe(56, INTERNET, 1, 0, 3), *[Probe(57.2, INTERNET, 1, 0, 3, path=(0, 1, 2, 4))] * tried,
+                     probe(57.5, INTERNET, 1, 0, 3, False), probe(58, INTERNET, 1, 0, 3)]
+    assert ("roam_reached.probe" in judge(record).broken) != tried
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

@@ -19,9 +19,11 @@ def lies_on(path: tuple[int, ...], fault: Fault) -> bool:
 class Ways:
     def __init__(self, record: Record) -> None:
         self._seen: dict[tuple[int, int], list[tuple[float, tuple[int, ...]]]] = defaultdict(list)
+        self._lost: dict[tuple[int, int], list[tuple[float, tuple[int, ...]]]] = defaultdict(list)
         for probe in record.probes:
-            for step, router in enumerate(probe.path if probe.arrived else []):
-                self._seen[router, probe.goal].append((probe.t, tuple(probe.path[step:])))
+            ways = self._seen if probe.arrived else self._lost
+            for step, router in enumerate(probe.path):
+                ways[router, probe.goal].append((probe.t, tuple(probe.path[step:])))
         self.hit = functools.cache(self._hit)
 
     def unseen_beside(self, router: int, goal: int, fault: Fault, t: float) -> bool:
@@ -39,4 +41,7 @@ class Ways:
         first, middle, last = (bisect.bisect(seen, fault.t + offset, key=lambda way: way[0])
                                for offset in (-SEEN_S, 0, SEEN_S))
         paths = {path for _, path in seen[first:last]}
+        # A route may turn onto a link that is cut, before its ends have noticed.
+        paths |= {path[-2:] for t, path in self._lost[start, goal]
+                  if fault.what == "cut" and fault.t < t < fault.t + SEEN_S}
         return not first < middle < last or any(lies_on(path, fault) for path in paths)
