@@ -122,6 +122,15 @@ TEST_F(NdTest, AdvertisesAllOfALeaseThatWasSlowToSave) {
   EXPECT_THAT(prefixes_in(only(wait(0s))), ElementsAre(Advertised{9, 120, 90}));
 }
 
+TEST_F(NdTest, AdvertisesANewLeaseOnlyOnceUntilThePhoneIsHeard) {
+  lease(phone(1), address(9), 120s);
+  server.grant(phone(1), address(9), 120s);
+  EXPECT_EQ(type_of(only(wait(0s))), Icmpv6Type::router_advertisement);
+  EXPECT_EQ(type_of(only(wait(30s))), Icmpv6Type::echo_request);
+  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
+  EXPECT_EQ(type_of(only(wait(30s))), Icmpv6Type::router_advertisement);
+}
+
 TEST_F(NdTest, DeprecatesAPrefixThatWasLostElsewhere) {
   bars.emplace(phone(1), address(9));
   EXPECT_THAT(prefixes_in(only(host(10))), ElementsAre(Advertised{10, 3600, 2700}, Advertised{9, 0, 0}));

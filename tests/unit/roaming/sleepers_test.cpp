@@ -1,0 +1,272 @@
+#include "unit/roaming/street.hpp"
+
+namespace tidemesh::roaming::test {
+namespace {
+
+constexpr Ipv4 kAddress = address(7);
+constexpr Ipv4 kOther = address(8);
+
+// Phone 1 has a lease, and stands at the first of three routers.
+struct OnePhone : Street {
+  explicit OnePhone(bool ipv6 = false) : Street(3, ipv6), guest(join(1, kAddress, 0)) { run(1s); }
+
+  void split() {
+    cut(1);
+    run(2s);
+  }
+  // The first router's access point still lists the phone.
+  void expect_no_route_from_a_list() {
+    tell(0, guest, StationEvent::listed);
+    EXPECT_FALSE(run_until(10s, [&] { return hosts(0, guest); }));
+  }
+  void sleep_through_a_power_cut() {
+    guest.awake = false;
+    cut_power();
+    roam(guest, 0);
+    run(5s);
+  }
+
+  Phone& guest;
+};
+
+TEST_F(OnePhone, ARouterThatItLeftTakesNoRouteInASplit) {
+  run(12s);
+  roam(guest, 2);
+  run(30s);
+  split();
+  expect_no_route_from_a_list();
+}
+
+TEST_F(OnePhone, ARouterThatWasToldOfALaterSightingTakesNoRouteInASplit) {
+  run(1s);
+  roam(guest, 2);
+  run(1s);
+  split();
+  expect_no_route_from_a_list();
+}
+
+TEST_F(OnePhone, ARenewalElsewhereRulesOutAListEvenIfTheAddressHadARival) {
+  roam(guest, 2);
+  run(30s);
+  ask_for_lease(guest);
+  run(1s);
+  Phone& rival = stranger(2, kAddress);
+  roam(rival, 1);
+  ASSERT_TRUE(run_until(5s, [&] { return rival.deauthentications > 0; }));
+  split();
+  expect_no_route_from_a_list();
+}
+
+TEST_F(OnePhone, ARouterThatHadItsDisconnectionTakesNoRouteInASplit) {
+  tell(0, guest, StationEvent::disconnected);
+  roam(guest, 2);
+  ASSERT_TRUE(run_until(1s, [&] { return !hosts(0, guest); }));
+  cut(1);
+  EXPECT_FALSE(run_until(10s, [&] { return hosts(0, guest); }));
+}
+
+TEST_F(OnePhone, ARouterThatIsStartingDoesNotHostItAfterItsDisconnection) {
+  run(3s);
+  start(2);
+  roam(guest, 2);
+  run(100ms);
+  guest.at = 1;
+  tell(2, guest, StationEvent::disconnected);
+  EXPECT_FALSE(run_until(5s, [&] { return hosts(2, guest); }));
+}
+
+TEST_F(OnePhone, ARestartedRouterThatListsItTakesTheRouteFromOneThatItLeft) {
+  roam(guest, 2);
+  run(1s);
+  guest.awake = false;
+  guest.at = 0;
+  tell(2, guest, StationEvent::disconnected);
+  run(3s);
+  start(0);
+  tell(0, guest, StationEvent::listed);
+  EXPECT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
+}
+
+TEST_F(OnePhone, AListYieldsForGoodToASightingAcrossASplit) {
+  split();
+  roam(guest, 2);
+  run(1s);
+  guest.awake = false;
+  run(2s);
+  start(0);
+  tell(0, guest, StationEvent::listed);
+  ASSERT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
+  mend(1);
+  run(10s);
+  EXPECT_TRUE(hosts(2, guest));
+  EXPECT_EQ(posts[0].deliveries, 1);
+}
+
+TEST_F(OnePhone, ItGetsTheRouteWhenAMergeBringsItsLeaseLongAfterItArrivedAsleep) {
+  cut(1);
+  Phone& sleeper = join(2, kOther, 0);
+  run(2s);
+  sleeper.awake = false;
+  roam(sleeper, 2);
+  run(40s);
+  mend(1);
+  EXPECT_TRUE(run_until(2s, [&] { return hosts(2, sleeper); }));
+}
+
+TEST_F(OnePhone, AsleepItSoonHasTheRouteBackFromAStrangerThatIsCutOffAgain) {
+  cut(1);
+  Phone& sleeper = join(2, kOther, 0);
+  sleeper.awake = false;
+  run(2s);
+  roam(stranger(3, kOther), 2);
+  run(500ms);
+  mend(1);
+  ASSERT_TRUE(run_until(2s, [&] { return !hosts(0, sleeper); }));
+  cut(1);
+  EXPECT_TRUE(run_until(2s, [&] { return hosts(0, sleeper); }));
+}
+
+TEST_F(OnePhone, AsleepItKeepsTheRouteAgainstAStrangerWhoseRouterHasDied) {
+  cut(0);
+  Phone& sleeper = join(2, kOther, 0);
+  sleeper.awake = false;
+  run(2s);
+  roam(stranger(3, kOther), 2);
+  run(500ms);
+  posts[2].router.reset();
+  run(2s);
+  mend(0);
+  run(3s);
+  EXPECT_TRUE(hosts(0, sleeper));
+  EXPECT_TRUE(lease(1, sleeper).location.value().via);
+}
+
+TEST_F(OnePhone, ASleepingStrangerHasTheRouteAtTheRouterThatHeardItLastBeforeItIsAdopted) {
+  cut_power();
+  Phone& walker = stranger(2, kOther);
+  run(1s);
+  roam(walker, 0);
+  run(100ms);
+  roam(walker, 2);
+  walker.awake = false;
+  run(1500ms);
+  EXPECT_TRUE(hosts(2, walker));
+  EXPECT_FALSE(hosts(0, walker));
+}
+
+TEST_F(OnePhone, AfterAPowerCutItIsWokenToKeepItsAddressFromAnImpostor) {
+  sleep_through_a_power_cut();
+  Phone& impostor = stranger(2, kAddress);
+  roam(impostor, 2);
+  ASSERT_TRUE(run_until(100ms, [&] { return guest.deauthentications > 0; }));
+  run(900ms);
+  guest.awake = true;
+  ask_for_lease(guest);
+  run(5s);
+  EXPECT_EQ(posts[2].deliveries, 0);
+  EXPECT_TRUE(hosts(0, guest));
+  EXPECT_EQ(guest.deauthentications, 1);
+  EXPECT_EQ(lease(0, impostor).state, LeaseView::State::revoked);
+}
+
+TEST_F(OnePhone, AfterAPowerCutAStrangerGetsItsAddressForGoodIfItDoesNotWake) {
+  sleep_through_a_power_cut();
+  Phone& crosser = stranger(2, kAddress);
+  roam(crosser, 2);
+  ASSERT_TRUE(run_until(1500ms, [&] { return hosts(2, crosser); }));
+  EXPECT_FALSE(run_until(10s, [&] { return !hosts(2, crosser); }));
+}
+
+TEST_F(OnePhone, AfterAPowerCutItIsNoticedWhenItWakesInSilence) {
+  sleep_through_a_power_cut();
+  ASSERT_TRUE(lease(0, guest).recalled);
+  guest.awake = true;
+  EXPECT_TRUE(run_until(1s, [&] { return !lease(0, guest).recalled; }));
+}
+
+TEST_F(OnePhone, AfterAPowerCutItHasNoRouteIfItStartsAgain) {
+  cut_power();
+  send(guest, Dhcp{.type = DhcpType::discover}.frame());
+  guest.awake = false;
+  EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest); }));
+}
+
+// Phones 2 and 3 are given one address across a split, and the power is cut before the merge.
+struct UnseenRivals : OnePhone {
+  UnseenRivals() {
+    cut(1);
+    join(2, kOther, 0);
+    join(3, kOther, 2);
+    first.awake = second.awake = false;
+    mend(1);
+    cut_power();
+  }
+
+  Phone& first = stranger(2, kOther);
+  Phone& second = stranger(3, kOther);
+};
+
+TEST_F(UnseenRivals, OneHasTheRouteAndTheOtherIsWokenOnce) {
+  roam(first, 0);
+  roam(second, 2);
+  run(20s);
+  ASSERT_NE(hosts(0, first), hosts(2, second));
+  EXPECT_EQ(first.deauthentications, hosts(0, first) ? 0 : 1);
+  EXPECT_EQ(second.deauthentications, hosts(2, second) ? 0 : 1);
+}
+
+TEST_F(UnseenRivals, TheWinnersClaimEndsIfItUsesAnotherAddress) {
+  run(5s);
+  Phone& winner = lease(1, first).holder ? first : second;
+  join(&winner == &first ? 2 : 3, address(9), 1);
+  run(1s);
+  EXPECT_EQ(lease(1, winner, kOther).state, LeaseView::State::released);
+}
+
+TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeasesUntilItWakes) {
+  split();
+  join(1, kOther, 2);
+  mend(1);
+  run(3s);
+  guest.awake = false;
+  roam(guest, 1);
+  run(5s);
+  ASSERT_TRUE(hosts(1, guest, kAddress) && hosts(1, guest, kOther));
+  guest.awake = true;
+  run(1s);
+  EXPECT_TRUE(hosts(1, guest, kOther));
+  EXPECT_FALSE(hosts(1, guest, kAddress));
+}
+
+struct DualStack : OnePhone {
+  DualStack() : OnePhone(true) {}
+};
+
+TEST_F(DualStack, AGuessedPrefixIsAdvertisedOnlyOnceThePhoneIsAwake) {
+  guest.awake = false;
+  roam(guest, 1);
+  guest.advertisements = 0;
+  run(5s);
+  EXPECT_EQ(guest.advertisements, 0);
+  guest.awake = true;
+  EXPECT_TRUE(run_until(20s, [&] { return guest.advertisements > 0; }));
+}
+
+struct TenRouters : Street {
+  TenRouters() : Street(10) {}
+};
+
+TEST_F(TenRouters, AFirmLeaseKnownOnlyFromItsWitnessStaysFirmAmongNine) {
+  Phone& guest = join(1, kAddress, 0);
+  cut(0);
+  ASSERT_EQ(lease(0, guest).state, LeaseView::State::firm);
+  run(2s);
+  ASSERT_TRUE(lease(1, guest).recalled);
+  roam(guest, 1);
+  send(guest, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
+  ASSERT_TRUE(run_until(5s, [&] { return guest.acks == 2; }));
+  EXPECT_EQ(lease(1, guest).state, LeaseView::State::firm);
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming::test

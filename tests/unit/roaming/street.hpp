@@ -1,0 +1,192 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "base/random.hpp"
+#include "core/router.hpp"
+#include "support/idle_host.hpp"
+#include "support/phone_frames.hpp"
+
+namespace tidemesh::roaming::test {
+
+using namespace access::test;
+using access::DhcpType;
+
+// Whole routers in a line, on perfect links, with phones that do only what a test says and answer ARP.
+class Street : public testing::Test {
+ public:
+  struct Phone {
+    Mac mac;
+    Ipv4 address;
+    size_t at = 0;
+    bool awake = true;
+    int deauthentications = 0;
+    int advertisements = 0;
+    int acks = 0;
+  };
+
+  class Post : public IdleHost {
+   public:
+    Post(Street& street, size_t index) : street_(street), index_(index) {}
+
+    void send_mesh(InterfaceId /*interface*/, const Ipv6& to, Bytes packet, Urgency /*urgency*/) override {
+      street_.packets_.push_back({index_, to, Buffer(packet.begin(), packet.end())});
+    }
+    void send_access(Bytes frame) override {
+      street_.frames_.emplace_back(index_, Buffer(frame.begin(), frame.end()));
+    }
+    void deauthenticate(Mac mac) override { ++street_.phones_.at(mac).deauthentications; }
+    void save(Bytes bytes, bool replace) override {
+      if (replace) disk.clear();
+      disk.insert(disk.end(), bytes.begin(), bytes.end());
+      saving = true;
+    }
+    void deliver_host(Ipv4 address, Mac mac) override {
+      delivered[address] = mac;
+      ++deliveries;
+    }
+    void anchor_host(Ipv4 address, Anchor /*anchor*/) override { delivered.erase(address); }
+    void drop_host(Ipv4 address) override { delivered.erase(address); }
+
+    std::optional<Router> router;
+    Buffer disk;
+    bool saving = false;
+    std::map<Ipv4, Mac> delivered;
+    int deliveries = 0;
+
+   private:
+    Street& street_;
+    size_t index_;
+  };
+
+  explicit Street(size_t routers = 3, bool ipv6 = false) : ipv6_(ipv6) {
+    for (size_t index = 0; index < routers; ++index) posts.emplace_back(*this, index);
+    cut_power();
+    run(5s);
+  }
+  // With its disk, and whether or not it was running.
+  void start(size_t index) {
+    Post& post = posts[index];
+    Boot boot{.hardware = phone(1000 + index), .disk = post.disk};
+    for (uint8_t& byte : boot.entropy) byte = random_.next();
+    post.delivered.clear();
+    post.deliveries = 0;
+    post.router.emplace(settings(ipv6_), post, boot, now_);
+    post.router->on_interface(now_, 1, link_local(index));
+  }
+  void cut_power() {
+    packets_.clear();
+    for (size_t index = 0; index < posts.size(); ++index) start(index);
+  }
+  // These name a link by the lower of its routers.
+  void cut(size_t link) { cuts_.insert(link); }
+  void mend(size_t link) { cuts_.erase(link); }
+
+  // It has that address, for all that the routers know, and is nowhere yet.
+  Phone& stranger(uint16_t number, Ipv4 address) { return phones_[phone(number)] = {phone(number), address}; }
+  Phone& join(uint16_t number, Ipv4 address, size_t at) {
+    Phone& joined = stranger(number, address);
+    joined.at = at;
+    tell(at, joined, StationEvent::connected);
+    ask_for_lease(joined);
+    EXPECT_TRUE(run_until(3s, [&] { return joined.acks > 0; }));
+    greet(joined);
+    return joined;
+  }
+  void roam(Phone& walker, size_t to) {
+    walker.at = to;
+    tell(to, walker, StationEvent::connected);
+    if (walker.awake) greet(walker);
+  }
+  void greet(const Phone& from) { send(from, arp(1, from.mac, from.address, kGateway)); }
+  void ask_for_lease(const Phone& from) {
+    send(from, naming(DhcpType::request, from.mac, from.address).frame());
+  }
+  void send(const Phone& from, const Buffer& frame) {
+    posts[from.at].router->on_access_frame(now_, now_, frame);
+  }
+  void tell(size_t index, const Phone& of, StationEvent event) {
+    posts[index].router->on_station(now_, now_, of.mac, event);
+  }
+
+  bool hosts(size_t index, const Phone& guest) const { return hosts(index, guest, guest.address); }
+  bool hosts(size_t index, const Phone& guest, Ipv4 address) const {
+    const auto found = posts[index].delivered.find(address);
+    return found != posts[index].delivered.end() && found->second == guest.mac;
+  }
+  LeaseView lease(size_t index, const Phone& of, std::optional<Ipv4> address = std::nullopt) const {
+    std::vector<LeaseView> leases = posts[index].router->leases(of.mac);
+    std::erase_if(leases,
+                  [&](const LeaseView& view) { return view.address != address.value_or(of.address); });
+    return leases.at(0);
+  }
+
+  template <typename Condition>
+  bool run_until(Duration limit, Condition met) {
+    for (const Time end = now_ + limit; now_ < end && !met();) step();
+    return met();
+  }
+  void run(Duration length) {
+    run_until(length, [] { return false; });
+  }
+
+  std::deque<Post> posts;
+
+ private:
+  struct Packet {
+    size_t from = 0;
+    Ipv6 to;
+    Buffer bytes;
+  };
+
+  static Ipv6 link_local(size_t index) {
+    Ipv6 address = kLinkLocal;
+    address.bytes[8] = index + 1;
+    return address;
+  }
+
+  void step() {
+    now_ += 2ms;
+    for (const Packet& packet : std::exchange(packets_, {})) {
+      for (const size_t to : {packet.from - 1, packet.from + 1}) {
+        const bool addressed = packet.to.bytes[0] == 0xff || packet.to == link_local(to);
+        if (to < posts.size() && addressed && posts[to].router && !cuts_.contains(std::min(to, packet.from)))
+          posts[to].router->on_mesh_packet(now_, now_, 1, link_local(packet.from), packet.to, packet.bytes);
+      }
+    }
+    for (Post& post : posts) {
+      if (std::exchange(post.saving, false) && post.router) post.router->on_saved(now_, {});
+      if (post.router) post.router->poll(now_);
+    }
+    for (const auto& [from, frame] : std::exchange(frames_, {})) {
+      Phone& to = phones_.at({Reader(frame).array<6>()});
+      if (to.at == from) receive(to, frame);
+    }
+  }
+
+  void receive(Phone& to, Bytes frame) {
+    const auto field = [&](size_t offset, size_t width) {
+      return Reader(frame.subspan(offset)).number(width);
+    };
+    const uint64_t type = field(12, 2);
+    // The DHCP message's type is its first option.
+    if (type == 0x0800 && field(282, 3) == 0x350105) ++to.acks;
+    if (type == 0x86dd && field(54, 1) == 134) ++to.advertisements;
+    if (type == 0x0806 && field(20, 2) == 1 && field(38, 4) == to.address.value && to.awake)
+      send(to, arp(2, to.mac, to.address, kGateway, kGatewayMac));
+  }
+
+  Time now_ = Time{} + 1h;
+  Random random_{1};
+  bool ipv6_;
+  std::set<size_t> cuts_;
+  std::map<Mac, Phone> phones_;
+  std::vector<Packet> packets_;
+  std::vector<std::pair<size_t, Buffer>> frames_;
+};
+
+}  // namespace tidemesh::roaming::test
