@@ -351,6 +351,15 @@ def test_a_cut_is_on_the_way_once_a_packet_has_been_lost_over_it(tried: bool) ->
     assert ("roam_reached.probe" in judge(record).broken) != tried
 
 
+@pytest.mark.parametrize("roamed, excused", [(29.1, True), (28.9, False)])
+def test_a_roam_just_before_a_split_has_the_time_of_a_merge(roamed: float, excused: bool) -> None:
+    record = correct()
+    seen(Sight(20, 0, "left", 1), Sight(20.1, 0, "associated", 10), Sight(roamed, 0, "left", 10),
+         Sight(roamed + 0.1, 0, "associated", 1))(record)
+    record.probes = [probe(t, INTERNET, 0, 0, 1, t != 50.5) for t in (49, 50.5, 51)]
+    assert ("roam_reached.probe" in judge(record).broken) != excused
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

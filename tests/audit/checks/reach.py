@@ -48,10 +48,14 @@ def merging(case: Inquiry, router: int, t: float) -> bool:
 
 
 def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
-    """Lately the address was in use across a split from here, by this phone or another."""
+    """Lately the address was in use across a split from here, by this phone or another.
+
+    A roam in the second before the split counts, since the old router is still asking after the phone.
+    """
     since = t - case.record.lease_s - MERGE_S
     places = {old.router for old in case.visits(hold.phone) if since < old.end <= t
-              and old.router not in case.truth.at(old.end).fragment[stay.router]}
+              and any(old.router not in epoch.fragment[stay.router]
+                      for epoch in case.truth.during(old.end, old.end + ASKING_S))}
     places |= {claim.router for claim in case.unseen_on[hold.address] if since < claim.t < t}
     places |= {visit.router for other in case.holds.on[hold.address] if other.phone != hold.phone
                for visit in case.visits(other.phone) if max(since, other.start) < min(visit.end, other.end)
