@@ -77,8 +77,11 @@ class Tidemeshd : public Daemon {
       table.live_leases = status.leases;
       table.counters.assign(status.counters.begin(), status.counters.end());
     });
-    ask({{"command", "leases"}, {"sample", table_sample_}},
-        [&](const Json& line) { table.leases.push_back(line.get<LeaseView>()); });
+    ask({{"command", "leases"}, {"sample", table_sample_}}, [&](Json line) {
+      line.emplace("renewal_remaining_s",
+                   line.at("remaining_s"));  // for the baseline's daemon, which lacks it
+      table.leases.push_back(line.get<LeaseView>());
+    });
     ask({{"command", "conflicts"}},
         [&](const Json& line) { table.conflicts.push_back(line.get<ConflictView>()); });
     return table;

@@ -1,5 +1,7 @@
 #include "world/site.hpp"
 
+#include <utility>
+
 #include "world/shard.hpp"
 
 namespace tidemesh::lab {
@@ -68,7 +70,8 @@ void Site::report(const Event& event) {
   const EventKind kind = event.kind;
   if (kind == EventKind::ready || kind == EventKind::neighbour_up || kind == EventKind::neighbour_down ||
       kind == EventKind::problem) {
-    if (kind == EventKind::ready && !shard_.origin()) tell_conductor(letters::Progress::ready);
+    if (kind == EventKind::ready && !shard_.origin() && !std::exchange(said_ready_, true))
+      tell_conductor(letters::Progress::ready);
     shard_.tracer().on_notice(
         shard_.log().notices.emplace_back(Notice{t, index_, kind, std::string(event.detail)}));
     return;

@@ -55,6 +55,7 @@ class Site {
   const RouterIndex index_;
   uint64_t letters_written_ = 0;
   bool powered_ = false;
+  bool said_ready_ = false;  // in the warm-up, where a router that stalls is ready twice
   uint32_t bounces_ = 0;
   std::set<Ipv4> located_;  // in the warm-up
   Time busy_told_;
