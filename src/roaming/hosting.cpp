@@ -21,6 +21,7 @@ constexpr Duration kLoserReview = 250ms;
 constexpr std::array<Duration, 4> kDeauthenticationGaps{0s, 0s, 4s, 30s};
 // A phone that has been thrown off and has come back asks for a lease within this time.
 constexpr Duration kTimeToAsk = 700ms;
+constexpr Duration kAway = 3s;
 
 // A lease that is only on its way has arrived by then.
 constexpr Duration kAdoptionWait = 2500ms;
@@ -182,6 +183,8 @@ void Presence::throw_off(Mac phone, Station& station) {
     context_.after(station.oust, delay, [=, this] { server_.ask(phone, address); });
   };
   const auto gap = [&] { return kDeauthenticationGaps.at(station.oustings); };
+  // A defiant phone is thrown off as soon as that is due. This one has been away, and may have been missed.
+  if (station.oustings > 0 && context_.now > station.ousted + gap() + kAway) station.oustings = 0;
   if (station.oustings > 0) {
     station.defiant_since = std::min(station.defiant_since, context_.now);
     const Time due = std::max(station.ousted + gap(), station.defiant_since + kTimeToAsk);
