@@ -199,7 +199,7 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
                          .firm = record.firm()});
   }
   if (record.recalled && !table.just_granted(record)) readiness.on_recalled_claim();
-  store.note(record);
+  if (record.ended()) store.note(record);
   routes.on_claim_merged(record, origin);
   conflicts.on_claim_merged(record);
   presence.on_claims_changed(record);

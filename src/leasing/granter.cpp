@@ -203,6 +203,14 @@ Seconds Granter::length(Claim::State state) const {
   return state == Claim::State::firm ? context_.settings.lease : context_.settings.tentative_lease();
 }
 
+// `record`, as the next renewal of `claim`.
+Claim Granter::renewing(const Claim& claim, Claim record) const {
+  record.granted = claim.granted;
+  record.salt = claim.salt;
+  record.renewed = table_.clock().after(claim.renewed);
+  return record;
+}
+
 // A phone that starts from DISCOVER may have released the address, or been refused it, at a router that has
 // not been heard from yet. So it gets a claim of its own, which no ending of the earlier one touches.
 Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool firm) const {
@@ -210,20 +218,14 @@ Claim Granter::record_for(Exchange& exchange, const Standing& standing, bool fir
   exchange.renewing = lease_had(request, standing);
   const Claim::State state = firm ? Claim::State::firm : Claim::State::tentative;
   Claim record = table_.new_claim(request.phone, exchange.address, state, length(state));
-  if (!standing.own) {
-    // After a power cut the clock repeats itself, and this must not pass for a copy of the phone's first
-    // grant.
-    if (!request.discovering && request.address) ++record.renewed;
-    return record;
-  }
+  if (!standing.own) return record;
   if (request.discovering) record.renewed += kClockSkew.count();
   const bool afresh = request.discovering && helpers_.allocator.may_claim_another(request.phone);
   if (afresh || standing.own->state != state) {
     // The address stays the phone's for as long as any earlier ACK may have promised.
     record.until = std::max<Time>(record.until, standing.lapses + table::kRest);
   } else {
-    record.granted = standing.own->granted;
-    record.renewed = table_.clock().after(standing.own->renewed);
+    record = renewing(*standing.own, record);
   }
   return record;
 }
@@ -262,10 +264,7 @@ void Granter::keep_place(const Claim& record) {
   if (!standing.contested() || !standing.own || standing.own->same_claim(record) ||
       standing.own->state != record.state)
     return;
-  Claim older = record;
-  older.granted = standing.own->granted;
-  older.renewed = table_.clock().after(standing.own->renewed);
-  table_.publish(older);
+  table_.publish(renewing(*standing.own, record));
 }
 
 void Granter::acknowledge(Ticket ticket, Claim record) {

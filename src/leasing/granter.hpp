@@ -59,6 +59,7 @@ class Granter {
   void publish_unacknowledged(Mac phone, Ipv4 address);
   void begin(Ticket ticket);
   void on_outcome(Ticket ticket, Quorum::Outcome outcome);
+  Claim renewing(const Claim& claim, Claim record) const;
   Claim record_for(Exchange& exchange, const table::Standing& standing, bool firm) const;
   bool goes_on(Ticket ticket, bool succeeded);
   void give_up(const Exchange& exchange);

@@ -39,13 +39,15 @@ void Store::load(Bytes file) {
   std::vector<std::pair<Claim, Seconds>> loaded;
   for (const Bytes entry : contents.entries) {
     Reader in(entry);
-    const Claim record{.address = {in.u32()},
-                       .granted = in.u32(),
-                       .renewed = in.u32(),
-                       .phone = {in.array<6>()},
-                       .state = static_cast<Claim::State>(in.u8())};
+    Claim record{.address = {in.u32()},
+                 .granted = in.u32(),
+                 .renewed = in.u32(),
+                 .phone = {in.array<6>()},
+                 .state = static_cast<Claim::State>(in.u8())};
     const Seconds written(in.u32());
     const Seconds until(in.u32());
+    // Release 0.1.0 wrote none, and reads no further.
+    if (!in.empty()) record.salt = in.u8() % (1 << Claim::kSaltBits);
     if (!in.ok() || record.state > Claim::State::revoked ||
         !context_.settings.pool.leasable(record.address) || !table::plausible(record.granted) ||
         !table::plausible(record.renewed)) {
@@ -68,12 +70,12 @@ void Store::encode(Writer& file, const Claim& record) const {
   entry.u32(record.address.value).u32(record.granted).u32(record.renewed).put(record.phone.bytes);
   entry.u8(static_cast<uint8_t>(record.state));
   entry.u32(std::chrono::floor<Seconds>(context_.now - epoch_).count());
-  entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count());
+  entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count()).u8(record.salt);
   store::write_entry(file, entry.bytes());
 }
 
 void Store::keep(const Claim& record) {
-  Claim& kept = kept_.try_emplace({record.address, record.phone, record.granted}, record).first->second;
+  Claim& kept = kept_.try_emplace(record.name(), record).first->second;
   const Time until = std::max(kept.until, record.until);
   if (compare_records(record, kept) > 0) kept = record;
   kept.until = until;
@@ -81,8 +83,8 @@ void Store::keep(const Claim& record) {
 
 table::ClaimList Store::kept(Mac phone, Ipv4 address) const {
   table::ClaimList records;
-  const auto end = kept_.upper_bound({address, phone, UINT32_MAX});
-  for (auto it = kept_.lower_bound({address, phone, 0}); it != end; ++it) records.push_back(it->second);
+  const auto end = kept_.upper_bound({address, phone, UINT32_MAX, UINT8_MAX});
+  for (auto it = kept_.lower_bound({address, phone, 0, 0}); it != end; ++it) records.push_back(it->second);
   return records;
 }
 
@@ -94,17 +96,15 @@ void Store::save(const Claim& record, Done done) {
 }
 
 void Store::note(const Claim& record) {
-  const auto kept = kept_.find({record.address, record.phone, record.granted});
-  if (kept == kept_.end()) return;
-  if (!record.ended() && (!kept->second.ended() || compare_records(record, kept->second) < 0)) return;
+  if (!kept_.contains(record.name())) return;
   keep(record);
   if (unwritten_.size() < kMaxUnwritten) unwritten_.push_back(record);
-  // Losing a release only reserves an address for longer. These would bring back a loser, or lose a lease.
-  if (record.state == Claim::State::revoked || !record.ended()) write_soon();
+  // Losing a release only reserves an address for longer, but this would bring back a loser.
+  if (record.state == Claim::State::revoked) write_soon();
 }
 
 void Store::forget(const Claim& record) {
-  const auto kept = kept_.find({record.address, record.phone, record.granted});
+  const auto kept = kept_.find(record.name());
   if (kept == kept_.end() || compare_records(kept->second, record) != 0) return;
   kept_.erase(kept);
   must_replace_ = true;

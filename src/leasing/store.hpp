@@ -24,7 +24,7 @@ class Store {
 
   // Calls `done` once the record is synced, or has failed to be.
   void save(const Claim& record, Done done);
-  // Saves the ending of a claim that is kept here, or a renewal that outdates its ending.
+  // Saves the ending of a claim that is kept here. Only a revocation is worth a page of flash by itself.
   void note(const Claim& record);
   // Writes the endings that were waiting for the next save.
   void write_soon();
@@ -41,8 +41,8 @@ class Store {
   void prune();
 
   Context& context_;
-  Time epoch_;                                                 // when the file's clock read zero
-  std::map<std::tuple<Ipv4, Mac, table::Stamp>, Claim> kept_;  // at most kMaxKept
+  Time epoch_;                         // when the file's clock read zero
+  std::map<Claim::Name, Claim> kept_;  // at most kMaxKept
   std::vector<Claim> recalled_;
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
   std::vector<std::pair<Claim, Done>> waiting_;

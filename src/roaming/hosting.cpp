@@ -222,7 +222,6 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   // It may already have had the address again, across a split.
   if (just_ended && !standing.barred() && station.sent_from_it) remind(phone, station, hush);
   const bool in_use = !standing.barred() && !just_ended && station.sent_from_it;
-  if (in_use && ending && restore_grant(station, *ending)) return review_after(phone, station, 0s);
   if (in_use && station.unleased_since == kNever && may_be_here(station) &&
       helpers_.allocator.may_claim_another(phone) && station.adoptions.try_spend(context_.now)) {
     station.unleased_since = context_.now;
@@ -234,18 +233,6 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   if (in_use && !fresh(station)) server_.ask(phone, *station.address);
   use(phone, station, std::nullopt);
   if (leased_address(phone)) review_after(phone, station, 0s);
-}
-
-// Two routers may give a phone one address with one stamp: within a tick, or when a power cut has set a clock
-// back. If it is still here, the release was meant for the other claim. It may instead have had the address
-// again across a split, so a firm lease comes back only if there was no time for that.
-bool Presence::restore_grant(Station& station, const Claim& ending) {
-  auto grant = std::exchange(station.grant, std::nullopt);
-  if (!grant || !ending.same_claim(*grant) || ending.state != Claim::State::released) return false;
-  if (grant->firm() && ending.ended_at > grant->granted + 1) return false;
-  grant->renewed = ending.renewed + 1;
-  table_.publish(*grant);
-  return true;
 }
 
 // Stamps cannot order two sightings that are close together. A query does.

@@ -212,7 +212,6 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
   if (station.sent_from_it && !station.asking && station.address != address) return;
   use(phone, station, address);
   station.given_it = true;
-  station.grant = table_.standing(phone, address).own;
   station.silent = station.discovering = false;
   if (!station.hosted && !seen_last_here(station)) return suspect(phone, kAskBriefly);
   // It left in the middle of the exchange, or has a lease but no right to the route.
@@ -230,9 +229,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
 // Its lease may be unknown here, and must not be adopted now.
 void Presence::on_released(Mac phone, Ipv4 address) {
   const auto found = stations_.find(phone);
-  if (found == stations_.end()) return;
-  found->second.grant.reset();
-  if (found->second.address == address) use(phone, found->second, std::nullopt);
+  if (found != stations_.end() && found->second.address == address) use(phone, found->second, std::nullopt);
 }
 
 void Presence::suspect(Mac phone, Duration ask_for) {

@@ -95,11 +95,10 @@ class Presence {
     Time displaced = Time::min();
     Time ask_until = Time::min();
     Ipv4 ousted_from;
-    uint8_t oustings = 0;               // deauthentications for that address
-    Time ousted = Time::min();          // the last of them
-    Time defiant_since = kNever;        // it has used that address since, and not asked for a lease
-    Time unleased_since = kNever;       // it has been sending from `address` with no lease that is known here
-    std::optional<table::Claim> grant;  // its claim when this router last acknowledged it
+    uint8_t oustings = 0;          // deauthentications for that address
+    Time ousted = Time::min();     // the last of them
+    Time defiant_since = kNever;   // it has used that address since, and not asked for a lease
+    Time unleased_since = kNever;  // it has been sending from `address` with no lease that is known here
     TokenBucket adoptions{0.1, 4};
     Timer review;
     Timer ask;
@@ -133,7 +132,6 @@ class Presence {
   void review_loser(Mac phone, Station& station, const table::Standing& standing);
   void release_unused_leases(Mac phone, const Station& station);
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);
-  bool restore_grant(Station& station, const table::Claim& ending);
   void remind(Mac phone, Station& station, Duration delay);
   void await_loser(Mac phone, Station& station);
   void deauthenticate(Mac phone, Station& station);

@@ -14,9 +14,9 @@ constexpr size_t kMaxExpected = 4096;
 constexpr Duration kSuspectWait = 2s;
 
 uint64_t hash(const Claim& record) {
-  return mix(
-      mix(mix(record.phone.number() << 8 | static_cast<uint8_t>(record.state)) + record.address.value) +
-      (uint64_t{record.granted} << 32 | record.renewed));
+  return mix(mix(mix(record.phone.number() << 16 | record.salt << 8 | static_cast<uint8_t>(record.state)) +
+                 record.address.value) +
+             (uint64_t{record.granted} << 32 | record.renewed));
 }
 
 }  // namespace

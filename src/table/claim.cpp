@@ -41,7 +41,7 @@ bool voids(const Claim& revocation, const Claim& older) {
 bool outranks(const Claim& a, const Claim& b) {
   // The last term only picks the latest among one claim's renewals.
   const auto key = [](const Claim& c) {
-    return std::tuple(c.recalled, !c.firm(), c.granted, c.phone, ~c.renewed);
+    return std::tuple(c.recalled, !c.firm(), c.granted, c.phone, c.salt, ~c.renewed);
   };
   return key(a) < key(b);
 }

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <optional>
+#include <tuple>
 
 #include "table/clock.hpp"
 
@@ -13,9 +14,11 @@ inline constexpr Duration kRest = 10s;
 // A claim outlasts the time that the phone was told by this much.
 inline constexpr Duration kMargin = 2s;
 
-// One record about the claim (address, phone, granted). Records never change: later ones supersede them.
+// One record about the claim (address, phone, granted, salt). Records never change: later ones supersede
+// them.
 struct Claim {
   enum class State : uint8_t { tentative, firm, released, declined, revoked };
+  static constexpr int kSaltBits = 4;
 
   Time until;  // when the record is freed; a lease ends kRest before
   Ipv4 address;
@@ -26,6 +29,8 @@ struct Claim {
   State state = State::tentative;
   bool recalled = false;   // read from a disk, or acknowledged late, and the phone has not been seen since
   bool stretched = false;  // read from a disk, so its lifetime says little until it is renewed
+  // Tells apart two routers' claims with one stamp: they came within a tick, or a power cut set a clock back.
+  uint8_t salt = 0;
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
@@ -33,9 +38,9 @@ struct Claim {
   // A revocation that ends no one claim, and was published with a NAK.
   bool refusal() const { return state == State::revoked && granted == ended_at; }
   bool live(Time now) const { return !ended() && now < until - kRest; }
-  bool same_claim(const Claim& other) const {
-    return address == other.address && phone == other.phone && granted == other.granted;
-  }
+  using Name = std::tuple<Ipv4, Mac, Stamp, uint8_t>;
+  Name name() const { return {address, phone, granted, salt}; }
+  bool same_claim(const Claim& other) const { return name() == other.name(); }
 };
 
 using ClaimList = boost::container::small_vector<Claim, 4>;

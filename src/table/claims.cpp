@@ -47,7 +47,7 @@ std::optional<Claim> Claims::youngest(Ipv4 address) const {
   std::optional<Claim> found;
   for (const Claim& claim : at(address)) {
     if (claim.ended()) continue;
-    if (!found || std::tie(claim.granted, claim.phone) > std::tie(found->granted, found->phone))
+    if (!found || std::pair(claim.granted, claim.name()) > std::pair(found->granted, found->name()))
       found = claim;
   }
   return found;

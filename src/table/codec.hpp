@@ -34,7 +34,7 @@ struct Run {
 // A read that meets a bad value fails the Reader.
 class Codec {
  public:
-  static constexpr size_t kMaxRecordSize = 36;
+  static constexpr size_t kMaxRecordSize = 37;
 
   static Codec start_writing(const Context& context, const Clock& clock, Writer& out);
   static Codec start_reading(const Context& context, Reader& in);

@@ -33,6 +33,7 @@ PackedClaims::Slot PackedClaims::pack(const Logged& record) {
           .renewed = claim.renewed,
           .stretched = claim.stretched,
           .held = claim.renewed - claim.granted,
+          .salt = claim.salt,
           .tag = record.seq};
 }
 
@@ -46,7 +47,8 @@ Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) co
                     .phone = mac_of(slot.phone),
                     .state = static_cast<Claim::State>(slot.state),
                     .recalled = slot.recalled != 0,
-                    .stretched = slot.stretched != 0},
+                    .stretched = slot.stretched != 0,
+                    .salt = static_cast<uint8_t>(slot.salt)},
           .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
 }
 

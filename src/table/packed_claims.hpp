@@ -58,7 +58,8 @@ class PackedClaims {
 
     uint64_t renewed : 32;
     uint64_t stretched : 1;
-    uint64_t held : 24;  // ticks from the grant to the renewal
+    uint64_t held : 20;  // ticks from the grant to the renewal
+    uint64_t salt : Claim::kSaltBits;
     uint64_t tag : kTagBits;
   };
   static_assert(sizeof(Slot) == 24 && kMaxAnchors <= 1 << 14 && Pool::kMaxSize <= 1 << 20);

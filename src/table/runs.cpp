@@ -30,7 +30,9 @@ bool telling_bit(Mark mark, uint32_t count) { return (mark >> std::countr_zero(c
 // A checksum of what the brief records of a run left out.
 class Names {
  public:
-  void add(const Claim& claim) { hash_ = mix(mix(hash_.value_or(0) + claim.phone.number()) + claim.granted); }
+  void add(const Claim& claim) {
+    hash_ = mix(mix(hash_.value_or(0) + claim.phone.number()) + (uint64_t{claim.salt} << 32 | claim.granted));
+  }
   bool any() const { return hash_.has_value(); }
   uint32_t sum() const { return hash_.value_or(0); }
 
@@ -98,7 +100,10 @@ void RunWriter::write_claim(const Claim& claim, const Claims* shared) {
   const uint32_t left = std::chrono::ceil<Ticks>(std::max(claim.until, codec_->now_) - codec_->now_).count();
   const uint32_t term = codec_->reading_ + left - claim.renewed;
   bits_.number(zigzag(term - std::exchange(forecast_.term, term)), forecast_.term_change);
-  if ((flags & kBrief) == 0) bits_.put(claim.phone.number(), kMacBits);
+  if ((flags & kBrief) == 0) {
+    bits_.put(claim.phone.number(), kMacBits);
+    bits_.put(claim.salt, Claim::kSaltBits);
+  }
   if ((flags & kRenewed) != 0) bits_.number(claim.renewed - claim.granted, forecast_.held);
   if (claim.ended()) bits_.number(claim.ended_at - claim.renewed, forecast_.held);
 }
@@ -117,6 +122,7 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
   if (claim.state > Claim::State::revoked) bits_.fail();
   if ((flags & kBrief) == 0) {
     for (uint8_t& byte : claim.phone.bytes) byte = bits_.take(8);
+    claim.salt = bits_.take(Claim::kSaltBits);
   }
   if ((flags & kRenewed) != 0) claim.granted = checked(claim.renewed - bits_.number(forecast_.held));
   if (claim.ended()) claim.ended_at = checked(claim.renewed + bits_.number(forecast_.held));
@@ -190,6 +196,7 @@ bool RunReader::read_records(Run& run, uint32_t count, bool skips, const Claims*
     if (const auto known = shared != nullptr && ok() ? shared->youngest(record.address) : std::nullopt) {
       record.claim.phone = known->phone;
       record.claim.granted = known->granted;
+      record.claim.salt = known->salt;
     }
     names.add(record.claim);
   }

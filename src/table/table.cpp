@@ -202,8 +202,14 @@ void Table::revive(Mac phone, Ipv4 address) {
 Claim Table::new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const {
   Stamp stamp = clock_.now();
   for (const Claim& record : claims_.at(address)) stamp = std::max(stamp, record.granted + 1);
-  return {until_for(context_.now, lease),         address, stamp, stamp,
-          state > Claim::State::firm ? stamp : 0, phone,   state};
+  return {.until = until_for(context_.now, lease),
+          .address = address,
+          .granted = stamp,
+          .renewed = stamp,
+          .ended_at = state > Claim::State::firm ? stamp : 0,
+          .phone = phone,
+          .state = state,
+          .salt = static_cast<uint8_t>(mix(context_.id.value + stamp) % (1 << Claim::kSaltBits))};
 }
 
 Move Table::publish_location(Ipv4 address, Stamp above, Duration age) {

@@ -87,6 +87,19 @@ TEST(Store, OpensAFileOfTheFirstRelease) {
   }
 }
 
+TEST(Store, ClaimsThatDifferOnlyInTheirSaltAreBothKept) {
+  Buffer disk;
+  {
+    Life life(disk);
+    Claim twin = life.lease(0);
+    twin.salt = 11;
+    ASSERT_TRUE(life.sync({life.lease(0), twin}));
+  }
+  const std::vector<Claim> recalled = Life(disk).store.recall();
+  ASSERT_EQ(recalled.size(), 2U);
+  EXPECT_EQ(recalled[1].salt, 11);
+}
+
 TEST(Store, RecordsThatComeTogetherShareASync) {
   Buffer disk;
   Life life(disk);

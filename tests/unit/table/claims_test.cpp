@@ -177,6 +177,7 @@ TEST(Claims, EveryRecordComesBackExactlyWhetherItPacksOrNot) {
     record.address = kPool.at(2 + random.below(300));
     record.until = now + random.between(1us, 15 * 24h);
     record.renewed += random.below(40'000'000);
+    record.salt = random.below(1 << Claim::kSaltBits);
     record.ended_at = record.ended() ? record.renewed + 1 : 0;
     record.recalled = random.below(4) == 0;
     record.stretched = seq % 5 == 0;

@@ -200,7 +200,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
   const auto fields = [](const table::Run::Record& r, Lane lane) {
     const Claim& c = r.claim;
     return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, c.until, c.granted, c.renewed,
-                      c.ended_at, c.phone, c.state, c.recalled);
+                      c.ended_at, c.phone, c.state, c.recalled, c.salt);
   };
   for (int round = 0; round < 5000; ++round) {
     table::Run run{.lane = kLanes[round % 3], .from = any()};
@@ -214,6 +214,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
             replica.context.now - replica.table.clock().since(record.version) + 1h + Ticks(any());
         record.claim = {until, record.address, record.version - any(), record.version, 0, kPhone,
                         state, any() == 3};
+        record.claim.salt = round % (1 << Claim::kSaltBits);
         if (record.claim.ended()) record.claim.ended_at = record.version + any();
       }
       run.records.push_back(record);
