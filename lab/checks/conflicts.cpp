@@ -104,11 +104,16 @@ class Conflict {
 
   // In the ten seconds from `cause`, which include `t`, the router took back its word that this one had lost.
   bool turned(const Hold& hold, RouterIndex router, Duration cause, Duration t) const {
-    if (cause > t || cause + kMergeLimit <= t || loser_at(router, cause - 1us) != &hold) return false;
+    if (cause > t || cause + kMergeLimit <= t) return false;
     const Duration until = std::min(cause + kMergeLimit, timeline_.next_kill(router, t));
-    return std::ranges::any_of(inquiry_.said.about(address_, router), [&](const TableEvent* event) {
-      return cause <= event->t && event->t < until && loser_at(router, event->t) != &hold;
-    });
+    const PhoneIndex phone = inquiry_.ledger.identity(hold.phone);
+    bool lost = false;
+    for (const TableEvent* event : inquiry_.said.about(address_, router)) {
+      if (event->kind != EventKind::conflict || event->t >= until) continue;
+      if (event->other == phone && event->t < cause) lost = true;
+      if (event->phone == phone && std::exchange(lost, false) && event->t >= cause) return true;
+    }
+    return false;
   }
 
   // The router's word of a lease or a revocation, by `t`, that began on another side of the merge.

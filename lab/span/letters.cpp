@@ -47,9 +47,9 @@ struct Luggage {
   }
 
   static void carry_stack(auto& pack, auto& stack) {
-    auto& [listener, mac, dual_stack, dhcp, neighbours, address6, expiry6, router6, solicit_at,
-           solicitations] = stack;
-    pack(neighbours, address6, expiry6, router6, solicit_at, solicitations);
+    auto& [listener, mac, dual_stack, dhcp, neighbours, address6, expiry6, former6, former_expiry6, router6,
+           solicit_at, solicitations] = stack;
+    pack(neighbours, address6, expiry6, former6, former_expiry6, router6, solicit_at, solicitations);
     carry_client(pack, dhcp);
   }
 

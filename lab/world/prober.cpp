@@ -229,8 +229,8 @@ void Prober::send_downstream(Task& task) {
                 .ttl = static_cast<uint8_t>(by_wire ? 64 : 255)};
   // A phone that has formed no address is probed at the one that it should have.
   if (header.v6) {
-    header.destination6 =
-        phone_.stack().address6().value_or(address_in(plan_.pool.subnet_of(address), phone_.mac()));
+    const Ipv6 leased = address_in(plan_.pool.subnet_of(address), phone_.mac());
+    header.destination6 = phone_.stack().has(leased) ? leased : phone_.stack().address6().value_or(leased);
   }
   const Time when = now() + plan_.lookahead;
   Buffer frame = datagram_frame(header, record(task, when, source, phone_.index()), bytes_of(task));

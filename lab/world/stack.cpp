@@ -59,6 +59,7 @@ void Stack::send_dhcp(Ipv4 from, Ipv4 to, Bytes message) {
 void Stack::on_dhcp(const Sight& sight) {
   if (!dhcp_.configured()) {
     address6_.reset();
+    former6_.reset();
     solicit_at_ = kNever;
     neighbours_.clear();
   } else if (sight.asking != Asking::renew) {
@@ -122,11 +123,15 @@ void Stack::receive(Bytes frame) {
   }
   if (!dhcp_.configured()) return;
   if (packet->protocol == Protocol::icmp6) return on_icmp6(*packet);
-  const bool ours = packet->v6 ? packet->destination6 == address6_ && listener_.now() < expiry6_
-                               : packet->destination == address();
+  const bool ours = packet->v6 ? has(packet->destination6) : packet->destination == address();
   if (!ours) return;
   if (packet->protocol == Protocol::icmp) return on_ping(*packet);
   if (const auto datagram = parse_datagram(*packet)) listener_.on_datagram(*datagram);
+}
+
+bool Stack::has(const Ipv6& address) const {
+  const Time now = listener_.now();
+  return (address == address6_ && now < expiry6_) || (address == former6_ && now < former_expiry6_);
 }
 
 void Stack::on_arp(const Arp& arp) {
@@ -182,6 +187,11 @@ void Stack::on_advertisement(Mac router, Reader in) {
     if (!option.ok() || !autonomous || !preferred) continue;
     // RFC 4862 §5.5.3: an advertisement cannot cut short an address that is in use.
     const Ipv6 formed = address_in(subnet, mac_);
+    if (formed != address6_ && listener_.can_send()) former6_.reset();
+    if (formed != address6_ && !listener_.can_send() && !former6_) {
+      former6_ = address6_;
+      former_expiry6_ = expiry6_;
+    }
     expiry6_ = std::max(formed == address6_ ? expiry6_ : Time{}, listener_.now() + valid);
     address6_ = formed;
     router6_ = router;

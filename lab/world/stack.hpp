@@ -29,6 +29,7 @@ class Stack : DhcpClient::Listener {
   // Zero if it holds none.
   Ipv4 address() const { return dhcp_.lease() ? dhcp_.lease()->address : Ipv4{}; }
   const std::optional<Ipv6>& address6() const { return address6_; }
+  bool has(const Ipv6& address) const;
 
   // What a phone does after a roam: one ARP request, to the gateway.
   void greet_gateway();
@@ -71,6 +72,9 @@ class Stack : DhcpClient::Listener {
 
   std::optional<Ipv6> address6_;
   Time expiry6_;
+  // The one that it had when it fell asleep, if it has been told of another since.
+  std::optional<Ipv6> former6_;
+  Time former_expiry6_;
   Mac router6_;
   Time solicit_at_ = kNever;
   uint32_t solicitations_ = 0;
