@@ -207,9 +207,16 @@ void Presence::review_unleased(Mac phone, Station& station, const Standing& stan
   if (lapsed &&
       (std::exchange(station.sent_from_it, false) || station.ask_until < ending->until - table::kRest))
     suspect(phone, kAskBriefly);
+  // A pause has outlasted its adoption, which must wait until it speaks again.
+  if (station.hosted && station.unleased_since != kNever && station.seen <= context_.now - kRemember) {
+    station.sent_from_it = false;
+    station.unleased_since = kNever;
+    suspect(phone, kAskBriefly);
+  }
   // It may have renewed across a split, at any time before it was last heard, and be asleep.
   const Time latest_end = station.heard + context_.settings.lease;
-  const bool may_run = !ending && !standing.rival && !station.sent_from_it && context_.now < latest_end;
+  const bool may_run = !ending && !standing.rival && !station.sent_from_it && !station.discovering &&
+                       context_.now < latest_end;
   if (station.hosted && (lapsed || may_run)) {
     if (table_.age(table_.location(*station.address)) > kRepeatUnleased) announce(phone, station);
     return review_after(phone, station, kRemember);

@@ -115,6 +115,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   station.seen = std::max(station.seen, arrived);
   station.heard = std::max(station.heard, arrived);
   if (station.link == Link::disconnected) station.link = Link::unknown;
+  if (station.loss == Loss::roam) station.loss = Loss::none;
   if (address) station.silent = station.discovering = station.roused = false;
   if (arrived < std::max(context_.now - kFresh, station.displaced)) {
     if (!station.address || (address && !station.sent_from_it)) use(phone, station, address);

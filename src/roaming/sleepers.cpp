@@ -147,7 +147,8 @@ void Presence::on_hosting(RouterId from, Reader& in) {
   const auto found = stations_.find({in.array<6>()});
   const uint32_t silence = in.u32();
   const bool occupied = in.u8() != 0;
-  if (!in.ok() || found == stations_.end()) return;
+  // An answer that waited through a pause is older than it looks.
+  if (!in.ok() || found == stations_.end() || !readiness_.caught_up()) return;
   auto& [phone, station] = *found;
   const auto query = station.queries.find(address);
   if (query == station.queries.end() || !stranded(phone, station, address) ||
