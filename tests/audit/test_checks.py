@@ -360,6 +360,16 @@ def test_a_roam_just_before_a_split_has_the_time_of_a_merge(roamed: float, excus
     assert ("roam_reached.probe" in judge(record).broken) != excused
 
 
+@pytest.mark.parametrize("lost, excused", [(42.4, True), (42.6, False)])
+def test_a_silent_phone_whose_lease_was_unknown_is_owed_packets_once_it_renews(lost: float,
+                                                                               excused: bool) -> None:
+    record = correct()
+    record.faults[-1:-1] = [Fault(t, what, router, disk=disk) for t, what, disk in
+                            [(31, "kill", "kept"), (32, "start", "empty")] for router in (10, 11)]
+    record.probes = [probe(lost, INTERNET, 1, 11, 11, False)]
+    assert ("roam_reached.probe" in judge(record).broken) != excused
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

@@ -32,8 +32,8 @@ def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     """Its router has started where nobody needed to know the lease, and the phone has sent nothing since."""
     awake = case.truth.at(t).woke[stay.router] + CATCH_UP_S
     ack = case.known(stay.router, hold, t)
-    # An advertisement shows that the router has the lease, which may have come only a moment before.
-    if ack and ack.saw == "advertised" and t < ack.t + FLIGHT_S:
+    # The router may have learnt of the lease only a moment ago, by renewing or advertising it.
+    if ack and t < ack.t + FLIGHT_S:
         ack = case.known(stay.router, hold, ack.t - CROSSING_S)
     return stay.online < awake and not ack \
         and not any(awake <= sent <= t - ROAM_S for sent in case.sent[hold.phone])
