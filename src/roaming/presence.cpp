@@ -2,7 +2,7 @@
 
 #include <utility>
 
-// The evidence for where a phone is. hosting.cpp acts on it.
+// The evidence for where a phone is. hosting.cpp, strangers.cpp and sleepers.cpp act on it.
 namespace tidemesh::roaming {
 namespace {
 

@@ -54,6 +54,8 @@ class Presence {
   static constexpr Duration kRemember = 12s;
   static constexpr Duration kAskBriefly = 700ms;
   static constexpr Duration kAskWhileAsleep = 2min;
+  static constexpr Duration kLoserReview = 250ms;
+  static constexpr Duration kJustNow = 20ms;
 
   // What the access point said last.
   enum class Link : uint8_t { unknown, associated, disconnected };

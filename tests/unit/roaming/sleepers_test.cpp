@@ -141,6 +141,15 @@ TEST_F(OnePhone, AsleepItKeepsTheRouteAgainstAStrangerWhoseRouterHasDied) {
   EXPECT_TRUE(lease(1, sleeper).location.value().via);
 }
 
+// It may have been promoted across a split.
+TEST_F(OnePhone, AsleepItKeepsItsRouteLongAfterItsTentativeClaimHasGone) {
+  guest.awake = false;
+  EXPECT_FALSE(run_until(8min, [&] { return !hosts(0, guest); }));
+  EXPECT_TRUE(posts[0].router->leases(guest.mac).empty());
+  tell(0, guest, StationEvent::disconnected);
+  EXPECT_TRUE(run_until(3s, [&] { return !hosts(0, guest); }));
+}
+
 TEST_F(OnePhone, ASleepingStrangerHasTheRouteAtTheRouterThatHeardItLastBeforeItIsAdopted) {
   cut_power();
   Phone& walker = stranger(2, kOther);
