@@ -453,7 +453,15 @@ class Conflict {
                event.other == winner->phone && rival->begin() <= event.t + kTimeToThrowOff;
       }) != nullptr;
     };
+    // So may a firm lease whose ACK it just missed, which no router can tell from one that it had.
+    const auto firm_since = [&](const Sight* left) {
+      return left->t > loser->end && inquiry_.said.first(address_, [&](const TableEvent& event) {
+        return event.kind == EventKind::lease && event.firm && event.phone == loser->phone &&
+               event.router == left->router && std::chrono::abs(event.t - left->t) < kPromptAck;
+      }) != nullptr;
+    };
     if (was_refused(winner) && !third_party() && judged_together() &&
+        std::ranges::none_of(inquiry_.ledger.unanswered(loser->phone, winner->end), firm_since) &&
         std::ranges::none_of(inquiry_.ledger.rivals(*winner), anew)) {
       fail(winner->end, "both were refused");
       return;
