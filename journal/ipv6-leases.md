@@ -53,6 +53,21 @@ wrong both ways. A router whose table lagged withdrew a good prefix, and one tha
 said nothing of it, in about a third of renumberings. Each advertisement now withdraws what the table says that the
 phone has lost, and an expiry withdraws nothing.
 
+A prefix was also withdrawn as soon as its phone was losing a conflict. At a merge a rival's claim can arrive a moment before its
+release, so about one audit run in 40 withdrew a good prefix for 0.1 s. Waiting a fixed time would only have made that rarer. Now only
+the end of a lease withdraws it, as only a NAK ends an IPv4 address. A firm loser in a small fragment keeps a prefix with no route until there are ten routers.
+
+## Which prefixes are advertised
+
+| Fault | Choice |
+|---|---|
+| The table's lifetime leaves out the 2 s margin and the time that saving took, so a sleeper lost IPv6 up to 3 s before IPv4. | The granter advertises the length of its ACK. |
+| A phone that arrived asleep was told the prefix of a lease that it had walked away from. | A guess waits until the phone is awake. |
+| A phone that had missed an ACK came back asleep, unnoticed, and got that lease's periodic advertisement. | After the first, the phone must have been heard. |
+
+One case is left, and harms no real phone: a router that has no sign that a phone ever left advertises its old lease's prefix. The phone
+then has both addresses. The lab's phone kept only the newer one, and now keeps both while it sleeps.
+
 ## A wrong guess
 
 The first version deprecated a conflict loser's prefix and waited for it to solicit. Linux does not: it still has a
