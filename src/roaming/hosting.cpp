@@ -176,6 +176,8 @@ void Presence::throw_off(Mac phone, Station& station) {
   // A defiant phone is thrown off as soon as that is due. This one has been away, and may have been missed.
   if (station.oustings > 0 && context_.now > station.ousted + gap() + kAway) station.oustings = 0;
   if (station.oustings > 0) {
+    // It has not come back, so another time would miss it and yet count.
+    if (station.heard <= station.ousted) return;
     station.defiant_since = std::min(station.defiant_since, context_.now);
     const Time due = std::max(station.ousted + gap(), station.defiant_since + kTimeToAsk);
     if (context_.now < due) return ask_after(due - context_.now);
