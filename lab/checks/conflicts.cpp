@@ -310,6 +310,10 @@ class Conflict {
     const Stay* stay = inquiry_.served(hold.phone, again ? t : t - kTimeToThrowOff, t);
     if (stay == nullptr || !std::ranges::binary_search(due, stay->router)) return true;
     if (loser_at(stay->router, t) != &hold || (!overdue && thrown_off(hold, t))) return true;
+    // It walked here asleep, with no event and no frame.
+    if (!again && stay->roamed && still_listed(inquiry_.ledger, hold.phone, *stay) &&
+        !named_its_address(hold.phone, *stay, t - (overdue ? kTimeToRefuse : kTimeToThrowOff)))
+      return true;
     if (may_wait(hold, stay->router, t)) return waited_ = true;
     const char* fault = overdue ? "has not refused it" : "has not deauthenticated it";
     return fail(t, "{} lost, and {} {}", inquiry_.phone(hold.phone), inquiry_.router(stay->router),

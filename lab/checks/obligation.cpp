@@ -42,11 +42,10 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
 // Its association does not show where it is: the access point still listed it, or another had just reported
 // it too.
 bool association_misleads(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
-  return std::ranges::any_of(ledger.stays(phone), [&](const Stay& earlier) {
-    return earlier.begin < stay.begin &&
-           ((earlier.router == stay.router && earlier.end + kListed > stay.begin) ||
-            earlier.begin + 1s > stay.begin);
-  });
+  return still_listed(ledger, phone, stay) ||
+         std::ranges::any_of(ledger.stays(phone), [&](const Stay& earlier) {
+           return earlier.begin < stay.begin && earlier.begin + 1s > stay.begin;
+         });
 }
 
 // It has slept since before the ACK that it was waiting for, so no router can tell it from a phone that had
@@ -137,6 +136,12 @@ bool reprieved(const Inquiry& inquiry, const TableEvent& conflict, RouterIndex r
 
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
   return &stay == ledger.stays(phone).data() ? kNone : (&stay - 1)->router;
+}
+
+bool still_listed(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
+  return std::ranges::any_of(ledger.stays(phone), [&](const Stay& earlier) {
+    return earlier.begin < stay.begin && earlier.router == stay.router && earlier.end + kListed > stay.begin;
+  });
 }
 
 Duration findable_from(const Hold& hold, const Stay& stay) {

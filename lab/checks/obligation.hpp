@@ -8,6 +8,9 @@ namespace tidemesh::lab {
 // The router that the phone stood at before this stay, or kNone.
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay);
 
+// The access point may still list it from an earlier stay, and then reports no association.
+bool still_listed(const Ledger& ledger, PhoneIndex phone, const Stay& stay);
+
 // When the phone could first be found at this stay with this address. Far ahead if it never could.
 Duration findable_from(const Hold& hold, const Stay& stay);
 
