@@ -84,7 +84,8 @@ void Presence::review(Mac phone, Station& station) {
     }
     seek_routes(phone, station);
     // It may wake in silence, and its answer would say which of its leases it has.
-    if (!station.spares.empty() || (station.hosted && !station.queries.empty())) {
+    if (!station.spares.empty() ||
+        (station.hosted && (!station.queries.empty() || may_have_lost(phone, station)))) {
       ask_once(phone, station);
       review_after(phone, station, kAskUnseen);
     }
@@ -143,6 +144,11 @@ void Presence::release_unused_leases(Mac phone, const Station& station) {
 void Presence::remind(Mac phone, Station& station, Duration delay) {
   context_.after(station.remind, delay,
                  [=, this, address = *station.address] { server_.ask(phone, address); });
+}
+
+bool Presence::may_have_lost(Mac phone, const Station& station) const {
+  const auto barred = [&](const Claim& record) { return table_.standing(phone, record.address).barred(); };
+  return !station.shown() && !station.answered && std::ranges::any_of(table_.claims().of(phone), barred);
 }
 
 // A loser may arrive in silence, still backing off from a router that never answered it.

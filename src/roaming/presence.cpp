@@ -242,10 +242,13 @@ void Presence::suspect(Mac phone, Duration ask_for) {
 
 void Presence::ask_once(Mac phone, const Station& station) {
   if (station.address) server_.ask(phone, *station.address);
-  // It answers only for the address that it is using, which may be that of another of its leases.
+  // It answers only for the address that it is using, which may be that of another lease, or one that it has
+  // lost.
   for (const Claim& record :
        station.sent_from_it && !station.silent ? table::ClaimList{} : table_.claims().of(phone)) {
-    if (record.live(context_.now) && record.address != station.address) server_.ask(phone, record.address);
+    if (record.address == station.address) continue;
+    if (record.live(context_.now) || table_.standing(phone, record.address).barred())
+      server_.ask(phone, record.address);
   }
 }
 

@@ -135,6 +135,8 @@ class Presence {
   void release_unused_leases(Mac phone, const Station& station);
   void review_unleased(Mac phone, Station& station, const table::Standing& standing);
   void remind(Mac phone, Station& station, Duration delay);
+  // It has not shown its address, which may be one that it has lost.
+  bool may_have_lost(Mac phone, const Station& station) const;
   void await_loser(Mac phone, Station& station);
   void deauthenticate(Mac phone, Station& station);
   void throw_off(Mac phone, Station& station);

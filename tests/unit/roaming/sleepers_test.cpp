@@ -247,6 +247,22 @@ TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeasesUntilItWakes) {
   EXPECT_FALSE(hosts(1, guest, kAddress));
 }
 
+TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffWhenItWakes) {
+  split();
+  join(3, kOther, 0);
+  join(2, address(9), 2);
+  Phone& loser = join(2, kOther, 2);
+  loser.awake = false;
+  mend(1);
+  run(10s);
+  ASSERT_EQ(lease(1, loser).state, LeaseView::State::revoked);
+  roam(loser, 1);
+  run(5s);
+  loser.deauthentications = 0;
+  loser.awake = true;
+  EXPECT_TRUE(run_until(1s, [&] { return loser.deauthentications > 0; }));
+}
+
 struct DualStack : OnePhone {
   DualStack() : OnePhone(true) {}
 };
