@@ -473,7 +473,7 @@ class Conflict {
     std::vector<RouterIndex> routers;
     for (RouterIndex router = 0; router < inquiry_.scenario.routers.size(); ++router) {
       if (timeline_.together(judge, router, t - kMergeLimit, t) && timeline_.bound(judge, router, t) &&
-          loser_at(router, t) != nullptr) {
+          loser_at(router, t) != nullptr && !reopened(router, t)) {
         routers.push_back(router);
       }
     }
