@@ -34,6 +34,9 @@ The first rule was that nine must answer *one* request. On links with 10% loss a
 fragment gave tentative leases. Now each router's answers give a span, from its first to the last request that it answered,
 and nine spans must share a moment. Spans only grow, so every retry makes progress, and the special second proof is gone.
 
+A span hid an outage: one router answered before a cut and after the mend, and another only in between. Routes were no help, since they stayed stale for a second.
+Limiting the gaps in a span would fail on lossy links. So each answer says how long ago a link of its router came up, and no span may cross that moment.
+
 ### Making it fast
 
 `arrivals --seed 101` in the simulator, at full size:
@@ -81,7 +84,8 @@ firm lease. Now such a request waits for routers that are not ready, and a repla
 | Choice | What went wrong without it |
 |---|---|
 | DISCOVER gets a new claim, stamped 1 s ahead | A release or revocation of the old one, still on its way, ended the new lease. Stamping only the renewal ahead cured releases, but not revocations. |
-| Except in a conflict | The winner lost its place when its old claim ran out. |
+| In a conflict the old claim is renewed as well | The winner lost its place when its old claim ran out. Renewing only that one let a refusal from across a split end the new lease. |
+| DISCOVER ends the firm records that were saved but never acknowledged | They came back from the disk, and promoted a tentative lease. Publishing them as recalled lets the ordinary release end them. A release that ends all renewals up to its own stamp could end one made under a slower clock. |
 | A claim from a disk is not sure, even once revived | Downtime had stretched it, and a phone whose lease had ended got a firm one among two routers. |
 | A late ACK's claim is sure once it has been used | The two shared one flag at first. In a split most ACKs are late, so phones that reconnected with DISCOVER lost their firm leases. The lab's phones never do that; the independent check's do. |
 | A late ACK is published as recalled | A lease whose phone had walked on evicted a live phone. Demoting the claim afterwards would need a merge rule that is not transitive. |
@@ -104,6 +108,31 @@ a restart had slowed one side's clock.
 
 The 3 s run from when the doubt arose. Counted from the verdict, they were long over for one that had waited for ten routers, and a
 merge of three fragments renumbered both phones.
+
+That missed opposite verdicts where neither router could see a reason for doubt. One had judged a newcomer just before the merge, and its revocation was still 30 hops off.
+So a router also waits for the first 2 s of news that is over 1 s old. Timed from each verdict, the wait would add 2 s to a full-size merge; timed from the first
+news, it is over before the claims have crossed. A small merge pays: `duplicate-after-merge` settles in 2.7 to 3.0 s, where it took 1.0 to 1.2 s.
+Dropping requests in that time left a phone that was backing off unanswered for 16 s, so they are held.
+
+## A winner that may have left
+
+The claim of an absent winner with two addresses was released, on a guess. A wrong guess left a duplicate that nobody knew of. It is now revoked, so either way one phone loses and is told.
+
+A refusal voids a phone's older claims by their stamps, and after a power cut the older claim can have the later stamp. Ranking a phone that has lost before below all others would
+settle that, but a firm lease would then lose to a tentative one. Lifetimes order the two on any clock, since a refusal and a firm claim both last one lease. They are not the same on every router,
+so they decide who is revoked, and stay out of the merge rule.
+
+## Claims with one name
+
+Stamps tick four times a second and repeat after a power cut, and a phone is offered the address that it had. So two routers made the same claim in about one explorer seed in 200,000, and an ending of one ended both.
+
+| Option | Outcome |
+|---|---|
+| Stop withdrawing a grant that was opposed | Done. It was half of the cases, and the witness's copy evicts nobody anyway. |
+| The granter restores its claim if the phone is still there | Tried. It did nothing for a phone that slept or walked on. |
+| Jump the clock by a random amount at each start | More clocks apart, which is the cause of other failures |
+| The granter's id in the name | It would end the matter, for a third more memory in each lease. |
+| **Four bits of salt** | Chosen. They came out of the time from grant to renewal, so a lease held for over three days is no longer packed. One such case in 16 remains. |
 
 ## Sleeping phones
 
@@ -168,6 +197,19 @@ Later batches, most of them with `--conflicts`, found these:
 | A quiet phone lost its route | Its own older release arrived, and it was forgotten without being asked. | Ask it first. |
 | No IPv6 after a return across a split | Its router had never missed it, and so did not advertise. | Advertise when it asks for the gateway. |
 
+A [denser mix](explorer.md#a-denser-mix) found these:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A loser was thrown off late, or never | Deauthentications that missed it counted as defiance, and a route's reminder shared its timer. | Count one only if the phone has come back, and start afresh after an absence. |
+| A phone that waited for a full pool was thrown off at every router | It was taken for a silent loser. | Not one that is discovering. |
+| A lease that nobody held evicted a phone | A frame from the phone's other address counted as use. | Adopt only the address that it sent from. |
+| A duplicate went unreported | A late grant replaced the disputed address that the phone was using. | Ignore that grant, hosted or not. |
+| A firm lease was renewed as tentative | A merge brought it while the tentative record was being saved. | Start the exchange again. |
+| A firm lease became tentative at a DISCOVER | Its late ACK was never confirmed, since an older claim hid that it was recalled. The independent check found it. | Probe while any claim is recalled. |
+| A phone was refused an address that was free | It had lost it there, and been given it again across a split. | After its NAK, only a holder bars it. |
+| A cut went unnoticed for 9 s | An answer had waited through a pause, and set the round trip to 2 s. | Limit samples from before the session. |
+
 The fuzzer found one more: two stations sending from one unleased address ousted each other for ever, inside one call.
 
 ## What cannot be done
@@ -190,6 +232,9 @@ A firm holder that steps into a fragment where a tentative phone has its address
 sends says whether its lease is firm.
 
 Two pauses of 100 ms that overlap by less than a round trip can give a firm lease although ten routers never ran at once.
+
+After a power cut, a DISCOVER cannot win back an address from a station that was adopted meanwhile (the independent check's seed 3048). The lease may have run out in the dark,
+and the station may be a real phone from across a split.
 
 If every router within reach has a failing disk, nothing is acknowledged, renewals included. A copy in a neighbour's
 memory would survive the loss of the granter, and the granter's disk would survive a power cut, but neither survives both.
