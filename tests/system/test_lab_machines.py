@@ -8,7 +8,7 @@ from typing import Callable, Iterator
 import pytest
 
 from rig import Network
-from rig.lab import ROUTERS, Run
+from rig.lab import PEER_TIMING, ROUTERS, Run
 
 pytestmark = pytest.mark.lab
 
@@ -108,8 +108,9 @@ def test_bad_addresses_are_explained(start: Start, machines: str, complaint: str
     assert run.status() == 2 and complaint in run.last_line()
 
 
+@pytest.mark.long
 def test_a_peer_gives_up_a_phone_that_walks_to_another_machine(start: Start) -> None:
-    first, second = (start(index, "--daemon", "babeld", "--peer-hello", "0.2") for index in (0, 1))
+    first, second = (start(index, "--daemon", "babeld", *PEER_TIMING) for index in (0, 1))
     assert first.status() in (0, 1) and second.status() == 0  # a peer breaks the promises about leases
     handovers = first.report()["handover_ms"]
     assert handovers["samples"] == ROUTERS - 1 and handovers["max"] < 1e9

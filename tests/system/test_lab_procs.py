@@ -8,7 +8,7 @@ from typing import Iterator
 import pytest
 
 from rig import wait_for
-from rig.lab import ROUTERS, Run, alive
+from rig.lab import PEER_TIMING, ROUTERS, Run, alive
 
 pytestmark = pytest.mark.lab
 
@@ -31,9 +31,10 @@ def test_a_small_run_passes(run: Run, options: str) -> None:
     assert report["memory_mb"]["max"] > 1 and report["cpu_share"]["max"] > 0
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("daemon", ["babeld", "bird"])
 def test_a_peer_carries_a_roaming_phone(run: Run, daemon: str) -> None:
-    run.start("--daemon", daemon, "--peer-hello", "0.2", "--peer-kbps", "1000")
+    run.start("--daemon", daemon, *PEER_TIMING, "--peer-kbps", "1000")
     assert run.status() in (0, 1)  # a peer keeps no table of leases, so it breaks the promises about one
     handovers = run.report()["handover_ms"]
     assert handovers["samples"] == ROUTERS - 1 and handovers["max"] < 1e9

@@ -13,6 +13,9 @@ from .waiting import wait_for
 
 LAB = BUILD / "tidemesh-lab"
 ROUTERS = 4
+# BIRD can hold an update back for half of its interval. After a roam, babeld 1.12.1 sometimes loops packets
+# until its next look at the kernel's routes. Neither is the lab's doing, so the run outlasts both.
+PEER_TIMING = ("--peer-hello", "0.2", "--peer-update", "1", "--tail", "50")
 
 
 class Run:
