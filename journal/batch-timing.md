@@ -77,6 +77,14 @@ We expected more urgent news to shorten hard handovers. It hardly did, and it to
 meets the ordinary day's 5%: the worst five seconds follow the death of a rooftop router with 13 links, whose
 neighbours must repair hundreds of routes on top of the usual news.
 
+At 7a8f0f0, six of eight ordinary days (seeds 701 to 708) stay within 4.0 to 4.7%. A count by type of message explains the other two, in points of
+the link's worst 5 s. Fewer urgent batches would meet the target, and slow the reroute.
+
+| Seed | The link | Live batches and their repairs | Urgent batches | Pages | In all |
+|---|---|---|---|---|---|
+| 706 | loses 28% | 3.0 | 2.8 | 0 | 5.8% |
+| 708 | has just come back, among failures | 1.9 | 2.8 | 2.1 | 6.8% |
+
 ## Very large districts
 
 A new phone has no old router to turn its packets, so its claim must cross the whole district within `roam_reached`'s 2 s. With 5,000
