@@ -16,6 +16,8 @@ constexpr Duration kBriskFor = 6s;
 constexpr Duration kSlowQueryInterval = 3s;
 // A lease may be stamped this long after its phone asked for it, and walked on.
 constexpr Duration kLongestExchange = 11s;
+// An ACK or an adoption comes with a location that is no older than this.
+constexpr Duration kLocationLag = 4s;
 // In place of the milliseconds since a phone was heard.
 constexpr uint32_t kNotHere = UINT32_MAX;
 constexpr uint32_t kNeverHeard = kNotHere - 1;
@@ -66,6 +68,12 @@ bool Presence::gone(Mac phone, const Station& station, Ipv4 address, table::Stam
     return record.phone == phone && !record.ended() && earliest(record.renewed) > here + kLongestExchange;
   };
   if (std::ranges::any_of(table_.claims().at(address), renewed_since)) return true;
+  // The router that last acknowledged it died before its location left, and may have been this one.
+  const auto outdates = [&](const table::Claim& record) {
+    return record.phone == phone && !record.ended() &&
+           table::Ticks(int64_t{record.renewed} - version) > kLocationLag;
+  };
+  if (std::ranges::any_of(table_.claims().at(address), outdates)) return false;
   const auto rival = [&](const table::Claim& record) {
     return record.phone != phone && (record.live(context_.now) || record.ended_at >= version);
   };

@@ -92,6 +92,8 @@ void Presence::adopt(Mac phone, Station& station, const Standing& standing) {
   const Time due = station.unleased_since + (contested ? kContestWait : kAdoptionWait);
   review_after(phone, station, due > context_.now ? due - context_.now : kLoserReview);
   if (context_.now < due || !readiness_.ready() || (contested && !readiness_.settled())) return;
+  // It was thrown off, and has not come back.
+  if (station.link == Link::disconnected && station.ousted >= station.unleased_since) return;
   // It is about to lose the address for good, so it must be here, and not back where its lease is known.
   if (!contested || station.seen >= context_.now - kJustNow) return table_.adopt(phone, address);
   server_.ask(phone, address);

@@ -87,6 +87,20 @@ TEST_F(OnePhone, ARestartedRouterThatListsItTakesTheRouteFromOneThatItLeft) {
   EXPECT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
 }
 
+TEST_F(OnePhone, ARouterThatDiedJustAfterItsAckTakesTheRouteFromADeadRouter) {
+  run(10s);
+  posts[0].router.reset();
+  guest.at = 2;
+  cut(1);
+  ask_for_lease(guest);
+  ASSERT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
+  guest.awake = false;
+  start(2);
+  mend(1);
+  tell(2, guest, StationEvent::listed);
+  EXPECT_TRUE(run_until(5s, [&] { return hosts(2, guest); }));
+}
+
 TEST_F(OnePhone, AListYieldsForGoodToASightingAcrossASplit) {
   split();
   roam(guest, 2);
