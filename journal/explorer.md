@@ -55,39 +55,38 @@ About a quarter of what it found were faults of the checks. Most gave a router l
 of winner made a duplicate fall due at once. Several others were made by the fix before: the table in
 [leases-and-conflicts.md](leases-and-conflicts.md#who-has-a-lease) lists them. So every change to the granter needs a batch of its own.
 
-## Sleepers
+`--sleepers` does the same for [sleeping phones](sleeping-phones.md).
 
-The [independent check](independent-check.md) kept finding sleeping phones without routes, where the explorer found none: its sleepers seldom
-had moved. `--sleepers` puts half of all arrivals to sleep within 3 s. A first version, which did that in half its seeds, failed 46 of 4,000.
-Over half of those were phones that no router can serve, and became two allowances in the checks. The rest led to
-[the rule for sleepers](leases-and-conflicts.md#sleeping-phones). What is left was not excused, so the mix fails about one seed in 1,000.
+## A denser mix
 
-Fixes in this corner broke one another. Taking a route at once from a router out of reach cured one finding, and let a router that a phone had left
-take its route. Forbidding that outright lost winners whose rival's router had died, in 4 of 4,000 seeds, until a live rival was made an exception.
+With those fixed, `--conflicts` still failed 7 seeds in 160,000, and the full mix none in 60,000. That is too seldom to learn from, and too often to pass.
+So the explorer was changed for a while in two numbers: 9 to 16 stories a seed, and three in five beginning within 2 s of the one before. With `--most-routers 24` a seed
+costs no more. Of 870,000 such seeds, a third of them from the full mix, the first 80,000 had 10 failures, and the last 160,000 had 2. It is not an option of the command.
+
+Half of the failures were the router's. [leases-and-conflicts.md](leases-and-conflicts.md) has them. The rest were the checks', of two kinds:
+
+- **The check misread the record.** Events name a record only by its stamp, and stamps repeat after a power cut. A revocation read from a disk passed for a new verdict.
+- **The check asked what no router could know**, such as the claim of a phone that had sent nothing. [docs/promises.md](../docs/promises.md#what-no-router-can-know) lists those cases.
+
+A shrunk scenario is a race of milliseconds, and one more byte in a message can move it. Each fix was switched off in turn, with every scenario run against it. Of 26, eight were caught by none.
+Five scenarios got a seed that meets the race again, and one fix got a unit test. One rule proved needless and went. Two fixes have scenarios that failed when they were found, and
+no longer meet their race in 500 seeds: `found-lapsed-record-from-a-disk` and `found-frame-from-another-address-adopts`.
 
 ## Where it stands
 
-[docs/promises.md](../docs/promises.md#known-failures) has the run on the final code, and the kinds of failure that remain. The failing seeds there
-are 90037272 (a cut and a mend 61 ms apart), 91009517 (a firm renewal back from the disk) and 91030882 (clocks apart after a power cut). The ten with
-`--sleepers` were not traced. Earlier runs, each on fresh seeds:
+[docs/promises.md](../docs/promises.md#the-explorers-last-run) has the run on the final code. Earlier runs, each on fresh seeds:
 
 | Commit | Mix | First seed | Seeds | Failed |
 |---|---|---|---|---|
 | ac789de | Full | 50000000 | 100,000 | 3 |
-| ac789de | `--conflicts` | 51000000, 52000000 | 40,000 and 10,000 | 7 |
+| ac789de | `--conflicts` | 51000000, 52000000 | 50,000 | 7 |
 | 440febd | Full | 61000000 | 70,000 | 0 |
 | 440febd | `--conflicts` | 60000000 | 60,000 | 3 |
-| b472253 | Full | 80000000 | 150,000 | 3: 80015442, 80017213, 80120304 |
-| b472253 | `--conflicts` | 81000000 | 50,000 | 3: 81024013, 81025464, 81031584 |
-| b472253 | `--sleepers` | 82000000 | 20,000 | 27 |
-| 8a85555 | `--conflicts` | 84000000 | 8,000 | 1: 84001596 |
+| b472253 | Full | 80000000 | 150,000 | 3 |
+| b472253 | `--conflicts` | 81000000 | 50,000 | 3 |
+| 8a85555 | Full | 90000000 | 60,000 | 1 |
+| 8a85555 | `--conflicts` | 84000000, 91000000 | 48,000 | 3 |
+| 1d50554 | Full | 100000000 | 60,000 | 0 |
+| 1d50554 | `--conflicts` | 101000000, 102000000, 103000000 | 160,000 | 7 |
 
-All ten failures at ac789de are fixed: four in the router and six in the checks. Yet the full mix fails about as often as it did then, one seed in 50,000, so the tail is long.
 Seed 41000641, which had failed once on older code, passes in both mixes and was never traced.
-
-Four later seeds were not traced either: 80120304 (two clones move the route, with plain routes), 81024013 (a phone is not served in a nearly full
-pool), 84001596 (no IPv6 packets after a roam, with plain routes) and 63059821 (a loser is not deauthenticated, with `--conflicts`). Two are faults of the checks that were left alone: 60049241 compares tables just as a recalled
-claim runs out, and 63024202 blames a router for a loser that came back with no sign.
-
-The commonest of the real ones is the firm renewal that comes back from a disk. Letting a later release erase it was not tried, since it could also erase a renewal
-that is about to be acknowledged. It gives a phone its own address for longer, and makes no duplicate by itself.

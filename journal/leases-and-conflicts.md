@@ -124,33 +124,17 @@ so they decide who is revoked, and stay out of the merge rule.
 
 ## Claims with one name
 
-Stamps tick four times a second and repeat after a power cut, and a phone is offered the address that it had. So two routers made the same claim in about one explorer seed in 200,000, and an ending of one ended both.
+Stamps tick four times a second and repeat after a power cut, and a phone is offered the address that it had. So two routers made the same claim in about one `--conflicts` seed in 200,000, and an ending of one ended both.
 
 | Option | Outcome |
 |---|---|
-| Stop withdrawing a grant that was opposed | Done. It was half of the cases, and the witness's copy evicts nobody anyway. |
+| Stop withdrawing a grant that was opposed | Done. It caused two of the six cases, and the witness's copy evicts nobody anyway. |
 | The granter restores its claim if the phone is still there | Tried. It did nothing for a phone that slept or walked on. |
 | Jump the clock by a random amount at each start | More clocks apart, which is the cause of other failures |
 | The granter's id in the name | It would end the matter, for a third more memory in each lease. |
 | **Four bits of salt** | Chosen. They came out of the time from grant to renewal, so a lease held for over three days is no longer packed. One such case in 16 remains. |
 
-## Sleeping phones
-
-A phone that ignores ARP cannot take back its route, so routers must settle among themselves where it is.
-
-| Option | Outcome |
-|---|---|
-| Guess from stamps that the location is the loser's | Three rounds of patches still missed strangers with no claim. |
-| Ask the location's router whether it hosts the holder | A router that the phone had *left* asked too, and kept the route if it came first. With the late ACKs above, this broke 17 of 39 runs of the independent check at ac789de. |
-| **The answer says how long ago the phone was heard** | Chosen. The later sighting takes the route. Ages mean the same on both sides of a split, and the answer's delay can only favour the router that has the route, so two never take turns. |
-
-Since a wrong taking now corrects itself, a router no longer waits 6 s before taking a route from one that is out of reach, unless the location looks like the phone's own roam, when it never does. A flag that spared
-ordinary roams the question went too: it hid real disputes, and `churn` with 100 routers and 5,000 phones takes 5.5% of the busiest link with it or without.
-A route that rests on a station list is dated by the last real sighting, or it would pass for a fresh roam. The first version of that still let the presumption
-itself count as a sighting, and two routers took the route in turn for 11 s.
-
-A sleeper on a taken address cannot be told from a phone that has gone back to where its lease is known, so it is not revoked. It is deauthenticated, which
-harms neither.
+[sleeping-phones.md](sleeping-phones.md) covers the phones that answer nothing.
 
 ## What the explorer found
 
