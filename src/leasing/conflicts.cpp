@@ -189,8 +189,11 @@ std::optional<Claim> Conflicts::abandoned(Ipv4 address) const {
   }
   // It has lost here before, and may have been refused. Only a firm lease that was surely given since counts.
   const bool given_since = winner->firm() && winner->until > last_refusal;
-  const bool forsaken = refused && (last_elsewhere > 0 || !given_since);
-  return forsaken || table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange ? winner : std::nullopt;
+  if (refused && !given_since) return winner;
+  // The rest is a guess, on which too few routers may not end a firm lease.
+  if (winner->firm() && !quorum_.within_reach()) return std::nullopt;
+  const bool moved = table::Ticks(int64_t{last_elsewhere} - last_here) > kOneExchange;
+  return moved || (refused && last_elsewhere > 0) ? winner : std::nullopt;
 }
 
 // A winner that seems to have left the address loses after all. If it is using it, it is then refused like
