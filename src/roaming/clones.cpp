@@ -13,6 +13,8 @@ constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kRetry = 20ms;
 // Long enough for a lost question and a round trip across the district.
 constexpr Duration kPatience = 800ms;
+// A clone that is only asleep would take the route again when it woke.
+constexpr Duration kLongestSleep = 2min;
 constexpr Duration kReportLife = 1h;
 
 }  // namespace
@@ -36,7 +38,8 @@ void Clones::check(Mac phone) {
   // Word that a location has lost can come before the winner itself, and then there is nobody to ask yet.
   const bool winner_unheard = location.anchor == kSelf && yielded.beaten >= location.version;
   const bool ours = location.anchor == kSelf && !winner_unheard;
-  if (context_.now - std::min(yielded.here, yielded.there) > kPatience || ours) {
+  const bool left = context_.now - yielded.here > (yielded.proved ? kLongestSleep : kPatience);
+  if (left || context_.now - yielded.there > kPatience || ours) {
     yielded_.erase(phone);
     return on_vacated_(phone);
   }
