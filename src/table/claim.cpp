@@ -58,6 +58,8 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
     }
   }
   if (own) ending.reset();
+  // Routers have named it the winner, and its own DISCOVER must not turn that verdict.
+  const bool won = holds() && contested();
   sure = own && std::ranges::any_of(records, [&](const Claim& record) {
            const auto ends_it = [&](const Claim& other) {
              // A refusal lasts as long as a lease, which tells their order on any clock.
@@ -66,7 +68,7 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
                      (other.refusal() && record.firm() && other.until > record.until));
            };
            return record.phone == phone && record.state == own->state && !record.recalled &&
-                  !record.stretched && record.live(now + kMargin + Ticks(1)) &&
+                  (!record.stretched || won) && record.live(now + kMargin + Ticks(1)) &&
                   std::ranges::none_of(records, ends_it);
          });
 }

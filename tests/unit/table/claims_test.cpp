@@ -64,6 +64,16 @@ Claims merged(const std::vector<Sourced>& records) {
   return claims;
 }
 
+TEST(Standing, AClaimFromADiskIsSureOnlyOnceItHasWonAConflict) {
+  Claim seen = claim(1, Claim::State::firm, 5);
+  seen.stretched = true;
+  const Claim rival = claim(2, Claim::State::tentative, 9);
+  EXPECT_FALSE(Standing({seen}, phone(1), kNow).sure);
+  EXPECT_TRUE(Standing({seen, rival}, phone(1), kNow).sure);
+  seen.recalled = true;
+  EXPECT_FALSE(Standing({seen, rival}, phone(1), kNow).sure);
+}
+
 TEST(Merge, OrderAndRepetitionChangeNoAnswer) {
   EXPECT_TRUE(rc::check([] {
     for (int round = 0; round < 50; ++round) {
