@@ -48,7 +48,6 @@ class Crowd:
     def run_while(self, going: Callable[[], bool]) -> None:
         self.record.lag_s = self.loop.run_while(going)
         self.record.end = self.loop.now()
-        self._prober.finish()
         self._calls.finish()
 
     def _watch(self, district: District) -> None:

@@ -1,11 +1,11 @@
 """Real daemons on a grid of lossy veth links, the faults done to them, and the questions asked of them."""
 
+import contextlib
 import json
 import random
 import shutil
 import signal
 import subprocess
-from typing import Any
 
 from rig import BUILD, Network
 
@@ -24,6 +24,17 @@ def grid(routers: int) -> list[tuple[int, int]]:
             if b < routers and (b == a + ROWS or b % ROWS)]
 
 
+def table(began: float, ended: float, router: int, leases: bytes, conflicts: bytes) -> Table:
+    found = json.loads(conflicts)
+    return Table(
+        began, ended, router,
+        [Lease(row["address"], phone(row["phone"]), row["state"], row["holder"], row["remaining_s"],
+               bool(row["location"] and row["location"]["here"])) for row in json.loads(leases)],
+        [Conflict(row["address"], phone(row["winner"]), phone(row["loser"])) for row in found
+         if row["kind"] == "address"],
+        [phone(row["winner"]) for row in found if row["kind"] == "clone"])
+
+
 class District:
     def __init__(self, network: Network, record: Record, now: Clock, seed: int, **settings: object) -> None:
         self.record = record
@@ -36,6 +47,7 @@ class District:
         self._loss: dict[tuple[int, int], float] = {}
         self._logs = Logs(record, now)
         self._stalls = Stalls()
+        self._answers: list[tuple[float, float, int, bytes, bytes]] = []  # parsed later, to spare the phones
         self._cut: set[tuple[int, int]] = set()
         for a, b in record.links:
             network.link(self.routers[a], self.routers[b])
@@ -139,23 +151,16 @@ class District:
 
     def finish(self) -> None:
         self._logs.read()
+        self.record.tables = [table(*answer) for answer in self._answers]
         self.record.faults = sorted(self.record.faults + self._stalls.faults, key=lambda fault: fault.t)
 
     def read_table(self, number: int) -> None:
-        def ask(question: str) -> Any:
-            return json.loads(subprocess.check_output(
+        def ask(question: str) -> bytes:
+            return subprocess.check_output(
                 [BUILD / "tidemeshctl", "--socket", self.routers[number].folder / "control",
-                 "--json", question], stderr=subprocess.DEVNULL, timeout=2))
+                 "--json", question], stderr=subprocess.DEVNULL, timeout=2)
 
         began = self.now()
-        try:
-            leases, conflicts = ask("leases"), ask("conflicts")
-        except subprocess.SubprocessError:
-            return  # A router that should have answered is missed by check_answers.
-        self.record.tables.append(Table(
-            began, self.now(), number,
-            [Lease(row["address"], phone(row["phone"]), row["state"], row["holder"], row["remaining_s"],
-                   bool(row["location"] and row["location"]["here"])) for row in leases],
-            [Conflict(row["address"], phone(row["winner"]), phone(row["loser"])) for row in conflicts
-             if row["kind"] == "address"],
-            [phone(row["winner"]) for row in conflicts if row["kind"] == "clone"]))
+        with contextlib.suppress(subprocess.SubprocessError):  # check_answers misses one that should answer
+            answers = ask("leases"), ask("conflicts")
+            self._answers.append((began, self.now(), number, *answers))

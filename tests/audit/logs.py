@@ -1,12 +1,15 @@
 """The daemons' logs have no times, so they are read as they grow."""
 
+import os
 from pathlib import Path
-from typing import Iterator, TextIO
+from typing import Iterator
 
 from rig.packets import octets
 
 from .frames import phone_of
 from .record import Clock, Conflict, Logged, Record
+
+MOST_BYTES = 100_000  # of one log at a time
 
 
 def phone(mac: str) -> int:
@@ -17,17 +20,17 @@ class Logs:
     def __init__(self, record: Record, now: Clock) -> None:
         self._record = record
         self._now = now
-        self._open: list[tuple[int, TextIO]] = []
-        self._unfinished: dict[TextIO, str] = {}
+        self._files: list[tuple[int, int]] = []  # each router's number, and a descriptor
+        self._unfinished: dict[int, bytes] = {}
 
     def follow(self, router: int, log: Path) -> None:
-        self._open.append((router, log.open()))
+        self._files.append((router, os.open(log, os.O_RDONLY)))
 
     def read(self) -> None:
-        for router, log in self._open:
-            if text := log.read():
-                text, _, self._unfinished[log] = (self._unfinished.get(log, "") + text).rpartition("\n")
-                self._record.logs.append(Logged(self._now(), router, text))
+        for router, file in self._files:
+            if text := os.read(file, MOST_BYTES):
+                text, _, self._unfinished[file] = (self._unfinished.get(file, b"") + text).rpartition(b"\n")
+                self._record.logs.append(Logged(self._now(), router, text.decode()))
 
 
 def lines(record: Record, word: str) -> Iterator[Logged]:

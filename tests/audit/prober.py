@@ -1,41 +1,21 @@
-"""Sends numbered packets, and writes down each router that takes one in and where it comes out."""
+"""Sends numbered packets, and writes down where each comes out."""
 
-import contextlib
-import ctypes
 import functools
 import socket
-import struct
-from collections import defaultdict
-from ipaddress import ip_address
 
 from rig import GATEWAY
-from rig.packets import EVERY_PROTOCOL, IPV4, IPV6, SO_RCVBUFFORCE
 
 from . import frames
 from .discovery import ipv6_of
 from .district import District
 from .internet import SERVER, SERVER6, UPLINK
 from .phones import Air, Phone
-from .record import INTERNET, Loop, Probe
+from .record import INTERNET, Probe
 
 MOST_TARGETS = 250  # in one round
 STEADY_S = 2
 CLOSED_PORT = 22
-SO_ATTACH_FILTER = 26
-LOAD, IF_EQUAL, KEEP, ETHERTYPE, DIRECTION = 0x28, 0x15, 6, -0x1000, -0x1000 + 4  # of classic BPF
-DYING_TTL = 2  # No path here is long enough to bring a packet down to that.
 NO_OPERATION = bytes([1, 1, 1, 0])
-
-
-def _listen(listener: socket.socket, kind: int, port_at: int) -> None:
-    """Has the kernel keep only packets that come in from the probes' port, even over a link that is cut."""
-    program = ctypes.create_string_buffer(struct.pack(
-        "HBBi" * 8, LOAD, 0, 0, DIRECTION, IF_EQUAL, 5, 0, socket.PACKET_OUTGOING, LOAD, 0, 0, ETHERTYPE,
-        IF_EQUAL, 0, 3, kind, LOAD, 0, 0, port_at, IF_EQUAL, 0, 1, frames.PROBE_PORT, KEEP, 0, 0, 64,
-        KEEP, 0, 0, 0))
-    listener.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 8, ctypes.addressof(program)))
-    listener.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20)
-    listener.setblocking(False)
 
 
 class Prober:
@@ -43,25 +23,10 @@ class Prober:
         self.air = air
         self.probes = air.record.probes
         self.upstreams = district.upstreams
-        self._hops: dict[int, list[tuple[int, int]]] = defaultdict(list)  # of each probe: its age, and where
         for number, router in enumerate(district.routers):
-            for kind, port_at in [(IPV4, 20), (IPV6, 40)]:
-                listener = router.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(EVERY_PROTOCOL))
-                _listen(listener, kind, port_at)
-                air.loop.watch(listener.fileno(), functools.partial(self._trace, number, listener))
             service = router.socket(socket.AF_INET, socket.SOCK_DGRAM)
             service.bind(("", CLOSED_PORT))
             air.loop.watch(service.fileno(), functools.partial(self._intrude, number, service))
-
-    def _trace(self, router: int, listener: socket.socket) -> None:
-        with contextlib.suppress(BlockingIOError):
-            while True:
-                packet, (interface, *_) = listener.recvfrom(64)
-                ttl, target = (packet[8], packet[16:20]) if packet[0] >> 4 == 4 else (packet[7], packet[24:40])
-                if (number := frames.probe_number(packet)) is not None:
-                    self._hops[number].append((256 - ttl if interface.startswith("to-") else 0, router))
-                if ttl == DYING_TTL:
-                    self.air.record.loops.append(Loop(self.air.loop.now(), router, str(ip_address(target))))
 
     def _intrude(self, router: int, service: socket.socket) -> None:
         self.arrive(int.from_bytes(service.recv(4), "big"), router, INTERNET)
@@ -72,10 +37,6 @@ class Prober:
             self.probes[number] = probe._replace(at=router)
         elif receiver == INTERNET:
             self.probes[number] = probe._replace(leaked=router)
-
-    def finish(self) -> None:
-        for number, hops in self._hops.items():
-            self.probes[number] = self.probes[number]._replace(path=tuple(router for _, router in sorted(hops)))
 
     def _packet(self, probe: Probe, source: str, target: str, port: int = frames.PROBE_PORT,
                 options: bytes = b"") -> bytes:

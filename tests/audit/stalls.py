@@ -1,19 +1,28 @@
 """A busy machine can hold a daemon up until its neighbours give it up. That counts as a pause."""
 
 import contextlib
+import os
 from dataclasses import dataclass
-from pathlib import Path
 
 from .record import Fault
 
 STALL_S = 0.2  # Neighbours begin to doubt it at 220 ms.
 
 
+def _read(path: str) -> str:
+    """With three system calls. It runs 700 times a second, and Python's own files cost much more."""
+    file = os.open(path, os.O_RDONLY)
+    try:
+        return os.read(file, 64).decode()
+    finally:
+        os.close(file)
+
+
 def progress(pid: int) -> str | None:
     """Its CPU time if it waits for a core or a kernel lock. A daemon that sleeps or spins is not excused."""
     with contextlib.suppress(OSError):
-        if Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] in "RD":
-            return Path(f"/proc/{pid}/schedstat").read_text().split()[0]
+        if _read(f"/proc/{pid}/stat").rpartition(") ")[2][:1] in ("R", "D"):
+            return _read(f"/proc/{pid}/schedstat").partition(" ")[0]
     return None
 
 

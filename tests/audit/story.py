@@ -1,5 +1,6 @@
 """The faults of a run, and the run itself."""
 
+import contextlib
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ from .crowd import Crowd
 from .discovery import prefix_for
 from .district import District, grid
 from .record import Clock, Record
+from .tracer import Tracer
 
 RESIDENTS, VISITORS = 170, 24  # for each 256 addresses
 LEASE_S = 40
@@ -187,9 +189,10 @@ def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], *
     pool = f"100.64.0.0/{25 - load.bit_length()}"
     record = Record(routers, grid(routers), LEASE_S, pool, uplinks=[0, routers - 1])
     network, now = Network(folder), Clock()
-    try:
+    with contextlib.closing(network), contextlib.ExitStack() as tracing:
         district = District(network, record, now, seed, pool=pool, ipv6=prefix_for(pool), lease_s=LEASE_S,
                             log_movements=True, **settings)
+        tracer = tracing.enter_context(contextlib.closing(Tracer(district.routers, now)))
         crowd = Crowd(network, district, seed)
         with ThreadPoolExecutor() as threads:
             told = threads.submit(Story(district, crowd, seed, load).tell, acts)
@@ -205,7 +208,6 @@ def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], *
             crowd.run_while(lambda: not told.done())
             told.result()
             asking.result()
-            district.finish()
-    finally:
-        network.close()
+        district.finish()
+        tracer.finish(record)
     return record

@@ -370,6 +370,14 @@ def test_a_silent_phone_whose_lease_was_unknown_is_owed_packets_once_it_renews(l
     assert ("roam_reached.probe" in judge(record).broken) != excused
 
 
+@pytest.mark.parametrize("valid_s", [20, 10])
+def test_a_phone_may_be_told_of_an_earlier_prefix_only_while_it_is_valid(valid_s: int) -> None:
+    record, first = correct(), "100.64.0.9"
+    seen(Sight(28, 4, "advertised", 5, first, valid_s), Sight(32, 4, "advertised", 11, "100.64.0.10", 20),
+         Sight(40, 4, "advertised", 11, first, 8))(record)
+    assert ("address_kept.not_refused" in judge(record).broken) == (valid_s == 10)
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

@@ -77,6 +77,11 @@ def check_declines(case: Inquiry) -> None:
 def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
     """A DISCOVER or a solicitation names no address. So the phone can only be given another where its lease is
     unknown, or where all that routers know is that it last asked for that other one."""
+    # A phone that is told of its earlier prefix again, while that is valid, has both.
+    if grant.saw == "advertised" and any(
+            own.address == grant.address and own.start < hold.start
+            and grant.t < own.acks[-1].t + own.acks[-1].lease_s for own in case.holds.of[hold.phone]):
+        return False
     return bool(case.known(grant.router, hold, hold.end)) and not any(
         (late.saw, late.phone, late.address) == ("unheard", hold.phone, grant.address)
         and hold.acks[-1].t < min(late.t, grant.asked_t) and late.t < grant.t for late in case.holds.unheard)
