@@ -351,7 +351,7 @@ def test_a_cut_is_on_the_way_once_a_packet_has_been_lost_over_it(tried: bool) ->
     assert ("roam_reached.probe" in judge(record).broken) != tried
 
 
-@pytest.mark.parametrize("roamed, excused", [(29.1, True), (28.9, False)])
+@pytest.mark.parametrize("roamed, excused", [(28.1, True), (27.9, False)])
 def test_a_roam_just_before_a_split_has_the_time_of_a_merge(roamed: float, excused: bool) -> None:
     record = correct()
     seen(Sight(20, 0, "left", 1), Sight(20.1, 0, "associated", 10), Sight(roamed, 0, "left", 10),
@@ -376,6 +376,16 @@ def test_a_phone_may_be_told_of_an_earlier_prefix_only_while_it_is_valid(valid_s
     seen(Sight(28, 4, "advertised", 5, first, valid_s), Sight(32, 4, "advertised", 11, "100.64.0.10", 20),
          Sight(40, 4, "advertised", 11, first, 8))(record)
     assert ("address_kept.not_refused" in judge(record).broken) == (valid_s == 10)
+
+
+@pytest.mark.parametrize("phone, address, excused", [(2, C, True), (1, B, False)])
+def test_a_stranger_may_take_packets_only_where_the_lease_is_unknown(phone: int, address: str,
+                                                                     excused: bool) -> None:
+    record = correct()
+    seen(Sight(43, 2, "left", 5), Sight(43.1, 2, "associated", 11), without=41)(record)
+    record.probes = [Probe(48.9, 4, INTERNET, 10, INTERNET, forbidden="as another", alias=address),
+                     probe(49, INTERNET, phone, 10, 11, False)]
+    assert ("roam_reached.probe" in judge(record).broken) != excused
 
 
 def names_in(*files: Path, quote: str) -> set[str]:

@@ -88,12 +88,10 @@ def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
 
 
 def lost_another(case: Inquiry, hold: Hold, t: float) -> bool:
-    """It may be thrown off as another address is revoked that it was given or has sent from, or by a router
-    that was cut off, for an address that it lost before."""
-    others = {claim.address for claim in case.holds.unheard if claim.phone == hold.phone}
-    others |= {probe.alias for probe in case.record.probes if probe.source == hold.phone}
-    return any(abs(t - case.revoked.get((other, hold.phone), math.inf)) < ASKING_S
-               for other in others - {hold.address}) or any(
+    """It may be thrown off as another of its claims is revoked, or by a router that was cut off, for an address
+    that it lost before."""
+    return any(phone == hold.phone and address != hold.address and abs(t - revoked) < ASKING_S
+               for (address, phone), revoked in case.revoked.items()) or any(
         own.refused and t - case.record.lease_s < own.end <= hold.start for own in case.holds.of[hold.phone])
 
 

@@ -7,7 +7,7 @@ from ..holds import Hold, Stay
 from ..record import INTERNET, Fault, Probe
 from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM
 from ..ways import lies_on
-from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry, has_lost
+from .inquiry import ADOPTION_S, ASKING_S, FLIGHT_S, ROAM_S, Inquiry, has_lost
 
 CROSSING_S = 0.1  # Kernels forward a probe at once, and it counts where it comes out however late it is read.
 UPSTREAM_S = 8 * 0.15  # the answers that restore a default route
@@ -22,6 +22,10 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
         return False
     if merging(case, stay.router, t) and placed_across(case, hold, stay, t) \
             or has_lost(case, hold, stay.router, t + ASKING_S):
+        return False
+    # Where its lease is unknown, routers cannot tell it from another station that sends from its address.
+    if any(claim.phone != phone and claim.t < t < claim.t + ADOPTION_S
+           and not case.known(stay.router, hold, claim.t) for claim in case.unseen_on[hold.address]):
         return False
     # A duplicate also arises when a phone takes its address to where its lease is unknown.
     arose = hold.start if not hold.rivals or case.known(stay.router, hold, t) else max(hold.start, stay.start)
@@ -50,12 +54,12 @@ def merging(case: Inquiry, router: int, t: float) -> bool:
 def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     """Lately the address was in use across a split from here, by this phone or another.
 
-    A roam in the second before the split counts, since the old router is still asking after the phone.
+    A roam in the 2 s before the split counts, since the old router is still asking after the phone.
     """
     since = t - case.record.lease_s - MERGE_S
     places = {old.router for old in case.visits(hold.phone) if since < old.end <= t
               and any(old.router not in epoch.fragment[stay.router]
-                      for epoch in case.truth.during(old.end, old.end + ASKING_S))}
+                      for epoch in case.truth.during(old.end, old.end + ROAM_S))}
     places |= {claim.router for claim in case.unseen_on[hold.address] if since < claim.t < t}
     places |= {visit.router for other in case.holds.on[hold.address] if other.phone != hold.phone
                for visit in case.visits(other.phone) if max(since, other.start) < min(visit.end, other.end)
