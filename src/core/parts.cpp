@@ -93,7 +93,7 @@ void Router::Parts::advance_readiness() {
 Time Router::Parts::poll() {
   speaker.poll();
   advance_readiness();
-  Time next = std::min(table.poll(), audit.poll());
+  Time next = std::min({audit.poll(), table.poll()});
   context.timers.run(context.now);
   next = std::min(next, mesh.poll());
   routes.poll();

@@ -22,8 +22,8 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
 
   Time poll() {
     speaker.poll();
-    const Time due = std::min(mesh.poll(), pour());
-    return std::min(due, speaker.flush());
+    // A list is evaluated in order, where arguments are not, and every compiler must run a seed alike.
+    return std::min({pour(), mesh.poll(), speaker.flush()});
   }
 
   void step(uint32_t count = 1) { raise(kSelf, own_[kSelf].count + count); }
