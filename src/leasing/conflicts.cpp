@@ -82,7 +82,8 @@ void Conflicts::on_claim_merged(const Claim& merged) {
   // The revocation may have overtaken the claim that it ended.
   for (const Claim& record : records) {
     const auto beat_it = [&](const Claim& claim) {
-      return claim.phone == winner->phone && !claim.ended() && claim.granted <= record.ended_at;
+      return claim.phone == winner->phone && claim.state != Claim::State::revoked &&
+             claim.granted <= record.ended_at;
     };
     if (record.state == Claim::State::revoked && record.phone != winner->phone &&
         (reversed || std::ranges::any_of(records, beat_it))) {
@@ -189,6 +190,12 @@ std::optional<Claim> Conflicts::abandoned(Ipv4 address) const {
   }
   // It has lost here before, and may have been refused. Only a firm lease that was surely given since counts.
   const bool given_since = winner->firm() && winner->until > last_refusal;
+  // That says nothing against it if its rivals have been refused here too.
+  refused = refused && !std::ranges::all_of(losers(address), [&](const Claim& loser) {
+              return std::ranges::any_of(table_.claims().at(address), [&](const Claim& record) {
+                return record.phone == loser.phone && record.refusal();
+              });
+            });
   if (refused && !given_since) return winner;
   // The rest is a guess, on which too few routers may not end a firm lease.
   if (winner->firm() && !quorum_.within_reach()) return std::nullopt;

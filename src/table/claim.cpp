@@ -34,8 +34,11 @@ bool may_replace(const Claim& later, const Claim& earlier) {
 }
 
 bool voids(const Claim& revocation, const Claim& older) {
+  // Two revocations with one stamp must not void each other.
+  const bool no_later = older.state == Claim::State::revoked ? older.granted < revocation.granted
+                                                             : older.granted <= revocation.granted;
   return revocation.state == Claim::State::revoked && revocation.address == older.address &&
-         revocation.phone == older.phone && revocation.granted > older.granted;
+         revocation.phone == older.phone && no_later;
 }
 
 bool outranks(const Claim& a, const Claim& b) {
