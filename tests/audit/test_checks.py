@@ -388,6 +388,17 @@ def test_a_stranger_may_take_packets_only_where_the_lease_is_unknown(phone: int,
     assert ("roam_reached.probe" in judge(record).broken) != excused
 
 
+@pytest.mark.parametrize("dark, told, excused", [(True, 79, True), (True, 83, False), (False, 79, False)])
+def test_a_verdict_turned_by_a_lease_from_a_disk_has_ten_seconds(dark: bool, told: int, excused: bool) -> None:
+    record = correct()
+    record.end = 90
+    record.faults[-1:-1] = [Fault(t, what, router) for t, what in [(46, "kill"), (47, "start")]
+                            for router in range(12 if dark else 11)]
+    seen(Sight(told, 2, "nak", 5, C), without=71)(record)  # Phone 3 came back at t=70.
+    said(71, 2, conflicts=[Conflict(C, 3, 2)])(record)
+    assert ("conflict_settled.loser_told" in judge(record).broken) != excused
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

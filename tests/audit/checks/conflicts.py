@@ -6,7 +6,7 @@ from collections import defaultdict
 from ..holds import Hold
 from ..record import Sight, Table, Spell
 from ..truth import KNOWN_S, MERGE_S
-from .inquiry import FLIGHT_S, QUORUM, Inquiry
+from .inquiry import FLIGHT_S, QUORUM, ROAM_S, Inquiry
 from .reach import may_send
 
 
@@ -61,7 +61,7 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
             seen = named[case.truth.index(table.t), epoch.fragment[table.router], released < table.t]
             seen |= winners(table)
             case.require("conflict_settled.same_winner", len(seen) == 1, table.t, f"{name} both win")
-    for t in range(int(b.start + MERGE_S) + 1, int(min(a.end, b.end))):
+    for t in range(int(max(b.start, turned(case, a, b)) + MERGE_S) + 1, int(min(a.end, b.end))):
         for hold, rival in [(a, b), (b, a)]:
             stay, other = (case.standing(one, t - 3, t) for one in (hold, rival))
             if not stay or not due(stay.router, t) or not case.truth.healthy(stay.router, t - 3, t):
@@ -76,6 +76,14 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
     for loser, winner in [(a, b), (b, a)]:
         if loser.refused and len(loser.rivals) == 1 and loser.ending:
             check_refusal(case, loser, winner, loser.ending)
+
+
+def turned(case: Inquiry, a: Hold, b: Hold) -> float:
+    """When a phone came back and won, which had lost only because its lease was known from a disk alone."""
+    return max((stay.start for one, other in [(a, b), (b, a)] for stay in case.holds.stays[one.phone]
+                if one.start < stay.start and case.lost(one, stay.start) and not case.lost(other, stay.start)
+                and case.lost(other, stay.start + ROAM_S)
+                and case.truth.went_dark(one.acks_before(stay.start)[-1].t, stay.start)), default=-math.inf)
 
 
 def has_crossed(case: Inquiry, hold: Hold, rival: Hold) -> bool:
