@@ -13,10 +13,11 @@ constexpr size_t kLogTail = 2000;
 
 }  // namespace
 
-Caretaker::Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<Daemon> daemon,
+Caretaker::Caretaker(const Site& site, const Sandbox& sandbox, Usher* usher, std::unique_ptr<Daemon> daemon,
                      Listener listener)
     : site_(site),
       sandbox_(sandbox),
+      usher_(usher),
       daemon_(std::move(daemon)),
       listener_(std::move(listener)),
       flash_(site.state, site.real_syncs),
@@ -91,7 +92,7 @@ void Caretaker::run() {
   } catch (...) {
     listener_.failed(std::current_exception());
   }
-  process_.reset();
+  reap();
   // After a failure, frames may still be passing through the board.
   if (stopped_) board_.reset();
   dead_board_.reset();
@@ -152,11 +153,13 @@ void Caretaker::start(Disk disk) {
   command.log = site_.log();
   counted_at_ = monotonic_now();
   if (clock_) clock_->impose_on(command);
+  reap();
   in_new_thread([&] {
     board_->network.enter();
     syncs_ = intercept_syncs();
     process_.emplace(sandbox_.spawn(command));
   });
+  if (usher_ != nullptr) usher_->admit(*process_, *site_.cpu);
 }
 
 void Caretaker::kill() {
@@ -164,9 +167,14 @@ void Caretaker::kill() {
   count_usage();
   process_->signal(SIGKILL);
   daemon_->listen(*process_, listener_.report);
-  process_.reset();
+  reap();
   syncs_ = {};
   counted_ = {};
+}
+
+void Caretaker::reap() {
+  if (process_ && usher_ != nullptr) usher_->leave(*process_);
+  process_.reset();
 }
 
 void Caretaker::count_usage() {

@@ -5,6 +5,7 @@
 #include "procs/daemon.hpp"
 #include "procs/flash.hpp"
 #include "procs/mailbox.hpp"
+#include "procs/usher.hpp"
 #include "procs/wall_clock.hpp"
 
 namespace tidemesh::lab::procs {
@@ -32,7 +33,9 @@ class Caretaker {
     Duration starved_at{};  // the end of that second
   };
 
-  Caretaker(const Site& site, const Sandbox& sandbox, std::unique_ptr<Daemon> daemon, Listener listener);
+  // There is an usher if the site has a core.
+  Caretaker(const Site& site, const Sandbox& sandbox, Usher* usher, std::unique_ptr<Daemon> daemon,
+            Listener listener);
   ~Caretaker();
 
   void apply(const Step& step);
@@ -55,11 +58,13 @@ class Caretaker {
   void carry_out(const Step& step);
   void start(Disk disk);
   void kill();
+  void reap();
   void count_usage();
   void report_crash(const std::string& how);
 
   const Site& site_;
   const Sandbox& sandbox_;
+  Usher* usher_;
   std::unique_ptr<Daemon> daemon_;
   Listener listener_;
   Flash flash_;

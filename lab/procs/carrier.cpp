@@ -12,11 +12,12 @@ constexpr size_t kMaxFrame = 2048;
 
 }  // namespace
 
-Carrier::Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, Duration tick)
+Carrier::Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, std::function<Duration()> tick)
     : world_(world),
       shard_(shard),
       epoch_(epoch),
-      ticker_("carrier", tick),
+      tick_(std::move(tick)),
+      ticker_("carrier", tick_()),
       epoll_(must(epoll_create1(EPOLL_CLOEXEC), "make an epoll")) {}
 
 // The thread wakes on a tick, not for each frame: to wake it would cost more than the frame does.
@@ -33,6 +34,7 @@ void Carrier::run(const std::function<bool()>& done) {
     world_.advance(shard_, woke);
     // The kernel forwards inside write(), so a packet that was just delivered goes on in the same tick.
     for (int round = 0; round < kReadsPerTick && read_once(); ++round) continue;
+    ticker_.set_tick(tick_());
     return true;
   });
   mailbox_.run_jobs();

@@ -16,8 +16,8 @@ namespace tidemesh::lab::procs {
 // call that can wait. Other threads may only post() to it.
 class Carrier {
  public:
-  // `epoch` is the World's Time{} on CLOCK_MONOTONIC.
-  Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, Duration tick);
+  // `epoch` is the World's Time{} on CLOCK_MONOTONIC. `tick` is asked at every turn.
+  Carrier(World& world, uint32_t shard, const std::atomic<Time>& epoch, std::function<Duration()> tick);
 
   // Returns once `done` holds, having run all that was posted before.
   void run(const std::function<bool()>& done);
@@ -48,6 +48,7 @@ class Carrier {
   World& world_;
   uint32_t shard_;
   const std::atomic<Time>& epoch_;
+  std::function<Duration()> tick_;
   Ticker ticker_;
   Fd epoll_;
   Mailbox mailbox_;

@@ -32,6 +32,7 @@ class ProcsEngine : public Engine {
         epoch_(party != nullptr ? party->courier().epoch() : own_epoch_),
         posts_(scenario.routers.size()),
         unfinished_(stretch.routers.size()) {
+    if (!sizing_.pins.empty()) usher_.emplace();
     const fs::path states = state_root(procs);
     if (!procs.recover.empty()) recovery_.emplace(scenario, procs.recover);
     if (!procs.leases.empty()) lease_file_.emplace(scenario, procs.leases);
@@ -52,7 +53,7 @@ class ProcsEngine : public Engine {
                    .state = states / name,
                    .real_syncs = !procs.state.empty() && !procs.drop_syncs};
       fs::create_directory(post.site.folder);
-      post.caretaker.emplace(post.site, sandbox_,
+      post.caretaker.emplace(post.site, sandbox_, usher_ ? &*usher_ : nullptr,
                              registrar_ ? make_peer(post.site, procs, *registrar_)
                                         : make_tidemeshd(post.site, procs, world_.sample()),
                              listener_for(router));
@@ -130,6 +131,7 @@ class ProcsEngine : public Engine {
   bool progress_;
   Sizing sizing_;
   Sandbox sandbox_;
+  std::optional<Usher> usher_;
   World world_;
   std::optional<Registrar> registrar_;  // for babeld and bird
   std::optional<LeaseFile> lease_file_;
@@ -233,7 +235,8 @@ std::optional<Record> ProcsEngine::run() {
                             .failed = [this](const std::exception_ptr& error) { fail(error); }});
   }
   for (uint32_t shard = 0; shard < world_.shards(); ++shard)
-    carriers_.emplace_back(world_, shard, epoch_, sizing_.tick);
+    carriers_.emplace_back(world_, shard, epoch_,
+                           [this] { return sizing_.tick_for(usher_ ? usher_->usual_wait() : 0us); });
   {
     std::vector<std::jthread> threads;
     for (uint32_t shard = 0; shard < world_.shards(); ++shard)

@@ -14,7 +14,7 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
   add("--pin", options.pin,
       "Keep each thread of the lab and its routers on one core (from 24 routers a core)");
   add("--tick-us", options.tick_us,
-      "Microseconds between the lab's looks at its TAPs (200, or 500 if pinned)")
+      "Microseconds between the lab's looks at its TAPs (200, or 500 to 2000 if pinned)")
       ->check(CLI::Range(20, 5000));
   CLI::Option* machines =
       add("--machines", options.machines, "HOST:PORT of every machine that shares the run, with commas")

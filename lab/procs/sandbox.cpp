@@ -22,8 +22,8 @@
 namespace tidemesh::lab::procs {
 namespace {
 
-// A namespace, two TAPs, netlink, hostapd, events, syncs, chores, and one for passing use.
-constexpr size_t kFilesPerRouter = 9;
+// A namespace, two TAPs, netlink, hostapd, events, syncs, chores, waits, and one for passing use.
+constexpr size_t kFilesPerRouter = 10;
 constexpr size_t kFilesPerDeadBoard = 5;
 constexpr size_t kSpareFiles = 200;
 constexpr int kFirstFiles = 32;
@@ -95,7 +95,8 @@ void require_neighbours(const char* family, size_t needed) {
 
 }  // namespace
 
-Process::Process(pid_t pid) : pid_(pid) {}
+Process::Process(pid_t pid)
+    : pid_(pid), schedstat_(open(fmt::format("/proc/{}/schedstat", pid).c_str(), O_RDONLY | O_CLOEXEC)) {}
 
 Process::~Process() {
   signal(SIGKILL);
@@ -125,14 +126,24 @@ std::string Process::read_proc(const std::string& name) const {
   return read_file(fmt::format("/proc/{}/{}", pid_, name));
 }
 
+void Process::allow_cpus(const std::vector<int>& cpus) const { set_affinity(pid_, cpus); }
+
+void Process::set_nice(int nice) const { setpriority(PRIO_PROCESS, pid_, nice); }
+
 CpuUse Process::cpu_use() const {
-  clockid_t clock{};
-  const Duration running = clock_getcpuclockid(pid_, &clock) == 0 ? cpu_time(clock) : Duration{};
+  CpuUse use = waits();
+  if (clockid_t clock{}; clock_getcpuclockid(pid_, &clock) == 0) use.running = cpu_time(clock);
+  return use;
+}
+
+CpuUse Process::waits() const {
+  std::array<char, 80> text{};
+  std::ignore = pread(schedstat_.get(), text.data(), text.size() - 1, 0);
   int64_t ran_ns = 0;
   int64_t waited_ns = 0;
   int64_t turns = 0;
-  std::istringstream(read_proc("schedstat")) >> ran_ns >> waited_ns >> turns;
-  return {running, Duration(waited_ns / 1000), turns};
+  std::istringstream(text.data()) >> ran_ns >> waited_ns >> turns;
+  return {.waiting = Duration(waited_ns / 1000), .turns = turns};
 }
 
 uint64_t Process::peak_resident_bytes() const { return number_after(read_proc("status"), "VmHWM:") * 1024; }

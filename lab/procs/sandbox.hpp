@@ -46,7 +46,13 @@ class Process {
   // would.
   void widen_sockets(int bytes) const;
 
+  // These two are for its main thread, and do nothing if the kernel refuses.
+  void allow_cpus(const std::vector<int>& cpus) const;
+  void set_nice(int nice) const;
+
   CpuUse cpu_use() const;
+  // The same without `running`, and cheap enough to ask often.
+  CpuUse waits() const;
   uint64_t peak_resident_bytes() const;
   // The kernel memory of the BPF maps and programs that it has open, less the part that is in its RSS.
   uint64_t bpf_bytes() const;
@@ -55,6 +61,7 @@ class Process {
   std::string read_proc(const std::string& name) const;
 
   pid_t pid_;
+  Fd schedstat_;
 };
 
 // Keeps a run apart from the machine, in such a way that the kernel cleans up however the lab ends.

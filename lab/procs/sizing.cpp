@@ -10,6 +10,7 @@ constexpr size_t kRoutersPerBusyCore = 24;
 constexpr size_t kLeasesPerCoreSecond = 27'000;
 constexpr uint32_t kTickUs = 200;
 constexpr uint32_t kPinnedTickUs = 500;
+constexpr Duration kLongestTick = 2ms;
 
 }  // namespace
 
@@ -21,6 +22,7 @@ Sizing::Sizing(size_t routers, const RunOptions& options, const ProcsOptions& pr
   if (!procs.pin.value_or(routers >= kRoutersPerBusyCore * cores)) pins.clear();
   if (shards == 0) shards = pins.empty() ? std::min(1 + routers / kRoutersPerShard, (cores + 1) / 2) : cores;
   tick = Duration(procs.tick_us.value_or(pins.empty() ? kTickUs : kPinnedTickUs));
+  longest_tick = procs.tick_us ? tick : kLongestTick;
   // Every router takes in every lease, so the usual rate of admission would overload a full machine.
   if (options.admit_per_s == RunOptions{}.admit_per_s)
     paced.admit_per_s =

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "procs/procs.hpp"
 
 namespace tidemesh::lab::procs {
@@ -12,9 +14,13 @@ struct Sizing {
     return pins.empty() ? std::nullopt : std::optional(pins[shard % pins.size()]);
   }
 
+  // While daemons wait that long for a core, a shorter tick would only take more of the cores from them.
+  Duration tick_for(Duration usual_wait) const { return std::clamp(2 * usual_wait, tick, longest_tick); }
+
   std::vector<int> pins;
   uint32_t shards;
   Duration tick;
+  Duration longest_tick;
   RunOptions paced;
 };
 

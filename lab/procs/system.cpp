@@ -48,11 +48,13 @@ std::vector<int> allowed_cpus() {
   return cpus;
 }
 
-void allow_cpus(const std::vector<int>& cpus) {
+void allow_cpus(const std::vector<int>& cpus) { must(set_affinity(0, cpus), "pin a thread"); }
+
+int set_affinity(pid_t thread, const std::vector<int>& cpus) {
   cpu_set_t set;
   CPU_ZERO(&set);
   for (const int cpu : cpus) CPU_SET(cpu, &set);
-  must(sched_setaffinity(0, sizeof set, &set), "pin a thread");
+  return sched_setaffinity(thread, sizeof set, &set);
 }
 
 void run_before_daemons(const char* name) {

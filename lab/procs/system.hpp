@@ -27,6 +27,8 @@ void sleep_until(Time time);
 std::vector<int> allowed_cpus();
 // Threads and processes that it starts later stay there too.
 void allow_cpus(const std::vector<int>& cpus);
+// The same for any thread. Gives the system call's result.
+int set_affinity(pid_t thread, const std::vector<int>& cpus);
 // Gives this thread real-time priority if it may: the lag is measured either way.
 void run_before_daemons(const char* name);
 Duration cpu_time(clockid_t clock);

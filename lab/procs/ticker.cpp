@@ -62,13 +62,13 @@ void Ticker::take_turns(size_t self, const Turn& turn) {
 void Ticker::attempt(size_t self, const Turn& turn) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   // A real-time thread that tried again at once could keep the other from its core.
-  if (!lock) return sleep_(monotonic_now() + tick_);
+  if (!lock) return sleep_(monotonic_now() + tick_.load());
   const Time woke = monotonic_now();
   if (over_ || woke < due_.load()) return;
   leader_ = self;
   leaders_cpu_ = sched_getcpu();
   try {
-    over_ = !turn(woke - due_.exchange(woke + tick_));
+    over_ = !turn(woke - due_.exchange(woke + tick_.load()));
   } catch (...) {
     error_ = std::current_exception();
     over_ = true;

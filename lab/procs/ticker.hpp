@@ -21,6 +21,7 @@ class Ticker {
 
   // Lends the calling thread as one of the two, and throws what a turn threw.
   void run(const Turn& turn);
+  void set_tick(Duration tick) { tick_ = tick; }
   // By both threads. Only a turn may ask.
   Duration cpu_used() const;
 
@@ -29,7 +30,7 @@ class Ticker {
   void attempt(size_t self, const Turn& turn);
 
   const char* name_;
-  Duration tick_;
+  std::atomic<Duration> tick_;
   Sleep sleep_;
   std::atomic<bool> over_ = false;
   std::atomic<Time> due_;

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "procs/sandbox.hpp"
+
+namespace tidemesh::lab::procs {
+
+// How one daemon has fared lately, and so how the kernel is to treat it.
+struct Standing {
+  double waiting = 0;  // the share of its time spent waiting for a core, over about 0.3 s
+  bool pinned = true;
+  int nice = 0;
+
+  // `usual` is the mean of `waiting` over all daemons.
+  void update(double waited, double usual);
+};
+
+// Helps pinned daemons through a burst. Staying on one core is cheapest, but a daemon that waits there is
+// let go. And when every core is full, the kernel makes each daemon wait in proportion to its own work, so
+// those that wait the most get more weight. That only moves the waits, which are all still measured.
+class Usher {
+ public:
+  // Call on a thread that may use every core.
+  Usher();
+
+  // The process is on `cpu` now. It must leave before it is destroyed.
+  void admit(const Process& process, int cpu);
+  void leave(const Process& process);
+  // The daemons' mean wait for a core for each wake-up, in the last round.
+  Duration usual_wait() const { return usual_wait_; }
+
+ private:
+  struct Seat {
+    const Process* process;
+    int cpu;
+    Time seen_at;
+    CpuUse seen;
+    Standing standing;
+  };
+
+  void run(const std::stop_token& stop);
+  CpuUse visit(Seat& seat, double usual) const;
+
+  const std::vector<int> cpus_;
+  std::atomic<Duration> usual_wait_{};
+  std::mutex mutex_;  // for the seats
+  std::map<pid_t, Seat> seats_;
+  std::jthread thread_;
+};
+
+}  // namespace tidemesh::lab::procs
