@@ -176,7 +176,13 @@ void Conflicts::settle(Ipv4 address) {
 // guess.
 std::optional<Claim> Conflicts::abandoned(Ipv4 address) const {
   const auto winner = table::holder(table_.claims().at(address), context_.now);
-  if (!winner || losers(address).empty()) return std::nullopt;
+  // It does not give way to a phone that has been refused, and so may have left the address as well.
+  const auto was_refused = [&](const Claim& loser) {
+    return std::ranges::any_of(table_.claims().at(address), [&](const Claim& record) {
+      return record.phone == loser.phone && record.refusal();
+    });
+  };
+  if (!winner || std::ranges::all_of(losers(address), was_refused)) return std::nullopt;
   table::Stamp last_here = 0;
   table::Stamp last_elsewhere = 0;
   bool refused = false;
@@ -190,12 +196,6 @@ std::optional<Claim> Conflicts::abandoned(Ipv4 address) const {
   }
   // It has lost here before, and may have been refused. Only a firm lease that was surely given since counts.
   const bool given_since = winner->firm() && winner->until > last_refusal;
-  // That says nothing against it if its rivals have been refused here too.
-  refused = refused && !std::ranges::all_of(losers(address), [&](const Claim& loser) {
-              return std::ranges::any_of(table_.claims().at(address), [&](const Claim& record) {
-                return record.phone == loser.phone && record.refusal();
-              });
-            });
   if (refused && !given_since) return winner;
   // The rest is a guess, on which too few routers may not end a firm lease.
   if (winner->firm() && !quorum_.within_reach()) return std::nullopt;
