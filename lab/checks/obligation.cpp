@@ -101,7 +101,8 @@ bool sleeps_on_a_taken_address(const Inquiry& inquiry, const Hold& hold, const S
            });
   };
   return inquiry.ledger.slept(hold.phone, t - kMergeLimit, t) &&
-         !holds_or_must(inquiry, hold, stay.router, std::max(stay.begin, t - kMergeLimit)) &&
+         (!holds_or_must(inquiry, hold, stay.router, std::max(stay.begin, t - kMergeLimit)) ||
+          !holds_or_must(inquiry, hold, stay.router, t)) &&
          std::ranges::any_of(inquiry.ledger.holds_of(hold.address), known);
 }
 
