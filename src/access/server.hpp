@@ -44,7 +44,7 @@ class Server {
 
     // The phone has lost that address, so the gateway does not answer it.
     virtual bool barred(Mac phone, Ipv4 address) const = 0;
-    // The addresses that it is barred from.
+    // The addresses whose leases it has had revoked.
     virtual std::vector<Ipv4> lost(Mac phone) const = 0;
     // Another phone's claim beats its own, which has not been revoked and may yet win.
     virtual bool losing(Mac phone, Ipv4 address) const = 0;

@@ -231,7 +231,7 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
 std::vector<Ipv4> Router::Parts::lost(Mac phone) const {
   std::vector<Ipv4> addresses;
   for (const Claim& record : table.claims().of(phone)) {
-    if (barred(phone, record.address)) addresses.push_back(record.address);
+    if (table.standing(phone, record.address).revoked()) addresses.push_back(record.address);
   }
   return addresses;
 }

@@ -77,8 +77,9 @@ bool Presence::gone(Mac phone, const Station& station, Ipv4 address, table::Stam
   const auto rival = [&](const table::Claim& record) {
     return record.phone != phone && (record.live(context_.now) || record.ended_at >= version);
   };
-  return std::ranges::none_of(table_.claims().at(address), rival) && station.loss != Loss::doubtful &&
-         station.heard < earliest(version);
+  return std::ranges::none_of(table_.claims().at(address), rival) &&
+         (station.loss == Loss::roam ||
+          (station.loss != Loss::doubtful && station.heard < earliest(version)));
 }
 
 void Presence::seek_routes(Mac phone, Station& station) {
@@ -126,7 +127,8 @@ void Presence::query(Mac phone, Station& station, Ipv4 address) {
     return;
   }
   // There is nobody to ask, unless a merge is about to bring the location or the way to its router.
-  if (!readiness_.settled() && context_.now < query.begun + kBriskFor) return;
+  const Duration patience = !readiness_.settled() ? kBriskFor : location.known() ? kQueryInterval : 0s;
+  if (context_.now < query.begun + patience) return;
   if (!location.known() || earlier_self(location.anchor) ||
       !gone(phone, station, address, beaten ? station.beaten : location.version)) {
     take(phone, station, address, occupied(phone, address));

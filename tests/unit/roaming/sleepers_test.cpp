@@ -45,6 +45,18 @@ TEST_F(OnePhone, ARouterThatWasToldOfALaterSightingTakesNoRouteInASplit) {
   expect_no_route_from_a_list();
 }
 
+TEST_F(OnePhone, ThatAnswerStandsEvenForAQuickRoamFromAnAddressThatAnotherOnceHad) {
+  send(guest, Dhcp{.type = DhcpType::release, .ciaddr = kAddress}.frame());
+  run(1s);
+  Phone& walker = join(2, kAddress, 0);
+  run(100ms);
+  roam(walker, 2);
+  run(1s);
+  split();
+  tell(0, walker, StationEvent::listed);
+  EXPECT_FALSE(run_until(10s, [&] { return hosts(0, walker); }));
+}
+
 TEST_F(OnePhone, ARenewalElsewhereRulesOutAListEvenIfTheAddressHadARival) {
   roam(guest, 2);
   run(30s);
@@ -289,6 +301,18 @@ TEST_F(DualStack, AGuessedPrefixIsAdvertisedOnlyOnceThePhoneIsAwake) {
   EXPECT_EQ(guest.advertisements, 0);
   guest.awake = true;
   EXPECT_TRUE(run_until(20s, [&] { return guest.advertisements > 0; }));
+}
+
+TEST_F(DualStack, ARefusedPrefixIsWithdrawnEvenIfItsWinnerHasGone) {
+  Phone& loser = stranger(2, kAddress);
+  roam(loser, 2);
+  ASSERT_TRUE(run_until(5s, [&] { return loser.deauthentications > 0; }));
+  ask_for_lease(loser);
+  send(guest, Dhcp{.type = DhcpType::release, .ciaddr = kAddress}.frame());
+  run(1s);
+  join(2, kOther, 1);
+  run(1s);
+  EXPECT_EQ(loser.prefixes, 2);
 }
 
 struct TenRouters : Street {

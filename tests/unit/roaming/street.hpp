@@ -26,6 +26,7 @@ class Street : public testing::Test {
     bool awake = true;
     int deauthentications = 0;
     int advertisements = 0;
+    size_t prefixes = 0;  // in the last of them
     int acks = 0;
   };
 
@@ -175,7 +176,12 @@ class Street : public testing::Test {
     const uint64_t type = field(12, 2);
     // The DHCP message's type is its first option.
     if (type == 0x0800 && field(282, 3) == 0x350105) ++to.acks;
-    if (type == 0x86dd && field(54, 1) == 134) ++to.advertisements;
+    if (type == 0x86dd && field(54, 1) == 134) {
+      ++to.advertisements;
+      to.prefixes = 0;
+      for (size_t option = 70; option < frame.size(); option += 8 * field(option + 1, 1))
+        to.prefixes += field(option, 1) == 3 ? 1 : 0;
+    }
     if (type == 0x0806 && field(20, 2) == 1 && field(38, 4) == to.address.value && to.awake)
       send(to, arp(2, to.mac, to.address, kGateway, kGatewayMac));
   }
