@@ -17,13 +17,17 @@ def subnet_of(address: str) -> IPv6Network:
 
 
 def addresses(phone: Phone) -> list[dict[str, Any]]:
-    """The global ones that have passed duplicate address detection."""
+    """The global ones that have passed duplicate address detection, and have time left.
+
+    Linux deprecates and removes addresses on a timer that does not wake an idle core, so on a quiet machine it
+    lists them for seconds longer. The lifetimes that it reports are exact.
+    """
     links = json.loads(phone.run("ip -json -6 address show dev wlan0 scope global -tentative"))
-    return [address for link in links for address in link["addr_info"] if address]
+    return [address for link in links for address in link["addr_info"] if address.get("valid_life_time")]
 
 
 def preferred(phone: Phone) -> list[str]:
-    return [address["local"] for address in addresses(phone) if not address.get("deprecated")]
+    return [address["local"] for address in addresses(phone) if address["preferred_life_time"]]
 
 
 def wait_for_address(phone: Phone) -> str:
