@@ -40,6 +40,7 @@ std::vector<Sourced> any_records() {
         {static_cast<Anchor>(pick(3)), kGrants},
         ++seq};
     each.record.address.value += pick(2);
+    each.record.salt = pick(2);
     each.record.recalled = !each.record.ended() && pick(4) == 0;
   }
   return records;
