@@ -29,6 +29,58 @@ router, keeps its address and is reached there, and the old router lets go.
 The test of Ctrl-C asked only that the lab end in failure. Started as a background job, the lab inherited an ignored SIGINT,
 failed by itself 150 s later, and passed. Only its duration gave it away. It now demands death by that signal.
 
+## Failures by chance
+
+Two of four full runs failed on an idle machine of 32 virtual cores. The real-time tests were then repeated there, with
+the `system` and `procs` stages side by side, which is harsher than `./test`. No test is retried, and no limit of the
+lab was moved.
+
+| Test | Cause | Cure | Failed before | After |
+|---|---|---|---|---|
+| An IPv6-only phone's address expires | The kernel removed it late, for two reasons below | 54abd98, dd18c9b | 1 of 5 | With the first cure, 0 of 179 under load but 1 of 1 on a quiet machine. With both, 0 of 8 under load. |
+| Leases after a crash, on two machines | Void: the lab stalled, below | 54abd98, f22a9ea | 5 of 11 | 0 of 231 |
+| `cloned-mac` | The router: [clones fought on](leases-and-conflicts.md) | 8f7aac7 | 5 of 100 seeds | 0 of 600 |
+| BIRD carries a phone | With updates a minute apart, it held one back past the run's end | 974f17e | 9 of 120 | 0 of 120 |
+| babeld gives up a phone, on two machines | 1.12.1 loops for up to 13.5 s after a roam in about 1 run of 50, and the run ended 14 s after the last | 974f17e | 3 of 20 | 0 of 8; all 150 more reached the phone, but 52 were void beside a build |
+| All of `system` | | | 6 of 465 | 0 of 2,725 |
+| All of `procs` | | | 99 of 207 | 0 of 633 |
+
+**Removing a namespace.** A probe on each core showed real-time threads waiting for up to 177 ms, and a profile showed
+for what. For each file of each interface that it removes, the kernel searches every mounted sysfs, with the routing
+lock held and without yielding. The rig mounted one in each host. Daemons then stood still for over 700 ms, and an
+address expired 10 s late. Hosts now mount none, and the longest wait for that lock beside both stages is 0.12 s.
+
+**Making one.** To open a network setting, the kernel goes through every namespace that has used the same `/proc`, under
+a spin lock. A district that starts therefore held many cores for 30 ms. A real-time thread wakes on the core where it
+slept, so it cannot escape. With 57 letters from the other machine, the 99th percentile is the maximum, and one wait of
+12 ms voided the run. Each run now has its own `/proc`, and each such thread a second on another core.
+
+| Named scenarios, each run's longest stall | Runs | Median | Worst |
+|---|---|---|---|
+| Beside hosts with a sysfs each | 135 | 123 ms | 732 ms |
+| Without | 45 | 7.2 ms | 33 ms |
+| With a second thread and its own `/proc` | 90 | 1.9 ms | 4.0 ms |
+
+A `--recover` run measures no time, so it could have been spared the void rule. It was not: lateness can make a lease
+seem lost there, and the other tests on two machines were as exposed.
+
+**A wrong guess.** The late address above was taken for the whole cause of the IPv6 failure. After 179 good runs under
+load, the test failed on a quiet machine. Linux removes an expired address on a deferrable timer, which does not wake an
+idle core, so load had hidden the fault. That is read from the kernel's source: the delay was not reproduced beyond 2 s,
+where the failure needs 4.5 s. The test now reads the address's lifetimes. They end 1.5 s before the lease leaves the
+table, in 30 runs of 30.
+
+**Overload still fails tests.** The 633 runs are those of three commits that had no other heavy work beside them. With
+other batches on the machine (load average 32 to 86), 21 of 707 failed for that: 15 were void, 5 of them the audit, and
+in 6 valid ones `granter-lost-after-ack` or `power-cut` got too few ACKs before their kills. At a load of 390, 53 of 140
+failed, and 4 of 188 in `system`. A warm-up is not judged for lateness, so one that starves ends as `routers_ran`
+broken, and not as void.
+
+Nothing else failed by chance: the named scenarios on 600 more seeds each in the simulator, 500 or more runs of each
+property test, 20 of each fuzzer, and 30 of the browser's tests. One seed of the five `restart-*` scenarios has a phone
+renew early, which leaves one lease too few to count. That is drawn from the seed, so real processes cannot meet it with
+theirs.
+
 ## Cross-building
 
 Debian 12 has arm64 libraries, but its MIPS ports are little-endian; for big-endian MIPS it has only the compiler and the C
