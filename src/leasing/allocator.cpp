@@ -10,6 +10,7 @@ namespace {
 using table::Claim;
 
 constexpr size_t kMaxReserved = 4096;
+constexpr size_t kMaxOpposed = 32;
 // No phone has a multicast address.
 constexpr Mac kNobody{{1}};
 
@@ -89,6 +90,17 @@ bool Allocator::available(Mac phone, Ipv4 address) const {
          !resting(phone, address);
 }
 
+void Allocator::avoid(Mac phone, Ipv4 address) {
+  if (!set_aside_for_other(phone, address)) set_aside({}, address, 1s);
+  if (opposed_.size() == kMaxOpposed) opposed_.pop_front();
+  opposed_.emplace_back(phone, address);
+}
+
+// An objection can stand for many seconds, and the phone would make the same wish at every try.
+bool Allocator::may_wish_for(Mac phone, Ipv4 address) const {
+  return available(phone, address) && std::ranges::count(opposed_, std::pair(phone, address)) == 0;
+}
+
 // An address that was given up is left for its last holder while there are others.
 bool Allocator::unused(Mac phone, Ipv4 address) const {
   return !table_.location(address).known() && table_.claims().at(address).empty() &&
@@ -103,7 +115,7 @@ std::optional<Ipv4> Allocator::own_address(Mac phone, std::optional<Ipv4> wish) 
   for (const Claim& record : table_.claims().of(phone)) {
     const table::Standing standing = table_.standing(phone, record.address);
     const bool kept = standing.own ? !standing.rival || (standing.holds() && standing.sure)
-                                   : available(phone, record.address);
+                                   : may_wish_for(phone, record.address);
     if (kept && (!best || preference(record) > preference(*best))) best = record;
   }
   if (best) return best->address;
@@ -196,7 +208,7 @@ std::optional<Ipv4> Allocator::choose(Mac phone, std::optional<Ipv4> wish) {
       context_.count("refused_too_many_addresses");
       return std::nullopt;
     }
-    if (wish && available(phone, *wish)) {
+    if (wish && may_wish_for(phone, *wish)) {
       address = wish;
     } else if (context_.now >= full_until_) {
       address = free_address(phone);

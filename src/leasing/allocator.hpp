@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "leasing/loans.hpp"
@@ -20,9 +21,7 @@ class Allocator {
   void set_aside(Mac phone, Ipv4 address, Duration how_long = 5s);
   bool set_aside_for_other(Mac phone, Ipv4 address) const;
   // Another router knows of a claim on it that has not got here yet.
-  void avoid(Mac phone, Ipv4 address) {
-    if (!set_aside_for_other(phone, address)) set_aside({}, address, 1s);
-  }
+  void avoid(Mac phone, Ipv4 address);
 
   // The router that has the last word on who gets the address, so that two cannot both borrow it.
   Anchor steward(Ipv4 address);
@@ -54,6 +53,7 @@ class Allocator {
   bool offered(Mac phone, Ipv4 address) const;
   std::optional<Ipv4> own_address(Mac phone, std::optional<Ipv4> wish) const;
   bool available(Mac phone, Ipv4 address) const;
+  bool may_wish_for(Mac phone, Ipv4 address) const;
   bool unused(Mac phone, Ipv4 address) const;
   uint32_t point(RouterId id) const { return mix(id.value) % context_.settings.pool.size(); }
   const Ring& ring();
@@ -67,8 +67,9 @@ class Allocator {
   const table::Table& table_;
   const mesh::Mesh& mesh_;
   Loans& loans_;
-  std::map<Ipv4, Reservation> reserved_;  // at most kMaxReserved
-  std::map<Mac, Ipv4> last_reserved_;     // likewise
+  std::map<Ipv4, Reservation> reserved_;      // at most kMaxReserved
+  std::map<Mac, Ipv4> last_reserved_;         // likewise
+  std::deque<std::pair<Mac, Ipv4>> opposed_;  // the last kMaxOpposed
   Time next_prune_ = Time::min();
   Ring ring_;
   Time ring_stale_;

@@ -7,7 +7,6 @@
 namespace tidemesh::roaming {
 namespace {
 
-using table::Claim;
 using table::Standing;
 
 // A lease that is only on its way has arrived by then.
