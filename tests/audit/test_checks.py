@@ -399,6 +399,16 @@ def test_a_verdict_turned_by_a_lease_from_a_disk_has_ten_seconds(dark: bool, tol
     assert ("conflict_settled.loser_told" in judge(record).broken) != excused
 
 
+@pytest.mark.parametrize("dark, beaten", itertools.product([False, True], repeat=2))
+def test_only_a_phone_beaten_after_a_power_cut_may_discover_another_address(dark: bool, beaten: bool) -> None:
+    record = correct()
+    record.faults[14:14] = [Fault(t, what, router) for t, what in [(18, "kill"), (19, "start")]
+                            for router in range(12 if dark else 11)]
+    said(64, 1, conflicts=[Conflict(A, 4, 0)] * beaten)(record)
+    seen(ack(65, 0, 1, "100.64.0.9", FIRM)._replace(afresh=True))(record)
+    assert ("address_kept.not_refused" in judge(record).broken) != (dark and beaten)
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

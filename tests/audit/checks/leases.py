@@ -77,6 +77,9 @@ def check_declines(case: Inquiry) -> None:
 def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
     """A DISCOVER or a solicitation names no address. So the phone can only be given another where its lease is
     unknown, or where all that routers know is that it last asked for that other one."""
+    # After a power cut, a claim from a disk that beats its own may or may not have run out.
+    if case.truth.went_dark(hold.acks[-1].t, grant.t) and case.lost(hold, grant.t):
+        return False
     # A phone that is told of its earlier prefix again, while that is valid, has both.
     if grant.saw == "advertised" and any(
             own.address == grant.address and own.start < hold.start
