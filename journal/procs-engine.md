@@ -79,7 +79,7 @@ Most carried extra counters, and the variants that lost were not kept as commits
 Every row is void: the repair fills that machine for two to three seconds. On a Zen 5 at b472253, two storms and a split
 were valid with the default options, and held.
 
-Pinning stayed the default, since free daemons use 13% more CPU. The price shows on the Zen 3, where a pinned `ferry`
+Pinning stayed the default, [until daemons wait](#sharing-out-the-wait), since free daemons use 13% more CPU. The price shows on the Zen 3, where a pinned `ferry`
 waited 446 to 510 ms, and free daemons about 120 ms before a storm's cut.
 
 Four cheaper tricks were each given to half of the cores, crosswise, in one run on a crowded host:
@@ -90,6 +90,57 @@ Four cheaper tricks were each given to half of the cores, crosswise, in one run 
 | Huge pages for the heap | −2%, −2% | No: it would distort the memory figure |
 | Link-time optimization | −2%, 0% | No |
 | `SCHED_BATCH` | +1%, +5% | No |
+
+## Sharing out the wait
+
+On 32 virtual cores of a Zen 3, a full `storm` and a full `arrivals` at bd4d227 collapsed with the default options, while the
+host took a few percent of the time: waits of 1.7 and 2.8 s, and thousands of broken promises. In the worst seconds the
+daemons' own code took 45% of the machine, their system calls 20%, carrying frames through the kernel 24%, the link model 8%
+and the lab's other threads 2%. No function took 4%, and nothing of sysfs or the routing lock showed. So no tuning was tried.
+
+The rest used a short storm: seconds 19 to 33 of seed 801, with only the 15,000 phones that act in them and the same rate of
+probes. These variants were not kept as commits. Each is one run, on a quiet host, with the lab's threads pinned:
+
+| Daemons | Tick | Longest wait in a second | Handover p50, p99 |
+|---|---|---|---|
+| Pinned | 0.5 ms | 973 ms | 16, 79 ms |
+| Pinned | 2.5 ms | 831 ms | 22, 65 ms |
+| In groups of 4 cores | 1 ms | 718 ms | 16, 55 ms |
+| Free | 0.5 ms | 839 ms | 15, 55 ms |
+| Free | 1 ms | 663 ms | 16, 48 ms |
+| Free, with 16 threads in place of 32 | 1 ms | 911 ms | 17, 70 ms |
+| Free | 2.5 ms | 557 ms | 21, 67 ms |
+
+Every core was full for three seconds, yet with free daemons the median one waited only 280 ms. The kernel shares a core
+fairly, so each daemon waited about 16 times its own CPU time, and the limit was broken by the few that work twice as hard.
+The `Usher` (a073581) gives weight to those that have waited more than the rest, ten times a second. It also unpins daemons
+and lengthens the tick only while they wait. A first form of it waited 449 and 655 ms; 758 ms without the weights; 574 ms with
+up to 28 times the weight; and 460 ms with a tick of up to 3 ms, but with a handover p99 of 120 ms.
+
+These pairs ran alternately, without and with it, on seconds 19 to 32. The host took up to 60% of some seconds in the first five
+storms, and little in the sixth, so the storms show a direction and not a size.
+
+| Run | Longest wait, ms | `roam_reached` broken | Handover p99, ms | Busiest router's CPU |
+|---|---|---|---|---|
+| `storm --seed 811` | 1,450, 1,132 | 775, 24 | 2,649, 5,050 | 2.4%, 2.6% |
+| `storm --seed 812` | 1,697, 1,086 | 556, 42 | 1,427, 1,234 | 2.1%, 2.3% |
+| `storm --seed 813` | 1,010, 505 | 711, 0 | 4,394, 53 | 1.8%, 2.6% |
+| `ferry --seed 811` | 405, 154 | 0, 0 | 54, 38 | 1.6%, 2.1% |
+| `ferry --seed 812` | 170, 164 | 0, 0 | 39, 42 | 1.8%, 2.2% |
+| `ferry --seed 813` | 308, 289 | 0, 0 | 42, 36 | 1.8%, 2.1% |
+
+The price is in the last column. The ordinary wait on that machine is about the level at which daemons are pinned again, so they
+probably stay free after the warm-up. A higher level might win the CPU back, and start each burst from a worse place; it was not tried.
+
+Whole workloads at a073581, one run each with `--full-probes 2000`, broke no promise:
+
+| Run | Longest wait | Busiest router's CPU | Verdict |
+|---|---|---|---|
+| `storm --seed 821` | 565 ms | 3.0% | Void, also by a stall of 103 ms. The host took 5 to 8% of the burst. |
+| `split --cut-seconds 30 --seed 822` | 663 ms | 1.9% | Void at the merge, where even the median daemon waited 434 ms. The host took 3 to 9%. |
+| `arrivals --seed 823` | 205 ms | 4.1% | Valid, on a quieter host. |
+
+No sharing can mend the merge there. It needs less work or more cores.
 
 ## Not explained
 
