@@ -40,6 +40,9 @@ With 100 routers and 5,000 phones in the simulator (`--seed 7`, one run each), f
 
 All three gaps rose a little. Whether that is more than chance was not measured. No phone was deauthenticated in those runs.
 
+One wrong guess: the first query was made to leave at once, and with it the taking of a route from a router out of reach. At a merge a location
+can outrun the route to its router. The independent check saw an old router take an awake phone's route three times in 30 ms, which passed for a clone. That taking now waits 0.4 s.
+
 ## A lease that may be spent
 
 After a power cut, a silent phone's claim may have run out in the dark, and a station that sends from its address may be honest, from across
@@ -70,6 +73,8 @@ works, only that it does no other harm. `tests/unit/roaming` and the independent
 | A claim ran out here, though it had been renewed across a split | Keep the route for a lease length after the last sighting |
 | A phone came back with an address within 1 s of releasing it, and slept | A greeting after the release is not one of its last frames |
 | A silent station was forgotten after 12 s, before a merge brought its lease or revocation | Keep it while it is associated |
+| A router died between an ACK and its location, came back, and took the dead router's older location for a roam | A location that is 4 s older than the last ACK proves nothing |
+| A silent loser was hosted at its other lease, and kept the lost address | Ask it for that one too |
 | A rival plain route came and went | Take the route back |
 | A prefix ended early, or the wrong one was advertised | [ipv6-leases.md](ipv6-leases.md#which-prefixes-are-advertised) |
 
@@ -86,8 +91,27 @@ lease reached its router late had been excused for its whole stay.
 | It arrives asleep where its lease is unknown | Nothing names its address. Deauthenticating every silent station would, but was judged too rude, and not built. |
 | It is away, its lease is known only from a disk, and another station uses the address | There is nobody to ask. |
 
+## Runs
+
+`explore --sleepers`, on fresh seeds each time. Some of these drew only districts of up to 12 to 30 routers, which run faster.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 1d50554 | 106,000 | 121 |
+| 4764fa3, before a rebase | 40,000 | 12 |
+| db05f62 | 64,000 | 5 |
+| 760b562 | 80,000 | 2 |
+| e4d11b2 | 92,000 | 1 |
+| d5a3693, and just before it | 102,000 | 2 |
+
+[docs/promises.md](../docs/promises.md) has the run on the final code. Nearly every batch found a case that no earlier one had, so a clean run bounds the rate
+and no more. One failure stands, and is not about sleep: seed 93505104 with `--most-routers 16`. A firm renewal waits while its router catches up after a pause, the only claim known there
+lapses meanwhile, and a fragment of eight renews it as tentative.
+
+The mix has 4.1 deauthentications a seed at 7b659db, where it had 2.7. It is made of power cuts and duplicates.
+
 ## Tests that stay tests
 
 Each rule was switched off in turn, 40 switches in all. At first the shrunk scenarios caught only 7 of 32: later fixes had moved their
-timing, or covered them twice. So `tests/unit/roaming` now drives whole routers through each case. One switch is still not caught: a sleeper
-whose router hears only that its location is outdated, which the independent check found.
+timing, or covered them twice. So `tests/unit/roaming` now drives whole routers through each case. Two rules have no test that fails without them, and both came from the independent
+check: taking back a route that was only reported as outdated, and the wait of 0.4 s above.
