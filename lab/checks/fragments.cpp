@@ -13,6 +13,8 @@ constexpr Duration kTimeToServe = 10s;
 constexpr Duration kRest = 30s;
 // A proof of ten routers may be this old when the revocation that rests on it is announced.
 constexpr Duration kProofAge = 2s;
+// A granter asks at most this many of its nearest routers.
+constexpr size_t kAsked = 32;
 
 // The lease was firm before the exchange, or another router had the right to make it so, or renewed it,
 // whether or not the phone knew that.
@@ -46,6 +48,23 @@ bool was_firm(const Inquiry& inquiry, const Sight& ack) {
     }
   }
   return firm;
+}
+
+// So many routers are still starting that nine others may not be among those that the granter asks.
+bool amid_starters(const Inquiry& inquiry, const Sight& ack) {
+  const Timeline& timeline = inquiry.timeline;
+  std::vector<RouterIndex> starting;
+  std::vector<RouterIndex> settled;
+  for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router) {
+    if (timeline.together(ack.router, router, ack.t, ack.t))
+      (timeline.settled(router, ack.asked, ack.t) ? settled : starting).push_back(router);
+  }
+  if (starting.size() + kQuorum - 1 <= kAsked || settled.size() < kQuorum) return false;
+  const std::vector<uint32_t> hops = timeline.hops_from(ack.router, ack.asked, ack.t);
+  std::ranges::sort(settled, {}, [&](RouterIndex router) { return hops[router]; });
+  const size_t nearer = std::ranges::count_if(
+      starting, [&](RouterIndex router) { return hops[router] <= hops[settled[kQuorum - 1]]; });
+  return nearer + kQuorum - 1 > kAsked;
 }
 
 bool settled_and_large(const Inquiry& inquiry, const Sight& ack) {
@@ -93,7 +112,7 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
       holds_or_must(inquiry, hold, ack.router, ack.requested, true)) {
     inquiry.violate(Check::small_fragment, ack.t, "{} renewed the firm lease of {} as tentative",
                     inquiry.router(ack.router), inquiry.lease(hold));
-  } else if (!small && settled_and_large(inquiry, ack)) {
+  } else if (!small && settled_and_large(inquiry, ack) && !amid_starters(inquiry, ack)) {
     inquiry.violate(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
                     inquiry.router(ack.router),
                     before == nullptr ? "gave a tentative lease to" : "did not promote", inquiry.lease(hold),
