@@ -409,6 +409,14 @@ def test_only_a_phone_beaten_after_a_power_cut_may_discover_another_address(dark
     assert ("address_kept.not_refused" in judge(record).broken) != (dark and beaten)
 
 
+@pytest.mark.parametrize("told", [59, 62])
+def test_a_loser_has_the_time_of_a_merge_even_where_the_winner_renews(told: int) -> None:
+    record = correct()
+    seen(Sight(46, 3, "associated", 10), Sight(51, 2, "left", 5), Sight(51.1, 2, "associated", 10),
+         ack(51.2, 2, 10, C, FIRM), Sight(told, 3, "nak", 10, C), without=71)(record)
+    assert ("conflict_settled.loser_told" in judge(record).broken) == (told == 62)
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

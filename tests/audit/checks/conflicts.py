@@ -66,6 +66,10 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
             stay, other = (case.standing(one, t - 3, t) for one in (hold, rival))
             if not stay or not due(stay.router, t) or not case.truth.healthy(stay.router, t - 3, t):
                 continue
+            # Serving the rival shows that the router knows of it, but takes nothing from a merge's 10 s.
+            was_at = rival.acks_before(t - MERGE_S)[-1].router
+            if t < case.truth.joined(stay.router, was_at, case.truth.index(t)) < math.inf:
+                continue
             both_firm = all(case.firm(one.acks_before(t)[-1]) or not one.by_dhcp for one in (a, b))
             if both_firm and any(len(epoch.fragment[stay.router]) < QUORUM
                                  for epoch in case.truth.during(t - MERGE_S, t)):
