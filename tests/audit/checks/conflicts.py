@@ -62,13 +62,13 @@ def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
             seen |= winners(table)
             case.require("conflict_settled.same_winner", len(seen) == 1, table.t, f"{name} both win")
     for t in range(int(max(b.start, turned(case, a, b)) + MERGE_S) + 1, int(min(a.end, b.end))):
+        # A router that has served both phones knows of both, but that takes nothing from a merge's 10 s.
+        here, there = (one.acks_before(t - MERGE_S)[-1].router for one in (a, b))
+        if t < case.truth.joined(here, there, case.truth.index(t)) < math.inf:
+            continue
         for hold, rival in [(a, b), (b, a)]:
             stay, other = (case.standing(one, t - 3, t) for one in (hold, rival))
             if not stay or not due(stay.router, t) or not case.truth.healthy(stay.router, t - 3, t):
-                continue
-            # Serving the rival shows that the router knows of it, but takes nothing from a merge's 10 s.
-            was_at = rival.acks_before(t - MERGE_S)[-1].router
-            if t < case.truth.joined(stay.router, was_at, case.truth.index(t)) < math.inf:
                 continue
             both_firm = all(case.firm(one.acks_before(t)[-1]) or not one.by_dhcp for one in (a, b))
             if both_firm and any(len(epoch.fragment[stay.router]) < QUORUM
