@@ -417,6 +417,14 @@ def test_a_loser_has_the_time_of_a_merge_even_where_the_winner_renews(told: int)
     assert ("conflict_settled.loser_told" in judge(record).broken) == (told == 62)
 
 
+@pytest.mark.parametrize("thrown_off", [19, 21])
+def test_only_a_starting_router_may_throw_a_phone_off_for_a_loss_long_ago(thrown_off: int) -> None:
+    record, lost = correct(), "100.64.0.9"
+    seen(ack(-200, 0, 1, lost, FIRM), ack(-199, 4, 5, lost, FIRM), Sight(-190, 0, "nak", 1, lost),
+         Sight(thrown_off, 0, "deauth", 1, A))(record)
+    assert ("address_kept.not_refused" in judge(record).broken) == (thrown_off == 21)
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

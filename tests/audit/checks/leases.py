@@ -90,12 +90,14 @@ def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
         and hold.acks[-1].t < min(late.t, grant.asked_t) and late.t < grant.t for late in case.holds.unheard)
 
 
-def lost_another(case: Inquiry, hold: Hold, t: float) -> bool:
-    """It may be thrown off as another of its claims is revoked, or by a router that was cut off, for an address
-    that it lost before."""
+def lost_another(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
+    """It may be thrown off as another of its claims is revoked. So it may for an address that it lost before,
+    by a router that was cut off, or that is starting and has had the revocation from a disk."""
+    t = deauth.t
+    since = t - case.record.lease_s if case.truth.healthy(deauth.router, t, t) else -math.inf
     return any(phone == hold.phone and address != hold.address and abs(t - revoked) < ASKING_S
                for (address, phone), revoked in case.revoked.items()) or any(
-        own.refused and t - case.record.lease_s < own.end <= hold.start for own in case.holds.of[hold.phone])
+        own.refused and since < own.end <= hold.start for own in case.holds.of[hold.phone])
 
 
 def only_woken(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
@@ -108,7 +110,7 @@ def only_woken(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
         refusals = [sight for sight in case.holds.sights[hold.phone] if sight.saw == "deauth"
-                    and hold.start < sight.t < hold.end and not lost_another(case, hold, sight.t)]
+                    and hold.start < sight.t < hold.end and not lost_another(case, hold, sight)]
         if hold.ending and hold.refused and (hold.ending.saw == "nak" or recognisable(case, hold, hold.ending)):
             refusals.append(hold.ending)
         case.require("address_kept.not_refused",
