@@ -74,7 +74,10 @@ no longer meet their race in 500 seeds: `found-lapsed-record-from-a-disk` and `f
 
 ## Where it stands
 
-[docs/promises.md](../docs/promises.md#the-explorers-last-run) has the run on the final code. Earlier runs, each on fresh seeds:
+[docs/promises.md](../docs/promises.md#known-failures) has the runs on the final code, and what still fails. `--conflicts` went from 7 failures in 160,000 to none in 40,000.
+The full mix fails about as often as before, 3 seeds in 200,000, though no longer in who holds an address. It has clones, bad links and larger districts, which the denser mix reached less.
+
+Earlier runs, each on fresh seeds:
 
 | Commit | Mix | First seed | Seeds | Failed |
 |---|---|---|---|---|

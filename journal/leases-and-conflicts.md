@@ -215,7 +215,8 @@ An ACK is not itself acknowledged. A phone that leaves within 250 ms of asking m
 A firm holder that steps into a fragment where a tentative phone has its address is only a new claim there, and loses. Nothing that a phone
 sends says whether its lease is firm.
 
-Two pauses of 100 ms that overlap by less than a round trip can give a firm lease although ten routers never ran at once.
+Two pauses that overlap by less than 150 ms can give a firm lease although ten routers never ran at once. One seed of the denser mix did so. A router could report
+its own lateness as it does a link's return, but on a loaded machine that would restart rounds in every burst. It was not tried.
 
 After a power cut, a DISCOVER cannot win back an address from a station that was adopted meanwhile (the independent check's seed 3048). The lease may have run out in the dark,
 and the station may be a real phone from across a split.
