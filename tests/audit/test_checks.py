@@ -425,6 +425,14 @@ def test_only_a_starting_router_may_throw_a_phone_off_for_a_loss_long_ago(thrown
     assert ("address_kept.not_refused" in judge(record).broken) == (thrown_off == 21)
 
 
+@pytest.mark.parametrize("granted", [30.4, 30.6])
+def test_ten_routers_may_hear_of_a_lease_over_a_link_just_cut(granted: float) -> None:
+    record, address = correct(), "100.64.0.9"
+    seen(Sight(30, 4, "associated", 11), Sight(30, 5, "associated", 5), ack(granted, 4, 11, address, FIRM),
+         ack(31, 5, 5, address, FIRM), Sight(45, 4, "nak", 11, address))(record)
+    assert ("small_fragment.firm_not_revoked" in judge(record).broken) == (granted == 30.6)
+
+
 def names_in(*files: Path, quote: str) -> set[str]:
     pattern = f"{quote}([a-z_6]+[.][a-z_]+){quote}"
     return {name for file in files for name in re.findall(pattern, file.read_text())

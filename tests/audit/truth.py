@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from .record import Fault, Record, Sight
 
 KNOWN_S, MERGE_S, CATCH_UP_S = 5, 10, 5
+NOTICE_S = 0.5  # for the ends of a link to give it up
 ENDS = ("kill", "stop")
 UPSTREAM = ("unplug", "plug")
 
@@ -131,7 +132,8 @@ class Truth:
 
     def largest_meeting(self, a: Sight, b: Sight, until: float) -> int:
         """The size of the largest fragment that can have heard of both ACKs."""
-        heard = [{a.router}, {b.router}]
+        # News still crosses a link that has just been cut one way.
+        heard = [{ack.router, *self.at(ack.t - NOTICE_S).fragment[ack.router]} for ack in (a, b)]
         largest = 0
         for index in range(self.index(min(a.t, b.t)), self.index(until) + 1):
             fragment = self.epochs[index].fragment
