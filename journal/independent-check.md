@@ -14,8 +14,9 @@ they go, and 48 visitors at each split speak raw DHCP, ARP and neighbour discove
 renew, release and vanish. A quarter are dual-stack, 8% speak only IPv6, 11% sleep and 1% decline. Every 15 s one gets a twin,
 every 4 s an impostor uses another's address, and about 20 hold kernel TCP connections.
 
-Each phone is probed five times a second, and every router's leases and conflicts are read about once a second. A full run
-takes 7 minutes, and judges about 190,000 probes with 39 checks. The seed fixes the faults and the draws, not the timing.
+Each phone is probed five times a second, every router's leases and conflicts are read about once a second, and the daemons' logs are
+timed as they grow. A full run takes 7 to 10 minutes, and judges about 190,000 probes with 40 checks. The seed fixes the faults and the
+draws, not the timing.
 
 | Act | Faults |
 |---|---|
@@ -36,52 +37,59 @@ takes 7 minutes, and judges about 190,000 probes with 39 checks. The seed fixes 
 - **Duplicates are made on purpose.** Half the visitors wish for the same free addresses on both sides.
 - **Each probe's path is traced.** When any fault in a fragment excused all its probes, a run judged 55,000. Now a fault must lie
   on the path, and a rival must have been across the merge.
-- **A failed run keeps its record.** Two early failures, in seeds 609 and 610, were not kept, and 45 runs did not bring them back.
-  609 returned with the act `dawn` (bf108d5, below). 610, one lost probe, was never explained.
+- **A failed run keeps its record.** Two early failures were not kept. One came back 45 runs later, and the other never did.
+- **Aimed runs.** A few acts, such as `--acts restart restart flap restart`, make a rare failure common enough to trace.
+- **A daemon that the machine holds up is paused.** On a busy machine one got no CPU for 0.65 s, and its neighbours rightly gave it up.
+  One that is runnable or in a kernel wait for 0.2 s now counts as paused. More than three such pauses void the run.
 
 ## Runs
 
-Fresh seeds, each run once with every act, up to 13 at a time on 8-core virtual machines. About one in ten is in plain mode,
-and a few use netlink or two to four times the phones. "Held" is by the checks as they then were.
+Fresh seeds, each run once, six to thirteen at a time on 8-core virtual machines. "Held" is by the checks as they then were, so the rows
+do not measure the router alone. A short run is the one in `./test`: `--acts clash crash blackout`.
 
-| Router at | Runs | Held | What broke |
-|---|---|---|---|
-| acf87a9 (0.1.0) | 20 | 0 | Sleepers, DECLINE, prefixes |
-| 3c4317b, 8ebcf3e | 34, 4 void | 0 | The same; a lease cut short; second leases; twins |
-| 3f09d8f, ca1393e | 24 | 0 | Sleepers, DECLINE, lifetimes, second leases |
-| ef42403 | 18, of some acts | 14 | The impostor; sleepers |
-| d45a3f0 | 16 | 3 | The impostor; sleepers; firm made tentative; four false alarms |
-| 2540cab | 16 | 6 | Sleepers; firm made tentative; five false alarms |
-| ac789de | 39 | 22 | Sleepers; late leases; a clean stop; a promotion put off |
-| A draft of 440febd | 28 | 17 | Sleepers; a prefix withdrawn; a slow grant; four false alarms |
-| 440febd | 28 | 21 | Sleepers; two losers never told; a prefix withdrawn; two false alarms |
-| 6b0ee86 | 31 | 23 | Sleepers; three clean stops; a witness's copy; two false alarms |
-| 96f8317 | 31 | 24 | Sleepers; a prefix withdrawn; three false alarms |
-| 0681485 | 31 | 23 | A sleeper; seven false alarms |
-| 6c78109 | 31 | 25 | Two sleepers; four false alarms |
-| b472253 | 72 | 49 | Routes taken by a router that the phone had left; clean stops; false alarms; those listed below. Not all were traced. |
-| **8a85555** | **50** | **45** | The five below |
+| Router at | Full runs held | Short | Aimed | What broke |
+|---|---|---|---|---|
+| acf87a9 (0.1.0) | 0 of 20 | | | Sleepers, DECLINE, prefixes |
+| 3c4317b to ca1393e | 0 of 58 | | | The same; a lease cut short; second leases; twins |
+| d45a3f0 to ac789de | 31 of 71 | | | An impostor; sleepers; firm made tentative; late leases |
+| 440febd to b472253 | 165 of 224 | | | Sleepers; clean stops; prefixes withdrawn; false alarms |
+| 8a85555 | 45 of 50 | | | Clean stops; a phone that crossed a split; false alarms |
+| 1d50554, a9d8e4b | 24 of 34 | 93 of 98 | 47 of 53 | Clean stops; sleepers; a prefix withdrawn; a slow grant; false alarms |
+| bd4d227 | 31 of 39 | 71 of 72 | 35 of 40 | Clean stops; routes taken on a guess; firm made tentative; false alarms |
+| 4e37acb | 6 of 7, and 8 void | 64 of 64 | 30 of 32 | A clean stop; two false alarms |
+| 102adde | 18 of 20 | 39 of 40 | 54 of 56 | A sleeper; a winner renumbered; three false alarms |
+| 582a357, e10da56 | 10 of 12, and 2 void | 59 of 60 | 18 of 22 | A prefix not withdrawn; a slow grant; a dead lease from a disk; false alarms |
+| **7b659db** | **37 of 40** | **70 of 72** | | The five below |
 
-The checks gained excuses between these rows, so the rows do not measure the router alone. The last is the one to go by: it is
-the final router, and the checks were fixed at 564ddb1 before it began. It had five runs in plain mode, one on netlink and six
-with twice the phones, and none was void. No lease was lost, no duplicate went unsettled, and no loop lasted.
+The last row is the one to go by, and **it is not clean**. It is the final router, and the checks were fixed at c10a0bc before it began.
+The full runs are seeds 8000 to 8013, 8020 to 8031 and 8040 to 8053, and the short ones 8100 to 8171. Twelve full runs used netlink, seven plain
+routes and five twice the phones. None was void. No duplicate went unsettled, no loop lasted, and no clean stop lost a packet.
 
 | Seed | Check | What the record shows |
 |---|---|---|
-| 4008, 4016 | `restart.drained` | Two and four probes were lost at a clean stop. `docs/mesh.md` allows it, and the check does not. |
-| 4011 | `roam_reached.probe` | Two probes died, at one instant, at a router that had lost another link 0.4 s before. The cause was not found. |
-| 4057 | `roam_reached` | A phone crossed a split onto an address that another's unused claim held. It lost one probe each way, 2.2 s after it arrived. |
-| 4055 | `no_new_firm` | A false alarm. The phone's firm lease was in that fragment's tables, though the audit could not show that it had to be. |
+| 8027 | `guards.own_address` | **A fault of the router, not explained.** A firm lease was acknowledged at once and flooded, and its granter was killed and restarted. The phone had crossed a split. An impostor sent from its address for 1.2 s, got the route, was adopted, and was named the winner. Routers treated the lease as recalled, with no power cut. |
+| 8010 | `roam_reached.probe` | Plain routes: two probes died at one instant, at routers whose way had been whole. A link had been mended 0.2 s before, toward one whose cut was not yet noticed. They probably turned that way, but no packet shows it, so it stands as broken. |
+| 8002 | `loser_told` | A false alarm. The loser was told 2 s after the merge, and the check fell due after 1 s. Corrected in 42649f3. |
+| 8131, short | `not_refused` | 2 s after its start, a router threw a phone off for an old revocation from a disk. The phone kept its address, and the router was within its 5 s. Excused in 9149745. |
+| 8166, short | `firm_not_revoked` | A false alarm. Ten routers heard of the lease over a link that had just been cut one way. Corrected in 6ebf579. |
 
-These were seen at b472253, and nothing since has addressed them:
+The last three hold when they are judged again. No fresh run has been made with those corrections.
 
-- An IPv6-only phone's prefix is withdrawn for about 0.1 s at a merge, if it loses for that moment. That is about one run in 40.
-- After a power cut, an impostor was adopted while the firm holder's lease was still on a dead router's disk. The holder came
-  back, and was renumbered though no router named it the loser (seed 3048).
-- Two phones were turned away in loaded runs, and no table that was read named them losers (3070, 3071). The first had crossed
-  a split to its rival a second before a merge. The second was not explained.
-- A phone that has one address on both sides of a split, and releases it on one, can still evict another at the merge. The
-  promises allow it.
+### Why the short run failed by chance
+
+Of the 334 short runs before the last row, 8 broke. There was no one cause.
+
+| Runs | Cause | Cure |
+|---|---|---|
+| 3 | The router left a sleeping phone without a route until it renewed | Fixed, below |
+| 1 | The router renumbered a phone for a dead lease from an old disk | A stated limit, excused in 0cc5fb9 |
+| 4 | False alarms: a verdict between two readings, TCP's backoff, a roam just before a split, a sleeper woken on purpose | Corrected, below |
+
+Two more broke in the last row. Each cause that was seen is dealt with, but each batch has shown a new one, so expect about one failure in 50
+until a long batch shows fewer.
+
+Beside other heavy work it was also void, or lost probes, when the machine stalled a daemon or the phones' one thread. That thread now does
+a quarter less: probes are traced in a second process, and tables are parsed at the end. It still needs a machine that is not overloaded.
 
 ## What it found in the router
 
@@ -104,52 +112,79 @@ These were seen at b472253, and nothing since has addressed them:
 | A sleeper that crossed a split onto a taken address was neither reported nor thrown off | 6479b6f |
 | A witness's copy of a renewal was doubted like a disk's; a restarted router did not ask after a sleeper that it listed | dc39432 |
 | Since 6b0ee86, a router that a phone had left took its route whenever the phone's router was out of reach | 8a85555 |
+| A router that a sleeper had left took its route when the new one died, or across a split on an old station list | 4764fa3, db05f62 |
+| Bare word that a location was outdated, over a dying link, ended a sleeper's route for good | db05f62 |
+| A sleeper had no route if its router died between the ACK and the location | 2b39659 |
+| After a merge a guessing router took an awake phone's route three times, which passed for a clone | d5a3693 |
+| An unused claim took the route of a phone that had crossed a split; a prefix was withdrawn for a verdict that did not stand | 4764fa3 |
+| Once a conflict's winner had gone, the loser's old prefix was not withdrawn | d5a3693 |
+| A clean stop lost packets, about once in 100 stops: a detour lacked host routes, or was refused as it had just restarted | b1c87e7, 7d2b7ea |
+| A late renewal was never confirmed by use, so a firm lease became tentative | f396716 |
+| After a power cut, a conflict's winner was renumbered when it sent DISCOVER | 0440519 |
+| A phone that wished for an address on loan got no answer for 8 s, since each retry tried the wish again | 7b659db |
 
-Several were regressions that the simulator's tests had passed. Its phones seldom started again from DISCOVER, or fell asleep
-just after a roam; `explore --sleepers` now does the latter. Twice the manual was wrong and the router right: on how long a
-declined address rests, and on the phones at a stopped router.
+Several were regressions that the simulator's tests had passed. Twice the manual was wrong and
+the router right: on how long a declined address rests, and on the phones at a stopped router.
+
+These break no promise, and remain:
+
+- A phone is thrown off for 0.3 s when a grant that it never heard of loses a conflict. It keeps its address.
+- A winner that crosses a split to where its rival's lease still stands is refused there, so both phones are renumbered.
+- After a verdict was reversed, a sleeping loser was revoked only 6.7 s later. The cause was not traced.
 
 ## Where the audit was wrong
 
-Each check was changed only after reading the trace, and judged again on the same record.
+Each check was changed only after reading the trace, and judged again on the same record. Each change since 1d50554 has a test on both
+sides of its edge, but for the mark on a reconnection and fef629e.
 
 - **The guard's check excused its own failure.** It held an impostor to the guards only while the victim kept its lease, so a
   successful theft was exempt.
-- A NAK of an offered address was taken for a NAK of the phone's own. A conflict reported just before a death was missed.
-- A packet may turn onto a link that was cut a moment ago. A link works up to 0.1 s before it is noted as mended.
-- A lease that was given up on one side of a split is still a rival if the other side granted it too.
-- An address rests for 10 s, so a pool can be full with no table showing it.
+- A conflict can be reported and settled between two readings of the tables. The logs now count, if the loser was revoked.
+- Only packets that arrived showed a path, so a route that turned onto a link just after its cut seemed untouched by it. In one run no
+  packet showed the turn at all. That cause is inferred, and a cut at the router where the packet died now counts until one shows otherwise.
+- A reconnection was told from a roam by a gap of 10 ms, which a busy machine exceeded. The phone now says which it is.
+- After an outage, one end's retry can bring a single TCP echo while the other end is still backed off.
+- A firm lease can reach a small fragment sooner than it must. A lease that a third phone ended at once makes no duplicate.
+- A deauthentication is not the loss of an address, if another claim of that phone's has just been revoked.
+- A NAK of an offered address was taken for a NAK of the phone's own. An address rests for 10 s, so a pool can be full unseen.
 
 These are excused because no router can know:
 
 | Excuse | Why |
 |---|---|
 | A DISCOVER across a split gets a new address | It names none |
+| So does one after a power cut, if routers have named the phone a loser | The other claim may have run out in the dark, or may not. This is looser than the promises, and is a stated limit. |
 | A DISCOVER in a small fragment gets a tentative lease, after a power cut to all or in the firm lease's last quarter second | The lease may have ended, and then a firm one is forbidden |
-| A sleeper that has not woken since such a power cut loses packets to a phone that uses its address | For all that routers know, its lease ran out in the dark. This is looser than the promises, and is a stated limit. |
+| A verdict has 10 s again when a phone returns whose lease was known only from a disk | Until then the lease may have ended |
+| A silent phone with a rival is deauthenticated with no report, if its lease is unknown or in doubt | Only its next request shows the lease |
+| A phone has a merge's 10 s if it roamed in the 2 s before the split, or its twin was across it | The far router cannot tell whether it came back and fell asleep |
 | A phone with a rival loses packets for 2 s after a merge just beyond a cut | News crosses a cut that is under half a second old, and looks like a roam |
+| Where its lease is unknown, a phone loses packets for 3 s to a station that sends from its address | They look alike |
 | A silent phone is not reached at a router that started without its lease | Nothing names its address |
 | A sleeper is misplaced if two routers list it after a restart, if it came to a dead router, or if it was heard on both sides of a split within a second | Only the phone could say |
+
+Three excuses went in d37098e, once the router no longer needed them: a sleeper's packets after a power cut, an IPv6-only loser's wait
+for ten routers, and a prefix that is withdrawn for under 0.1 s.
 
 ## Can it fail?
 
 `test_checks.py` doctors a correct record once for each check, and a test fails if a check lacks one or is missing from the list.
-Daemons at ac789de were also built with each of the 18 faults in `tests/broken/breaks.py`, and run once through
-`split clash blackout flap`. The same build with no fault held. The expected check caught 16:
+Daemons at 69fbf86 were also built with each of the 18 faults in `tests/broken/breaks.py`, and run once through
+`--seed 9 --acts split clash blackout flap`. The same build with no fault held. The expected check caught 16:
 
 | Fault | Caught by, and how often |
 |---|---|
-| ACK before saving; granting a taken address | `outlives_granter` (23); `no_second_grant` (93) |
-| Dropping flooded leases; shortening them | `in_table` (1,145; 1,523) |
-| Refusing a reconnection; ignoring renewals | `not_refused` (248); `renewed` (59) |
-| Ignoring a returning phone; believing a late disconnection; dropping flooded locations | `probe` (469; 322; 420) |
-| No feasibility test | `hops` (1,256) |
-| A winner by arrival order; no deauthentication; clones that fight on | `same_winner` (2); `loser_told` (4); `clones.settled` (7) |
-| A stale count of the fragment; revoking without ten; never promoting | `no_new_firm` (3); `firm_not_revoked` (2); `large_is_firm` (47) |
+| ACK before saving; granting a taken address | `outlives_granter` (22); `no_second_grant` (70) |
+| Dropping flooded leases; shortening them | `in_table` (1,078; 1,535) |
+| Refusing a reconnection; ignoring renewals | `not_refused` (233); `renewed` (78) |
+| Ignoring a returning phone; believing a late disconnection; dropping flooded locations | `probe` (793; 404; 933) |
+| No feasibility test | `hops` (1,120). That run was also void. |
+| A winner by arrival order; no conflict event; no deauthentication; clones that fight on | `same_winner` (2); `logged` (1,418); `loser_told` (7); `clones.settled` (6) |
+| Revoking without ten; never promoting | `firm_not_revoked` (1); `large_is_firm` (47) |
+| A stale count of the fragment | **Missed** in that run. `no_new_firm` caught it in one of six more, on seeds 11 to 16. |
 | ACK before a neighbour saves | **Missed.** These acts lose no disk, and the flood takes only milliseconds here. |
-| No conflict event | **Missed.** `tidemeshctl conflicts` stays right, and events are not read. |
 
-`guards.pool_stays_inside` came later. A daemon built without its two routes for the pool broke it 94 times, in
+A daemon built without its two routes for the pool broke `guards.pool_stays_inside` 94 times, in
 `--seed 1 --forwarding netlink --acts split crash`.
 
 ## The lab, read against the promises
@@ -183,10 +218,21 @@ Since then each change to a test or a check has been read against the promises, 
 | 0375a43 | Two stream tests bound quantiles over 100 and 200 seeds | Accepted. **Looser** for any one seed: catch-up may take 55% of a link, not 50%. |
 | 21f96e9 | Two allowances for sleepers; both refused, if the first judge died | **Refused** in part: the second judge might have heard the first. Narrowed in 5cd79be. |
 | 22002c3, c50db79, a498c80, 6f6f1ba | The audit's own excuses above, in a separate review | Accepted, the sleeper's only as a stated limit |
-| Others up to 8a85555 | Moved code, new interfaces, new cases | None is weaker |
+| 9b50cb9, 4e37acb | The test transfer uses CUBIC, and retries at least every 2 s | Accepted. The stall was TCP's, and an outage now breaks it sooner. |
+| 974f17e | Runs with babeld and BIRD last longer | Accepted. **Looser**, but only for the peers. |
+| 9cbbc84, dd18c9b | A wait for the kernel's address; an IPv6 address is judged by its lifetimes | Accepted. The limits are unchanged. |
+| 1a2b245 | A sleeper is judged from when routers could know of it | **Refused** in part: one that arrived asleep was excused for its whole stay. Narrowed in b8aef7f. |
+| b8aef7f, 65a344a, e93f68c, dff5f97, 582470e | More allowances for sleepers; the lab's phone keeps two prefixes | Accepted, as each is bounded by its reason |
+| 907f547, 03dddbe, 29d0b99 | A merge that brings a claim restarts the 10 s; opposite revocations in a merge's first 2.5 s | Accepted. `tables_equal` now takes a record's end from the router. |
+| e0f2327, 69f3035, b37e393, f6b9dc7 | Firm claims whose ACK was missed; what a router had to know; clones that are reconnecting | Accepted |
+| 5eacca3 | A firm record from a disk counts as confirmed | Accepted as a stated limit. It is **wider** than its reason: any router that was ever among ten will do. |
+| 66ed5f6 | A fragment is not settled while 24 or more routers near the granter are starting | Accepted as a stated limit. It was written after the run that it excuses. |
+| Others up to 7b659db | Moved code, new interfaces, new cases | None is weaker |
+
+These were accepted by reading. Most come with a scenario that needs the allowance, and few with a test of its far side.
 
 ## What it does not cover
 
-- Scale, link rates, delay and the figures; NAT; rate limits; failing disks; events.
+- Scale, link rates, delay and the figures; NAT; rate limits; failing disks; the control socket's events.
 - A kill keeps the page cache, so a missing `fsync` would pass. The simulator, and runs on several machines, lose unsynced writes.
 - About four leases in ten have a rival at some time, and such a phone may be refused so long as a router names it the loser.
