@@ -18,6 +18,7 @@ The limit of 170 s was the benchmark's own. On 8 cores the baseline did finish s
 and a share of 23%. But its warm-up ended with routers unready or residents unserved, so the run failed.
 
 The comparison was therefore made at 60 routers, and is in [docs/comparison.md](../docs/comparison.md#against-the-baseline).
+Its daemon lacks fields that later ones report, so the lab must allow for that: for a while after 907f547 it could not read the baseline's tables.
 Three anchored runs (seeds 101 and 102 above, and 102 at 60 routers) failed `tables_equal`, on renewals made as the
 tables were read. That was the check's fault, and was fixed by 06ebceb.
 
@@ -39,4 +40,4 @@ promises at 600, and larger sizes were not run.
 With real processes, plain routes collapse at 240. The simulator does not, and the machine's load average was over 20,
 so that is taken as the machine's limit. The suspect is the kernel's one routing lock, with 12,000 routes in each of
 240 namespaces. The lab did not call the run void, since it does not count waits for that lock. Spread over six
-machines, at b472253, plain routes [ran well at 240](../docs/comparison.md#figures), which bears that out.
+machines, plain routes [ran well at 240](../docs/comparison.md#figures), which bears that out.

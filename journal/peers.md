@@ -22,6 +22,8 @@ tidemesh a median gap 4.8 to 6.7 times shorter, and a p99 53 to 730 times shorte
   the lock at once. In one warm-up they were stopped for over 0.7 s 600 times, and gave up a working link 228 times. A router that has been stopped
   grants and revokes nothing for 3.5 s, so phones backed off for longer than the lab waits, and in one run four tentative leases ran out. Those warm-ups
   took 80 to 110 s, and 20 to 25 s with `--forwarding bpf`. The tables ended equal in all.
+  At 480 routers on six machines (b472253), two of three warm-ups failed with kernel routes, so that row now uses BPF. With kernel routes it had
+  a p99 of 130 ms, a share of 31% and 26 MB.
 - **Too many probes.** Probing every roam each 10 ms overloaded the one uplink of a small district. With that, babeld
   had 66% of roams over 2 s at 30 routers; with the lab's cap on such probes, 3.9%. The machine's load also differed.
 - **The control share of a peer tuned for speed.** That can be made as large as one likes, so a second tuning of

@@ -42,11 +42,18 @@ Restarting with the phones present would prove little, since a phone that asks f
 not any router remembered. So the second run has no phones. Whole tables would be 90 million entries, so each is compared
 where it is read, and only counts travel.
 
-[The manual](../docs/several-machines.md#after-a-real-power-cut) has the counts: no lease was lost in four cuts, and
-every one was lost when the syncs were dropped.
+[The manual](../docs/several-machines.md#after-a-real-power-cut) has the counts at 7b659db. These earlier cuts agree:
+
+| Power cut to | Machines | Disks | Commit | Leases held | Missing from any table |
+|---|---|---|---|---|---|
+| All | 4 | Fast | 08fe139 | 73,185 | 0 |
+| The machine with most arrivals | 4 | Fast | ef8d533 | 73,953 | 0 |
+| All | 4 | 200 operations a second | ca1393e | 61,829 | 0 |
+| All | 8 | 500 operations a second | a046108 | 69,897 | 0 |
+| All, with `--drop-syncs` | 4 | Fast | ef8d533 | 68,504 | 68,504 |
 
 On a fast disk a sync takes under a millisecond, so an ACK sent just before its sync would seldom be caught. The disk
-held to 200 operations a second is the sharp test: ACKs took 1.7 s at the median and 9 s at worst, and none ran ahead of its disk. No holder was
+held to 200 operations a second is the sharp test: at ca1393e, ACKs took 1.7 s at the median and 9 s at worst, and none ran ahead of its disk. No holder was
 refused there, but new phones got 1,506 NAKs for 1,829 ACKs; the cause was not traced. At 2,000 operations a second, a
 whole run held every promise, and DHCP took 90 ms at the median and 268 ms at p99, against 71 and 269 ms with no cap.
 
@@ -88,7 +95,7 @@ The duplicates come from admitting 1,400 to 2,000 phones a second, faster than l
 
 ## Runs along the way
 
-1,200 routers on eight machines, 1.5 to 1.9 ms apart, with `--full-probes 2000` except for `churn`. These are all the
+1,200 routers on eight machines, 1.5 to 2.2 ms apart, with `--full-probes 2000` except for `churn`, unless noted. These are the
 full-size runs before the final ones, apart from the power cuts.
 
 | Workload | Commit | Result |
@@ -104,3 +111,9 @@ full-size runs before the final ones, apart from the power cuts.
 | `storm`: sparse, seed 303; compact with IPv6, seed 304 | 6a273ef | Held. Hard p99 1.6 and 0.9 s. |
 | `split --cut-seconds 30 --split-share 0.8 --seed 305` | 6a273ef | Void: one frame between machines was 145 ms late. No violation, and one route flap. |
 | `churn --seed 306` | 6a273ef | `roam_reached` broke 5,362 times, from 10,345 roams a second. In the simulator it broke 638 times, from 11,767. The first 200 were all to the internet or from one router, and pacing dropped 11.7 MB, so the probes' own load looked like the cause. The rest is in [pacing.md](pacing.md#under-the-fastest-roaming). |
+| `ferry`, whole and with stretch 3 cut off and lost; `day --seconds 60`, `arrivals`, and both splits; seed 701 | b472253 | Held. The 20-minute `split` merged in 3.6 s, its tables were equal in 8.8 s, and its worst hard handover took 5.1 s. |
+| `storm`, seeds 701 to 706 | b472253 | Four held, and 703 was void. 702 broke `roam_reached` once, for 2.3 s: the router between a phone's old and new ones died just after the roam. It holds at 7b659db. |
+| `ferry --routers 2400 --seed 701`, 16 machines | 00ecf0c | Held. Handover p99 36 ms, share 10.9%. |
+| `ferry` and `storm`, seed 707 | 8a85555 | Held. |
+| `arrivals`, seeds 821 to 824, on four machines with real disks and default probes, and no cut | ac63c89 | All void: the crowd falls mostly on one machine, which already has 300 routers. 821 broke nothing. 822 and 823 broke `roam_reached` and `small_fragment`. 824 broke six checks, with 219 duplicate addresses. None was traced. |
+| `split --seed 810` | ac63c89 | Stopped after five minutes, for newer code. |
