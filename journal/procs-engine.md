@@ -142,6 +142,19 @@ Whole workloads at a073581, one run each with `--full-probes 2000`, broke no pro
 
 No sharing can mend the merge there. It needs less work or more cores.
 
+## A busy host
+
+On the Zen 5 machine, `ferry` at b472253 had a p99 of 39 ms, and its mean router took 0.52% of a core. `storm` and `split` were valid. Some hours
+later the final code took 0.92%, and we suspected the `Usher`. So `ferry --seed 801` ran three times in 17 minutes:
+
+| Code | Mean and busiest router's CPU | Handover p99 | Verdict |
+|---|---|---|---|
+| 7b659db | 0.92, 2.8% | 44 ms | Valid |
+| The same without the `Usher` | 0.89, 2.3% | 43 ms | Void |
+| 1d50554, whose router is all but that of b472253 | 0.92, 2.6% | 68 ms | Void |
+
+It was the host, which had become slower although it reported almost no stolen time. So only runs made side by side compare.
+
 ## Not explained
 
 At b472253 on the Zen 3, with free daemons and a 1 ms tick, `day --seconds 60 --seed 724` was valid, and broke
