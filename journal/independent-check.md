@@ -73,7 +73,9 @@ routes and five twice the phones. None was void. No duplicate went unsettled, no
 | 8131, short | `not_refused` | 2 s after its start, a router threw a phone off for an old revocation from a disk. The phone kept its address, and the router was within its 5 s. Excused in 9149745. |
 | 8166, short | `firm_not_revoked` | A false alarm. Ten routers heard of the lease over a link that had just been cut one way. Corrected in 6ebf579. |
 
-The last three hold when they are judged again. No fresh run has been made with those corrections.
+The last three hold when they are judged again. A second batch, on the same router with those corrections, held in **34 of 36** full runs (seeds 9000 to 9035) and in
+all 72 short ones (9100 to 9171). Both failures were `clones.settled`, and neither was traced. In 9016 one packet for two phones with one MAC address came out at the
+wrong router. In 9021, with plain routes, 13 did so over 3 s.
 
 ### Why the short run failed by chance
 
