@@ -252,13 +252,19 @@ TEST(Session, FetchesAtOnceFromANeighbourThatJoinsAFragment) {
   EXPECT_EQ(net.peek(1).mesh.known().size(), 1202);
 }
 
-TEST(Session, FetchesAheadWhenTheOtherWayFails) {
+// A line 3, 0, 1, 2, in which the row of router 3 comes after those of 1,200 strangers.
+MeshNetwork with_many_rows() {
   MeshNetwork net(4);
   net.link(0, 1);
   net.link(1, 2);
   keep_strangers(net, 1200);
   net.link(0, 3);
   net.run(15s);
+  return net;
+}
+
+TEST(Session, FetchesAheadWhenTheOtherWayFails) {
+  MeshNetwork net = with_many_rows();
   net.link(0, 2);
   net.run(2s);
   net.kill(1);
@@ -268,12 +274,7 @@ TEST(Session, FetchesAheadWhenTheOtherWayFails) {
 
 // Router 2 fetches slowly from router 0, and has not come to the row of router 3, which is cut off from 0.
 MeshNetwork with_a_late_row() {
-  MeshNetwork net(4);
-  net.link(0, 1);
-  net.link(1, 2);
-  keep_strangers(net, 1200);
-  net.link(0, 3);
-  net.run(15s);
+  MeshNetwork net = with_many_rows();
   net.cut(0, 3);
   net.run(3s);
   net.link(0, 2);
