@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/router.hpp"
+#include "router/router.hpp"
 #include "sim/kernel.hpp"
 #include "sim/model_disk.hpp"
 #include "world/world.hpp"

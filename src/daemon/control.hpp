@@ -1,9 +1,9 @@
 #pragma once
 
-#include "core/router.hpp"
 #include "ctl/json.hpp"
 #include "daemon/config.hpp"
 #include "linux/io/stream_server.hpp"
+#include "router/router.hpp"
 
 namespace tidemesh::shell {
 

@@ -3,9 +3,9 @@
 #include <deque>
 #include <optional>
 
-#include "core/router.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
+#include "router/router.hpp"
 
 namespace tidemesh::os {
 

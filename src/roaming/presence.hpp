@@ -1,11 +1,11 @@
 #pragma once
 
-#include "core/router.hpp"
 #include "leasing/allocator.hpp"
 #include "leasing/conflicts.hpp"
 #include "roaming/clones.hpp"
 #include "roaming/handover.hpp"
 #include "roaming/host_routes.hpp"
+#include "router/router.hpp"
 
 namespace tidemesh::roaming {
 

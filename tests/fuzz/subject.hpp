@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/router.hpp"
 #include "fuzz/script.hpp"
+#include "router/router.hpp"
 #include "support/idle_host.hpp"
 
 namespace tidemesh::fuzz {

@@ -1,7 +1,7 @@
 // What one misbehaving phone can do to a whole router, and to the other phones there.
 #include <gmock/gmock.h>
 
-#include "core/router.hpp"
+#include "router/router.hpp"
 #include "support/idle_host.hpp"
 #include "support/phone_frames.hpp"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/router.hpp"
+#include "router/router.hpp"
 #include "support/idle_host.hpp"
 #include "support/network.hpp"
 

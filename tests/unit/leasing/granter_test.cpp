@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "core/router.hpp"
 #include "leasing/store.hpp"
+#include "router/router.hpp"
 #include "support/idle_host.hpp"
 #include "support/phone_frames.hpp"
 

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/random.hpp"
-#include "core/router.hpp"
+#include "router/router.hpp"
 #include "support/idle_host.hpp"
 #include "support/phone_frames.hpp"
 

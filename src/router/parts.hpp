@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/router.hpp"
 #include "leasing/granter.hpp"
 #include "roaming/presence.hpp"
+#include "router/router.hpp"
 
 namespace tidemesh {
 

@@ -1,8 +1,8 @@
-#include "core/router.hpp"
+#include "router/router.hpp"
 
 #include <utility>
 
-#include "core/parts.hpp"
+#include "router/parts.hpp"
 #include "table/lease_views.hpp"
 
 namespace tidemesh {

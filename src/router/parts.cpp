@@ -1,4 +1,4 @@
-#include "core/parts.hpp"
+#include "router/parts.hpp"
 
 namespace tidemesh {
 namespace {
