@@ -110,6 +110,11 @@ double Speaker::delivery(NeighbourId neighbour) const {
   return found && found->up() ? delivery_of(found->link.txcost()) : 0;
 }
 
+RoundTrip Speaker::round_trip(NeighbourId neighbour) const {
+  const Neighbour* found = parts_->neighbours.find(neighbour);
+  return found ? RoundTrip(found->link.round_trip()) : RoundTrip();
+}
+
 Duration Speaker::grace() const { return parts_->neighbours.grace(); }
 
 std::vector<NeighbourView> Speaker::neighbours() const { return parts_->neighbours.views(); }

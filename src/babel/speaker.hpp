@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/round_trip.hpp"
 #include "core/views.hpp"
 
 namespace tidemesh::babel {
@@ -61,6 +62,7 @@ class Speaker {
   uint16_t cost(NeighbourId neighbour) const;
   // The chance that one attempt from here reaches the neighbour.
   double delivery(NeighbourId neighbour) const;
+  RoundTrip round_trip(NeighbourId neighbour) const;
   // Several times how late this router has lately run, which is nothing on one that keeps up.
   Duration grace() const;
 

@@ -45,6 +45,7 @@ class Links {
   double spent(NeighbourId neighbour) const { return budgets_.at(neighbour).spent; }
   double spent_on_bulk(NeighbourId neighbour) const { return budgets_.at(neighbour).spent_on_bulk; }
 
+  RoundTrip round_trip(NeighbourId neighbour) const { return speaker_.round_trip(neighbour); }
   Duration grace() const { return speaker_.grace(); }
   Time repair_ready_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;

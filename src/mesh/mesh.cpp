@@ -5,6 +5,7 @@
 #include "mesh/batcher.hpp"
 #include "mesh/courier.hpp"
 #include "mesh/pacer.hpp"
+#include "mesh/path_timer.hpp"
 #include "mesh/session.hpp"
 
 namespace tidemesh::mesh {
@@ -35,7 +36,8 @@ class Mesh::Parts {
         outbox(context, links),
         batcher(context, links, outbox, publisher, listener),
         courier(context, links, anchors, routes, listener),
-        pacer(context, speaker, links) {}
+        pacer(context, speaker, links),
+        paths(context, speaker, routes) {}
 
   void open(NeighbourId neighbour, RouterId id);
   void close(NeighbourId neighbour);
@@ -52,6 +54,7 @@ class Mesh::Parts {
   Batcher batcher;
   Courier courier;
   Pacer pacer;
+  PathTimer paths;
   std::map<NeighbourId, Session> sessions;
   std::map<NeighbourId, Time> lagging_until;  // outlives a session that breaks
 
@@ -179,6 +182,7 @@ void Mesh::Parts::sweep() {
       anchors.forget(anchor);
     }
   }
+  paths.sweep();
   farthest_ = routes.farthest();
   sweep_at_ = context.now + kSweepInterval;
 }
@@ -311,6 +315,12 @@ void Mesh::send_routed(Anchor to, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
   parts_->courier.send(to, payload);
 }
+
+Duration Mesh::timeout(Anchor to, unsigned attempt) const { return parts_->paths.timeout(to, attempt); }
+
+void Mesh::on_round_trip(Anchor to, Duration trip) { parts_->paths.sample(to, trip); }
+
+RoundTrip Mesh::round_trip(NeighbourId neighbour) const { return parts_->links.round_trip(neighbour); }
 
 Time Mesh::bulk_ready_at(NeighbourId neighbour) const { return parts_->links.bulk_ready_at(neighbour); }
 

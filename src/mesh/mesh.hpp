@@ -103,6 +103,13 @@ class Mesh {
   // When the link's control budget will have room for a whole bulk message to that neighbour.
   Time bulk_ready_at(NeighbourId neighbour) const;
 
+  // How long to wait for the answer to a routed message before sending it again. The first attempt is 0.
+  Duration timeout(Anchor to, unsigned attempt) const;
+  // An answer came this long after the very attempt that it answers.
+  void on_round_trip(Anchor to, Duration trip);
+  // Of the link to a neighbour, for the timeouts of direct messages.
+  RoundTrip round_trip(NeighbourId neighbour) const;
+
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;

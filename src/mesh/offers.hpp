@@ -26,6 +26,7 @@ struct Offers {
 };
 
 // A perfect link costs 32 and the worst 250, so 260 hops fit 16 bits and each hop leaves room for discounts.
+inline constexpr uint16_t kCleanHop = 32;
 constexpr uint16_t hop_cost(uint16_t babel_cost) { return std::clamp(babel_cost / 2, 1, 250); }
 
 }  // namespace tidemesh::mesh

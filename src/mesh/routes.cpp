@@ -278,6 +278,11 @@ std::optional<NeighbourId> Routes::next_hop(Anchor anchor) const {
   return anchor < routes_.size() ? routes_[anchor].via : std::nullopt;
 }
 
+uint32_t Routes::metric(Anchor anchor) const {
+  const auto via = next_hop(anchor);
+  return via ? offers_.at(*via).metric(anchor) : 0;
+}
+
 bool Routes::settled(Anchor anchor) const {
   return next_hop(anchor) && context_.now - routes_[anchor].since >= kYoung;
 }
@@ -285,7 +290,7 @@ bool Routes::settled(Anchor anchor) const {
 std::vector<Anchor> Routes::nearest(size_t count) const {
   std::vector<std::pair<uint32_t, Anchor>> ranked;
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
-    if (const auto via = routes_[anchor].via) ranked.emplace_back(offers_.at(*via).metric(anchor), anchor);
+    if (routes_[anchor].via) ranked.emplace_back(metric(anchor), anchor);
   }
   std::vector<Anchor> found(std::min(count, ranked.size()));
   std::ranges::partial_sort(ranked, ranked.begin() + found.size());

@@ -47,6 +47,7 @@ class Routes {
   Time poll();
 
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
+  uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
   bool has_trail(Anchor anchor) const { return anchor < end() && routes_[anchor].trail; }
   void drop_trail(Anchor anchor);
   size_t reachable() const { return reachable_; }

@@ -4,6 +4,7 @@
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
+#include "base/round_trip.hpp"
 #include "base/timer.hpp"
 #include "base/token_bucket.hpp"
 
@@ -15,6 +16,18 @@ TEST(Address, TextGoesBothWays) {
     EXPECT_EQ(to_string(parse_prefix(text).value_or(Prefix{.length = 99})), text);
   }
   EXPECT_EQ(to_string(parse_mac("02-AB-cd-00-00-01").value_or(Mac{})), "02:ab:cd:00:00:01");
+}
+
+TEST(RoundTrip, FollowsSamplesAndBacksOff) {
+  RoundTrip trip(20ms);
+  EXPECT_EQ(trip.timeout(), 60ms);
+  trip.sample(400ms);
+  EXPECT_EQ(trip.timeout(), 1200ms);
+  for (int i = 0; i < 50; ++i) trip.sample(400ms);
+  EXPECT_EQ(trip.timeout(0), 410ms);
+  EXPECT_EQ(trip.timeout(2), 1640ms);
+  EXPECT_EQ(trip.timeout(1000), RoundTrip::kLongestBackoff);
+  EXPECT_EQ(RoundTrip(10s).timeout(3), 30s);
 }
 
 TEST(Address, BadTextIsRefused) {

@@ -28,6 +28,21 @@ TEST(Routes, TakeShortestPaths) {
   EXPECT_EQ(net.peek(0).mesh.routes().size(), 30);
 }
 
+TEST(Routes, TimeoutsOutlastTheRoundTrip) {
+  for (const Duration delay : {2ms, 150ms}) {
+    MeshNetwork net(6);
+    net.line({.delay = delay});
+    settle(net);
+    mesh::Mesh& mesh = net[0].mesh;
+    const Anchor far = mesh.nearest(5).back();
+    EXPECT_GT(mesh.timeout(far, 0), 10 * delay);
+    EXPECT_LT(mesh.timeout(far, 0), 25 * delay + 100ms);
+    mesh.on_round_trip(far, 2s);
+    EXPECT_GT(mesh.timeout(far, 0), 2s);
+    EXPECT_GT(mesh.timeout(mesh.nearest(5).front(), 0), 400ms);
+  }
+}
+
 TEST(Routes, NameTheNearestFirst) {
   MeshNetwork net(6);
   net.line();
