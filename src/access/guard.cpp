@@ -6,12 +6,13 @@ namespace tidemesh::access {
 namespace {
 
 constexpr Duration kGeneration = 2min;
+constexpr double kUnlistedShare = 0.1;
 constexpr Ipv4 kAnyAddress{};
 
 }  // namespace
 
-Guard::Guard(Context& context, const Server::Authority& authority)
-    : context_(context), authority_(authority), generation_began_(context.now) {}
+Guard::Guard(Context& context, const Server::Authority& authority, const Associations& associations)
+    : context_(context), authority_(authority), associations_(associations), generation_began_(context.now) {}
 
 bool Guard::admit(Mac phone, Kind kind) {
   Station& from = station(phone);
@@ -22,13 +23,13 @@ bool Guard::admit(Mac phone, Kind kind) {
 
 bool Guard::admit_answer(Mac phone, std::optional<Ipv4> address) {
   return has_lease(phone, address) ||
-         spend_shared(answers_, "access_router_neighbour_limit",
+         spend_shared(phone, answers_, "access_router_neighbour_limit",
                       "stations with no lease are flooding ARP or neighbour discovery; some get no answer");
 }
 
 bool Guard::admit_exchange(Mac phone, std::optional<Ipv4> address) {
   return has_lease(phone, address) ||
-         spend_shared(exchanges_, "access_router_dhcp_limit",
+         spend_shared(phone, exchanges_, "access_router_dhcp_limit",
                       "stations with no lease are flooding DHCP; new phones may have to retry");
 }
 
@@ -38,7 +39,7 @@ bool Guard::admit_claim(Mac phone, std::optional<Ipv4> address) {
   const Ipv4 claim = address.value_or(kAnyAddress);
   if (from.claimed[0] == claim || from.claimed[1] == claim) return true;
   if (!spend(from.claims, "access_station_claim_limit") ||
-      !spend_shared(claims_, "access_router_claim_limit",
+      !spend_shared(phone, claims_, "access_router_claim_limit",
                     "addresses are being taken faster than any crowd could; new phones may have to retry")) {
     return false;
   }
@@ -52,13 +53,13 @@ bool Guard::admit_renewal(Mac phone) {
   if (!held || held->remaining <= (held->firm ? settings.lease : settings.tentative_lease()) * 3 / 4)
     return true;
   return spend(station(phone).renewals, "access_station_renewal_limit") &&
-         spend_shared(renewals_, "access_router_renewal_limit",
+         spend_shared(phone, renewals_, "access_router_renewal_limit",
                       "stations keep renewing fresh leases; phones that reconnect may have to retry");
 }
 
 bool Guard::admit_decline(Mac phone) {
   return spend(station(phone).declines, "access_station_decline_limit") &&
-         spend_shared(declines_, "access_router_decline_limit",
+         spend_shared(phone, declines_, "access_router_decline_limit",
                       "many phones are declining addresses; is another device answering their ARP probes?");
 }
 
@@ -84,8 +85,13 @@ bool Guard::spend(TokenBucket& bucket, std::string_view counter) {
   return false;
 }
 
-bool Guard::spend_shared(TokenBucket& bucket, std::string_view counter, std::string_view problem) {
-  if (bucket.try_spend(context_.now)) return true;
+// A MAC address that the access point does not list may be made up, or on a cable, or its report may be on
+// the way. Such senders have only the top of the budget, so the rest, and every refill, goes to listed ones
+// first.
+bool Guard::spend_shared(Mac phone, TokenBucket& bucket, std::string_view counter, std::string_view problem) {
+  const bool unlisted = !associations_.empty() && !associations_.lists(phone);
+  const double reserve = unlisted ? bucket.burst() * (1 - kUnlistedShare) : 0;
+  if (bucket.available(context_.now) >= reserve + 1 && bucket.try_spend(context_.now)) return true;
   context_.problem(counter, problem);
   return false;
 }

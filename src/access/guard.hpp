@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "access/server.hpp"
+#include "access/associations.hpp"
 #include "base/token_bucket.hpp"
 
 namespace tidemesh::access {
@@ -15,7 +15,7 @@ class Guard {
 
   static constexpr size_t kMaxStations = 4096;
 
-  Guard(Context& context, const Server::Authority& authority);
+  Guard(Context& context, const Server::Authority& authority, const Associations& associations);
 
   bool has_lease(Mac phone, std::optional<Ipv4> address) const;
   bool admit(Mac phone, Kind kind);
@@ -44,10 +44,11 @@ class Guard {
 
   Station& station(Mac phone);
   bool spend(TokenBucket& bucket, std::string_view counter);
-  bool spend_shared(TokenBucket& bucket, std::string_view counter, std::string_view problem);
+  bool spend_shared(Mac phone, TokenBucket& bucket, std::string_view counter, std::string_view problem);
 
   Context& context_;
   const Server::Authority& authority_;
+  const Associations& associations_;
 
   // A station is forgotten when it has been silent for a whole generation.
   std::map<Mac, Station> stations_;

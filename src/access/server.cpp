@@ -21,7 +21,8 @@ class Server::Parts {
   Parts(Context& context, Authority& authority)
       : context_(context),
         authority_(authority),
-        guard_(context, authority),
+        associations_(context, authority),
+        guard_(context, authority, associations_),
         dhcp_(context, authority, guard_) {
     if (pool().ipv6) advertiser_.emplace(context, authority, guard_, dhcp_);
   }
@@ -30,6 +31,7 @@ class Server::Parts {
     const auto decoded = decode(bytes, pool());
     if (const auto* fault = std::get_if<Fault>(&decoded)) return context_.count(*fault);
     const auto& frame = std::get<Frame>(decoded);
+    associations_.on_heard(frame.phone, arrived);
     if (!guard_.admit(frame.phone, kind_of(frame))) return;
     if (frame.address && !guard_.admit_claim(frame.phone, frame.address)) return;
     // Whoever uses another network's address is not using this MAC address's lease.
@@ -43,6 +45,8 @@ class Server::Parts {
     if (const auto* arp = std::get_if<ArpMessage>(&frame.message)) on_arp(frame, *arp);
     if (frame.source6 && advertiser_) on_ipv6(frame);
   }
+
+  Associations& associations() { return associations_; }
 
   void ask(Mac phone, Ipv4 address) {
     context_.host.send_access(arp_request(pool().gateway(), phone, address));
@@ -83,6 +87,7 @@ class Server::Parts {
 
   Context& context_;
   Authority& authority_;
+  Associations associations_;
   Guard guard_;
   DhcpServer dhcp_;
   std::optional<Advertiser> advertiser_;
@@ -93,6 +98,12 @@ Server::Server(Context& context, Authority& authority)
 Server::~Server() = default;
 
 void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, frame); }
+void Server::on_station(Mac phone, StationEvent event, Time arrived) {
+  parts_->associations().on_station(phone, event, arrived);
+}
+void Server::on_seen_elsewhere(Mac phone, Duration ago) {
+  parts_->associations().on_seen_elsewhere(phone, ago);
+}
 
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }
 void Server::refuse(Mac phone) { parts_->refuse(phone); }

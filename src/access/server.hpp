@@ -64,6 +64,9 @@ class Server {
   ~Server();
 
   void on_frame(Time arrived, Bytes frame);
+  void on_station(Mac phone, StationEvent event, Time arrived);
+  // Another router has taken over from this one as the phone's host, having seen it that long ago.
+  void on_seen_elsewhere(Mac phone, Duration ago);
 
   void grant(Mac phone, Ipv4 address, Seconds lease);
   void refuse(Mac phone);

@@ -11,6 +11,7 @@ class TokenBucket {
  public:
   TokenBucket(double per_second, double burst) : per_second_(per_second), burst_(burst) {}
 
+  double burst() const { return burst_; }
   double available(Time now) const {
     if (owed_ == 0) return burst_;
     return burst_ - std::max(0.0, owed_ - per_second_ * std::chrono::duration<double>(now - at_).count());

@@ -62,6 +62,9 @@ inline constexpr Duration kRoutineWait = 25ms;
 // Marks a routine multicast on the wire: DSCP 51, for local use, with the precedence of network control.
 inline constexpr int kRoutineTrafficClass = 0xcc;
 
+// What an access point says of a station. `listed`: it was in the list, which may be minutes out of date.
+enum class StationEvent : uint8_t { connected, listed, disconnected };
+
 // Everything that the core does to the world. No method may call back into the router.
 class Host {
  public:

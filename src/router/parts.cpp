@@ -217,6 +217,11 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
   if (before.known() && before.anchor == kSelf && !ours) presence.on_displaced(address, after.version);
   routes.on_moved(address, after);
   if (!after.known()) return;
+  if (before.known() && before.anchor == kSelf && !ours) {
+    // With a rival, the location may be another phone's.
+    if (const auto phone = holder(address); phone && !table.standing(*phone, address).rival)
+      server.on_seen_elsewhere(*phone, table.clock().since(after.version));
+  }
   // Packets for the old router end here, so the phone is cut off until the routers round this one have heard.
   if (before.known() && before.anchor != kSelf && !mesh.next_hop(before.anchor) &&
       !mesh.has_trail(before.anchor) && table.clock().since(after.version) < 3s) {

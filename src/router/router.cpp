@@ -26,7 +26,9 @@ void Router::on_access_frame(Time now, Time arrived, Bytes frame) {
 }
 
 void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
-  parts_->at(now).presence.on_station(phone, event, arrived);
+  Parts& parts = parts_->at(now);
+  parts.server.on_station(phone, event, arrived);
+  parts.presence.on_station(phone, event, arrived);
 }
 
 void Router::on_saved(Time now, std::string_view error) { parts_->at(now).store.on_saved(error); }

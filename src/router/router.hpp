@@ -13,8 +13,6 @@ struct Boot {
   Buffer disk;                        // the store's file, whatever state it is in
 };
 
-enum class StationEvent : uint8_t { connected, listed, disconnected };
-
 // One router's protocol, with no I/O. The shell gives it any number of inputs, then calls poll().
 // `now` never goes back. `arrived` is when the input reached the machine, which after a pause is long ago.
 class Router {

@@ -1,0 +1,124 @@
+#include "access/associations.hpp"
+
+#include "access/arp.hpp"
+#include "unit/access/bench.hpp"
+
+namespace tidemesh::access::test {
+namespace {
+
+using testing::Contains;
+
+class AssociationsTest : public Bench {
+ public:
+  AssociationsTest() : Bench(true) {}
+
+  void deauthenticate(Mac mac) override { cleared.push_back(mac); }
+  void report_station(Mac mac, StationEvent event) { server.on_station(mac, event, context.now); }
+
+  // phone(1) connects, and some time later another router says that it saw the phone `ago`.
+  void walk_off(Duration stay, Duration ago) {
+    report_station(phone(1), StationEvent::connected);
+    wait(stay);
+    server.on_seen_elsewhere(phone(1), ago);
+  }
+
+  // Whether a DISCOVER with rapid commit got past the limits.
+  bool served(Mac mac) {
+    requests.clear();
+    hear(Dhcp{.type = DhcpType::discover, .from = mac, .options = {{80, {}}}}.frame());
+    return !requests.empty();
+  }
+
+  std::vector<Mac> cleared;
+};
+
+TEST_F(AssociationsTest, APhoneThatConnectsIsToldTheGatewaysAddressSoonAndAgain) {
+  lease(phone(1), address(9));
+  report_station(phone(1), StationEvent::connected);
+  const auto both = ElementsAre(arp_reply({.sender_mac = phone(1), .sender = address(9), .target = kGateway}),
+                                neighbour_advertisement(phone(1), {}));
+  EXPECT_THAT(wait(10ms), both);
+  EXPECT_THAT(wait(20ms), both);
+  EXPECT_THAT(wait(1s), SizeIs(4));
+  EXPECT_THAT(wait(1h), IsEmpty());
+}
+
+TEST_F(AssociationsTest, APhoneIsNotToldAtAnAddressThatItDoesNotHold) {
+  lease(phone(1), address(9));
+  holders[address(9)] = phone(2);
+  report_station(phone(1), StationEvent::connected);
+  report_station(phone(3), StationEvent::connected);
+  EXPECT_THAT(wait(1s), IsEmpty());
+}
+
+TEST_F(AssociationsTest, AListingIsNoArrival) {
+  lease(phone(1), address(9));
+  report_station(phone(1), StationEvent::listed);
+  EXPECT_THAT(wait(1s), IsEmpty());
+}
+
+TEST_F(AssociationsTest, TheEntryOfAPhoneThatHasRoamedAwayIsCleared) {
+  walk_off(2s, 50ms);
+  server.on_seen_elsewhere(phone(2), 50ms);
+  wait(500ms);
+  EXPECT_THAT(cleared, ElementsAre(phone(1)));
+}
+
+TEST_F(AssociationsTest, APhoneThatMayHaveComeBackSinceIsLeftAlone) {
+  walk_off(1s, 500ms);
+  wait(1min);
+  EXPECT_THAT(cleared, IsEmpty());
+}
+
+TEST_F(AssociationsTest, AnOldSightingClearsNobody) {
+  walk_off(10min, 1min);
+  wait(1min);
+  EXPECT_THAT(cleared, IsEmpty());
+}
+
+TEST_F(AssociationsTest, APhoneThatAnswersOrReturnsOrIsHostedAgainIsLeftAlone) {
+  walk_off(2s, 50ms);
+  wait(200ms);
+  hear(arp(2, phone(1), address(9), kGateway, kGatewayMac));
+  wait(1s);
+  walk_off(2s, 50ms);
+  report_station(phone(1), StationEvent::connected);
+  wait(1s);
+  walk_off(2s, 50ms);
+  lease(phone(1), address(9));
+  wait(1s);
+  EXPECT_THAT(cleared, IsEmpty());
+}
+
+TEST_F(AssociationsTest, ListedPhonesAreServedBesideAStationThatMakesUpMacAddresses) {
+  report_station(phone(1), StationEvent::connected);
+  size_t made_up = 0;
+  uint16_t honest = 1;
+  for (uint16_t number = 1000; number < 61000; ++number) {
+    made_up += served(phone(number)) ? 1 : 0;
+    wait(2ms);
+    if (number % 100 != 0) continue;
+    report_station(phone(++honest), StationEvent::connected);
+    ASSERT_TRUE(served(phone(honest))) << number;
+  }
+  // A tenth of the burst, and the half of two minutes' refill that the honest phones left.
+  EXPECT_NEAR(made_up, 400 + 600, 10);
+}
+
+TEST_F(AssociationsTest, AStationThatHasLeftIsNoLongerServedFirst) {
+  report_station(phone(1), StationEvent::listed);
+  report_station(phone(2), StationEvent::listed);
+  report_station(phone(2), StationEvent::disconnected);
+  for (uint16_t number = 1000; number < 6000; ++number) served(phone(number));
+  EXPECT_FALSE(served(phone(2)));
+  EXPECT_TRUE(served(phone(1)));
+}
+
+TEST_F(AssociationsTest, TheListIsBounded) {
+  for (uint16_t number = 0; number <= Associations::kMaxStations; ++number)
+    report_station(phone(number), StationEvent::connected);
+  EXPECT_THAT(context.counters, Contains(testing::Pair("access_stations_full", 1)));
+}
+
+}  // namespace
+}  // namespace tidemesh::access::test
