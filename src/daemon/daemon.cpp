@@ -206,13 +206,8 @@ void Daemon::update_hostapd() {
 
 Json Daemon::status() {
   StatusView view = router_.status();
-  const auto& drops = kernel_.programs.tables().drops;
-  view.counters.insert({{"kernel_no_route", drops[bpf::no_route]},
-                        {"kernel_refusals", kernel_.netlink.failures()},
-                        {"guard_wrong_source", drops[bpf::wrong_source]},
-                        {"guard_not_for_phones", drops[bpf::not_for_phones]},
-                        {"guard_management", drops[bpf::management]},
-                        {"guard_over_rate", drops[bpf::over_rate]},
+  for (const auto& [name, count] : kernel_.programs.counters()) view.counters[name] = count;
+  view.counters.insert({{"kernel_refusals", kernel_.netlink.failures()},
                         {"unsent_mesh_packets", unsent_mesh_},
                         {"unsent_access_frames", unsent_access_}});
   Json status = view;

@@ -1,5 +1,6 @@
 """What a phone cannot do. An honest packet follows each refused one, to show that the way was open."""
 
+import json
 import re
 import select
 import socket
@@ -134,6 +135,26 @@ def test_the_kernel_answers_nothing_that_is_the_daemons(cafe: Cafe) -> None:
     guest.send_udp(guest.address, GATEWAY, b"renew", port=67)
     assert guest.pings(GATEWAY)
     assert [frame.icmp_type for frame in view.received()] == [0]
+
+
+@pytest.mark.parametrize("access", ["br-guest", "wlan0"])
+def test_hostapd_gets_the_key_handshake_and_other_protocols_are_counted(net: Network, access: str) -> None:
+    eapol, experimental = 0x888E, 0x88B5
+    router, neighbour = net.line(2)
+    if access == "wlan0":
+        router.run("ip link set wlan0 nomaster")
+    router.configure(access=access)
+    net.start(router, neighbour)
+    phone = net.phone("phone", router)
+    bssid = json.loads(router.run("ip -json link show wlan0"))[0]["address"]
+    with (router.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(eapol)) as hostapd,
+          router.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(experimental)) as other):
+        for kind in [experimental, eapol]:
+            Capture(phone).send(bssid, phone.mac, kind, b"message 2 of 4")
+        hostapd.settimeout(10)
+        assert hostapd.recv(100) == b"message 2 of 4"
+        wait_for("the drop to be counted", lambda: router.ctl("status")["counters"]["guard_not_ip"] == 1)
+        assert not select.select([other], [], [], 0)[0]
 
 
 def test_one_station_cannot_flood_the_daemon(cafe: Cafe) -> None:

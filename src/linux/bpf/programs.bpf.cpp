@@ -23,6 +23,7 @@ constexpr int kPass = TC_ACT_UNSPEC;
 constexpr __u32 kOutside = ~0U;
 constexpr __u32 kGateway = 1;
 
+// The only way that a program drops a packet, so that every drop is counted.
 INLINE int drop(Drop why) {
   __sync_fetch_and_add(&tables.drops[why], 1);
   return TC_ACT_SHOT;
@@ -122,11 +123,15 @@ extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
 
 // Runs after copy_access, so the daemon sees what the kernel must not answer.
 extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
+  if (frame->vlan_present != 0) return drop(not_ip);
+  // WPA's handshake. With many drivers, hostapd reads it from a packet socket behind this filter.
+  if (frame->protocol == swapped<__u16>(ETH_P_PAE)) return kPass;
+  if (frame->protocol == swapped<__u16>(ETH_P_ARP)) return drop(left_to_daemon);
   Packet packet;
-  if (frame->vlan_present != 0 || !packet.read(frame, ETH_HLEN)) return TC_ACT_SHOT;
+  if (!packet.read(frame, ETH_HLEN)) return drop(not_ip);
+  if (is_control(frame, packet)) return drop(left_to_daemon);
   __u64 gateway = 0;
   __builtin_memcpy(&gateway, tables.gateway_mac, ETH_ALEN);
-  if (is_control(frame, packet)) return TC_ACT_SHOT;
   if (mac_at(frame, 0) != gateway || stays_on_link(packet)) return drop(not_for_phones);
   if (!sent_by_holder(frame, packet)) return drop(wrong_source);
   if (!packet.v6) {
@@ -181,7 +186,7 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   Packet packet;
   const __u32 offset = header_length(frame);
   if (!packet.read(frame, offset) || stays_on_link(packet)) return kPass;
-  if (!within_pace(frame, packet, offset)) return TC_ACT_SHOT;
+  if (!within_pace(frame, packet, offset)) return drop(over_pace);
   // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
   // under 32 are left for traceroute. The kernel has already taken one off.
   const __u32 from = frame->ingress_ifindex;
@@ -210,7 +215,7 @@ INLINE Hop hop_for(const Packet& packet) {
 // The kernel routes the pool to the hub, and this sends each packet on from there.
 extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   Packet packet;
-  if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return TC_ACT_SHOT;
+  if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return drop(not_routable);
   const Hop hop = hop_for(packet);
   if (hop.interface == 0 || !store(frame, 0, hop.macs)) return drop(no_route);
   return helper<BPF_FUNC_redirect>(hop.interface, __u64{0});

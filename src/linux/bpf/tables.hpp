@@ -67,7 +67,19 @@ struct Sender {
   __u8 mac[6];
 };
 
-enum Drop : __u32 { no_route, wrong_source, not_for_phones, management, over_rate, drop_kinds };
+// docs/forwarding.md explains each, under the name that Programs::counters gives it.
+enum Drop : __u32 {
+  no_route,
+  not_routable,
+  over_pace,
+  left_to_daemon,
+  not_ip,
+  wrong_source,
+  not_for_phones,
+  management,
+  over_rate,
+  drop_kinds
+};
 
 struct Tables {
   __u32 pool;  // host byte order, as is the next

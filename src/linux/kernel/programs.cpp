@@ -104,6 +104,16 @@ void Programs::detach(Netlink& netlink, int link) {
     netlink.attempt(filter_request(RTM_DELTFILTER, 0, link, side));
 }
 
+std::map<std::string_view, uint64_t> Programs::counters() {
+  constexpr std::array kNames{"kernel_no_route",       "kernel_not_routable", "kernel_over_pace",
+                              "kernel_left_to_daemon", "guard_not_ip",        "guard_wrong_source",
+                              "guard_not_for_phones",  "guard_management",    "guard_over_rate"};
+  static_assert(kNames.size() == bpf::drop_kinds);
+  std::map<std::string_view, uint64_t> counters;
+  for (size_t kind = 0; kind < kNames.size(); ++kind) counters[kNames[kind]] = tables().drops[kind];
+  return counters;
+}
+
 void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
   const bpf::PrefixKey key = key_of(prefix);
   set_entry(prefixes_, &key, hop, "cannot add a route");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -32,6 +33,8 @@ class Programs {
   // Names the place in Tables::outlets for frames to that neighbour, or forgets it.
   void set_place(const bpf::HopKey& key, std::optional<uint8_t> place);
   void set_own_addresses(const std::set<Prefix>& addresses);
+  // The packets dropped, by the reason's name.
+  std::map<std::string_view, uint64_t> counters();
 
  private:
   Programs(const Pool& pool, Netlink& netlink, BpfObject object);
