@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -75,6 +76,23 @@ struct ControlShare {
 struct Spread {
   double mean = 0;
   double max = 0;
+
+  // Nothing if there are no values.
+  static std::optional<Spread> of(std::span<const double> values);
+};
+
+struct AirtimeShare {
+  double p50 = 0;
+  double max = 0;
+};
+
+// What phones' traffic met, and what it cost.
+struct Service {
+  Samples all_handover;
+  std::optional<Spread> roam_lost, roam_doubled;
+  std::optional<AirtimeShare> airtime_share;
+  uint64_t fades = 0;
+  uint64_t fade_alarms = 0;  // neighbours given up for nothing worse than a fade
 };
 
 struct Verdict {
@@ -88,6 +106,7 @@ struct Verdict {
   Samples handover, hard_handover, handover_floor, reroute, dhcp, lease_known, merge, merge_sync, catch_up,
       loop;
 
+  Service service;
   ControlShare control_share;
   uint64_t merge_route_flaps = 0;
   std::optional<Spread> memory_mb, cpu_share, disk_mb_per_day;

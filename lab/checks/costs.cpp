@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <numeric>
 
 #include "checks/inquiry.hpp"
 
@@ -84,23 +85,64 @@ void measure_control(Inquiry& inquiry) {
 template <typename T>
 std::optional<Spread> spread_of(const std::vector<Resources>& routers, std::optional<T> Resources::*figure,
                                 double scale) {
-  Spread spread;
-  size_t count = 0;
+  std::vector<double> values;
   for (const Resources& router : routers) {
-    const std::optional<T>& value = router.*figure;
-    if (!value) continue;
-    spread.mean += *value * scale;
-    spread.max = std::max(spread.max, *value * scale);
-    ++count;
+    if (const std::optional<T>& value = router.*figure) values.push_back(*value * scale);
   }
-  if (count == 0) return std::nullopt;
-  spread.mean /= count;
-  return spread;
+  return Spread::of(values);
+}
+
+std::optional<AirtimeShare> airtime_share(const Record& record) {
+  std::vector<double> worst;
+  for (const std::vector<uint32_t>& seconds : record.air) {
+    double most = 0;
+    for (size_t first = 0; first < seconds.size(); ++first) {
+      const auto window = std::span(seconds).subspan(first, std::min(kWindowSeconds, seconds.size() - first));
+      most = std::max(most, std::accumulate(window.begin(), window.end(), 0.0));
+    }
+    // A frame counts whole in the second in which it begins, so full air can come to a little over 1.
+    worst.push_back(std::min(1.0, most / 1e6 / kWindowSeconds));
+  }
+  if (worst.empty()) return std::nullopt;
+  std::ranges::sort(worst);
+  return AirtimeShare{worst[(worst.size() - 1) / 2], worst.back()};
+}
+
+void measure_fades(Inquiry& inquiry) {
+  const Timeline& timeline = inquiry.timeline;
+  const auto fade = [&](const Fault& fault) {
+    return timeline.usable_sometime(fault.link, fault.t, fault.t + kLongestFade) &&
+           std::ranges::all_of(inquiry.scenario.links[fault.link].ends, [&](RouterIndex router) {
+             return timeline.settled(router, fault.t - kLongestFade, fault.t + kLongestFade);
+           });
+  };
+  Service& service = inquiry.verdict.service;
+  for (const Fault& fault : timeline.faults(kLongAgo, kForever))
+    service.fades += fault.kind == Fault::Kind::down && fade(fault);
+  for (const Notice& notice : inquiry.record.notices) {
+    if (notice.kind != EventKind::neighbour_down) continue;
+    bool faded = false;
+    bool worse = false;
+    for (const Fault& fault : timeline.faults(notice.t - kKnownLimit, notice.t)) {
+      if (fault.kind == Fault::Kind::up ||
+          std::ranges::count(inquiry.scenario.links[fault.link].ends, notice.router) == 0)
+        continue;
+      (fault.kind == Fault::Kind::down && fade(fault) ? faded : worse) = true;
+    }
+    service.fade_alarms += faded && !worse;
+  }
 }
 
 }  // namespace
 
+std::optional<Spread> Spread::of(std::span<const double> values) {
+  if (values.empty()) return std::nullopt;
+  return Spread{std::accumulate(values.begin(), values.end(), 0.0) / values.size(), std::ranges::max(values)};
+}
+
 void measure_costs(Inquiry& inquiry) {
+  inquiry.verdict.service.airtime_share = airtime_share(inquiry.record);
+  measure_fades(inquiry);
   measure_control(inquiry);
   const auto& routers = inquiry.record.resources;
   const double days = to_seconds(inquiry.end) / 86400;

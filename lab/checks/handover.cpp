@@ -54,6 +54,24 @@ Duration handover_gap(std::span<const Probe> probes, const Stay& stay) {
   return watched - stay.begin < kReachLimit ? std::max<Duration>(0s, watched - stay.begin) : kLost;
 }
 
+RoamDamage roam_damage(std::span<const Probe> probes, const Stay& before, const Stay& stay) {
+  const Duration until = std::min(stay.end, stay.begin + kStaysUp);
+  // Probes that were on their way when the phone left are this roam's, and those on their way when it left
+  // again are the next one's.
+  Duration first = before.begin;
+  Duration last = stay.end < until + kSilence ? stay.begin : until;
+  for (const Probe& probe : probes) {
+    if (probe.arrived <= before.end) first = std::max(first, probe.sent);
+    if (probe.arrived <= until) last = std::max(last, probe.sent);
+  }
+  RoamDamage damage;
+  for (const Probe& probe : probes) {
+    damage.lost += probe.arrived == kLost && !probe.faded && first <= probe.sent && probe.sent <= last;
+    damage.doubled += before.end <= probe.again && probe.again <= until;
+  }
+  return damage;
+}
+
 void measure_handovers(Inquiry& inquiry) {
   std::vector<Sampled> sampled;
   for (const Series& series : inquiry.record.series) {
@@ -64,6 +82,8 @@ void measure_handovers(Inquiry& inquiry) {
   std::ranges::stable_sort(sampled, {}, [](const Sampled& one) { return one.stay->begin; });
   Truth truth(inquiry.scenario);
   Verdict& verdict = inquiry.verdict;
+  std::vector<double> lost;
+  std::vector<double> doubled;
   for (const auto [series, stay] : sampled) {
     const Hold* hold = inquiry.ledger.hold_at(series->phone, stay->begin);
     const RouterIndex from = previous_router(inquiry.ledger, series->phone, *stay);
@@ -74,9 +94,17 @@ void measure_handovers(Inquiry& inquiry) {
     RoamGap roam{stay->begin, handover_gap(series->probes, *stay), series->phone, from, stay->router};
     roam.hard = is_hard(inquiry, truth, roam, source);
     (roam.hard ? verdict.hard_handover : verdict.handover).add(roam.gap);
-    if (!roam.hard) verdict.handover_floor.add(2 * truth.least_delay(roam.from, roam.to).value_or(0s));
+    verdict.service.all_handover.add(roam.gap);
     verdict.roams.push_back(roam);
+    if (roam.hard) continue;
+    verdict.handover_floor.add(2 * truth.least_delay(roam.from, roam.to).value_or(0s));
+    const RoamDamage damage = roam_damage(series->probes, *std::prev(stay), *stay);
+    lost.push_back(damage.lost);
+    doubled.push_back(damage.doubled);
   }
+  std::ranges::sort(verdict.service.all_handover.values);
+  verdict.service.roam_lost = Spread::of(lost);
+  verdict.service.roam_doubled = Spread::of(doubled);
 }
 
 }  // namespace tidemesh::lab

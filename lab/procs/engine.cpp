@@ -304,6 +304,8 @@ std::string ProcsEngine::logs() const {
 
 std::optional<Record> run_procs(const Scenario& scenario, const RunOptions& options,
                                 const ProcsOptions& chosen) {
+  if (scenario.channel_kbps && !chosen.machines.empty())
+    throw BadInput("\"channel_kbps\" needs one machine, since neighbours must hear each other at once");
   std::optional<span::Party> party;
   if (!chosen.machines.empty()) party.emplace(scenario, options, chosen);
   const Stretch stretch = party ? party->courier().stretch() : whole_district(scenario);

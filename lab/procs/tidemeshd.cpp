@@ -98,6 +98,7 @@ class Tidemeshd : public Daemon {
               {"access", kAccessName},
               {"routes", settings.routes == RouteMode::plain ? "plain" : "anchored"},
               {"lease_s", settings.lease.count()},
+              {"link_kbps", settings.link_kbps},
               {"hostapd", Json::array({site_.hostapd()})},
               {"state_dir", site_.state},
               {"control_socket", control()}};

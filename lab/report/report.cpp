@@ -57,10 +57,20 @@ Json slowest_roams(const Scenario& scenario, std::vector<RoamGap> roams, bool ha
   return list;
 }
 
+void add_service(Json& report, const Service& service) {
+  report["all_handover_ms"] = json_of(service.all_handover);
+  report["roam_lost"] = json_of(service.roam_lost);
+  report["roam_doubled"] = json_of(service.roam_doubled);
+  const auto& air = service.airtime_share;
+  report["airtime_share"] = air ? Json{{"p50", air->p50}, {"max", air->max}} : Json();
+  report["fades"] = {{"count", service.fades}, {"alarms", service.fade_alarms}};
+}
+
 void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict) {
   report["handover_ms"] = json_of(verdict.handover);
   report["handover_floor_ms"] = json_of(verdict.handover_floor);
   report["hard_handover_ms"] = json_of(verdict.hard_handover);
+  add_service(report, verdict.service);
 
   report["reroute_ms"] = json_of(verdict.reroute);
   report["dhcp_ms"] = json_of(verdict.dhcp);

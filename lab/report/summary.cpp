@@ -68,7 +68,8 @@ void print_target(std::ostream& out, std::string_view figure, const std::string&
   fmt::print(out, "{:<24}{:>10}  {:<10}{:<8}{}\n", figure, measured, target, met ? "met" : "MISSED", note);
 }
 
-void print_times(std::ostream& out, const Verdict& verdict) {
+void print_times(std::ostream& out, const Scenario& scenario, const Verdict& verdict) {
+  const bool storm = scenario.name == "storm";
   const auto row = [&](std::string_view figure, const Samples& samples, double share, Duration limit,
                        const std::string& more = "") {
     const auto value = samples.percentile(share);
@@ -79,25 +80,45 @@ void print_times(std::ostream& out, const Verdict& verdict) {
                  fmt::format("{} samples, median {}{}", samples.values.size(),
                              text_of(samples.percentile(0.5)), more));
   };
-  row("handover p99", verdict.handover, 0.99, 50ms,
+  row("every roam p99", verdict.service.all_handover, 0.99, storm ? 100ms : 50ms);
+  row("handover p99", verdict.handover, 0.99, scenario.name == "ferry" ? 30ms : 50ms,
       ", floor " + text_of(verdict.handover_floor.percentile(0.99)));
-  row("hard handover p99", verdict.hard_handover, 0.99, 1s);
-  row("reroute p99", verdict.reroute, 0.99, 1s);
+  row("hard handover p99", verdict.hard_handover, 0.99, 400ms);
+  row("reroute p99", verdict.reroute, 0.99, storm ? 250ms : 100ms);
   row("DHCP p99", verdict.dhcp, 0.99, 250ms);
   row("lease known, max", verdict.lease_known, 1, 2500ms);
-  row("merge, max", verdict.merge, 1, 5s);
+  row("merge, max", verdict.merge, 1, 3s);
   row("tables in sync, max", verdict.merge_sync, 1, 10s);
-  row("catch-up, median", verdict.catch_up, 0.5, 8s);
+  row("catch-up, median", verdict.catch_up, 0.5, 4s);
   row("loop, max", verdict.loop, 1, 100ms);
+}
+
+void print_share(std::ostream& out, std::string_view figure, double value, double limit) {
+  print_target(out, figure, fmt::format("{:.1f}%", 100 * value), fmt::format("{:.0f}%", 100 * limit),
+               value <= limit);
+}
+
+void print_service(std::ostream& out, const Service& service) {
+  const auto probes = [&](std::string_view figure, const std::optional<Spread>& spread, double limit) {
+    if (!spread) return;
+    print_target(out, figure, fmt::format("{:.2f}", spread->mean), fmt::format("{}", limit),
+                 spread->mean <= limit, fmt::format("probes on average, and {} at most", spread->max));
+  };
+  probes("lost in a roam", service.roam_lost, 0.1);
+  probes("doubled in a roam", service.roam_doubled, 3);
+  if (service.airtime_share) {
+    print_share(out, "control's air, median", service.airtime_share->p50, 0.08);
+    print_share(out, "control's air, max", service.airtime_share->max, 0.3);
+  }
+  if (service.fades > 0) {
+    print_target(out, "neighbours lost to fades", std::to_string(service.fade_alarms), "0",
+                 service.fade_alarms == 0, fmt::format("{} fades", service.fades));
+  }
 }
 
 void print_costs(std::ostream& out, const Scenario& scenario, const Verdict& verdict) {
   const auto count = [&](std::string_view figure, uint64_t value) {
     print_target(out, figure, std::to_string(value), "0", value == 0);
-  };
-  const auto share = [&](std::string_view figure, double value, double limit) {
-    print_target(out, figure, fmt::format("{:.1f}%", 100 * value), fmt::format("{:.0f}%", 100 * limit),
-                 value <= limit);
   };
   const auto megabytes = [&](std::string_view figure, double value, double limit) {
     print_target(out, figure, fmt::format("{:.1f} MB", value), fmt::format("{:.0f} MB", limit),
@@ -105,13 +126,13 @@ void print_costs(std::ostream& out, const Scenario& scenario, const Verdict& ver
   };
   count("loops from roams", verdict.seen.at("loops_from_roams"));
   if (verdict.seen.at("merges") > 0) count("merge route flaps", verdict.merge_route_flaps);
-  share("control share, steady", verdict.control_share.steady,
-        scenario.name == "day" || scenario.name == "split" ? 0.05 : 0.15);
-  share("control share, worst", verdict.control_share.worst, 0.5);
-  // The target is 16 MB at 60,000 leases and 24 MB at 140,000.
+  print_share(out, "control share, steady", verdict.control_share.steady,
+              scenario.name == "day" || scenario.name == "split" ? 0.05 : 0.15);
+  print_share(out, "control share, worst", verdict.control_share.worst, 0.5);
+  // The target is 12 MB at 60,000 leases, and 1 MB more for each further 10,000.
   if (verdict.memory_mb)
-    megabytes("memory, max", verdict.memory_mb->max, std::max(16.0, 10 + scenario.phones.size() / 1e4));
-  if (verdict.cpu_share) share("CPU, max", verdict.cpu_share->max, 0.02);
+    megabytes("memory, max", verdict.memory_mb->max, std::max(12.0, 6 + scenario.phones.size() / 1e4));
+  if (verdict.cpu_share) print_share(out, "CPU, max", verdict.cpu_share->max, 0.02);
   if (verdict.disk_mb_per_day) megabytes("flash a day, mean", verdict.disk_mb_per_day->mean, 50);
 }
 
@@ -141,7 +162,8 @@ void print_summary(std::ostream& out, const Scenario& scenario, const Record& re
              record.engine, scenario.routers.size(), scenario.phones.size(), to_seconds(scenario.length));
   print_checks(out, record, verdict);
   fmt::print(out, "\n{:<24}{:>10}  {}\n", "Figure", "Measured", "Target");
-  print_times(out, verdict);
+  print_times(out, scenario, verdict);
+  print_service(out, verdict.service);
   print_costs(out, scenario, verdict);
   out << '\n';
   if (const auto& span = record.span) {

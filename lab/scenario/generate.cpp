@@ -23,6 +23,30 @@ Step link_step(Verb verb, const std::vector<LinkIndex>& links) {
   return step;
 }
 
+// A fade is a short cut. None overlaps another cut of its link, which its end would mend.
+void add_fades(Scenario& scenario, size_t count) {
+  std::vector<std::vector<std::pair<Duration, Duration>>> cuts(scenario.links.size());
+  for (const Step& step : scenario.steps) {
+    for (const LinkChange& change : step.links) {
+      if (step.verb == Verb::cut) cuts[change.link].emplace_back(step.t, scenario.length);
+      if (step.verb == Verb::mend) cuts[change.link].back().second = step.t;
+    }
+  }
+  Random random(mix(scenario.seed));
+  for (size_t i = 0; i < count && scenario.length > kLongestFade; ++i) {
+    const LinkIndex link = random.below(cuts.size());
+    const Duration from = Duration(1ms) * random.below((scenario.length - kLongestFade) / 1ms);
+    const Duration to = from + 20ms + Duration(1ms) * random.below((kLongestFade - 19ms) / 1ms);
+    if (std::ranges::any_of(cuts[link],
+                            [&](const auto& cut) { return cut.first <= to && from <= cut.second; }))
+      continue;
+    cuts[link].emplace_back(from, to);
+    scenario.steps.push_back({.t = from, .verb = Verb::cut, .links = {{link}}});
+    scenario.steps.push_back({.t = to, .verb = Verb::mend, .links = {{link}}});
+  }
+  std::ranges::stable_sort(scenario.steps, {}, &Step::t);
+}
+
 class Workloads {
  public:
   Workloads(Scenario& scenario, const GenerateOptions& options, uint32_t phones, Random& random)
@@ -40,6 +64,7 @@ class Workloads {
     while (scenario_.phones.size() < phones_) crowd_.add_resident(crowd_.usual_place());
     for (uint32_t i = 0; i < options_.departed; ++i) crowd_.add_resident(random_.below(routers_), true);
     crowd_.play();
+    add_fades(scenario_, fades_);
   }
 
   void day() {
@@ -52,6 +77,7 @@ class Workloads {
     upset_links(static_cast<size_t>(1.5 * to_seconds(end) * routers_ / kFullRouters) + 1);
     upset_routers(from_seconds(std::min(20.0, 5 * kFullRouters / routers_)));
     long_flows(0s, end);
+    fades_ = static_cast<size_t>(10 * to_seconds(end) * routers_ / kFullRouters) + 1;
   }
 
   void ferry() { unload(10s, 40s); }
@@ -238,6 +264,7 @@ class Workloads {
   size_t routers_;
   uint32_t phones_;
   std::vector<RouterIndex> terminal_;
+  size_t fades_ = 0;
 };
 
 struct Workload {
@@ -264,7 +291,8 @@ Scenario generate(const GenerateOptions& options) {
   }
   Scenario scenario{.name = options.workload,
                     .length = from_seconds(options.seconds.value_or(workload->seconds)),
-                    .seed = options.seed};
+                    .seed = options.seed,
+                    .channel_kbps = options.channel_kbps};
   Random random(options.seed);
   if (options.topology.empty()) {
     draw_district(scenario, options.shape, options.routers.value_or(workload->routers), random);

@@ -24,6 +24,7 @@ struct GenerateOptions {
   Shape shape = Shape::strip;
   std::string topology;  // a NetJSON NetworkGraph file, in place of `shape` and `routers`
   bool ipv6 = false;
+  std::optional<uint32_t> channel_kbps;
   double split_share = 0.5;  // of the routers, on the first side
   uint32_t heal_links = 1;
   double cut_seconds = 1200;

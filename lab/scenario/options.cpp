@@ -26,6 +26,8 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
       ->check(CLI::ExistingFile)
       ->excludes(routers, shape);
   command.add_flag("--ipv6", options.ipv6, "Make the district dual-stack");
+  command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
+      ->check(CLI::Range(1, 100'000'000));
   command.add_option("--split-share", options.split_share, "Share of the routers on one side of the cut")
       ->check(CLI::Range(0.01, 0.99))
       ->capture_default_str();

@@ -130,6 +130,8 @@ class Reader {
     scenario_.pool = read_pool(fields).value_or(scenario_.pool);
     scenario_.lease =
         Seconds(fields.whole("lease_s", 10, kLongestLease.count()).value_or(scenario_.lease.count()));
+    scenario_.link_kbps = fields.whole("link_kbps", 64, 100'000'000).value_or(scenario_.link_kbps);
+    scenario_.channel_kbps = fields.whole("channel_kbps", 1, 100'000'000);
     if (!fields.has("ipv6")) return;
     const auto ipv6 = parse_prefix(fields.text("ipv6"));
     const int longest = 64 - std::countr_zero(Pool{scenario_.pool}.size());

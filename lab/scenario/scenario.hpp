@@ -24,6 +24,9 @@ inline constexpr uint32_t kNone = UINT32_MAX;
 inline constexpr Ipv4 kInternetIpv4{0xc0586301};                                              // 192.88.99.1
 inline constexpr Ipv6 kInternetIpv6{{0x3f, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};  // 3fff::1
 
+// A cut that lasts no longer than this is a fade.
+inline constexpr Duration kLongestFade = 150ms;
+
 // Input that the user has to mend. The message names the place and the cause.
 struct BadInput : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -129,6 +132,8 @@ struct Scenario {
   Prefix pool = Prefix::of(Ipv4{0x64400000}, 14);
   std::optional<Prefix> ipv6;
   Seconds lease = 1h;
+  uint32_t link_kbps = 2000;             // the routers' setting, which need not be true of any link
+  std::optional<uint32_t> channel_kbps;  // all links share one half-duplex channel of this rate
   std::vector<RouterSpec> routers;
   std::vector<LinkSpec> links;
   std::vector<PhoneSpec> phones;  // the residents, and every phone that a step names

@@ -109,6 +109,8 @@ void write_scenario(std::ostream& out, const Scenario& scenario) {
               {"pool", to_string(scenario.pool)},
               {"lease_s", scenario.lease.count()}};
   if (scenario.ipv6) header["ipv6"] = to_string(*scenario.ipv6);
+  put_unless(header, "link_kbps", scenario.link_kbps, Scenario{}.link_kbps);
+  if (scenario.channel_kbps) header["channel_kbps"] = *scenario.channel_kbps;
   out << header << '\n';
   for (const Expectation& expectation : scenario.expectations) {
     Line line{{"expect", expectation.figure}};

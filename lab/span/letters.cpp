@@ -198,7 +198,8 @@ void check_log(const Log& log, const Plan& plan) {
   for (const Loop& loop : log.loops) bounds.router(loop.router);
   for (const TableDump& table : log.tables) check_table(bounds, table);
   check_probes(bounds, log);
-  const size_t seconds = std::chrono::ceil<Seconds>(plan.end()).count();
+  const size_t seconds = plan.seconds();
+  require(log.air.empty(), "a shared channel");
   for (const auto& [link, end, use] : log.used) {
     require(link < plan.scenario.links.size() && end < 2, "an unknown link");
     require(use.control_bytes.size() == seconds && use.phone_bytes.size() == seconds,

@@ -15,7 +15,10 @@ Channel::Fate Channel::send(Time now, const LinkSpec& link, size_t bytes, bool u
     through = link.up && !random.chance(link.loss[end_]);
   }
   free_at_ = std::max(free_at_, now) + fate.attempts * airtime(bytes, link.kbps);
-  if (through) fate.arrival = free_at_ + link.delay + random.between(0us, link.jitter);
+  if (through) {
+    fate.flight = link.delay + random.between(0us, link.jitter);
+    fate.arrival = free_at_ + fate.flight;
+  }
   fate.faded = !through && link.up && std::pow(link.loss[end_], fate.attempts) <= 0.5;
   return fate;
 }

@@ -16,12 +16,14 @@ class Channel {
     uint32_t attempts = 0;  // none if the queue was full
     Time arrival = kNever;
     bool faded = false;  // lost by chance, on a link that delivers most frames
+    Duration flight{};   // the delay and jitter, which `arrival` includes
   };
 
   // `end` is the sender's place in LinkSpec::ends.
   explicit Channel(size_t end) : end_(end) {}
 
   size_t end() const { return end_; }
+  Time free_at() const { return free_at_; }
   Fate send(Time now, const LinkSpec& link, size_t bytes, bool unicast, Random& random);
 
  private:

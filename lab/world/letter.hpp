@@ -31,6 +31,10 @@ struct Receipt { ProbeId probe; RouterIndex uplink; };
 enum class Progress : uint8_t { ready, served, busy };
 struct Beat {};
 
+// These two go to the Air, at the conductor's site.
+struct Transmission { RouterIndex from; Buffer frame; };
+struct AirFree { RouterIndex around; };
+
 // These three go to every shard.
 struct Address { PhoneIndex phone; Ipv4 address; };
 struct Admit {};
@@ -40,10 +44,11 @@ struct Begin { Time origin; };
 }  // namespace letters
 
 struct Letter {
-  using Body = std::variant<letters::Frame, letters::Station, letters::StationTimeout, letters::EngineWake,
-                            letters::RouterStep, letters::BounceEnd, letters::End, letters::PhoneWake,
-                            letters::Arrival, letters::Receipt, letters::Progress, letters::Beat,
-                            letters::Address, letters::Admit, letters::Begin>;
+  using Body =
+      std::variant<letters::Frame, letters::Station, letters::StationTimeout, letters::EngineWake,
+                   letters::RouterStep, letters::BounceEnd, letters::End, letters::PhoneWake,
+                   letters::Arrival, letters::Receipt, letters::Progress, letters::Beat, letters::Address,
+                   letters::Admit, letters::Begin, letters::Transmission, letters::AirFree>;
 
   Time at;
   // The writer, and its count of letters. It orders those of one instant the same way however shards are cut.

@@ -48,6 +48,8 @@ std::vector<uint32_t> merge_series(std::vector<Log>& logs, Duration origin, size
     } else if (probe.arrived == kLost) {
       probe.arrived = seen.t;
       probe.to = seen.router;
+    } else {
+      probe.again = std::min(probe.again, seen.t);
     }
   }
   for (const ProbeId id : gather(logs, &Log::faded))
@@ -96,6 +98,7 @@ void merge_logs(std::vector<Log>& logs, Time origin, const Scenario& scenario, R
   record.paths = merge_paths(gather_in_order(logs, &Log::passed, shift), first_series);
   for (const Path& path : record.paths) std::ignore = record.series.at(path.series).probes.at(path.probe);
 
+  record.air = gather(logs, &Log::air);
   record.links.resize(scenario.links.size());
   for (Log::Used& used : gather(logs, &Log::used)) record.links[used.link][used.end] = std::move(used.use);
 }

@@ -42,6 +42,7 @@ struct Log {
   std::deque<ProbeId> faded;
   std::deque<Seen> passed;  // traced probes, at each router
   std::vector<Used> used;
+  std::vector<std::vector<uint32_t>> air;  // Record::air, in one log
 };
 
 // Empties the logs into the record, with times from `origin`. The result does not depend on how they were

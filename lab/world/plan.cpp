@@ -5,7 +5,7 @@
 #include <map>
 
 #include "scenario/truth.hpp"
-#include "world/channel.hpp"
+#include "world/air.hpp"
 #include "world/wire.hpp"
 
 namespace tidemesh::lab {
@@ -34,7 +34,10 @@ Duration least_latency(const Scenario& scenario) {
       kbps = std::max(kbps, change.kbps.value_or(kbps));
     }
   }
-  return std::min<Duration>(1ms, delay + airtime(kEthernetHeader, kbps));
+  const Duration least = delay + airtime(kEthernetHeader, kbps);
+  // On a shared channel a frame takes two letters: to the Air, and from there.
+  return std::clamp<Duration>(scenario.channel_kbps ? std::max(least, delay + Air::kPreamble) / 2 : least,
+                              1us, 1ms);
 }
 
 // A prime, so that no way of choosing addresses falls in step with it.
@@ -124,13 +127,15 @@ void Plan::choose_handovers() {
 // In a small district every roam is sampled, through one uplink, and the probes alone would fill its links.
 void Plan::spare_uplinks(const std::vector<uint32_t>& sampled) {
   Truth truth(scenario);
+  // On a shared channel a probe takes about as long as on a link, but at each hop from several routers' air.
+  const uint32_t most = scenario.channel_kbps ? options.full_probes / 10 : options.full_probes;
   std::map<RouterIndex, std::deque<Duration>> under_way;
   for (const uint32_t roam : sampled) {
     const Step& step = scenario.steps[roam];
     truth.advance(step.t);
     auto& begun = under_way[truth.nearest_uplink(step.to)];
     while (!begun.empty() && begun.front() + kProbedFor < step.t) begun.pop_front();
-    if (begun.size() < options.full_probes) {
+    if (begun.size() < most) {
       begun.push_back(step.t);
     } else {
       lightly_probed.push_back(roam);

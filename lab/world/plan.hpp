@@ -22,6 +22,8 @@ struct Plan {
   // The share of the phones that arrive at time `t` which the links can afford to probe from afar.
   double far_share(Duration t) const;
   Duration end() const { return scenario.length + options.tail; }
+  // Those that begin from time 0 to the end.
+  size_t seconds() const { return std::chrono::ceil<Seconds>(end()).count(); }
   // Different for each purpose and index.
   uint64_t seed(uint32_t purpose, uint32_t index) const;
 

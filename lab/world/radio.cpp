@@ -5,50 +5,22 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr uint32_t kRadioSeeds = 2;
 constexpr Duration kTurn = 2s;
-
-size_t seconds_in(const Plan& plan) { return std::chrono::ceil<Seconds>(plan.end()).count(); }
 
 }  // namespace
 
-Radio::Radio(Site& site) : site_(site), random_(site.shard().plan().seed(kRadioSeeds, site.index())) {
-  const Truth& truth = site.shard().truth();
-  const std::vector<uint32_t> empty(seconds_in(site.shard().plan()));
-  for (const auto [to, link] : truth.edges(site.index())) {
-    outlets_.push_back({to, link, Channel(truth.link(link).ends[0] == site.index() ? 0 : 1), {empty, empty}});
-  }
+Radio::Radio(Site& site) : site_(site) {
+  if (!site.shard().plan().scenario.channel_kbps) links_.emplace(site, site.index());
 }
 
 void Radio::transmit(Bytes frame) {
-  Shard& shard = site_.shard();
-  const Truth& truth = shard.truth();
-  const Mac to = destination_of(frame);
-  const auto packet = parse_packet(frame);
-  const bool control = !packet || packet->link_scoped();
-  for (Outlet& outlet : outlets_) {
-    if (!to.multicast() && to != radio_mac(outlet.to)) continue;
-    LinkSpec link = truth.link(outlet.link);
-    // A router with no power acknowledges nothing, so every retry is spent.
-    link.up = link.up && truth.state(outlet.to) != RouterState::off;
-    const auto fate = outlet.channel.send(shard.now(), link, frame.size(), !to.multicast(), random_);
-    account(outlet.use, control, fate.attempts * frame.size());
-    if (fate.arrival != kNever) {
-      site_.post(outlet.to, fate.arrival,
-                 letters::Frame{Port::radio, outlet.link, {frame.begin(), frame.end()}});
-    } else if (const auto lost = control ? std::nullopt : parse_datagram(*packet); lost) {
-      if (fate.faded) shard.log().faded.push_back(lost->id);
-      if (lost->traced)
-        shard.log().passed.push_back({lost->id, outlet.to, kNone, shard.now() + 1us - Time{}});
-    }
+  if (!links_) {
+    const Shard& shard = site_.shard();
+    return site_.post(shard.conductor_at(), shard.now() + shard.plan().lookahead,
+                      letters::Transmission{site_.index(), {frame.begin(), frame.end()}});
   }
-}
-
-void Radio::account(LinkUse& use, bool control, size_t bytes) {
-  const Duration t = site_.shard().elapsed();
-  if (t < 0s || t / 1s >= std::ssize(use.control_bytes)) return;
-  (control ? use.control_bytes : use.phone_bytes)[t / 1s] += bytes;
-  if (bytes == 0) ++use.queue_drops;
+  for (Transmitter::Outlet& outlet : links_->outlets_for(frame))
+    links_->settle(outlet, frame, links_->launch(outlet, frame));
 }
 
 void Radio::on_crossing(LinkIndex link, const Packet& packet, ProbeId probe) {
@@ -81,8 +53,7 @@ void Radio::on_crossing(LinkIndex link, const Packet& packet, ProbeId probe) {
 }
 
 void Radio::log_use() {
-  for (Outlet& outlet : outlets_)
-    site_.shard().log().used.push_back({outlet.link, outlet.channel.end(), std::move(outlet.use)});
+  if (links_) links_->log_use();
 }
 
 }  // namespace tidemesh::lab

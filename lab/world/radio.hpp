@@ -2,9 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "world/channel.hpp"
 #include "world/datagram.hpp"
-#include "world/record.hpp"
+#include "world/transmitter.hpp"
 
 namespace tidemesh::lab {
 
@@ -21,18 +20,8 @@ class Radio {
   void log_use();
 
  private:
-  struct Outlet {
-    RouterIndex to;
-    LinkIndex link;
-    Channel channel;
-    LinkUse use;
-  };
-
-  void account(LinkUse& use, bool control, size_t bytes);
-
   Site& site_;
-  Random random_;
-  std::vector<Outlet> outlets_;
+  std::optional<Transmitter> links_;  // unless the Air has them
   // When each probe last came over each link. One is forgotten after one to two turns.
   boost::unordered_flat_map<uint64_t, Time> crossings_;
   boost::unordered_flat_map<uint64_t, Time> older_crossings_;

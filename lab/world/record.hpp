@@ -50,6 +50,7 @@ struct Probe {
   Ipv4 address;                 // of the series' phone
   PhoneIndex stranger = kNone;  // another phone that took it for its own
   bool faded = false;           // lost by chance, on a link that delivers most frames
+  Duration again = kLost;       // when a second copy arrived
 };
 
 // Probes sent for one purpose, in order. All but flows are for one association and one address, and end when
@@ -204,6 +205,8 @@ struct Record {
   std::vector<std::array<LinkUse, 2>> links;  // sent by ends[0], and by ends[1]
   std::vector<TableDump> tables;              // by router
   std::vector<Resources> resources;           // one for each router, or none
+  // With a shared channel: by router and second, the microseconds for which control frames took its air.
+  std::vector<std::vector<uint32_t>> air;
   std::optional<Lag> lag;
   std::optional<Span> span;
   Survival survival;

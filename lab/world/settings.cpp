@@ -10,7 +10,8 @@ Settings settings_of(const Scenario& scenario, const RunOptions& options, Router
   return {.pool = {scenario.pool_of(router), scenario.ipv6},
           .routes = options.routes,
           .keys = {key},
-          .lease = scenario.lease};
+          .lease = scenario.lease,
+          .link_kbps = scenario.link_kbps};
 }
 
 }  // namespace tidemesh::lab

@@ -14,8 +14,10 @@ Shard::Shard(const Plan& plan, Engine& engine, const Seating& seating, uint32_t 
   for (size_t seat = index; seat < seating.stretch.routers.size(); seat += seating.shards.size()) {
     sites_.push_back(std::make_unique<Site>(*this, seating.stretch.routers[seat]));
   }
-  if (seating.shard_of(conductor_at()) == index)
+  if (seating.shard_of(conductor_at()) == index) {
     conductor_ = std::make_unique<Conductor>(site(conductor_at()));
+    if (plan.scenario.channel_kbps) air_ = std::make_unique<Air>(site(conductor_at()));
+  }
   for (PhoneIndex phone = 0; phone < plan.scenario.phones.size(); ++phone) {
     const RouterIndex home = plan.scenario.phones[phone].at;
     const RouterIndex keeper = home != kNone ? home : plan.keeper(phone, -1s);
@@ -56,6 +58,12 @@ Time Shard::advance(Time until) {
   return std::min(agenda_.next_due(), send_mail());
 }
 
+Log Shard::take_log() {
+  for (const auto& site : sites_) site->radio().log_use();
+  if (air_) air_->log_use();
+  return std::move(log_);
+}
+
 void Shard::collect_mail() {
   if (outboxes_.size() == 1 && !seating_.stretch.send) return;
   {
@@ -85,6 +93,9 @@ void Shard::open(Letter& letter) {
       addresses_[body.phone] = body.address;
     } else if constexpr (std::is_same_v<Body, letters::Progress> || std::is_same_v<Body, letters::Beat>) {
       conductor_->on(body);
+    } else if constexpr (std::is_same_v<Body, letters::Transmission> ||
+                         std::is_same_v<Body, letters::AirFree>) {
+      air_->on(body);
     } else if (letter.to != kNone) {
       site(letter.to).on(body);
     } else {

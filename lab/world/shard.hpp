@@ -4,6 +4,7 @@
 
 #include "scenario/truth.hpp"
 #include "world/agenda.hpp"
+#include "world/air.hpp"
 #include "world/conductor.hpp"
 #include "world/log.hpp"
 #include "world/plan.hpp"
@@ -57,6 +58,8 @@ class Shard {
   // From any thread.
   void take_in(Letter letter);
   Time advance(Time until);
+  // Once, at the end.
+  Log take_log();
   void on_site_ended() { ++sites_ended_; }
   bool finished() const { return sites_ended_ == sites_.size(); }
 
@@ -82,6 +85,7 @@ class Shard {
   std::vector<std::unique_ptr<Site>> sites_;
   size_t sites_ended_ = 0;
   std::unique_ptr<Conductor> conductor_;  // in one shard of the district
+  std::unique_ptr<Air> air_;              // beside the conductor, if the links share a channel
 
   alignas(64) std::mutex inbox_lock_;
   std::vector<Letter> inbox_;

@@ -99,12 +99,8 @@ void World::take_in(Letter letter) {
 }
 
 std::vector<Log> World::take_logs() {
-  for (const RouterIndex router : parts_->seating.stretch.routers) {
-    parts_->shard_of(router).site(router).radio().log_use();
-  }
   std::vector<Log> logs(shards());
-  for (uint32_t shard = 0; shard < shards(); ++shard)
-    logs[shard] = std::move(parts_->seating.shards[shard]->log());
+  for (uint32_t shard = 0; shard < shards(); ++shard) logs[shard] = parts_->seating.shards[shard]->take_log();
   return logs;
 }
 

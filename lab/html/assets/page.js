@@ -10,7 +10,8 @@ const PROMISES = {
   small_fragment: ["Small fragment", "Under 10 routers, new leases are tentative."],
 };
 const TIMINGS = {
-  handover_ms: "Handover gap",
+  all_handover_ms: "Handover gap, every roam",
+  handover_ms: "Gap, ordinary roams",
   hard_handover_ms: "Gap, far or through a fault",
   reroute_ms: "Outage when a path changes",
   dhcp_ms: "DISCOVER to ACK",
@@ -70,7 +71,12 @@ function showFigures() {
     byId("timings").append(element("tr", "", element("th", "", title), ...cells));
   }
   const megabytes = (value) => `${number(value, 1)} MB`;
+  const hundredths = (value) => number(value, 2);
   const costs = [
+    ["Probes lost in a roam, mean", report.roam_lost?.mean, hundredths],
+    ["Probes doubled in a roam, mean", report.roam_doubled?.mean, hundredths],
+    ["Control's air, median router", report.airtime_share?.p50, percent],
+    ["Control's air, busiest router", report.airtime_share?.max, percent],
     ["Control share, steady", report.control_share.steady, percent],
     ["Control share, worst 5 s", report.control_share.worst, percent],
     ["Memory, most", report.memory_mb?.max, megabytes],

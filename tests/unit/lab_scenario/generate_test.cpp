@@ -77,6 +77,20 @@ TEST(Generate, MovesAThirdOfThePhonesInTheFerrysHalfMinute) {
   EXPECT_GE(moved.size(), 1995);
 }
 
+TEST(Generate, FadesTenLinksASecondOnADay) {
+  std::map<LinkIndex, Duration> cut_at;
+  int fades = 0;
+  for (const Step& step : generate({.workload = "day", .phones = 0, .seconds = 20}).steps) {
+    if (step.verb == Verb::cut) {
+      EXPECT_TRUE(cut_at.emplace(step.links[0].link, step.t).second);
+    }
+    if (step.verb != Verb::mend) continue;
+    const Duration length = step.t - cut_at.extract(step.links[0].link).mapped();
+    fades += length >= 20ms && length <= 150ms;
+  }
+  EXPECT_NEAR(fades, 200, 5);
+}
+
 TEST(Generate, CutsAtTheShareAndHealsTheLinksAskedFor) {
   const Scenario scenario =
       generate({.workload = "split", .phones = 0, .split_share = 0.8, .heal_links = 50, .cut_seconds = 30});
