@@ -49,7 +49,7 @@ void Ledger::take(Phone& phone, const Sight& sight) {
       phone.stays.push_back({sight.router, sight.t, kLost, roamed, phone.asked_again});
     return;
   }
-  if (sight.saw == Saw::reached || sight.saw == Saw::discover) return;
+  if (sight.saw == Saw::reached || sight.saw == Saw::discover || sight.saw > Saw::declined) return;
   Hold* hold = !phone.holds.empty() && sight.t < phone.holds.back().end ? &phone.holds.back() : nullptr;
   if (hold != nullptr && (sight.saw != Saw::ack || sight.address != hold->address)) {
     hold->end = sight.t;

@@ -107,6 +107,7 @@ class Storyteller {
     const uint64_t which = random_.below(4);
     if (which == 0) {
       add({.t = t, .verb = Verb::sleep, .phone = phone, .length = between(1s, 20s)});
+      add({.t = t + 25s, .verb = Verb::stray, .phone = phone, .address = Ipv4{0xc0a80107}});
     } else if (which == 1) {
       add({.t = t,
            .verb = Verb::decline,

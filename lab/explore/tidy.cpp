@@ -15,6 +15,7 @@ Scenario tidy(Scenario scenario) {
   const auto makes_sense = [&](const Step& step) {
     if (step.t > scenario.length) return false;
     if (step.phone == kNone) return !step.links.empty() || !step.routers.empty();
+    if (step.address_of != kNone && !exists[step.address_of]) return false;
     if (step.verb != Verb::join) {
       if (!present[step.phone] || (step.peer != kNone && !exists[step.peer])) return false;
       present[step.phone] = step.verb != Verb::leave;

@@ -79,6 +79,10 @@ std::string describe(const Scenario& scenario, const Sight& sight) {
       return "its lease of " + address + " ran out";
     case Saw::declined:
       return "declined " + address;
+    case Saw::assumed:
+      return "began to use " + address + " with no answer from DHCP";
+    case Saw::request:
+      break;
   }
   return {};
 }
@@ -107,6 +111,7 @@ nlohmann::json journeys(const Scenario& scenario, const Record& record, const Ve
   std::map<PhoneIndex, std::vector<Sight>> sights;
   for (const Choice& choice : choices) sights[choice.phone] = {};
   for (const Sight& sight : record.sights) {
+    if (sight.saw == Saw::request) continue;
     if (const auto chosen = sights.find(sight.phone); chosen != sights.end()) chosen->second.push_back(sight);
   }
   auto all = nlohmann::json::array();

@@ -12,8 +12,9 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr auto kWords = std::to_array<std::string_view>(
-    {"associated", "left", "ack", "nak", "deauth", "released", "expired", "reached", "discover", "declined"});
+constexpr auto kWords =
+    std::to_array<std::string_view>({"associated", "left", "ack", "nak", "deauth", "released", "expired",
+                                     "reached", "discover", "declined", "request", "assumed"});
 constexpr double kLatest = 1e9;
 
 using Indices = std::map<uint64_t, uint32_t>;

@@ -179,6 +179,7 @@ class Reader {
     PhoneSpec& spec = scenario_.phones[index];
     if (phones_[index].exists) refuse("phone {} is declared twice", spec.id);
     spec.at = router(fields.need("at"), "at");
+    if (fields.has("make")) spec.make = static_cast<Make>(fields.word("make", kMakeWords));
     spec.departed = fields.flag("departed", false);
     phones_[index].exists = true;
     phones_[index].present = !spec.departed;
@@ -221,6 +222,7 @@ class Reader {
              state.exists ? "has left, and must join first" : "is not declared and has not joined");
     }
     if (step.verb == Verb::sleep) return;
+    if (step.verb == Verb::stray) return read_address(fields, step, true);
     step.late = from_seconds(fields.number("late_s", 0, kMaxSeconds).value_or(0));
     step.silent = fields.flag("silent", step.late == 0s);
     if (step.silent && step.late != 0s) refuse("\"late_s\" delays a report, and \"silent\" makes none");
@@ -233,8 +235,29 @@ class Reader {
     }
   }
 
+  void read_address(Fields& fields, Step& step, bool needed) {
+    if (fields.has("address") && fields.has("address_of"))
+      refuse(R"(give "address" or "address_of", not both)");
+    if (const json* other = fields.find("address_of")) {
+      step.address_of = phone(*other, "address_of");
+    } else if (fields.has("address")) {
+      step.address = parse_ipv4(fields.text("address")).value_or(Ipv4{});
+      if (step.address == Ipv4{}) refuse(R"("address" must be an IPv4 address, such as 100.64.0.9)");
+    } else if (needed) {
+      refuse(R"("address" or "address_of" is missing)");
+    }
+  }
+
   void read_join(Fields& fields, Step& step) {
     step.to = router(fields.need("at"), "at");
+    if (fields.has("by")) step.by = static_cast<By>(fields.word("by", kByWords));
+    read_address(fields, step, step.by == By::fixed);
+    if (fields.has("make")) {
+      const auto make = static_cast<Make>(fields.word("make", kMakeWords));
+      if (std::exchange(scenario_.phones[step.phone].make, make) != make && phones_[step.phone].exists)
+        refuse(R"(phone {} is of another make; give "make" where it first appears)",
+               scenario_.phones[step.phone].id);
+    }
     if (const json* other = fields.find("mac_of")) {
       PhoneIndex original = phone(*other, "mac_of");
       if (!phones_[original].exists)

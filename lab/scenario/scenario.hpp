@@ -53,19 +53,30 @@ struct LinkSpec {
   bool up = true;
 };
 
+// Whose DHCP and ARP timings a phone has.
+enum class Make : uint8_t { plain, android, apple };
+
 struct PhoneSpec {
   uint64_t id = 0;
   RouterIndex at = kNone;     // kNone unless it is a resident
   PhoneIndex mac_of = kNone;  // the phone whose MAC address it uses, which is itself no clone
   bool departed = false;      // a resident that takes its lease in the warm-up, and is gone by time 0
+  Make make = Make::plain;
 };
 
 enum class Verb : uint8_t {
   // clang-format off
-  join, roam, leave, flow, sleep, decline,          // phones
+  join, roam, leave, flow, sleep, decline, stray,   // phones
   cut, mend, degrade,                               // links
   kill, start, pause, resume, clock, disk, bounce,  // routers
   // clang-format on
+};
+
+// How a phone that joins comes by its address.
+enum class By : uint8_t {
+  reboot,    // it asks for the one that it has, if it has one
+  discover,  // it starts with DISCOVER all the same
+  fixed,     // it uses Step::address, and never asks
 };
 
 enum class Disk : uint8_t {
@@ -106,8 +117,12 @@ struct Step {
   double pps = 50;           // flow
   uint32_t bytes = 160;      // flow
   uint32_t count = 1;        // decline: the phone answers its next `count` new addresses with DHCPDECLINE
-  Duration dark = 30ms;      // roam
-  Duration late{};           // roam, leave, if not silent: the old router hears of it this much later
+  By by = By::reboot;        // join
+  // join: a phone with no lease brings this address, or the one that that phone has; stray: it sends from it
+  Ipv4 address;
+  PhoneIndex address_of = kNone;
+  Duration dark = 30ms;  // roam
+  Duration late{};       // roam, leave, if not silent: the old router hears of it this much later
   // flow; sleep: the phone answers no ARP and sends nothing, but still receives; bounce: the routers' mesh
   // interfaces are down, and their daemons are told so
   Duration length{};

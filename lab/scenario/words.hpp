@@ -11,8 +11,10 @@
 namespace tidemesh::lab {
 
 inline constexpr auto kVerbWords = std::to_array<std::string_view>(
-    {"join", "roam", "leave", "flow", "sleep", "decline", "cut", "mend", "degrade", "kill", "start", "pause",
-     "resume", "clock", "disk", "bounce"});
+    {"join", "roam", "leave", "flow", "sleep", "decline", "stray", "cut", "mend", "degrade", "kill", "start",
+     "pause", "resume", "clock", "disk", "bounce"});
+inline constexpr auto kMakeWords = std::to_array<std::string_view>({"plain", "android", "apple"});
+inline constexpr auto kByWords = std::to_array<std::string_view>({"reboot", "discover", "static"});
 inline constexpr auto kDiskWords =
     std::to_array<std::string_view>({"kept", "empty", "old", "torn", "corrupt", "ok", "full", "read-only"});
 

@@ -48,6 +48,11 @@ void add_phone_keys(Line& line, const Scenario& scenario, const Step& step) {
   line["phone"] = phone.id;
   if (step.to != kNone) line[step.verb == Verb::join ? "at" : "to"] = scenario.routers[step.to].id;
   if (step.verb == Verb::join && phone.mac_of != kNone) line["mac_of"] = scenario.phones[phone.mac_of].id;
+  if (step.verb == Verb::join)
+    put_unless(line, "make", kMakeWords[static_cast<size_t>(phone.make)], kMakeWords[0]);
+  put_unless(line, "by", kByWords[static_cast<size_t>(step.by)], kByWords[0]);
+  if (step.address != Ipv4{}) line["address"] = to_string(step.address);
+  if (step.address_of != kNone) line["address_of"] = scenario.phones[step.address_of].id;
   if (step.verb == Verb::roam) put_unless(line, "dark_ms", to_ms(step.dark), to_ms(usual.dark));
   if (step.verb == Verb::leave) put_unless(line, "release", step.release, false);
   if (step.verb == Verb::decline) line["count"] = step.count;
@@ -123,6 +128,7 @@ void write_scenario(std::ostream& out, const Scenario& scenario) {
   for (const PhoneSpec& phone : scenario.phones) {
     if (phone.at == kNone) continue;
     Line line{{"phone", phone.id}, {"at", scenario.routers[phone.at].id}};
+    put_unless(line, "make", kMakeWords[static_cast<size_t>(phone.make)], kMakeWords[0]);
     put_unless(line, "departed", phone.departed, false);
     out << line << '\n';
   }

@@ -39,24 +39,26 @@ struct Bounds {
 struct Luggage {
   static void carry(auto& pack, auto& phone) {
     auto& [plan, index, mac, random, stack, prober, site, steps_done, arriving_by, bound_for, present,
-           associated, reconnect, reached, served, associate_at, depart_at, awake_at, armed] = phone;
-    pack(random, steps_done, arriving_by, present, reconnect, reached, served, associate_at, depart_at,
-         awake_at);
+           associated, reconnect, by, reached, served, last_address, associate_at, depart_at, awake_at,
+           armed] = phone;
+    pack(random, steps_done, arriving_by, present, reconnect, by, reached, served, last_address, associate_at,
+         depart_at, awake_at);
     carry_stack(pack, stack);
     carry_prober(pack, prober);
   }
 
   static void carry_stack(auto& pack, auto& stack) {
-    auto& [listener, mac, dual_stack, dhcp, neighbours, address6, expiry6, former6, former_expiry6, router6,
-           solicit_at, solicitations] = stack;
-    pack(neighbours, address6, expiry6, former6, former_expiry6, router6, solicit_at, solicitations);
+    auto& [listener, mac, dual_stack, habits, dhcp, neighbours, check, address6, expiry6, former6,
+           former_expiry6, router6, solicit_at, solicitations] = stack;
+    pack(neighbours, check, address6, expiry6, former6, former_expiry6, router6, solicit_at, solicitations);
     carry_client(pack, dhcp);
   }
 
   static void carry_client(auto& pack, auto& client) {
-    auto& [listener, mac, rapid_commit, state, xid, tries, declines, offered, offered_by, send_at, asked,
-           sent, lease] = client;
-    pack(state, xid, tries, declines, offered, offered_by, send_at, asked, sent, lease);
+    auto& [listener, mac, habits, state, assumed, xid, tries, declines, offered, offered_by, send_at, asked,
+           sent, give_up_at, checking_until, lease] = client;
+    pack(state, assumed, xid, tries, declines, offered, offered_by, send_at, asked, sent, give_up_at,
+         checking_until, lease);
   }
 
   static void carry_prober(auto& pack, auto& prober) {
@@ -80,6 +82,8 @@ struct Luggage {
     const DhcpClient& client = phone.stack_.dhcp_;
     require(client.lease_ || (!client.configured() && client.state_ != DhcpClient::State::rebooting),
             "a phone without its lease");
+    require(!phone.stack_.check_ || phone.stack_.check_->sent < phone.stack_.habits_.gateway_check.size(),
+            "a phone that is beyond its check of the gateway");
     for (const Stack::Neighbour& neighbour : phone.stack_.neighbours_)
       require(neighbour.waiting.empty() || neighbour.waiting.size() >= kEthernetHeader, "a short frame");
   }

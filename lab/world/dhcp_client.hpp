@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
+#include "world/habits.hpp"
 #include "world/record.hpp"
 
 namespace tidemesh::lab {
@@ -29,14 +30,19 @@ class DhcpClient {
     Time expiry;
   };
 
-  DhcpClient(Listener& listener, Mac mac, uint64_t seed, bool rapid_commit);
+  DhcpClient(Listener& listener, Mac mac, uint64_t seed, const Habits& habits);
 
   const std::optional<Lease>& lease() const { return lease_; }
-  // It has a lease, and is not waiting to hear whether that is still good.
-  bool configured() const { return state_ == State::bound || state_ == State::renewing; }
+  // It uses its address, and is not waiting to hear whether that is still good.
+  bool configured() const { return state_ == State::bound || state_ == State::renewing || assumed_; }
 
-  // Asks again for the address that it holds, or else starts with DISCOVER.
-  void connect(Time now);
+  // Takes a lease that no router gave it. If that never runs out, the address is static.
+  void bring(const Lease& lease) { lease_ = lease; }
+  void drop_static();
+  void connect(Time now, By by = By::reboot);
+  // The outcome of the gateway check (Habits), which is under way until `until`.
+  void on_checking(Time until) { checking_until_ = until; }
+  void on_gateway(Time now, bool answered);
   // Gives up any exchange, and keeps the lease until it runs out.
   void disconnect();
   void release();
@@ -58,16 +64,22 @@ class DhcpClient {
 
   static std::optional<Reply> parse(Bytes message);
   void enter(State state, Time when);
+  bool is_static() const { return lease_ && lease_->expiry == kNever; }
+  // The address that it is asking for, or zero.
+  Ipv4 named() const;
+  void give_up(Time now);
   void transmit(Time now);
   void send(Type type, Ipv4 client, Ipv4 to, Ipv4 requested, Ipv4 server);
   void on_ack(Time now, const Reply& reply);
+  void on_nak(Time now);
   void lose_lease(Saw why, Time discover_at);
   Sight answer(Saw saw, Ipv4 address) const;
 
   Listener& listener_;
   Mac mac_;
-  bool rapid_commit_;
+  const Habits& habits_;
   State state_ = State::idle;
+  bool assumed_ = false;  // it is rebooting, and the gateway has answered
   uint32_t xid_;
   uint32_t tries_ = 0;
   uint32_t declines_ = 0;
@@ -76,6 +88,8 @@ class DhcpClient {
   Time send_at_ = kNever;
   Time asked_;
   Time sent_;
+  Time give_up_at_ = kNever;
+  Time checking_until_;
   std::optional<Lease> lease_;
 };
 

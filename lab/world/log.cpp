@@ -78,7 +78,7 @@ void merge_logs(std::vector<Log>& logs, Time origin, const Scenario& scenario, R
   const Duration shift = origin - Time{};
   record.sights = gather_in_order(logs, &Log::sights, shift);
   for (Sight& sight : record.sights) {
-    if (sight.saw != Saw::ack && sight.saw != Saw::nak) continue;
+    if (sight.saw != Saw::ack && sight.saw != Saw::nak && sight.saw != Saw::request) continue;
     sight.asked -= shift;
     sight.requested -= shift;
   }

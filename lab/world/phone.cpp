@@ -18,7 +18,7 @@ Phone::Phone(const Plan& plan, PhoneIndex index)
       index_(index),
       mac_(phone_mac(plan.scenario, index)),
       random_(plan.seed(kPhoneSeeds, index)),
-      stack_(*this, mac_, random_.next(), plan.scenario.ipv6.has_value()),
+      stack_(*this, mac_, random_.next(), plan.scenario.phones[index].make, plan.scenario.ipv6.has_value()),
       prober_(plan, *this) {}
 
 Time Phone::now() const { return site_->shard().now(); }
@@ -75,6 +75,8 @@ void Phone::perform(uint32_t index) {
   switch (step.verb) {
     case Verb::join:
       present_ = reconnect_ = true;
+      by_ = step.by;
+      bring_address(step);
       arriving_by_ = index;
       associate_at_ = due;
       if (step.to != site_->index()) bound_for_ = step.to;
@@ -92,12 +94,28 @@ void Phone::perform(uint32_t index) {
     case Verb::flow:
       prober_.start_flow(index);
       break;
+    case Verb::stray:
+      if (address_in(step) != Ipv4{}) stack_.send_stray(address_in(step));
+      break;
     case Verb::sleep:
       awake_at_ = due + step.length;
       break;
     default:
       stack_.dhcp().decline_next(step.count);
   }
+}
+
+Ipv4 Phone::address_in(const Step& step) const {
+  if (step.address_of == kNone) return step.address;
+  return step.address_of == index_ ? last_address_ : site_->shard().address_of(step.address_of);
+}
+
+void Phone::bring_address(const Step& step) {
+  stack_.dhcp().drop_static();
+  if (stack_.dhcp().lease() || address_in(step) == Ipv4{}) return;
+  const Ipv4 gateway = plan_.pool.gateway();
+  const Time expiry = step.by == By::fixed ? kNever : now() + plan_.scenario.lease;
+  stack_.dhcp().bring({address_in(step), gateway, gateway, ~(plan_.pool.size() - 1), expiry, expiry, expiry});
 }
 
 void Phone::associate() {
@@ -107,8 +125,8 @@ void Phone::associate() {
   if (!std::exchange(associated_, true)) site_->access_point().associate(*this);
   reached_ = false;
   note(Saw::associated, step);
-  if (std::exchange(reconnect_, false)) stack_.dhcp().connect(now());
   stack_.greet_gateway();
+  if (std::exchange(reconnect_, false)) stack_.dhcp().connect(now(), std::exchange(by_, By::reboot));
   prober_.on_associated(step);
 }
 
@@ -170,7 +188,10 @@ void Phone::on_datagram(const Datagram& datagram) {
 
 void Phone::on_sight(const Sight& sight) {
   site_->note(index_, sight);
-  if (sight.saw == Saw::discover || (sight.saw == Saw::ack && sight.asking == Asking::renew)) return;
+  if (sight.saw == Saw::ack) last_address_ = sight.address;
+  if (sight.saw == Saw::discover || sight.saw == Saw::request ||
+      (sight.saw == Saw::ack && sight.asking == Asking::renew))
+    return;
   site_->broadcast(letters::Address{index_, stack_.address()});
   prober_.on_address_changed();
   if (!stack_.dhcp().configured() || std::exchange(served_, true) || site_->shard().origin()) return;

@@ -46,6 +46,8 @@ class Phone : Stack::Listener {
 
   Time next_step() const;
   void perform(uint32_t index);
+  Ipv4 address_in(const Step& step) const;
+  void bring_address(const Step& step);
   void associate();
   // The access point hears of it after `noticed`.
   void walk_off(uint32_t step, Duration noticed);
@@ -67,8 +69,10 @@ class Phone : Stack::Listener {
   bool present_ = false;
   bool associated_ = false;
   bool reconnect_ = false;  // its next association starts with DHCP
+  By by_ = By::reboot;
   bool reached_ = false;
   bool served_ = false;  // it has had a lease
+  Ipv4 last_address_;
   Time associate_at_ = kNever;
   Time depart_at_ = kNever;
   Time awake_at_;

@@ -18,6 +18,8 @@ enum class Saw : uint8_t {
   // clang-format on
   discover,  // the first DISCOVER of an exchange, which may never be answered
   declined,  // follows that address's `ack`
+  request,   // it sent a DISCOVER or a REQUEST, for the first time or again
+  assumed,  // it began to use an address with no ACK: a static one, or its old one since the gateway answered
 };
 
 // What a phone was doing when it got an ACK or a NAK.
@@ -31,11 +33,11 @@ struct Sight {
   PhoneIndex phone = 0;
   RouterIndex router = kNone;  // where it stands, or last stood
   Saw saw{};
-  Asking asking{};        // ack, nak
+  Asking asking{};        // ack, nak, request
   Ipv4 address;           // what it holds, gets, or was refused; zero if nothing
   uint32_t lease_s = 0;   // ack
   uint32_t step = kNone;  // associated, left: the join, roam or leave in Scenario::steps that caused it
-  Duration asked{};       // ack, nak: the exchange's first DISCOVER or REQUEST
+  Duration asked{};       // ack, nak, request: the exchange's first DISCOVER or REQUEST
   Duration requested{};   // ack, nak: its latest message
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxNeighbours = 16;
 constexpr Duration kArpInterval = 750ms;
+constexpr uint16_t kDiscardPort = 9;
 
 constexpr Mac kAllRoutersMac{{0x33, 0x33, 0, 0, 0, 2}};
 constexpr Ipv6 kAllRouters{{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}};
@@ -31,18 +32,23 @@ Ipv6 address_in(const Prefix& subnet, Mac phone) {
   return address;
 }
 
-Stack::Stack(Listener& listener, Mac mac, uint64_t seed, bool dual_stack)
-    : listener_(listener), mac_(mac), dual_stack_(dual_stack), dhcp_(*this, mac, seed, seed >> 63 != 0) {}
+Stack::Stack(Listener& listener, Mac mac, uint64_t seed, Make make, bool dual_stack)
+    : listener_(listener),
+      mac_(mac),
+      dual_stack_(dual_stack),
+      habits_(habits_of(make, seed)),
+      dhcp_(*this, mac, seed, habits_) {}
 
 void Stack::run() {
   const Time now = listener_.now();
+  if (check_due() <= now) check_gateway();
   dhcp_.run(now, listener_.can_send());
   if (solicit_at_ <= now && listener_.can_send()) solicit();
 }
 
 Time Stack::next_due() const {
   const bool can_send = listener_.can_send();
-  return std::min(dhcp_.next_due(can_send), can_send ? solicit_at_ : kNever);
+  return std::min({dhcp_.next_due(can_send), can_send ? solicit_at_ : kNever, check_due()});
 }
 
 void Stack::put(Buffer frame) {
@@ -57,13 +63,16 @@ void Stack::send_dhcp(Ipv4 from, Ipv4 to, Bytes message) {
 }
 
 void Stack::on_dhcp(const Sight& sight) {
-  if (!dhcp_.configured()) {
+  if (sight.saw == Saw::request) {
+    if (habits_.races && sight.asking == Asking::reboot && !dhcp_.configured()) begin_check();
+  } else if (!dhcp_.configured()) {
     address6_.reset();
     former6_.reset();
     solicit_at_ = kNever;
     neighbours_.clear();
   } else if (sight.asking != Asking::renew) {
-    greet_gateway();
+    check_.reset();
+    ask(neighbour(dhcp_.lease()->gateway));
     solicitations_ = 0;
     if (dual_stack_) solicit_at_ = listener_.now();
   }
@@ -71,7 +80,38 @@ void Stack::on_dhcp(const Sight& sight) {
 }
 
 void Stack::greet_gateway() {
-  if (dhcp_.configured()) ask(neighbour(dhcp_.lease()->gateway));
+  check_.reset();
+  if (!dhcp_.configured()) return;
+  if (habits_.gateway_check.empty()) return ask(neighbour(dhcp_.lease()->gateway));
+  begin_check();
+}
+
+void Stack::begin_check() {
+  check_ = {listener_.now(), address(), dhcp_.lease()->gateway};
+  dhcp_.on_checking(check_->began + habits_.gateway_check.back());
+  check_gateway();
+}
+
+Time Stack::check_due() const {
+  return check_ ? check_->began + habits_.gateway_check[check_->sent] : kNever;
+}
+
+void Stack::check_gateway() {
+  if (!listener_.can_send()) return check_.reset();
+  if (++check_->sent == habits_.gateway_check.size()) {
+    check_.reset();
+    return dhcp_.on_gateway(listener_.now(), false);
+  }
+  const bool known = !neighbours_.empty() && neighbours_.front().address == check_->gateway;
+  put(arp_frame(known ? neighbours_.front().mac.value_or(kBroadcastMac) : kBroadcastMac,
+                {.sender_mac = mac_, .sender = check_->from, .target = check_->gateway}));
+}
+
+void Stack::send_stray(Ipv4 from) {
+  if (!dhcp_.configured()) return;
+  const Ipv4 gateway = dhcp_.lease()->gateway;
+  put(arp_frame(kBroadcastMac, {.sender_mac = mac_, .sender = from, .target = gateway}));
+  route(gateway, udp_frame({.source = from, .destination = kInternetIpv4}, {kDiscardPort, kDiscardPort, {}}));
 }
 
 void Stack::send(Ipv4 to, const Datagram& datagram, size_t bytes) {
@@ -135,6 +175,10 @@ bool Stack::has(const Ipv6& address) const {
 }
 
 void Stack::on_arp(const Arp& arp) {
+  if (check_ && arp.reply && arp.sender == check_->gateway && arp.target == check_->from) {
+    check_.reset();
+    dhcp_.on_gateway(listener_.now(), true);
+  }
   if (!dhcp_.configured() || arp.target != address()) return;
   if (!arp.reply) put(arp_frame(arp.sender_mac, {true, mac_, address(), arp.sender_mac, arp.sender}));
   const auto known = std::ranges::find(neighbours_, arp.sender, &Neighbour::address);

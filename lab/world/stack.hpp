@@ -22,7 +22,7 @@ class Stack : DhcpClient::Listener {
     virtual void on_datagram(const Datagram& datagram) = 0;
   };
 
-  Stack(Listener& listener, Mac mac, uint64_t seed, bool dual_stack);
+  Stack(Listener& listener, Mac mac, uint64_t seed, Make make, bool dual_stack);
 
   DhcpClient& dhcp() { return dhcp_; }
   const DhcpClient& dhcp() const { return dhcp_; }
@@ -31,8 +31,10 @@ class Stack : DhcpClient::Listener {
   const std::optional<Ipv6>& address6() const { return address6_; }
   bool has(const Ipv6& address) const;
 
-  // What a phone does after a roam: one ARP request, to the gateway.
+  // What a phone does after a roam: it asks for the gateway by ARP, as often as its habits say.
   void greet_gateway();
+  // One packet leaks from another of the phone's addresses, after an ARP request from that address.
+  void send_stray(Ipv4 from);
   // These two lose the datagram if the phone has no address of that family.
   void send(Ipv4 to, const Datagram& datagram, size_t bytes);
   void send(const Ipv6& to, const Datagram& datagram, size_t bytes);
@@ -51,6 +53,13 @@ class Stack : DhcpClient::Listener {
     Buffer waiting;  // the latest frame for it, until it answers
   };
 
+  struct GatewayCheck {
+    Time began;
+    Ipv4 from;
+    Ipv4 gateway;
+    size_t sent = 0;
+  };
+
   void send_dhcp(Ipv4 from, Ipv4 to, Bytes message) override;
   void on_dhcp(const Sight& sight) override;
 
@@ -58,6 +67,9 @@ class Stack : DhcpClient::Listener {
   void route(Ipv4 to, Buffer frame);
   Neighbour& neighbour(Ipv4 address);
   void ask(Neighbour& neighbour);
+  void begin_check();
+  Time check_due() const;
+  void check_gateway();
   void on_arp(const Arp& arp);
   void on_ping(const Packet& packet);
   void on_icmp6(const Packet& packet);
@@ -67,8 +79,10 @@ class Stack : DhcpClient::Listener {
   Listener& listener_;
   Mac mac_;
   bool dual_stack_;
+  Habits habits_;
   DhcpClient dhcp_;
   std::vector<Neighbour> neighbours_;
+  std::optional<GatewayCheck> check_;
 
   std::optional<Ipv6> address6_;
   Time expiry6_;

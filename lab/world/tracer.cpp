@@ -7,8 +7,8 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr std::array kSights{"associated", "left",    "ack",     "nak",      "deauth",
-                             "released",   "expired", "reached", "discover", "declined"};
+constexpr std::array kSights{"associated", "left",    "ack",      "nak",      "deauth",  "released",
+                             "expired",    "reached", "discover", "declined", "request", "assumed"};
 constexpr std::array kEvents{"ready",    "lease", "released",     "revoked",        "expired", "location",
                              "conflict", "clone", "neighbour up", "neighbour down", "problem"};
 constexpr std::array kRouterVerbs{"kill", "start", "pause", "resume", "clock", "disk", "bounce"};

@@ -53,6 +53,7 @@ class Bench : Engine {
   World world;
   Time now;
   bool mute = false;       // no router hears the phones
+  bool no_dhcp = false;    // requests go unanswered
   bool refusing = false;   // the next request gets a NAK
   bool ping_pong = false;  // packets for phones go to and fro between routers 0 and 1
   std::vector<StationReport> station_reports;
@@ -93,6 +94,7 @@ class Bench : Engine {
       return lease->second;
     }
     void request(const access::LeaseRequest& request) override {
+      if (bench_.no_dhcp) return;
       if (std::exchange(bench_.refusing, false)) {
         bench_.leases_.erase(request.phone);
         return server_.refuse(request.phone);

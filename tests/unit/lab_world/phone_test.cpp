@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -26,7 +27,7 @@ std::string district(const std::string& header, const std::string& events) {
 std::vector<Sight> sights_of(const Record& record, PhoneIndex phone) {
   std::vector<Sight> sights;
   std::ranges::copy_if(record.sights, std::back_inserter(sights), [&](const Sight& sight) {
-    return sight.phone == phone && sight.t >= 0s && sight.saw != reached;
+    return sight.phone == phone && sight.t >= 0s && sight.saw != reached && sight.saw != request;
   });
   return sights;
 }
@@ -109,6 +110,63 @@ TEST(Phone, KeepsItsLeaseWhileAwayUnlessItReleasesIt) {
 {"t": 4, "do": "join", "phone": 0, "at": 0})"));
   EXPECT_THAT(story_of(bench.finish(), 0), ElementsAre(left, associated, ack, released, left, associated,
                                                        discover, ack, declined, discover, ack));
+}
+
+TEST(Phone, GoesOnToDiscoverIfItsOldAddressGetsNoAnswer) {
+  for (const auto& [make, least, most] :
+       {std::tuple("plain", 6s, 11s), std::tuple("android", 6s, 6s), std::tuple("apple", 8s, 11s)}) {
+    Bench bench(district(R"("seconds": 12)", fmt::format(R"({{"phone": 1, "at": 2, "make": "{}"}}
+{{"t": 1, "do": "join", "phone": 1, "at": 2}})",
+                                                         make)));
+    bench.run_until(0s);
+    bench.mute = true;
+    const Record record = bench.finish();
+    ASSERT_THAT(story_of(record, 1), ElementsAre(left, associated, discover)) << make;
+    EXPECT_THAT(sights_of(record, 1)[2].t, testing::AllOf(testing::Ge(least), testing::Le(most))) << make;
+  }
+}
+
+TEST(Phone, ApplesGatewayCheckRacesItsRequestAndASilentGatewayMakesItAsk) {
+  Bench bench(district(R"("seconds": 6)", R"({"phone": 1, "at": 2, "make": "apple"}
+{"t": 1, "do": "join", "phone": 1, "at": 2}
+{"t": 3, "do": "roam", "phone": 1, "to": 0, "dark_ms": 0})"));
+  bench.run_until(500ms);
+  bench.no_dhcp = true;
+  bench.run_until(2s);
+  bench.no_dhcp = false;
+  bench.run_until(2500ms);
+  bench.mute = true;
+  bench.run_until(4200ms);
+  bench.mute = false;
+  const Record record = bench.finish();
+  ASSERT_THAT(story_of(record, 1), ElementsAre(left, associated, assumed, ack, left, associated, ack));
+  EXPECT_EQ(sights_of(record, 1).back().asking, Asking::reboot);
+  EXPECT_EQ(sights_of(record, 1).back().asked / 10ms, 426);
+}
+
+TEST(Phone, MayReconnectByDiscoverOrBringAnAddress) {
+  Bench bench(district(R"("seconds": 4)", R"({"t": 1, "do": "join", "phone": 0, "at": 2, "by": "discover"}
+{"t": 2, "do": "join", "phone": 1, "at": 0, "by": "static", "address_of": 0}
+{"t": 2, "do": "join", "phone": 2, "at": 0, "address": "10.0.0.77"})"));
+  bench.run_until(1500ms);
+  bench.refusing = true;
+  const Record record = bench.finish();
+  EXPECT_THAT(story_of(record, 0), ElementsAre(left, associated, discover, ack));
+  ASSERT_THAT(story_of(record, 1), ElementsAre(associated, assumed));
+  EXPECT_EQ(sights_of(record, 1)[1].address, sights_of(record, 0)[3].address);
+  ASSERT_THAT(story_of(record, 2), ElementsAre(associated, nak, discover, ack));
+  EXPECT_EQ(sights_of(record, 2)[1].address, parse_ipv4("10.0.0.77"));
+}
+
+TEST(Phone, SendsAStrayPacketFromASecondAddress) {
+  Bench bench(district(R"("seconds": 2)", R"({"t": 1, "do": "stray", "phone": 0, "address": "10.9.9.9"})"));
+  bench.finish();
+  const auto stray = [](const auto& sent) {
+    const auto packet = parse_packet(sent.second);
+    const auto arp = parse_arp(sent.second);
+    return (arp ? arp->sender : packet.value().source) == parse_ipv4("10.9.9.9");
+  };
+  EXPECT_EQ(std::ranges::count_if(bench.from_phones, stray), 2);
 }
 
 TEST(Phone, SendsNothingWhileAsleep) {
