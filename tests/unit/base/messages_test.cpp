@@ -1,0 +1,58 @@
+#include "core/messages.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh {
+namespace {
+
+struct Item {
+  Mac phone;
+  Duration left{};
+  auto fields() { return std::tie(phone, left); }
+  bool operator==(const Item&) const = default;
+};
+
+struct Sample {
+  static constexpr Topic kTopic{200};
+  uint8_t small = 0;
+  bool flag = false;
+  std::optional<Ipv4> address;
+  std::vector<Item> items;
+  auto fields() { return std::tie(small, flag, address, items); }
+  bool operator==(const Sample&) const = default;
+};
+
+using Table = std::variant<Sample>;
+
+Sample sample() { return {200, true, Ipv4{7}, {{{{2, 0, 0, 0, 0, 1}}, 5ms}, {{}, 1h}}}; }
+
+std::optional<Table> read(Bytes bytes) {
+  Reader in(bytes);
+  const Topic topic{in.u8()};
+  return decode<Table>(topic, in);
+}
+
+TEST(Messages, ComeBackAsTheyWereSent) { EXPECT_EQ(read(encode(sample())), Table(sample())); }
+
+TEST(Messages, SkipFieldsOfALaterRelease) {
+  EXPECT_EQ(read(Writer().put(encode(sample())).u64(1).bytes()), Table(sample()));
+}
+
+TEST(Messages, OfAnUnknownTopicAreNotMalformed) {
+  Reader in(Bytes{});
+  EXPECT_FALSE(decode<Table>(Topic{201}, in));
+  EXPECT_TRUE(in.ok());
+}
+
+TEST(Messages, AreRefusedIfCutShort) {
+  const Buffer whole = encode(sample());
+  for (size_t size = 0; size < whole.size(); ++size) EXPECT_FALSE(read(Bytes(whole).first(size))) << size;
+}
+
+TEST(Messages, AreRefusedIfANumberDoesNotFit) {
+  EXPECT_TRUE(read(message(Sample::kTopic).varint(255).zeros(3).bytes()));
+  EXPECT_FALSE(read(message(Sample::kTopic).varint(256).zeros(3).bytes()));
+}
+
+}  // namespace
+}  // namespace tidemesh
