@@ -82,8 +82,9 @@ std::string format_status(const Json& status) {
     rows.push_back({cell(each.at("role")), cell(each.at("name")) + (each.at("up") ? " (up)" : " (down)")});
   }
   for (const Json& each : status.at("hostapd")) {
-    rows.push_back(
-        {"hostapd", cell(each.at("path")) + (each.at("attached") ? " (attached)" : " (not answering)")});
+    const std::string problem = each.at("problem");
+    const std::string state = !problem.empty() ? problem : each.at("attached") ? "attached" : "attaching";
+    rows.push_back({"hostapd", cell(each.at("path")) + " (" + state + ")"});
   }
   std::vector<Row> counters{{"COUNTER", "VALUE"}};
   for (const auto& counter : status.at("counters").items()) {

@@ -23,13 +23,17 @@ os::Fd take_signals() {
   return os::Fd(os::check(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "cannot take signals"));
 }
 
-// Routes and interfaces need CAP_NET_ADMIN. Before Linux 5.19, changing a BPF table needs CAP_BPF.
+// Routes and interfaces need CAP_NET_ADMIN. Before Linux 5.19, changing a BPF table needs CAP_BPF. The
+// sockets of a hostapd that is not root, as on OpenWrt, need CAP_DAC_OVERRIDE, which a service manager may
+// withhold.
 void drop_capabilities() {
   __user_cap_header_struct self{.version = _LINUX_CAPABILITY_VERSION_3};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> kept{};
-  for (const int capability : {CAP_NET_ADMIN, CAP_BPF}) {
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> given{};
+  os::check(syscall(SYS_capget, &self, given.data()), "cannot read capabilities");
+  decltype(given) kept{};
+  for (const int capability : {CAP_NET_ADMIN, CAP_BPF, CAP_DAC_OVERRIDE}) {
     __user_cap_data_struct& word = kept.at(CAP_TO_INDEX(capability));
-    word.effective = word.permitted |= CAP_TO_MASK(capability);
+    word.effective = word.permitted |= CAP_TO_MASK(capability) & given.at(CAP_TO_INDEX(capability)).permitted;
   }
   os::check(syscall(SYS_capset, &self, kept.data()), "cannot drop capabilities");
   os::check(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "cannot give up new privileges");
@@ -52,6 +56,10 @@ Daemon::Daemon(std::string config_path, Config config)
             [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
               router_.on_mesh_packet(os::now(), arrived, from.interface, from.address, to, packet);
             }),
+      access_points_(loop_, config_.control_socket + ".h",
+                     [this](Time arrived, Mac phone, StationEvent event) {
+                       router_.on_station(os::now(), arrived, phone, event);
+                     }),
       router_(config_.settings, *this, boot(), os::now()) {
   if (!config_.interfaces.access.empty()) {
     access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {
@@ -86,7 +94,6 @@ void Daemon::run() {
     if (const os::Link* link = interfaces_.find(name); link == nullptr || !link->up)
       os::log("waiting for {}", name);
   }
-  if (access_ && interfaces_.access() == 0) os::log("waiting for {}", config_.interfaces.access);
   do {
     loop_.wait(poll());
     mesh_.read_routine();
@@ -99,10 +106,10 @@ Time Daemon::poll() {
   const Time now = os::now();
   Time due = std::min({stop_at_, now + kRoutineWait, interfaces_.poll(now)});
   if (uplink_) due = std::min(due, uplink_->poll(now));
+  due = std::min(due, access_points_.poll(now));
   due = std::min(due, router_.poll(os::now()));
   kernel_.netlink.flush();
   supervisor_.poll(now);
-  for (os::Hostapd& hostapd : hostapd_) due = std::min(due, hostapd.poll(now));
   return std::min(due, control_.poll(now));
 }
 
@@ -115,9 +122,7 @@ void Daemon::send_access(Bytes frame) {
   if (!access_ || !access_->send(frame)) ++unsent_access_;
 }
 
-void Daemon::deauthenticate(Mac phone) {
-  for (os::Hostapd& hostapd : hostapd_) hostapd.deauthenticate(phone);
-}
+void Daemon::deauthenticate(Mac phone) { access_points_.deauthenticate(phone); }
 
 void Daemon::report(const Event& event) {
   control_.publish(event);
@@ -138,7 +143,13 @@ void Daemon::on_mesh_link(InterfaceId interface, const std::optional<os::MeshLin
 }
 
 void Daemon::on_links() {
-  if (access_) access_->set_link(interfaces_.access());
+  if (access_) {
+    access_->set_link(interfaces_.access());
+    const std::string& name = config_.interfaces.access;
+    const os::Link* link = interfaces_.find(name);
+    if (const bool up = link != nullptr && link->up; std::exchange(access_up_, up) != up)
+      os::log_line(link == nullptr ? "waiting for " + name : name + (up ? " is up" : " is down"));
+  }
   if (uplink_) {
     const os::Link* link = interfaces_.find(config_.interfaces.uplink);
     uplink_->set_link(link != nullptr && link->up ? link->index : 0);
@@ -192,16 +203,10 @@ void Daemon::apply_config() {
 
 void Daemon::update_hostapd() {
   std::vector<std::string> paths;
-  for (const std::string& name : interfaces_.access_names()) paths.push_back("/var/run/hostapd/" + name);
-  if (config_.hostapd) paths = *config_.hostapd;
-  hostapd_.remove_if([&](const os::Hostapd& old) { return std::ranges::count(paths, old.path()) == 0; });
-  for (const std::string& path : paths) {
-    if (std::ranges::count(hostapd_, path, &os::Hostapd::path) != 0) continue;
-    hostapd_.emplace_back(loop_, path, fmt::format("{}.h{}", config_.control_socket, hostapd_opened_++),
-                          [this](Time arrived, Mac phone, StationEvent event) {
-                            router_.on_station(os::now(), arrived, phone, event);
-                          });
-  }
+  // A bridge's ports come before the bridge.
+  for (const std::string& name : interfaces_.access_names())
+    paths.insert(name == config_.interfaces.access ? paths.end() : paths.begin(), "/var/run/hostapd/" + name);
+  access_points_.look_at(config_.hostapd.value_or(paths), config_.hostapd.has_value());
 }
 
 Json Daemon::status() {
@@ -225,8 +230,10 @@ Json Daemon::status() {
   add_interface(config_.interfaces.access, "access");
   add_interface(config_.interfaces.uplink, "uplink");
   status["hostapd"] = Json::array();
-  for (const os::Hostapd& hostapd : hostapd_)
-    status["hostapd"].push_back({{"path", hostapd.path()}, {"attached", hostapd.attached()}});
+  for (const os::Hostapd& hostapd : access_points_.sockets()) {
+    status["hostapd"].push_back(
+        {{"path", hostapd.path()}, {"attached", hostapd.attached()}, {"problem", hostapd.problem()}});
+  }
   return status;
 }
 

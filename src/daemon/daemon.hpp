@@ -1,11 +1,9 @@
 #pragma once
 
-#include <list>
-
 #include "daemon/control.hpp"
 #include "daemon/supervisor.hpp"
+#include "linux/access_points.hpp"
 #include "linux/access_socket.hpp"
-#include "linux/hostapd.hpp"
 #include "linux/mesh_socket.hpp"
 #include "linux/store_file.hpp"
 
@@ -53,8 +51,8 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::MeshSocket mesh_;
   std::optional<os::AccessSocket> access_;
   std::optional<os::Uplink> uplink_;
-  std::list<os::Hostapd> hostapd_;
-  unsigned hostapd_opened_ = 0;
+  os::AccessPoints access_points_;
+  std::optional<bool> access_up_;  // as last logged
   uint64_t unsent_mesh_ = 0;
   uint64_t unsent_access_ = 0;
   Supervisor supervisor_;

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <cstring>
+
 #include "linux/io/text.hpp"
 
 namespace tidemesh::os {
@@ -17,17 +19,17 @@ constexpr int kMaxStations = 2007;  // 802.11's limit
 
 }  // namespace
 
-Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, Handler handler)
-    : loop_(loop), path_(std::move(path)), own_path_(std::move(own_path)), handler_(std::move(handler)) {}
+Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, Listener& listener)
+    : loop_(loop), path_(std::move(path)), own_path_(std::move(own_path)), listener_(listener) {}
 
 Hostapd::~Hostapd() { close(); }
 
 void Hostapd::open() {
-  if (access(path_.c_str(), F_OK) != 0) return;
   DatagramSocket socket(AF_UNIX, SOCK_DGRAM);
-  if (connect_to(socket.fd(), unix_address(path_)) < 0) return;
+  if (connect_to(socket.fd(), unix_address(path_)) < 0) return complain(std::strerror(errno));
   unlink(own_path_.c_str());
-  if (bind_to(socket.fd(), unix_address(own_path_)) < 0) return;
+  if (bind_to(socket.fd(), unix_address(own_path_)) < 0)
+    return complain(fmt::format("cannot make {}: {}", own_path_, std::strerror(errno)));
   // hostapd may run as another user. Being connected, the socket hears no one else.
   chmod(own_path_.c_str(), 0666);
   socket_ = std::move(socket);
@@ -65,11 +67,17 @@ void Hostapd::flush() {
   }
 }
 
+void Hostapd::complain(std::string problem) {
+  if (problem != problem_) log("hostapd at {}: {}", path_, problem);
+  problem_ = std::move(problem);
+}
+
 Time Hostapd::poll(Time now) {
   flush();
   if (now < due_) return due_;
   if (broken_ || unanswered_ >= kMissedPings) {
     if (attached_) log("lost hostapd at {}", path_);
+    if (!broken_) complain("not answering");
     close();
   }
   if (!socket_) open();
@@ -93,12 +101,23 @@ void Hostapd::deauthenticate(Mac phone) { send("DEAUTHENTICATE " + to_string(pho
 void Hostapd::on_message(Time arrived, std::string_view text) {
   unanswered_ = 0;
   if (text.starts_with('<')) return on_event(arrived, text.substr(text.find('>') + 1));
-  const std::vector<std::string_view> lines = split(text, '\n');
-  if (lines[0] == "OK" && std::exchange(listing_wanted_, false)) {
-    if (!std::exchange(attached_, true)) log("attached to hostapd at {}", path_);
-    listed_ = 0;
-    return send("STA-FIRST");
+  // Until ATTACH is answered, a station is from a listing that has been given up.
+  if (!listing_wanted_) return on_listing(arrived, text);
+  if (trim(text) != "OK") return;
+  if (!std::exchange(attached_, true)) {
+    log("attached to hostapd at {}", path_);
+    problem_.clear();
   }
+  listing_wanted_ = false;
+  listing_begun_ = arrived;
+  listed_ = 0;
+  send("STA-FIRST");
+}
+
+void Hostapd::on_listing(Time arrived, std::string_view text) {
+  if (text.empty()) return listener_.on_listed(*this, listing_begun_);
+  const std::vector<std::string_view> lines = split(text, '\n');
+  if (lines[0] == "UNKNOWN COMMAND") complain("cannot list its stations; on OpenWrt, replace wpad-basic");
   if (lines[0] == "FAIL") next_listing_ = {};  // the last station listed has just gone
   const std::optional<Mac> station = parse_mac(lines[0]);
   if (!station) return;
@@ -106,7 +125,7 @@ void Hostapd::on_message(Time arrived, std::string_view text) {
   const bool authorized = std::ranges::any_of(lines, [](std::string_view line) {
     return line.starts_with("flags=") && line.find("[AUTHORIZED]") != std::string_view::npos;
   });
-  if (authorized) handler_(arrived, *station, StationEvent::listed);
+  if (authorized) listener_.on_station(*this, arrived, *station, StationEvent::listed);
   if (++listed_ < kMaxStations) send("STA-NEXT " + to_string(*station));
 }
 
@@ -115,8 +134,11 @@ void Hostapd::on_event(Time arrived, std::string_view text) {
   if (words[0] == "CTRL-EVENT-TERMINATING") broken_ = true;
   const std::optional<Mac> station = words.size() > 1 ? parse_mac(words[1]) : std::nullopt;
   if (!station) return;
-  if (words[0] == "AP-STA-CONNECTED") handler_(arrived, *station, StationEvent::connected);
-  if (words[0] == "AP-STA-DISCONNECTED") handler_(arrived, *station, StationEvent::disconnected);
+  // With protected management frames, the handshake is the only sign of a phone that returns while listed.
+  if (words[0] == "AP-STA-CONNECTED" || words[0] == "EAPOL-4WAY-HS-COMPLETED")
+    listener_.on_station(*this, arrived, *station, StationEvent::connected);
+  if (words[0] == "AP-STA-DISCONNECTED")
+    listener_.on_station(*this, arrived, *station, StationEvent::disconnected);
 }
 
 }  // namespace tidemesh::os

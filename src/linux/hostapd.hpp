@@ -3,19 +3,25 @@
 #include <deque>
 #include <optional>
 
+#include "core/host.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
-#include "router/router.hpp"
 
 namespace tidemesh::os {
 
 // One hostapd control socket. It never waits for hostapd, which may be absent, stuck or restarting.
 class Hostapd {
  public:
-  using Handler = std::function<void(Time arrived, Mac phone, StationEvent event)>;
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) = 0;
+    // Every station that it has was reported at some time after `begun`.
+    virtual void on_listed(const Hostapd& from, Time begun) = 0;
+  };
 
   // Replies come to `own_path`.
-  Hostapd(EventLoop& loop, std::string path, std::string own_path, Handler handler);
+  Hostapd(EventLoop& loop, std::string path, std::string own_path, Listener& listener);
   Hostapd(const Hostapd&) = delete;
   ~Hostapd();
 
@@ -24,27 +30,33 @@ class Hostapd {
 
   const std::string& path() const { return path_; }
   bool attached() const { return attached_; }
+  // For the operator. Empty while all is well, and while the first answer is awaited.
+  const std::string& problem() const { return problem_; }
 
  private:
   void open();
   void close();
   void send(std::string command);
   void flush();
+  void complain(std::string problem);
   void on_message(Time arrived, std::string_view text);
+  void on_listing(Time arrived, std::string_view text);
   void on_event(Time arrived, std::string_view text);
 
   EventLoop& loop_;
   const std::string path_;
   const std::string own_path_;
-  const Handler handler_;
+  Listener& listener_;
   std::optional<DatagramSocket> socket_;
   std::deque<std::string> unsent_;
+  std::string problem_;
   bool attached_ = false;
   bool broken_ = false;
   bool listing_wanted_ = false;
   int unanswered_ = 0;
   int listed_ = 0;
   Time due_;
+  Time listing_begun_;
   Time next_listing_;
 };
 

@@ -166,11 +166,11 @@ def test_one_station_cannot_flood_the_daemon(cafe: Cafe) -> None:
     assert cafe.other.lease() == address
 
 
-def test_the_daemon_keeps_two_capabilities_and_a_private_socket(cafe: Cafe) -> None:
-    net_admin_and_bpf = 1 << 12 | 1 << 39
+def test_the_daemon_keeps_three_capabilities_and_a_private_socket(cafe: Cafe) -> None:
+    dac_override_net_admin_and_bpf = 1 << 1 | 1 << 12 | 1 << 39
     threads = list(Path(f"/proc/{cafe.router.daemon.pid}/task").glob("*/status"))
     assert len(threads) == 2
     for thread in threads:
         for mask in re.findall(r"^Cap(?:Prm|Eff):\s+(\w+)", thread.read_text(), re.M):
-            assert int(mask, 16) == net_admin_and_bpf
+            assert int(mask, 16) == dac_override_net_admin_and_bpf
     assert cafe.router.run("stat -c %a /run/tidemesh/control") == "600\n"

@@ -1,26 +1,30 @@
 """Debian's hostapd, with no radio: NEW_STA stands in for an association."""
 
+import itertools
 import signal
 
-from rig import GATEWAY, Network, Phone, Router, holds_for, wait_for
+from rig import BUILD, GATEWAY, Network, Phone, Router, holds_for, wait_for
+from rig.station import ACK, DISCOVER, Station
 
 
 class AccessPoint:
     """Its control socket is where tidemeshd looks by default."""
 
-    def __init__(self, router: Router) -> None:
+    def __init__(self, router: Router, *launcher: str) -> None:
         self.router = router
-        config = router.write("hostapd.conf", "driver=none\ninterface=wlan0\nctrl_interface=/var/run/hostapd\n")
-        self.process = router.spawn("hostapd", "hostapd", config)
+        config = router.write("hostapd.conf", "driver=none\ninterface=wlan0\nctrl_interface=/var/run/hostapd\n",
+                              0o644)
+        self.process = router.spawn("hostapd", *launcher, "hostapd", config.name)
         self.wait_until_attached(True)
 
     def wait_until_attached(self, wanted: bool) -> None:
         wait_for(f"attached to be {wanted} on {self.router.name}",
                  lambda: any(socket["attached"] for socket in self.router.ctl("status")["hostapd"]) == wanted)
 
-    def command(self, verb: str, phone: Phone) -> None:
+    def command(self, verb: str, phone: Phone | str) -> None:
+        mac = phone if isinstance(phone, str) else phone.mac
         # Its own socket is named by its process id, so in the shared /tmp it could meet another node's.
-        assert self.router.run("hostapd_cli", "-s", "/run", "-i", "wlan0", verb, phone.mac).strip() == "OK"
+        assert self.router.run("hostapd_cli", "-s", "/run", "-i", "wlan0", verb, mac).strip() == "OK"
 
     def has_dropped(self, phone: Phone) -> bool:
         return f"AP-STA-DISCONNECTED {phone.mac}" in self.process.output()
@@ -105,3 +109,71 @@ def test_hostapd_may_be_killed_and_restarted(net: Network) -> None:
 
     roam_by_hostapd(phone, AccessPoint(second))
     resident.wait_to_ping(phone.address)
+
+
+def test_the_old_access_point_forgets_a_phone_that_has_roamed(net: Network) -> None:
+    old, new = net.line(2)
+    net.start(old, new)
+    old_point, new_point = AccessPoint(old), AccessPoint(new)
+    phone, resident = quiet_phone(net, "phone", old_point), quiet_phone(net, "resident", old_point)
+
+    roam_by_hostapd(phone, new_point)
+    wait_for("the stale entry to go", lambda: old_point.has_dropped(phone))
+    resident.wait_to_ping(phone.address)
+    assert not new_point.has_dropped(phone) and not old_point.has_dropped(resident)
+
+
+def test_hostapd_may_run_as_another_user(net: Network) -> None:
+    """As on OpenWrt, where root is neither the owner of its socket nor in the socket's group."""
+    router, _ = net.line(2)
+    net.start(router)
+    router.run("install --directory --owner 101 --group 101 --mode 750 /var/run/hostapd")
+    AccessPoint(router, "setpriv", "--reuid=101", "--regid=101", "--clear-groups")
+    assert router.run("stat --format %u:%a /var/run/hostapd/wlan0") == "101:770\n"
+
+
+def test_trouble_on_the_access_side_is_logged_and_shown_and_health_is_plain(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+
+    def shows(row: str, *states: str) -> bool:
+        rows = [line.split(maxsplit=1) for line in router.run(BUILD / "tidemeshctl", "status").splitlines()]
+        return [words[1] for words in rows if words[:1] == [row]] == list(states)
+
+    def tells(problem: str) -> None:
+        router.daemon.wait_for_output(f"hostapd at /var/run/hostapd/wlan0: {problem}")
+        assert shows("hostapd", f"/var/run/hostapd/wlan0 ({problem})")
+
+    tells("No such file or directory")
+    point = AccessPoint(router)
+    assert shows("hostapd", "/var/run/hostapd/wlan0 (attached)")
+    point.process.send(signal.SIGSTOP)
+    tells("not answering")
+    point.process.stop(signal.SIGKILL)
+    tells("Connection refused")
+
+    assert "br-guest is down" not in router.daemon.output()
+    router.run("ip link set br-guest down")
+    router.daemon.wait_for_output("br-guest is down")
+    assert shows("access", "br-guest (down)")
+
+
+def test_a_station_that_makes_up_mac_addresses_locks_no_phone_out(net: Network) -> None:
+    routers = net.line(2)
+    net.start(*routers)
+    point = AccessPoint(routers[0])
+    forger = Station(quiet_phone(net, "forger", point), "")
+    honest = Station(net.phone("honest", point.router), "")
+    made_up = (f"06:00:00:00:{number >> 8:02x}:{number & 255:02x}" for number in range(65536))
+
+    def forge() -> bool:
+        for forger.mac in itertools.islice(made_up, 100):
+            forger.send_dhcp(DISCOVER)
+        return "access_router_claim_limit" in point.router.ctl("status")["counters"]
+
+    wait_for("the forger to be held back", forge)
+    for number in range(10):
+        honest.mac = f"0a:00:00:00:00:{number:02x}"
+        point.command("new_sta", honest.mac)
+        forge()
+        assert honest.ask(DISCOVER).kind == ACK

@@ -74,6 +74,12 @@ def _checksum(data: bytes) -> bytes:
     return struct.pack("!H", 0xFFFF - int.from_bytes(data + bytes(len(data) % 2), "big") % 0xFFFF)
 
 
+def arp_request(mac: str, sender: str, target: str) -> tuple[int, bytes]:
+    """The Ethernet type and the packet."""
+    return ARP, struct.pack("!HHBBH6s4s6x4s", 1, IPV4, 6, 4, 1, octets(mac), socket.inet_aton(sender),
+                            socket.inet_aton(target))
+
+
 def udp_packet(source: str, destination: str, payload: bytes, port: int = 9,
                ttl: int = 64) -> tuple[int, bytes]:
     """The Ethernet type and the packet. Both ports are `port`."""

@@ -2,12 +2,11 @@
 
 import re
 import socket
-import struct
 import time
 from pathlib import Path
 
 from .node import Node
-from .packets import Capture, octets, udp_packet
+from .packets import Capture, arp_request, octets, udp_packet
 from .router import GATEWAY, GATEWAY_MAC, Router
 from .waiting import wait_for
 
@@ -45,10 +44,9 @@ class Phone(Node):
             self.ask_for_gateway()
 
     def ask_for_gateway(self) -> None:
-        request = struct.pack("!HHBBH6s4s6s4s", 1, 0x0800, 6, 4, 1, octets(self.mac),
-                              socket.inet_aton(self.address), bytes(6), socket.inet_aton(GATEWAY))
+        kind, request = arp_request(self.mac, self.address, GATEWAY)
         with self.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as link:
-            link.sendto(request, ("wlan0", 0x0806, 0, 0, octets(GATEWAY_MAC)))
+            link.sendto(request, ("wlan0", kind, 0, 0, octets(GATEWAY_MAC)))
 
     def claim(self, address: str, router: Router) -> None:
         """Gets a chosen address as a phone from across a split does: by using it."""

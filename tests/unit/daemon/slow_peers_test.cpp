@@ -5,40 +5,16 @@
 #include <csignal>
 
 #include "daemon/control.hpp"
-#include "linux/hostapd.hpp"
+#include "linux/access_points.hpp"
 #include "linux/io/text.hpp"
 #include "linux/store_file.hpp"
 #include "support/idle_host.hpp"
-#include "unit/daemon/folder.hpp"
+#include "unit/daemon/loop.hpp"
 
 namespace tidemesh::shell {
 namespace {
 
-class SlowPeers : public FolderTest {
- protected:
-  void SetUp() override {
-    try {
-      turn(os::now());
-    } catch (const std::system_error& error) {
-      if (error.code().value() != ENOSYS) throw;
-      GTEST_SKIP() << "qemu-user has no epoll_pwait2";
-    }
-  }
-
-  void turn(Time deadline) {
-    loop_.wait(deadline);
-    loop_.run_handlers();
-  }
-
-  // Empty if nothing is waiting.
-  static std::string receive(const os::Fd& socket) {
-    std::string text(65536, '\0');
-    text.resize(std::max<ssize_t>(0, recv(socket.get(), text.data(), text.size(), 0)));
-    return text;
-  }
-
-  os::EventLoop loop_;
-};
+using SlowPeers = LoopTest;
 
 TEST_F(SlowPeers, AFailedWriteLeavesNoTraceInLaterOnes) {
   std::optional<std::string> answer;
@@ -73,7 +49,8 @@ TEST_F(SlowPeers, AFailedWriteLeavesNoTraceInLaterOnes) {
 TEST_F(SlowPeers, EveryDeauthenticationReachesABusyHostapd) {
   const os::Fd server = os::open_socket(AF_UNIX, SOCK_DGRAM);
   ASSERT_EQ(os::bind_to(server, os::unix_address(folder_ + "wlan0")), 0);
-  os::Hostapd hostapd(loop_, folder_ + "wlan0", folder_ + "own", [](Time, Mac, StationEvent) {});
+  os::AccessPoints hostapd(loop_, folder_ + "own", [](Time, Mac, StationEvent) {});
+  hostapd.look_at({folder_ + "wlan0"}, true);
   const Time now = os::now();
   hostapd.poll(now);
   std::vector<std::string> expected{"ATTACH"};

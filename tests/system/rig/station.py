@@ -1,0 +1,55 @@
+"""A phone made of hand-made frames, for what no stock DHCP client can be made to do."""
+
+import socket
+import struct
+from dataclasses import dataclass
+
+from .node import Node
+from .packets import IPV4, Capture, arp_request, octets, udp_packet
+from .router import GATEWAY, GATEWAY_MAC
+from .waiting import wait_for
+
+EVERYONE = "ff:ff:ff:ff:ff:ff"
+DISCOVER, OFFER, REQUEST, ACK, NAK = 1, 2, 3, 5, 6
+BOOTP = 42  # where it begins in a frame
+
+
+@dataclass(frozen=True)
+class Reply:
+    kind: int
+    address: str
+
+
+class Station:
+    """Sends from `mac` on the node's wlan0. It answers nothing."""
+
+    def __init__(self, node: Node, mac: str) -> None:
+        self.mac = mac
+        self._wire = Capture(node)
+        self._transaction = 0
+
+    def send_dhcp(self, kind: int, address: str = "") -> None:
+        """Begins a transaction. A DISCOVER asks for rapid commit, and a REQUEST is that of INIT-REBOOT."""
+        self._transaction += 1
+        message = struct.pack("!BBBxI20x6s202xI", 1, 1, 6, self._transaction, octets(self.mac), 0x63825363)
+        message += bytes([53, 1, kind]) + (bytes([80, 0]) if kind == DISCOVER else b"")
+        message += bytes([50, 4]) + socket.inet_aton(address) if address else b""
+        self._wire.send(EVERYONE, self.mac, *udp_packet("0.0.0.0", "255.255.255.255", message + b"\xff", 67))
+
+    def reply(self) -> Reply | None:
+        """To the latest transaction, if one has come."""
+        for frame in self._wire.received(octets(self.mac)):
+            message = frame.data[BOOTP:]
+            if frame.kind == IPV4 and message[:1] == b"\2" and message[28:34] == octets(self.mac) and (
+                    int.from_bytes(message[4:8], "big") == self._transaction):
+                assert message[240:242] == bytes([53, 1]), "the message type is not the first option"
+                return Reply(message[242], socket.inet_ntoa(message[16:20]))
+        return None
+
+    def ask(self, kind: int, address: str = "") -> Reply:
+        """Asks once, so the router must be ready."""
+        self.send_dhcp(kind, address)
+        return wait_for(f"a DHCP reply to {self.mac}", lambda: list(filter(None, [self.reply()])))[0]
+
+    def ask_for_gateway(self, sender: str) -> None:
+        self._wire.send(GATEWAY_MAC, self.mac, *arp_request(self.mac, sender, GATEWAY))

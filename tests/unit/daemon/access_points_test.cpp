@@ -1,0 +1,158 @@
+#include "linux/access_points.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "unit/daemon/loop.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+using enum StationEvent;
+
+constexpr Mac kPhone{{2, 0, 0, 0, 0, 1}};
+constexpr Mac kOther{{2, 0, 0, 0, 0, 2}};
+
+// The other end of one control socket.
+struct ControlSocket {
+  explicit ControlSocket(const std::string& path) { check(bind_to(socket, unix_address(path)), path); }
+
+  void serve() {
+    std::array<char, 64> request{};
+    socklen_t size = sizeof client;
+    if (recvfrom(socket.get(), request.data(), request.size() - 1, 0, address(), &size) > 0)
+      say(answer(request.data()));
+  }
+  std::string answer(std::string_view request) const {
+    if (!request.starts_with("STA-")) return request == "PING" ? "PONG\n" : "OK\n";
+    if (!can_list) return "UNKNOWN COMMAND\n";
+    const auto next = stations.upper_bound(parse_mac(request.substr(9)).value_or(Mac{}));
+    return next == stations.end() ? "" : to_string(*next) + "\nflags=[AUTH][ASSOC][AUTHORIZED]\n";
+  }
+  void say(std::string_view text) {
+    sendto(socket.get(), text.data(), text.size(), 0, address(), sizeof client);
+  }
+  void tell(const std::string& event, Mac phone) { say("<3>" + event + " " + to_string(phone)); }
+  sockaddr* address() { return reinterpret_cast<sockaddr*>(&client); }
+
+  Fd socket = open_socket(AF_UNIX, SOCK_DGRAM);
+  sockaddr_un client{};
+  std::set<Mac> stations;
+  bool can_list = true;
+};
+
+class AccessPointsTest : public LoopTest {
+ protected:
+  using Reports = std::vector<std::pair<Mac, StationEvent>>;
+
+  AccessPointsTest() { points_.look_at({folder_ + "wlan0", folder_ + "wlan1", folder_ + "br0"}, false); }
+
+  ControlSocket& start(const std::string& name) { return servers_.emplace_back(folder_ + name); }
+
+  Reports run(int seconds = 1) {
+    for (int step = 0; step < 20 * seconds; ++step) {
+      points_.poll(clock_ += 50ms);
+      for (ControlSocket& server : servers_) server.serve();
+      turn(now());
+    }
+    return std::exchange(reports_, {});
+  }
+
+  // Each socket's name, with its problem or else whether it is attached.
+  std::map<std::string, std::string> shown() const {
+    std::map<std::string, std::string> states;
+    for (const Hostapd& each : points_.sockets())
+      states[each.path().substr(folder_.size())] = (each.attached() ? "attached" : "") + each.problem();
+    return states;
+  }
+
+  std::list<ControlSocket> servers_;
+  Reports reports_;
+  Time clock_ = now();
+  AccessPoints points_{loop_, folder_ + "own",
+                       [this](Time, Mac phone, StationEvent event) { reports_.emplace_back(phone, event); }};
+};
+
+TEST_F(AccessPointsTest, EachLinkOfAWiFi7AccessPointIsHeardAsItAppears) {
+  start("wlan0");
+  ControlSocket& first = start("wlan0_link0");
+  start("wlan0_link0.old");
+  run();
+  ControlSocket& later = start("wlan0_link12");
+  run(2);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0_link0", "attached"), Pair("wlan0_link12", "attached")));
+  first.tell("AP-STA-CONNECTED", kPhone);
+  later.tell("AP-STA-CONNECTED", kOther);
+  EXPECT_THAT(run(), testing::UnorderedElementsAre(Pair(kPhone, connected), Pair(kOther, connected)));
+}
+
+TEST_F(AccessPointsTest, AHandshakeIsAnArrival) {
+  ControlSocket& radio = start("wlan0");
+  run();
+  radio.tell("EAPOL-4WAY-HS-COMPLETED", kPhone);
+  EXPECT_THAT(run(), ElementsAre(Pair(kPhone, connected)));
+}
+
+TEST_F(AccessPointsTest, APhoneThatChangesBandHasNotLeft) {
+  ControlSocket& slow = start("wlan0");
+  ControlSocket& fast = start("wlan1");
+  slow.stations = {kPhone};
+  EXPECT_THAT(run(), ElementsAre(Pair(kPhone, listed)));
+  fast.tell("AP-STA-CONNECTED", kPhone);
+  EXPECT_THAT(run(), ElementsAre(Pair(kPhone, connected)));
+  slow.tell("AP-STA-DISCONNECTED", kPhone);
+  EXPECT_THAT(run(), IsEmpty());
+  fast.tell("AP-STA-DISCONNECTED", kPhone);
+  EXPECT_THAT(run(), ElementsAre(Pair(kPhone, disconnected)));
+}
+
+TEST_F(AccessPointsTest, ALeavingWhoseEventWasLostIsFoundByTheNextListing) {
+  ControlSocket& radio = start("wlan0");
+  radio.stations = {kPhone, kOther};
+  run();
+  radio.stations = {kOther};
+  EXPECT_THAT(run(35), ElementsAre(Pair(kOther, listed), Pair(kPhone, disconnected)));
+}
+
+TEST_F(AccessPointsTest, TheStationsOfARadioThatIsRemovedHaveLeft) {
+  start("wlan0").stations = {kPhone};
+  run();
+  points_.look_at({folder_ + "br0"}, false);
+  EXPECT_THAT(run(), ElementsAre(Pair(kPhone, disconnected)));
+}
+
+TEST_F(AccessPointsTest, AHostapdThatCannotListIsShownAndLosesNoStation) {
+  ControlSocket& radio = start("wlan0");
+  radio.can_list = false;
+  run();
+  radio.tell("AP-STA-CONNECTED", kPhone);
+  EXPECT_THAT(run(35), ElementsAre(Pair(kPhone, connected)));
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", HasSubstr("wpad-basic"))));
+}
+
+TEST_F(AccessPointsTest, ASocketIsMissedIfThereIsNoOtherOrItHasGoneOrItWasNamed) {
+  const auto missing = HasSubstr("No such file");
+  run();
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", missing)));
+  start("wlan1");
+  run(2);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan1", "attached")));
+
+  start("wlan0");
+  servers_.pop_front();
+  std::filesystem::remove(folder_ + "wlan1");
+  run(3);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached"), Pair("wlan1", missing)));
+
+  points_.look_at({folder_ + "wlan0", folder_ + "named"}, true);
+  run();
+  EXPECT_THAT(shown(), ElementsAre(Pair("named", missing), Pair("wlan0", "attached")));
+}
+
+}  // namespace
+}  // namespace tidemesh::os
