@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "checks/inquiry.hpp"
+#include "checks/traffic.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -143,6 +143,7 @@ std::optional<Spread> Spread::of(std::span<const double> values) {
 void measure_costs(Inquiry& inquiry) {
   inquiry.verdict.service.airtime_share = airtime_share(inquiry.record);
   measure_fades(inquiry);
+  measure_traffic(inquiry);
   measure_control(inquiry);
   const auto& routers = inquiry.record.resources;
   const double days = to_seconds(inquiry.end) / 86400;

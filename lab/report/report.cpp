@@ -61,6 +61,17 @@ void add_service(Json& report, const Service& service) {
   report["all_handover_ms"] = json_of(service.all_handover);
   report["roam_lost"] = json_of(service.roam_lost);
   report["roam_doubled"] = json_of(service.roam_doubled);
+  report["download_stall_ms"] = json_of(service.download_stall);
+  const std::vector<double>& rates = service.download_kbps;
+  const auto goodput = Spread::of(rates);
+  report["download_kbps"] = goodput ? Json{{"downloads", rates.size()},
+                                           {"min", std::ranges::min(rates)},
+                                           {"mean", goodput->mean},
+                                           {"max", goodput->max}}
+                                    : Json();
+  report["call_loss"] = json_of(service.call_loss);
+  report["call_delay_ms"] = json_of(service.call_delay);
+  report["call_hop_ms"] = json_of(service.call_hop);
   const auto& air = service.airtime_share;
   report["airtime_share"] = air ? Json{{"p50", air->p50}, {"max", air->max}} : Json();
   report["fades"] = {{"count", service.fades}, {"alarms", service.fade_alarms}};

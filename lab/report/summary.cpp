@@ -84,6 +84,8 @@ void print_times(std::ostream& out, const Scenario& scenario, const Verdict& ver
   row("handover p99", verdict.handover, 0.99, scenario.name == "ferry" ? 30ms : 50ms,
       ", floor " + text_of(verdict.handover_floor.percentile(0.99)));
   row("hard handover p99", verdict.hard_handover, 0.99, 400ms);
+  row("download stall p99", verdict.service.download_stall, 0.99, 120ms);
+  row("call's delay a hop, p99", verdict.service.call_hop, 0.99, 30ms);
   row("reroute p99", verdict.reroute, 0.99, storm ? 250ms : 100ms);
   row("DHCP p99", verdict.dhcp, 0.99, 250ms);
   row("lease known, max", verdict.lease_known, 1, 2500ms);
@@ -106,6 +108,12 @@ void print_service(std::ostream& out, const Service& service) {
   };
   probes("lost in a roam", service.roam_lost, 0.1);
   probes("doubled in a roam", service.roam_doubled, 3);
+  if (const auto goodput = Spread::of(service.download_kbps)) {
+    fmt::print(out, "{:<24}{:>10}  {:<18}{} downloads, the slowest {:.0f} kb/s\n", "download goodput, mean",
+               fmt::format("{:.0f} kb/s", goodput->mean), "", service.download_kbps.size(),
+               std::ranges::min(service.download_kbps));
+  }
+  if (service.call_loss) print_share(out, "calls' loss, mean", service.call_loss->mean, 0.01);
   if (service.airtime_share) {
     print_share(out, "control's air, median", service.airtime_share->p50, 0.08);
     print_share(out, "control's air, max", service.airtime_share->max, 0.3);

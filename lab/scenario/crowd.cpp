@@ -77,13 +77,36 @@ double Crowd::weigh(const std::vector<double>& appeal, double strength) {
 
 RouterIndex Crowd::usual_place() { return usual_.draw(random_); }
 
-PhoneIndex Crowd::add_resident(RouterIndex router, bool departed) {
+PhoneIndex Crowd::add_phone(RouterIndex router, bool departed) {
   const auto phone = static_cast<PhoneIndex>(places_.size());
   scenario_.phones.push_back({.id = phone, .at = router, .departed = departed});
   places_.push_back(kNone);
   moved_.push_back(-1s);
-  if (router == kNone || departed) return phone;
-  put(phone, router);
+  if (router != kNone && !departed) put(phone, router);
+  return phone;
+}
+
+PhoneIndex Crowd::add_walker(RouterIndex router, const std::vector<RouterIndex>& area) {
+  const PhoneIndex phone = add_phone(router, false);
+  walk(phone, area);
+  return phone;
+}
+
+void Crowd::walk(PhoneIndex phone, const std::vector<RouterIndex>& area) {
+  at(now_ + random_.between(2s, 5s), [=, this] {
+    for (int attempt = 0; attempt < kAttempts; ++attempt) {
+      const RouterIndex to = next_[places_[phone]].draw(random_);
+      if (to == places_[phone] || !powered_[to] || !std::ranges::binary_search(area, to)) continue;
+      move(phone, to);
+      break;
+    }
+    walk(phone, area);
+  });
+}
+
+PhoneIndex Crowd::add_resident(RouterIndex router, bool departed) {
+  const PhoneIndex phone = add_phone(router, departed);
+  if (places_[phone] == kNone) return phone;
   // Time 0 falls more often in a long stay than in a short one.
   Duration stay;
   do stay = random_.between(120s, 300s);

@@ -18,6 +18,8 @@ class Crowd {
   // Where a phone is likely to be found. The busiest router gets seven times the mean.
   RouterIndex usual_place();
   PhoneIndex add_resident(RouterIndex router, bool departed = false);
+  // A resident that roams every 2 to 5 s, and only among `area`, which is in rising order.
+  PhoneIndex add_walker(RouterIndex router, const std::vector<RouterIndex>& area);
   void at(Duration t, std::function<void()> action);
   // Plays everything, and leaves the steps in the scenario.
   void play();
@@ -34,7 +36,8 @@ class Crowd {
   // One or two hops, or for one in a hundred anywhere. If it may hover, one in twenty goes back and forth.
   void roam(PhoneIndex phone, bool may_hover = true);
   void flow(PhoneIndex phone, PhoneIndex peer, Duration length);
-  // Any step for routers or links. The phones of a router that loses power soon move on.
+  // Any step for routers or links, or a phone's traffic. The phones of a router that loses power soon move
+  // on.
   void happen(Step step);
 
  private:
@@ -48,6 +51,8 @@ class Crowd {
 
   void find_reach(const Truth& truth);
   double weigh(const std::vector<double>& appeal, double strength);
+  PhoneIndex add_phone(RouterIndex router, bool departed);
+  void walk(PhoneIndex phone, const std::vector<RouterIndex>& area);
   void wander(PhoneIndex phone, Duration wait);
   void move(PhoneIndex phone, RouterIndex to);
   void hover(PhoneIndex phone, RouterIndex from, RouterIndex to, uint64_t moves);

@@ -82,6 +82,26 @@ class Workloads {
 
   void ferry() { unload(10s, 40s); }
 
+  void rush() {
+    ferry();
+    std::map<RouterIndex, std::vector<RouterIndex>> areas;
+    for (RouterIndex router = 0; router < routers_; ++router) {
+      // At the uplink itself a download would cross no link.
+      const RouterIndex uplink = graph_.nearest_uplink(router);
+      if (uplink != kNone && uplink != router) areas[uplink].push_back(router);
+    }
+    for (const auto& [uplink, area] : areas) {
+      for (uint32_t i = 0; i < 4 * options_.load; ++i) {
+        const RouterIndex place = pick(area, random_);
+        const Duration t = Duration(1ms) * random_.below(2000);
+        const Duration length = scenario_.length - t;
+        schedule(t, {.verb = Verb::download, .phone = crowd_.add_walker(place, area), .length = length});
+        if (i % 2 == 0)
+          schedule(t, {.verb = Verb::flow, .phone = crowd_.add_resident(place), .length = length});
+      }
+    }
+  }
+
   void arrivals() {
     spread(phones_ / 3, 10s, 40s, [this] { crowd_.arrive(pick(terminal_, random_)); });
   }
@@ -282,7 +302,7 @@ Scenario generate(const GenerateOptions& options) {
       {"day", &Workloads::day, 120},          {"ferry", &Workloads::ferry, 50},
       {"arrivals", &Workloads::arrivals, 50}, {"split", &Workloads::split, options.cut_seconds + 45},
       {"churn", &Workloads::churn, 90},       {"storm", &Workloads::storm, 50},
-      {"demo", &Workloads::demo, 60, 60, 25}};
+      {"rush", &Workloads::rush, 50},         {"demo", &Workloads::demo, 60, 60, 25}};
   const auto workload = std::ranges::find(workloads, options.workload, &Workload::name);
   if (workload == workloads.end()) {
     std::string names;

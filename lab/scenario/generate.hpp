@@ -15,7 +15,7 @@ enum class Shape : uint8_t { strip, compact, sparse };
 
 // What is left out follows from the workload, and from its size.
 struct GenerateOptions {
-  std::string workload;  // day, ferry, arrivals, split, churn, storm or demo
+  std::string workload;  // day, ferry, rush, arrivals, split, churn, storm or demo
   std::optional<uint32_t> routers;
   std::optional<uint32_t> phones;
   std::optional<double> seconds;
@@ -28,6 +28,7 @@ struct GenerateOptions {
   double split_share = 0.5;  // of the routers, on the first side
   uint32_t heal_links = 1;
   double cut_seconds = 1200;
+  uint32_t load = 1;                // rush: multiplies the downloads and calls
   std::optional<double> peak_rate;  // churn: roams a second
 };
 

@@ -7,7 +7,7 @@ namespace tidemesh::lab {
 void add_generate_options(CLI::App& command, GenerateOptions& options) {
   const std::map<std::string, Shape> shapes{
       {"strip", Shape::strip}, {"compact", Shape::compact}, {"sparse", Shape::sparse}};
-  command.add_option("workload", options.workload, "day, ferry, arrivals, split, churn, storm or demo")
+  command.add_option("workload", options.workload, "day, ferry, rush, arrivals, split, churn, storm or demo")
       ->required();
   auto* routers = command.add_option("--routers", options.routers, "Routers (1200; demo 60)")
                       ->check(CLI::Range(2, 16'000));
@@ -28,6 +28,9 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   command.add_flag("--ipv6", options.ipv6, "Make the district dual-stack");
   command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
       ->check(CLI::Range(1, 100'000'000));
+  command.add_option("--load", options.load, "rush: multiplies the downloads and the calls beside them")
+      ->check(CLI::Range(1, 40))
+      ->capture_default_str();
   command.add_option("--split-share", options.split_share, "Share of the routers on one side of the cut")
       ->check(CLI::Range(0.01, 0.99))
       ->capture_default_str();

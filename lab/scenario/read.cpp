@@ -193,7 +193,7 @@ class Reader {
              to_seconds(*last_t_));
     }
     last_t_ = step.t;
-    if (step.verb == Verb::flow || step.verb == Verb::sleep || step.verb == Verb::bounce) {
+    if (lasts(step.verb)) {
       step.length = from_seconds(as_number(fields.need("seconds"), "seconds", 0, kMaxSeconds));
     }
     if (step.verb < Verb::cut) {
@@ -212,6 +212,10 @@ class Reader {
     step.phone = phone(fields.need("phone"), "phone");
     if (step.verb == Verb::join) return read_join(fields, step);
     if (step.verb == Verb::flow) return read_flow(fields, step);
+    if (step.verb == Verb::download) {
+      if (++downloads_ > kMostDownloads) refuse("a scenario may have {} downloads at most", kMostDownloads);
+      return;
+    }
     if (step.verb == Verb::decline) {
       step.count = fields.whole("count", 1, 1'000'000).value_or(1);
       return;
@@ -340,6 +344,7 @@ class Reader {
 
   Scenario scenario_;
   size_t line_ = 1;
+  uint32_t downloads_ = 0;
   std::optional<Duration> last_t_;
   std::vector<std::pair<size_t, Fields>> postponed_;
   boost::unordered_flat_map<uint64_t, RouterIndex> router_ids_;

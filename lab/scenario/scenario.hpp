@@ -27,6 +27,9 @@ inline constexpr Ipv6 kInternetIpv6{{0x3f, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 // A cut that lasts no longer than this is a fade.
 inline constexpr Duration kLongestFade = 150ms;
 
+// Each has a TCP port of its own.
+inline constexpr uint32_t kMostDownloads = 60'000;
+
 // Input that the user has to mend. The message names the place and the cause.
 struct BadInput : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -66,7 +69,7 @@ struct PhoneSpec {
 
 enum class Verb : uint8_t {
   // clang-format off
-  join, roam, leave, flow, sleep, decline, stray,   // phones
+  join, roam, leave, flow, download, sleep, decline, stray,  // phones
   cut, mend, degrade,                               // links
   kill, start, pause, resume, clock, disk, bounce,  // routers
   // clang-format on
@@ -123,8 +126,8 @@ struct Step {
   PhoneIndex address_of = kNone;
   Duration dark = 30ms;  // roam
   Duration late{};       // roam, leave, if not silent: the old router hears of it this much later
-  // flow; sleep: the phone answers no ARP and sends nothing, but still receives; bounce: the routers' mesh
-  // interfaces are down, and their daemons are told so
+  // flow; download; sleep: the phone answers no ARP and sends nothing, but still receives; bounce: the
+  // routers' mesh interfaces are down, and their daemons are told so
   Duration length{};
   Duration offset{};                 // clock
   std::vector<RouterIndex> routers;  // the routers' verbs

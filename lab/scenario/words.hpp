@@ -5,18 +5,23 @@
 #include <cmath>
 #include <string_view>
 
-#include "base/time.hpp"
+#include "scenario/scenario.hpp"
 
 // How files spell the scenario's enumerations and times.
 namespace tidemesh::lab {
 
 inline constexpr auto kVerbWords = std::to_array<std::string_view>(
-    {"join", "roam", "leave", "flow", "sleep", "decline", "stray", "cut", "mend", "degrade", "kill", "start",
-     "pause", "resume", "clock", "disk", "bounce"});
+    {"join", "roam", "leave", "flow", "download", "sleep", "decline", "stray", "cut", "mend", "degrade",
+     "kill", "start", "pause", "resume", "clock", "disk", "bounce"});
 inline constexpr auto kMakeWords = std::to_array<std::string_view>({"plain", "android", "apple"});
 inline constexpr auto kByWords = std::to_array<std::string_view>({"reboot", "discover", "static"});
 inline constexpr auto kDiskWords =
     std::to_array<std::string_view>({"kept", "empty", "old", "torn", "corrupt", "ok", "full", "read-only"});
+
+// The verb has the key "seconds".
+constexpr bool lasts(Verb verb) {
+  return verb == Verb::flow || verb == Verb::download || verb == Verb::sleep || verb == Verb::bounce;
+}
 
 inline double to_seconds(Duration time) { return static_cast<double>(time.count()) / 1e6; }
 inline double to_ms(Duration time) { return static_cast<double>(time.count()) / 1e3; }

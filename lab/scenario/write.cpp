@@ -99,7 +99,7 @@ void write_step(std::ostream& out, const Scenario& scenario, const Step& step) {
   } else {
     add_router_keys(line, scenario, step);
   }
-  if (step.verb == Verb::flow || step.verb == Verb::sleep || step.verb == Verb::bounce) {
+  if (lasts(step.verb)) {
     line["seconds"] = to_seconds(step.length);
   }
   out << line << '\n';

@@ -38,13 +38,14 @@ struct Bounds {
 // All that a phone takes with it. Each binding names every member, so a new one cannot be forgotten.
 struct Luggage {
   static void carry(auto& pack, auto& phone) {
-    auto& [plan, index, mac, random, stack, prober, site, steps_done, arriving_by, bound_for, present,
-           associated, reconnect, by, reached, served, last_address, associate_at, depart_at, awake_at,
-           armed] = phone;
+    auto& [plan, index, mac, random, stack, prober, downloads, site, steps_done, arriving_by, bound_for,
+           present, associated, reconnect, by, reached, served, last_address, associate_at, depart_at,
+           awake_at, armed] = phone;
     pack(random, steps_done, arriving_by, present, reconnect, by, reached, served, last_address, associate_at,
          depart_at, awake_at);
     carry_stack(pack, stack);
     carry_prober(pack, prober);
+    pack(downloads.tasks_);
   }
 
   static void carry_stack(auto& pack, auto& stack) {
@@ -79,6 +80,8 @@ struct Luggage {
       bounds.series(task.series);
       bounds.routers_or_none(task.place);
     }
+    for (const Downloads::Task& task : phone.downloads_.tasks_)
+      require(task.download < phone.plan_.downloads.size(), "an unknown download");
     const DhcpClient& client = phone.stack_.dhcp_;
     require(client.lease_ || (!client.configured() && client.state_ != DhcpClient::State::rebooting),
             "a phone without its lease");
@@ -97,7 +100,8 @@ constexpr bool kAmong = (std::is_same_v<Body, Bodies> || ...);
 template <class Body>
 constexpr bool kToAll = kAmong<Body, letters::Address, letters::Admit, letters::Begin>;
 template <class Body>
-constexpr bool kPlain = kToAll<Body> || kAmong<Body, letters::Frame, letters::Receipt, letters::Progress>;
+constexpr bool kPlain =
+    kToAll<Body> || kAmong<Body, letters::Frame, letters::Receipt, letters::ToServer, letters::Progress>;
 
 void check(const Bounds& bounds, const letters::Frame& frame) {
   require(frame.link == kNone || frame.link < bounds.scenario.links.size(), "an unknown link");
@@ -107,6 +111,7 @@ void check(const Bounds& bounds, const letters::Frame& frame) {
 }
 
 void check(const Bounds& bounds, const letters::Receipt& receipt) { bounds.routers_or_none(receipt.uplink); }
+void check(const Bounds& bounds, const letters::ToServer& letter) { bounds.router(letter.uplink); }
 void check(const Bounds& bounds, const letters::Address& address) { bounds.phone(address.phone); }
 void check(const Bounds& /*bounds*/, const letters::Begin& begin) {
   require(begin.origin != kNever, "no time 0");

@@ -26,6 +26,9 @@ struct PhoneWake { PhoneIndex phone; };
 struct Arrival { std::unique_ptr<Phone> phone; };
 // An upstream probe has arrived: through that uplink, or at another phone.
 struct Receipt { ProbeId probe; RouterIndex uplink; };
+// A download's packet for the internet host, which left by that uplink.
+struct ToServer { RouterIndex uplink; Buffer frame; };
+struct ServerWake { uint32_t download; };
 
 // These two go to the conductor.
 enum class Progress : uint8_t { ready, served, busy };
@@ -44,11 +47,11 @@ struct Begin { Time origin; };
 }  // namespace letters
 
 struct Letter {
-  using Body =
-      std::variant<letters::Frame, letters::Station, letters::StationTimeout, letters::EngineWake,
-                   letters::RouterStep, letters::BounceEnd, letters::End, letters::PhoneWake,
-                   letters::Arrival, letters::Receipt, letters::Progress, letters::Beat, letters::Address,
-                   letters::Admit, letters::Begin, letters::Transmission, letters::AirFree>;
+  using Body = std::variant<letters::Frame, letters::Station, letters::StationTimeout, letters::EngineWake,
+                            letters::RouterStep, letters::BounceEnd, letters::End, letters::PhoneWake,
+                            letters::Arrival, letters::Receipt, letters::Progress, letters::Beat,
+                            letters::Address, letters::Admit, letters::Begin, letters::Transmission,
+                            letters::AirFree, letters::ToServer, letters::ServerWake>;
 
   Time at;
   // The writer, and its count of letters. It orders those of one instant the same way however shards are cut.

@@ -98,6 +98,9 @@ void merge_logs(std::vector<Log>& logs, Time origin, const Scenario& scenario, R
   record.paths = merge_paths(gather_in_order(logs, &Log::passed, shift), first_series);
   for (const Path& path : record.paths) std::ignore = record.series.at(path.series).probes.at(path.probe);
 
+  record.deliveries = gather_in_order(logs, &Log::deliveries, shift);
+  std::ranges::stable_sort(record.deliveries, {}, &Delivery::step);
+
   record.air = gather(logs, &Log::air);
   record.links.resize(scenario.links.size());
   for (Log::Used& used : gather(logs, &Log::used)) record.links[used.link][used.end] = std::move(used.use);

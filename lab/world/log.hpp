@@ -41,6 +41,7 @@ struct Log {
   std::deque<Seen> arrived;
   std::deque<ProbeId> faded;
   std::deque<Seen> passed;  // traced probes, at each router
+  std::deque<Delivery> deliveries;
   std::vector<Used> used;
   std::vector<std::vector<uint32_t>> air;  // Record::air, in one log
 };

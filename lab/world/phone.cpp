@@ -19,7 +19,8 @@ Phone::Phone(const Plan& plan, PhoneIndex index)
       mac_(phone_mac(plan.scenario, index)),
       random_(plan.seed(kPhoneSeeds, index)),
       stack_(*this, mac_, random_.next(), plan.scenario.phones[index].make, plan.scenario.ipv6.has_value()),
-      prober_(plan, *this) {}
+      prober_(plan, *this),
+      downloads_(plan, *this) {}
 
 Time Phone::now() const { return site_->shard().now(); }
 
@@ -51,12 +52,14 @@ std::optional<RouterIndex> Phone::wake() {
   if (associate_at_ <= now()) associate();
   stack_.run();
   prober_.run();
+  downloads_.run();
   arm();
   return std::nullopt;
 }
 
 void Phone::arm() {
-  Time due = std::min({next_step(), associate_at_, depart_at_, stack_.next_due(), prober_.next_due()});
+  Time due = std::min(
+      {next_step(), associate_at_, depart_at_, stack_.next_due(), prober_.next_due(), downloads_.next_due()});
   if (asleep()) due = std::min(due, awake_at_);
   if (due >= armed_) return;
   armed_ = std::max(due, now());
@@ -93,6 +96,9 @@ void Phone::perform(uint32_t index) {
       break;
     case Verb::flow:
       prober_.start_flow(index);
+      break;
+    case Verb::download:
+      downloads_.start(index);
       break;
     case Verb::stray:
       if (address_in(step) != Ipv4{}) stack_.send_stray(address_in(step));
@@ -184,6 +190,10 @@ void Phone::on_datagram(const Datagram& datagram) {
   if (!ours) return;
   if (!std::exchange(reached_, true)) note(Saw::reached);
   if (!datagram.upstream) prober_.on_arrived(datagram.id, kNone);
+}
+
+void Phone::on_tcp(const Packet& packet) {
+  if (downloads_.on_packet(packet) && !std::exchange(reached_, true)) note(Saw::reached);
 }
 
 void Phone::on_sight(const Sight& sight) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "world/downloads.hpp"
 #include "world/prober.hpp"
 #include "world/stack.hpp"
 
@@ -43,6 +44,7 @@ class Phone : Stack::Listener {
   void send_frame(Buffer frame) override;
   void on_sight(const Sight& sight) override;
   void on_datagram(const Datagram& datagram) override;
+  void on_tcp(const Packet& packet) override;
 
   Time next_step() const;
   void perform(uint32_t index);
@@ -61,6 +63,7 @@ class Phone : Stack::Listener {
   Random random_;
   Stack stack_;
   Prober prober_;
+  Downloads downloads_;
   Site* site_ = nullptr;
 
   size_t steps_done_ = 0;

@@ -36,6 +36,7 @@ struct Plan {
   uint32_t residents = 0;  // at routers that are up, and no more than the pool can serve
   bool faults = false;     // something happens to a link or a router
   std::vector<Script> scripts;
+  std::vector<uint32_t> downloads;       // steps, in order
   std::vector<uint32_t> lightly_probed;  // steps, in order
   std::vector<std::vector<uint32_t>> router_steps;
 

@@ -102,6 +102,14 @@ struct Path {
   }
 };
 
+// A download's bytes became readable, in order, at its phone.
+struct Delivery {
+  Duration t{};
+  RouterIndex router = 0;
+  uint32_t step = 0;
+  uint32_t bytes = 0;
+};
+
 // In frames: a packet crossed one link twice in the same direction, which being turned back by a roam does
 // not cause. It runs from the first of those crossings to the last, over all packets that overlapped in time.
 struct Loop {
@@ -206,6 +214,7 @@ struct Record {
   std::vector<Path> paths;                    // by series, and then by probe
   std::vector<std::array<LinkUse, 2>> links;  // sent by ends[0], and by ends[1]
   std::vector<TableDump> tables;              // by router
+  std::vector<Delivery> deliveries;           // by step, and then in order of time
   std::vector<Resources> resources;           // one for each router, or none
   // With a shared channel: by router and second, the microseconds for which control frames took its air.
   std::vector<std::vector<uint32_t>> air;

@@ -20,7 +20,7 @@ PhoneIndex phone_with(Mac mac) { return mac == numbered_mac(3, number_of(mac)) ?
 }  // namespace
 
 Site::Site(Shard& shard, RouterIndex index)
-    : shard_(shard), index_(index), radio_(*this), access_point_(*this) {
+    : shard_(shard), index_(index), radio_(*this), access_point_(*this), server_(*this) {
   const Plan& plan = shard.plan();
   if (!plan.scenario.routers[index].up) return;
   const Duration span = kStartSpacing * std::ssize(plan.scenario.routers);
@@ -45,6 +45,7 @@ void Site::transmit(Port port, Bytes frame) {
   const auto packet = parse_packet(frame);
   if (!packet || (packet->v6 ? packet->destination6 != kInternetIpv6 : packet->destination != kInternetIpv4))
     return;
+  if (packet->protocol == Protocol::tcp) return server_.on_wire(*packet, frame);
   if (const auto datagram = parse_datagram(*packet)) on_probe_arrived(*datagram, kNone, true);
 }
 

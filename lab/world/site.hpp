@@ -3,6 +3,7 @@
 #include <set>
 
 #include "world/access_point.hpp"
+#include "world/file_server.hpp"
 #include "world/letter.hpp"
 #include "world/phone.hpp"
 #include "world/radio.hpp"
@@ -44,6 +45,8 @@ class Site {
   void on(letters::PhoneWake& wake);
   void on(letters::Arrival& arrival);
   void on(letters::Receipt& receipt);
+  void on(letters::ToServer& letter) { server_.on(letter); }
+  void on(letters::ServerWake& wake) { server_.on(wake); }
   void on(letters::Admit& admit);
   void on(letters::Begin& begin);
 
@@ -61,6 +64,7 @@ class Site {
   Time busy_told_;
   Radio radio_;
   AccessPoint access_point_;
+  FileServer server_;
   std::map<PhoneIndex, std::unique_ptr<Phone>> phones_;
 };
 

@@ -125,6 +125,16 @@ void Stack::send(const Ipv6& to, const Datagram& datagram, size_t bytes) {
                      datagram, bytes));
 }
 
+void Stack::send_tcp(bool v6, Bytes segment) {
+  if (!dhcp_.configured()) return;
+  if (!v6)
+    return route(kInternetIpv4, tcp_frame({.source = address(), .destination = kInternetIpv4}, segment));
+  if (!address6_ || listener_.now() >= expiry6_) return;
+  put(tcp_frame(
+      {.to = router6_, .from = mac_, .v6 = true, .source6 = *address6_, .destination6 = kInternetIpv6},
+      segment));
+}
+
 void Stack::route(Ipv4 to, Buffer frame) {
   const DhcpClient::Lease& lease = *dhcp_.lease();
   const bool on_link = ((to.value ^ lease.address.value) & lease.netmask) == 0;
@@ -166,6 +176,7 @@ void Stack::receive(Bytes frame) {
   const bool ours = packet->v6 ? has(packet->destination6) : packet->destination == address();
   if (!ours) return;
   if (packet->protocol == Protocol::icmp) return on_ping(*packet);
+  if (packet->protocol == Protocol::tcp) return listener_.on_tcp(*packet);
   if (const auto datagram = parse_datagram(*packet)) listener_.on_datagram(*datagram);
 }
 

@@ -20,6 +20,7 @@ class Stack : DhcpClient::Listener {
     virtual void send_frame(Buffer frame) = 0;
     virtual void on_sight(const Sight& sight) = 0;
     virtual void on_datagram(const Datagram& datagram) = 0;
+    virtual void on_tcp(const Packet& packet) = 0;
   };
 
   Stack(Listener& listener, Mac mac, uint64_t seed, Make make, bool dual_stack);
@@ -38,6 +39,8 @@ class Stack : DhcpClient::Listener {
   // These two lose the datagram if the phone has no address of that family.
   void send(Ipv4 to, const Datagram& datagram, size_t bytes);
   void send(const Ipv6& to, const Datagram& datagram, size_t bytes);
+  // To the internet host, and lost likewise.
+  void send_tcp(bool v6, Bytes segment);
 
   void receive(Bytes frame);
   void run();

@@ -139,6 +139,15 @@ Buffer icmp_frame(const Packet& header, Bytes message) {
   return frame;
 }
 
+Buffer tcp_frame(const Packet& header, Bytes segment) {
+  Buffer frame = ip_frame(header, Protocol::tcp, segment.size());
+  uint8_t* out = &frame[frame.size() - segment.size()];
+  std::ranges::copy(segment, out);
+  store_big_u16(out + 16, 0);
+  store_big_u16(out + 16, transport_checksum(frame, header.v6, Protocol::tcp, segment.size()));
+  return frame;
+}
+
 Buffer arp_frame(Mac to, const Arp& arp) {
   Writer out;
   out.put(to.bytes).put(arp.sender_mac.bytes).u16(kTypeArp).number(kArpForIpv4, 6).u16(arp.reply ? 2 : 1);

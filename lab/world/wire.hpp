@@ -12,7 +12,7 @@ inline constexpr Mac kBroadcastMac{{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}};
 inline constexpr Ipv4 kBroadcastIpv4{0xffffffff};
 inline constexpr size_t kEthernetHeader = 14;
 
-enum class Protocol : uint8_t { icmp = 1, udp = 17, icmp6 = 58 };
+enum class Protocol : uint8_t { icmp = 1, tcp = 6, udp = 17, icmp6 = 58 };
 
 // An IP packet in an Ethernet frame.
 struct Packet {
@@ -56,9 +56,10 @@ std::optional<Packet> parse_packet(Bytes frame);
 std::optional<Udp> parse_udp(const Packet& packet);
 std::optional<Arp> parse_arp(Bytes frame);
 
-// These two take the addresses from `header`, and ignore its protocol and payload.
+// These three take the addresses from `header`, and ignore its protocol and payload.
 Buffer udp_frame(const Packet& header, const Udp& udp, bool with_checksum = true);
 Buffer icmp_frame(const Packet& header, Bytes message);  // fills in the message's checksum
+Buffer tcp_frame(const Packet& header, Bytes segment);   // fills in the segment's checksum
 Buffer arp_frame(Mac to, const Arp& arp);
 
 }  // namespace tidemesh::lab

@@ -13,6 +13,9 @@ const TIMINGS = {
   all_handover_ms: "Handover gap, every roam",
   handover_ms: "Gap, ordinary roams",
   hard_handover_ms: "Gap, far or through a fault",
+  download_stall_ms: "A download's stall at a roam",
+  call_delay_ms: "A call's delay, one way",
+  call_hop_ms: "A call's delay, for each hop",
   reroute_ms: "Outage when a path changes",
   dhcp_ms: "DISCOVER to ACK",
   lease_known_ms: "ACK until the fragment knows",
@@ -75,6 +78,8 @@ function showFigures() {
   const costs = [
     ["Probes lost in a roam, mean", report.roam_lost?.mean, hundredths],
     ["Probes doubled in a roam, mean", report.roam_doubled?.mean, hundredths],
+    ["A download's goodput, mean", report.download_kbps?.mean, (value) => `${number(value)} kbit/s`],
+    ["A call's loss, mean", report.call_loss?.mean, percent],
     ["Control's air, median router", report.airtime_share?.p50, percent],
     ["Control's air, busiest router", report.airtime_share?.max, percent],
     ["Control share, steady", report.control_share.steady, percent],

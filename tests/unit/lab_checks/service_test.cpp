@@ -36,6 +36,39 @@ TEST(RoamDamage, CountsSecondCopiesThatComeDuringTheRoam) {
   EXPECT_EQ(roam_damage(probes, kBefore, kAfter).doubled, 2);
 }
 
+// Phone 0 downloads for 10 s, and is dark from t=2 to t=2.1. It gets 1,000 bytes every 10 ms, but for a
+// pause.
+Service download_pausing(Duration from, Duration to) {
+  const Scenario scenario = line_scenario(2, R"({"t": 0, "do": "download", "phone": 0, "seconds": 10}
+{"t": 2, "do": "roam", "phone": 0, "to": 1, "dark_ms": 100})");
+  Record record;
+  for (Duration t = 10ms; t <= 10s; t += 10ms) {
+    if (t <= from || t >= to) record.deliveries.push_back({.t = t, .bytes = 1000});
+  }
+  return check(scenario, record).service;
+}
+
+TEST(Download, AStallRunsFromTheLeavingAndLeavesOutTheDarkTime) {
+  EXPECT_THAT(download_pausing(1900ms, 2400ms).download_stall.values, testing::ElementsAre(300ms));
+  EXPECT_THAT(download_pausing(3s, 8s).download_stall.values, testing::ElementsAre(5s));
+  EXPECT_THAT(download_pausing(3100ms, 8s).download_stall.values, testing::ElementsAre(10ms));
+  EXPECT_THAT(download_pausing(2s, 1h).download_stall.values, testing::ElementsAre(kLost));
+}
+
+TEST(Download, GoodputIsOverItsWholeLength) {
+  EXPECT_THAT(download_pausing(5s, 1h).download_kbps, testing::ElementsAre(400));
+}
+
+TEST(Call, LossLeavesOutChanceAndDelayIsSharedAmongTheHops) {
+  Record record{.series = {{.kind = Series::Kind::flow, .probes = probes_losing({1000, 1010, 1020})}},
+                .paths = {{.routers = {0, 1, 2, 3}}}};
+  record.series[0].probes[10].faded = true;
+  const Service service = check(line_scenario(4, ""), record).service;
+  EXPECT_DOUBLE_EQ(service.call_loss.value_or(Spread{}).max, 2.0 / 131);
+  EXPECT_EQ(service.call_delay.percentile(1), 15ms);
+  EXPECT_THAT(service.call_hop.values, testing::ElementsAre(5ms));
+}
+
 TEST(AirtimeShare, IsOfEachRoutersWorstFiveSeconds) {
   const Scenario scenario = line_scenario(3, "");
   Record record;

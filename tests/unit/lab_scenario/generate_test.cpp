@@ -43,7 +43,7 @@ TEST(Generate, DrawsTheStatedDistrict) {
 }
 
 TEST(Generate, WritesEveryWorkloadAsAValidFileThatItsSeedRepeats) {
-  for (const char* workload : {"day", "ferry", "arrivals", "split", "churn", "storm", "demo"}) {
+  for (const char* workload : {"day", "ferry", "rush", "arrivals", "split", "churn", "storm", "demo"}) {
     for (const uint32_t routers : {2, 40}) {
       const GenerateOptions options{.workload = workload, .routers = routers, .phones = 90, .ipv6 = true};
       const std::string text = text_of(options);
@@ -75,6 +75,25 @@ TEST(Generate, MovesAThirdOfThePhonesInTheFerrysHalfMinute) {
     if (step.t >= 10s && step.t <= 40s && step.phone < 2000) moved.insert(step.phone);
   }
   EXPECT_GE(moved.size(), 1995);
+}
+
+TEST(Generate, KeepsARushsDownloadsOnTheMoveBehindEveryUplink) {
+  const Scenario scenario = generate({.workload = "rush", .routers = 300, .phones = 300, .load = 2});
+  const Truth graph(scenario);
+  std::map<PhoneIndex, RouterIndex> uplink_of;
+  std::map<RouterIndex, int> downloads;
+  int roams = 0;
+  for (const Step& step : scenario.steps) {
+    if (step.verb == Verb::download)
+      ++downloads[uplink_of[step.phone] = graph.nearest_uplink(scenario.phones[step.phone].at)];
+    if (step.verb != Verb::roam || !uplink_of.contains(step.phone)) continue;
+    ++roams;
+    EXPECT_EQ(graph.nearest_uplink(step.to), uplink_of[step.phone]);
+    EXPECT_FALSE(scenario.routers[step.to].uplink);
+  }
+  EXPECT_THAT(downloads, AllOf(testing::SizeIs(6), testing::Each(testing::Pair(testing::_, 8))));
+  EXPECT_GE(roams, 48 * 10);
+  EXPECT_EQ(count(scenario, Verb::flow), 24);
 }
 
 TEST(Generate, FadesTenLinksASecondOnADay) {

@@ -1,0 +1,49 @@
+#include "tcp/receiver.hpp"
+
+#include <algorithm>
+
+namespace tidemesh::lab::tcp {
+namespace {
+
+constexpr Duration kDelayedAck = 40ms;
+
+}  // namespace
+
+uint32_t Receiver::on_data(Time now, const Segment& segment) {
+  if (segment.seq >= next + kWindow) return 0;
+  const uint32_t before = next;
+  const bool plain = segment.seq == next && ahead.empty();
+  if (segment.seq <= acknowledged) echo = std::max(echo, segment.stamp);
+  latest = segment.seq;
+  const auto place = std::ranges::lower_bound(ahead, latest);
+  latest_was_duplicate = latest < next || (place != ahead.end() && *place == latest);
+  if (latest_was_duplicate) {
+    quick_acks = kQuickAcks;
+  } else {
+    ahead.insert(place, latest);
+  }
+  while (next - before < ahead.size() && ahead[next - before] == next) ++next;
+  ahead.erase(ahead.begin(), ahead.begin() + (next - before));
+  const bool may_wait = plain && quick_acks == 0 && next - acknowledged < 2;
+  ack_due = std::min(ack_due, may_wait ? now + kDelayedAck : now);
+  return next - before;
+}
+
+Segment Receiver::acknowledge(Time now) {
+  std::vector<Block> blocks;
+  for (auto seq = ahead.rbegin(); seq != ahead.rend(); ++seq) {
+    if (blocks.empty() || blocks.back().first != *seq + 1) blocks.push_back({*seq, *seq + 1});
+    blocks.back().first = *seq;
+  }
+  std::ranges::stable_partition(
+      blocks, [&](const Block& block) { return block.first <= latest && latest < block.end; });
+  if (latest_was_duplicate) blocks.insert(blocks.begin(), {latest, latest + 1});
+  blocks.resize(std::min(blocks.size(), kMostBlocks));
+  latest_was_duplicate = false;
+  ack_due = kNever;
+  acknowledged = next;
+  quick_acks -= quick_acks > 0;
+  return {.ack = next, .stamp = stamp_of(now), .echo = echo, .sack = std::move(blocks)};
+}
+
+}  // namespace tidemesh::lab::tcp

@@ -1,0 +1,43 @@
+#include "tcp/segment.hpp"
+
+namespace tidemesh::lab::tcp {
+namespace {
+
+constexpr size_t kHeader = 32;  // with the timestamps
+constexpr uint8_t kSyn = 0x02;
+constexpr uint8_t kAck = 0x10;
+// Two NOPs, and the option's kind.
+constexpr uint32_t kTimestamps = 0x010108;
+constexpr uint32_t kSack = 0x010105;
+
+}  // namespace
+
+Buffer encode(const Segment& segment, size_t payload) {
+  const size_t blocks = segment.sack.size();
+  const size_t header = kHeader + (blocks == 0 ? 0 : 4 + 8 * blocks);
+  Writer out;
+  out.u16(segment.source_port).u16(segment.destination_port).u32(segment.seq).u32(segment.ack);
+  out.u8(header / 4 << 4).u8(segment.syn ? kSyn : kAck).u16(UINT16_MAX).zeros(4);
+  out.number(kTimestamps, 3).u8(10).u32(segment.stamp).u32(segment.echo);
+  if (blocks > 0) out.number(kSack, 3).u8(2 + 8 * blocks);
+  for (const Block& block : segment.sack) out.u32(block.first).u32(block.end);
+  out.zeros(payload);
+  return out.take();
+}
+
+std::optional<Segment> decode(Bytes bytes) {
+  Reader in(bytes);
+  Segment segment{in.u16(), in.u16(), in.u32(), in.u32()};
+  const size_t header = size_t{4} * (in.u8() >> 4);
+  segment.syn = in.u8() == kSyn;
+  in.take(6);
+  if (in.number(3) != kTimestamps) return std::nullopt;
+  in.u8();
+  segment.stamp = in.u32();
+  segment.echo = in.u32();
+  if (header > kHeader) in.take(4);
+  for (size_t at = kHeader + 4; at < header; at += 8) segment.sack.push_back({in.u32(), in.u32()});
+  return in.ok() ? std::optional(segment) : std::nullopt;
+}
+
+}  // namespace tidemesh::lab::tcp

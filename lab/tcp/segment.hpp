@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+// The TCP of a modelled download. Every data segment is full, so sequence numbers count segments. Frames have
+// their true sizes, and nothing between the two ends reads the numbers.
+namespace tidemesh::lab::tcp {
+
+// The phone's receive window. With a round trip of 30 ms it allows 200 Mbit/s.
+inline constexpr uint32_t kWindow = 512;
+inline constexpr size_t kMostBlocks = 3;
+
+// What fills an MTU of 1,500 bytes, with timestamps.
+constexpr size_t segment_bytes(bool v6) { return v6 ? 1428 : 1448; }
+
+// From `first`, up to but without `end`.
+struct Block {
+  uint32_t first = 0;
+  uint32_t end = 0;
+
+  bool operator==(const Block&) const = default;
+};
+
+struct Segment {
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  uint32_t seq = 0;
+  uint32_t ack = 0;
+  bool syn = false;
+  // RFC 7323's timestamps, in milliseconds.
+  uint32_t stamp = 0;
+  uint32_t echo = 0;
+  std::vector<Block> sack;  // RFC 2018. The first may report a duplicate (RFC 2883).
+};
+
+inline uint32_t stamp_of(Time now) { return (now - Time{}) / 1ms; }
+
+// The header and `payload` zeros, with no checksum yet.
+Buffer encode(const Segment& segment, size_t payload);
+std::optional<Segment> decode(Bytes bytes);
+
+}  // namespace tidemesh::lab::tcp

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "tcp/receiver.hpp"
+#include "world/wire.hpp"
+
+namespace tidemesh::lab {
+
+struct Plan;
+class Phone;
+
+// The internet host serves each of Plan::downloads on a port of its own, counting from this.
+inline constexpr uint16_t kFirstDownloadPort = 1024;
+
+// A phone's end of its downloads. It connects when it has an address, and again if that changes.
+class Downloads {
+ public:
+  Downloads(const Plan& plan, Phone& phone) : plan_(plan), phone_(phone) {}
+
+  void start(uint32_t step);
+  // Returns false if the packet belongs to none of them.
+  bool on_packet(const Packet& packet);
+  void run();
+  Time next_due() const;
+
+ private:
+  friend struct Luggage;
+
+  struct Task {
+    uint32_t download = 0;  // in Plan::downloads
+    Time until;
+    Ipv4 address;  // with which it connected
+    uint16_t port = 0;
+    Time connect_at;  // kNever once data has come
+    uint32_t tries = 0;
+    tcp::Receiver receiver;
+  };
+
+  Time now() const;
+  bool can_send() const;
+  void send(const Task& task, tcp::Segment segment);
+
+  const Plan& plan_;
+  Phone& phone_;
+  std::vector<Task> tasks_;
+};
+
+}  // namespace tidemesh::lab

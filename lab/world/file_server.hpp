@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "tcp/sender.hpp"
+#include "world/letter.hpp"
+
+namespace tidemesh::lab {
+
+class Site;
+
+// The internet host's end of the downloads that one site looks after: those whose phone began there. That
+// router's power has no bearing on it.
+class FileServer {
+ public:
+  // Each way, between the host and any uplink.
+  static constexpr Duration kDelay = 15ms;
+
+  explicit FileServer(Site& site) : site_(site) {}
+
+  // A TCP packet has left this site's wire.
+  void on_wire(const Packet& packet, Bytes frame);
+  void on(const letters::ToServer& letter);
+  void on(const letters::ServerWake& wake);
+
+ private:
+  struct Connection {
+    Packet header;  // of its data
+    uint16_t port = 0;
+    RouterIndex uplink = kNone;
+    Time armed = kNever;
+    tcp::Sender sender;
+  };
+
+  void serve(uint32_t download);
+  RouterIndex uplink_for(PhoneIndex phone, RouterIndex last) const;
+
+  Site& site_;
+  std::map<uint32_t, Connection> connections_;  // by position in Plan::downloads
+};
+
+}  // namespace tidemesh::lab
