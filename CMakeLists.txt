@@ -34,9 +34,9 @@ endif()
 find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
 find_package(Boost 1.81 REQUIRED)
-# Shared libraries would take 4 MB of the 16 that a router may use.
+# Shared libraries would take 2 MB more of the 12 that a router may use.
 include(CMakeDependentOption)
-cmake_dependent_option(TIDEMESH_STATIC "Link tidemeshd statically" ON
+cmake_dependent_option(TIDEMESH_STATIC "Link most of tidemeshd's libraries statically" ON
   "NOT TIDEMESH_SANITIZE;NOT CMAKE_CROSSCOMPILING" OFF)
 add_compile_options(-ffunction-sections -fdata-sections)
 pkg_check_modules(CORE REQUIRED nettle libb2 zlib)

@@ -1,10 +1,11 @@
 find_package(Threads REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
+pkg_check_modules(KERNEL REQUIRED libbpf libmnl)
 find_path(TOML_INCLUDE toml++/toml.h REQUIRED)
 
 # The BPF programs, for the byte order of the machine that will run them. MIPS's kernel headers ask for it by
-# a name of their own.
+# a name of their own. libbpf reads the maps' shapes from the debugging information.
 find_program(BPF_COMPILER NAMES clang++ REQUIRED)
 find_path(KERNEL_INCLUDE asm/types.h REQUIRED)
 if(CMAKE_CXX_BYTE_ORDER STREQUAL BIG_ENDIAN)
@@ -15,9 +16,9 @@ endif()
 set(bpf_source ${CMAKE_CURRENT_SOURCE_DIR}/linux/bpf/programs.bpf.cpp)
 set(bpf_object ${CMAKE_CURRENT_BINARY_DIR}/programs.bpf.o)
 add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_object}.d
-  COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -fno-exceptions -Wall -Wextra
+  COMMAND ${BPF_COMPILER} -target ${bpf_target} -std=c++20 -O2 -g -fno-exceptions -Wall -Wextra
           -Wno-missing-field-initializers -I${CMAKE_CURRENT_SOURCE_DIR} -idirafter ${KERNEL_INCLUDE}
-          -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
+          -fdebug-prefix-map=${PROJECT_SOURCE_DIR}=. -MD -MF ${bpf_object}.d -c ${bpf_source} -o ${bpf_object})
 set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
 
@@ -26,8 +27,9 @@ file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kerne
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
 target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE})
+target_include_directories(tidemesh_shell SYSTEM PUBLIC ${KERNEL_INCLUDE_DIRS})
 target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
-target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json Threads::Threads)
+target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json ${KERNEL_LDFLAGS} Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
   daemon/daemon.cpp PROPERTIES COMPILE_OPTIONS -Os)
@@ -35,13 +37,9 @@ set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/cont
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)
 if(TIDEMESH_STATIC)
-  target_link_libraries(tidemeshd PRIVATE -static-pie -Wl,-z,now -Wl,-z,pack-relative-relocs)
-endif()
-
-# The lab sets a router's clock with a preloaded library, which a static program would ignore.
-if(TIDEMESH_LAB)
-  add_executable(tidemeshd-shared daemon/main.cpp)
-  target_link_libraries(tidemeshd-shared PRIVATE tidemesh_shell -Wl,--gc-sections)
+  # Debian has no static libmnl, so libmnl and the C library stay shared.
+  target_link_libraries(tidemeshd PRIVATE tidemesh_core -l:libbpf.a -l:libelf.a -l:libnettle.a -l:libb2.a -l:libz.a
+    -static-libstdc++ -static-libgcc -Wl,--as-needed -Wl,-z,now -Wl,-z,pack-relative-relocs)
 endif()
 
 add_executable(tidemeshctl ctl/main.cpp ctl/tables.cpp)

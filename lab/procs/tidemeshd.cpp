@@ -46,7 +46,7 @@ class Tidemeshd : public Daemon {
  public:
   Tidemeshd(const Site& site, const ProcsOptions& options, uint32_t sample)
       : site_(site),
-        program_(find_program(site.wrong_clock ? "tidemeshd-shared" : "tidemeshd")),
+        program_(find_program("tidemeshd")),
         forwarding_(options.forwarding),
         sample_(sample),
         table_sample_(options.recover.empty() ? sample : 1) {}

@@ -2,9 +2,17 @@
 
 #include <linux/bpf.h>
 
-// The kernel's helpers. libbpf's header for these is not valid C++.
+// The kernel's helpers and libbpf's way to declare a map. libbpf's own header for these is not valid C++.
 #define SECTION(name) __attribute__((section(name), used))
 #define INLINE static inline __attribute__((always_inline))
+#define MAP(name, kind, flags, entries, Key, Value) \
+  struct name##_map {                               \
+    int (*type)[kind];                              \
+    int (*map_flags)[flags];                        \
+    int (*max_entries)[entries];                    \
+    int (*key_size)[sizeof(Key)];                   \
+    int (*value_size)[sizeof(Value)];               \
+  } name SECTION(".maps")
 
 template <int Id, typename Result = long, typename... Arguments>
 INLINE Result helper(Arguments... arguments) {

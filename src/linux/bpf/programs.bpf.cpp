@@ -10,12 +10,12 @@ extern "C" {
 Tables tables;
 
 // The daemon fits it to the pool.
-MapShape hosts SECTION("maps"){BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, sizeof(__u32), sizeof(HostGroup)};
+MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
 // Babel's routes inside the pool, to places in Tables::hops.
-MapShape prefixes SECTION("maps"){BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, sizeof(PrefixKey), 1};
-MapShape own_addresses SECTION("maps"){BPF_MAP_TYPE_HASH, 0, kOwnAddresses, sizeof(Address), 1};
+MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, PrefixKey, __u8);
+MAP(own_addresses, BPF_MAP_TYPE_HASH, 0, kOwnAddresses, Address, __u8);
 // To places in Tables::hops and Tables::outlets.
-MapShape places SECTION("maps"){BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, sizeof(HopKey), 1};
+MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
 }
 
 // Passing a packet on lets the operator's own filters run too.

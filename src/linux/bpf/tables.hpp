@@ -19,15 +19,6 @@ inline constexpr __u16 kBabelPort = 6696;
 // A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
 inline constexpr __u16 kLocal = 0x8000;
 
-// How a program declares a map.
-struct MapShape {
-  __u32 type;
-  __u32 flags;
-  __u32 entries;
-  __u32 key_size;
-  __u32 value_size;
-};
-
 // An array's elements take 8 bytes at least, so four addresses share one.
 struct HostGroup {
   __u16 entries[4];

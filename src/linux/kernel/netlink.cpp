@@ -6,33 +6,32 @@ namespace {
 constexpr size_t kBatchBytes = 16384;
 
 // The errno in an NLMSG_ERROR or NLMSG_DONE.
-int error_in(const nlmsghdr& message) { return -*static_cast<const int*>(NLMSG_DATA(&message)); }
+int error_in(const nlmsghdr& message) { return -*static_cast<const int*>(mnl_nlmsg_get_payload(&message)); }
 
 }  // namespace
 
 Request& Request::bytes(uint16_t type, Bytes value) {
-  if (message()->nlmsg_len + RTA_SPACE(value.size()) > bytes_.size())
+  // An empty span has no address, and libmnl would give that to memcpy.
+  if (!mnl_attr_put_check(message(), bytes_.size(), type, value.size(),
+                          value.empty() ? bytes_.data() : value.data()))
     fail(EMSGSIZE, "cannot build a netlink request");
-  auto* attribute = reinterpret_cast<rtattr*>(&bytes_[message()->nlmsg_len]);
-  *attribute = {static_cast<uint16_t>(RTA_LENGTH(value.size())), type};
-  std::ranges::copy(value, static_cast<uint8_t*>(RTA_DATA(attribute)));
-  message()->nlmsg_len += RTA_SPACE(value.size());
   return *this;
 }
 
 Request& Request::nest(uint16_t type, const std::function<void(Request&)>& fill) {
-  const uint32_t start = message()->nlmsg_len;
-  fill(bytes(type | NLA_F_NESTED, {}));
-  reinterpret_cast<rtattr*>(&bytes_[start])->rta_len = message()->nlmsg_len - start;
+  nlattr* start = mnl_attr_nest_start_check(message(), bytes_.size(), type);
+  if (start == nullptr) fail(EMSGSIZE, "cannot build a netlink request");
+  fill(*this);
+  mnl_attr_nest_end(message(), start);
   return *this;
 }
 
 Bytes Attributes::bytes(uint16_t type) const {
-  int left = all_.size();
-  for (const auto* attribute = reinterpret_cast<const rtattr*>(all_.data()); RTA_OK(attribute, left);
-       attribute = RTA_NEXT(attribute, left)) {
-    if ((attribute->rta_type & NLA_TYPE_MASK) != type) continue;
-    return {static_cast<const uint8_t*>(RTA_DATA(attribute)), static_cast<size_t>(RTA_PAYLOAD(attribute))};
+  const uint8_t* end = all_.data() + all_.size();
+  for (const auto* each = reinterpret_cast<const nlattr*>(all_.data());
+       mnl_attr_ok(each, end - reinterpret_cast<const uint8_t*>(each)); each = mnl_attr_next(each)) {
+    if (mnl_attr_get_type(each) != type) continue;
+    return {static_cast<const uint8_t*>(mnl_attr_get_payload(each)), mnl_attr_get_payload_len(each)};
   }
   return {};
 }
@@ -80,9 +79,9 @@ bool Netlink::drain(const Handler& each) {
     const ssize_t size = recv(fd_.get(), buffer.data(), buffer.size(), 0);
     if (size < 0 && errno != ENOBUFS) return whole;
     if (size < 0) whole = false;
-    int64_t left = size;
-    for (const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data()); NLMSG_OK(message, left);
-         message = NLMSG_NEXT(message, left)) {
+    int left = size;
+    for (const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data()); mnl_nlmsg_ok(message, left);
+         message = mnl_nlmsg_next(message, &left)) {
       each(*message);
     }
   }

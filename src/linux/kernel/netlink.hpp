@@ -1,5 +1,6 @@
 #pragma once
 
+#include <libmnl/libmnl.h>
 #include <linux/rtnetlink.h>
 
 #include <cstring>
@@ -19,15 +20,15 @@ inline constexpr uint16_t kReplace = NLM_F_CREATE | NLM_F_REPLACE;
 inline uint8_t family_of(const Prefix& prefix) { return prefix.v4 ? AF_INET : AF_INET6; }
 inline Bytes address_of(const Prefix& prefix) { return Bytes(prefix.bytes).first(prefix.v4 ? 4 : 16); }
 
-// A request to the kernel. Debian has no static libmnl, and the daemon is static to save memory.
+// A request to the kernel. Unlike a bare libmnl message, it is a value that can be returned and queued.
 class Request {
  public:
   template <typename Header>
   Request(uint16_t type, uint16_t flags, const Header& header) {
-    *message() = {.nlmsg_len = NLMSG_SPACE(sizeof header),
-                  .nlmsg_type = type,
-                  .nlmsg_flags = static_cast<uint16_t>(NLM_F_REQUEST | flags)};
-    std::memcpy(NLMSG_DATA(message()), &header, sizeof header);
+    nlmsghdr* start = mnl_nlmsg_put_header(bytes_.data());
+    start->nlmsg_type = type;
+    start->nlmsg_flags = NLM_F_REQUEST | flags;
+    std::memcpy(mnl_nlmsg_put_extra_header(start, sizeof header), &header, sizeof header);
   }
 
   Request& bytes(uint16_t type, Bytes value);
@@ -104,7 +105,8 @@ class Netlink {
   template <typename Header>
   static void split(const nlmsghdr& message,
                     const std::function<void(const Header&, const Attributes&)>& each) {
-    const Bytes payload(static_cast<const uint8_t*>(NLMSG_DATA(&message)), message.nlmsg_len - NLMSG_HDRLEN);
+    const Bytes payload(static_cast<const uint8_t*>(mnl_nlmsg_get_payload(&message)),
+                        mnl_nlmsg_get_payload_len(&message));
     if (payload.size() < sizeof(Header)) return;
     each(*reinterpret_cast<const Header*>(payload.data()), Attributes(payload.subspan(sizeof(Header))));
   }

@@ -1,9 +1,12 @@
 #include "linux/kernel/programs.hpp"
 
-#include <linux/if_ether.h>
-#include <linux/pkt_cls.h>
-#include <netinet/in.h>
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <fcntl.h>
+#include <linux/pkt_sched.h>
+#include <sys/mman.h>
 
+#include <cstdio>
 #include <cstring>
 
 // On MIPS, the compiler's reference to an external name is wrong if the assembler finds the name local.
@@ -23,28 +26,45 @@ namespace {
 constexpr uint32_t kHandle = 116;
 constexpr uint32_t kPriority = 116;
 
-// `side` is TC_H_MIN_INGRESS or TC_H_MIN_EGRESS.
-Request filter_request(uint16_t type, uint16_t flags, int link, uint32_t side) {
-  const tcmsg header{.tcm_ifindex = link,
-                     .tcm_handle = kHandle,
-                     .tcm_parent = TC_H_MAKE(TC_H_CLSACT, side),
-                     .tcm_info = TC_H_MAKE(kPriority << 16, htons(ETH_P_ALL))};
-  return Request(type, flags, header).text(TCA_KIND, "bpf");
+Fd keep(int fd) { return Fd(check(fcntl(fd, F_DUPFD_CLOEXEC, 0), "cannot keep a BPF descriptor")); }
+
+std::shared_ptr<void> share(const Fd& array, size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, array.get(), 0);
+  if (memory == MAP_FAILED) fail(errno, "cannot map a BPF table");
+  return {memory, [size](void* start) { munmap(start, size); }};
 }
 
-void attach(Netlink& netlink, const Fd& program, int link, uint32_t side) {
+// libbpf wants the padding of its options clear too.
+template <typename Options>
+void reset(Options& options) {
+  std::memset(&options, 0, sizeof options);
+  options.sz = sizeof options;
+}
+
+struct Filter {
+  Filter(int link, bpf_tc_attach_point side) {
+    reset(hook);
+    hook.ifindex = link;
+    hook.attach_point = side;
+    reset(options);
+    options.handle = kHandle;
+    options.priority = kPriority;
+  }
+
+  bpf_tc_hook hook;
+  bpf_tc_opts options;
+};
+
+void attach(Netlink& netlink, const Fd& program, int link, bpf_tc_attach_point side) {
+  // A clsact queue that is there already will do. bpf_tc_hook_create would also accept an ingress queue,
+  // which has no egress side.
   const tcmsg queue{.tcm_ifindex = link, .tcm_handle = TC_H_MAJ(TC_H_CLSACT), .tcm_parent = TC_H_CLSACT};
-  // One that is there already will do.
   netlink.require(Request(RTM_NEWQDISC, NLM_F_CREATE, queue).text(TCA_KIND, "clsact"),
                   "cannot add a clsact queue (is sch_ingress missing, or an ingress queue in its place?)");
-  netlink.require(filter_request(RTM_NEWTFILTER, kReplace, link, side)
-                      .nest(TCA_OPTIONS,
-                            [&](Request& options) {
-                              options.number(TCA_BPF_FD, program.get())
-                                  .text(TCA_BPF_NAME, "tidemesh")
-                                  .number<uint32_t>(TCA_BPF_FLAGS, TCA_BPF_FLAG_ACT_DIRECT);
-                            }),
-                  "cannot attach a BPF program");
+  Filter filter(link, side);
+  filter.options.prog_fd = program.get();
+  filter.options.flags = BPF_TC_F_REPLACE;
+  check(bpf_tc_attach(&filter.hook, &filter.options), "cannot attach a BPF program");
 }
 
 bpf::PrefixKey key_of(const Prefix& prefix) {
@@ -56,32 +76,51 @@ bpf::PrefixKey key_of(const Prefix& prefix) {
   return key;
 }
 
-void set_entry(BpfMap& map, const void* key, std::optional<uint8_t> value, const char* failure) {
+void set_entry(const Fd& map, const void* key, std::optional<uint8_t> value, const char* failure) {
   if (value) {
-    if (!map.set(key, &*value)) fail(errno, failure);
+    check(bpf_map_update_elem(map.get(), key, &*value, BPF_ANY), failure);
   } else {
-    map.erase(key);
+    bpf_map_delete_elem(map.get(), key);
   }
+}
+
+int print_warning(libbpf_print_level level, const char* format, va_list values) {
+  return level == LIBBPF_WARN ? std::vfprintf(stderr, format, values) : 0;
 }
 
 }  // namespace
 
-Programs::Programs(const Pool& pool, Netlink& netlink)
-    : Programs(pool, netlink, BpfObject(Bytes(&tidemesh_bpf_start[0], &tidemesh_bpf_end[0]))) {}
+Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
+  libbpf_set_print(print_warning);
+  const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
+      bpf_object__open_mem(tidemesh_bpf_start, tidemesh_bpf_end - tidemesh_bpf_start, nullptr),
+      bpf_object__close);
+  if (!object) fail(errno, "cannot open the BPF programs");
+  const size_t hosts_bytes = pool.size() * sizeof(uint16_t);
+  bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "hosts"),
+                           hosts_bytes / sizeof(bpf::HostGroup));
+  check(bpf_object__load(object.get()), "cannot load the BPF programs");
 
-Programs::Programs(const Pool& pool, Netlink& netlink, BpfObject object)
-    : netlink_(netlink),
-      tables_map_(object.make_variable("tables")),
-      hosts_map_(object.make_map("hosts", pool.size() * sizeof(uint16_t) / sizeof(bpf::HostGroup))),
-      prefixes_(object.make_map("prefixes")),
-      own_addresses_(object.make_map("own_addresses")),
-      places_(object.make_map("places")),
-      copy_access_(object.load_program("copy_access")),
-      access_in_(object.load_program("access_in")),
-      port_in_(object.load_program("port_in")),
-      mesh_in_(object.load_program("mesh_in")),
-      mesh_out_(object.load_program("mesh_out")),
-      hub_out_(object.load_program("hub_out")) {
+  const auto map = [&](const char* name) {
+    return keep(bpf_object__find_map_fd_by_name(object.get(), name));
+  };
+  tables_map_ = map(".bss");
+  hosts_map_ = map("hosts");
+  prefixes_ = map("prefixes");
+  own_addresses_ = map("own_addresses");
+  places_ = map("places");
+  tables_ = share(tables_map_, sizeof(bpf::Tables));
+  hosts_ = share(hosts_map_, hosts_bytes);
+  const auto program = [&](const char* name) {
+    return keep(bpf_program__fd(bpf_object__find_program_by_name(object.get(), name)));
+  };
+  copy_access_ = program("copy_access");
+  access_in_ = program("access_in");
+  port_in_ = program("port_in");
+  mesh_in_ = program("mesh_in");
+  mesh_out_ = program("mesh_out");
+  hub_out_ = program("hub_out");
+
   tables().pool = pool.at(0).value;
   tables().size = pool.size();
   if (pool.ipv6) tables().pool6 = Reader(pool.ipv6->bytes).u64();
@@ -89,19 +128,22 @@ Programs::Programs(const Pool& pool, Netlink& netlink, BpfObject object)
 }
 
 void Programs::attach_mesh(int link) const {
-  attach(netlink_, mesh_in_, link, TC_H_MIN_INGRESS);
-  attach(netlink_, mesh_out_, link, TC_H_MIN_EGRESS);
+  attach(netlink_, mesh_in_, link, BPF_TC_INGRESS);
+  attach(netlink_, mesh_out_, link, BPF_TC_EGRESS);
 }
 
-void Programs::attach_access(int link) const { attach(netlink_, access_in_, link, TC_H_MIN_INGRESS); }
+void Programs::attach_access(int link) const { attach(netlink_, access_in_, link, BPF_TC_INGRESS); }
 
-void Programs::attach_port(int link) const { attach(netlink_, port_in_, link, TC_H_MIN_INGRESS); }
+void Programs::attach_port(int link) const { attach(netlink_, port_in_, link, BPF_TC_INGRESS); }
 
-void Programs::attach_hub(int link) const { attach(netlink_, hub_out_, link, TC_H_MIN_EGRESS); }
+void Programs::attach_hub(int link) const { attach(netlink_, hub_out_, link, BPF_TC_EGRESS); }
 
-void Programs::detach(Netlink& netlink, int link) {
-  for (const uint32_t side : {TC_H_MIN_INGRESS, TC_H_MIN_EGRESS})
-    netlink.attempt(filter_request(RTM_DELTFILTER, 0, link, side));
+void Programs::detach(int link) {
+  libbpf_set_print(nullptr);  // most interfaces have a filter on one side only
+  for (const bpf_tc_attach_point side : {BPF_TC_INGRESS, BPF_TC_EGRESS}) {
+    const Filter filter(link, side);
+    bpf_tc_detach(&filter.hook, &filter.options);
+  }
 }
 
 std::map<std::string_view, uint64_t> Programs::counters() {
@@ -126,14 +168,12 @@ void Programs::set_place(const bpf::HopKey& key, std::optional<uint8_t> place) {
 void Programs::set_own_addresses(const std::set<Prefix>& addresses) {
   std::erase_if(own_, [&](const Prefix& address) {
     const bpf::PrefixKey key = key_of(address);
-    return !addresses.contains(address) && own_addresses_.erase(&key.address);
+    return !addresses.contains(address) && bpf_map_delete_elem(own_addresses_.get(), &key.address) == 0;
   });
   for (const Prefix& address : addresses) {
     if (own_.contains(address)) continue;
     const bpf::PrefixKey key = key_of(address);
-    const uint8_t present = 1;
-    if (!own_addresses_.set(&key.address, &present))
-      fail(errno, "cannot guard so many of the router's addresses");
+    set_entry(own_addresses_, &key.address, 1, "cannot guard so many of the router's addresses");
     own_.insert(address);
   }
 }

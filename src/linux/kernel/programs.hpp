@@ -7,7 +7,7 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "linux/kernel/bpf_object.hpp"
+#include "linux/bpf/tables.hpp"
 #include "linux/kernel/netlink.hpp"
 
 namespace tidemesh::os {
@@ -22,7 +22,7 @@ class Programs {
   void attach_access(int link) const;
   void attach_port(int link) const;  // of an access bridge
   void attach_hub(int link) const;
-  static void detach(Netlink& netlink, int link);
+  static void detach(int link);
   const Fd& access_filter() const { return copy_access_; }
 
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
@@ -37,16 +37,15 @@ class Programs {
   std::map<std::string_view, uint64_t> counters();
 
  private:
-  Programs(const Pool& pool, Netlink& netlink, BpfObject object);
-
   Netlink& netlink_;
-  BpfMap tables_map_;
-  BpfMap hosts_map_;
-  BpfMap prefixes_;
-  BpfMap own_addresses_;
-  BpfMap places_;
-  std::shared_ptr<void> tables_ = tables_map_.share();
-  std::shared_ptr<void> hosts_ = hosts_map_.share();
+  // The lab finds the tables' size through their descriptors, so those of the two arrays stay open too.
+  Fd tables_map_;
+  Fd hosts_map_;
+  Fd prefixes_;
+  Fd own_addresses_;
+  Fd places_;
+  std::shared_ptr<void> tables_;
+  std::shared_ptr<void> hosts_;
   Fd copy_access_;
   Fd access_in_;
   Fd port_in_;
