@@ -59,3 +59,14 @@ Compiler settings were compared on three districts of 150 routers and 15,000 pho
 
 The guess was that with such cold caches, smaller code would run no slower. It ran 12% slower, and CPU is what limits a
 district, so `-O2` stayed. Link-time optimisation gains too little for a second build of the core.
+
+## Back to libbpf and libmnl
+
+The loader and the netlink encoding were 250 lines that had to be right on every kernel and processor, to save 0.6 MB.
+OpenWrt ships both libraries, and there its other programs share them. So both came back.
+
+The cost is larger than their size, because Debian has no static libmnl, and one shared library brings the shared C
+library along. The idle daemon's peak RSS rose from 2,652 kB to 4,508 kB. Its proportional share (PSS), on a machine
+where other programs use the same C library, stayed at 1.5 MB. Building libmnl from source would save the 1 MB of libc,
+but every build would then need a download. One thing got simpler: the lab can preload its clock into the daemon
+itself, so the second, dynamic program is gone.

@@ -23,6 +23,7 @@ constexpr auto kKeys = std::to_array<std::string_view>({"pool",
                                                         "dns",
                                                         "portal",
                                                         "open_ports",
+                                                        "open_prefixes",
                                                         "link_kbps",
                                                         "hostapd",
                                                         "uplink",
@@ -197,6 +198,22 @@ std::vector<uint16_t> read_open_ports(const ConfigFile& file, const Settings& se
   return ports;
 }
 
+std::vector<Prefix> read_open_prefixes(const Value& value) {
+  std::vector<Prefix> prefixes;
+  for (const Value& item : value.list(os::kMaxOpenPrefixes)) {
+    const std::string text = item.text();
+    const std::optional<Prefix> prefix =
+        text.find('/') == std::string::npos ? parse_address(text) : parse_prefix(text);
+    if (!prefix) {
+      item.refuse(fmt::format(
+          R"("{}" is not an address, or a prefix such as "192.168.1.0/24" with no bits set beyond its length)",
+          text));
+    }
+    prefixes.push_back(*prefix);
+  }
+  return prefixes;
+}
+
 std::string socket_path_in(const Value& value, size_t longest) {
   std::string path = value.path();
   if (path.size() > longest) value.refuse(fmt::format("{} is longer than {} bytes", path, longest));
@@ -226,6 +243,7 @@ Config read_config(const std::string& path) {
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};
   config.open_ports = read_open_ports(file, config.settings);
+  if (const auto value = file.find("open_prefixes")) config.open_prefixes = read_open_prefixes(*value);
   config.forwarding = config.settings.routes == RouteMode::anchored ? BackEnd::bpf : BackEnd::netlink;
   if (const auto value = file.find("forwarding")) {
     config.forwarding = value->one_of({"bpf", "netlink"}) == 0 ? BackEnd::bpf : BackEnd::netlink;

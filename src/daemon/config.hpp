@@ -22,6 +22,7 @@ struct Config {
   os::Roles interfaces;
   BackEnd forwarding{};
   std::vector<uint16_t> open_ports;
+  std::vector<Prefix> open_prefixes;
   std::optional<std::vector<std::string>> hostapd;
   os::UplinkCheck uplink_check;
   std::string state_dir = "/var/lib/tidemesh";

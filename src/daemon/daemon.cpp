@@ -197,6 +197,7 @@ void Daemon::reload() {
 
 void Daemon::apply_config() {
   if (uplink_) uplink_->configure(config_.uplink_check);
+  kernel_.programs.set_networks(os::networks_behind_border(config_.settings, config_.open_prefixes));
   const std::span ports(kernel_.programs.tables().open_ports);
   std::fill(std::ranges::copy(config_.open_ports, ports.begin()).out, ports.end(), 0);
 }

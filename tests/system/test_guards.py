@@ -153,7 +153,7 @@ def test_hostapd_gets_the_key_handshake_and_other_protocols_are_counted(net: Net
             Capture(phone).send(bssid, phone.mac, kind, b"message 2 of 4")
         hostapd.settimeout(10)
         assert hostapd.recv(100) == b"message 2 of 4"
-        wait_for("the drop to be counted", lambda: router.ctl("status")["counters"]["guard_not_ip"] == 1)
+        wait_for("the drop to be counted", lambda: int(router.ctl("status")["counters"]["guard_not_ip"]) == 1)
         assert not select.select([other], [], [], 0)[0]
 
 

@@ -17,6 +17,7 @@ struct Packet {
   bool v6;
   __u8 protocol;
   __u8 ttl;
+  __u16 start;  // the header's first two bytes, which hold the DSCP
 
   // False unless an IP header starts at `offset`.
   __attribute__((always_inline)) bool read(__sk_buff* frame, __u32 offset) {
@@ -29,6 +30,7 @@ struct Packet {
       payload = offset + sizeof header;
       protocol = header.nexthdr;
       ttl = header.hop_limit;
+      __builtin_memcpy(&start, &header, sizeof start);
       return true;
     }
     iphdr header;
@@ -38,6 +40,7 @@ struct Packet {
     payload = (swapped(header.frag_off) & 0x1fff) == 0 ? offset + header.ihl * 4 : 0;
     protocol = header.protocol;
     ttl = header.ttl;
+    __builtin_memcpy(&start, &header, sizeof start);
     return true;
   }
 
@@ -56,6 +59,28 @@ struct Packet {
     __u8 type = 0;
     if (payload != 0 && protocol == (v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP)) load(frame, payload, type);
     return type;
+  }
+
+  __attribute__((always_inline)) bool is_ping(__sk_buff* frame) const {
+    return icmp_type(frame) == (v6 ? 128 : 8);
+  }
+
+  __attribute__((always_inline)) bool is_icmp_error(__sk_buff* frame) const {
+    const __u8 type = icmp_type(frame);
+    return type != 0 && (v6 ? type < 128 : type != 8);
+  }
+
+  __attribute__((always_inline)) __u8 dscp() const { return swapped(start) >> (v6 ? 6 : 2) & 0x3f; }
+
+  __attribute__((always_inline)) void clear_dscp(__sk_buff* frame, __u32 offset) const {
+    const __u16 cleared = start & swapped<__u16>(v6 ? 0xf03f : 0xff03);
+    if (v6) {
+      store(frame, offset, cleared, BPF_F_RECOMPUTE_CSUM);
+      return;
+    }
+    helper<BPF_FUNC_l3_csum_replace>(frame, offset + __builtin_offsetof(iphdr, check), __u64{start},
+                                     __u64{cleared}, 2);
+    store(frame, offset, cleared);
   }
 
   __attribute__((always_inline)) void set_ttl(__sk_buff* frame, __u32 offset, __u8 value) const {

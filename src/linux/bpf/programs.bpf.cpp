@@ -1,11 +1,15 @@
 // What the kernel runs for each packet. docs/forwarding.md shows where each program sits.
+#include <linux/if_packet.h>
 #include <linux/pkt_cls.h>
 
-#include "linux/bpf/packet.hpp"
+#include "linux/bpf/way_out.hpp"
 
 using namespace tidemesh::bpf;
 
 extern "C" {
+
+// The kernel lends its route lookup only to programs whose licence is compatible with its own.
+char licence[] SECTION("license") = "Dual MIT/GPL";
 
 Tables tables;
 
@@ -14,6 +18,7 @@ MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
 // Babel's routes inside the pool, to places in Tables::hops.
 MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, PrefixKey, __u8);
 MAP(own_addresses, BPF_MAP_TYPE_HASH, 0, kOwnAddresses, Address, __u8);
+MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
 // To places in Tables::hops and Tables::outlets.
 MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
 }
@@ -68,11 +73,37 @@ INLINE __u32 header_length(__sk_buff* frame) {
   return interface != nullptr ? interface->header : ETH_HLEN;
 }
 
-// For a packet from a phone: of the router itself, it may reach only the gateway's ping and the open ports.
-INLINE int guard_management(__sk_buff* frame, const Packet& packet) {
+INLINE Reach reach_of(const Address& address) {
+  const PrefixKey key{128, address};
+  const Reach* reach = lookup<Reach>(&networks, &key);
+  return reach != nullptr ? *reach : Reach::internet;
+}
+
+INLINE bool suits_resolver(__sk_buff* frame, const Packet& packet) {
+  const __u16 port = packet.port(frame);
+  return port == 53 || port == 853 || packet.is_ping(frame);
+}
+
+// A phone's packet may leave only for the mesh or another phone, or from a border for the internet. Routing
+// rules say much the same, but other programs remove those.
+INLINE int guard_way_out(__sk_buff* frame, const Packet& packet) {
+  const __u32 out = way_out(frame, packet);
+  if (out != kNotForwarded && (out == tables.hub || mesh_interface(out) != nullptr)) return kPass;
+  if (tables.uplink != 0 && index_of(packet, packet.destination) == kOutside) {
+    const Reach reach = reach_of(packet.destination);
+    if (reach == Reach::open || (reach == Reach::resolver && suits_resolver(frame, packet))) return kPass;
+    if (reach != Reach::internet) return drop(private_network);
+    if (out == tables.uplink) return kPass;
+  }
+  return out == kNotForwarded ? kPass : drop(wrong_way_out);
+}
+
+// For a packet from a phone. Of the router itself, it may reach only the gateway's ping and the open ports.
+INLINE int guard_destination(__sk_buff* frame, const Packet& packet) {
   const __u32 index = index_of(packet, packet.destination);
-  if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr) return kPass;
-  if (index == kGateway && packet.icmp_type(frame) == (packet.v6 ? 128 : 8)) return kPass;
+  if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr)
+    return guard_way_out(frame, packet);
+  if (index == kGateway && packet.is_ping(frame)) return kPass;
   const __u16 port = packet.port(frame);
   if (port == 0) return drop(management);
   for (const __u16 open : tables.open_ports) {
@@ -139,7 +170,10 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
     if (packet.payload > ETH_HLEN + sizeof(iphdr)) return drop(not_for_phones);
     if (packet.protocol == IPPROTO_UDP && packet.port(frame) == 68) return drop(not_for_phones);
   }
-  return guard_management(frame, packet);
+  // An interface that is not a bridge keeps its own MAC address, so the kernel took this frame for another
+  // host's.
+  helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
+  return guard_destination(frame, packet);
 }
 
 // A bridge gives frames for 01:80:c2:00:00:0x to the port's own stack, where access_in would not see them.
@@ -166,7 +200,7 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   Packet packet;
   const __u32 offset = header_length(frame);
   if (!packet.read(frame, offset)) return kPass;
-  if (index_of(packet, packet.source) != kOutside) return guard_management(frame, packet);
+  if (index_of(packet, packet.source) != kOutside) return guard_destination(frame, packet);
   if (packet.v6 && offset != 0 && packet.port(frame) == kBabelPort) note_sender(frame, packet);
   return kPass;
 }
@@ -182,18 +216,34 @@ INLINE bool within_pace(__sk_buff* frame, const Packet& packet, __u32 header) {
   return tables.outlets[*place].admit(now, frame->len, *place, phone, packet.ports(frame), tables.usage);
 }
 
+// A radio ranks packets by their DSCP, but sends the mesh's multicasts as best effort. So no packet from or
+// to a phone may rank above that. Those that ask for less keep their mark: RFC 8622's lower effort, and CS1.
+INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 offset) {
+  frame->priority = 0;
+  const __u8 dscp = packet.dscp();
+  if (dscp > 1 && dscp != 8) packet.clear_dscp(frame, offset);
+}
+
+// For a packet on its way to a phone. A provider's gateway or resolver answers even when the internet is
+// gone, so errors and private senders prove nothing.
+INLINE void count_reply(__sk_buff* frame, const Packet& packet) {
+  if (tables.uplink == 0 || frame->ingress_ifindex != tables.uplink || packet.is_icmp_error(frame)) return;
+  if (reach_of(packet.source) == Reach::internet) __sync_fetch_and_add(&tables.uplink_replies, 1);
+}
+
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   Packet packet;
   const __u32 offset = header_length(frame);
   if (!packet.read(frame, offset) || stays_on_link(packet)) return kPass;
+  const bool to_phone = index_of(packet, packet.destination) != kOutside;
+  if (to_phone) count_reply(frame, packet);
   if (!within_pace(frame, packet, offset)) return drop(over_pace);
+  if (to_phone || index_of(packet, packet.source) != kOutside) limit_to_best_effort(frame, packet, offset);
   // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
   // under 32 are left for traceroute. The kernel has already taken one off.
   const __u32 from = frame->ingress_ifindex;
   if (packet.ttl < 31 || (from != 0 && mesh_interface(from) != nullptr)) return kPass;
-  if ((from != 0 && from == tables.access) || index_of(packet, packet.destination) != kOutside) {
-    packet.set_ttl(frame, offset, 254);
-  }
+  if ((from != 0 && from == tables.access) || to_phone) packet.set_ttl(frame, offset, 254);
   return kPass;
 }
 
@@ -218,5 +268,9 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet)) return drop(not_routable);
   const Hop hop = hop_for(packet);
   if (hop.interface == 0 || !store(frame, 0, hop.macs)) return drop(no_route);
+  if (hop.interface == tables.access) {
+    count_reply(frame, packet);
+    limit_to_best_effort(frame, packet, ETH_HLEN);
+  }
   return helper<BPF_FUNC_redirect>(hop.interface, __u64{0});
 }

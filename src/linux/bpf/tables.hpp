@@ -13,6 +13,7 @@ inline constexpr __u32 kSenders = 128;
 inline constexpr __u32 kStations = 512;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 256;
+inline constexpr __u32 kNetworks = 256;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
 
@@ -58,6 +59,14 @@ struct Sender {
   __u8 mac[6];
 };
 
+// What phones may reach of a network behind a border.
+enum class Reach : __u8 {
+  internet,  // all of it, but only through the uplink
+  closed,
+  resolver,  // DNS and ping
+  open,      // all of it, through any interface
+};
+
 // docs/forwarding.md explains each, under the name that Programs::counters gives it.
 enum Drop : __u32 {
   no_route,
@@ -68,6 +77,8 @@ enum Drop : __u32 {
   wrong_source,
   not_for_phones,
   management,
+  private_network,
+  wrong_way_out,
   over_rate,
   drop_kinds
 };
@@ -76,11 +87,15 @@ struct Tables {
   __u32 pool;  // host byte order, as is the next
   __u32 size;
   __u64 pool6;  // the first /64, or 0
+  // Interfaces, or 0.
   __u32 access;
+  __u32 hub;
+  __u32 uplink;
   __u8 gateway_mac[6];
   __u16 open_ports[kOpenPorts];
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
+  __u64 uplink_replies;
   Hop hops[kHops];  // the first stays empty
   Outlet outlets[kHops];
   Usage usage;

@@ -51,6 +51,7 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
       kernel_(kernel),
       listener_(listener),
       notices_(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR),
+      removals_(loop, kernel.netlink, kernel.programs, [this] { on_removal(); }),
       links_(read_links(kernel.netlink)),
       mesh_(roles_.mesh.size()) {
   loop.watch(notices_.fd(), [this] { on_notices(); });
@@ -94,6 +95,21 @@ void Interfaces::on_notices() {
   due_ = {};
 }
 
+// A flush removes one thing at a time, and a program that keeps at it must not take all the daemon's time.
+void Interfaces::on_removal() {
+  removed_ = true;
+  due_ = std::min(due_, restored_ + 100ms);
+}
+
+void Interfaces::restore() {
+  if (std::exchange(restored_, now()) + 10s < now())
+    log("another program removed a route, rule or filter of ours; putting it back");
+  kernel_.routes.restore();
+  kernel_.forwarding->repair();
+  kernel_.programs.restore(links_);
+  removed_ = false;
+}
+
 Time Interfaces::poll(Time now) {
   if (now >= due_) reconcile();
   return due_;
@@ -116,6 +132,7 @@ void Interfaces::reconcile() {
   attempt(roles_.access, [&] { set_up_access(); });
   attempt(roles_.uplink, [&] { set_up_uplink(); });
   for (InterfaceId id = 0; id < mesh_.size(); ++id) attempt(roles_.mesh[id], [&] { set_up_mesh(id); });
+  if (removed_) attempt("restoring", [&] { restore(); });
   went_down_.clear();
   listener_.on_links();
   due_ = errors.empty() ? kNever : now() + 1s;
@@ -150,6 +167,7 @@ void Interfaces::set_up_hub() {
   if (hub.mtu != mtu) netlink.require(change_link(hub.index).number(IFLA_MTU, mtu), "cannot set the MTU");
   if (hub.index == hub_ && hub.enabled && !went_down_.contains(hub_)) return;
 
+  publish(kernel_.programs.tables().hub, hub.index);
   kernel_.programs.attach_hub(hub.index);
   kernel_.undo.set_sysctl(ipv6_setting(hub.name, "addr_gen_mode"), "1");
   kernel_.undo.set_sysctl(ipv6_setting(hub.name, "disable_ipv6"), "0");
@@ -213,12 +231,14 @@ void Interfaces::guard_access() {
     access_ = 0;
     publish(kernel_.programs.tables().access, 0);
     if (link == nullptr) return;
+    if (!link->mac) fail(EINVAL, link->name + " is not an Ethernet interface");
     kernel_.undo.note_programs(*link);
     kernel_.programs.attach_access(link->index);
     allow_any_path(kernel_.undo, link->name);
     kernel_.undo.set_sysctl(ipv6_setting(link->name, "disable_ipv6"), "0");
   }
-  kernel_.undo.set_mac(*link, kGatewayMac);
+  // A radio's own address is its BSSID, which must differ from router to router.
+  link->is_bridge ? kernel_.undo.set_mac(*link, kGatewayMac) : kernel_.undo.add_mac(*link, kGatewayMac);
   access_ = link->index;
   publish(kernel_.programs.tables().access, access_);
   std::set<int> ports;
@@ -246,7 +266,9 @@ void Interfaces::set_up_access() {
 }
 
 void Interfaces::set_up_uplink() {
-  if (find(roles_.uplink) == nullptr) return;
+  const Link* link = find(roles_.uplink);
+  publish(kernel_.programs.tables().uplink, link != nullptr ? link->index : 0);
+  if (link == nullptr) return;
   // At 1, forwarding turns router advertisements off.
   const std::string accept_ra = ipv6_setting(roles_.uplink, "accept_ra");
   if (read_sysctl(accept_ra) == "1") kernel_.undo.set_sysctl(accept_ra, "2");

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "linux/io/event_loop.hpp"
 #include "linux/kernel/kernel.hpp"
+#include "linux/kernel/removals.hpp"
 
 namespace tidemesh::os {
 
@@ -41,7 +41,9 @@ class Interfaces {
 
  private:
   void on_notices();
+  void on_removal();
   void reconcile();
+  void restore();
   void set_up_hub();
   void set_up_mesh(InterfaceId interface);
   void guard_access();
@@ -56,6 +58,7 @@ class Interfaces {
   Kernel& kernel_;
   Listener& listener_;
   Netlink notices_;
+  Removals removals_;
 
   std::vector<Link> links_;
   std::vector<LinkAddress> addresses_;
@@ -63,7 +66,9 @@ class Interfaces {
   std::vector<std::optional<MeshLink>> mesh_;
   int hub_ = 0;
   int access_ = 0;
-  std::set<int> ports_;  // of the access bridge, once guarded
+  std::set<int> ports_;   // of the access bridge, once guarded
+  bool removed_ = false;  // something of ours, by another program
+  Time restored_;
   Time due_;
   std::string last_errors_;
 };

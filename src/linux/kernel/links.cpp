@@ -19,6 +19,12 @@ Request neighbour_request(uint16_t type, uint16_t flags, int link, const Ipv6& a
   return Request(type, flags, header).bytes(NDA_DST, address.bytes);
 }
 
+Request mac_request(uint16_t type, uint16_t flags, int link, const Mac& mac) {
+  const ndmsg header{
+      .ndm_family = AF_BRIDGE, .ndm_ifindex = link, .ndm_state = NUD_PERMANENT, .ndm_flags = NTF_SELF};
+  return Request(type, flags, header).bytes(NDA_LLADDR, mac.bytes);
+}
+
 }  // namespace
 
 bool is_up(const ifinfomsg& link) {
@@ -36,6 +42,7 @@ std::vector<Link> read_links(Netlink& netlink) {
                                          .mtu = attributes.get<uint32_t>(IFLA_MTU)});
     if (header.ifi_type == ARPHRD_ETHER) link.mac = attributes.get<Mac>(IFLA_ADDRESS);
     const Attributes info = attributes.nested(IFLA_LINKINFO);
+    link.is_bridge = info.text(IFLA_INFO_KIND) == "bridge";
     if (info.text(IFLA_INFO_SLAVE_KIND) != "bridge") return;
     link.bridge = attributes.get<int>(IFLA_MASTER);
     link.isolated = info.nested(IFLA_INFO_SLAVE_DATA).get<uint8_t>(IFLA_BRPORT_ISOLATED) != 0;
@@ -67,6 +74,10 @@ Request isolate_port(int index, bool isolated) {
   return Request(RTM_SETLINK, 0, ifinfomsg{.ifi_family = AF_BRIDGE, .ifi_index = index})
       .nest(IFLA_PROTINFO, [&](Request& port) { port.number<uint8_t>(IFLA_BRPORT_ISOLATED, isolated); });
 }
+
+Request add_mac(int index, const Mac& mac) { return mac_request(RTM_NEWNEIGH, NLM_F_CREATE, index, mac); }
+
+Request remove_mac(int index, const Mac& mac) { return mac_request(RTM_DELNEIGH, 0, index, mac); }
 
 Request add_address(const LinkAddress& address) { return address_request(RTM_NEWADDR, kReplace, address); }
 

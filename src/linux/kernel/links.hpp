@@ -15,6 +15,7 @@ struct Link {
   bool up = false;         // enabled, and with a carrier
   std::optional<Mac> mac;  // none on a tunnel
   uint32_t mtu = 0;
+  bool is_bridge = false;
   int bridge = 0;  // that it is a port of
   bool isolated = false;
 };
@@ -32,6 +33,9 @@ std::vector<LinkAddress> read_addresses(Netlink& netlink);
 
 Request change_link(int index);
 Request isolate_port(int index, bool isolated);
+// A further address for which the interface accepts frames.
+Request add_mac(int index, const Mac& mac);
+Request remove_mac(int index, const Mac& mac);
 // The address is usable at once: it skips duplicate address detection.
 Request add_address(const LinkAddress& address);
 Request remove_address(const LinkAddress& address);

@@ -51,6 +51,13 @@ Netlink::Netlink(unsigned groups) : fd_(open_socket(AF_NETLINK, SOCK_RAW, NETLIN
         "cannot bind a netlink socket");
 }
 
+uint32_t Netlink::port() const {
+  sockaddr_nl own{};
+  socklen_t size = sizeof own;
+  check(getsockname(fd_.get(), reinterpret_cast<sockaddr*>(&own), &size), "cannot name a netlink socket");
+  return own.nl_pid;
+}
+
 void Netlink::queue(Request request) {
   const nlmsghdr* message = request.message();
   if (queued_.size() + message->nlmsg_len > kBatchBytes) flush();

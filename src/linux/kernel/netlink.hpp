@@ -76,6 +76,9 @@ class Netlink {
 
   const Fd& fd() const { return fd_; }
 
+  // The sender that the kernel names in its notices of this socket's changes.
+  uint32_t port() const;
+
   // Queued requests are done in order, by flush() at the latest. A failure is logged and counted.
   void queue(Request request);
   void flush();

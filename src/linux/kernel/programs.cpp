@@ -55,7 +55,7 @@ struct Filter {
   bpf_tc_opts options;
 };
 
-void attach(Netlink& netlink, const Fd& program, int link, bpf_tc_attach_point side) {
+void add_filter(Netlink& netlink, const Fd& program, int link, bpf_tc_attach_point side) {
   // A clsact queue that is there already will do. bpf_tc_hook_create would also accept an ingress queue,
   // which has no egress side.
   const tcmsg queue{.tcm_ifindex = link, .tcm_handle = TC_H_MAJ(TC_H_CLSACT), .tcm_parent = TC_H_CLSACT};
@@ -108,6 +108,7 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
   hosts_map_ = map("hosts");
   prefixes_ = map("prefixes");
   own_addresses_ = map("own_addresses");
+  networks_ = map("networks");
   places_ = map("places");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);
@@ -125,18 +126,35 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
   tables().size = pool.size();
   if (pool.ipv6) tables().pool6 = Reader(pool.ipv6->bytes).u64();
   std::ranges::copy(kGatewayMac.bytes, tables().gateway_mac);
+  set_networks(networks_behind_border({}, {}));
 }
 
-void Programs::attach_mesh(int link) const {
-  attach(netlink_, mesh_in_, link, BPF_TC_INGRESS);
-  attach(netlink_, mesh_out_, link, BPF_TC_EGRESS);
+void Programs::attach(const Fd& program, int link, Side side) {
+  add_filter(netlink_, program, link, side == Side::ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS);
+  attached_[{link, side}] = &program;
 }
 
-void Programs::attach_access(int link) const { attach(netlink_, access_in_, link, BPF_TC_INGRESS); }
+void Programs::attach_mesh(int link) {
+  attach(mesh_in_, link, Side::ingress);
+  attach(mesh_out_, link, Side::egress);
+}
 
-void Programs::attach_port(int link) const { attach(netlink_, port_in_, link, BPF_TC_INGRESS); }
+void Programs::attach_access(int link) { attach(access_in_, link, Side::ingress); }
 
-void Programs::attach_hub(int link) const { attach(netlink_, hub_out_, link, BPF_TC_EGRESS); }
+void Programs::attach_port(int link) { attach(port_in_, link, Side::ingress); }
+
+void Programs::attach_hub(int link) { attach(hub_out_, link, Side::egress); }
+
+bool Programs::attached_to(int link) const {
+  return attached_.contains({link, Side::ingress}) || attached_.contains({link, Side::egress});
+}
+
+void Programs::restore(const std::vector<Link>& links) {
+  std::erase_if(attached_, [&](const auto& each) {
+    return std::ranges::count(links, each.first.first, &Link::index) == 0;
+  });
+  for (const auto& [place, program] : attached_) attach(*program, place.first, place.second);
+}
 
 void Programs::detach(int link) {
   libbpf_set_print(nullptr);  // most interfaces have a filter on one side only
@@ -149,9 +167,10 @@ void Programs::detach(int link) {
 std::map<std::string_view, uint64_t> Programs::counters() {
   constexpr std::array kNames{"kernel_no_route",       "kernel_not_routable", "kernel_over_pace",
                               "kernel_left_to_daemon", "guard_not_ip",        "guard_wrong_source",
-                              "guard_not_for_phones",  "guard_management",    "guard_over_rate"};
+                              "guard_not_for_phones",  "guard_management",    "guard_private_network",
+                              "guard_wrong_way_out",   "guard_over_rate"};
   static_assert(kNames.size() == bpf::drop_kinds);
-  std::map<std::string_view, uint64_t> counters;
+  std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()}};
   for (size_t kind = 0; kind < kNames.size(); ++kind) counters[kNames[kind]] = tables().drops[kind];
   return counters;
 }
@@ -163,6 +182,18 @@ void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
 
 void Programs::set_place(const bpf::HopKey& key, std::optional<uint8_t> place) {
   set_entry(places_, &key, place, "cannot add a neighbour");
+}
+
+// New entries come first, so that what is open both before and after never closes.
+void Programs::set_networks(const Networks& networks) {
+  for (const auto& [prefix, reach] : networks) {
+    const bpf::PrefixKey key = key_of(prefix);
+    set_entry(networks_, &key, static_cast<uint8_t>(reach), "cannot list a network");
+  }
+  for (const auto& [prefix, reach] : std::exchange(known_networks_, networks)) {
+    const bpf::PrefixKey key = key_of(prefix);
+    if (!networks.contains(prefix)) bpf_map_delete_elem(networks_.get(), &key);
+  }
 }
 
 void Programs::set_own_addresses(const std::set<Prefix>& addresses) {

@@ -7,8 +7,8 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "linux/bpf/tables.hpp"
-#include "linux/kernel/netlink.hpp"
+#include "linux/kernel/links.hpp"
+#include "linux/kernel/networks.hpp"
 
 namespace tidemesh::os {
 
@@ -18,10 +18,13 @@ class Programs {
   Programs(const Pool& pool, Netlink& netlink);
 
   // Each replaces what an earlier daemon attached, with no gap.
-  void attach_mesh(int link) const;
-  void attach_access(int link) const;
-  void attach_port(int link) const;  // of an access bridge
-  void attach_hub(int link) const;
+  void attach_mesh(int link);
+  void attach_access(int link);
+  void attach_port(int link);  // of an access bridge
+  void attach_hub(int link);
+  bool attached_to(int link) const;
+  // Attaches them again, to those links that still exist.
+  void restore(const std::vector<Link>& links);
   static void detach(int link);
   const Fd& access_filter() const { return copy_access_; }
 
@@ -33,16 +36,24 @@ class Programs {
   // Names the place in Tables::outlets for frames to that neighbour, or forgets it.
   void set_place(const bpf::HopKey& key, std::optional<uint8_t> place);
   void set_own_addresses(const std::set<Prefix>& addresses);
-  // The packets dropped, by the reason's name.
+  void set_networks(const Networks& networks);
+  // Packets that have come in by the uplink, from the internet, for phones. Only a change has meaning.
+  uint64_t uplink_replies() { return tables().uplink_replies; }
+  // That count, and those of the packets dropped for each reason.
   std::map<std::string_view, uint64_t> counters();
 
  private:
+  enum class Side : uint8_t { ingress, egress };
+
+  void attach(const Fd& program, int link, Side side);
+
   Netlink& netlink_;
   // The lab finds the tables' size through their descriptors, so those of the two arrays stay open too.
   Fd tables_map_;
   Fd hosts_map_;
   Fd prefixes_;
   Fd own_addresses_;
+  Fd networks_;
   Fd places_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
@@ -52,7 +63,9 @@ class Programs {
   Fd mesh_in_;
   Fd mesh_out_;
   Fd hub_out_;
+  std::map<std::pair<int, Side>, const Fd*> attached_;
   std::set<Prefix> own_;
+  Networks known_networks_;
 };
 
 // The programs read while the daemon writes, and must see whole values, in the order written.

@@ -77,7 +77,17 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
   if (pool.ipv6) pools_.push_back(*pool.ipv6);
 }
 
-void Routes::start() {
+void Routes::start() { remove_all_but(netlink_, close_pool(), pools_); }
+
+void Routes::restore() {
+  close_pool();
+  set_hub(hub_);
+  for (const auto& [key, via] : to_neighbours_) to_neighbour(key, via);
+  set_uplink(uplink_);
+}
+
+// Gives the routes that it adds.
+std::vector<RouteKey> Routes::close_pool() {
   std::vector<RouteKey> kept;
   const auto add = [&](const RouteKey& key, uint8_t type) {
     netlink_.require(route_request(key, type), "cannot add a route for " + to_string(key.prefix));
@@ -90,7 +100,7 @@ void Routes::start() {
     const int error = netlink_.attempt(rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, pool));
     if (error != 0 && error != EEXIST) fail(error, "cannot add a routing rule");
   }
-  remove_all_but(netlink_, kept, pools_);
+  return kept;
 }
 
 void Routes::remove_all(Netlink& netlink) { remove_all_but(netlink, {}, {}); }
@@ -114,12 +124,16 @@ void Routes::to_nexthop_object(const RouteKey& key, uint32_t id) {
 }
 
 void Routes::to_neighbour(const RouteKey& key, const std::optional<NextHop>& via) {
+  to_neighbours_[key] = via;
   if (!via || !next_hops_.link(via->interface)) return netlink_.queue(route_request(key, RTN_BLACKHOLE));
   next_hops_.route_through(via);
   netlink_.queue(route_via(key, next_hops_.link(via->interface)->index, via->address));
 }
 
-void Routes::remove(const RouteKey& key) { netlink_.queue(removal(key)); }
+void Routes::remove(const RouteKey& key) {
+  to_neighbours_.erase(key);
+  netlink_.queue(removal(key));
+}
 
 void Routes::route_outside(const Prefix& prefix, const std::optional<NextHop>& via) {
   to_neighbour({prefix, RouteKey::babel, kPhonesTable}, via);

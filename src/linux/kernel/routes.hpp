@@ -19,7 +19,7 @@ struct RouteKey {
   Prefix prefix;
   Metric metric = babel;
   uint8_t table = RT_TABLE_MAIN;
-  bool operator==(const RouteKey&) const = default;
+  auto operator<=>(const RouteKey&) const = default;
 };
 
 // Our routes in the kernel. Packets from the pool look in a table of their own, so that they follow Babel
@@ -30,6 +30,8 @@ class Routes {
 
   // Closes the pool, and removes what an earlier daemon left.
   void start();
+  // Installs its rules and routes again, but for those of to_hub and to_nexthop_object.
+  void restore();
   static void remove_all(Netlink& netlink);
   void set_hub(int index);
 
@@ -49,6 +51,7 @@ class Routes {
   void set_uplink(bool working);
 
  private:
+  std::vector<RouteKey> close_pool();
   void install_default(const Prefix& everything);
 
   Netlink& netlink_;
@@ -57,6 +60,7 @@ class Routes {
   int hub_ = 0;
   bool uplink_ = false;
   std::map<Prefix, std::optional<NextHop>> defaults_;
+  std::map<RouteKey, std::optional<NextHop>> to_neighbours_;
 };
 
 }  // namespace tidemesh::os

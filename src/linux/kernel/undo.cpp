@@ -53,10 +53,15 @@ void Undo::set_sysctl(const std::string& name, const std::string& value) {
 }
 
 void Undo::set_mac(const Link& link, const Mac& mac) {
-  if (!link.mac) fail(EINVAL, link.name + " is not an Ethernet interface");
   if (link.mac == mac) return;
-  note({"mac", link.name, to_string(*link.mac)});
+  note({"mac", link.name, to_string(link.mac.value())});
   netlink_.require(change_link(link.index).bytes(IFLA_ADDRESS, mac.bytes), "cannot set the MAC address");
+}
+
+void Undo::add_mac(const Link& link, const Mac& mac) {
+  if (link.mac == mac) return;
+  note({"second_mac", link.name, to_string(mac)});
+  netlink_.require(os::add_mac(link.index, mac), "cannot add the MAC address " + to_string(mac));
 }
 
 void Undo::isolate(const Link& port) {
@@ -77,6 +82,9 @@ void Undo::restore(const Entry& entry, const Link& link) {
   if (entry.kind == "isolated") netlink_.queue(isolate_port(link.index, false));
   if (const auto mac = parse_mac(entry.value); mac && entry.kind == "mac") {
     netlink_.queue(change_link(link.index).bytes(IFLA_ADDRESS, mac->bytes));
+  }
+  if (const auto mac = parse_mac(entry.value); mac && entry.kind == "second_mac") {
+    netlink_.queue(remove_mac(link.index, *mac));
   }
   if (entry.kind != "address") return;
   for (const LinkAddress& address : read_addresses(netlink_)) {

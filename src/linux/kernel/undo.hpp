@@ -15,6 +15,7 @@ class Undo {
   // `name` is a path under /proc/sys/net.
   void set_sysctl(const std::string& name, const std::string& value);
   void set_mac(const Link& link, const Mac& mac);
+  void add_mac(const Link& link, const Mac& mac);
   void isolate(const Link& port);
   void add_address(const Link& link, const LinkAddress& address);
   void note_programs(const Link& link);

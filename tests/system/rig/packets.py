@@ -31,6 +31,10 @@ class Frame:
         return self.data[22 if self.kind == IPV4 else 21]
 
     @property
+    def traffic_class(self) -> int:
+        return int.from_bytes(self.data[14:16], "big") >> (0 if self.kind == IPV4 else 4) & 0xFF
+
+    @property
     def icmp_type(self) -> int | None:
         if self.kind == IPV4 and self.data[23] == socket.IPPROTO_ICMP:
             return self.data[34]

@@ -1,0 +1,51 @@
+#include "linux/kernel/networks.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+// The ranges of RFC 6890 that a site or its provider may use and the internet does not route.
+constexpr std::array kPrivate{"0.0.0.0/8",      "10.0.0.0/8",    "100.64.0.0/10", "127.0.0.0/8",
+                              "169.254.0.0/16", "172.16.0.0/12", "192.0.0.0/24",  "192.168.0.0/16",
+                              "198.18.0.0/15",  "fc00::/7"};
+
+// The host of a URI, if it is written as an address.
+std::optional<Prefix> address_in(std::string_view uri) {
+  const size_t start = uri.find("//");
+  if (start == std::string_view::npos) return std::nullopt;
+  const std::string_view host = uri.substr(start + 2);
+  if (host.starts_with('[')) {
+    const std::optional<Ipv6> address = parse_ipv6(host.substr(1, host.find(']') - 1));
+    return address ? std::optional(Prefix::of(*address, 128)) : std::nullopt;
+  }
+  const std::optional<Ipv4> address = parse_ipv4(host.substr(0, host.find_first_of(":/?#")));
+  return address ? std::optional(Prefix::of(*address, 32)) : std::nullopt;
+}
+
+bool is_private(const Prefix& address) {
+  return std::ranges::any_of(kPrivate,
+                             [&](const char* range) { return parse_prefix(range)->contains(address); });
+}
+
+}  // namespace
+
+Networks networks_behind_border(const Settings& settings, const std::vector<Prefix>& open) {
+  // The kernel's table holds IPv4 inside IPv6, so without the first entry ::/0 would open both.
+  Networks networks{{Prefix{.v4 = true}, bpf::Reach::internet}};
+  for (const char* range : kPrivate) networks[*parse_prefix(range)] = bpf::Reach::closed;
+
+  // A public resolver or portal is part of the internet, and needs no entry.
+  const auto allow = [&](const Prefix& address, bpf::Reach reach) {
+    if (is_private(address)) networks[address] = reach;
+  };
+  for (const Ipv4 resolver : settings.dns) allow(Prefix::of(resolver, 32), bpf::Reach::resolver);
+  for (const Ipv6& resolver : settings.dns6) allow(Prefix::of(resolver, 128), bpf::Reach::resolver);
+  if (const auto portal = address_in(settings.portal)) allow(*portal, bpf::Reach::open);
+
+  for (const Prefix& prefix : open) {
+    std::erase_if(networks, [&](const auto& each) { return prefix.contains(each.first); });
+    networks[prefix] = bpf::Reach::open;
+  }
+  return networks;
+}
+
+}  // namespace tidemesh::os

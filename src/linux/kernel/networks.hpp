@@ -1,0 +1,18 @@
+#pragma once
+
+#include <map>
+
+#include "core/settings.hpp"
+#include "linux/bpf/tables.hpp"
+
+namespace tidemesh::os {
+
+inline constexpr size_t kMaxOpenPrefixes = 64;
+
+// The longest prefix that holds an address decides. An address in none is on the internet.
+using Networks = std::map<Prefix, bpf::Reach>;
+
+// Private networks are closed to phones, but for the resolvers, the portal and `open`.
+Networks networks_behind_border(const Settings& settings, const std::vector<Prefix>& open);
+
+}  // namespace tidemesh::os
