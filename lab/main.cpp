@@ -1,3 +1,6 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -43,12 +46,25 @@ void declare(CLI::App& command, RunCommand& run) {
   add_procs_options(command, run.procs);
 }
 
+// The kernel would otherwise kill the run, minutes in and with no word. Every router holds every lease.
+void check_memory(const Scenario& scenario) {
+  constexpr double kLeastBytesPerLease = 40;
+  const double needed = kLeastBytesPerLease * scenario.routers.size() * scenario.phones.size();
+  const double present = 1.0 * sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  if (needed <= present) return;
+  throw BadInput(
+      fmt::format("{} routers with {} phones need at least {:.0f} GB of memory, and this machine has {:.0f}; "
+                  "generate fewer --phones or --routers",
+                  scenario.routers.size(), scenario.phones.size(), needed / 1e9, present / 1e9));
+}
+
 int execute(RunCommand& run) {
   Scenario scenario = read_scenario_file(run.scenario);
   scenario.seed = run.seed.value_or(scenario.seed);
   if (!run.procs.recover.empty()) scenario = procs::deserted(std::move(scenario));
   RunOptions& options = run.options;
   check_options(scenario, options);
+  if (run.procs.machines.empty()) check_memory(scenario);
   options.progress = !run.quiet;
   if (!options.out.empty()) make_folder(options.out);
   if (run.engine == "sim" &&
@@ -111,6 +127,9 @@ int main(int argc, char** argv) {
   } catch (const lab::procs::Void& error) {
     std::cerr << "tidemesh-lab: the run is void: " << error.what() << '\n';
     return lab::kVoid;
+  } catch (const std::bad_alloc&) {
+    std::cerr << "tidemesh-lab: out of memory; try fewer phones or routers\n";
+    return lab::kFailed;
   } catch (const std::exception& error) {
     std::cerr << "tidemesh-lab: " << error.what() << '\n';
     return dynamic_cast<const lab::BadInput*>(&error) != nullptr ? lab::kBadInput : lab::kFailed;

@@ -1,12 +1,14 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <cstring>
 #include <fstream>
 #include <map>
 #include <numbers>
 #include <set>
 
+#include "babel/speaker.hpp"
 #include "scenario/district.hpp"
 #include "scenario/fields.hpp"
 #include "scenario/truth.hpp"
@@ -26,6 +28,20 @@ const json* property(const json& object, const char* key, int depth = 2) {
     if (found != nullptr) return found;
   }
   return nullptr;
+}
+
+// OLSR's way to say that a link is down.
+constexpr double kDeadEtx = 4096;
+
+// Maps that are filled in through a web form have their numbers in quotes, and a blank for none.
+std::optional<double> number_in(const json& object, const char* key, double low, double high) {
+  const json* value = property(object, key);
+  if (value == nullptr) return std::nullopt;
+  if (!value->is_string()) return as_number(*value, key, low, high);
+  const std::string text = boost::trim_copy(value->get<std::string>());
+  if (text.empty()) return std::nullopt;
+  const json unquoted = json::parse(text, nullptr, false);
+  return as_number(unquoted.is_number() ? unquoted : *value, key, low, high);
 }
 
 std::string name(const json& object, const char* key) {
@@ -48,7 +64,8 @@ class Importer {
     etx_ = metric != nullptr && metric->is_string() && boost::iequals(metric->get<std::string>(), "etx");
     each(graph, "nodes", &Importer::read_node);
     each(graph, "links", &Importer::read_link);
-    if (scenario_.links.empty()) throw BadInput("no link joins two different nodes");
+    if (scenario_.links.empty()) throw BadInput("no working link joins two different nodes");
+    refuse_hubs();
     if (placed_ < scenario_.routers.size()) lay_out();
     if (std::ranges::none_of(scenario_.routers, &RouterSpec::uplink)) draw_uplinks(scenario_, random_);
   }
@@ -72,15 +89,15 @@ class Importer {
     const json* uplink = property(node, "uplink");
     if (uplink != nullptr && !uplink->is_boolean()) throw BadInput("\"uplink\" must be true or false");
     router.uplink = uplink != nullptr && *uplink == true;
-    const json *x = property(node, "x"), *y = property(node, "y");
-    const json *lng = property(node, "lng"), *lat = property(node, "lat");
-    if (x != nullptr && y != nullptr) {
-      router.x = as_number(*x, "x", -1e9, 1e9);
-      router.y = as_number(*y, "y", -1e9, 1e9);
+    const auto x = number_in(node, "x", -1e9, 1e9), y = number_in(node, "y", -1e9, 1e9);
+    const auto lng = number_in(node, "lng", -180, 180), lat = number_in(node, "lat", -90, 90);
+    if (x && y) {
+      router.x = *x;
+      router.y = *y;
       ++placed_;
-    } else if (lng != nullptr && lat != nullptr) {
+    } else if (lng && lat) {
       constexpr double kMetresPerDegree = 111'320;
-      const std::pair degrees(as_number(*lng, "lng", -180, 180), as_number(*lat, "lat", -90, 90));
+      const std::pair degrees(*lng, *lat);
       if (placed_++ == 0) origin_ = degrees;
       const double narrowing = std::cos(origin_.second * std::numbers::pi / 180);
       router.x = std::round((degrees.first - origin_.first) * kMetresPerDegree * narrowing);
@@ -98,14 +115,27 @@ class Importer {
   void read_link(const json& link) {
     const RouterIndex a = end(link, "source");
     const RouterIndex b = end(link, "target");
-    if (a == b || !pairs_.insert(std::minmax(a, b)).second) return;
+    const std::optional<double> etx = etx_ ? number_in(link, "cost", 1, 1e12) : std::nullopt;
+    if (a == b || etx >= kDeadEtx || !pairs_.insert(std::minmax(a, b)).second) return;
     LinkSpec& spec = scenario_.links.emplace_back(draw_link(a, b, random_));
-    if (const json* cost = property(link, "cost"); etx_ && cost != nullptr) {
-      spec.loss.fill(std::round(1000 - 1000 / std::sqrt(as_number(*cost, "cost", 1, 1e12))) / 1000);
-    }
+    if (etx) spec.loss.fill(std::round(1000 - 1000 / std::sqrt(*etx)) / 1000);
     if (const json* kbps = property(link, "kbps")) spec.kbps = as_whole(*kbps, "kbps", 1, 100'000'000);
     if (const json* delay = property(link, "delay_ms")) {
       spec.delay = from_seconds(as_number(*delay, "delay_ms", 0, 1e9) / 1e3);
+    }
+  }
+
+  void refuse_hubs() const {
+    std::vector<size_t> degrees(scenario_.routers.size());
+    for (const LinkSpec& link : scenario_.links) {
+      for (const RouterIndex end : link.ends) ++degrees[end];
+    }
+    for (const auto& [id, index] : names_) {
+      if (degrees[index] <= babel::kMaxNeighbours) continue;
+      throw BadInput(
+          fmt::format("node {} has {} links, and a router keeps at most {} neighbours; split it into several "
+                      "nodes, or leave out some of its links",
+                      id, degrees[index], babel::kMaxNeighbours));
     }
   }
 

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
 
@@ -140,6 +141,33 @@ TEST(NetJson, TakesPositionsUplinksAndEtx) {
   EXPECT_THAT(scenario.links[0].loss, testing::Each(0.5));
   EXPECT_EQ(scenario.routers[1].x, 111);
   EXPECT_TRUE(scenario.routers[1].uplink && !scenario.routers[0].uplink);
+}
+
+TEST(NetJson, TakesQuotedNumbersAndLeavesDeadLinksOut) {
+  const Scenario scenario = imported("quoted", R"({"metric": "etx", "nodes": [
+      {"id": "a", "location": {"lat": "60", "lng": " 10 "}}, {"id": "b", "location": {"lat": "60.0", "lng": "10.002"}},
+      {"id": "c", "x": "", "y": "", "location": {"lat": 60, "lng": 10.004}}],
+    "links": [{"source": "a", "target": "b", "cost": "1"}, {"source": "a", "target": "c", "cost": 4096},
+              {"source": "b", "target": "c", "cost": 4194304}, {"source": "c", "target": "b", "cost": 1}]})");
+  EXPECT_EQ(scenario.routers[1].x, 111);
+  EXPECT_EQ(scenario.links.size(), 2);
+  for (const LinkSpec& link : scenario.links) EXPECT_THAT(link.loss, testing::Each(0));
+  EXPECT_THAT([] { imported("word", R"({"nodes": [{"id": "a", "lat": "north"}], "links": [{}]})"); },
+              testing::ThrowsMessage<BadInput>(testing::HasSubstr("north")));
+}
+
+TEST(NetJson, NamesAHubWithMoreLinksThanARouterKeeps) {
+  const auto star = [](int rays) {
+    nlohmann::json graph{{"nodes", {{{"id", "hub"}}}}};
+    for (int ray = 0; ray < rays; ++ray) {
+      graph["nodes"].push_back({{"id", ray}});
+      graph["links"].push_back({{"source", "hub"}, {"target", ray}});
+    }
+    return imported("star", graph.dump());
+  };
+  EXPECT_EQ(star(64).links.size(), 64);
+  EXPECT_THAT([&] { star(65); },
+              testing::ThrowsMessage<BadInput>(testing::HasSubstr(R"(node "hub" has 65 links)")));
 }
 
 TEST(NetJson, NamesALinkToAnUnknownNode) {
