@@ -1,7 +1,8 @@
 find_package(Threads REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(CLI11 REQUIRED)
 pkg_check_modules(KERNEL REQUIRED libbpf libmnl)
+# These three are only headers, and OpenWrt has no CMake package for them.
+find_path(JSON_INCLUDE nlohmann/json.hpp REQUIRED)
+find_path(CLI11_INCLUDE CLI/CLI.hpp REQUIRED)
 find_path(TOML_INCLUDE toml++/toml.h REQUIRED)
 
 # The BPF programs, for the byte order of the machine that will run them. MIPS's kernel headers ask for it by
@@ -26,10 +27,10 @@ set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
 file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
-target_include_directories(tidemesh_shell SYSTEM PRIVATE ${TOML_INCLUDE})
+target_include_directories(tidemesh_shell SYSTEM PUBLIC ${JSON_INCLUDE} PRIVATE ${TOML_INCLUDE})
 target_include_directories(tidemesh_shell SYSTEM PUBLIC ${KERNEL_INCLUDE_DIRS})
 target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
-target_link_libraries(tidemesh_shell PUBLIC tidemesh_core nlohmann_json::nlohmann_json ${KERNEL_LDFLAGS} Threads::Threads)
+target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
   daemon/daemon.cpp PROPERTIES COMPILE_OPTIONS -Os)
@@ -43,4 +44,5 @@ if(TIDEMESH_STATIC)
 endif()
 
 add_executable(tidemeshctl ctl/main.cpp ctl/tables.cpp)
-target_link_libraries(tidemeshctl PRIVATE tidemesh_shell CLI11::CLI11)
+target_include_directories(tidemeshctl SYSTEM PRIVATE ${CLI11_INCLUDE})
+target_link_libraries(tidemeshctl PRIVATE tidemesh_shell)

@@ -1,6 +1,6 @@
 #include "ctl/tables.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace tidemesh::ctl {
 namespace {

@@ -1,6 +1,6 @@
 #include "daemon/metrics.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace tidemesh::shell {
 namespace {
