@@ -1,6 +1,7 @@
 #include "daemon/config.hpp"
 
 #include <net/if.h>
+#include <sys/stat.h>
 
 #include <charconv>
 
@@ -98,6 +99,8 @@ std::vector<Key> read_key_file(const Value& value) {
   } catch (const std::system_error& error) {
     value.refuse(error.what());
   }
+  if (struct stat status{}; stat(path.c_str(), &status) == 0 && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    value.refuse(fmt::format("{0} is open to other users; run chmod 600 {0}", path));
   std::vector<Key> keys;
   int number = 0;
   for (const std::string_view line : os::split(text, '\n')) {
@@ -127,6 +130,23 @@ void read_authentication(const ConfigFile& file, Settings& settings) {
   }
 }
 
+// A phone looks for a resolver on its own link by ARP or neighbour discovery, which only the gateway answers.
+Prefix resolver_in(const Value& value, const Pool& pool) {
+  const Prefix resolver = address_in(value);
+  const auto refuse = [&](std::string_view why) {
+    value.refuse(fmt::format("phones cannot reach {}: {}", value.text(), why));
+  };
+  if (!resolver.v4 && !pool.ipv6) refuse("they have no IPv6 without the key ipv6");
+  if (reserved_overlap(resolver) || parse_prefix("169.254.0.0/16")->contains(resolver))
+    refuse("no router forwards to such an address");
+  const Prefix gateway = resolver.v4 ? Prefix::of(pool.gateway(), 32) : Prefix::of(os::gateway6(pool), 128);
+  if (resolver != gateway && (resolver.v4 ? pool.ipv4 : *pool.ipv6).contains(resolver)) {
+    refuse(fmt::format("it is one of their own addresses. For a resolver on each router, name {}",
+                       resolver.v4 ? to_string(pool.gateway()) : to_string(os::gateway6(pool))));
+  }
+  return resolver;
+}
+
 Settings read_settings(const ConfigFile& file) {
   Settings settings{.pool = read_pool(file)};
   read_authentication(file, settings);
@@ -138,7 +158,7 @@ Settings read_settings(const ConfigFile& file) {
   if (const auto value = file.find("link_kbps")) settings.link_kbps = value->number(64, 100'000'000);
   if (const auto value = file.find("dns")) {
     for (const Value& item : value->list(8)) {
-      const Prefix resolver = address_in(item);
+      const Prefix resolver = resolver_in(item, settings.pool);
       resolver.v4 ? settings.dns.push_back(resolver.ipv4()) : settings.dns6.push_back({resolver.bytes});
     }
   }
@@ -260,6 +280,17 @@ Config read_config(const std::string& path) {
   if (const auto value = file.find("drain_ms"))
     config.drain = std::chrono::milliseconds(value->number(0, 60'000));
   return config;
+}
+
+std::vector<std::string> warnings_about(const Config& config) {
+  std::vector<std::string> warnings;
+  const std::string& access = config.interfaces.access;
+  if (access.empty()) return warnings;
+  if (config.settings.dns.empty() && config.settings.dns6.empty())
+    warnings.emplace_back("dns is not set, so phones cannot look up names");
+  if (if_nametoindex(access.c_str()) == 0)
+    warnings.push_back(fmt::format("access: there is no interface {}, so no phone is served yet", access));
+  return warnings;
 }
 
 std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh) {

@@ -39,6 +39,9 @@ struct ConfigError : std::runtime_error {
 
 Config read_config(const std::string& path);
 
+// What is allowed but is most likely a mistake, on this machine as it is now.
+std::vector<std::string> warnings_about(const Config& config);
+
 // The first key that differs and cannot be reloaded.
 std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh);
 

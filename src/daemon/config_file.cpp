@@ -1,6 +1,6 @@
 #include "daemon/config_file.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <strings.h>
 
 #include "linux/io/text.hpp"
@@ -11,6 +11,21 @@ namespace {
 [[noreturn]] void refuse_at(const std::string& file, const toml::source_region& where,
                             std::string_view cause) {
   throw ConfigError(fmt::format("{}:{}: {}", file, where.begin.line, cause));
+}
+
+// toml++ recurses once for each part of a dotted key, with no limit of its own.
+std::string with_few_dots(std::string text, const std::string& file) {
+  constexpr size_t kMaxDots = 2000;
+  size_t dots = 0;
+  size_t line = 1;
+  for (const char c : text) {
+    line += c == '\n' ? 1 : 0;
+    if (c == '.' && ++dots > kMaxDots) {
+      throw ConfigError(fmt::format("{}:{}: the file has more than {} dots by this line; no key has any",
+                                    file, line, kMaxDots));
+    }
+  }
+  return text;
 }
 
 }  // namespace
@@ -74,7 +89,7 @@ size_t Value::one_of(std::initializer_list<std::string_view> words) const {
 
 ConfigFile::ConfigFile(std::string path, std::span<const std::string_view> keys) : path_(std::move(path)) {
   try {
-    table_ = toml::parse(read_saved_text(path_));
+    table_ = toml::parse(with_few_dots(read_saved_text(path_), path_));
   } catch (const toml::parse_error& error) {
     refuse_at(path_, error.source(), error.description());
   } catch (const std::system_error& error) {

@@ -24,6 +24,9 @@ SIGHUP reloads the settings. SIGTERM stops the daemon once its neighbours have r
 
 int run(const std::string& path, bool check, bool clean) {
   shell::Config config = shell::read_config(path);
+  if (!clean) {
+    for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", path, warning);
+  }
   if (check) {
     std::printf("%s is valid\n", path.c_str());
   } else if (clean) {

@@ -36,7 +36,7 @@ def test_its_parts_are_in_order(root: Path) -> None:
     examples = root / "usr/share/doc/tidemesh/examples"
     (examples / "key").write_text(KEY)
     (examples / "key").chmod(0o600)
-    quiet_success(root / "usr/bin/tidemeshd", "--config", examples / "tidemesh.toml", "--check")
+    subprocess.run([root / "usr/bin/tidemeshd", "--config", examples / "tidemesh.toml", "--check"], check=True)
 
 
 def test_systemd_accepts_the_unit(net: Network, root: Path) -> None:

@@ -1,12 +1,13 @@
 """Running the daemon: its file, signals, interfaces, disk and control socket."""
 
 import json
+import re
 import signal
 import socket
 import time
 from typing import Any
 
-from rig import BUILD, GATEWAY, KEY, Network, Router, holds_for, wait_for
+from rig import BUILD, GATEWAY, KEY, SOURCE, Network, Router, holds_for, wait_for
 
 NEW_KEY = "ab" * 32
 
@@ -51,6 +52,29 @@ def test_check_names_the_fault_and_changes_nothing(net: Network) -> None:
     refusal = router.attempt(*router.program, "--check", "--config", path)
     assert refusal.returncode == 2 and refusal.stderr.startswith(f"{path}:{line}: lease_s: must be")
     assert "tidemesh0" not in router.run("ip link")
+
+
+def test_check_warns_of_no_resolver_and_a_missing_access_interface(net: Network) -> None:
+    router, _ = net.line(2)
+
+    def warnings(**settings: object) -> str:
+        done = router.attempt(*router.program, "--check", "--config", router.configure(**settings))
+        assert done.returncode == 0
+        return done.stderr
+
+    assert "warning: dns is not set" in warnings()
+    assert warnings(dns=["192.0.2.53"]) == ""
+    assert "warning: access: there is no interface br-gust" in warnings(access="br-gust")
+    assert warnings(access=None, dns=None) == ""
+
+
+def test_the_documented_recipe_makes_a_key_and_then_a_second(net: Network) -> None:
+    router, _ = net.line(2, key_file="/etc/tidemesh/key")
+    recipe, = {found for page in ["docs/operating.md", "docs/configuration.md", "packaging/tidemesh.toml"]
+               for found in re.findall(r"\(umask 077; .*?key\)", (SOURCE / page).read_text())}
+    router.run("sh", "-ec", f"mkdir -p /etc/tidemesh; {recipe}; {recipe}")
+    assert len(set(router.run("cat /etc/tidemesh/key").split())) == 2
+    router.run(*router.program, "--check", "--config", router.configure())
 
 
 def test_a_reload_takes_good_settings_and_refuses_bad_ones(net: Network) -> None:

@@ -147,6 +147,33 @@ TEST_F(ConfigTest, ABadKeyIsNamedButNotShown) {
   }
 }
 
+TEST_F(ConfigTest, RefusesAKeyThatOthersCanReadOrChange) {
+  for (const int mode : {0640, 0604, 0620}) {
+    chmod((folder_ + "key").c_str(), mode);
+    EXPECT_THAT(error_in(kSmallest), HasSubstr("is open to other users; run chmod 600"));
+  }
+}
+
+TEST_F(ConfigTest, RefusesAResolverThatPhonesCannotReach) {
+  const std::string start = kSmallest + "ipv6 = '2001:db8::/46'\ndns = ['";
+  for (const std::string resolver : {"100.64.0.53", "100.67.255.255", "127.0.0.53", "0.0.0.0", "169.254.1.1",
+                                     "224.0.0.251", "::1", "fe80::1", "ff02::fb", "2001:db8:0:9::53"}) {
+    EXPECT_THAT(error_in(start + resolver + "']"),
+                StartsWith("c.toml:5: dns: phones cannot reach " + resolver));
+  }
+  for (const std::string resolver : {"100.64.0.1", "10.0.0.53", "2001:db8:0:1::1", "fd00::53"})
+    EXPECT_EQ(error_in(start + resolver + "']"), "accepted");
+  EXPECT_THAT(error_in(kSmallest + "dns = ['fd00::53']"), HasSubstr("no IPv6"));
+}
+
+TEST_F(ConfigTest, AKeyOfVeryManyPartsIsAnError) {
+  std::string key = "a";
+  for (int part = 1; part < 200'000; ++part) key += ".a";
+  for (const std::string& line : {key + " = 1", "[" + key + "]", "x = {" + key + " = 1}"})
+    EXPECT_THAT(error_in(kSmallest + line), StartsWith("c.toml:4: the file has more than"));
+  EXPECT_THAT(error_in(kSmallest + key.substr(0, 3901) + " = 1"), StartsWith("c.toml:4: unknown key"));
+}
+
 TEST_F(ConfigTest, ReadsFilesAsWindowsSavesThem) {
   write("key", "\xef\xbb\xbf" + std::string(64, 'A') + " # old\r\n\r\n  " + std::string(64, 'b'));
   const Config config =

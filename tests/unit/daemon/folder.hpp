@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -16,6 +17,7 @@ class FolderTest : public testing::Test {
 
   std::string write(const std::string& name, const std::string& text) const {
     std::ofstream(folder_ + name) << text;
+    chmod((folder_ + name).c_str(), 0600);
     return folder_ + name;
   }
 
