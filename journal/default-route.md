@@ -30,3 +30,21 @@ The explorer found a third cost (seed 910243: no way out for 2.4 s). The other u
 A router then asked for the seqno that it knew, got a route that was still unfeasible, and asked again only after its back-off, which had
 grown to 1.2 s while a late neighbour still forwarded requests to the dead uplink. Asking for the right seqno at once cut the outage to
 1.2 s, and ten retries before backing off to 0.8 s.
+
+## The last way out
+
+A gateway that answered one ping a second failed the check of four misses in 0.6 s, and the only border withdrew its route while
+the provider still carried everything. Unanswered pings are a guess; a lost carrier or route is a fact.
+
+| Option | Why not, or why |
+|---|---|
+| Withdraw, and announce again if no other default comes | That is still an outage on a guess, of as long as the wait. |
+| Uplinks publish their health, and a doubted one withdraws only if another is well | Costs traffic at every link that comes up, and cannot see a stock router's default. |
+| **Announce a doubted uplink at a metric above any real path** | Chosen. Babel already does the rest, and it costs nothing at rest. |
+
+The doubted router must itself prefer a neighbour's route, or the routers behind it would be stuck with it. So its own announcement became one
+candidate among the others, which is safe because leaving by one's own uplink can never loop. A route at such a metric counts as starved, so that its
+seqno request goes at once, as it did after a retraction.
+
+Replies to phones count as answers. That alone would leave a rationing gateway doubted all night, when phones are quiet, and the alert would ring. So
+the patience is twice the median gap of the last five answers. The mean would not do: one outage would make the next slow to notice.

@@ -103,7 +103,7 @@ void Machine::start(Disk disk) {
   run([&] {
     daemon_ = std::make_unique<Router>(settings_, static_cast<Host&>(*this), boot, clock());
     if (radio_up_) daemon_->on_interface(clock(), kRadio, link_local(radio_mac(index_)));
-    if (kernel_.uplink()) daemon_->on_uplink(clock(), true);
+    if (kernel_.uplink()) daemon_->on_uplink(clock(), Upstream::working);
     for (const Mac phone : world_.stations(index_))
       daemon_->on_station(clock(), clock(), phone, StationEvent::listed);
   });

@@ -28,6 +28,11 @@ constexpr uint16_t kMaxSeqnoLag = 1024;
 // Link costs are already smoothed, so a margin is all the hysteresis that selection needs.
 bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4 + than / 32 < than; }
 
+// A last resort most likely leads nowhere.
+bool is_starved(const Destination& destination) {
+  return destination.installed != Installed::route || destination.advertised.metric >= kLastResort;
+}
+
 // RFC 8966 appendix C.
 bool martian(const Prefix& prefix) {
   const uint8_t first = prefix.bytes[0];
@@ -143,7 +148,7 @@ void PrefixRoutes::on_seqno_request(NeighbourId from, const SeqnoRequest& reques
   const uint16_t seqno = destination.advertised.seqno;
   if (destination.origin != request.origin || seqno == request.seqno || newer(seqno, request.seqno)) {
     advertisers_.at(from).answer(*index);
-  } else if (destination.local) {
+  } else if (destination.originated()) {
     // Another uplink may have raised the shared seqno many times.
     originate(*index, request.origin == kUplinks ? request.seqno - seqno : 1);
   } else if (request.hop_count > 1) {
@@ -166,13 +171,14 @@ void PrefixRoutes::forward(Index index, NeighbourId from, SeqnoRequest request) 
   advertisers_.at(other->neighbour).request(request);
 }
 
-void PrefixRoutes::announce(const Prefix& prefix) {
+void PrefixRoutes::announce(const Prefix& prefix, bool last_resort) {
   const auto index = find_or_add(prefix);
-  if (!index || table_[*index].local) return;
+  if (!index) return;
   Destination& destination = table_[*index];
+  if (destination.local && destination.last_resort == last_resort) return;
   destination.local = true;
-  if (destination.installed != Installed::nothing) context_.host.forwarding().forget_prefix(prefix);
-  destination.installed = Installed::nothing;
+  destination.last_resort = last_resort;
+  if (last_resort) return select(*index);
   if (selecting_) originate(*index, 1);
 }
 
@@ -198,13 +204,16 @@ void PrefixRoutes::originate(Index index, uint16_t raise) {
   Destination& destination = table_[index];
   const bool uplink = destination.prefix.length == 0;
   const RouterId origin = uplink ? kUplinks : context_.id;
-  Distance distance{.metric = static_cast<uint16_t>(uplink && draining_ ? kDrainPenalty : 0)};
+  const bool relayed = std::exchange(destination.installed, Installed::nothing) != Installed::nothing;
+  if (relayed) context_.host.forwarding().forget_prefix(destination.prefix);
+  Distance distance{.metric = static_cast<uint16_t>((destination.last_resort ? kLastResort : 0) +
+                                                    (uplink && draining_ ? kDrainPenalty : 0))};
   if (const Source* own = destination.source_of(origin)) {
     distance.seqno = own->feasibility.seqno + raise;
   } else if (!uplink) {
     distance.seqno = context_.random.next();
   }
-  advertise(index, origin, distance, false);
+  advertise(index, origin, distance, relayed);
 }
 
 void PrefixRoutes::select_all() {
@@ -214,9 +223,13 @@ void PrefixRoutes::select_all() {
 void PrefixRoutes::select(Index index) {
   if (!selecting_) return;
   Destination& destination = table_[index];
-  if (destination.local) return originate(index, 0);
+  if (destination.local && !destination.last_resort) return originate(index, 0);
 
   const Route* route = choose(destination);
+  if (destination.local && (!route || metric_of(destination, *route) >= kLastResort)) {
+    originate(index, 0);
+    return plan_request(index);
+  }
   const bool routed = destination.installed == Installed::route;
   const bool changed =
       route ? !routed || destination.next_hop != route->neighbour : !destination.advertised.retraction();
@@ -290,12 +303,13 @@ void PrefixRoutes::settle(Index index) {
 
 // The route whose seqno should be raised: we have none, or ours or a clearly better one is unfeasible.
 const Route* PrefixRoutes::unfeasible_but_wanted(Destination& destination) const {
-  if (destination.local) return nullptr;
+  if (destination.local && !destination.last_resort) return nullptr;
   const Route* best = nullptr;
   for (const Route& route : destination.routes) {
     if (metric_of(destination, route) >= kInfinity || destination.is_feasible(route)) continue;
     if (!best || metric_of(destination, route) < metric_of(destination, *best)) best = &route;
   }
+  if (best && destination.originated() && metric_of(destination, *best) >= kLastResort) return nullptr;
   if (!best || destination.installed != Installed::route) return best;
   const Route* current = destination.route_from(destination.next_hop);
   if (clearly_less(metric_of(destination, *best), metric_of(destination, *current))) return best;
@@ -308,7 +322,7 @@ void PrefixRoutes::plan_request(Index index) {
     destination.requests = 0;
     return;
   }
-  const bool starved = destination.installed != Installed::route;
+  const bool starved = is_starved(destination);
   if (starved && destination.requests == 0 && destination.prefix.length == 0) return send_request(index);
   if (destination.request_planned) return;
   destination.request_planned = true;
@@ -325,7 +339,7 @@ void PrefixRoutes::send_request(Index index) {
   advertisers_.at(route->neighbour).request({destination.prefix, route->origin, seqno, kRequestHops});
   context_.count("babel_seqno_requests");
 
-  const bool everyone_waits = destination.prefix.length == 0 && destination.installed != Installed::route;
+  const bool everyone_waits = destination.prefix.length == 0 && is_starved(destination);
   const int quick = everyone_waits ? kQuickDefaultRetries : 1;
   const Duration retry = kFirstRetry * (1 << std::clamp(destination.requests - quick, 0, kMaxRetryDoublings));
   destination.requests = std::min(destination.requests + 1, quick + kMaxRetryDoublings);
@@ -376,7 +390,7 @@ std::vector<RouteView> PrefixRoutes::views() const {
   table_.for_each([&](Index index) {
     const Destination& destination = table_[index];
     if (!destination.local && destination.installed == Installed::nothing) return;
-    RouteView view{destination.prefix, destination.local ? context_.id : destination.origin,
+    RouteView view{destination.prefix, destination.originated() ? context_.id : destination.origin,
                    destination.advertised.seqno, destination.advertised.metric};
     if (destination.installed == Installed::route) view.via = neighbours_.find(destination.next_hop)->at;
     views.push_back(view);

@@ -17,7 +17,7 @@ class PrefixRoutes {
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
 
-  void announce(const Prefix& prefix);
+  void announce(const Prefix& prefix, bool last_resort);
   void retract(const Prefix& prefix);
   void drain();
   bool reaches(const Prefix& prefix) const;

@@ -39,12 +39,14 @@ struct Destination {
   Route* route_from(NeighbourId neighbour);
   Source* source_of(RouterId id);
   bool is_feasible(const Route& route);
+  bool originated() const { return local && installed != Installed::route; }
   // Makes this what neighbours are told, and updates the feasibility distance to match (§3.7.3).
   void advertise(RouterId id, Distance distance, RouterId self, Uptime now);
 
   Prefix prefix;
-  bool live = false;   // false for a gap in the table
-  bool local = false;  // announced by this router
+  bool live = false;         // false for a gap in the table
+  bool local = false;        // announced by this router
+  bool last_resort = false;  // and only while no neighbour has a better route
   Installed installed = Installed::nothing;
   NeighbourId next_hop = 0;  // if a route is installed
   uint8_t requests = 0;      // seqno requests of our own since the last good answer

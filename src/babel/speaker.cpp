@@ -79,7 +79,9 @@ Time Speaker::flush() {
   return std::min(routes_due, parts_->neighbours.flush());
 }
 
-void Speaker::announce(const Prefix& prefix) { parts_->routes.announce(prefix); }
+void Speaker::announce(const Prefix& prefix, bool last_resort) {
+  parts_->routes.announce(prefix, last_resort);
+}
 
 void Speaker::retract(const Prefix& prefix) { parts_->routes.retract(prefix); }
 

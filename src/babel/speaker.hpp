@@ -12,6 +12,8 @@ using NeighbourId = uint8_t;
 inline constexpr size_t kMaxNeighbours = 64;
 
 inline constexpr uint16_t kInfinity = 0xffff;
+// Above the metric of any real path.
+inline constexpr uint16_t kLastResort = 0x8000;
 
 // The longest message. It always travels in one packet.
 inline constexpr size_t kMaxMessage = 1200;
@@ -47,7 +49,8 @@ class Speaker {
   // Sends what is queued, in as few packets as it can, and says when poll() is next due.
   Time flush();
 
-  void announce(const Prefix& prefix);
+  // A last resort has the metric kLastResort, and is not even used here while there is any better route.
+  void announce(const Prefix& prefix, bool last_resort = false);
   void retract(const Prefix& prefix);
   // Whether a route to exactly this prefix is installed, through some neighbour.
   bool reaches(const Prefix& prefix) const;

@@ -23,6 +23,9 @@ struct NextHop {
   auto operator<=>(const NextHop&) const = default;
 };
 
+// What is known of the way to the internet. `doubtful` has a link and a route, but does not answer.
+enum class Upstream : uint8_t { down, doubtful, working };
+
 // Bytes of phones' packets for one neighbour. Both counts wrap.
 struct Traffic {
   uint32_t passed = 0;

@@ -67,7 +67,7 @@ Daemon::Daemon(std::string config_path, Config config)
     });
   }
   if (!config_.interfaces.uplink.empty())
-    uplink_.emplace(loop_, kernel_.netlink, [this](bool working) { on_uplink(working); });
+    uplink_.emplace(loop_, kernel_.netlink, [this](Upstream state) { on_uplink(state); });
   control_.serve({&router_, [this] { return status(); }});
   loop_.watch(signals_, [this] { on_signal(); });
   apply_config();
@@ -105,7 +105,7 @@ void Daemon::run() {
 Time Daemon::poll() {
   const Time now = os::now();
   Time due = std::min({stop_at_, now + kRoutineWait, interfaces_.poll(now)});
-  if (uplink_) due = std::min(due, uplink_->poll(now));
+  if (uplink_) due = std::min(due, uplink_->poll(now, kernel_.programs.uplink_replies()));
   due = std::min(due, access_points_.poll(now));
   due = std::min(due, router_.poll(os::now()));
   kernel_.netlink.flush();
@@ -157,12 +157,13 @@ void Daemon::on_links() {
   update_hostapd();
 }
 
-void Daemon::on_uplink(bool working) {
-  os::log("the uplink {} {}", config_.interfaces.uplink, working ? "works" : "has failed");
+void Daemon::on_uplink(Upstream state) {
+  constexpr std::array kNews{"has failed", "does not answer, and is used only as a last resort", "works"};
+  os::log("the uplink {} {}", config_.interfaces.uplink, kNews.at(static_cast<size_t>(state)));
   // A route is never announced while the kernel would send its packets back into the mesh.
-  if (working) kernel_.routes.set_uplink(true);
-  router_.on_uplink(os::now(), working);
-  if (!working) kernel_.routes.set_uplink(false);
+  if (state != Upstream::down) kernel_.routes.set_uplink(true);
+  router_.on_uplink(os::now(), state);
+  if (state == Upstream::down) kernel_.routes.set_uplink(false);
 }
 
 void Daemon::on_signal() {
@@ -221,7 +222,7 @@ Json Daemon::status() {
   status["pool"] = config_.settings.pool.ipv4;
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
   status["forwarding"] = config_.forwarding == BackEnd::bpf ? "bpf" : "netlink";
-  status["uplink"] = uplink_ ? Json(uplink_->working()) : Json();
+  status["uplink"] = uplink_ ? Json(uplink_->state() == Upstream::working) : Json();
   const auto add_interface = [&](const std::string& name, const char* role) {
     const os::Link* link = interfaces_.find(name);
     if (!name.empty())

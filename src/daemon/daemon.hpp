@@ -31,7 +31,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   Boot boot();
   Time poll();
   void on_signal();
-  void on_uplink(bool working);
+  void on_uplink(Upstream state);
   void reload();
   void apply_config();
   void update_hostapd();

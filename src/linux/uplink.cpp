@@ -7,9 +7,8 @@
 namespace tidemesh::os {
 namespace {
 
-constexpr uint16_t kMisses = 4;
-// After a failure, so that a flapping upstream does not draw the traffic back each time.
-constexpr int kSuccessesToReturn = 8;
+// In rounds. A later answer is not counted.
+constexpr uint16_t kOldestEcho = 4;
 // From linux/icmp.h, which cannot be included beside the C library's headers.
 constexpr int kIcmpFilter = 1;
 
@@ -18,7 +17,7 @@ const std::array kFarAway{Prefix::of(Ipv4{0xc0586301}, 32), Prefix::of(Ipv6{{0x2
 
 }  // namespace
 
-Uplink::Uplink(EventLoop& loop, Netlink& netlink, std::function<void(bool)> on_change)
+Uplink::Uplink(EventLoop& loop, Netlink& netlink, std::function<void(Upstream)> on_change)
     : netlink_(netlink),
       on_change_(std::move(on_change)),
       icmp_(AF_INET, SOCK_RAW, IPPROTO_ICMP),
@@ -59,29 +58,26 @@ std::optional<Uplink::DefaultRoute> Uplink::default_route() {
   return found;
 }
 
-Time Uplink::poll(Time now) {
+Time Uplink::poll(Time now, uint64_t replies) {
   if (now < due_) return due_;
   due_ = now + check_.interval;
   const std::optional<DefaultRoute> route = default_route();
-  const uint16_t missed = round_++ - answered_;
-  if (!route || missed >= kMisses) {
-    successes_ = 0;
-    answered_ = round_ - kMisses;  // so that the count cannot wrap
-    set_working(false);
-  }
-  if (!route) return due_;
-  if (check_.ping && !check_.targets.empty()) {
+  if (std::exchange(replies_, replies) != replies) verdict_.on_proof();
+  verdict_.on_round(route.has_value());
+  ++round_;
+  if (static_cast<uint16_t>(round_ - answered_) > kOldestEcho) answered_ = round_ - kOldestEcho;
+  if (route && check_.ping && !check_.targets.empty()) {
     for (const Prefix& target : check_.targets) ping(target);
-  } else if (check_.ping && route->gateway) {
+  } else if (route && check_.ping && route->gateway) {
     ping(*route->gateway);
   } else {
-    answered_ = round_;
-    on_success();
+    verdict_.on_proof();
   }
+  tell();
   return due_;
 }
 
-// It names the interface, so that a ping never goes through the mesh.
+// A ping names its interface, so that it never goes through the mesh.
 void Uplink::ping(const Prefix& target) {
   Writer echo;
   echo.u8(target.v4 ? ICMP_ECHO : ICMP6_ECHO_REQUEST).u8(0).u16(0).u16(identifier_).u16(round_);
@@ -106,17 +102,12 @@ void Uplink::on_icmp(bool v4, Bytes packet) {
   const uint16_t missed = round_ - answered_;
   if (!reader.ok() || identifier != identifier_ || age >= missed || link_ == 0) return;
   answered_ = round;
-  on_success();
+  verdict_.on_echo();
+  tell();
 }
 
-void Uplink::on_success() {
-  if (!working_ && ++successes_ >= successes_needed_) set_working(true);
-}
-
-void Uplink::set_working(bool working) {
-  if (std::exchange(working_, working) == working) return;
-  successes_needed_ = kSuccessesToReturn;
-  on_change_(working);
+void Uplink::tell() {
+  if (std::exchange(told_, verdict_.state()) != verdict_.state()) on_change_(told_);
 }
 
 }  // namespace tidemesh::os

@@ -5,6 +5,7 @@
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
 #include "linux/kernel/netlink.hpp"
+#include "linux/uplink_verdict.hpp"
 
 namespace tidemesh::os {
 
@@ -14,16 +15,17 @@ struct UplinkCheck {
   Duration interval = 150ms;
 };
 
-// Finds out whether the upstream works: it has a default route, and answers pings.
+// Finds out whether the upstream works: it has a default route, and answers pings or phones.
 class Uplink {
  public:
-  Uplink(EventLoop& loop, Netlink& netlink, std::function<void(bool working)> on_change);
+  Uplink(EventLoop& loop, Netlink& netlink, std::function<void(Upstream)> on_change);
 
   void configure(UplinkCheck check) { check_ = std::move(check); }
   // 0 while it is down or gone.
   void set_link(int index);
-  Time poll(Time now);
-  bool working() const { return working_; }
+  // `replies` counts the packets that have come from the internet for phones.
+  Time poll(Time now, uint64_t replies);
+  Upstream state() const { return told_; }
 
  private:
   struct DefaultRoute {
@@ -33,21 +35,20 @@ class Uplink {
   std::optional<DefaultRoute> default_route();
   void ping(const Prefix& target);
   void on_icmp(bool v4, Bytes packet);
-  void on_success();
-  void set_working(bool working);
+  void tell();
 
   Netlink& netlink_;
-  const std::function<void(bool)> on_change_;
+  const std::function<void(Upstream)> on_change_;
   DatagramSocket icmp_;
   DatagramSocket icmp6_;
   UplinkCheck check_;
   int link_ = 0;
-  bool working_ = false;
+  UplinkVerdict verdict_;
+  Upstream told_ = Upstream::down;
   const uint16_t identifier_;
   uint16_t round_ = 0;
   uint16_t answered_ = 0;  // the last round that was
-  int successes_ = 0;
-  int successes_needed_ = 1;
+  uint64_t replies_ = 0;
   Time due_;
 };
 

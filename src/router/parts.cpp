@@ -59,14 +59,14 @@ Router::Parts& Router::Parts::at(Time now) {
 }
 
 // Answers come back by the uplink that a phone's packets left by, so it must have its host routes first.
-void Router::Parts::on_uplink(bool working) {
-  uplink_works_ = working;
+void Router::Parts::on_uplink(Upstream state) {
+  upstream_ = state;
   for (const bool v4 : {true, false}) {
     if (!v4 && !context.settings.pool.ipv6) continue;
-    if (!working) {
+    if (state == Upstream::down) {
       speaker.retract({.v4 = v4});
     } else if (readiness.caught_up()) {
-      speaker.announce({.v4 = v4});
+      speaker.announce({.v4 = v4}, state == Upstream::doubtful);
     }
   }
 }
@@ -80,7 +80,7 @@ void Router::Parts::advance_readiness() {
         table.clock().observe(record.renewed);
         if (record.until > context.now && !table.claims().covers(record)) table.publish(record);
       }
-      on_uplink(uplink_works_);
+      on_uplink(upstream_);
       return presence.on_caught_up();
     case table::Readiness::Step::ready:
       presence.on_caught_up();

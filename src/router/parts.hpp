@@ -17,7 +17,7 @@ class Router::Parts final : babel::Speaker::Listener,
   // Every input begins with this.
   Parts& at(Time now);
   Time poll();
-  void on_uplink(bool working);
+  void on_uplink(Upstream state);
 
   Context context;
   babel::Speaker speaker;
@@ -113,7 +113,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void advance_readiness();
 
   Time due_;
-  bool uplink_works_ = false;
+  Upstream upstream_ = Upstream::down;
 };
 
 }  // namespace tidemesh

@@ -66,7 +66,7 @@ void Subject::apply(const Step& step) {
       router_.on_interface(now_, 0, odd ? std::optional(address_) : std::nullopt);
       break;
     case Step::Kind::uplink:
-      router_.on_uplink(now_, odd);
+      router_.on_uplink(now_, odd ? Upstream::working : Upstream::down);
       break;
     case Step::Kind::drain:
       router_.drain(now_);

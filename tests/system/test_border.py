@@ -4,21 +4,14 @@
 """
 
 import json
+import socket
 
 import pytest
 
-from rig import POOL, Network, Router, Transfer
+from rig import GATEWAY, SOURCE, Capture, Network, Node, Phone, Router, Transfer, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 PUBLIC = "198.51.100.1"
-SERVER = "198.51.100.2"
-NAT = f"""
-table ip border {{
-  chain out {{
-    type nat hook postrouting priority srcnat
-    ip saddr {POOL} oifname "wan0" masquerade
-  }}
-}}
-"""
 
 
 def bytes_sent(border: Router, uplink: Router) -> int:
@@ -42,14 +35,10 @@ def test_a_download_survives_a_far_roam_and_the_death_of_its_uplink(net: Network
     net.link(east, district[-1], loss=0.01)
     net.set_rate(2000)
 
-    border, server = net.router("border", access=False, routes=routes, uplink="wan0"), net.node("server")
+    server = add_internet(net)
+    border = add_border(net, server, routes=routes)
     net.link(border, west)
     net.link(border, east)
-    net.wire(border, "wan0", server, "eth0")
-    server.run(f"ip address add {SERVER}/24 dev eth0")
-    border.run(f"ip address add {PUBLIC}/24 dev wan0")
-    border.run(f"ip route add default via {SERVER}")
-    border.nft(NAT)
     net.start(border, west, east, *district)
 
     phone = net.phone("phone", district[0])
@@ -63,3 +52,76 @@ def test_a_download_survives_a_far_roam_and_the_death_of_its_uplink(net: Network
         net.cut_off(east)
         east.kill()
         assert_carried_by(west, border, download, "the uplink's death")
+
+
+def small_district(net: Network, mtu: int = 1500) -> tuple[Node, Router, Phone]:
+    server = add_internet(net)
+    border, lamp = add_border(net, server, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
+    net.link(border, lamp)
+    border.run(f"ip link set to-lamp mtu {mtu}")
+    lamp.run(f"ip link set to-border mtu {mtu}")
+    net.start(border, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.address6()
+    phone.wait_to_ping(SERVER)
+    phone.wait_to_ping(SERVER6)
+    return server, border, phone
+
+
+def drop_at(server: Node, packets: str) -> None:
+    server.nft("add table inet provider; add chain inet provider in { type filter hook input priority 0; }\n"
+               f"add rule inet provider in {packets} drop\n")
+
+
+def trusts(border: Router) -> bool:
+    return bool(border.ctl("status")["uplink"])
+
+
+def test_the_internet_reaches_a_phone_only_with_answers(net: Network) -> None:
+    server, border, phone = small_district(net)
+    border.run("nft", "-f", SOURCE / "packaging/border.nft")  # a second time
+    server.run(f"ip route add 100.64.0.0/14 via {PUBLIC}")
+    heard = Capture(phone)
+
+    def knock(payload: bytes) -> None:
+        for family, address in [(socket.AF_INET, phone.address), (socket.AF_INET6, phone.address6())]:
+            with server.socket(family, socket.SOCK_DGRAM) as sender:
+                sender.sendto(payload + address.encode(), (address, 9))
+
+    knock(b"unasked")
+    assert phone.pings(SERVER) and phone.pings(SERVER6) and not heard.received(b"unasked")
+    assert server.pings(PUBLIC) and not server.pings("2001:db8:0:1::1") and not server.pings(GATEWAY)
+
+    border.nft("delete table inet tidemesh_border")
+    knock(b"open")
+    for address in [phone.address, phone.address6()]:
+        wait_for(f"a packet for {address} to get in", lambda: heard.received(b"open" + address.encode()))
+    assert server.pings("2001:db8:0:1::1")
+
+
+@pytest.mark.parametrize("address", [SERVER, SERVER6])
+def test_a_download_fits_a_tunnel_though_the_server_hears_no_icmp(net: Network, address: str) -> None:
+    server, _, phone = small_district(net, mtu=1400)
+    server.sysctl("net.ipv4.tcp_mtu_probing", 0)
+    drop_at(server, "icmp type destination-unreachable")
+    drop_at(server, "icmpv6 type packet-too-big")
+    with Transfer(server, address, phone) as download:
+        download.wait_for_progress("the start")
+
+
+def test_a_gateway_that_answers_one_ping_a_second_is_trusted(net: Network) -> None:
+    server, border, _ = small_district(net)
+    drop_at(server, "icmp type echo-request limit rate over 1/second burst 1 packets")
+    border.daemon.wait_for_output("does not answer")
+    wait_for("the border to learn the gateway's habit", lambda: trusts(border))
+    holds_for("it trusts the gateway with no traffic", lambda: trusts(border), 3)
+
+
+def test_the_last_way_out_is_kept_when_it_answers_no_pings_and_replies_prove_it(net: Network) -> None:
+    server, border, phone = small_district(net)
+    drop_at(server, "icmp type echo-request")
+    wait_for("the border to doubt its upstream", lambda: not trusts(border))
+    with Transfer(server, SERVER, phone) as download:
+        download.wait_for_progress("the doubt")
+        wait_for("the replies to count", lambda: trusts(border))

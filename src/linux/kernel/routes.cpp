@@ -159,7 +159,7 @@ void Routes::set_uplink(bool working) {
   uplink_ = working;
   for (const auto& [everything, via] : defaults_) install_default(everything);
   for (const Prefix& pool : pools_) {
-    const RouteKey key{everything_like(pool), RouteKey::first, kPhonesTable};
+    const RouteKey key{everything_like(pool), RouteKey::uplink, kPhonesTable};
     netlink_.queue(working ? route_request(key, RTN_THROW) : removal(key));
   }
 }

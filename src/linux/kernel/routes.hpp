@@ -14,7 +14,7 @@ inline constexpr Ipv6 kHubNeighbour{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 // Names one of our kernel routes.
 struct RouteKey {
   // Of routes to one prefix, the first of these wins.
-  enum Metric : uint32_t { first = 512, host = 1024, babel = 2048, last = 4096 };
+  enum Metric : uint32_t { first = 512, host = 1024, babel = 2048, uplink = 3072, last = 4096 };
 
   Prefix prefix;
   Metric metric = babel;
@@ -47,7 +47,7 @@ class Routes {
   // Babel's routes outside the pool.
   void route_outside(const Prefix& prefix, const std::optional<NextHop>& via);
   void forget_outside(const Prefix& prefix);
-  // While the uplink works, its default route is used and Babel's is not.
+  // While the uplink has a default route, phones take that unless Babel has installed one.
   void set_uplink(bool working);
 
  private:

@@ -71,7 +71,7 @@ TEST(Routes, DefaultRouteLeavesADeadUplinkWithinASecondAndNeverLoops) {
 }
 
 TEST(Routes, DefaultRouteNeverLoopsWhileUplinksFailAndRoutersRunLate) {
-  for (uint64_t seed = 0; seed < 10; ++seed) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
     Random random(seed);
     Net net(20, seed);
     link_strip(net, random, 4, 0.7);
@@ -81,7 +81,8 @@ TEST(Routes, DefaultRouteNeverLoopsWhileUplinksFailAndRoutersRunLate) {
       for (const size_t uplink : uplinks) {
         net.resume(uplink);
         babel::Speaker& speaker = net[uplink].speaker;
-        random.chance(0.5) ? speaker.announce(kDefault) : speaker.retract(kDefault);
+        random.chance(0.5) ? speaker.announce(kDefault, seed >= 10 && random.chance(0.5))
+                           : speaker.retract(kDefault);
       }
       ASSERT_FALSE(net.run_until([&] { return any_loop(net, kDefault); }, random.between(0ms, 600ms)))
           << seed;
@@ -90,6 +91,28 @@ TEST(Routes, DefaultRouteNeverLoopsWhileUplinksFailAndRoutersRunLate) {
     for (const size_t uplink : uplinks) net[uplink].speaker.announce(kDefault);
     net.run(3s);
     EXPECT_TRUE(all_reach(net, kDefault, uplinks)) << seed;
+  }
+}
+
+TEST(Routes, ALastResortIsUsedOnlyWhileThereIsNothingBetter) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    Random random(seed);
+    Net net(40, seed);
+    link_strip(net, random, 4, 0.8);
+    for (const size_t uplink : {3, 36}) net[uplink].speaker.announce(kDefault);
+    net.run(5s);
+    const auto loops = [&] { return any_loop(net, kDefault); };
+    net[3].speaker.announce(kDefault, true);
+    ASSERT_FALSE(net.run_until(loops, 1s)) << seed;
+    ASSERT_TRUE(all_reach(net, kDefault, {36})) << seed;
+    net[36].speaker.announce(kDefault, true);
+    ASSERT_FALSE(net.run_until([&] { return !all_reach(net, kDefault, {3, 36}); }, 2s)) << seed;
+    net[3].speaker.announce(kDefault);
+    ASSERT_FALSE(net.run_until(loops, 1s)) << seed;
+    ASSERT_TRUE(all_reach(net, kDefault, {3})) << seed;
+    net.kill(3);
+    ASSERT_FALSE(net.run_until(loops, 1500ms)) << seed;
+    ASSERT_TRUE(all_reach(net, kDefault, {36})) << seed;
   }
 }
 

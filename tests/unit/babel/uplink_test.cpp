@@ -18,12 +18,12 @@ TEST(Uplink, AnnouncesTheDefaultRouteOnlyOnceItHasCaughtUp) {
       return route.prefix == Prefix{} && route.metric == 0;
     });
   };
-  router.on_uplink(now, true);
+  router.on_uplink(now, Upstream::working);
   EXPECT_FALSE(announces_after(1s));
   EXPECT_TRUE(announces_after(1s));
-  router.on_uplink(now, false);
+  router.on_uplink(now, Upstream::down);
   EXPECT_FALSE(announces_after(10ms));
-  router.on_uplink(now, true);
+  router.on_uplink(now, Upstream::working);
   EXPECT_TRUE(announces_after(10ms));
 }
 

@@ -1,0 +1,53 @@
+#include "linux/uplink_verdict.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidemesh::os {
+namespace {
+
+// Returns how many of the rounds ended with the upstream held to work.
+int run(UplinkVerdict& verdict, int rounds, int echo_every, bool replies = false) {
+  int working = 0;
+  for (int round = 0; round < rounds; ++round) {
+    verdict.on_round(true);
+    if (echo_every != 0 && round % echo_every == 0) verdict.on_echo();
+    if (replies) verdict.on_proof();
+    working += verdict.state() == Upstream::working ? 1 : 0;
+  }
+  return working;
+}
+
+TEST(UplinkVerdict, FourMissesMakeADoubtAndEightAnswersEndIt) {
+  UplinkVerdict verdict;
+  EXPECT_EQ(run(verdict, 20, 1), 20);
+  for (int outage = 0; outage < 3; ++outage) {
+    EXPECT_EQ(run(verdict, 1000, 0), 4);
+    EXPECT_EQ(verdict.state(), Upstream::doubtful);
+    EXPECT_EQ(run(verdict, 20, 1), 13);
+  }
+}
+
+TEST(UplinkVerdict, OnlyALostRouteIsAFailure) {
+  UplinkVerdict verdict;
+  EXPECT_EQ(run(verdict, 100, 0), 0);
+  EXPECT_EQ(verdict.state(), Upstream::doubtful);
+  verdict.on_round(false);
+  verdict.on_proof();
+  EXPECT_EQ(verdict.state(), Upstream::down);
+}
+
+TEST(UplinkVerdict, RepliesToPhonesAreProof) {
+  UplinkVerdict verdict;
+  EXPECT_EQ(run(verdict, 100, 0, true), 100);
+  EXPECT_EQ(run(verdict, 100, 0), 4);
+}
+
+TEST(UplinkVerdict, LearnsThatAGatewayRationsItsAnswers) {
+  UplinkVerdict verdict;
+  run(verdict, 98, 7);
+  EXPECT_EQ(run(verdict, 700, 7), 700);
+  EXPECT_LT(run(verdict, 100, 0), 15);
+}
+
+}  // namespace
+}  // namespace tidemesh::os
