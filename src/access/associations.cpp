@@ -6,9 +6,9 @@
 namespace tidemesh::access {
 namespace {
 
-// The wait before each announcement. An access point reports a connection a moment before the phone is ready
-// to hear, and a slow phone is later still.
-constexpr std::array<Duration, 4> kAnnouncementGaps{5ms, 20ms, 45ms, 130ms};
+// The wait before each announcement. An access point may report a connection 10 ms before the phone has its
+// key, and a frame sent then can stall an 802.11n radio for a second. A slow phone is later still.
+constexpr std::array<Duration, 4> kAnnouncementGaps{20ms, 25ms, 45ms, 130ms};
 
 // An older sighting has come across a split, or is a presumption about a phone that is asleep.
 constexpr Duration kRecent = 3s;
@@ -16,6 +16,8 @@ constexpr Duration kRecent = 3s;
 constexpr Duration kClockSkew = 750ms;
 // A phone that is here after all has answered its router's probes by then.
 constexpr Duration kTimeToAnswer = 300ms;
+// One that has come back asleep is hosted again by then.
+constexpr Duration kTimeToSettle = 2s;
 
 }  // namespace
 
@@ -59,8 +61,8 @@ void Associations::announce_gateway(Mac phone, size_t sent) {
 void Associations::on_seen_elsewhere(Mac phone, Duration ago) {
   const auto found = stations_.find(phone);
   if (found == stations_.end() || ago > kRecent) return;
-  if (found->second.heard > context_.now - ago - kClockSkew) return;
-  context_.after(found->second.clear, kTimeToAnswer, [=, this] {
+  const bool may_be_back = found->second.heard > context_.now - ago - kClockSkew;
+  context_.after(found->second.clear, may_be_back ? kTimeToSettle : kTimeToAnswer, [=, this] {
     if (authority_.hosted(phone)) return;
     context_.count("stations_cleared");
     context_.host.deauthenticate(phone);

@@ -37,8 +37,9 @@ TEST_F(AssociationsTest, APhoneThatConnectsIsToldTheGatewaysAddressSoonAndAgain)
   report_station(phone(1), StationEvent::connected);
   const auto both = ElementsAre(arp_reply({.sender_mac = phone(1), .sender = address(9), .target = kGateway}),
                                 neighbour_advertisement(phone(1), {}));
-  EXPECT_THAT(wait(10ms), both);
-  EXPECT_THAT(wait(20ms), both);
+  EXPECT_THAT(wait(10ms), IsEmpty());
+  EXPECT_THAT(wait(15ms), both);
+  EXPECT_THAT(wait(25ms), both);
   EXPECT_THAT(wait(1s), SizeIs(4));
   EXPECT_THAT(wait(1h), IsEmpty());
 }
@@ -64,10 +65,12 @@ TEST_F(AssociationsTest, TheEntryOfAPhoneThatHasRoamedAwayIsCleared) {
   EXPECT_THAT(cleared, ElementsAre(phone(1)));
 }
 
-TEST_F(AssociationsTest, APhoneThatMayHaveComeBackSinceIsLeftAlone) {
+TEST_F(AssociationsTest, APhoneThatMayHaveComeBackSinceIsGivenLonger) {
   walk_off(1s, 500ms);
-  wait(1min);
+  wait(1900ms);
   EXPECT_THAT(cleared, IsEmpty());
+  wait(1s);
+  EXPECT_THAT(cleared, ElementsAre(phone(1)));
 }
 
 TEST_F(AssociationsTest, AnOldSightingClearsNobody) {
