@@ -142,9 +142,16 @@ def tools(stage: Stage) -> None:
     stage.pytest(min(CORES // 2, 4), "tests", "--ignore", "tests/system", "-m", "not lab")
 
 
+def radio(stage: Stage) -> None:
+    """802.11s, hostapd and wpa_supplicant on simulated radios, in machines that qemu emulates"""
+    stage.step("tests/radio/kernel", BUILD / "radio")
+    # An emulated machine keeps time by counting instructions, so other stages may run beside it.
+    stage.pytest(min(stage.jobs, 16), "tests/system", "-m", "radio")
+
+
 def system(stage: Stage) -> None:
     """tidemeshd in network namespaces, with real kernels, DHCP clients, babeld, BIRD and hostapd"""
-    stage.pytest(max(CORES // 2, 2), "tests/system", "-m", "not lab and not boot", root=True)
+    stage.pytest(max(CORES // 2, 2), "tests/system", "-m", "not lab and not boot and not radio", root=True)
 
 
 def procs(stage: Stage) -> None:
@@ -167,7 +174,7 @@ def build(stage: Stage) -> None:
 
 
 Work = Callable[[Stage], None]
-BUSY: list[Work] = [sanitized, tools, mips, arm64, fuzz, unit]  # the longest first
+BUSY: list[Work] = [sanitized, tools, mips, arm64, radio, fuzz, unit]  # the longest first
 REAL_TIME: list[Work] = [system, procs, boot]
 
 

@@ -1,15 +1,18 @@
 """Gives each test a network of its own, and shows that network's state if the test fails."""
 
+import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 from typing import Any, Generator, Iterator
 
 import pytest
 
-from rig import Network
+from rig import BUILD, SOURCE, Network
 
 FAILED = pytest.StashKey[bool]()
+EMULATED = "TIDEMESH_EMULATED" in os.environ  # set by tests/radio/init
 
 
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]  # Debian's pluggy has no types
@@ -28,6 +31,21 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items[:] = [item for item in items if item not in long]
     for place, item in enumerate(long):
         items.insert(2 * place, item)
+
+
+@pytest.hookimpl(tryfirst=True)  # type: ignore[misc]
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
+    """A test marked `radio` is handed to pytest in an emulated machine."""
+    if EMULATED or not pyfuncitem.get_closest_marker("radio"):
+        return None
+    with tempfile.TemporaryDirectory() as folder:
+        console = subprocess.run([SOURCE / "tests/radio/boot", BUILD, Path(folder), pyfuncitem.nodeid],
+                                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+                                 errors="replace").stdout
+    print(console)
+    if "pytest ended with status 0\n" not in console:
+        pytest.fail(console.partition("\n---")[0], pytrace=False)
+    return True
 
 
 @pytest.fixture

@@ -56,7 +56,7 @@ class Network:
         for node in self.nodes:
             node.close()
 
-    def _keep(self, node: N) -> N:
+    def keep(self, node: N) -> N:
         self.nodes.append(node)
         return node
 
@@ -69,11 +69,11 @@ class Network:
 
     def node(self, name: str) -> Node:
         """A plain host, or a router that runs some other daemon."""
-        return self._keep(Node(name, self.folder / name))
+        return self.keep(Node(name, self.folder / name))
 
     def router(self, name: str, access: bool = True, **settings: object) -> Router:
         """Not yet started. Its access side is the bridge br-guest, with the one port wlan0."""
-        router = self._keep(Router(name, self.folder / name))
+        router = self.keep(Router(name, self.folder / name))
         if access:
             router.add_bridge("br-guest")
             self.air.add_bridge(name)
@@ -86,7 +86,7 @@ class Network:
     def phone(self, name: str, at: Router, mac: str | None = None) -> Phone:
         """Associated, but with no address until lease() or another DHCP client gets one."""
         mac = mac or f"02:00:00:00:01:{len(self.nodes):02x}"
-        phone = self._keep(Phone(name, self.folder / name, self.air, mac))
+        phone = self.keep(Phone(name, self.folder / name, self.air, mac))
         self.wire(phone, "wlan0", self.air, name, mac)
         phone.associate(at)
         return phone

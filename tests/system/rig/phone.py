@@ -55,11 +55,11 @@ class Phone(Node):
         wait_for(f"{router.name} to adopt {address}", lambda: (address, self.mac) in [
             (held["address"], held["phone"]) for held in router.ctl("leases")])
 
-    def lease(self, renew: bool = False) -> str:
+    def lease(self, renew: bool = False, wish: str = "") -> str:
         """Gets an address with udhcpc, which then exits unless it is to renew the lease."""
         script = self.write("udhcpc.sh", UDHCPC_SCRIPT, 0o700)
         client = self.spawn("udhcpc", "busybox", "udhcpc", "-i", "wlan0", "-s", script, "-t", 30, "-T", 1,
-                            "-fn" if renew else "-fnq")
+                            "-fn" if renew else "-fnq", *["-r", wish] * bool(wish))
         bound = wait_for(f"a lease for {self.name}",
                          lambda: re.findall(r"^bound (\S+)\n", client.output(), re.M))
         if not renew:

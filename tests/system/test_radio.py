@@ -1,0 +1,213 @@
+"""The real mac80211, hostapd and wpa_supplicant. Each test runs in an emulated machine of its own, whose clock
+counts instructions, so these tests alone may assert times."""
+
+import itertools
+import re
+import signal
+import time
+
+import pytest
+
+from rig import GATEWAY, Network, Node, Transfer, holds_for, wait_for
+from rig.wifi import SECURITY, Handset, Lamppost, Monitor, Town
+
+pytestmark = pytest.mark.radio
+
+SERVER, SERVER6 = "198.51.100.1", "2001:db8:ffff::1"
+POOL6 = "2001:db8::/46"
+COVETED = "100.64.0.77"
+
+
+def wire_server(net: Network, town: Town) -> Node:
+    """To the first router, which becomes the uplink."""
+    server, border = net.node("server"), town.routers[0]
+    net.wire(border, "wan0", server, "eth0").set_rate(2000)
+    border.settings["uplink"] = "wan0"
+    for node, interface, own, other in [(server, "eth0", 1, 2), (border, "wan0", 2, 1)]:
+        node.run("ip -batch -", stdin="".join(
+            f"address add {network}{own}/{length} dev {interface}\nroute add default via {network}{other}\n"
+            for network, length in [(SERVER[:-1], 24), (SERVER6[:-1], 64)]))
+    return server
+
+
+def quiet_phone(town: Town, at: Lamppost) -> Handset:
+    """It sends nothing at a roam, so only hostapd can say that it has come."""
+    phone = town.phone("phone", at)
+    phone.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
+    phone.sysctl("net.ipv4.conf.wlan0.arp_evict_nocarrier", 0)
+    phone.lease()
+    return phone
+
+
+class Pings:
+    """A hundred a second."""
+
+    def __init__(self, node: Node, address: str) -> None:
+        self._ping = node.spawn("ping", "ping", "-n", "-D", "-i", "0.01", address)
+        self.wait_after(0)
+
+    def _answers(self) -> list[float]:
+        return [float(t) for t in re.findall(r"^\[([\d.]+)\] \d+ bytes", self._ping.output(), re.M)]
+
+    def wait_after(self, moment: float) -> float:
+        """The seconds from that moment to the next answer."""
+        return wait_for("an answer", lambda: [t for t in self._answers() if t > moment])[0] - moment
+
+    def after_connection(self, phone: Handset) -> float:
+        return self.wait_after(phone.times_of("CTRL-EVENT-CONNECTED")[-1])
+
+    def longest_gap(self) -> float:
+        return max(later - earlier for earlier, later in itertools.pairwise(self._answers()))
+
+    def stop(self) -> None:
+        self._ping.stop(signal.SIGINT)
+
+
+@pytest.mark.parametrize("security", SECURITY)
+def test_a_phone_keeps_its_download_and_answers_at_once_after_each_roam(net: Network, security: str) -> None:
+    town = Town(net, 4, security, ipv6=POOL6)
+    server = wire_server(net, town)
+    town.start()
+    phone = town.phone("phone", town.routers[2])
+    streams = [Pings(server, phone.lease()), Pings(server, phone.address6())]
+
+    waits = []
+    for number in [1, 0, 3, 2, 1, 3]:
+        time.sleep(1)
+        phone.roam(town.routers[number])
+        waits += [round(pings.after_connection(phone), 3) for pings in streams]
+    print("from connection to answer, IPv4 and IPv6 by turns:", waits)
+    assert max(waits) < 0.1
+    for pings in streams:
+        pings.stop()
+
+    with Transfer(server, SERVER, phone) as download:
+        for router in town.routers[:3]:
+            phone.roam(router)
+            download.wait_for_progress(f"the roam to {router.name}")
+    assert not phone.times_of("CTRL-EVENT-DISCONNECTED")
+
+
+@pytest.mark.parametrize("security", ["wpa3", "802.11r"])
+def test_a_quiet_phone_is_found_at_once_when_it_goes_back(net: Network, security: str) -> None:
+    town = Town(net, 3, security)
+    server = wire_server(net, town)
+    town.start()
+    _, home, away = town.routers
+    phone = quiet_phone(town, home)
+    pings = Pings(server, phone.address)
+
+    for old, new in [(home, away), (away, home), (home, away)]:
+        time.sleep(1)
+        phone.roam(new)
+        assert pings.after_connection(phone) < 0.1
+        wait_for("the stale entry to go", lambda: not old.lists(phone), timeout=1)
+    # A stale entry would have made WPA3's access point put the phone off for a second.
+    assert pings.longest_gap() < 0.5
+
+
+def test_a_quiet_wpa3_phone_is_found_by_its_handshake_where_it_is_still_listed(net: Network) -> None:
+    town = Town(net, 3, "wpa3")
+    server = wire_server(net, town)
+    town.start()
+    _, home, away = town.routers
+    phone = quiet_phone(town, home)
+    pings = Pings(server, phone.address)
+    home.kill()
+    phone.roam(away)
+    pings.after_connection(phone)
+    net.start(home)
+    net.settle(*town.routers)
+
+    time.sleep(3)
+    assert home.lists(phone)
+    phone.roam(home)
+    assert pings.after_connection(phone) < 0.1
+    assert home.hostapd.output().count("AP-STA-CONNECTED") == 1
+
+
+def test_traffic_goes_round_a_cut_link_and_outlives_hostapd(net: Network) -> None:
+    town = Town(net, 4, "wpa2")
+    server = wire_server(net, town)
+    town.start()
+    border, west, far, east = town.routers
+    phone = town.phone("phone", far)
+    pings = Pings(server, phone.lease())
+    with Transfer(server, SERVER, phone) as download:
+        # Whichever way the traffic went at first, each cut after that is of the way in use.
+        for link in [(west, far), (border, east), (border, west)]:
+            town.cut(link)
+            download.wait_for_progress(f"a cut beside {link[0].name}")
+            pings.wait_after(time.time() + 1)
+            town.cut()
+            wait_for("the link to return", lambda: all(end.ctl("status")["neighbours"] == 2 for end in link))
+            time.sleep(2)
+        print("longest gap:", pings.longest_gap())
+        assert 0.05 < pings.longest_gap() < 2
+
+        far.hostapd.stop(signal.SIGKILL)
+        far.start_hostapd("bridge=br-guest")
+        wait_for("the phone to connect again", lambda: len(phone.times_of("CTRL-EVENT-CONNECTED")) == 2)
+        download.wait_for_progress("hostapd's restart")
+    wait_for("one socket, attached", lambda: [s["attached"] for s in far.ctl("status")["hostapd"]] == [True])
+
+
+def test_the_loser_of_a_conflict_is_thrown_off_its_radio_once(net: Network) -> None:
+    town = Town(net, 4, "wpa2")
+    town.start()
+    a, b, c, d = town.routers
+    town.cut((b, c), (d, a))
+    wait_for("a split", lambda: all(router.ctl("status")["routers"] == 2 for router in town.routers))
+    phones = [town.phone("west", a), town.phone("east", c)]
+    for phone in phones:
+        assert phone.lease(wish=COVETED) == COVETED
+        phone.wait_to_ping(GATEWAY)
+
+    town.cut()
+    merged = time.time()
+    loser, = wait_for("a disconnection", lambda: [p for p in phones if p.times_of("CTRL-EVENT-DISCONNECTED")])
+    winner, = set(phones) - {loser}
+    assert loser.times_of("CTRL-EVENT-DISCONNECTED")[0] - merged < 10
+    assert a.wait_for_winner() == c.wait_for_winner() == winner.mac
+    wait_for("the loser to connect again", lambda: len(loser.times_of("CTRL-EVENT-CONNECTED")) == 2)
+    assert loser.lease(wish=COVETED) != COVETED
+    winner.wait_to_ping(loser.address)
+    holds_for("only the loser is thrown off, and once",
+              lambda: [len(p.times_of("CTRL-EVENT-DISCONNECTED")) for p in (winner, loser)] == [0, 1], 3)
+
+
+def test_an_access_radio_needs_no_bridge_and_keeps_its_own_bssid(net: Network) -> None:
+    town = Town(net, 3, "wpa2-no-control-port", access="wlan0", ipv6=POOL6)
+    server = wire_server(net, town)
+    _, early, late = town.routers
+    early.start_hostapd()
+    net.start(*town.routers)
+    late.start_hostapd()
+    for router in [early, late]:
+        assert f"bssid[0]={router.bssid}" in router.run("hostapd_cli -s /run -i wlan0 status")
+
+    phone = town.phone("phone", early)
+    phone.lease()
+    phone.address6()
+    for address in [SERVER, SERVER6]:
+        with Transfer(server, address, phone) as download:
+            for router in [late, early]:
+                phone.roam(router)
+                download.wait_for_progress(f"the roam to {router.name}")
+
+
+def test_no_mark_on_a_phones_packets_ranks_them_above_the_mesh(net: Network) -> None:
+    town = Town(net, 3, ipv6=POOL6)
+    wire_server(net, town)
+    town.start()
+    border, host, _ = town.routers
+    phone = town.phone("phone", host)
+    phone.lease()
+    phone.address6()
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address)
+        monitor = Monitor()
+        # The server answers with the same mark.
+        phone.run("ping", "-n", "-c1", "-Q", "0xe0", "-p", b"mark".hex(), address)
+        assert monitor.priorities(b"markmark") == {
+            phone.mac: 7, host.mesh_radio.mac: 0, border.mesh_radio.mac: 0, host.bssid: 0}
