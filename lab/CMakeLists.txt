@@ -11,15 +11,15 @@ target_link_libraries(tidemesh_lab PUBLIC tidemesh_core nlohmann_json::nlohmann_
 pkg_check_modules(MNL REQUIRED IMPORTED_TARGET libmnl)
 target_link_libraries(tidemesh_lab PUBLIC PkgConfig::MNL)
 
-# The procs engine embeds this library, and preloads it into daemons whose wall clock is to be wrong.
-add_library(wall_clock MODULE procs/preload/wall_clock.cpp)
-target_include_directories(wall_clock PRIVATE . ../src)
-target_compile_options(wall_clock PRIVATE -fno-sanitize=all)
-target_link_options(wall_clock PRIVATE -fno-sanitize=all -s)
-add_dependencies(tidemesh_lab wall_clock)
-set(WALL_CLOCK_LIBRARY ${CMAKE_CURRENT_BINARY_DIR}/libwall_clock.so)
-set_source_files_properties(procs/wall_clock.cpp PROPERTIES
-  OBJECT_DEPENDS ${WALL_CLOCK_LIBRARY} COMPILE_DEFINITIONS WALL_CLOCK_LIBRARY="${WALL_CLOCK_LIBRARY}")
+# The procs engine embeds this library, and preloads it into daemons whose clocks are to be wrong or slow.
+add_library(clocks MODULE procs/preload/clocks.cpp)
+target_include_directories(clocks PRIVATE . ../src)
+target_compile_options(clocks PRIVATE -fno-sanitize=all)
+target_link_options(clocks PRIVATE -fno-sanitize=all -s)
+add_dependencies(tidemesh_lab clocks)
+set(CLOCKS_LIBRARY ${CMAKE_CURRENT_BINARY_DIR}/libclocks.so)
+set_source_files_properties(procs/clocks.cpp PROPERTIES
+  OBJECT_DEPENDS ${CLOCKS_LIBRARY} COMPILE_DEFINITIONS CLOCKS_LIBRARY="${CLOCKS_LIBRARY}")
 
 # The report's page is compiled in, so that the installed program needs no other file.
 function(read_assets variable)

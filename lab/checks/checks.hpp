@@ -92,8 +92,9 @@ struct Service {
   std::optional<Spread> roam_lost, roam_doubled;
   std::optional<AirtimeShare> airtime_share;
   std::vector<double> download_kbps;  // of each
-  Samples download_stall, call_delay, call_hop;
+  Samples download_stall, call_delay, call_hop, restart;
   std::optional<Spread> call_loss;
+  std::optional<Spread> instructions_per_s, busy_share;
   uint64_t fades = 0;
   uint64_t fade_alarms = 0;  // neighbours given up for nothing worse than a fade
 };

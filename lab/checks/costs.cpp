@@ -149,6 +149,8 @@ void measure_costs(Inquiry& inquiry) {
   const double days = to_seconds(inquiry.end) / 86400;
   inquiry.verdict.memory_mb = spread_of(routers, &Resources::memory_mb, 1);
   inquiry.verdict.cpu_share = spread_of(routers, &Resources::cpu_share, 1);
+  inquiry.verdict.service.instructions_per_s = spread_of(routers, &Resources::instructions_per_s, 1);
+  inquiry.verdict.service.busy_share = spread_of(routers, &Resources::busy_share, 1);
   inquiry.verdict.disk_mb_per_day = spread_of(routers, &Resources::synced_pages, 4096 / 1e6 / days);
 }
 

@@ -63,7 +63,9 @@ void measure_downloads(Inquiry& inquiry) {
     const Step& step = steps[index];
     const Duration length = std::min(step.length, inquiry.end - step.t);
     if (step.verb != Verb::download || length <= 0s) continue;
-    const auto found = std::ranges::equal_range(inquiry.record.deliveries, index, {}, &Delivery::step);
+    const auto& all = inquiry.record.deliveries;
+    const std::span found(std::ranges::lower_bound(all, index, {}, &Delivery::step),
+                          std::ranges::upper_bound(all, index, {}, &Delivery::step));
     double bytes = 0;
     for (const Delivery& delivery : found) bytes += delivery.bytes;
     inquiry.verdict.service.download_kbps.push_back(bytes / 125 / to_seconds(length));
@@ -92,13 +94,28 @@ void measure_calls(Inquiry& inquiry) {
   service.call_loss = Spread::of(losses);
 }
 
+// From the first probe that was lost, and not by chance, until the next that arrived was sent.
+Duration longest_outage(std::span<const Probe> probes) {
+  Duration longest{};
+  Duration since = kLost;
+  for (const Probe& probe : probes) {
+    if (since != kLost) longest = std::max(longest, probe.sent - since);
+    if (probe.arrived != kLost) since = kLost;
+    if (probe.arrived == kLost && !probe.faded) since = std::min(since, probe.sent);
+  }
+  return since != kLost && probes.back().sent - since >= kReachLimit ? kLost : longest;
+}
+
 }  // namespace
 
 void measure_traffic(Inquiry& inquiry) {
   measure_downloads(inquiry);
   measure_calls(inquiry);
   Service& service = inquiry.verdict.service;
-  for (Samples* samples : {&service.download_stall, &service.call_delay, &service.call_hop})
+  for (const Series& series : inquiry.record.series) {
+    if (series.kind == Series::Kind::restart) service.restart.add(longest_outage(series.probes));
+  }
+  for (Samples* samples : {&service.restart, &service.download_stall, &service.call_delay, &service.call_hop})
     std::ranges::sort(samples->values);
 }
 

@@ -4,7 +4,7 @@
 
 namespace tidemesh::lab {
 
-// The goodput and stalls of downloads, and the loss and delay of calls (docs/report.md).
+// The goodput and stalls of downloads, the loss and delay of calls, and outages at restarts (docs/report.md).
 void measure_traffic(Inquiry& inquiry);
 
 }  // namespace tidemesh::lab

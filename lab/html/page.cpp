@@ -43,7 +43,7 @@ json faults(const Scenario& scenario) {
     if (size == 0) continue;
     const bool repair = step.verb == Verb::mend || step.verb == Verb::start || step.verb == Verb::resume ||
                         (step.verb == Verb::disk && step.disk == Disk::ok);
-    const std::string label = fmt::format("{} {} {}{}", kVerbWords.at(static_cast<size_t>(step.verb)), size,
+    const std::string label = fmt::format("{} {} {}{}", word_for(step), size,
                                           step.links.empty() ? "router" : "link", size == 1 ? "" : "s");
     all.push_back({{"t", to_seconds(step.t)}, {"size", size}, {"repair", repair}, {"label", label}});
   }

@@ -16,7 +16,7 @@ inline constexpr const char* kWireName = "wan0";
 struct Site {
   RouterIndex router = 0;
   bool uplink = false;
-  bool wrong_clock = false;  // at some time
+  bool odd_clocks = false;  // wrong or slow, at some time
   std::optional<int> cpu;
   Settings settings;
   fs::path folder;

@@ -9,6 +9,7 @@ namespace tidemesh::lab::procs {
 namespace {
 
 constexpr Duration kSyncTime = 5ms;  // the mean of the simulator's
+constexpr Duration kRestartLook = 2ms;
 constexpr size_t kLogTail = 2000;
 
 }  // namespace
@@ -21,7 +22,7 @@ Caretaker::Caretaker(const Site& site, const Sandbox& sandbox, Usher* usher, std
       daemon_(std::move(daemon)),
       listener_(std::move(listener)),
       flash_(site.state, site.real_syncs),
-      clock_(site.wrong_clock ? std::optional<WallClock>(site.folder) : std::nullopt),
+      clock_(site.odd_clocks ? std::optional<Clocks>(site.folder) : std::nullopt),
       doorbell_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
       thread_(&Caretaker::run, this) {}
 
@@ -32,9 +33,12 @@ Caretaker::~Caretaker() {
 
 void Caretaker::apply(const Step& step) {
   if (step.verb == Verb::kill && step.power) flash_.cut_power();
-  post([this, step = Step{.verb = step.verb, .power = step.power, .disk = step.disk, .offset = step.offset}] {
-    carry_out(step);
-  });
+  post([this, step = Step{.verb = step.verb,
+                          .clean = step.clean,
+                          .power = step.power,
+                          .disk = step.disk,
+                          .factor = step.factor,
+                          .offset = step.offset}] { carry_out(step); });
 }
 
 void Caretaker::set_radio(bool up) {
@@ -67,6 +71,9 @@ void Caretaker::finish(bool dump) {
     usage_.resources = {.memory_mb = static_cast<double>(peak_resident_ + kernel) / 1e6,
                         .cpu_share = 1.0 * usage_.cpu.running / (monotonic_now() - began_),
                         .synced_pages = flash_.pages_synced() - pages_before_};
+    const double seconds = (monotonic_now() - began_) / 1.0s;
+    if (usage_.instructions) usage_.resources.instructions_per_s = *usage_.instructions / seconds;
+    if (usage_.slowed_work) usage_.resources.busy_share = *usage_.slowed_work / 1.0s / seconds;
     try {
       if (auto table = dump && process_ ? daemon_->dump() : std::nullopt) listener_.dumped(std::move(*table));
     } catch (const std::runtime_error& error) {
@@ -103,15 +110,15 @@ void Caretaker::wait_for_work() {
   const Daemon::Wait wait =
       process_ && !finished_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
   std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), POLLIN}, {wait.fd, POLLIN}}};
-  poll(fds.data(), fds.size(), static_cast<int>(wait.limit / 1ms));
+  poll(fds.data(), fds.size(),
+       static_cast<int>((restarting_ || start_at_ != kNever ? kRestartLook : wait.limit) / 1ms));
 
   if (monotonic_now() - counted_at_ >= 1s) count_usage();
   if ((fds[1].revents & POLLIN) != 0) flash_.serve_sync(syncs_.get(), site_.real_syncs ? 0ms : kSyncTime);
   if ((fds[1].revents & POLLHUP) != 0) syncs_ = {};
-  if (const auto ending = process_ && (wait.fd < 0 || !syncs_) ? process_->ending() : std::nullopt) {
-    report_crash("ended with " + *ending);
-    kill();
-  }
+  if (const auto ending = process_ && (wait.fd < 0 || !syncs_) ? process_->ending() : std::nullopt)
+    on_ended(*ending);
+  if (start_at_ <= monotonic_now() && !paused_) start(Disk::kept);
   if (eventfd_t rings = 0; fds[0].revents != 0 && eventfd_read(doorbell_.get(), &rings) == 0)
     chores_.run_jobs();
 }
@@ -121,8 +128,8 @@ void Caretaker::carry_out(const Step& step) {
     case Verb::start:
       return start(step.disk);
     case Verb::kill:
-      if (const auto ending = process_ ? process_->ending() : std::nullopt)
-        report_crash("ended with " + *ending);
+      if (const auto ending = process_ ? process_->ending() : std::nullopt) on_ended(*ending);
+      if (step.clean) return ask_to_stop();
       kill();
       if (!step.power) return;
       // A start that was still queued when the power went has switched the flash on again.
@@ -131,18 +138,24 @@ void Caretaker::carry_out(const Step& step) {
       return;
     case Verb::pause:
     case Verb::resume:
+      paused_ = step.verb == Verb::pause;
       if (process_) process_->signal(step.verb == Verb::pause ? SIGSTOP : SIGCONT);
       return;
     case Verb::disk:
       return flash_.set_condition(step.disk);
     case Verb::clock:
       return clock_.value().set_offset(step.offset);
+    case Verb::slow:
+      count_usage();
+      usage_.slowed_work = usage_.slowed_work.value_or(0s);
+      return clock_.value().set_slowness(step.factor);
     default:
       return;
   }
 }
 
 void Caretaker::start(Disk disk) {
+  kill();
   if (!board_) {
     board_ = std::make_unique<Board>(site_);
     if (!radio_up_) board_->network.set_up(board_->tap(Port::radio).index, false);
@@ -153,16 +166,36 @@ void Caretaker::start(Disk disk) {
   command.log = site_.log();
   counted_at_ = monotonic_now();
   if (clock_) clock_->impose_on(command);
-  reap();
   in_new_thread([&] {
     board_->network.enter();
     syncs_ = intercept_syncs();
     process_.emplace(sandbox_.spawn(command));
   });
+  instructions_.emplace(process_->pid(), PERF_TYPE_HARDWARE, PERF_COUNT_HW_INSTRUCTIONS);
   if (usher_ != nullptr) usher_->admit(*process_, *site_.cpu);
 }
 
+// As a service manager does it, so that a paused daemon hears of it too.
+void Caretaker::ask_to_stop() {
+  paused_ = false;
+  if (!process_) return;
+  restarting_ = true;
+  process_->signal(SIGTERM);
+  process_->signal(SIGCONT);
+}
+
+void Caretaker::on_ended(const std::string& ending) {
+  const bool asked = restarting_;
+  // A daemon that has only just started may not have taken over its signals yet.
+  if (!asked || (ending != "exit status 0" && ending != "signal " + std::to_string(SIGTERM)))
+    report_crash("ended with " + ending);
+  kill();
+  if (asked) start_at_ = monotonic_now() + kRestartGap;
+}
+
 void Caretaker::kill() {
+  paused_ = restarting_ = false;
+  start_at_ = kNever;
   if (!process_) return;
   count_usage();
   process_->signal(SIGKILL);
@@ -170,6 +203,7 @@ void Caretaker::kill() {
   reap();
   syncs_ = {};
   counted_ = {};
+  counted_instructions_ = 0;
 }
 
 void Caretaker::reap() {
@@ -183,6 +217,11 @@ void Caretaker::count_usage() {
   const CpuUse added = now - counted_;
   const Duration span = std::max<Duration>(1s, monotonic_now() - counted_at_);
   usage_.cpu += added;
+  if (usage_.slowed_work)
+    *usage_.slowed_work += std::chrono::round<Duration>(added.running * clock_.value().slowness());
+  if (const auto count = instructions_.value().count())
+    usage_.instructions =
+        usage_.instructions.value_or(0) + *count - std::exchange(counted_instructions_, *count);
   counted_at_ = monotonic_now();
   if (const Duration waited = added.waiting * Duration(1s).count() / span.count();
       waited > usage_.starvation) {

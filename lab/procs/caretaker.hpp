@@ -2,11 +2,12 @@
 
 #include <thread>
 
+#include "procs/clocks.hpp"
+#include "procs/counter.hpp"
 #include "procs/daemon.hpp"
 #include "procs/flash.hpp"
 #include "procs/mailbox.hpp"
 #include "procs/usher.hpp"
-#include "procs/wall_clock.hpp"
 
 namespace tidemesh::lab::procs {
 
@@ -29,6 +30,8 @@ class Caretaker {
   struct Usage {
     Resources resources;
     CpuUse cpu;
+    std::optional<uint64_t> instructions;
+    std::optional<Duration> slowed_work;
     Duration starvation{};  // the longest that it waited for a processor in one second
     Duration starved_at{};  // the end of that second
   };
@@ -57,6 +60,8 @@ class Caretaker {
   void wait_for_work();
   void carry_out(const Step& step);
   void start(Disk disk);
+  void ask_to_stop();
+  void on_ended(const std::string& ending);
   void kill();
   void reap();
   void count_usage();
@@ -68,7 +73,7 @@ class Caretaker {
   std::unique_ptr<Daemon> daemon_;
   Listener listener_;
   Flash flash_;
-  std::optional<WallClock> clock_;
+  std::optional<Clocks> clock_;
   Mailbox chores_;
   Fd doorbell_;
 
@@ -83,11 +88,16 @@ class Caretaker {
   std::unique_ptr<Board> dead_board_;
   std::optional<Process> process_;
   Fd syncs_;
+  std::optional<Counter> instructions_;
+  bool paused_ = false;
+  bool restarting_ = false;  // the process has had SIGTERM
+  Time start_at_ = kNever;
 
   Time began_{};
   Time counted_at_{};
   uint64_t pages_before_ = 0;
   CpuUse counted_;  // of the present process
+  uint64_t counted_instructions_ = 0;
   uint64_t peak_resident_ = 0;
   Usage usage_;
 

@@ -36,9 +36,10 @@ class ProcsEngine : public Engine {
     const fs::path states = state_root(procs);
     if (!procs.recover.empty()) recovery_.emplace(scenario, procs.recover);
     if (!procs.leases.empty()) lease_file_.emplace(scenario, procs.leases);
-    std::set<RouterIndex> wrong_clocks;
+    std::set<RouterIndex> odd_clocks;
     for (const Step& step : scenario.steps) {
-      if (step.verb == Verb::clock) wrong_clocks.insert(step.routers.begin(), step.routers.end());
+      if (step.verb == Verb::clock || step.verb == Verb::slow)
+        odd_clocks.insert(step.routers.begin(), step.routers.end());
     }
     if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
     for (const RouterIndex router : stretch.routers) {
@@ -46,7 +47,7 @@ class ProcsEngine : public Engine {
       Post& post = posts_[router];
       post.site = {.router = router,
                    .uplink = scenario.routers[router].uplink,
-                   .wrong_clock = wrong_clocks.contains(router),
+                   .odd_clocks = odd_clocks.contains(router),
                    .cpu = sizing_.cpu_of(world_.shard_of(router)),
                    .settings = settings_of(scenario, options, router),
                    .folder = fs::path(Sandbox::kRoot) / name,

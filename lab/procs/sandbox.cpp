@@ -22,8 +22,9 @@
 namespace tidemesh::lab::procs {
 namespace {
 
-// A namespace, two TAPs, netlink, hostapd, events, syncs, chores, waits, and one for passing use.
-constexpr size_t kFilesPerRouter = 10;
+// A namespace, two TAPs, netlink, hostapd, events, syncs, chores, waits, instructions, and one for passing
+// use.
+constexpr size_t kFilesPerRouter = 11;
 constexpr size_t kFilesPerDeadBoard = 5;
 constexpr size_t kSpareFiles = 200;
 constexpr int kFirstFiles = 32;

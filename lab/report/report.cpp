@@ -72,6 +72,7 @@ void add_service(Json& report, const Service& service) {
   report["call_loss"] = json_of(service.call_loss);
   report["call_delay_ms"] = json_of(service.call_delay);
   report["call_hop_ms"] = json_of(service.call_hop);
+  report["restart_ms"] = json_of(service.restart);
   const auto& air = service.airtime_share;
   report["airtime_share"] = air ? Json{{"p50", air->p50}, {"max", air->max}} : Json();
   report["fades"] = {{"count", service.fades}, {"alarms", service.fade_alarms}};
@@ -94,6 +95,8 @@ void add_figures(Json& report, const Scenario& scenario, const Verdict& verdict)
   report["merge_route_flaps"] = verdict.merge_route_flaps;
   report["memory_mb"] = json_of(verdict.memory_mb);
   report["cpu_share"] = json_of(verdict.cpu_share);
+  report["instructions_per_s"] = json_of(verdict.service.instructions_per_s);
+  report["busy_share"] = json_of(verdict.service.busy_share);
   report["disk_mb_per_day"] = json_of(verdict.disk_mb_per_day);
   report["roams_per_s"] = {
       {"peak", verdict.peak_roams_per_s},

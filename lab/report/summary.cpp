@@ -68,6 +68,12 @@ void print_target(std::ostream& out, std::string_view figure, const std::string&
   fmt::print(out, "{:<24}{:>10}  {:<10}{:<8}{}\n", figure, measured, target, met ? "met" : "MISSED", note);
 }
 
+// One that has no target.
+void print_figure(std::ostream& out, std::string_view figure, const std::string& measured,
+                  const std::string& note) {
+  fmt::print(out, "{:<24}{:>10}  {:<18}{}\n", figure, measured, "", note);
+}
+
 void print_times(std::ostream& out, const Scenario& scenario, const Verdict& verdict) {
   const bool storm = scenario.name == "storm";
   const auto row = [&](std::string_view figure, const Samples& samples, double share, Duration limit,
@@ -87,6 +93,7 @@ void print_times(std::ostream& out, const Scenario& scenario, const Verdict& ver
   row("download stall p99", verdict.service.download_stall, 0.99, 120ms);
   row("call's delay a hop, p99", verdict.service.call_hop, 0.99, 30ms);
   row("reroute p99", verdict.reroute, 0.99, storm ? 250ms : 100ms);
+  row("restart, max", verdict.service.restart, 1, 50ms);
   row("DHCP p99", verdict.dhcp, 0.99, 250ms);
   row("lease known, max", verdict.lease_known, 1, 2500ms);
   row("merge, max", verdict.merge, 1, 3s);
@@ -109,9 +116,9 @@ void print_service(std::ostream& out, const Service& service) {
   probes("lost in a roam", service.roam_lost, 0.1);
   probes("doubled in a roam", service.roam_doubled, 3);
   if (const auto goodput = Spread::of(service.download_kbps)) {
-    fmt::print(out, "{:<24}{:>10}  {:<18}{} downloads, the slowest {:.0f} kb/s\n", "download goodput, mean",
-               fmt::format("{:.0f} kb/s", goodput->mean), "", service.download_kbps.size(),
-               std::ranges::min(service.download_kbps));
+    print_figure(out, "download goodput, mean", fmt::format("{:.0f} kb/s", goodput->mean),
+                 fmt::format("{} downloads, the slowest {:.0f} kb/s", service.download_kbps.size(),
+                             std::ranges::min(service.download_kbps)));
   }
   if (service.call_loss) print_share(out, "calls' loss, mean", service.call_loss->mean, 0.01);
   if (service.airtime_share) {
@@ -141,6 +148,14 @@ void print_costs(std::ostream& out, const Scenario& scenario, const Verdict& ver
   if (verdict.memory_mb)
     megabytes("memory, max", verdict.memory_mb->max, std::max(12.0, 6 + scenario.phones.size() / 1e4));
   if (verdict.cpu_share) print_share(out, "CPU, max", verdict.cpu_share->max, 0.02);
+  if (const auto& rate = verdict.service.instructions_per_s) {
+    print_figure(out, "instructions a s, max", fmt::format("{:.1f} M", rate->max / 1e6),
+                 fmt::format("mean {:.1f} M", rate->mean / 1e6));
+  }
+  if (const auto& busy = verdict.service.busy_share) {
+    print_figure(out, "slowed CPU, max", fmt::format("{:.1f}%", 100 * busy->max),
+                 fmt::format("mean {:.1f}%", 100 * busy->mean));
+  }
   if (verdict.disk_mb_per_day) megabytes("flash a day, mean", verdict.disk_mb_per_day->mean, 50);
 }
 

@@ -141,12 +141,6 @@ class Surveyor {
   Components components_;
 };
 
-std::vector<RouterIndex> all_routers(const Scenario& scenario) {
-  std::vector<RouterIndex> routers(scenario.routers.size());
-  std::iota(routers.begin(), routers.end(), 0);
-  return routers;
-}
-
 // The largest connected piece of what is left without `group`.
 std::vector<RouterIndex> largest_piece_outside(const Scenario& scenario,
                                                const std::vector<RouterIndex>& group) {

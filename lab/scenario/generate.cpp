@@ -44,7 +44,31 @@ void add_fades(Scenario& scenario, size_t count) {
     scenario.steps.push_back({.t = from, .verb = Verb::cut, .links = {{link}}});
     scenario.steps.push_back({.t = to, .verb = Verb::mend, .links = {{link}}});
   }
-  std::ranges::stable_sort(scenario.steps, {}, &Step::t);
+}
+
+// They are evenly spaced, and go round the routers that nothing else befalls.
+void add_restarts(Scenario& scenario, uint32_t count) {
+  std::vector<RouterIndex> spared = all_routers(scenario);
+  for (const Step& step : scenario.steps) {
+    for (const RouterIndex router : step.routers) std::erase(spared, router);
+  }
+  Random random(mix(scenario.seed + 1));
+  for (uint32_t i = 0; i < count && !spared.empty(); ++i) {
+    const size_t turn = i % spared.size();
+    if (i == turn) std::swap(spared[turn], spared[turn + random.below(spared.size() - turn)]);
+    const Duration t = std::chrono::floor<std::chrono::milliseconds>((scenario.length - kRestartGap) *
+                                                                     (i + 1) / (count + 1));
+    const bool clean = i % 2 == 0;
+    scenario.steps.push_back(
+        {.t = t, .verb = Verb::kill, .clean = clean, .power = false, .routers = {spared[turn]}});
+    scenario.steps.push_back(
+        {.t = t + kRestartGap, .verb = Verb::start, .clean = clean, .routers = {spared[turn]}});
+  }
+}
+
+void slow_down(Scenario& scenario, double factor) {
+  scenario.steps.insert(scenario.steps.begin(),
+                        {.verb = Verb::slow, .factor = factor, .routers = all_routers(scenario)});
 }
 
 class Workloads {
@@ -65,6 +89,9 @@ class Workloads {
     for (uint32_t i = 0; i < options_.departed; ++i) crowd_.add_resident(random_.below(routers_), true);
     crowd_.play();
     add_fades(scenario_, fades_);
+    add_restarts(scenario_, options_.restarts);
+    if (options_.slow) slow_down(scenario_, *options_.slow);
+    std::ranges::stable_sort(scenario_.steps, {}, &Step::t);
   }
 
   void day() {

@@ -28,6 +28,11 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   command.add_flag("--ipv6", options.ipv6, "Make the district dual-stack");
   command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
       ->check(CLI::Range(1, 100'000'000));
+  command.add_option("--slow", options.slow, "Make every router's processor this many times slower")
+      ->check(CLI::Range(1.0, 1e5));
+  command
+      .add_option("--restarts", options.restarts, "Restart this many daemons, every second one by a crash")
+      ->check(CLI::Range(0, 100'000));
   command.add_option("--load", options.load, "rush: multiplies the downloads and the calls beside them")
       ->check(CLI::Range(1, 40))
       ->capture_default_str();

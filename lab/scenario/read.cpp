@@ -2,8 +2,10 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstring>
+#include <deque>
 #include <fstream>
 #include <map>
+#include <numeric>
 
 #include "core/settings.hpp"
 #include "scenario/fields.hpp"
@@ -114,6 +116,7 @@ class Reader {
   void finish() {
     if (scenario_.length == 0s) refuse("the file is empty; it must begin with a header");
     read_postponed();
+    finish_restarts(Duration::max());
     if (scenario_.routers.empty()) refuse("no router is declared");
     for (PhoneIndex phone = 0; phone < phones_.size(); ++phone) {
       line_ = phones_[phone].first_line;
@@ -193,6 +196,7 @@ class Reader {
              to_seconds(*last_t_));
     }
     last_t_ = step.t;
+    finish_restarts(step.t);
     if (lasts(step.verb)) {
       step.length = from_seconds(as_number(fields.need("seconds"), "seconds", 0, kMaxSeconds));
     }
@@ -200,6 +204,8 @@ class Reader {
       read_phone_step(fields, step);
     } else if (step.verb < Verb::kill) {
       read_link_step(fields, step);
+    } else if (step.verb == Verb::restart) {
+      read_restart(fields, step);
     } else {
       read_router_step(fields, step);
     }
@@ -302,6 +308,33 @@ class Reader {
     }
   }
 
+  void read_restart(Fields& fields, Step& step) {
+    step = {.t = step.t, .verb = Verb::kill, .clean = true, .power = false};
+    for (const json& name : fields.list("routers")) {
+      const RouterIndex index = router(name, "routers");
+      const RouterState before = std::exchange(states_[index], state_after(step, states_[index]));
+      if (states_[index] != before) step.routers.push_back(index);
+    }
+    restarts_.push_back(
+        {.t = step.t + kRestartGap, .verb = Verb::start, .clean = true, .routers = step.routers});
+  }
+
+  void finish_restarts(Duration until) {
+    for (; !restarts_.empty() && restarts_.front().t <= until; restarts_.pop_front()) {
+      for (const RouterIndex index : restarts_.front().routers) states_[index] = RouterState::running;
+      if (!restarts_.front().routers.empty()) scenario_.steps.push_back(restarts_.front());
+    }
+  }
+
+  // A kill or a start takes over from a restart that is under way.
+  bool interrupts_restart(const Step& step, RouterIndex index) {
+    size_t found = 0;
+    for (Step& start : restarts_) {
+      if (step.verb == Verb::kill || step.verb == Verb::start) found += std::erase(start.routers, index);
+    }
+    return found > 0;
+  }
+
   // A router that is already in the state asked for is left out of the step.
   void read_router_step(Fields& fields, Step& step) {
     const auto [at_start, at_any_time] =
@@ -312,13 +345,15 @@ class Reader {
       step.disk = static_cast<Disk>(fields.word("disk", at_start));
     if (step.verb == Verb::disk)
       step.disk = static_cast<Disk>(at_start.size() + fields.word("state", at_any_time));
+    if (step.verb == Verb::slow) step.factor = as_number(fields.need("factor"), "factor", 1, 1e5);
     if (step.verb == Verb::clock) {
       step.offset = from_seconds(as_number(fields.need("offset_s"), "offset_s", -1e10, 1e10));
     }
     for (const json& name : fields.list("routers")) {
       const RouterIndex index = router(name, "routers");
       const RouterState before = std::exchange(states_[index], state_after(step, states_[index]));
-      if (states_[index] != before || step.verb >= Verb::clock) step.routers.push_back(index);
+      if (interrupts_restart(step, index) || states_[index] != before || step.verb >= Verb::clock)
+        step.routers.push_back(index);
     }
   }
 
@@ -351,6 +386,7 @@ class Reader {
   boost::unordered_flat_map<uint64_t, PhoneIndex> phone_ids_;
   std::map<std::pair<RouterIndex, RouterIndex>, LinkIndex> link_ids_;
   std::vector<RouterState> states_;
+  std::deque<Step> restarts_;  // their starts, which are still to come
   std::vector<PhoneState> phones_;
 };
 
@@ -361,6 +397,12 @@ void LinkChange::apply(LinkSpec& spec) const {
   spec.kbps = kbps.value_or(spec.kbps);
   spec.delay = delay.value_or(spec.delay);
   spec.jitter = jitter.value_or(spec.jitter);
+}
+
+std::vector<RouterIndex> all_routers(const Scenario& scenario) {
+  std::vector<RouterIndex> routers(scenario.routers.size());
+  std::iota(routers.begin(), routers.end(), 0);
+  return routers;
 }
 
 Scenario read_scenario(std::istream& in, const std::string& source) { return Reader().read(in, source); }

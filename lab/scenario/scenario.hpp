@@ -30,6 +30,9 @@ inline constexpr Duration kLongestFade = 150ms;
 // Each has a TCP port of its own.
 inline constexpr uint32_t kMostDownloads = 60'000;
 
+// From a daemon's exit in a `restart` until the next is started.
+inline constexpr Duration kRestartGap = 100ms;
+
 // Input that the user has to mend. The message names the place and the cause.
 struct BadInput : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -71,7 +74,7 @@ enum class Verb : uint8_t {
   // clang-format off
   join, roam, leave, flow, download, sleep, decline, stray,  // phones
   cut, mend, degrade,                               // links
-  kill, start, pause, resume, clock, disk, bounce,  // routers
+  kill, start, pause, resume, clock, disk, bounce, slow, restart,  // routers
   // clang-format on
 };
 
@@ -110,8 +113,11 @@ struct LinkChange {
 struct Step {
   Duration t{};
   Verb verb{};
-  bool silent = true;        // roam, leave
-  bool release = false;      // leave
+  bool silent = true;    // roam, leave
+  bool release = false;  // leave
+  // kill, start: the reader makes a `restart` into these two, kRestartGap apart. The engine stops the daemon
+  // cleanly at the first and starts the next by itself, so the second is the earliest that it can be back.
+  bool clean = false;
   bool power = true;         // kill
   Disk disk = Disk::kept;    // start, disk
   PhoneIndex phone = kNone;  // the phones' verbs
@@ -129,6 +135,7 @@ struct Step {
   // flow; download; sleep: the phone answers no ARP and sends nothing, but still receives; bounce: the
   // routers' mesh interfaces are down, and their daemons are told so
   Duration length{};
+  double factor = 1;                 // slow
   Duration offset{};                 // clock
   std::vector<RouterIndex> routers;  // the routers' verbs
   std::vector<LinkChange> links;     // the links' verbs
@@ -162,6 +169,8 @@ struct Scenario {
     return routers[router].pool ? *routers[router].pool : pool;
   }
 };
+
+std::vector<RouterIndex> all_routers(const Scenario& scenario);
 
 // These throw BadInput.
 Scenario read_scenario(std::istream& in, const std::string& source);

@@ -11,12 +11,17 @@
 namespace tidemesh::lab {
 
 inline constexpr auto kVerbWords = std::to_array<std::string_view>(
-    {"join", "roam", "leave", "flow", "download", "sleep", "decline", "stray", "cut", "mend", "degrade",
-     "kill", "start", "pause", "resume", "clock", "disk", "bounce"});
+    {"join",    "roam", "leave", "flow",  "download", "sleep", "decline", "stray",  "cut",  "mend",
+     "degrade", "kill", "start", "pause", "resume",   "clock", "disk",    "bounce", "slow", "restart"});
 inline constexpr auto kMakeWords = std::to_array<std::string_view>({"plain", "android", "apple"});
 inline constexpr auto kByWords = std::to_array<std::string_view>({"reboot", "discover", "static"});
 inline constexpr auto kDiskWords =
     std::to_array<std::string_view>({"kept", "empty", "old", "torn", "corrupt", "ok", "full", "read-only"});
+
+inline std::string_view word_for(const Step& step) {
+  return kVerbWords.at(
+      static_cast<size_t>(step.clean && step.verb == Verb::kill ? Verb::restart : step.verb));
+}
 
 // The verb has the key "seconds".
 constexpr bool lasts(Verb verb) {

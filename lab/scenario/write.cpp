@@ -71,14 +71,16 @@ void add_router_keys(Line& line, const Scenario& scenario, const Step& step) {
   Line& routers = line["routers"] = Line::array();
   for (const RouterIndex router : step.routers) routers.push_back(scenario.routers[router].id);
   const std::string_view disk = kDiskWords[static_cast<size_t>(step.disk)];
-  if (step.verb == Verb::kill) put_unless(line, "power", step.power, true);
+  if (step.verb == Verb::slow) line["factor"] = step.factor;
+  if (step.verb == Verb::kill && !step.clean) put_unless(line, "power", step.power, true);
   if (step.verb == Verb::start) put_unless(line, "disk", disk, kDiskWords[0]);
   if (step.verb == Verb::disk) line["state"] = disk;
   if (step.verb == Verb::clock) line["offset_s"] = to_seconds(step.offset);
 }
 
 void write_step(std::ostream& out, const Scenario& scenario, const Step& step) {
-  Line line{{"t", to_seconds(step.t)}, {"do", kVerbWords[static_cast<size_t>(step.verb)]}};
+  if (step.clean && step.verb == Verb::start) return;
+  Line line{{"t", to_seconds(step.t)}, {"do", word_for(step)}};
   if (step.verb == Verb::degrade) {
     for (const LinkChange& change : step.links) {
       Line one = line;

@@ -35,11 +35,12 @@ Machine::Machine(const Scenario& scenario, const RunOptions& options, World& wor
 template <class Inputs>
 void Machine::run(const Inputs& inputs) {
   try {
+    processor_.spend(now_, cost::kTurn);
     for (const auto& [arrived, frame] : routine_) hear(arrived, Port::radio, frame);
     routine_.clear();
     last_run_ = now_;
     inputs();
-    const Time due = daemon_->poll(clock());
+    const Time due = daemon_->poll(daemon_clock());
     poll_at_ = due == kNever ? kNever : std::max(due - clock_offset_, now_ + kLeastSleep);
     arm();
   } catch (const std::exception& error) {
@@ -49,8 +50,9 @@ void Machine::run(const Inputs& inputs) {
 }
 
 void Machine::arm() {
-  if (poll_at_ >= armed_) return;
-  armed_ = poll_at_;
+  const Time due = std::max(backlog_.empty() ? poll_at_ : now_, processor_.free_at());
+  if (due >= armed_) return;
+  armed_ = due;
   world_.wake_at(armed_, index_, 0);
 }
 
@@ -59,13 +61,36 @@ void Machine::wake(Time now) {
   if (disk_.write_due(now)) {
     const std::string_view error = disk_.finish_write();
     if (now <= scenario_end_) pages_at_end_ = disk_.synced_pages();
-    tell([this, error] { daemon_->on_saved(clock(), error); });
+    tell([this, error] { daemon_->on_saved(daemon_clock(), error); });
   }
+  for (; !outbox_.empty() && std::get<Time>(outbox_.front()) <= now; outbox_.pop_front())
+    world_.transmit(now, index_, std::get<Port>(outbox_.front()), std::get<Buffer>(outbox_.front()));
+  if (exit_at_ <= now && !paused_) {
+    stop();
+    world_.wake_at(start_at_ = now + kRestartGap, index_, 0);
+  }
+  if (start_at_ <= now && !paused_) start(Disk::kept);
   if (armed_ > now) return;
   armed_ = kNever;
   if (!daemon_ || paused_) return;
-  if (poll_at_ > now) return arm();
-  run([] {});
+  if (held() || (poll_at_ > now && backlog_.empty())) return arm();
+  catch_up();
+}
+
+void Machine::catch_up() {
+  queued_ = {};
+  run([this] {
+    for (const Input& input : std::exchange(backlog_, {})) input();
+  });
+}
+
+// What SIGTERM does. A second one ends the wait.
+void Machine::drain() {
+  tell([this] {
+    daemon_->drain(daemon_clock());
+    exit_at_ = exit_at_ == kNever ? daemon_clock() - clock_offset_ + kUsualDrain : now_;
+    world_.wake_at(exit_at_, index_, 0);
+  });
 }
 
 void Machine::apply(Time now, const Step& step) {
@@ -74,6 +99,10 @@ void Machine::apply(Time now, const Step& step) {
     case Verb::start:
       return start(step.disk);
     case Verb::kill:
+      if (step.clean) {
+        apply(now, {.verb = Verb::resume});
+        return drain();
+      }
       stop();
       powered_ = !step.power;
       if (step.power) kernel_.flush();
@@ -83,10 +112,11 @@ void Machine::apply(Time now, const Step& step) {
       return;
     case Verb::resume:
       paused_ = false;
-      queued_ = {};
-      return tell([inputs = std::exchange(backlog_, {})] {
-        for (const Input& input : inputs) input();
-      });
+      if (daemon_ && !held()) catch_up();
+      armed_ = now;
+      return wake(now);
+    case Verb::slow:
+      return processor_.set_factor(step.factor);
     case Verb::disk:
       return disk_.set_health(step.disk);
     default:  // The core cannot see a wall clock.
@@ -95,17 +125,19 @@ void Machine::apply(Time now, const Step& step) {
 }
 
 void Machine::start(Disk disk) {
+  stop();
   if (!std::exchange(powered_, true)) clock_offset_ = Time{} + random_.between(5s, 60s) - now_;
   // A new daemon numbers its anchors afresh, so it can keep none of the last one's routes.
   kernel_.flush();
   Boot boot{.hardware = radio_mac(index_), .disk = disk_.mount(disk)};
   for (uint8_t& byte : boot.entropy) byte = random_.next();
   run([&] {
-    daemon_ = std::make_unique<Router>(settings_, static_cast<Host&>(*this), boot, clock());
-    if (radio_up_) daemon_->on_interface(clock(), kRadio, link_local(radio_mac(index_)));
-    if (kernel_.uplink()) daemon_->on_uplink(clock(), Upstream::working);
+    processor_.spend(now_, cost::kByteRead * std::ssize(boot.disk));
+    daemon_ = std::make_unique<Router>(settings_, static_cast<Host&>(*this), boot, daemon_clock());
+    if (radio_up_) daemon_->on_interface(daemon_clock(), kRadio, link_local(radio_mac(index_)));
+    if (kernel_.uplink()) daemon_->on_uplink(daemon_clock(), Upstream::working);
     for (const Mac phone : world_.stations(index_))
-      daemon_->on_station(clock(), clock(), phone, StationEvent::listed);
+      daemon_->on_station(daemon_clock(), clock(), phone, StationEvent::listed);
   });
 }
 
@@ -115,6 +147,9 @@ void Machine::stop() {
   disk_.interrupt();
   paused_ = false;
   backlog_.clear();
+  outbox_.clear();
+  processor_.interrupt();
+  exit_at_ = start_at_ = kNever;
   queued_ = {};
 }
 
@@ -122,17 +157,20 @@ void Machine::set_radio(Time now, bool up) {
   now_ = now;
   radio_up_ = up;
   tell([this, up] {
-    daemon_->on_interface(clock(), kRadio, up ? std::optional(link_local(radio_mac(index_))) : std::nullopt);
+    daemon_->on_interface(daemon_clock(), kRadio,
+                          up ? std::optional(link_local(radio_mac(index_))) : std::nullopt);
   });
 }
 
-void Machine::begin(Time scenario_end) {
+void Machine::begin(Time now, Duration length) {
+  began_ = now;
   disk_.remember();
-  scenario_end_ = scenario_end;
+  scenario_end_ = now + length;
   pages_at_begin_ = pages_at_end_ = disk_.synced_pages();
 }
 
 void Machine::end(Time now) {
+  if (processor_.slowed()) busy_share_ = 1.0 * processor_.busy() / (now - began_);
   if (!daemon_) return;
   const StatusView status = daemon_->status();
   world_.dump(now, {.router = index_,
@@ -160,15 +198,15 @@ std::vector<LeaseView> Machine::sampled_leases() const {
 void Machine::station(Time now, Mac phone, bool connected) {
   now_ = now;
   tell([this, arrived = clock(), phone, connected] {
-    daemon_->on_station(clock(), arrived, phone,
+    daemon_->on_station(daemon_clock(), arrived, phone,
                         connected ? StationEvent::connected : StationEvent::disconnected);
   });
 }
 
 void Machine::tell(Input input) {
   if (!daemon_) return;
-  if (paused_) return backlog_.push_back(std::move(input));
-  run(input);
+  backlog_.push_back(std::move(input));
+  if (!paused_) held() ? arm() : catch_up();
 }
 
 void Machine::receive(Time now, Port port, Bytes frame) {
@@ -198,22 +236,24 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
 void Machine::listen(Port port, Bytes frame) {
   if (!daemon_) return;
   if (!paused_ && port == Port::radio && parse_packet(frame).value().traffic_class == kRoutineTrafficClass) {
+    if (routine_.size() >= kSocketQueue) return;
     // The daemon looks for these each time that it has slept for kRoutineWait.
     routine_.emplace_back(clock(), Buffer(frame.begin(), frame.end()));
     poll_at_ = std::min(poll_at_, now_ + kRoutineWait - (now_ - last_run_) % kRoutineWait);
     return arm();
   }
-  if (!paused_) return run([&] { hear(clock(), port, frame); });
+  if (!held() && backlog_.empty()) return run([&] { hear(clock(), port, frame); });
   if (queued_.at(static_cast<size_t>(port))++ >= kSocketQueue) return;
-  backlog_.emplace_back([this, arrived = clock(), port, copy = Buffer(frame.begin(), frame.end())] {
+  tell([this, arrived = clock(), port, copy = Buffer(frame.begin(), frame.end())] {
     hear(arrived, port, copy);
   });
 }
 
 void Machine::hear(Time arrived, Port port, Bytes frame) {
-  if (port == Port::access) return daemon_->on_access_frame(clock(), arrived, frame);
+  processor_.spend(now_, cost::kInput + cost::kByteRead * std::ssize(frame));
+  if (port == Port::access) return daemon_->on_access_frame(daemon_clock(), arrived, frame);
   const Packet packet = parse_packet(frame).value();
-  daemon_->on_mesh_packet(clock(), arrived, kRadio, packet.source6, packet.destination6,
+  daemon_->on_mesh_packet(daemon_clock(), arrived, kRadio, packet.source6, packet.destination6,
                           parse_udp(packet).value().payload);
 }
 
@@ -226,11 +266,24 @@ void Machine::send_mesh(InterfaceId /*interface*/, const Ipv6& to, Bytes packet,
       .destination6 = to,
       .ttl = 1,
       .traffic_class = static_cast<uint8_t>(urgency == Urgency::routine ? kRoutineTrafficClass : 0)};
-  world_.transmit(now_, index_, Port::radio, udp_frame(header, {kBabelPort, kBabelPort, packet}, false));
+  send(Port::radio, udp_frame(header, {kBabelPort, kBabelPort, packet}, false));
+}
+
+void Machine::send(Port port, Bytes frame) {
+  processor_.spend(now_, cost::kFrameSent);
+  if (!processor_.slowed()) return world_.transmit(now_, index_, port, frame);
+  outbox_.emplace_back(processor_.free_at(), port, Buffer(frame.begin(), frame.end()));
+  world_.wake_at(processor_.free_at(), index_, 0);
+}
+
+void Machine::report(const Event& event) {
+  processor_.spend(now_, cost::kEvent);
+  world_.report(now_, index_, event);
 }
 
 void Machine::save(Bytes bytes, bool replace) {
-  world_.wake_at(disk_.begin_write(now_, bytes, replace), index_, 0);
+  processor_.spend(now_, cost::kSave);
+  world_.wake_at(disk_.begin_write(std::max(now_, processor_.free_at()), bytes, replace), index_, 0);
 }
 
 }  // namespace tidemesh::lab

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "router/router.hpp"
 #include "sim/kernel.hpp"
 #include "sim/model_disk.hpp"
+#include "sim/processor.hpp"
 #include "world/world.hpp"
 
 namespace tidemesh::lab {
@@ -18,13 +20,15 @@ class Machine : Host {
 
   const Kernel& kernel() const { return kernel_; }
   const ModelDisk& disk() const { return disk_; }
-  Resources resources() const { return {.synced_pages = pages_at_end_ - pages_at_begin_}; }
+  Resources resources() const {
+    return {.busy_share = busy_share_, .synced_pages = pages_at_end_ - pages_at_begin_};
+  }
   // Empty unless the daemon has thrown an exception.
   const std::string& crash() const { return crash_; }
 
   void apply(Time now, const Step& step);
   void set_radio(Time now, bool up);
-  void begin(Time scenario_end);
+  void begin(Time now, Duration length);
   void end(Time now);
   void receive(Time now, Port port, Bytes frame);
   void station(Time now, Mac phone, bool connected);
@@ -35,13 +39,20 @@ class Machine : Host {
 
   Forwarding& forwarding() override { return kernel_; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
-  void send_access(Bytes frame) override { world_.transmit(now_, index_, Port::access, frame); }
+  void send_access(Bytes frame) override { send(Port::access, frame); }
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
   void save(Bytes bytes, bool replace) override;
-  void report(const Event& event) override { world_.report(now_, index_, event); }
+  void report(const Event& event) override;
 
   // The machine's monotonic clock, which starts again when the power comes back.
   Time clock() const { return now_ + clock_offset_; }
+  // The same as the daemon reads it, which is after the work that it has done in this turn.
+  Time daemon_clock() const { return std::max(now_, processor_.free_at()) + clock_offset_; }
+  // Inputs must wait.
+  bool held() const { return paused_ || processor_.free_at() > now_; }
+  void send(Port port, Bytes frame);
+  void catch_up();
+  void drain();
   void start(Disk disk);
   void stop();
   std::vector<LeaseView> sampled_leases() const;
@@ -59,6 +70,7 @@ class Machine : Host {
   Random random_;
   Kernel kernel_;
   ModelDisk disk_;
+  Processor processor_;
   std::unique_ptr<Router> daemon_;
   std::string crash_;
 
@@ -67,13 +79,18 @@ class Machine : Host {
   bool powered_ = false;
   bool radio_up_ = true;
   bool paused_ = false;
-  std::vector<Input> backlog_;                    // of a paused daemon
-  std::array<size_t, 2> queued_{};                // frames in it, by Port
-  std::vector<std::pair<Time, Buffer>> routine_;  // unread multicasts, with their times of arrival
+  std::vector<Input> backlog_;                         // of a daemon that is paused or busy
+  std::array<size_t, 2> queued_{};                     // frames in it, by Port
+  std::vector<std::pair<Time, Buffer>> routine_;       // unread multicasts, with their times of arrival
+  std::deque<std::tuple<Time, Port, Buffer>> outbox_;  // frames that a slow daemon has yet to get to
+  Time exit_at_ = kNever;                              // in a restart
+  Time start_at_ = kNever;
   Time last_run_;
   Time poll_at_ = kNever;
   Time armed_ = kNever;
+  Time began_;
   Time scenario_end_ = kNever;
+  std::optional<double> busy_share_;
   uint64_t pages_at_begin_ = 0;
   uint64_t pages_at_end_ = 0;
 };

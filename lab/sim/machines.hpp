@@ -18,7 +18,7 @@ class Machines : public Engine {
  private:
   void apply(Time now, RouterIndex router, const Step& step) override { all_[router]->apply(now, step); }
   void set_radio(Time now, RouterIndex router, bool up) override { all_[router]->set_radio(now, up); }
-  void begin(Time now, RouterIndex router) override { all_[router]->begin(now + scenario_.length); }
+  void begin(Time now, RouterIndex router) override { all_[router]->begin(now, scenario_.length); }
   void end(Time now, RouterIndex router) override { all_[router]->end(now); }
   void receive(Time now, RouterIndex router, Port port, Bytes frame) override {
     all_[router]->receive(now, port, frame);

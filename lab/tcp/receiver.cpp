@@ -31,12 +31,13 @@ uint32_t Receiver::on_data(Time now, const Segment& segment) {
 
 Segment Receiver::acknowledge(Time now) {
   std::vector<Block> blocks;
-  for (auto seq = ahead.rbegin(); seq != ahead.rend(); ++seq) {
-    if (blocks.empty() || blocks.back().first != *seq + 1) blocks.push_back({*seq, *seq + 1});
-    blocks.back().first = *seq;
+  for (const uint32_t seq : ahead) {
+    if (blocks.empty() || blocks.back().end != seq) blocks.push_back({seq, seq});
+    ++blocks.back().end;
   }
-  std::ranges::stable_partition(
-      blocks, [&](const Block& block) { return block.first <= latest && latest < block.end; });
+  std::ranges::sort(blocks, std::greater(), [&](const Block& block) {
+    return std::pair(block.first <= latest && latest < block.end, block.first);
+  });
   if (latest_was_duplicate) blocks.insert(blocks.begin(), {latest, latest + 1});
   blocks.resize(std::min(blocks.size(), kMostBlocks));
   latest_was_duplicate = false;

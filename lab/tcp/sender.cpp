@@ -184,7 +184,7 @@ std::vector<Segment> Sender::poll(Time now) {
     out.push_back(send(now, sent_.size() < kWindow ? next() : next() - 1));
   }
   if (timeout_at_ <= now) on_timeout(now);
-  for (double room = cubic_.window - in_flight(); room >= 1; --room) {
+  for (uint32_t flight = in_flight(); flight + 1 <= cubic_.window; ++flight) {
     const auto lost = std::ranges::find(sent_, true, &Sent::lost);
     if (lost == sent_.end() && sent_.size() == kWindow) break;
     out.push_back(send(now, unacknowledged_ + (lost - sent_.begin())));

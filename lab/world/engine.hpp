@@ -47,7 +47,7 @@ class Engine {
   virtual ~Engine() = default;
 
   // The router's first start in the warm-up comes as a `start` step with an empty disk. After that come the
-  // scenario's steps that name it: kill, start, pause, resume, clock and disk.
+  // scenario's steps that name it: kill, start, pause, resume, clock, disk and slow.
   virtual void apply(Time now, RouterIndex router, const Step& step) = 0;
   // A `bounce` begins or ends.
   virtual void set_radio(Time now, RouterIndex router, bool up) = 0;

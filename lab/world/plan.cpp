@@ -19,6 +19,14 @@ constexpr double kMostTableEvents = 4e6;
 constexpr double kFarProbesPerSecond = 150;
 constexpr int64_t kStaysPerSecond = 150;
 
+// A crash counts as a restart if the daemon is back within this time.
+constexpr Duration kLongestRestart = 3s;
+constexpr Duration kVigilLead = 300ms;
+constexpr Duration kVigilTail = 5s;
+// Each takes 48 kbit/s both ways, and all may share one uplink.
+constexpr size_t kMostVigils = 10;
+constexpr size_t kMostVigilsAtARouter = 2;
+
 enum Purpose : uint8_t { kChooseHandovers = 10, kChooseBackground };
 
 Duration least_latency(const Scenario& scenario) {
@@ -79,6 +87,7 @@ Plan::Plan(const Scenario& given, RunOptions chosen)
   read_steps();
   choose_handovers();
   choose_background();
+  choose_vigils();
 }
 
 uint64_t Plan::seed(uint32_t purpose, uint32_t index) const {
@@ -153,6 +162,43 @@ void Plan::choose_background() {
   const size_t count = std::min(phones.size(), std::clamp<size_t>(scenario.routers.size() / 8, 1, 32));
   draw(phones, count, random);
   for (size_t i = 0; i < count; ++i) scripts[phones[i]].background = true;
+}
+
+void Plan::choose_vigils() {
+  std::vector<std::pair<RouterIndex, Vigil>> restarts;
+  std::vector<Duration> crashed(scenario.routers.size(), -1h);
+  for (const Step& step : scenario.steps) {
+    for (const RouterIndex router : step.routers) {
+      if (step.verb == Verb::kill) crashed[router] = step.power ? -1h : step.t;
+      if (step.verb == Verb::start && step.t - crashed[router] <= kLongestRestart)
+        restarts.push_back(
+            {router, {std::max<Duration>(0s, crashed[router] - kVigilLead), step.t + kVigilTail}});
+    }
+  }
+  std::vector<Duration> ends;
+  for (const auto& [router, vigil] : restarts) {
+    std::erase_if(ends, [from = vigil.from](Duration end) { return end <= from; });
+    keep_vigil(router, vigil, std::min(kMostVigilsAtARouter, kMostVigils - ends.size()), ends);
+  }
+}
+
+// Takes the phones that stay there longest. A vigil ends before its phone moves, which would lose probes too.
+void Plan::keep_vigil(RouterIndex router, Vigil vigil, size_t most, std::vector<Duration>& ends) {
+  std::vector<std::pair<Duration, PhoneIndex>> stayers;
+  for (PhoneIndex phone = 0; most > 0 && phone < scenario.phones.size(); ++phone) {
+    const Duration settled = vigil.from - kVigilLead;
+    if (keeper(phone, settled) != router || !present(phone, settled)) continue;
+    const auto& moves = scripts[phone].moves;
+    const size_t made = moves_made(phone, settled);
+    const Duration leaves = made < moves.size() ? scenario.steps[moves[made]].t - kVigilLead : kLost;
+    if (leaves > vigil.from + kVigilLead + kRestartGap)
+      stayers.emplace_back(std::min(vigil.until, leaves), phone);
+  }
+  std::ranges::sort(stayers, std::greater());
+  for (const auto& [until, phone] : std::span(stayers).first(std::min(most, stayers.size()))) {
+    scripts[phone].vigils.push_back({vigil.from, until});
+    ends.push_back(until);
+  }
 }
 
 size_t Plan::moves_made(PhoneIndex phone, Duration t) const {

@@ -6,12 +6,18 @@ namespace tidemesh::lab {
 
 // What is worked out before a run. Every shard reads it, and none writes it.
 struct Plan {
+  // A time in which a phone is probed closely, because its router's daemon restarts.
+  struct Vigil {
+    Duration from;
+    Duration until;
+  };
   // A phone's part in the scenario. Steps are positions in Scenario::steps, in order.
   struct Script {
     std::vector<uint32_t> steps;      // with the flows in which it is the peer
     std::vector<uint32_t> moves;      // its joins, roams and leaves
     std::vector<uint32_t> handovers;  // its sampled roams
-    bool background = false;          // it has a background flow
+    std::vector<Vigil> vigils;
+    bool background = false;  // it has a background flow
   };
 
   Plan(const Scenario& scenario, RunOptions options);
@@ -46,6 +52,8 @@ struct Plan {
   void choose_handovers();
   void spare_uplinks(const std::vector<uint32_t>& sampled);
   void choose_background();
+  void choose_vigils();
+  void keep_vigil(RouterIndex router, Vigil vigil, size_t most, std::vector<Duration>& ends);
 
   std::vector<uint32_t> arrivals_;  // in each second
 };

@@ -38,6 +38,12 @@ Prober::Task& Prober::add(Kind kind, End end, bool upstream, uint32_t step, Time
 void Prober::on_begin() {
   const Time origin = phone_.site().shard().when(0s);
   if (phone_.associated() && phone_.stack().dhcp().configured()) plan_stay(origin);
+  for (const Plan::Vigil& vigil : plan_.scripts[phone_.index()].vigils) {
+    for (const bool upstream : {false, true}) {
+      Task& task = add(Kind::restart, End::internet, upstream, kNone, origin + vigil.from);
+      task.until = std::min(task.until, origin + vigil.until);
+    }
+  }
   if (!plan_.scripts[phone_.index()].background) return;
   const Time first = origin + phone_.random().between(0ms, 50ms);
   const bool by_uplink =
@@ -171,6 +177,7 @@ Duration Prober::interval(const Task& task) const {
   const Series& series = task.series;
   if (series.kind == Kind::flow) return from_seconds(1 / plan_.scenario.steps[series.step].pps);
   if (series.kind == Kind::background) return 50ms;
+  if (series.kind == Kind::restart) return 10ms;
   Duration waited = now() - task.since;
   if (series.kind == Kind::handover) {
     // Two lost in a row may be the start of a silence, whose end must be timed closely.
@@ -197,13 +204,18 @@ RouterIndex Prober::source_for(Task& task) {
   const Truth& truth = phone_.site().shard().truth();
   Series& series = task.series;
   const RouterIndex target = series.kind == Kind::handover ? plan_.scenario.steps[series.step].to : here();
+  if (series.kind == Kind::restart && task.sent > 0) {
+    // The source stays, though its own daemon may be the one that restarts.
+    const RouterIndex source = series.end == End::internet ? uplink_ : task.place;
+    if (source != kNone && truth.state(source) != RouterState::off) return source;
+  }
   if (!truth.running(target)) {
     // The kernel of a paused or crashed router may still carry a flow.
     return series.kind == Kind::flow && uplink_ != kNone && truth.running(uplink_) ? uplink_ : kNone;
   }
   if (series.end == End::internet) {
     const RouterIndex uplink = uplink_for(target);
-    if (uplink != kNone || series.stream()) return uplink;
+    if (uplink != kNone || (series.stream() && series.kind != Kind::restart)) return uplink;
     // The fragment has lost its uplinks, and the phone must still be probed.
     if (task.sent == 0) series.end = End::place;
   }
@@ -241,8 +253,8 @@ void Prober::send_downstream(Task& task) {
 void Prober::send_upstream(Task& task) {
   Shard& shard = phone_.site().shard();
   Series& series = task.series;
-  if (phone_.asleep() || (series.kind != Kind::flow && !shard.truth().running(here()))) return;
-  if (series.kind != Kind::flow && !aim_upstream(task)) return;
+  const bool aimed = series.kind == Kind::flow || (series.kind == Kind::restart && task.sent > 0);
+  if (phone_.asleep() || (!aimed && (!shard.truth().running(here()) || !aim_upstream(task)))) return;
   const PhoneIndex peer = series.peer;
   const Ipv4 to = peer == kNone ? kInternetIpv4 : shard.address_of(peer);
   if (to == Ipv4{}) return;
@@ -255,7 +267,7 @@ void Prober::send_upstream(Task& task) {
 bool Prober::aim_upstream(Task& task) {
   Series& series = task.series;
   const bool uplink = phone_.site().shard().truth().nearest_uplink(here()) != kNone;
-  if (series.kind == Kind::background) return uplink;
+  if (series.stream()) return uplink;
   if (series.peer == kNone ? uplink : good_peer(series.peer)) return true;
   // A series has one end, so it starts afresh.
   const PhoneIndex peer = uplink ? kNone : any_peer();

@@ -68,6 +68,7 @@ struct Series {
     stay,        // starts at a random time, over 2 s after that
     flow,        // one direction of a `flow` step. Between two phones, each has an upstream series.
     background,  // 20 a second for the whole run, for reroute_ms
+    restart,     // every 10 ms, while the daemon of the phone's router restarts
   };
   enum class End : uint8_t {
     internet,  // through an uplink
@@ -85,7 +86,7 @@ struct Series {
   PhoneIndex peer = kNone;  // if the end is a phone
   std::vector<Probe> probes;
 
-  bool stream() const { return kind == Kind::flow || kind == Kind::background; }
+  bool stream() const { return kind == Kind::flow || kind == Kind::background || kind == Kind::restart; }
 };
 
 // The routers that one probe passed. If it was lost on a link, the last is the one that it was sent to. A
@@ -163,8 +164,10 @@ struct TableDump {
 
 // Of one router. What the engine cannot measure is left out.
 struct Resources {
-  std::optional<double> memory_mb;       // the peak
-  std::optional<double> cpu_share;       // from time 0 to the end
+  std::optional<double> memory_mb;           // the peak
+  std::optional<double> cpu_share;           // from time 0 to the end
+  std::optional<double> instructions_per_s;  // likewise
+  std::optional<double> busy_share;      // likewise, of a router that is slowed: its work times the factor
   std::optional<uint64_t> synced_pages;  // of 4 kB, from time 0 to the end
 };
 

@@ -126,6 +126,7 @@ void Site::on(letters::RouterStep& letter) {
   const Step first_start{.verb = Verb::start, .disk = Disk::empty};
   const Step& step = letter.step == kNone ? first_start : shard_.plan().scenario.steps[letter.step];
   const Time now = shard_.now();
+  if (step.verb == Verb::start && step.clean) return;
   shard_.tracer().on_step(index_, step);
   if (step.verb == Verb::bounce) {
     if (bounces_++ == 0) shard_.engine().set_radio(now, index_, false);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "scenario/words.hpp"
 #include "world/shard.hpp"
 
 namespace tidemesh::lab {
@@ -11,7 +12,6 @@ constexpr std::array kSights{"associated", "left",    "ack",      "nak",      "d
                              "expired",    "reached", "discover", "declined", "request", "assumed"};
 constexpr std::array kEvents{"ready",    "lease", "released",     "revoked",        "expired", "location",
                              "conflict", "clone", "neighbour up", "neighbour down", "problem"};
-constexpr std::array kRouterVerbs{"kill", "start", "pause", "resume", "clock", "disk", "bounce"};
 
 const char* name_of(EventKind kind) { return kEvents.at(static_cast<size_t>(kind)); }
 
@@ -69,7 +69,7 @@ void Tracer::on_notice(const Notice& notice) const {
 // Faults bear on whatever is traced.
 void Tracer::on_step(RouterIndex router, const Step& step) const {
   if (!active_ || !shard_.origin()) return;
-  print(router, kRouterVerbs.at(static_cast<size_t>(step.verb) - static_cast<size_t>(Verb::kill)));
+  print(router, word_for(step));
 }
 
 }  // namespace tidemesh::lab

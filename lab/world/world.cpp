@@ -1,7 +1,5 @@
 #include "world/world.hpp"
 
-#include <numeric>
-
 #include "world/shard.hpp"
 
 namespace tidemesh::lab {
@@ -21,11 +19,7 @@ struct World::Parts {
   std::chrono::steady_clock::time_point made = std::chrono::steady_clock::now();
 };
 
-Stretch whole_district(const Scenario& scenario) {
-  Stretch stretch{.routers = std::vector<RouterIndex>(scenario.routers.size())};
-  std::iota(stretch.routers.begin(), stretch.routers.end(), 0);
-  return stretch;
-}
+Stretch whole_district(const Scenario& scenario) { return {.routers = all_routers(scenario)}; }
 
 World::World(const Scenario& scenario, const RunOptions& options, uint32_t shards, Engine& engine,
              Stretch stretch)

@@ -37,6 +37,9 @@ std::optional<Prefix> reserved_overlap(const Prefix& prefix);
 
 inline constexpr Seconds kLongestLease = 7 * 24h;
 
+// How long a daemon goes on after Router::drain, unless it is told otherwise.
+inline constexpr Duration kUsualDrain = 500ms;
+
 enum class RouteMode : uint8_t { plain, anchored };
 enum class MacAlgorithm : uint8_t { blake2s128, hmac_sha256 };
 

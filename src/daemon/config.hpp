@@ -29,7 +29,7 @@ struct Config {
   std::string control_socket = "/run/tidemesh/control";
   std::optional<Endpoint> metrics_listen;
   bool log_movements = false;
-  Duration drain = 500ms;
+  Duration drain = kUsualDrain;
 };
 
 // Its text is "FILE:LINE: cause".

@@ -17,6 +17,7 @@ const TIMINGS = {
   call_delay_ms: "A call's delay, one way",
   call_hop_ms: "A call's delay, for each hop",
   reroute_ms: "Outage when a path changes",
+  restart_ms: "Outage when a daemon restarts",
   dhcp_ms: "DISCOVER to ACK",
   lease_known_ms: "ACK until the fragment knows",
   merge_ms: "Merge until all agree",
@@ -86,6 +87,8 @@ function showFigures() {
     ["Control share, worst 5 s", report.control_share.worst, percent],
     ["Memory, most", report.memory_mb?.max, megabytes],
     ["CPU, most", report.cpu_share?.max, percent],
+    ["Instructions a second, most", report.instructions_per_s?.max, (value) => `${number(value / 1e6, 1)} million`],
+    ["Slowed CPU, most", report.busy_share?.max, percent],
     ["Flash a day, mean", report.disk_mb_per_day?.mean, megabytes],
   ];
   for (const [title, value, format] of costs.filter((cost) => typeof cost[1] === "number")) {

@@ -69,6 +69,14 @@ TEST(Call, LossLeavesOutChanceAndDelayIsSharedAmongTheHops) {
   EXPECT_THAT(service.call_hop.values, testing::ElementsAre(5ms));
 }
 
+TEST(Restart, TheOutageIsTheLongestRunOfLossesThatChanceDidNotBegin) {
+  Record record{
+      .series = {{.kind = Series::Kind::restart, .probes = probes_losing({1000, 1010, 1020, 1030, 1500})},
+                 {.kind = Series::Kind::restart, .probes = probes_losing({})}}};
+  record.series[0].probes[10].faded = true;
+  EXPECT_THAT(check(line_scenario(2, ""), record).service.restart.values, testing::ElementsAre(0ms, 30ms));
+}
+
 TEST(AirtimeShare, IsOfEachRoutersWorstFiveSeconds) {
   const Scenario scenario = line_scenario(3, "");
   Record record;

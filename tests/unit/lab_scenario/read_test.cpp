@@ -54,6 +54,21 @@ TEST(Read, TakesAFileAsWindowsSavesIt) {
             written(read_after_district(R"({"t": 1, "do": "leave", "phone": 5})")));
 }
 
+TEST(Read, MakesARestartAKillAndAStartUnlessAKillTakesOver) {
+  const Scenario scenario = read_after_district(R"({"t": 1, "do": "restart", "routers": [9, 70]}
+{"t": 1.05, "do": "kill", "routers": [70], "power": false}
+{"t": 2, "do": "restart", "routers": [70]}
+{"t": 2, "do": "slow", "routers": [9], "factor": 2.5})");
+  ASSERT_EQ(scenario.steps.size(), 4);
+  EXPECT_TRUE(scenario.steps[0].clean && !scenario.steps[0].power && !scenario.steps[1].clean);
+  EXPECT_EQ(scenario.steps[2].verb, Verb::start);
+  EXPECT_EQ(scenario.steps[2].t, 1100ms);
+  EXPECT_THAT(scenario.steps[2].routers, testing::ElementsAre(1));
+  EXPECT_EQ(scenario.steps[3].factor, 2.5);
+  EXPECT_THAT(written(scenario), HasSubstr(R"({"t":1.0,"do":"restart","routers":[9,70]})"));
+  EXPECT_EQ(written(read(written(scenario))), written(scenario));
+}
+
 TEST(Read, MakesAJoinOfAPresentPhoneAReconnection) {
   const Scenario scenario = read_after_district(R"({"t": 1, "do": "join", "phone": 5, "at": 70})");
   ASSERT_EQ(scenario.steps.size(), 2);

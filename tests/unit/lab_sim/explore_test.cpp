@@ -14,14 +14,14 @@ namespace {
 using testing::HasSubstr;
 
 TEST(Draw, MeetsEveryVerbEveryDiskAndTheSizesThatMatter) {
-  std::set<Verb> verbs;
+  std::set<std::string_view> verbs;
   std::set<Disk> disks;
   std::set<size_t> sizes;
   for (uint64_t seed = 1; seed <= 1000; ++seed) {
     const Scenario scenario = draw_scenario(seed, 80);
     sizes.insert(scenario.routers.size());
     for (const Step& step : scenario.steps) {
-      verbs.insert(step.verb);
+      verbs.insert(word_for(step));
       disks.insert(step.disk);
     }
   }

@@ -1,5 +1,9 @@
 // Preloaded into a daemon to set its wall clock wrong, which no Linux namespace can do. Unlike libfaketime it
 // also shifts the kernel's timestamps on packets, as a wrong clock does.
+//
+// It also slows the daemon. A cgroup's quota would let short work run at full speed, so here the daemon
+// sleeps for its work instead: before it sends anything, and before it reads the time, as it does before it
+// waits.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -7,11 +11,13 @@
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
 
-#include "procs/wall_clock.hpp"
+#include "procs/clocks.hpp"
 
 namespace {
 
@@ -54,11 +60,42 @@ auto original(const char* name) {
   return found;
 }
 
+int64_t read_clock(clockid_t clock) {
+  timespec time{};
+  original<clock_gettime>("clock_gettime")(clock, &time);
+  return time.tv_sec * kBillion + time.tv_nsec;
+}
+
+void pay_for_work() {
+  // Shorter sleeps would cost more than the work that they pay for.
+  constexpr int64_t kLeastSleep = 200'000;
+  thread_local int64_t paid_until = 0;
+  thread_local int64_t debt = 0;
+  const double slowness = clock_error().slowness;
+  if (slowness == 1) {
+    paid_until = 0;
+    return;
+  }
+  const int64_t done = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  if (paid_until != 0) debt += static_cast<int64_t>((slowness - 1) * (done - paid_until));
+  paid_until = done;
+  if (debt < kLeastSleep) return;
+  const int error = errno;
+  const int64_t began = read_clock(CLOCK_MONOTONIC);
+  const timespec sleep{.tv_sec = debt / kBillion, .tv_nsec = debt % kBillion};
+  nanosleep(&sleep, nullptr);
+  // A little oversleeping is credited, but not a pause.
+  debt = std::max(-kLeastSleep, debt - (read_clock(CLOCK_MONOTONIC) - began));
+  paid_until = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  errno = error;
+}
+
 }  // namespace
 
 extern "C" {
 
 int clock_gettime(clockid_t clock, timespec* time) {
+  pay_for_work();
   const int result = original<clock_gettime>("clock_gettime")(clock, time);
   if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) shift(*time);
   return result;
@@ -76,6 +113,16 @@ time_t time(time_t* copy) {
   clock_gettime(CLOCK_REALTIME, &now);
   if (copy != nullptr) *copy = now.tv_sec;
   return now.tv_sec;
+}
+
+ssize_t sendmsg(int socket, const msghdr* message, int flags) {
+  pay_for_work();
+  return original<sendmsg>("sendmsg")(socket, message, flags);
+}
+
+ssize_t sendto(int socket, const void* bytes, size_t size, int flags, const sockaddr* to, socklen_t to_size) {
+  pay_for_work();
+  return original<sendto>("sendto")(socket, bytes, size, flags, to, to_size);
 }
 
 ssize_t recvmsg(int socket, msghdr* message, int flags) {
