@@ -166,6 +166,10 @@ def test_one_station_cannot_flood_the_daemon(cafe: Cafe) -> None:
     assert cafe.other.lease() == address
 
 
+def test_the_log_starts_with_the_daemons_own_words(cafe: Cafe) -> None:
+    assert "libbpf" not in cafe.router.daemon.output()
+
+
 def test_the_daemon_keeps_three_capabilities_and_a_private_socket(cafe: Cafe) -> None:
     dac_override_net_admin_and_bpf = 1 << 1 | 1 << 12 | 1 << 39
     threads = list(Path(f"/proc/{cafe.router.daemon.pid}/task").glob("*/status"))

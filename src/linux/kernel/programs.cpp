@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "linux/io/text.hpp"
+
 // On MIPS, the compiler's reference to an external name is wrong if the assembler finds the name local.
 asm(".pushsection .rodata\n"
     ".globl tidemesh_bpf_start, tidemesh_bpf_end\n"
@@ -25,6 +27,8 @@ namespace {
 // Names our filters, so that a later daemon finds them.
 constexpr uint32_t kHandle = 116;
 constexpr uint32_t kPriority = 116;
+
+constexpr size_t kShownWarnings = 8;  // the last lines, which have the verifier's reason
 
 Fd keep(int fd) { return Fd(check(fcntl(fd, F_DUPFD_CLOEXEC, 0), "cannot keep a BPF descriptor")); }
 
@@ -84,14 +88,37 @@ void set_entry(const Fd& map, const void* key, std::optional<uint8_t> value, con
   }
 }
 
-int print_warning(libbpf_print_level level, const char* format, va_list values) {
-  return level == LIBBPF_WARN ? std::vfprintf(stderr, format, values) : 0;
+// libbpf warns at length when the kernel refuses the programs' type information, as it does for C++, although
+// nothing needs that. So its words are kept, and shown only if loading fails.
+std::string& warnings() {
+  static std::string text;
+  return text;
+}
+
+int keep_warning(libbpf_print_level level, const char* format, va_list values) {
+  char* text = nullptr;
+  if (level != LIBBPF_WARN || vasprintf(&text, format, values) < 0) return 0;
+  warnings() += text;
+  std::free(text);
+  return 0;
+}
+
+void load(bpf_object* object) {
+  libbpf_set_print(keep_warning);
+  const int result = bpf_object__load(object);
+  libbpf_set_print(nullptr);
+  const std::string said = std::exchange(warnings(), {});
+  if (result == 0) return;
+  const std::vector<std::string_view> lines = split(trim(said), '\n');
+  for (const std::string_view line : std::span(lines).last(std::min<size_t>(lines.size(), kShownWarnings)))
+    log_line(std::string(line));
+  fail(-result, "cannot load the BPF programs");
 }
 
 }  // namespace
 
 Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
-  libbpf_set_print(print_warning);
+  libbpf_set_print(nullptr);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(tidemesh_bpf_start, tidemesh_bpf_end - tidemesh_bpf_start, nullptr),
       bpf_object__close);
@@ -99,7 +126,7 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
   const size_t hosts_bytes = pool.size() * sizeof(uint16_t);
   bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), "hosts"),
                            hosts_bytes / sizeof(bpf::HostGroup));
-  check(bpf_object__load(object.get()), "cannot load the BPF programs");
+  load(object.get());
 
   const auto map = [&](const char* name) {
     return keep(bpf_object__find_map_fd_by_name(object.get(), name));
