@@ -60,7 +60,7 @@ struct LinkSpec {
 };
 
 // Whose DHCP and ARP timings a phone has.
-enum class Make : uint8_t { plain, android, apple };
+enum class Make : uint8_t { plain, android, apple, stock_linux };
 
 struct PhoneSpec {
   uint64_t id = 0;

@@ -22,7 +22,9 @@ Habits habits_of(Make make, uint64_t seed) {
             .gateway_check = kAppleCheck,
             .races = true};
   }
-  return {.rapid_commit = seed >> 63 != 0, .rebooting_for = std::min<Duration>(5s + 5 * chance, 10s)};
+  return {.rapid_commit = seed >> 63 != 0,
+          .rebooting_for = std::min<Duration>(5s + 5 * chance, 10s),
+          .forgets = make == Make::stock_linux};
 }
 
 }  // namespace tidemesh::lab

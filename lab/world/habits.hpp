@@ -19,6 +19,8 @@ struct Habits {
   std::span<const Duration> gateway_check;
   // It makes that check beside each INIT-REBOOT too, and an answer alone gives it its address back.
   bool races = false;
+  // It forgets its neighbours at a roam, and its request for the gateway is lost between access points.
+  bool forgets = false;
 };
 
 Habits habits_of(Make make, uint64_t seed);

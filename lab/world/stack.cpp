@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxNeighbours = 16;
 constexpr Duration kArpInterval = 750ms;
+constexpr Duration kLinuxArpRetry = 1s;
 constexpr uint16_t kDiscardPort = 9;
 
 constexpr Mac kAllRoutersMac{{0x33, 0x33, 0, 0, 0, 2}};
@@ -82,6 +83,11 @@ void Stack::on_dhcp(const Sight& sight) {
 void Stack::greet_gateway() {
   check_.reset();
   if (!dhcp_.configured()) return;
+  if (habits_.forgets) {
+    neighbours_ = {
+        {.address = dhcp_.lease()->gateway, .asked = listener_.now() + kLinuxArpRetry - kArpInterval}};
+    return;
+  }
   if (habits_.gateway_check.empty()) return ask(neighbour(dhcp_.lease()->gateway));
   begin_check();
 }
