@@ -45,3 +45,20 @@ with the longest client identifier, peaks at 4.3 MB.
 
 Nothing at this level tells a made-up MAC address from a real one. A sender that keeps at it crowds out new phones at its
 own router for as long as it stays, and senders at seven routers could fill a /14 within the hour.
+
+## Listed stations come first
+
+The router's budget was one queue for everyone without a lease. A station that sent 300 DISCOVERs a second from made-up
+MAC addresses spent the burst of 4,000 addresses in 14 s, and then took each of the 10 tokens a second before an honest
+phone's retry could. No new phone at that router was served. The router had the means to tell them apart all along,
+since hostapd lists the stations that have really associated.
+
+| Option | Why not, or why |
+|---|---|
+| Serve only listed stations | A phone on a cable, or at a hostapd that is not attached, would get nothing. A first frame can also outrun the event. |
+| A second budget for unlisted stations | It doubles what one router can take from the pool, and is either too small for a router with no hostapd or too large for a flood. |
+| One budget, of which unlisted stations may use only the top tenth while any station is listed | Chosen. Each refill goes to listed phones first, and a router with no hostapd is as before. |
+
+With the same flood for 50 s in a ring of 12 real routers, 35 of 35 honest phones at that router were served, and
+the district held 936 leases at the end. A station that associates under each made-up
+name is still listed, and only `max_num_sta` and the time that an association takes hold it back.

@@ -1,7 +1,6 @@
 #include "access/associations.hpp"
 
 #include "access/arp.hpp"
-#include "access/nd_message.hpp"
 
 namespace tidemesh::access {
 namespace {
@@ -40,15 +39,13 @@ void Associations::on_heard(Mac phone, Time arrived) {
   found->second.clear.cancel();
 }
 
-// Linux empties its neighbour cache at a roam. What it asks while its radio is between access points is lost,
+// Linux empties its ARP cache at a roam. What it asks while its radio is between access points is lost,
 // and it asks again only a second later. So the gateway answers unasked.
 void Associations::announce_gateway(Mac phone, size_t sent) {
   // An answer alone makes an iPhone resume its old address, so that must be one that it holds.
   if (const auto held = authority_.hosted(phone); held && authority_.holder(held->address) == phone) {
-    const Pool& pool = context_.settings.pool;
-    context_.host.send_access(
-        arp_reply({.sender_mac = phone, .sender = held->address, .target = pool.gateway()}));
-    if (pool.ipv6) context_.host.send_access(neighbour_advertisement(phone, {}));
+    const Ipv4 gateway = context_.settings.pool.gateway();
+    context_.host.send_access(arp_reply({.sender_mac = phone, .sender = held->address, .target = gateway}));
   }
   if (++sent == kAnnouncementGaps.size()) return;
   context_.after(stations_.at(phone).announce, kAnnouncementGaps.at(sent),

@@ -169,7 +169,7 @@ def test_a_station_that_makes_up_mac_addresses_locks_no_phone_out(net: Network) 
     def forge() -> bool:
         for forger.mac in itertools.islice(made_up, 100):
             forger.send_dhcp(DISCOVER)
-        return "access_router_claim_limit" in point.router.ctl("status")["counters"]
+        return bool(point.router.ctl("status")["counters"].get("access_router_claim_limit"))
 
     wait_for("the forger to be held back", forge)
     for number in range(10):

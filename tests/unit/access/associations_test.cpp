@@ -10,8 +10,6 @@ using testing::Contains;
 
 class AssociationsTest : public Bench {
  public:
-  AssociationsTest() : Bench(true) {}
-
   void deauthenticate(Mac mac) override { cleared.push_back(mac); }
   void report_station(Mac mac, StationEvent event) { server.on_station(mac, event, context.now); }
 
@@ -35,12 +33,12 @@ class AssociationsTest : public Bench {
 TEST_F(AssociationsTest, APhoneThatConnectsIsToldTheGatewaysAddressSoonAndAgain) {
   lease(phone(1), address(9));
   report_station(phone(1), StationEvent::connected);
-  const auto both = ElementsAre(arp_reply({.sender_mac = phone(1), .sender = address(9), .target = kGateway}),
-                                neighbour_advertisement(phone(1), {}));
+  const auto reply =
+      ElementsAre(arp_reply({.sender_mac = phone(1), .sender = address(9), .target = kGateway}));
   EXPECT_THAT(wait(10ms), IsEmpty());
-  EXPECT_THAT(wait(15ms), both);
-  EXPECT_THAT(wait(25ms), both);
-  EXPECT_THAT(wait(1s), SizeIs(4));
+  EXPECT_THAT(wait(15ms), reply);
+  EXPECT_THAT(wait(25ms), reply);
+  EXPECT_THAT(wait(1s), SizeIs(2));
   EXPECT_THAT(wait(1h), IsEmpty());
 }
 
