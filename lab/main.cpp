@@ -67,9 +67,9 @@ int execute(RunCommand& run) {
   if (run.procs.machines.empty()) check_memory(scenario);
   options.progress = !run.quiet;
   if (!options.out.empty()) make_folder(options.out);
-  if (run.engine == "sim" &&
-      !(run.procs.machines.empty() && run.procs.state.empty() && run.procs.leases.empty()))
-    throw BadInput("--machines, --state and --leases need --engine procs");
+  if (run.engine == "sim" && !(run.procs.machines.empty() && run.procs.state.empty() &&
+                               run.procs.leases.empty() && !run.procs.kernel_tcp))
+    throw BadInput("--machines, --state, --leases and --kernel-tcp need --engine procs");
   const std::optional<Record> made =
       run.engine == "sim" ? simulate(scenario, options) : run_procs(scenario, options, run.procs);
   if (!made) {

@@ -6,6 +6,7 @@
 #include "procs/caretaker.hpp"
 #include "procs/carrier.hpp"
 #include "procs/durable.hpp"
+#include "procs/kernel_tcp.hpp"
 #include "procs/peers.hpp"
 #include "procs/procs.hpp"
 #include "procs/recovery.hpp"
@@ -42,6 +43,10 @@ class ProcsEngine : public Engine {
         odd_clocks.insert(step.routers.begin(), step.routers.end());
     }
     if (procs.daemon != "tidemeshd") registrar_.emplace(scenario, settings_of(scenario, options, 0));
+    for (uint32_t download = 0; procs.kernel_tcp && download < world_.plan().downloads.size(); ++download) {
+      for (const Socket::End end : {Socket::End::phone, Socket::End::host})
+        sockets_.emplace_back(end, download, world_.plan().over_ipv6(download));
+    }
     for (const RouterIndex router : stretch.routers) {
       const std::string name = std::to_string(scenario.routers[router].id);
       Post& post = posts_[router];
@@ -103,6 +108,9 @@ class ProcsEngine : public Engine {
     if (registrar_ && connected) move_route(number_of(phone), router);
     carrier_of(router).announce(router, phone, connected);
   }
+  Socket* socket(uint32_t download, Socket::End end) override {
+    return sockets_.empty() ? nullptr : &sockets_[2 * size_t{download} + static_cast<size_t>(end)];
+  }
   void saw(const Sight& sight) override {
     if (lease_file_) lease_file_->add(sight);
   }
@@ -139,6 +147,7 @@ class ProcsEngine : public Engine {
   std::optional<Recovery> recovery_;
   std::atomic<Time> own_epoch_;
   const std::atomic<Time>& epoch_;
+  std::deque<KernelTcp> sockets_;  // both ends of each download, or none
   std::deque<Carrier> carriers_;
   std::deque<Post> posts_;
   std::atomic<size_t> unfinished_;

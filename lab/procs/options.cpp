@@ -20,6 +20,9 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
       add("--machines", options.machines, "HOST:PORT of every machine that shares the run, with commas")
           ->delimiter(',')
           ->default_str("");
+  command.add_flag("--kernel-tcp", options.kernel_tcp, "Download with the kernel's TCP, and not the model")
+      ->group(machines->get_group())
+      ->excludes(machines);
   machines->needs(add("--index", options.index, "This machine's place in --machines; 0 writes the report")
                       ->needs(machines));
   add("--wait", options.wait_s, "Seconds to wait for the other machines to start")

@@ -10,6 +10,11 @@ constexpr uint32_t kMostDoublings = 6;
 
 }  // namespace
 
+uint32_t download_at(const Plan& plan, uint16_t port) {
+  const uint32_t download = port - kFirstDownloadPort;
+  return download < plan.downloads.size() ? download : kNone;
+}
+
 Time Downloads::now() const { return phone_.site().shard().now(); }
 
 bool Downloads::can_send() const {
@@ -24,21 +29,32 @@ void Downloads::start(uint32_t step) {
                     .port = kFirstEphemeral});
 }
 
+Socket* Downloads::socket(const Task& task) const {
+  return phone_.site().shard().engine().socket(task.download, Socket::End::phone);
+}
+
 bool Downloads::on_packet(const Packet& packet) {
-  const auto segment = tcp::decode(packet.payload);
-  const auto task = std::ranges::find_if(tasks_, [&](const Task& one) {
-    return segment && segment->source_port == kFirstDownloadPort + one.download &&
-           segment->destination_port == one.port && now() < one.until;
-  });
-  if (!segment || task == tasks_.end()) return false;
-  task->connect_at = kNever;
-  if (const uint32_t segments = task->receiver.on_data(now(), *segment); segments > 0) {
+  const auto task =
+      std::ranges::find(tasks_, download_at(plan_, Reader(packet.payload).u16()), &Task::download);
+  if (task == tasks_.end() || now() >= task->until) return false;
+  if (const uint32_t bytes = receive(*task, packet); bytes > 0) {
     phone_.site().shard().log().deliveries.push_back(
-        {now() - Time{}, phone_.site().index(), plan_.downloads[task->download],
-         static_cast<uint32_t>(segments * tcp::segment_bytes(packet.v6))});
+        {now() - Time{}, phone_.site().index(), plan_.downloads[task->download], bytes});
   }
   run();
   return true;
+}
+
+// Returns how many bytes it lets through in order.
+uint32_t Downloads::receive(Task& task, const Packet& packet) {
+  if (Socket* real = socket(task)) {
+    real->give(packet.payload);
+    return real->read();
+  }
+  const auto segment = tcp::decode(packet.payload);
+  if (!segment || segment->destination_port != task.port) return 0;
+  task.connect_at = kNever;
+  return task.receiver.on_data(now(), *segment) * tcp::segment_bytes(packet.v6);
 }
 
 void Downloads::run() {
@@ -47,7 +63,11 @@ void Downloads::run() {
   for (Task& task : tasks_) {
     if (const Ipv4 address = phone_.stack().address(); address != task.address)
       task = {task.download, task.until, address, static_cast<uint16_t>(task.port + 1)};
-    if (task.connect_at <= now()) {
+    if (Socket* real = socket(task)) {
+      for (const Buffer& segment : real->take())
+        phone_.stack().send_tcp(plan_.over_ipv6(task.download), segment);
+      task.connect_at = now() + Socket::kLook;
+    } else if (task.connect_at <= now()) {
       task.connect_at = now() + Seconds(1 << std::min(task.tries++, kMostDoublings));
       send(task, {.syn = true});
     }
@@ -65,11 +85,10 @@ Time Downloads::next_due() const {
   return due;
 }
 
-// In a dual-stack district every second download uses IPv6.
 void Downloads::send(const Task& task, tcp::Segment segment) {
   segment.source_port = task.port;
   segment.destination_port = kFirstDownloadPort + task.download;
-  phone_.stack().send_tcp(plan_.scenario.ipv6 && task.download % 2 == 1, tcp::encode(segment, 0));
+  phone_.stack().send_tcp(plan_.over_ipv6(task.download), tcp::encode(segment, 0));
 }
 
 }  // namespace tidemesh::lab

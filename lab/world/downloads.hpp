@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tcp/receiver.hpp"
+#include "world/engine.hpp"
 #include "world/wire.hpp"
 
 namespace tidemesh::lab {
@@ -10,6 +11,9 @@ class Phone;
 
 // The internet host serves each of Plan::downloads on a port of its own, counting from this.
 inline constexpr uint16_t kFirstDownloadPort = 1024;
+
+// The position in Plan::downloads of the one that uses that port of the internet host, or kNone.
+uint32_t download_at(const Plan& plan, uint16_t port);
 
 // A phone's end of its downloads. It connects when it has an address, and again if that changes.
 class Downloads {
@@ -30,13 +34,15 @@ class Downloads {
     Time until;
     Ipv4 address;  // with which it connected
     uint16_t port = 0;
-    Time connect_at;  // kNever once data has come
+    Time connect_at;  // kNever once data has come; for a real socket, when to look at it
     uint32_t tries = 0;
     tcp::Receiver receiver;
   };
 
   Time now() const;
   bool can_send() const;
+  Socket* socket(const Task& task) const;
+  uint32_t receive(Task& task, const Packet& packet);
   void send(const Task& task, tcp::Segment segment);
 
   const Plan& plan_;

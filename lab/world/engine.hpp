@@ -40,6 +40,20 @@ inline Mac phone_mac(const Scenario& scenario, PhoneIndex phone) {
 // reverse path filters must be off.
 inline constexpr Mac kInternetMac = numbered_mac(4, 1);
 
+// One end of a download that is real, and not the model. Segments begin at their TCP header.
+class Socket {
+ public:
+  enum class End : uint8_t { phone, host };
+  // How often it is asked for segments when none has come.
+  static constexpr Duration kLook = 1ms;
+
+  virtual ~Socket() = default;
+  virtual void give(Bytes segment) = 0;
+  virtual std::vector<Buffer> take() = 0;
+  // The phone's: how many more bytes have come in order.
+  virtual uint32_t read() = 0;
+};
+
 // What runs the routers. Each call comes from inside World::advance, on the thread of the router's shard, and
 // may call the World back. `now` is when the thing was due.
 class Engine {
@@ -63,6 +77,9 @@ class Engine {
 
   // Each line of the history, as it happens.
   virtual void saw(const Sight& /*sight*/) {}
+
+  // Of that one of Plan::downloads. Null leaves it to the model.
+  virtual Socket* socket(uint32_t /*download*/, Socket::End /*end*/) { return nullptr; }
 
   // Answers World::wake_at.
   virtual void wake(Time /*now*/, RouterIndex /*router*/, uint32_t /*token*/) {}

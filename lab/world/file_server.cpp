@@ -9,8 +9,7 @@ namespace {
 uint32_t download_of(const Plan& plan, const Packet& packet) {
   Reader ports(packet.payload);
   ports.u16();
-  const uint32_t download = ports.u16() - kFirstDownloadPort;
-  return download < plan.downloads.size() ? download : kNone;
+  return download_at(plan, ports.u16());
 }
 
 }  // namespace
@@ -26,23 +25,25 @@ void FileServer::on_wire(const Packet& packet, Bytes frame) {
 
 void FileServer::on(const letters::ToServer& letter) {
   const auto packet = parse_packet(letter.frame);
-  const auto segment = packet ? tcp::decode(packet->payload) : std::nullopt;
-  if (!packet || !segment) return;
-  const uint32_t download = download_of(site_.shard().plan(), *packet);
-  if (download == kNone) return;
+  const uint32_t download = packet ? download_of(site_.shard().plan(), *packet) : kNone;
+  if (!packet || download == kNone) return;
   Connection& connection = connections_[download];
-  if (segment->syn && segment->source_port > connection.port) {
-    connection = {.header = {.from = kInternetMac,
-                             .v6 = packet->v6,
-                             .source = kInternetIpv4,
-                             .destination = packet->source,
-                             .source6 = kInternetIpv6,
-                             .destination6 = packet->source6},
-                  .port = segment->source_port};
+  if (Socket* real = site_.shard().engine().socket(download, Socket::End::host)) {
+    real->give(packet->payload);
+  } else {
+    const auto segment = tcp::decode(packet->payload);
+    if (!segment) return;
+    if (segment->syn && segment->source_port > connection.port) connection = {.port = segment->source_port};
+    if (segment->source_port != connection.port) return;
+    if (!segment->syn) connection.sender.on_ack(site_.shard().now(), *segment);
   }
-  if (segment->source_port != connection.port) return;
   connection.uplink = letter.uplink;
-  if (!segment->syn) connection.sender.on_ack(site_.shard().now(), *segment);
+  connection.header = {.from = kInternetMac,
+                       .v6 = packet->v6,
+                       .source = kInternetIpv4,
+                       .destination = packet->source,
+                       .source6 = kInternetIpv6,
+                       .destination6 = packet->source6};
   serve(download);
 }
 
@@ -60,16 +61,26 @@ void FileServer::serve(uint32_t download) {
   Connection& connection = connections_.at(download);
   connection.uplink = uplink_for(step.phone, connection.uplink);
   connection.header.to = wire_mac(connection.uplink);
-  for (tcp::Segment& segment : connection.sender.poll(shard.now())) {
+  Socket* real = shard.engine().socket(download, Socket::End::host);
+  for (const Buffer& segment : real != nullptr ? real->take() : modelled_segments(download)) {
+    site_.post(connection.uplink, shard.now() + kDelay,
+               letters::Frame{Port::wire, kNone, tcp_frame(connection.header, segment)});
+  }
+  const Time due = real != nullptr ? shard.now() + Socket::kLook : connection.sender.next_due();
+  if (due >= connection.armed) return;
+  connection.armed = std::max(due, shard.now());
+  site_.post(connection.armed, letters::ServerWake{download});
+}
+
+std::vector<Buffer> FileServer::modelled_segments(uint32_t download) {
+  Connection& connection = connections_.at(download);
+  std::vector<Buffer> segments;
+  for (tcp::Segment& segment : connection.sender.poll(site_.shard().now())) {
     segment.source_port = kFirstDownloadPort + download;
     segment.destination_port = connection.port;
-    Buffer frame =
-        tcp_frame(connection.header, tcp::encode(segment, tcp::segment_bytes(connection.header.v6)));
-    site_.post(connection.uplink, shard.now() + kDelay, letters::Frame{Port::wire, kNone, std::move(frame)});
+    segments.push_back(tcp::encode(segment, tcp::segment_bytes(connection.header.v6)));
   }
-  if (connection.sender.next_due() >= connection.armed) return;
-  connection.armed = std::max(connection.sender.next_due(), shard.now());
-  site_.post(connection.armed, letters::ServerWake{download});
+  return segments;
 }
 
 // An uplink whose daemon is paused or dead is kept, since its kernel still forwards.

@@ -33,6 +33,7 @@ class FileServer {
   };
 
   void serve(uint32_t download);
+  std::vector<Buffer> modelled_segments(uint32_t download);
   RouterIndex uplink_for(PhoneIndex phone, RouterIndex last) const;
 
   Site& site_;

@@ -30,6 +30,8 @@ struct Plan {
   Duration end() const { return scenario.length + options.tail; }
   // Those that begin from time 0 to the end.
   size_t seconds() const { return std::chrono::ceil<Seconds>(end()).count(); }
+  // In a dual-stack district every second one of `downloads` uses IPv6.
+  bool over_ipv6(uint32_t download) const { return scenario.ipv6 && download % 2 == 1; }
   // Different for each purpose and index.
   uint64_t seed(uint32_t purpose, uint32_t index) const;
 

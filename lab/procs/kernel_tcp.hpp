@@ -1,0 +1,30 @@
+#pragma once
+
+#include "procs/network.hpp"
+#include "world/engine.hpp"
+
+namespace tidemesh::lab::procs {
+
+// One end of a download as a real socket, alone in a network namespace. The lab moves its segments in and out
+// of a TAP and gives them new headers, so inside every phone has the same address.
+class KernelTcp : public Socket {
+ public:
+  // `download` is its position in Plan::downloads.
+  KernelTcp(End end, uint32_t download, bool v6);
+
+  void give(Bytes segment) override;
+  std::vector<Buffer> take() override;
+  uint32_t read() override;
+
+ private:
+  void feed();
+
+  End end_;
+  uint16_t port_;  // the host's
+  Network network_;
+  Tap tap_;
+  Fd socket_;
+  bool connected_ = false;
+};
+
+}  // namespace tidemesh::lab::procs
