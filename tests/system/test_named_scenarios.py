@@ -21,3 +21,9 @@ def case(path: Path) -> object:
 def test_every_promise_holds(scenario: Path, tmp_path: Path) -> None:
     subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--out", tmp_path],
                    check=True)
+
+
+@pytest.mark.lab
+def test_the_kernels_tcp_meets_what_is_expected_of_the_model() -> None:
+    scenario = SOURCE / "tests/scenarios/downloads.jsonl"
+    subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--kernel-tcp"], check=True)
