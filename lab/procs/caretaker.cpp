@@ -73,7 +73,8 @@ void Caretaker::finish(bool dump) {
                         .synced_pages = flash_.pages_synced() - pages_before_};
     const double seconds = (monotonic_now() - began_) / 1.0s;
     if (usage_.instructions) usage_.resources.instructions_per_s = *usage_.instructions / seconds;
-    if (usage_.slowed_work) usage_.resources.busy_share = *usage_.slowed_work / 1.0s / seconds;
+    if (const auto busy = clock_ ? clock_->busy() : std::nullopt)
+      usage_.resources.busy_share = *busy / 1.0s / seconds;
     try {
       if (auto table = dump && process_ ? daemon_->dump() : std::nullopt) listener_.dumped(std::move(*table));
     } catch (const std::runtime_error& error) {
@@ -146,8 +147,6 @@ void Caretaker::carry_out(const Step& step) {
     case Verb::clock:
       return clock_.value().set_offset(step.offset);
     case Verb::slow:
-      count_usage();
-      usage_.slowed_work = usage_.slowed_work.value_or(0s);
       return clock_.value().set_slowness(step.factor);
     default:
       return;
@@ -217,8 +216,6 @@ void Caretaker::count_usage() {
   const CpuUse added = now - counted_;
   const Duration span = std::max<Duration>(1s, monotonic_now() - counted_at_);
   usage_.cpu += added;
-  if (usage_.slowed_work)
-    *usage_.slowed_work += std::chrono::round<Duration>(added.running * clock_.value().slowness());
   if (const auto count = instructions_.value().count())
     usage_.instructions =
         usage_.instructions.value_or(0) + *count - std::exchange(counted_instructions_, *count);

@@ -31,7 +31,6 @@ class Caretaker {
     Resources resources;
     CpuUse cpu;
     std::optional<uint64_t> instructions;
-    std::optional<Duration> slowed_work;
     Duration starvation{};  // the longest that it waited for a processor in one second
     Duration starved_at{};  // the end of that second
   };

@@ -27,8 +27,7 @@ constexpr Duration kMaxOffset = std::chrono::years(150);  // the wall clock's na
 
 Clocks::Clocks(fs::path folder) : folder_(std::move(folder)) {
   write_file(folder_ / "clock.so", {clocks_library, clocks_library_end});
-  write_file(folder_ / "clock", "");
-  publish();
+  write_file(folder_ / "clock", std::string(sizeof(ClockFile), 0));
 }
 
 void Clocks::set_offset(Duration offset) {
@@ -44,6 +43,13 @@ void Clocks::set_slowness(double factor) {
   publish();
 }
 
+std::optional<Duration> Clocks::busy() const {
+  if (error_.slowness == 0) return std::nullopt;
+  ClockFile file;
+  read_file(folder_ / "clock").copy(reinterpret_cast<char*>(&file), sizeof file);
+  return std::chrono::round<Duration>(nanoseconds(file.busy_ns));
+}
+
 void Clocks::publish() const {
   // In place: a daemon that has the file mapped would not survive its truncation.
   const Fd file(open((folder_ / "clock").c_str(), O_WRONLY | O_CLOEXEC));
@@ -53,7 +59,7 @@ void Clocks::publish() const {
 
 void Clocks::impose_on(Command& command) const {
   command.environment = {fmt::format("LD_PRELOAD={}/clock.so", folder_.native()),
-                         fmt::format("{}={}/clock", ClockError::kVariable, folder_.native()),
+                         fmt::format("{}={}/clock", ClockFile::kVariable, folder_.native()),
                          "ASAN_OPTIONS=verify_asan_link_order=0"};
 }
 

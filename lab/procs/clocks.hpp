@@ -4,14 +4,19 @@
 
 namespace tidemesh::lab::procs {
 
-// The contents of a file that the lab writes, and that preload/clocks.cpp maps into a daemon.
 struct ClockError {
-  static constexpr const char* kVariable = "TIDEMESH_LAB_CLOCK";
-
   int64_t earlier_offset_ns = 0;  // for packets that were stamped before the clock was set
   int64_t since_ns = 0;           // by the true wall clock
   int64_t offset_ns = 0;
-  double slowness = 1;  // of the processor
+  double slowness = 0;  // of the processor; 0 until it is slowed
+};
+
+// The contents of a file that preload/clocks.cpp maps into a daemon.
+struct ClockFile {
+  static constexpr const char* kVariable = "TIDEMESH_LAB_CLOCK";
+
+  ClockError error;     // the lab writes this
+  int64_t busy_ns = 0;  // and the daemon this
 };
 
 // One router's wall clock, and the speed of its processor.
@@ -21,7 +26,8 @@ class Clocks {
 
   void set_offset(Duration offset);
   void set_slowness(double factor);
-  double slowness() const { return error_.slowness; }
+  // The daemons' work since they were slowed, times the factor. Nothing if they never were.
+  std::optional<Duration> busy() const;
   void impose_on(Command& command) const;
 
  private:

@@ -9,12 +9,12 @@ namespace tidemesh::lab {
 // What a daemon's work takes on a server core, in nanoseconds, its system calls included. docs/lab.md says
 // how these were fitted to real daemons.
 namespace cost {
-inline constexpr int64_t kTurn = 15'000;  // waking, polling the router, and going back to sleep
-inline constexpr int64_t kInput = 4'000;
+inline constexpr int64_t kTurn = 60'000;  // waking, polling the router, and going back to sleep
+inline constexpr int64_t kInput = 8'000;
 inline constexpr int64_t kByteRead = 10;
-inline constexpr int64_t kFrameSent = 10'000;
-inline constexpr int64_t kEvent = 500;  // a record that was taken into the table, with its route
-inline constexpr int64_t kSave = 50'000;
+inline constexpr int64_t kFrameSent = 20'000;
+inline constexpr int64_t kEvent = 1'200;  // a record that was taken into the table, with its route
+inline constexpr int64_t kSave = 100'000;
 }  // namespace cost
 
 // A simulated router's one core. Work takes no time until a `slow` step gives it a factor.

@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
@@ -22,23 +23,24 @@
 namespace {
 
 using tidemesh::lab::procs::ClockError;
+using tidemesh::lab::procs::ClockFile;
 constexpr int64_t kBillion = 1'000'000'000;
 
-const ClockError& clock_error() {
-  static const ClockError* const error = [] {
-    const char* path = getenv(ClockError::kVariable);
-    const int file = path != nullptr ? open(path, O_RDONLY | O_CLOEXEC) : -1;
-    void* shared = mmap(nullptr, sizeof(ClockError), PROT_READ, MAP_SHARED, file, 0);
+ClockFile& clock_file() {
+  static ClockFile* const mapped = [] {
+    const char* path = getenv(ClockFile::kVariable);
+    const int file = path != nullptr ? open(path, O_RDWR | O_CLOEXEC) : -1;
+    void* shared = mmap(nullptr, sizeof(ClockFile), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (shared == MAP_FAILED) abort();
     close(file);
-    return static_cast<const ClockError*>(shared);
+    return static_cast<ClockFile*>(shared);
   }();
-  return *error;
+  return *mapped;
 }
 
 void shift(timespec& time) {
   const int64_t truth = time.tv_sec * kBillion + time.tv_nsec;
-  const ClockError& error = clock_error();
+  const ClockError& error = clock_file().error;
   const int64_t shown = truth + (truth >= error.since_ns ? error.offset_ns : error.earlier_offset_ns);
   // The kernel's clock cannot be set before 1970 either.
   time = shown < 0 ? timespec{} : timespec{.tv_sec = shown / kBillion, .tv_nsec = shown % kBillion};
@@ -67,25 +69,26 @@ int64_t read_clock(clockid_t clock) {
 }
 
 void pay_for_work() {
-  // Shorter sleeps would cost more than the work that they pay for.
-  constexpr int64_t kLeastSleep = 200'000;
+  // After each sleep the caches are cold, and that cost is multiplied too. So less work than this is paid for
+  // later.
+  constexpr int64_t kLeastWork = 100'000;
+  constexpr int64_t kMostCredit = 1'000'000;
   thread_local int64_t paid_until = 0;
   thread_local int64_t debt = 0;
-  const double slowness = clock_error().slowness;
-  if (slowness == 1) {
-    paid_until = 0;
-    return;
-  }
+  const double slowness = clock_file().error.slowness;
+  if (slowness == 0) return;
   const int64_t done = read_clock(CLOCK_THREAD_CPUTIME_ID);
-  if (paid_until != 0) debt += static_cast<int64_t>((slowness - 1) * (done - paid_until));
+  const int64_t work = paid_until == 0 ? 0 : done - paid_until;
   paid_until = done;
-  if (debt < kLeastSleep) return;
+  std::atomic_ref(clock_file().busy_ns) += static_cast<int64_t>(slowness * work);
+  debt += static_cast<int64_t>((slowness - 1) * work);
+  if (debt <= (slowness - 1) * kLeastWork) return;
   const int error = errno;
   const int64_t began = read_clock(CLOCK_MONOTONIC);
   const timespec sleep{.tv_sec = debt / kBillion, .tv_nsec = debt % kBillion};
   nanosleep(&sleep, nullptr);
   // A little oversleeping is credited, but not a pause.
-  debt = std::max(-kLeastSleep, debt - (read_clock(CLOCK_MONOTONIC) - began));
+  debt = std::max(-kMostCredit, debt - (read_clock(CLOCK_MONOTONIC) - began));
   paid_until = read_clock(CLOCK_THREAD_CPUTIME_ID);
   errno = error;
 }

@@ -44,6 +44,7 @@ print(int(1000 * (time.monotonic() - began))))");
   ASSERT_EQ(std::system(line.c_str()), 0);
   // The sleeps have a cost of their own, which is among those 10 ms and is not multiplied.
   EXPECT_GT(number_after(read_file(folder / "took"), ""), 50);
+  EXPECT_GT(clocks.busy().value_or(0s), 50ms);
   fs::remove_all(folder);
 }
 
