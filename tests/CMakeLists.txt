@@ -53,6 +53,8 @@ if(TIDEMESH_LAB)
   endforeach()
 endif()
 
+add_subdirectory(model)
+
 if(TIDEMESH_FUZZ)
   add_subdirectory(fuzz)
 endif()

@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kDhcpHeadStart = 1s;
 constexpr Duration kWantLifetime = 15s;
 constexpr Duration kRetry = 2s;
-constexpr Duration kVerdictWait = 250ms;
 constexpr Duration kLeastGap = 1s;
 constexpr size_t kMaxPrefixes = 4;
 
@@ -28,25 +27,28 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool barred = frame.address && authority_.barred(mac, *frame.address);
   const auto held = authority_.hosted(mac);
   const auto known = phones_.find(mac);
-  const bool awaited = frame.how == Sighting::answer && known != phones_.end() && known->second.withdrawn;
-  if (!held && known != phones_.end() && !known->second.hosting &&
-      known->second.wanted_from <= context_.now && context_.now < known->second.wanted_until) {
-    request(known->second, {.phone = mac});
+  // Only neighbour discovery stands for DHCP. A phone on credit asks for the address that it came with.
+  const bool asks = frame.how != Sighting::traffic;
+  if (asks && !held && known != phones_.end() && known->second.wanted_from <= context_.now &&
+      context_.now < known->second.wanted_until) {
+    request(known->second, {mac, LeaseRequest::Kind::commit, known->second.on_credit});
     if (frame.how == Sighting::answer) return;
   }
-  if (!held && frame.how != Sighting::arrival && !barred && !awaited) return;
+  if (!held && frame.how != Sighting::arrival && !barred) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
 
   phone->unheard = false;
   if (link_local(*frame.source6)) phone->link_local = frame.source6;
   const bool newly_barred = barred && phone->withdrawn != frame.address;
-  if (newly_barred) withdraw(*phone, *frame.address);
-  const bool newly_wanted = !held && context_.now >= phone->wanted_until;
+  // Some router advertised it, so it is withdrawn like one of this router's.
+  if (newly_barred) std::tie(phone->advertised, phone->lease_ends) = std::pair(frame.address, kNever);
+  const bool newly_wanted = solicits && !held && context_.now >= phone->wanted_until;
   if (newly_wanted) phone->wanted_from = context_.now + kDhcpHeadStart;
-  if (!held) phone->wanted_until = context_.now + kWantLifetime;
-  if (solicits || newly_barred || newly_wanted) schedule(mac, *phone, 0s);
-  if (held && needs_renewal(*held)) request(*phone, {.phone = mac, .address = held->address, .in_use = true});
+  if (solicits && !held) phone->wanted_until = context_.now + kWantLifetime;
+  if (solicits || newly_barred) schedule(mac, *phone, 0s);
+  if (asks && held && needs_renewal(*held))
+    request(*phone, {mac, LeaseRequest::Kind::renewing, held->address});
 }
 
 // It may be back from across a split, where it was told of another prefix, with no sign that it ever left.
@@ -55,7 +57,7 @@ void Advertiser::on_greeting(Mac mac) {
   if (found == phones_.end()) return;
   Phone& phone = found->second;
   phone.unheard = false;
-  if (phone.hosting)
+  if (authority_.hosted(mac))
     schedule(mac, phone, std::max(phone.last_advertised + kLeastGap, context_.now) - context_.now);
 }
 
@@ -69,10 +71,10 @@ void Advertiser::on_granted(Mac mac, Ipv4 address, Seconds lease) {
   schedule(mac, *phone, 0s);
 }
 
-void Advertiser::on_hosting(Mac mac, bool hosting) {
+void Advertiser::on_hosting(Mac mac, std::optional<Ipv4> address) {
   Phone* phone = track(mac, kMaxPhones);
   if (!phone) return;
-  phone->hosting = hosting;
+  phone->on_credit = address && !authority_.holder(*address) ? address : std::nullopt;
   schedule(mac, *phone, 0s);
 }
 
@@ -134,11 +136,6 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
 }
 
 void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
-  // The address that it came with is about to be its lease. Asking for one now would make two.
-  if (phone.hosting) return schedule(mac, phone, 1s);
-  // Only the end of a lease withdraws its prefix, since a merge can turn a verdict.
-  if (phone.advertised && authority_.losing(mac, *phone.advertised))
-    return schedule(mac, phone, kVerdictWait);
   const Time now = context_.now;
   // If the phone still holds the address, it has only roamed away. If the lease has run out, so has the
   // prefix, unless the phone has renewed it where this router has not heard yet.
@@ -148,8 +145,6 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   if (lost) withdraw(phone, *last);
   const bool wanted = now < phone.wanted_until;
   if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);
-  // A phone does not solicit when its prefix is deprecated, so the loser of a conflict has to be asked.
-  if (lost && holder) probe(mac);
 
   if (wanted) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);
@@ -196,7 +191,7 @@ void Advertiser::request(Phone& phone, const LeaseRequest& request) {
   if (context_.now < phone.quiet_until || dhcp_.busy(request.phone)) return;
   phone.quiet_until = context_.now + kRetry;
   if (!guard_.admit_claim(request.phone, request.address)) return;
-  if (!request.address) phone.solicited = true;
+  if (request.takes_any() && !request.address) phone.solicited = true;
   authority_.request(request);
 }
 

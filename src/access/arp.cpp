@@ -33,7 +33,10 @@ bool gateway_answers(const ArpMessage& message, bool unicast, const Pool& pool,
   // An answer to a probe (sender 0.0.0.0) or an announcement reports a duplicate address (RFC 5227), and
   // only the gateway's own is certainly one.
   if (message.sender == Ipv4{}) return message.target == pool.gateway();
-  if (!pool.leasable(message.sender) || message.target == message.sender) return false;
+  if (message.target == message.sender) return false;
+  // Linux asks from the source of the packet that is waiting, which may have strayed from another interface.
+  if (!pool.leasable(message.sender))
+    return message.target == pool.gateway() && authority.hosted(message.sender_mac);
   if (authority.barred(message.sender_mac, message.sender)) return false;
   if (message.target == pool.gateway()) return true;
   if (!pool.leasable(message.target)) return false;

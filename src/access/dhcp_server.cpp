@@ -3,12 +3,19 @@
 namespace tidemesh::access {
 namespace {
 
+using Kind = LeaseRequest::Kind;
+
 constexpr Duration kExchangeLifetime = 10s;
 
 }  // namespace
 
-DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)
-    : context_(context), authority_(authority), guard_(guard), next_sweep_(context.now) {}
+DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard,
+                       const Associations& associations)
+    : context_(context),
+      authority_(authority),
+      guard_(guard),
+      associations_(associations),
+      next_sweep_(context.now) {}
 
 void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> solicited) {
   const Mac phone = message.chaddr;
@@ -20,7 +27,8 @@ void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> soli
   }
   switch (message.type) {
     case DhcpType::discover:
-      return on_discover(message);
+      return pass_on(message, message.rapid_commit ? Kind::commit : Kind::discover,
+                     if_leasable(message.requested));
     case DhcpType::request:
       return on_request(message, solicited);
     case DhcpType::decline:
@@ -33,44 +41,36 @@ void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> soli
   }
 }
 
-void DhcpServer::on_discover(const DhcpMessage& message) {
-  const Mac phone = message.chaddr;
-  const auto wish = if_leasable(message.requested);
-  if (message.rapid_commit) {
-    // Only offer() can weigh a wish, which may name a lease from the far side of a split.
-    const LeaseRequest request{
-        .phone = phone, .address = wish ? authority_.offer(phone, wish) : wish, .discovering = true};
-    return pass_on(message, request);
-  }
-  if (!remember(message, std::nullopt)) return;
-  if (const auto address = authority_.offer(phone, wish)) {
-    send(message, {DhcpType::offer, address, context_.settings.lease}, "dhcp_offers");
-  }
-}
-
 void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> solicited) {
   // SELECTING and INIT-REBOOT name the address in an option, RENEWING and REBINDING in ciaddr.
   const auto address = message.requested ? message.requested : message.ciaddr;
   if (!address) return context_.count("access_bad_dhcp");
-  const LeaseRequest request{.phone = message.chaddr,
-                             .address = address,
-                             .in_use = address == message.ciaddr,
-                             .discovering = message.server_id.has_value() && !message.ciaddr};
+  Kind kind = message.server_id && !message.ciaddr ? Kind::selecting : Kind::init_reboot;
+  if (address == message.ciaddr) kind = Kind::renewing;
   // After a NAK it is offered the lease that it has.
-  const bool second_lease = solicited && !request.in_use && authority_.holder(*address) != request.phone;
+  const bool second_lease =
+      solicited && kind != Kind::renewing && authority_.holder(*address) != message.chaddr;
   if (!if_leasable(address) || second_lease) {
-    exchanges_.erase(request.phone);
+    exchanges_.erase(message.chaddr);
     context_.count(second_lease ? "dhcp_second_leases" : "dhcp_wrong_network");
     return send(message, {.type = DhcpType::nak}, "dhcp_naks");
   }
-  pass_on(message, request);
+  pass_on(message, kind, address);
 }
 
-void DhcpServer::pass_on(const DhcpMessage& message, LeaseRequest request) {
-  if (!guard_.admit_claim(request.phone, request.address) || !guard_.admit_renewal(request.phone)) return;
-  const Exchange* open = find(request.phone);
-  request.anew = open != nullptr && open->request && open->message.xid != message.xid;
+void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ipv4> address) {
+  const Mac phone = message.chaddr;
+  if (kind != Kind::discover && (!guard_.admit_claim(phone, address) || !guard_.admit_renewal(phone))) return;
+  const LeaseRequest request{phone, kind, address, message.xid,
+                             !associations_.empty() && !associations_.lists(phone)};
   if (remember(message, request)) authority_.request(request);
+}
+
+void DhcpServer::offer(Mac phone, Ipv4 address) {
+  const Exchange* exchange = find(phone);
+  if (!exchange || !exchange->request || exchange->request->kind != Kind::discover) return;
+  send(exchange->message, {DhcpType::offer, address, context_.settings.lease}, "dhcp_offers");
+  exchanges_.at(phone).request.reset();
 }
 
 void DhcpServer::on_ending(const DhcpMessage& message, std::optional<Ipv4> address) {
@@ -85,7 +85,9 @@ void DhcpServer::on_ending(const DhcpMessage& message, std::optional<Ipv4> addre
 
 void DhcpServer::grant(Mac phone, Ipv4 address, Seconds lease) {
   const Exchange* exchange = find(phone);
-  if (!exchange || !exchange->request || exchange->request->address.value_or(address) != address) return;
+  if (!exchange || !exchange->request) return;
+  const LeaseRequest& request = *exchange->request;
+  if (request.kind != Kind::commit && (request.kind == Kind::discover || request.address != address)) return;
   send(exchange->message, {DhcpType::ack, address, lease}, "dhcp_acks");
   exchanges_.erase(phone);
 }
@@ -102,7 +104,7 @@ void DhcpServer::refuse(Mac phone) {
 
 bool DhcpServer::busy(Mac phone) const { return find(phone) != nullptr; }
 
-bool DhcpServer::remember(const DhcpMessage& message, const std::optional<LeaseRequest>& request) {
+bool DhcpServer::remember(const DhcpMessage& message, const LeaseRequest& request) {
   const Time now = context_.now;
   if (now >= next_sweep_) {
     std::erase_if(exchanges_, [now](const auto& entry) { return entry.second.expires <= now; });

@@ -15,10 +15,11 @@ class DhcpServer {
   // A station with no lease can keep its exchange open for ever, so the rest are saved for renewals.
   static constexpr size_t kMaxWithStrangers = 5000;
 
-  DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
+  DhcpServer(Context& context, Server::Authority& authority, Guard& guard, const Associations& associations);
 
   // `solicited`: the lease that the phone has already got through IPv6, without knowing its IPv4 address.
   void on_message(const DhcpMessage& message, std::optional<Ipv4> solicited);
+  void offer(Mac phone, Ipv4 address);
   void grant(Mac phone, Ipv4 address, Seconds lease);
   void refuse(Mac phone);
 
@@ -29,15 +30,14 @@ class DhcpServer {
   // A phone's latest DISCOVER or REQUEST.
   struct Exchange {
     DhcpMessage message;
-    std::optional<LeaseRequest> request;  // nothing if it got only an offer
+    std::optional<LeaseRequest> request;  // nothing once it has had its offer
     Time expires;
   };
 
-  void on_discover(const DhcpMessage& message);
   void on_request(const DhcpMessage& message, std::optional<Ipv4> solicited);
   void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
-  void pass_on(const DhcpMessage& message, LeaseRequest request);
-  bool remember(const DhcpMessage& message, const std::optional<LeaseRequest>& request);
+  void pass_on(const DhcpMessage& message, LeaseRequest::Kind kind, std::optional<Ipv4> address);
+  bool remember(const DhcpMessage& message, const LeaseRequest& request);
   const Exchange* find(Mac phone) const;
   std::optional<Ipv4> if_leasable(std::optional<Ipv4> address) const;
   std::optional<Ipv4> named_by(const DhcpMessage& message) const;
@@ -46,6 +46,7 @@ class DhcpServer {
   Context& context_;
   Server::Authority& authority_;
   Guard& guard_;
+  const Associations& associations_;
   std::map<Mac, Exchange> exchanges_;
   Time next_sweep_;
 };

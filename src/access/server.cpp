@@ -23,7 +23,7 @@ class Server::Parts {
         authority_(authority),
         associations_(context, authority),
         guard_(context, authority, associations_),
-        dhcp_(context, authority, guard_) {
+        dhcp_(context, authority, guard_, associations_) {
     if (pool().ipv6) advertiser_.emplace(context, authority, guard_, dhcp_);
   }
 
@@ -58,10 +58,11 @@ class Server::Parts {
     if (advertiser_) advertiser_->on_granted(phone, address, lease);
   }
 
+  void offer(Mac phone, Ipv4 address) { dhcp_.offer(phone, address); }
   void refuse(Mac phone) { dhcp_.refuse(phone); }
 
-  void on_hosting(Mac phone, bool hosting) {
-    if (advertiser_) advertiser_->on_hosting(phone, hosting);
+  void on_hosting(Mac phone, std::optional<Ipv4> address) {
+    if (advertiser_) advertiser_->on_hosting(phone, address);
   }
 
  private:
@@ -105,10 +106,10 @@ void Server::on_seen_elsewhere(Mac phone, Duration ago) {
   parts_->associations().on_seen_elsewhere(phone, ago);
 }
 
+void Server::offer(Mac phone, Ipv4 address) { parts_->offer(phone, address); }
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }
 void Server::refuse(Mac phone) { parts_->refuse(phone); }
 void Server::ask(Mac phone, Ipv4 address) { parts_->ask(phone, address); }
-void Server::on_hosting(Mac phone) { parts_->on_hosting(phone, true); }
-void Server::on_not_hosting(Mac phone) { parts_->on_hosting(phone, false); }
+void Server::on_hosting(Mac phone, std::optional<Ipv4> address) { parts_->on_hosting(phone, address); }
 
 }  // namespace tidemesh::access

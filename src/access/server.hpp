@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "access/lease_request.hpp"
 #include "core/context.hpp"
 
 namespace tidemesh::access {
@@ -11,15 +12,6 @@ enum class Sighting : uint8_t {
   arrival,  // what phones do on arriving: association, DHCP, ARP for the gateway, a solicitation
   answer,   // a reply to Server::ask
   traffic,  // any other frame
-};
-
-struct LeaseRequest {
-  Mac phone;
-  std::optional<Ipv4> address;  // nothing: any will do (rapid commit, or an IPv6-only phone)
-  bool in_use = false;          // RENEWING or REBINDING
-  bool discovering = false;     // SELECTING or rapid commit: the phone has no lease in mind
-  bool anew = false;            // it has given up an earlier transaction that is still open
-  bool operator==(const LeaseRequest&) const = default;
 };
 
 // The access side's protocols: DHCP, ARP and neighbour discovery. It decides nothing about leases.
@@ -34,20 +26,17 @@ class Server {
     // sent from, or whose /64 it was sent from.
     virtual void on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) = 0;
 
-    // Nothing means silence: the pool is full, or this router is catching up.
-    virtual std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish) = 0;
-    // Answered by Server::grant or Server::refuse, now or within a few seconds, or never. A repeated
-    // request joins the exchange that is under way.
+    // Answered by Server::offer, grant or refuse, within a few seconds or never. A repeated request joins the
+    // exchange that is under way.
     virtual void request(const LeaseRequest& request) = 0;
     virtual void release(Mac phone, Ipv4 address) = 0;
     virtual void decline(Mac phone, Ipv4 address) = 0;
 
-    // The phone has lost that address, so the gateway does not answer it.
+    // Another phone wins the address, and this one has no lease to fall back on. The gateway does not answer
+    // it.
     virtual bool barred(Mac phone, Ipv4 address) const = 0;
-    // The addresses whose leases it has had revoked.
+    // The addresses on which it has had a claim, and lost.
     virtual std::vector<Ipv4> lost(Mac phone) const = 0;
-    // Another phone's claim beats its own, which has not been revoked and may yet win.
-    virtual bool losing(Mac phone, Ipv4 address) const = 0;
     virtual std::optional<Mac> holder(Ipv4 address) const = 0;
     // Leases do not cross a stock Babel router, but the routes to them do.
     virtual bool routed(Ipv4 address) const = 0;
@@ -68,14 +57,14 @@ class Server {
   // Another router has taken over from this one as the phone's host, having seen it that long ago.
   void on_seen_elsewhere(Mac phone, Duration ago);
 
+  void offer(Mac phone, Ipv4 address);
   void grant(Mac phone, Ipv4 address, Seconds lease);
   void refuse(Mac phone);
 
   // Asks the phone whether it is here.
   void ask(Mac phone, Ipv4 address);
-  // This router has begun to host the phone, or has stopped.
-  void on_hosting(Mac phone);
-  void on_not_hosting(Mac phone);
+  // This router has begun to host the phone at that address, or has stopped hosting it.
+  void on_hosting(Mac phone, std::optional<Ipv4> address);
 
  private:
   class Parts;

@@ -51,6 +51,7 @@ struct Prefix {
 struct RouterId {
   uint64_t value = 0;
 
+  static constexpr RouterId first_of(uint32_t hardware) { return {uint64_t{hardware} << 40}; }
   uint32_t hardware() const { return value >> 40; }
   auto operator<=>(const RouterId&) const = default;
 };

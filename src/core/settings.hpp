@@ -25,8 +25,10 @@ struct Pool {
   Ipv4 at(uint32_t index) const { return {ipv4.ipv4().value + index}; }
   uint32_t index(Ipv4 address) const { return address.value - ipv4.ipv4().value; }
   Ipv4 gateway() const { return at(1); }
-  // Not the network, gateway or broadcast address.
-  bool leasable(Ipv4 address) const { return index(address) >= 2 && index(address) < size() - 1; }
+  // All but the network, gateway and broadcast addresses.
+  Ipv4 first_leasable() const { return at(2); }
+  uint32_t leasable_count() const { return size() - 3; }
+  bool leasable(Ipv4 address) const { return address.value - first_leasable().value < leasable_count(); }
   // These two need `ipv6`.
   Prefix subnet_of(Ipv4 address) const;
   std::optional<Ipv4> address_of(const Ipv6& address) const;

@@ -22,13 +22,13 @@ enum class Topic : uint8_t {
   confirmed,
   keep,
   kept,
-  ask_present,
-  present,
   borrow,
-  lent,
+  loan,
+  give_back,
+  introduce,
+  welcome,
   ask_hosting,
   hosting,
-  rouse,
 };
 
 inline Writer message(Topic topic) {

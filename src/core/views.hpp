@@ -59,9 +59,8 @@ struct LeaseView {
   Ipv4 address;
   Mac phone;
   State state{};
-  bool holder = false;    // live, and not beaten by a rival
-  bool recalled = false;  // known only from a disk
-  uint32_t granted = 0;   // logical stamps
+  bool holder = false;   // live, and not beaten by a rival
+  uint32_t granted = 0;  // the generation; this and the next are logical stamps
   uint32_t renewed = 0;
   Seconds remaining{};
   Seconds shown_for{};  // until the record with those stamps runs out; another may outlast it

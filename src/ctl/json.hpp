@@ -83,7 +83,6 @@ void list(LeaseView& lease, auto&& field) {
   field("phone", lease.phone);
   field("state", lease.state);
   field("holder", lease.holder);
-  field("recalled", lease.recalled);
   field("granted", lease.granted);
   field("renewed", lease.renewed);
   field("remaining_s", lease.remaining);

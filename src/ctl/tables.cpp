@@ -38,7 +38,7 @@ std::string span(double seconds) {
 std::string state_of(const Json& lease) {
   const std::string state = lease.at("state");
   const bool beaten = (state == "firm" || state == "tentative") && !lease.at("holder");
-  return state + (beaten ? ", lost" : "") + (lease.at("recalled") ? ", from disk" : "");
+  return state + (beaten ? ", lost" : "");
 }
 
 Row neighbour_row(const Json& line) {

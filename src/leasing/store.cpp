@@ -2,26 +2,36 @@
 
 #include <fmt/format.h>
 
+#include "ownership/ring.hpp"
 #include "store/log.hpp"
 
 namespace tidemesh::leasing {
 namespace {
 
-constexpr size_t kMaxKept = 65536;
+constexpr size_t kMaxKept = 131072;
 constexpr size_t kMaxUnwritten = 4096;
 // The file is rewritten once it has this many more entries than twice those that matter.
 constexpr size_t kSlackEntries = 1024;
-constexpr Duration kPruneInterval = 1min;
+constexpr Duration kLongestLaziness = 30s;
+// An entry that starts with address 0 lists routers, in three bytes each.
+constexpr size_t kRoutersInEntry = 80;
+
+void encode_routers(Writer& file, const std::set<uint32_t>& routers) {
+  for (auto next = routers.begin(); next != routers.end();) {
+    Writer entry;
+    entry.u32(0);
+    for (size_t count = 0; count < kRoutersInEntry && next != routers.end(); ++count)
+      entry.number(*next++, 3);
+    store::write_entry(file, entry.bytes());
+  }
+}
 
 }  // namespace
 
 Store::Store(Context& context, Bytes file)
     : context_(context), epoch_(context.now), last_write_(context.now) {
   load(file);
-  for (const auto& [key, record] : kept_) {
-    Claim& claim = recalled_.emplace_back(record);
-    claim.recalled = claim.stretched = !record.ended();
-  }
+  for (const auto& [key, record] : kept_) recalled_.push_back(record);
   prune();
 }
 
@@ -39,18 +49,22 @@ void Store::load(Bytes file) {
   std::vector<std::pair<Claim, Seconds>> loaded;
   for (const Bytes entry : contents.entries) {
     Reader in(entry);
-    Claim record{.address = {in.u32()},
-                 .granted = in.u32(),
-                 .renewed = in.u32(),
-                 .phone = {in.array<6>()},
-                 .state = static_cast<Claim::State>(in.u8())};
+    Claim record{.address = {in.u32()}};
+    if (in.ok() && record.address == Ipv4{}) {
+      while (in.size() >= 3 && routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(in.number(3));
+      continue;
+    }
+    record.generation = in.u32();
+    record.renewed = in.u32();
+    record.phone = {in.array<6>()};
+    record.state = static_cast<Claim::State>(in.u8());
     const Seconds written(in.u32());
     const Seconds until(in.u32());
-    // Release 0.1.0 wrote none, and reads no further.
-    if (!in.empty()) record.salt = in.u8() % (1 << Claim::kSaltBits);
-    if (!in.ok() || record.state > Claim::State::revoked ||
-        !context_.settings.pool.leasable(record.address) || !table::plausible(record.granted) ||
-        !table::plausible(record.renewed)) {
+    // Release 0.1.0 wrote neither byte, and 0.2.0 the first.
+    if (!in.empty()) record.nonce = in.u8();
+    if (!in.empty()) record.nonce |= in.u8() << 8;
+    if (!in.ok() || record.state > Claim::State::lent ||
+        !table::well_formed(record, context_.settings.pool)) {
       context_.count("disk_entries_ignored");
       continue;
     }
@@ -59,74 +73,99 @@ void Store::load(Bytes file) {
   }
   for (auto& [record, until] : loaded) {
     record.until = epoch_ + until;
-    // When it ended is not on the disk. A revocation must not pass for a refusal.
-    if (record.ended()) record.ended_at = record.renewed + (record.state == Claim::State::revoked ? 1 : 0);
-    if (record.until > context_.now) keep(record);
+    if (record.ended()) record.ended_at = record.renewed;  // when it ended is not on the disk
+    if (record.until > context_.now) {
+      keep(record);
+    } else if (record.state == Claim::State::lent) {
+      erase_loan(record);
+    }
   }
 }
 
 void Store::encode(Writer& file, const Claim& record) const {
   Writer entry;
-  entry.u32(record.address.value).u32(record.granted).u32(record.renewed).put(record.phone.bytes);
+  entry.u32(record.address.value).u32(record.generation).u32(record.renewed).put(record.phone.bytes);
   entry.u8(static_cast<uint8_t>(record.state));
   entry.u32(std::chrono::floor<Seconds>(context_.now - epoch_).count());
-  entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count()).u8(record.salt);
+  entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count()).u8(record.nonce).u8(record.nonce >> 8);
   store::write_entry(file, entry.bytes());
 }
 
+// A loan has the name of the claim that follows it, and gives way to that.
 void Store::keep(const Claim& record) {
   Claim& kept = kept_.try_emplace(record.name(), record).first->second;
+  if (kept.state == Claim::State::lent) kept = record;
+  if (record.state == Claim::State::lent) return;
   const Time until = std::max(kept.until, record.until);
   if (compare_records(record, kept) > 0) kept = record;
   kept.until = until;
 }
 
-table::ClaimList Store::kept(Mac phone, Ipv4 address) const {
-  table::ClaimList records;
-  const auto end = kept_.upper_bound({address, phone, UINT32_MAX, UINT8_MAX});
-  for (auto it = kept_.lower_bound({address, phone, 0, 0}); it != end; ++it) records.push_back(it->second);
-  return records;
-}
-
 void Store::save(const Claim& record, Done done) {
-  if (foreign_ || waiting_.size() >= kMaxUnwritten || kept_.size() >= kMaxKept) return done(false);
-  unwritten_.push_back(record);
+  if (waiting_.size() >= kMaxUnwritten || kept_.size() >= kMaxKept) return context_.count("disk_queue_full");
   waiting_.emplace_back(record, std::move(done));
-  write_soon();
+  // Waiting for the end of this batch of inputs lets them share one sync.
+  write_within(0s);
 }
 
 void Store::note(const Claim& record) {
-  if (!kept_.contains(record.name())) return;
+  if (!keeps(record) && kept_.size() >= kMaxKept / 2) return;
+  if (keeps(record) && copies(kept_.at(record.name()), record)) return;
   keep(record);
-  if (unwritten_.size() < kMaxUnwritten) unwritten_.push_back(record);
-  // Losing a release only reserves an address for longer, but this would bring back a loser.
-  if (record.state == Claim::State::revoked) write_soon();
+  write_lazily(record);
 }
 
-void Store::forget(const Claim& record) {
-  const auto kept = kept_.find(record.name());
-  if (kept == kept_.end() || compare_records(kept->second, record) != 0) return;
+bool Store::erase_loan(const Claim& loan) {
+  const auto kept = kept_.find(loan.name());
+  if (kept == kept_.end() || kept->second.state != Claim::State::lent) return false;
   kept_.erase(kept);
-  must_replace_ = true;
+  return true;
 }
 
-// Waiting for the end of this batch of inputs lets them share one sync.
-void Store::write_soon() {
-  if (!busy_) context_.after(write_timer_, 0s, [this] { write(); });
+void Store::forget_loan(Claim loan) {
+  if (!erase_loan(loan)) return;
+  loan.until = epoch_;
+  write_lazily(loan);
+}
+
+void Store::write_lazily(const Claim& record) {
+  if (unwritten_.size() < kMaxUnwritten) {
+    unwritten_.push_back(record);
+  } else {
+    must_replace_ = true;
+  }
+  write_within(std::min<Duration>(kLongestLaziness, context_.settings.lease / 4));
+}
+
+void Store::set_routers(std::span<const uint32_t> routers) {
+  std::set<uint32_t> now(routers.begin(), routers.end());
+  if (now == routers_) return;
+  routers_ = std::move(now);
+  must_replace_ = true;
+  write_within(0s);
+}
+
+void Store::write_within(Duration delay) {
+  write_by_ = std::min(write_by_, context_.now + delay);
+  if (!busy_) write_timer_.set(context_.timers, write_by_, [this] { write(); });
 }
 
 void Store::write() {
+  write_by_ = kNever;
+  syncing_ = std::exchange(waiting_, {});
+  if (foreign_) return on_saved(std::string(error_));
   const bool replace = std::exchange(must_replace_, false) || written_ > 2 * kept_.size() + kSlackEntries;
   Writer file;
   if (replace) {
     store::write_header(file);
-    for (const auto& [key, record] : kept_) encode(file, record);
-    written_ = kept_.size();
+    encode_routers(file, routers_);
+    unwritten_.clear();
+    for (const auto& [key, record] : kept_) unwritten_.push_back(record);
+    written_ = 0;
   }
+  for (const auto& [record, done] : syncing_) unwritten_.push_back(record);
   for (const Claim& record : unwritten_) encode(file, record);
-  written_ += unwritten_.size();
-  unwritten_.clear();
-  syncing_ = std::exchange(waiting_, {});
+  written_ += std::exchange(unwritten_, {}).size();
   busy_ = true;
   last_write_ = context_.now;
   context_.host.save(file.bytes(), replace);
@@ -137,13 +176,14 @@ void Store::on_saved(std::string_view error) {
   error_ = error;
   // What failed is not kept: it was never acknowledged, and must not be written later.
   if (error.empty()) {
+    sync_time_.sample(context_.now - last_write_);
     for (const auto& [record, done] : syncing_) keep(record);
   } else {
     must_replace_ = true;
     context_.problem("disk_errors", fmt::format("cannot save leases, so none is acknowledged: {}", error));
   }
   for (const auto& [record, done] : std::exchange(syncing_, {})) done(error.empty());
-  if (!waiting_.empty()) write_soon();
+  if (write_by_ != kNever) write_within(write_by_ - context_.now);
 }
 
 void Store::prune() {
@@ -152,9 +192,9 @@ void Store::prune() {
   // The file's clock moves only with a write, and a quiet router should not recall long-gone leases.
   if (spent > 0 && (kept_.empty() || context_.now - last_write_ > context_.settings.lease / 2)) {
     must_replace_ = true;
-    write_soon();
+    write_within(0s);
   }
-  context_.after(prune_timer_, kPruneInterval, [this] { prune(); });
+  context_.after(prune_timer_, 2 * kLongestLaziness, [this] { prune(); });
 }
 
 }  // namespace tidemesh::leasing

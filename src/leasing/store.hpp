@@ -1,16 +1,18 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 
+#include "base/round_trip.hpp"
 #include "table/claim.hpp"
 
 namespace tidemesh::leasing {
 
 using table::Claim;
 
-// The claims that this router granted or witnessed, on its disk. Time stands still in the file while
-// the router is down, so downtime never shortens a lease.
+// What a router keeps on its disk: the claims that it granted, witnessed or owns, its loans, and the ring.
+// Time stands still in the file while the router is down, so downtime never shortens a lease.
 class Store {
  public:
   using Done = std::function<void(bool saved)>;
@@ -19,30 +21,36 @@ class Store {
 
   // What the file held at the start. Given once.
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
+  const std::set<uint32_t>& routers() const { return routers_; }
   const std::string& error() const { return error_; }
-  table::ClaimList kept(Mac phone, Ipv4 address) const;
+  bool keeps(const Claim& record) const { return kept_.contains(record.name()); }
+  // How long a write may take here, and so on a neighbour like this one.
+  Duration sync_time() const { return sync_time_.timeout(); }
 
-  // Calls `done` once the record is synced, or has failed to be.
+  // Calls `done` later, once the record is synced or has failed to be. It is not called if too many are
+  // waiting.
   void save(const Claim& record, Done done);
-  // Saves the ending of a claim that is kept here. Only a revocation is worth a page of flash by itself.
+  // These are not worth a page of flash each, so they wait a little for the next write.
   void note(const Claim& record);
-  // Writes the endings that were waiting for the next save.
-  void write_soon();
-  // Drops a first record that will not be acknowledged, at the next write. Recalled, it could pass for a
-  // firm lease.
-  void forget(const Claim& record);
+  void forget_loan(Claim loan);
+  void set_routers(std::span<const uint32_t> routers);
+
   void on_saved(std::string_view error);
 
  private:
   void load(Bytes file);
   void keep(const Claim& record);
+  bool erase_loan(const Claim& loan);
   void encode(Writer& file, const Claim& record) const;
+  void write_within(Duration delay);
+  void write_lazily(const Claim& record);
   void write();
   void prune();
 
   Context& context_;
   Time epoch_;                         // when the file's clock read zero
   std::map<Claim::Name, Claim> kept_;  // at most kMaxKept
+  std::set<uint32_t> routers_;         // at most Ring::kMaxSeats
   std::vector<Claim> recalled_;
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
   std::vector<std::pair<Claim, Done>> waiting_;
@@ -53,6 +61,8 @@ class Store {
   bool foreign_ = false;
   size_t written_ = 0;  // entries in the file
   Time last_write_;
+  Time write_by_ = kNever;
+  RoundTrip sync_time_{10ms};
   std::string error_;
   Timer write_timer_;
   Timer prune_timer_;

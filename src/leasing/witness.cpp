@@ -1,78 +1,71 @@
 #include "leasing/witness.hpp"
 
-#include "core/topic.hpp"
+#include "ownership/granter.hpp"
 
 namespace tidemesh::leasing {
 namespace {
 
 constexpr size_t kMaxSearches = 2048;
 constexpr size_t kCandidates = 8;
-constexpr Duration kRetry = 50ms;
-// Routers further off are for when the neighbours' disks fail, not for one lost packet.
-constexpr Duration kNeighboursOnly = 300ms;
-constexpr Duration kDeadline = 4s;
-// A link that already works, but has not been noticed, comes up within this time.
-constexpr Duration kAloneWait = 900ms;
-// If the granter's flood has not brought the record by then, the granter has died.
-constexpr Duration kFloodWait = 700ms;
+// A link that already works, but has not been noticed, comes up within this time. The flood crosses one
+// sooner.
+constexpr Duration kLinkWait = 900ms;
 
 }  // namespace
 
-Witness::Witness(Context& context, table::Table& table, table::Audit& audit, Store& store, mesh::Mesh& mesh)
-    : context_(context), table_(table), audit_(audit), store_(store), mesh_(mesh) {}
-
 void Witness::find(const Claim& record, Done done) {
-  if (searches_.size() == kMaxSearches) return done(false);
-  const uint32_t nonce = next_nonce_++;
-  Search& search = searches_[nonce];
+  if (searches_.size() == kMaxSearches) return;
+  const uint32_t number = next_search_++;
+  Search& search = searches_[number];
   search.record = record;
   search.done = std::move(done);
   search.began = context_.now;
-  ask(nonce);
+  ask(number);
 }
 
-void Witness::ask(uint32_t nonce) {
-  Search& search = searches_.at(nonce);
+void Witness::ask(uint32_t number) {
+  Search& search = searches_.at(number);
   const Duration waited = context_.now - search.began;
-  if (waited >= kDeadline) {
+  if (waited >= ownership::Granter::kExchangeLife / 2) {
     context_.problem("no_witness", "no nearby router could save a lease, so it was not acknowledged");
-    return finish(nonce, false);
+    return finish(number, false);
   }
-  if (neighbours_ == 0 && waited >= kAloneWait) return finish(nonce, true);
-  // One at a time, since each copy costs a page of flash.
-  const size_t circle = waited < kNeighboursOnly ? std::min(neighbours_, kCandidates) : kCandidates;
-  if (const std::vector<Anchor> nearest = mesh_.nearest(circle); !nearest.empty()) {
-    Writer out = message(Topic::keep);
-    out.u32(nonce);
-    table_.start_writing(out).write_claim(out, search.record);
-    mesh_.send_routed(nearest[search.tries++ % nearest.size()], out.bytes());
+  if (neighbours_ == 0 && waited >= kLinkWait) return finish(number, true);
+  // One at a time, since each copy costs a page of flash. Routers further off are for when the neighbours'
+  // disks fail, not for one lost packet.
+  const size_t circle = search.tries < 2 * neighbours_ ? std::min(neighbours_, kCandidates) : kCandidates;
+  const std::vector<Anchor> nearest = mesh_.nearest(circle);
+  Duration wait = kLinkWait / 8;
+  if (!nearest.empty()) {
+    const Anchor witness = nearest[search.tries % nearest.size()];
+    mesh_.send_routed(witness, encode(Keep{number, search.record, search.record.until - context_.now}));
+    wait = mesh_.timeout(witness, search.tries++ / nearest.size()) + store_.sync_time();
+    // A route that is dying must not use up the phone's patience.
+    wait = std::min(wait, std::max(kLinkWait / 2, mesh_.timeout(witness, 0)));
   }
-  context_.after(search.retry, std::max(kRetry, waited / 8), [=, this] { ask(nonce); });
+  context_.after(search.retry, wait, [=, this] { ask(number); });
 }
 
-void Witness::finish(uint32_t nonce, bool kept) {
-  const Done done = std::move(searches_.extract(nonce).mapped().done);
+void Witness::finish(uint32_t number, bool kept) {
+  const Done done = std::move(searches_.extract(number).mapped().done);
   done(kept);
 }
 
-void Witness::on_keep(RouterId from, Reader& in) {
-  const uint32_t nonce = in.u32();
-  const Claim record = table_.start_reading(in).read_claim(in);
-  if (!in.ok()) return;
-  store_.save(record, [=, this](bool saved) {
+void Witness::on_message(RouterId from, const Keep& keep) {
+  Claim record = keep.record;
+  record.until = context_.now + keep.left;
+  if (record.ended() || !table::well_formed(record, context_.settings.pool))
+    return context_.count("malformed_messages");
+  store_.save(record, [=, this, search = keep.search](bool saved) {
     if (!saved) return;
-    // Whether the granter lived to acknowledge it is unknown, so it must evict nobody.
-    Claim from_disk = record;
-    from_disk.recalled = true;
-    audit_.expect(from_disk, kFloodWait);
-    if (const auto granter = mesh_.find(from))
-      mesh_.send_routed(*granter, message(Topic::kept).u32(nonce).bytes());
+    // The granter may die before its flood has left.
+    audit_.expect(record, kLinkWait);
+    mesh_.send_routed(from, encode(Kept{search}));
   });
 }
 
-void Witness::on_kept(Reader& in) {
-  const uint32_t nonce = in.u32();
-  if (in.ok() && searches_.contains(nonce)) finish(nonce, true);
+void Witness::on_message(RouterId /*from*/, const Kept& kept) {
+  if (searches_.contains(kept.search)) finish(kept.search, true);
 }
 
 }  // namespace tidemesh::leasing

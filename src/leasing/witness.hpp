@@ -1,25 +1,46 @@
 #pragma once
 
+#include "core/messages.hpp"
 #include "leasing/store.hpp"
 #include "table/audit.hpp"
 
 namespace tidemesh::leasing {
 
+struct Keep {
+  static constexpr Topic kTopic = Topic::keep;
+  uint32_t search = 0;
+  Claim record;  // without `until`
+  Duration left{};
+  auto fields() {
+    return std::tie(search, record.address, record.phone, record.generation, record.renewed, record.nonce,
+                    record.state, left);
+  }
+};
+
+struct Kept {
+  static constexpr Topic kTopic = Topic::kept;
+  uint32_t search = 0;
+  auto fields() { return std::tie(search); }
+};
+
 // Gets a record on to a second router's disk, and does the same for others.
 class Witness {
  public:
   using Done = std::function<void(bool kept)>;
+  using Message = std::variant<Keep, Kept>;
 
-  Witness(Context& context, table::Table& table, table::Audit& audit, Store& store, mesh::Mesh& mesh);
+  Witness(Context& context, table::Audit& audit, Store& store, mesh::Mesh& mesh)
+      : context_(context), audit_(audit), store_(store), mesh_(mesh) {}
 
   void on_neighbour_up() { ++neighbours_; }
   void on_neighbour_down() { --neighbours_; }
 
-  // Calls `done` once: with true when another router has synced the record, or when there is no other.
+  // Calls `done` later, unless too many searches are open: with true when another router has synced the
+  // record, or when there is no other.
   void find(const Claim& record, Done done);
 
-  void on_keep(RouterId from, Reader& in);
-  void on_kept(Reader& in);
+  void on_message(RouterId from, const Keep& keep);
+  void on_message(RouterId from, const Kept& kept);
 
  private:
   struct Search {
@@ -30,17 +51,16 @@ class Witness {
     Timer retry;
   };
 
-  void ask(uint32_t nonce);
-  void finish(uint32_t nonce, bool kept);
+  void ask(uint32_t number);
+  void finish(uint32_t number, bool kept);
 
   Context& context_;
-  table::Table& table_;
   table::Audit& audit_;
   Store& store_;
   mesh::Mesh& mesh_;
   size_t neighbours_ = 0;
   std::map<uint32_t, Search> searches_;  // at most kMaxSearches
-  uint32_t next_nonce_ = 0;
+  uint32_t next_search_ = 0;
 };
 
 }  // namespace tidemesh::leasing

@@ -98,6 +98,9 @@ class Mesh {
   void send_bulk(NeighbourId neighbour, Bytes payload);
   // It may wait 15 ms at each busy link.
   void send_routed(Anchor to, Bytes payload);
+  void send_routed(RouterId to, Bytes payload) {
+    if (const auto anchor = find(to)) send_routed(*anchor, payload);
+  }
   // A direct message that only hastens what batches will bring. It is dropped rather than crowd them out.
   void send_express(NeighbourId neighbour, Bytes payload);
   // When the link's control budget will have room for a whole bulk message to that neighbour.

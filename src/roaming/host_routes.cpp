@@ -41,8 +41,7 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
 // route is older than that one, so it is safe to install before the next hop has it.
 void HostRoutes::on_claim_merged(const table::Claim& record, Anchor origin) {
   if (!anchored() || table_.location(record.address).known()) return;
-  const bool just_granted =
-      !record.ended() && !record.recalled && table_.clock().since(record.granted) < kJustGranted;
+  const bool just_granted = !record.ended() && table_.clock().since(record.generation) < kJustGranted;
   if (just_granted && origin != kSelf && table_.claims().at(record.address).size() == 1) {
     return context_.host.forwarding().anchor_host(record.address, origin);
   }

@@ -1,8 +1,8 @@
 #include "roaming/presence.hpp"
 
+#include <cassert>
 #include <utility>
 
-// The evidence for where a phone is. hosting.cpp, strangers.cpp and sleepers.cpp act on it.
 namespace tidemesh::roaming {
 namespace {
 
@@ -10,63 +10,286 @@ using access::Sighting;
 using table::Claim;
 
 constexpr size_t kMaxStations = 8192;
-
-// An older frame may have sat in a queue while the phone moved on.
+// An older frame may have sat in a queue while the phone moved on. It is also the first gap between probes.
 constexpr Duration kFresh = 200ms;
+// A phone that is awake answers a probe within this time, and one that has just connected asks for its lease.
+constexpr Duration kAnswerWait = 700ms;
 // Clocks tick coarsely, and each is a little behind those that it hears.
 constexpr Duration kClockSkew = 750ms;
-// A location that is older than this when it arrives has come across a split, and may be long out of date.
-constexpr Duration kRecent = 3s;
-// A router that has been in reach for this long knows the claims that are known here.
-constexpr Duration kMerged = 10s;
-
-constexpr Duration kFirstAsk = 200ms;
-constexpr Duration kLongestAsk = 1s;
-constexpr Duration kLetGo = 2s;
-constexpr Duration kRivalWait = 500ms;
+// A merge is over within this time. A phone with no route is remembered as long, in case its lease is on the
+// way.
+constexpr Duration kMerge = 10s;
+// Routers free a location that has no lease when it is twice as old.
+constexpr Duration kRepeatUnclaimed = 1min;
+constexpr uint8_t kMaxReclaims = 2;
 
 }  // namespace
 
 Presence::Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
-                   Helpers helpers, access::Server& server)
+                   Helpers helpers)
     : context_(context),
       table_(table),
       readiness_(readiness),
       mesh_(mesh),
-      helpers_(helpers),
-      server_(server) {}
+      helpers_(std::move(helpers)),
+      contests_(context, table, mesh, *this),
+      evictions_(context) {}
 
-Presence::Station& Presence::station(Mac phone) {
+Station& Presence::station(Mac phone) {
   if (stations_.size() == kMaxStations && !stations_.contains(phone)) {
     // A station that has no lease goes first, so a flood of strangers cannot push out a guest. Many go at
     // once, or each made-up address would cost a search.
     std::vector<std::tuple<bool, Time, Mac>> order;
-    for (const auto& [mac, station] : stations_) order.emplace_back(station.hosted, station.seen, mac);
+    for (const auto& [mac, known] : stations_)
+      order.emplace_back(!served(mac).empty(), known.where.heard, mac);
     std::ranges::sort(order);
-    for (const auto& [hosted, seen, mac] : std::span(order).first(kMaxStations / 8)) {
-      if (hosted && stations_.size() < kMaxStations) break;
-      let_go(mac);
-      stations_.erase(mac);
+    for (const auto& [guest, heard, mac] : std::span(order).first(kMaxStations / 8)) {
+      if (guest && stations_.size() < kMaxStations) break;
+      forget(mac);
       context_.count("stations_evicted");
     }
   }
   return stations_[phone];
 }
 
-bool Presence::fresh(const Station& station) const {
-  return station.seen >= std::max(context_.now - kFresh, station.displaced);
+void Presence::forget(Mac phone) {
+  for (const Ipv4 address : routed(phone)) withdraw(address);
+  contests_.close(phone);
+  evictions_.forget(phone);
+  stations_.erase(phone);
 }
 
-// A version says when the phone was seen, so an old sighting still beats an older location. That keeps
-// the route of a phone that fell asleep while this router was paused, starting or cut off.
-bool Presence::seen_last_here(const Station& station) const {
-  if (station.loss == Loss::foreign_route || station.link == Link::disconnected) return false;
-  const table::Stamp version = std::max(station.beaten, table_.location(*station.address).version);
-  // This router's clock started again, but any sighting is later than all that it said before.
-  const bool ours_before = station.beaten == 0 && earlier_self(table_.location(*station.address).anchor);
-  if (version == 0 || ours_before) return station.seen > context_.now - kRemember;
-  const Time sighted = std::min(station.seen, station.heard);
-  return fresh(station) || sighted > context_.now - table_.clock().since(version) + kClockSkew;
+void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) const {
+  if (std::exchange(station.address, address) != address) station.address_since = context_.now;
+  station.used_lease = address && (station.used_lease || table_.standing(phone, *address).wins());
+}
+
+bool Presence::uses_lease(Mac phone) const {
+  const auto found = stations_.find(phone);
+  return found != stations_.end() && found->second.used_lease && !routed(phone).empty();
+}
+
+void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
+  Station& station = this->station(phone);
+  Whereabouts& where = station.where;
+  where.heard = std::max(where.heard, arrived);
+  if (address) use(phone, station, address);
+  if (arrived < std::max(context_.now - kFresh, where.displaced)) {
+    if (!where.may_be_here()) where.state = State::displaced;
+    return probe(phone, kAnswerWait);
+  }
+  where.state = State::here;
+  if (address || how == Sighting::answer) station.probe.cancel();
+  if (how == Sighting::arrival) {
+    where.reclaims = 0;
+    contests_.on_arrival(phone);
+  }
+  review(phone, station);
+}
+
+void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
+  if (event == StationEvent::disconnected && !stations_.contains(phone)) return;
+  Station& station = this->station(phone);
+  const bool was_listed = std::exchange(station.where.listed, event != StationEvent::disconnected);
+  if (event == StationEvent::connected) {
+    station.address_since = context_.now;
+    station.used_lease = false;
+    station.where.state = State::here;
+    on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
+  } else if (event == StationEvent::listed) {
+    if (was_listed || !routed(phone).empty()) return;
+    station.where.state = State::displaced;
+    probe(phone, 0s);
+  } else if (station.where.may_be_here()) {
+    station.where.state = State::disconnected;
+    probe(phone, 3 * kAnswerWait);
+  }
+}
+
+void Presence::on_request(const access::LeaseRequest& request) {
+  Station& station = this->station(request.phone);
+  if (request.kind != access::LeaseRequest::Kind::renewing) evictions_.on_asking(request.phone);
+  if (request.has_no_lease()) use(request.phone, station, std::nullopt);
+  review_within(request.phone, station, 0s);
+}
+
+void Presence::on_granted(Mac phone, Ipv4 address) {
+  Station& station = this->station(phone);
+  use(phone, station, address);
+  evictions_.forget(phone);
+  // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
+  if (routed_.contains({phone, address}) && table_.age(table_.location(address)) > kMerge / 5)
+    announce(phone, station, address);
+  review(phone, station);
+}
+
+void Presence::on_given_up(Mac phone, Ipv4 address) {
+  Station& station = this->station(phone);
+  if (station.address == address) use(phone, station, std::nullopt);
+  review_within(phone, station, 0s);
+}
+
+void Presence::on_claims_changed(const Claim& record) {
+  const auto touch = [&](Mac phone) {
+    if (const auto found = stations_.find(phone); found != stations_.end())
+      review_within(phone, found->second, 0s);
+  };
+  if (const auto guest = guests_.find(record.address); guest != guests_.end()) touch(guest->second);
+  touch(record.phone);
+  for (const Claim& other : table_.claims().at(record.address)) {
+    if (other.phone != record.phone) touch(other.phone);
+  }
+}
+
+void Presence::probe(Mac phone, Duration how_long) {
+  Station& station = this->station(phone);
+  station.probe_until = context_.now + how_long;
+  context_.after(station.probe, 0s, [=, this] { probe_again(phone, kFresh); });
+  review_within(phone, station, 0s);
+}
+
+// A phone answers only for the address that it is using.
+void Presence::probe_again(Mac phone, Duration interval) {
+  Station& station = stations_.at(phone);
+  Addresses addresses = served(phone);
+  const auto in_use = address_in_use(phone, station);
+  // Linux would answer for a stray address as well.
+  const bool in_doubt = !addresses.empty() && context_.now < station.address_since + kAnswerWait;
+  if (in_use && !in_doubt && std::ranges::count(addresses, *in_use) == 0) addresses.push_back(*in_use);
+  for (const Ipv4 address : addresses) probe_once(phone, address);
+  if (context_.now + interval <= station.probe_until)
+    context_.after(station.probe, interval, [=, this] { probe_again(phone, 2 * interval); });
+}
+
+// Those renewed last come first.
+Presence::Addresses Presence::served(Mac phone) const {
+  table::ClaimList records = table_.claims().of(phone);
+  std::ranges::sort(records, std::greater{}, [](const Claim& c) { return std::pair(c.renewed, c.address); });
+  Addresses addresses;
+  for (const Claim& record : records) {
+    if (std::ranges::count(addresses, record.address) == 0 && table_.standing(phone, record.address).wins())
+      addresses.push_back(record.address);
+  }
+  return addresses;
+}
+
+Presence::Addresses Presence::routed(Mac phone) const {
+  Addresses addresses;
+  for (auto it = routed_.lower_bound({phone, {}}); it != routed_.end() && it->first == phone; ++it)
+    addresses.push_back(it->second);
+  return addresses;
+}
+
+// Until a frame shows otherwise, the lease that was renewed last.
+std::optional<Ipv4> Presence::address_in_use(Mac phone, const Station& station) const {
+  if (station.address) return station.address;
+  std::optional<Claim> latest;
+  for (const Claim& record : table_.claims().of(phone)) {
+    if (record.live(context_.now) && (!latest || record.renewed > latest->renewed)) latest = record;
+  }
+  return latest ? std::optional(latest->address) : std::nullopt;
+}
+
+std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
+  const Addresses addresses = routed(phone);
+  if (addresses.empty()) return std::nullopt;
+  const auto in_use = address_in_use(phone, stations_.at(phone));
+  return in_use && routed_.contains({phone, *in_use}) ? *in_use : addresses.front();
+}
+
+std::optional<Time> Presence::heard(Mac phone) const {
+  const auto found = stations_.find(phone);
+  if (found == stations_.end() || (!found->second.where.may_be_here() && routed(phone).empty()))
+    return std::nullopt;
+  return found->second.where.heard;
+}
+
+std::optional<Mac> Presence::on_credit(Ipv4 address) const {
+  const auto guest = guests_.find(address);
+  if (guest == guests_.end() || !table_.standing(guest->second, address).unclaimed()) return std::nullopt;
+  return guest->second;
+}
+
+void Presence::review_within(Mac phone, Station& station, Duration delay) {
+  if (station.review.due() <= context_.now + delay) return;
+  context_.after(station.review, delay, [=, this] {
+    Station& due = stations_.at(phone);
+    const Whereabouts& where = due.where;
+    // A merge may yet bring the lease of a phone that is asleep.
+    const Duration memory = where.may_be_here() && where.listed ? context_.settings.lease : kMerge;
+    const Time latest = std::max({where.heard, where.displaced, due.probe_until});
+    review(phone, due);
+    if (readiness_.caught_up() && routed(phone).empty() && latest < context_.now - std::max(memory, kMerge))
+      forget(phone);
+  });
+}
+
+void Presence::review(Mac phone, Station& station) {
+  review_within(phone, station, routed(phone).empty() ? kMerge : kRepeatUnclaimed);
+  if (!readiness_.caught_up()) return;
+  const Whereabouts& where = station.where;
+  const bool leaving = where.state == State::disconnected && context_.now < station.probe_until;
+  if (leaving) review_within(phone, station, station.probe_until - context_.now);
+  Addresses entitled;
+  if (where.state != State::disconnected || leaving) {
+    entitled = served(phone);
+    const auto address = address_in_use(phone, station);
+    if (address && std::ranges::count(entitled, *address) == 0)
+      judge_unserved(phone, station, *address, entitled);
+  }
+  for (const Ipv4 address : routed(phone)) {
+    if (std::ranges::count(entitled, address) == 0) withdraw(address);
+  }
+  if (!where.may_be_here()) contests_.close(phone);
+  for (const Ipv4 address : entitled) {
+    if (where.may_be_here() && !routed_.contains({phone, address})) seek(phone, station, address);
+  }
+  if (context_.settings.pool.ipv6) welcome(phone, station);
+}
+
+// Told the prefix of a lease that it is not using, a phone would change to it. So a guess is advertised only
+// to a phone that is awake, and could have said otherwise.
+void Presence::welcome(Mac phone, Station& station) {
+  const auto address = address_hosted(phone);
+  const std::pair news(address, address && !on_credit(*address));
+  if (address && address != station.address && station.where.heard <= station.address_since) {
+    probe_once(phone, *address);
+    review_within(phone, station, kMerge);
+  } else if (std::exchange(station.welcomed, news) != news) {
+    helpers_.server.on_hosting(phone, address);
+  }
+}
+
+// The station uses an address that it does not win. `entitled` has those that it does.
+void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled) {
+  const table::Standing standing = table_.standing(phone, address);
+  const bool routed_here = routed_.contains({phone, address});
+  // One stray packet must not cost a phone its connection. If it answers from its lease, that is its address
+  // again.
+  const Duration doubt = station.address_since + kAnswerWait - context_.now;
+  const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !entitled.empty());
+  if (doubtful) {
+    if (!entitled.empty() && station.probe_until < station.address_since) probe(phone, doubt);
+    return review_within(phone, station, doubt);
+  }
+  if (standing.barred()) {
+    if (!station.where.may_be_here()) return;
+    helpers_.on_barred(phone, address);
+    // The gateway has answered it, so it may be using the address even while it asks.
+    if (routed_here) evictions_.forget(phone);
+    evictions_.evict(phone, station.where.heard);
+    return review_within(phone, station, kAnswerWait);
+  }
+  // A lease from across a split may run for this long after the phone was last heard.
+  if (station.where.heard < context_.now - context_.settings.lease - kMerge)
+    return probe_once(phone, address);
+  entitled.push_back(address);
+  if (routed_here && table_.age(table_.location(address)) >= kRepeatUnclaimed / 2)
+    announce(phone, station, address);
+}
+
+bool Presence::earlier_self(Anchor anchor) const {
+  return anchor != kSelf && mesh_.id_of(anchor).hardware() == context_.id.hardware();
 }
 
 // The earliest that the sighting behind a location can have been.
@@ -74,238 +297,118 @@ Time Presence::earliest(table::Stamp version) const {
   return context_.now - table_.clock().since(version) - kClockSkew;
 }
 
-std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
-  const auto found = stations_.find(phone);
-  return found != stations_.end() && found->second.hosted ? found->second.address : std::nullopt;
+// A version says when the phone was seen, so an old sighting still beats an older location. That keeps the
+// route of a phone that fell asleep while this router was paused, starting or cut off.
+bool Presence::heard_here_last(const Whereabouts& where, Ipv4 address) const {
+  if (where.heard >= std::max(context_.now - kFresh, where.displaced) && where.state == State::here)
+    return true;
+  const Location location = table_.location(address);
+  const bool ours = location.known() && (location.anchor == kSelf || earlier_self(location.anchor));
+  // After a power cut no location is left, and phones that are awake elsewhere get theirs first.
+  if (where.beaten_at(address) <= location.version && (ours || !location.known()))
+    return where.heard > where.displaced ||
+           (where.listed && where.displaced == Time::min() && (ours || readiness_.ready()));
+  return where.heard > earliest(std::max(where.beaten_at(address), location.version)) + 2 * kClockSkew;
 }
 
-Time Presence::last_seen(Mac phone) const {
-  const auto found = stations_.find(phone);
-  return found == stations_.end() ? context_.now : std::max(found->second.seen, context_.started);
-}
-
-bool Presence::in_dispute(Mac phone) const {
-  const auto found = stations_.find(phone);
-  return found != stations_.end() && found->second.has_it() && !found->second.hosted &&
-         (found->second.losing || found->second.unleased_since != kNever);
-}
-
-// Of two leases, the one that it was seen with and renewed last, until a frame shows otherwise.
-std::optional<Ipv4> Presence::leased_address(Mac phone) const {
-  const auto likelihood = [](const Claim& record) { return std::pair(!record.recalled, record.renewed); };
-  std::optional<Claim> latest;
-  for (const Claim& record : table_.claims().of(phone)) {
-    if (record.live(context_.now) && (!latest || likelihood(record) > likelihood(*latest))) latest = record;
-  }
-  return latest ? std::optional(latest->address) : std::nullopt;
-}
-
-void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) {
-  if (station.address == address) return;
-  stop_hosting(phone, station);
-  if (std::exchange(station.address, address)) station.answered = false;
-  station.sent_from_it = station.given_it = station.back_with_it = false;
-  station.beaten = 0;
-  station.loss = Loss::none;
-  station.unleased_since = kNever;
-}
-
-void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
-  Station& station = this->station(phone);
-  station.seen = std::max(station.seen, arrived);
-  station.heard = std::max(station.heard, arrived);
-  if (station.link == Link::disconnected) station.link = Link::unknown;
-  if (station.loss == Loss::roam) station.loss = Loss::none;
-  if (address) station.silent = station.discovering = station.roused = false;
-  if (arrived < std::max(context_.now - kFresh, station.displaced)) {
-    if (!station.address || (address && !station.sent_from_it)) use(phone, station, address);
-    if (address && address == station.address) station.sent_from_it = true;
-    return suspect(phone, kAskBriefly);
-  }
-  // A stray frame, or one from a deprecated prefix, must not cost the phone the address that it is using.
-  if (how == Sighting::traffic && address && station.hosted && station.sent_from_it &&
-      address != station.address) {
-    return doubt(phone, kRivalWait);
-  }
-  station.loss = Loss::none;
-  if (address) {
-    use(phone, station, address);
-    station.sent_from_it = true;
-    station.asking = false;
-    if (how == Sighting::arrival) {
-      const auto ending = table_.standing(phone, *address).ending;
-      station.back_with_it = ending && ending->ended();
+void Presence::seek(Mac phone, Station& station, Ipv4 address) {
+  Whereabouts& where = station.where;
+  if (contests_.yielding(phone, address)) return;
+  if (const auto other = on_credit(address); other && table_.standing(phone, address).unclaimed()) {
+    // The other may have left long ago. If it has not, its answer to a probe brings it here too.
+    if (stations_.at(*other).where.heard > context_.now - kAnswerWait) {
+      on_credit_shared(*other);
+      return on_credit_shared(phone);
     }
-    station.last_sent = arrived;
   }
-  // An IPv6-only phone shows no address to a router that hosts it.
-  if (how == Sighting::answer && (station.hosted || !station.asking)) station.answered = true;
-  if (how == Sighting::arrival) station.reclaims = 0;
-  station.ask.cancel();
-  station.let_go.cancel();
-  helpers_.clones.on_sighting(phone, how);
-  review(phone, station);
+  if (!heard_here_last(where, address))
+    return contests_.open(phone, address, where.beaten_at(address), false);
+  if (where.displaced < context_.now - kMerge) where.reclaims = 0;
+  if (where.reclaims++ <= kMaxReclaims) return announce(phone, station, address);
+  where.reclaims = 0;
+  contests_.open(phone, address, where.beaten_at(address), true);
 }
 
-void Presence::let_go(Mac phone) {
+void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
   Station& station = stations_.at(phone);
-  stop_hosting(phone, station);
-  while (!station.spares.empty()) drop_spare(station, station.spares.back());
-  station.seen = Time::min();
+  const table::Standing standing = table_.standing(phone, address);
+  const Location location = table_.location(address);
+  const bool entitled =
+      standing.wins() || (standing.unclaimed() && station.address == address && !guests_.contains(address));
+  // The route comes from beyond a stock Babel router, which carries no questions.
+  const bool foreign = location.anchor == kSelf && helpers_.routes.has_other_origin(address);
+  // A list may be minutes old, and the router that saw the phone last may only be cut off. But an ACK comes
+  // with a location, so a much later one was from a router that died before that left.
+  const bool only_listed =
+      station.where.heard == Time::min() && location.known() && !earlier_self(location.anchor) &&
+      !(standing.own && table::Ticks(int64_t{standing.own->renewed} - location.version) > kMerge / 2);
+  if (!entitled || !readiness_.caught_up() || (unopposed && only_listed)) return;
+  if (foreign) return contests_.open(phone, address, 0, false);
+  context_.count("routes_taken_for_sleepers");
+  announce(phone, station, address);
+  review_within(phone, station, 0s);
 }
 
-// Lets the phone go unless it answers in time.
-void Presence::doubt(Mac phone, Duration patience) {
-  if (!address_hosted(phone) || stations_.at(phone).let_go.due() != kNever) return;
-  suspect(phone, patience);
-  context_.after(stations_.at(phone).let_go, patience, [=, this] { let_go(phone); });
-}
-
-void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
-  // The report may be minutes late, and the phone back by now.
-  if (event == StationEvent::disconnected) {
-    const auto found = stations_.find(phone);
-    if (found == stations_.end()) return;
-    found->second.listed = false;
-    found->second.link = Link::disconnected;
-    review_after(phone, found->second, 0s);
-    return doubt(phone, kLetGo);
-  }
-  if (event == StationEvent::connected) {
-    Station& station = this->station(phone);
-    station.link = Link::associated;
-    // Its first frames may have outrun the report.
-    if (station.heard < arrived - kFresh) station.discovering = false;
-    if (station.last_sent < arrived - kFresh) station.silent = true;
-    on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
-    // However long it waited, it came after any disconnection.
-    station.let_go.cancel();
-    return await_loser(phone, station);
-  }
-  if (address_hosted(phone)) return;
-  station(phone).listed = true;
-  station(phone).link = Link::associated;
-  suspect(phone, 0s);
-}
-
-void Presence::on_asking(Mac phone) {
-  const auto found = stations_.find(phone);
-  if (found == stations_.end()) return;
-  Station& station = found->second;
-  station.asking = true;
-  station.answered = false;
-  // Deauthentication has done its work, so a later one is not held back by it.
-  station.oustings = std::min<uint8_t>(station.oustings, 1);
-  station.defiant_since = kNever;
-}
-
-// It has given up the address that it was using, so that must not be adopted.
-void Presence::on_discovering(Mac phone) {
-  const auto found = stations_.find(phone);
-  if (found == stations_.end()) return;
-  found->second.sent_from_it = found->second.given_it = false;
-  found->second.discovering = true;
-}
-
-void Presence::on_granted(Mac phone, Ipv4 address) {
-  Station& station = this->station(phone);
-  // It has been using another address since it asked, so this answer is too late.
-  if (station.sent_from_it && !station.asking && station.address != address) return;
-  use(phone, station, address);
-  station.given_it = true;
-  station.silent = station.discovering = false;
-  if (!station.hosted && !seen_last_here(station)) return suspect(phone, kAskBriefly);
-  // It left in the middle of the exchange, or has a lease but no right to the route.
-  if (station.seen <= station.displaced || !table_.standing(phone, address).holds() ||
-      helpers_.clones.giving_way(phone)) {
-    return review(phone, station);
-  }
-  const bool unseen = table_.standing(phone, address).unseen;
-  // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
-  if (!station.hosted || table_.age(table_.location(address)) > 2s) announce(phone, station);
-  review(phone, station);
-  if (unseen) suspect(phone, kAskBriefly);
-}
-
-// Its lease may be unknown here, and must not be adopted now.
-void Presence::on_released(Mac phone, Ipv4 address) {
-  const auto found = stations_.find(phone);
-  if (found != stations_.end() && found->second.address == address) use(phone, found->second, std::nullopt);
-}
-
-void Presence::suspect(Mac phone, Duration ask_for) {
-  Station& station = this->station(phone);
-  station.ask_until = std::max(station.ask_until, context_.now + ask_for);
-  context_.after(station.ask, 0s, [=, this] { ask(phone, kFirstAsk); });
-  review_after(phone, station, 0s);
-}
-
-void Presence::ask_once(Mac phone, const Station& station) {
-  if (station.address) server_.ask(phone, *station.address);
-  // It answers only for the address that it is using, which may be that of another lease, or one that it has
-  // lost.
-  for (const Claim& record :
-       station.sent_from_it && !station.silent ? table::ClaimList{} : table_.claims().of(phone)) {
-    if (record.address == station.address) continue;
-    if (record.live(context_.now) || table_.standing(phone, record.address).barred())
-      server_.ask(phone, record.address);
-  }
-}
-
-void Presence::ask(Mac phone, Duration interval) {
+void Presence::on_contest_lost(Mac phone) {
   Station& station = stations_.at(phone);
-  ask_once(phone, station);
-  if (context_.now + interval > station.ask_until) return;
-  context_.after(station.ask, interval, [=, this] { ask(phone, std::min(2 * interval, kLongestAsk)); });
+  station.where.state = State::elsewhere;
+  review_within(phone, station, 0s);
 }
 
-void Presence::on_claims_changed(const Claim& record) {
-  if (const auto host = hosted_.find(record.address); host != hosted_.end()) {
-    review_after(host->second, stations_.at(host->second), 0s);
+void Presence::announce(Mac phone, Station& station, Ipv4 address) {
+  assert(!table_.standing(phone, address).barred());
+  Whereabouts& where = station.where;
+  const Location before = table_.location(address);
+  contests_.close(phone, address);
+  if (!routed_.contains({phone, address})) {
+    if (guests_.contains(address)) displace(address, 0, State::displaced);
+    guests_[address] = phone;
+    routed_.emplace(phone, address);
+    helpers_.routes.deliver(address, phone);
   }
-  if (table_.claims().at(record.address).size() > 1) {
-    const auto winner = table::holder(table_.claims().at(record.address), context_.now);
-    if (winner && stations_.contains(winner->phone))
-      review_after(winner->phone, stations_.at(winner->phone), 0s);
-  }
-  const auto found = stations_.find(record.phone);
-  if (found == stations_.end()) return;
-  review_after(record.phone, found->second, 0s);
-  Station& station = found->second;
-  if (record.state == Claim::State::revoked && !station.address && station.link == Link::associated)
-    await_loser(record.phone, station);
-  const bool unsure =
-      station.hosted ? !station.sent_from_it && record.address != station.address : !fresh(station);
-  if (unsure && !record.ended()) suspect(record.phone, kAskBriefly);
+  // A presumption is dated by the last real sighting, so that it does not pass for a roam.
+  const Move move = table_.publish_location(address, where.beaten_at(address),
+                                            context_.now - std::max(where.heard, context_.started));
+  // Word that a location has lost can come before the winner itself, which the old router knows.
+  const bool winner_unheard =
+      before.known() && before.anchor == kSelf && where.beaten_at(address) >= before.version;
+  if (!winner_unheard) where.came_from = before.known() ? before.anchor : kSelf;
+  if (where.came_from != kSelf) helpers_.handover.begin(move, where.came_from);
+}
+
+void Presence::withdraw(Ipv4 address) {
+  const Mac phone = guests_.extract(address).mapped();
+  routed_.erase({phone, address});
+  helpers_.routes.stop_delivering(address);
+}
+
+void Presence::displace(Ipv4 address, table::Stamp version, State state) {
+  const Mac phone = guests_.at(address);
+  Whereabouts& where = stations_.at(phone).where;
+  withdraw(address);
+  where.displaced = context_.now;
+  where.beaten = std::max(where.beaten_at(address), version);
+  where.lost = address;
+  if (where.may_be_here()) where.state = state;
+  probe(phone, kAnswerWait);
 }
 
 void Presence::on_displaced(Ipv4 address, table::Stamp version) {
-  const auto host = hosted_.find(address);
-  if (host == hosted_.end()) return;
   const Location current = table_.location(address);
-  if (current.known() && current.anchor == kSelf && current.version > version) return;
-  const Mac phone = host->second;
-  Station& station = stations_.at(phone);
-  // A router gives the route to a stranger only if it lacks the phone's claim, or doubts it.
+  if (!guests_.contains(address) || (current.known() && current.anchor == kSelf && current.version > version))
+    return;
+  const Mac phone = guests_.at(address);
+  // An ordinary roam costs no question. A router that knows the phone's claim gives its route to no other.
+  const table::Standing standing = table_.standing(phone, address);
   const bool informed = current.anchor < reached_.size() && reached_[current.anchor] &&
-                        *reached_[current.anchor] < context_.now - kMerged;
-  const auto own = table_.standing(phone, address).own;
-  const bool roam = informed && own && !own->recalled && table_.clock().since(own->granted) > kMerged &&
-                    table_.clock().since(version) < kRecent && station.heard < earliest(version);
-  if (address == station.address) station.beaten = version;
-  displace(phone, address, roam ? Loss::roam : Loss::doubtful);
-}
-
-void Presence::displace(Mac phone, Ipv4 address, Loss loss) {
-  Station& station = stations_.at(phone);
-  drop_spare(station, address);
-  if (address == station.address) {
-    stop_hosting(phone, station);
-    station.displaced = context_.now;
-    station.loss = loss;
-    if (loss == Loss::roam) station.listed = false;
-  }
-  suspect(phone, loss == Loss::doubtful ? kAskWhileAsleep : kAskBriefly);
+                        *reached_[current.anchor] < context_.now - kMerge && standing.own &&
+                        standing.own->generation != 0 &&
+                        table_.clock().since(standing.own->generation) > kMerge;
+  const bool roam = informed && table_.claims().at(address).size() == 1 &&
+                    table_.clock().since(version) < 4 * kClockSkew &&
+                    stations_.at(phone).where.heard < earliest(version);
+  displace(address, version, roam ? State::elsewhere : State::displaced);
+  if (standing.unclaimed()) contests_.ask(phone, address);
 }
 
 void Presence::on_next_hop_changed(Anchor anchor) {
@@ -315,36 +418,30 @@ void Presence::on_next_hop_changed(Anchor anchor) {
 
 // The table does not cross stock Babel routers, but a route from another origin does.
 void Presence::on_rival_route(Ipv4 address, RouterId origin) {
-  const auto host = hosted_.find(address);
-  if (host == hosted_.end()) return;
-  const Mac phone = host->second;
-  suspect(phone, kAskBriefly);
-  context_.after(stations_.at(phone).let_go, kRivalWait, [=, this] {
+  const auto guest = guests_.find(address);
+  if (guest == guests_.end()) return;
+  const Mac phone = guest->second;
+  probe(phone, kAnswerWait);
+  context_.after(stations_.at(phone).rival_route, kAnswerWait, [=, this, asked = context_.now] {
     const auto anchor = mesh_.find(origin);
-    if (guest_at(address) == phone && (!anchor || !mesh_.next_hop(*anchor)))
-      displace(phone, address, Loss::foreign_route);
+    if (routed_.contains({phone, address}) && stations_.at(phone).where.heard < asked &&
+        (!anchor || !mesh_.next_hop(*anchor)))
+      displace(address, 0, State::displaced);
   });
 }
 
-bool Presence::earlier_self(Anchor anchor) const {
-  return anchor != kSelf && mesh_.id_of(anchor).hardware() == context_.id.hardware();
-}
-
 void Presence::on_caught_up() {
-  for (auto& [phone, station] : stations_) {
-    if (station.hosted) {
-      review_after(phone, station, 0s);
-    } else {
-      suspect(phone, kAskBriefly);
-    }
-  }
   for (const RouterId id : mesh_.known()) {
     const Anchor anchor = *mesh_.find(id);
     if (!earlier_self(anchor)) continue;
     for (const Move& move : table_.moves_after(anchor, 0)) {
-      const auto holder = table::holder(table_.claims().at(move.address), context_.now);
-      if (holder && !address_hosted(holder->phone)) suspect(holder->phone, kAskWhileAsleep);
+      if (const auto winner = table::winner(table_.claims().at(move.address), context_.now))
+        station(winner->phone);
     }
+  }
+  for (auto& [phone, station] : stations_) {
+    review(phone, station);
+    if (routed(phone).empty()) probe(phone, kAnswerWait);
   }
 }
 

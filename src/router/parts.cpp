@@ -34,18 +34,17 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       readiness(context, flood, catch_up),
       audit(context, table, flood, readiness, mesh),
       store(context, boot.disk),
-      loans(context, mesh),
-      allocator(context, table, mesh, loans),
-      quorum(context, table, readiness, allocator, mesh),
-      witness(context, table, audit, store, mesh),
-      conflicts(context, table, readiness, quorum, mesh),
-      granter(context, table, readiness, {allocator, quorum, store, witness, conflicts}, server,
-              [this](Mac phone, Ipv4 address) { presence.on_granted(phone, address); }),
+      quorum(context, readiness, mesh),
+      witness(context, audit, store, mesh),
+      conflicts(context, table),
+      leases(context, table, readiness, mesh, {store, quorum, witness, conflicts, server},
+             [this](Mac phone, Ipv4 address) { presence.on_granted(phone, address); }),
       routes(context, table, flood, mesh, speaker),
       handover(context, table, flood, mesh,
                [this](Ipv4 address, table::Stamp version) { presence.on_displaced(address, version); }),
-      clones(context, table, mesh, server, [this](Mac phone) { presence.suspect(phone, 0s); }),
-      presence(context, table, readiness, mesh, {routes, handover, clones, allocator, conflicts}, server),
+      presence(
+          context, table, readiness, mesh,
+          {routes, handover, server, [this](Mac phone, Ipv4 address) { conflicts.on_use(phone, address); }}),
       due_(now) {}
 
 Router::Parts& Router::Parts::at(Time now) {
@@ -76,15 +75,12 @@ void Router::Parts::advance_readiness() {
     case table::Readiness::Step::none:
       return;
     case table::Readiness::Step::caught_up:
-      for (const Claim& record : store.recall()) {
-        table.clock().observe(record.renewed);
-        if (record.until > context.now && !table.claims().covers(record)) table.publish(record);
-      }
+      leases.on_caught_up();
       on_uplink(upstream_);
       return presence.on_caught_up();
     case table::Readiness::Step::ready:
       presence.on_caught_up();
-      granter.on_ready();
+      leases.on_ready();
       return context.host.report({.kind = EventKind::ready});
   }
 }
@@ -103,7 +99,6 @@ Time Router::Parts::poll() {
 
 void Router::Parts::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   witness.on_neighbour_up();
-  quorum.on_neighbour_up();
   mesh.on_neighbour_up(neighbour, id);
 }
 
@@ -124,6 +119,7 @@ void Router::Parts::on_session_closed(NeighbourId neighbour) {
 void Router::Parts::on_next_hop_changed(Anchor anchor) {
   routes.on_next_hop_changed(anchor);
   flood.on_next_hop_changed(anchor);
+  leases.on_next_hop_changed(anchor);
   presence.on_next_hop_changed(anchor);
 }
 
@@ -156,37 +152,12 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
 }
 
 void Router::Parts::on_routed(RouterId from, Reader& in) {
-  switch (static_cast<Topic>(in.u8())) {
-    case Topic::handed_over:
-      return handover.on_handed_over(in);
-    case Topic::outdated:
-      return handover.on_outdated(in);
-    case Topic::confirm:
-      return quorum.on_confirm(from, in);
-    case Topic::confirmed:
-      return quorum.on_confirmed(from, in);
-    case Topic::borrow:
-      if (readiness.settled()) allocator.on_borrow(from);
-      return;
-    case Topic::lent:
-      return loans.on_lent(in);
-    case Topic::keep:
-      return witness.on_keep(from, in);
-    case Topic::kept:
-      return witness.on_kept(in);
-    case Topic::ask_hosting:
-      return presence.on_ask_hosting(from, in);
-    case Topic::hosting:
-      return presence.on_hosting(from, in);
-    case Topic::rouse:
-      return presence.on_rouse(in);
-    case Topic::ask_present:
-      return clones.on_ask_present(from, in);
-    case Topic::present:
-      return clones.on_present(from, in);
-    default:
-      return context.count("unknown_messages");
-  }
+  const auto topic = static_cast<Topic>(in.u8());
+  if (topic == Topic::handed_over) return handover.on_handed_over(in);
+  if (topic == Topic::outdated) return handover.on_outdated(in);
+  const auto takes = [&](auto&... parts) { return (dispatch(parts, from, topic, in) || ...); };
+  if (!takes(quorum, witness, leases, presence.contests()))
+    context.count(in.ok() ? "unknown_messages" : "malformed_messages");
 }
 
 void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
@@ -198,10 +169,9 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
                          .version = std::max(record.renewed, record.ended_at),
                          .firm = record.firm()});
   }
-  if (record.recalled && !table.just_granted(record)) readiness.on_recalled_claim();
-  if (record.ended()) store.note(record);
+  leases.on_claim_merged(record);
   routes.on_claim_merged(record, origin);
-  conflicts.on_claim_merged(record);
+  conflicts.on_claims_changed(record.address);
   presence.on_claims_changed(record);
 }
 
@@ -236,13 +206,15 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
 std::vector<Ipv4> Router::Parts::lost(Mac phone) const {
   std::vector<Ipv4> addresses;
   for (const Claim& record : table.claims().of(phone)) {
-    if (table.standing(phone, record.address).revoked()) addresses.push_back(record.address);
+    const table::Standing standing = table.standing(phone, record.address);
+    if (standing.barred() || (!standing.own && record.state == Claim::State::revoked))
+      addresses.push_back(record.address);
   }
   return addresses;
 }
 
 std::optional<Mac> Router::Parts::holder(Ipv4 address) const {
-  const auto claim = table::holder(table.claims().at(address), context.now);
+  const auto claim = table::winner(table.claims().at(address), context.now);
   return claim ? std::optional(claim->phone) : std::nullopt;
 }
 

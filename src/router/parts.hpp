@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leasing/granter.hpp"
+#include "leasing/leasing.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
 
@@ -31,16 +31,13 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Audit audit;
 
   leasing::Store store;
-  leasing::Loans loans;
-  leasing::Allocator allocator;
   leasing::Quorum quorum;
   leasing::Witness witness;
   leasing::Conflicts conflicts;
-  leasing::Granter granter;
+  leasing::Leasing leases;
 
   roaming::HostRoutes routes;
   roaming::Handover handover;
-  roaming::Clones clones;
   roaming::Presence presence;
 
  private:
@@ -85,25 +82,22 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived) override {
     presence.on_sighting(phone, address, how, arrived);
   }
-  std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4> wish) override {
-    presence.on_discovering(phone);
-    return granter.offer(phone, wish);
-  }
   void request(const access::LeaseRequest& request) override {
-    // A solicitation must not bring a second lease to a phone whose first is in dispute.
-    if (!request.address && !request.discovering && presence.in_dispute(request.phone)) return;
-    if (request.discovering) presence.on_discovering(request.phone);
-    presence.on_asking(request.phone);
-    granter.request(request, presence.last_seen(request.phone));
+    presence.on_request(request);
+    leases.request(request);
   }
   void release(Mac phone, Ipv4 address) override {
-    granter.release(phone, address);
-    presence.on_released(phone, address);
+    presence.on_given_up(phone, address);
+    leases.release(phone, address);
   }
-  void decline(Mac phone, Ipv4 address) override { granter.decline(phone, address); }
-  bool barred(Mac phone, Ipv4 address) const override { return table.standing(phone, address).barred(); }
+  void decline(Mac phone, Ipv4 address) override {
+    presence.on_given_up(phone, address);
+    leases.decline(phone, address);
+  }
+  bool barred(Mac phone, Ipv4 address) const override {
+    return table.standing(phone, address).barred() && !presence.uses_lease(phone);
+  }
   std::vector<Ipv4> lost(Mac phone) const override;
-  bool losing(Mac phone, Ipv4 address) const override { return table.standing(phone, address).loses(); }
   std::optional<Mac> holder(Ipv4 address) const override;
   bool routed(Ipv4 address) const override {
     return table.location(address).known() || speaker.reaches(Prefix::of(address, 32));

@@ -86,7 +86,7 @@ std::vector<RouteView> Router::routes() const {
 
 std::vector<ConflictView> Router::conflicts() const {
   std::vector<ConflictView> views = parts_->conflicts.view();
-  std::ranges::copy(parts_->clones.view(), std::back_inserter(views));
+  std::ranges::copy(parts_->presence.contests().clones(), std::back_inserter(views));
   return views;
 }
 

@@ -14,9 +14,9 @@ constexpr size_t kMaxExpected = 4096;
 constexpr Duration kSuspectWait = 2s;
 
 uint64_t hash(const Claim& record) {
-  return mix(mix(mix(record.phone.number() << 16 | record.salt << 8 | static_cast<uint8_t>(record.state)) +
+  return mix(mix(mix(record.phone.number() << 16 | record.nonce << 4 | static_cast<uint8_t>(record.state)) +
                  record.address.value) +
-             (uint64_t{record.granted} << 32 | record.renewed));
+             (uint64_t{record.generation} << 32 | record.renewed));
 }
 
 }  // namespace

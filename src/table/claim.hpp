@@ -14,77 +14,69 @@ inline constexpr Duration kRest = 10s;
 // A claim outlasts the time that the phone was told by this much.
 inline constexpr Duration kMargin = 2s;
 
-// One record about the claim (address, phone, granted, salt). Records never change: later ones supersede
+// One record about the claim (address, phone, generation, nonce). Records never change: later ones supersede
 // them.
 struct Claim {
-  enum class State : uint8_t { tentative, firm, released, declined, revoked };
-  static constexpr int kSaltBits = 4;
+  // `lent` marks a steward's loan on its own disk, and never enters the table.
+  enum class State : uint8_t { tentative, firm, released, declined, revoked, lent };
+  static constexpr int kNonceBits = 12;
 
   Time until;  // when the record is freed; a lease ends kRest before
   Ipv4 address;
-  Stamp granted = 0;
-  Stamp renewed = 0;  // an ending has that of the last renewal that it ends
+  Stamp generation = 0;  // stamped by the address's steward; 0 if none has backed the claim
+  Stamp renewed = 0;     // an ending has that of the last renewal that it ends
   Stamp ended_at = 0;
   Mac phone;
   State state = State::tentative;
-  bool recalled = false;   // read from a disk, or acknowledged late, and the phone has not been seen since
-  bool stretched = false;  // read from a disk, so its lifetime says little until it is renewed
-  // Tells apart two routers' claims with one stamp: they came within a tick, or a power cut set a clock back.
-  uint8_t salt = 0;
+  // Drawn afresh at each DISCOVER, so that a release which is still on its way cannot end the new lease.
+  uint16_t nonce = 0;
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
   bool ended() const { return state > State::firm; }
-  // A revocation that ends no one claim, and was published with a NAK.
-  bool refusal() const { return state == State::revoked && granted == ended_at; }
-  bool live(Time now) const { return !ended() && now < until - kRest; }
-  using Name = std::tuple<Ipv4, Mac, Stamp, uint8_t>;
-  Name name() const { return {address, phone, granted, salt}; }
+  Time lapses() const { return until - kRest; }
+  bool live(Time now) const { return !ended() && now < lapses(); }
+  using Name = std::tuple<Ipv4, Mac, Stamp, uint16_t>;
+  Name name() const { return {address, phone, generation, nonce}; }
   bool same_claim(const Claim& other) const { return name() == other.name(); }
 };
 
 using ClaimList = boost::container::small_vector<Claim, 4>;
 
-inline Time until_for(Time now, Seconds lease) { return now + lease + kMargin + kRest; }
+inline Time until_for(Time now, Duration lease) { return now + lease + kMargin + kRest; }
+
+// For a record from a disk or another router.
+bool well_formed(const Claim& record, const Pool& pool);
 
 // Orders the records of one claim, alike on every router. Equal means that they are copies.
 std::strong_ordering compare_records(const Claim& a, const Claim& b);
 
-// Whether `earlier` may be dropped, given a record that is no earlier in that order. Stamps from two sides
-// of a split need not follow real time, so a renewal never displaces one that would outlive it.
-// The relation is transitive, which is what makes merging independent of order.
-bool may_replace(const Claim& later, const Claim& earlier);
+inline bool copies(const Claim& a, const Claim& b) { return a.same_claim(b) && compare_records(a, b) == 0; }
 
-// A phone that has been refused an address has lost its older claims on it too, even those unknown to
-// the router that refused it. Left standing, they would evict the winner for nothing.
-bool voids(const Claim& revocation, const Claim& older);
+// Whether `earlier` may be dropped, given `later`. Stamps from two sides of a split need not follow real
+// time, so a renewal never displaces one that would outlive it.
+bool supersedes(const Claim& later, const Claim& earlier);
 
-// The winner rule for live claims on one address.
+// Whether that record, a copy of it or a later one is among them.
+bool covers(const ClaimList& records, const Claim& record);
+
+// The winner rule for live claims on one address: firm, then the higher generation, then the lower MAC
+// address.
 bool outranks(const Claim& a, const Claim& b);
+
+std::optional<Claim> winner(const ClaimList& records, Time now);
 
 // Where one phone stands among all the records for one address.
 struct Standing {
   Standing(const ClaimList& records, Mac phone, Time now);
 
-  std::optional<Claim> own;     // its best live claim
-  std::optional<Claim> rival;   // the best live claim of any other phone
-  std::optional<Claim> ending;  // with no live claim, its last record
-  Time lapses = Time::min();    // when its last live claim does
-  bool unseen = false;          // one of its live claims is recalled
-  // The phone's lease is surely still running. Downtime may have stretched a claim, and a recalled one's ACK
-  // may never have come. Any claim outlasts its lease a little, and a release may have missed one across a
-  // split.
-  bool sure = false;
+  std::optional<Claim> own;    // its best live claim
+  std::optional<Claim> rival;  // the best live claim of any other phone
+  Time lapses = Time::min();   // when its last live claim does
 
-  bool holds() const { return own && (!rival || outranks(*own, *rival)); }
-  bool loses() const { return own && !holds(); }
-  bool revoked() const { return ending && ending->state == Claim::State::revoked; }
-  // A phone that has had its NAK, and has the address nevertheless, was given it again across a split. Only a
-  // holder stands in its way.
-  bool barred() const { return revoked() && (rival || !ending->refusal()); }
-  bool contested() const { return rival && !rival->recalled; }
+  bool wins() const { return own && (!rival || outranks(*own, *rival)); }
+  bool barred() const { return rival && !wins(); }
+  bool unclaimed() const { return !own && !rival; }
 };
-
-std::optional<Claim> holder(const ClaimList& records, Time now);
 
 }  // namespace tidemesh::table

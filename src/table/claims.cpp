@@ -44,11 +44,11 @@ std::optional<Claim> Claims::find(Ipv4 address, LogId log, Mark seq) const {
 }
 
 std::optional<Claim> Claims::youngest(Ipv4 address) const {
+  const auto order = [](const Claim& c) { return std::tuple(c.generation, c.renewed, c.name()); };
   std::optional<Claim> found;
   for (const Claim& claim : at(address)) {
     if (claim.ended()) continue;
-    if (!found || std::pair(claim.granted, claim.name()) > std::pair(found->granted, found->name()))
-      found = claim;
+    if (!found || order(claim) > order(*found)) found = claim;
   }
   return found;
 }
@@ -60,24 +60,12 @@ std::vector<Claim> Claims::slice(uint32_t number, uint32_t count) const {
   return found;
 }
 
-bool Claims::covers(const Claim& record) const {
-  return std::ranges::any_of(at(record.address), [&](const Claim& held) {
-    if (!held.same_claim(record)) return voids(held, record);
-    const auto order = compare_records(held, record);
-    return order == 0 || (order > 0 && may_replace(held, record));
-  });
-}
-
 // A log's records come in order, so it is right that a packed one counts as earlier than any that comes.
-bool Claims::supersedes(const Logged& a, const Logged& b) const {
-  if (!a.claim.same_claim(b.claim)) return voids(a.claim, b.claim);
-  auto order = compare_records(a.claim, b.claim);
-  if (order == 0) {
-    // If two routers kept different copies, a third could be told by each to skip the other's.
-    const auto source = [&](const Logged& e) { return std::tuple(id_of_(e.log.origin), e.log.lane, e.seq); };
-    order = source(a) <=> source(b);
-  }
-  return order >= 0 && may_replace(a.claim, b.claim);
+bool Claims::replaces(const Logged& a, const Logged& b) const {
+  if (!copies(a.claim, b.claim)) return supersedes(a.claim, b.claim);
+  // If two routers kept different copies, a third could be told by each to skip the other's.
+  const auto source = [&](const Logged& e) { return std::tuple(id_of_(e.log.origin), e.log.lane, e.seq); };
+  return source(a) >= source(b);
 }
 
 template <typename Unwanted>
@@ -97,7 +85,7 @@ bool Claims::merge(const Claim& record, LogId log, Mark seq) {
   const uint32_t index = pool_.index(record.address);
   bool superseded = false;
   const auto gives_way = [&](const Logged& held) {
-    if (!supersedes(held, fresh)) return supersedes(fresh, held);
+    if (!replaces(held, fresh)) return replaces(fresh, held);
     superseded = true;
     return false;
   };

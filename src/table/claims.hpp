@@ -25,8 +25,7 @@ class Claims {
   std::optional<Claim> youngest(Ipv4 address) const;
   // One of `count` parts of the table, the same on every router: every count-th group of 64 addresses.
   std::vector<Claim> slice(uint32_t number, uint32_t count) const;
-  // Whether that record, a copy of it or a later one is here.
-  bool covers(const Claim& record) const;
+  bool covers(const Claim& record) const { return table::covers(at(record.address), record); }
 
   // False if it was superseded already. The result is the same in whatever order records come. The address
   // must be in the pool.
@@ -60,7 +59,7 @@ class Claims {
     });
   }
   std::span<const Logged> extras_at(uint32_t index) const;
-  bool supersedes(const Logged& a, const Logged& b) const;
+  bool replaces(const Logged& a, const Logged& b) const;
   template <typename Unwanted>
   void erase_extras(uint32_t index, Unwanted unwanted);
   void free_spent(uint32_t index, Time now);

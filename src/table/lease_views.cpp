@@ -10,6 +10,11 @@ LeaseView::State view_of(Claim::State state) {
   return std::array{tentative, firm, released, declined, revoked}[static_cast<size_t>(state)];
 }
 
+Claim last_record(const ClaimList& records, Mac phone) {
+  return std::ranges::max(records, {},
+                          [&](const Claim& c) { return std::tuple(c.phone == phone, c.renewed, c.state); });
+}
+
 }  // namespace
 
 void add_lease_views(const Context& context, const Table& table, const mesh::Mesh& mesh,
@@ -27,7 +32,7 @@ void add_lease_views(const Context& context, const Table& table, const mesh::Mes
   for (const Claim& record : records) phones.insert(record.phone);
   for (const Mac phone : phones) {
     const Standing standing(records, phone, context.now);
-    const Claim& shown = standing.own ? *standing.own : *standing.ending;
+    const Claim shown = standing.own.value_or(last_record(records, phone));
     if (!standing.own && !shown.ended()) continue;
     const auto left = [&](Time end) {
       return std::chrono::floor<Seconds>(std::max(end, context.now) - context.now);
@@ -35,12 +40,11 @@ void add_lease_views(const Context& context, const Table& table, const mesh::Mes
     views.push_back({.address = address,
                      .phone = phone,
                      .state = view_of(shown.state),
-                     .holder = standing.holds(),
-                     .recalled = shown.recalled,
-                     .granted = shown.granted,
+                     .holder = standing.wins(),
+                     .granted = shown.generation,
                      .renewed = shown.renewed,
                      .remaining = left(standing.lapses),
-                     .shown_for = left(shown.until - kRest),
+                     .shown_for = left(shown.lapses()),
                      .location = where});
   }
 }

@@ -6,6 +6,8 @@ namespace {
 // Every record changes a chain, but only the phones that are here are looked for, so chains may be long.
 constexpr uint32_t kAddressesPerChain = 8;
 
+uint64_t milliseconds(Time time) { return time.time_since_epoch() / 1ms; }
+
 Mac mac_of(uint64_t number) {
   const auto byte = [&](int place) { return static_cast<uint8_t>(number >> 8 * place); };
   return {{byte(5), byte(4), byte(3), byte(2), byte(1), byte(0)}};
@@ -26,30 +28,27 @@ PackedClaims::Slot PackedClaims::pack(const Logged& record) {
   return {.phone = claim.phone.number(),
           .origin = record.log.origin,
           .lane = record.log.lane,
-          .until = static_cast<uint64_t>(claim.until.time_since_epoch().count()),
+          .until = milliseconds(claim.until),
           .next = 0,
           .state = static_cast<uint64_t>(claim.state),
-          .recalled = claim.recalled,
+          .tag = record.seq,
           .renewed = claim.renewed,
-          .stretched = claim.stretched,
-          .held = claim.renewed - claim.granted,
-          .salt = claim.salt,
-          .tag = record.seq};
+          .held = claim.renewed - claim.generation,
+          .nonce = claim.nonce};
 }
 
 Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) const {
-  const uint64_t since_earliest = uint64_t{slot.until} - earliest_.time_since_epoch().count();
-  return {.claim = {.until = earliest_ + Duration(since_earliest % (uint64_t{1} << kTimeBits)),
-                    .address = {first_.value + index},
-                    .granted = static_cast<Stamp>(slot.renewed - slot.held),
-                    .renewed = static_cast<Stamp>(slot.renewed),
-                    .ended_at = ended_at,
-                    .phone = mac_of(slot.phone),
-                    .state = static_cast<Claim::State>(slot.state),
-                    .recalled = slot.recalled != 0,
-                    .stretched = slot.stretched != 0,
-                    .salt = static_cast<uint8_t>(slot.salt)},
-          .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
+  const uint64_t since_earliest = uint64_t{slot.until} - milliseconds(earliest_);
+  return {
+      .claim = {.until = Time(1ms * (milliseconds(earliest_) + since_earliest % (uint64_t{1} << kTimeBits))),
+                .address = {first_.value + index},
+                .generation = static_cast<Stamp>(slot.renewed - slot.held),
+                .renewed = static_cast<Stamp>(slot.renewed),
+                .ended_at = ended_at,
+                .phone = mac_of(slot.phone),
+                .state = static_cast<Claim::State>(slot.state),
+                .nonce = static_cast<uint16_t>(slot.nonce)},
+      .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};
 }
 
 Logged PackedClaims::unpack(uint32_t index, const Slot& slot) const {

@@ -35,15 +35,15 @@ class PackedClaims {
   // Takes the place of the address's record. If it does not fit, nothing changes and the result is false.
   bool put(const Logged& record);
   void erase(uint32_t index);
-  // Times are kept modulo 12 days. Each call says that the records which were spent at the time of the one
-  // before have been erased.
+  // Times are kept in whole milliseconds, modulo 12 days. Each call says that the records which were spent at
+  // the time of the one before have been erased.
   void on_swept(Time now) { earliest_ = std::exchange(swept_, now); }
 
   void prefetch(uint32_t index, Depth depth) const { slots_.prefetch(index, depth); }
   void prefetch(Mac phone) const { prefetch_memory(&chains_[chain_of(phone)]); }
 
  private:
-  static constexpr int kTimeBits = 40;
+  static constexpr int kTimeBits = 30;  // of milliseconds
   static constexpr int kTagBits = 7;
 
   struct Slot {
@@ -54,13 +54,11 @@ class PackedClaims {
     uint64_t until : kTimeBits;
     uint64_t next : 20;  // the next address in its phone's chain; the pool's first is nobody's, and ends it
     uint64_t state : 3;
-    uint64_t recalled : 1;
+    uint64_t tag : kTagBits;
 
     uint64_t renewed : 32;
-    uint64_t stretched : 1;
-    uint64_t held : 20;  // ticks from the grant to the renewal
-    uint64_t salt : Claim::kSaltBits;
-    uint64_t tag : kTagBits;
+    uint64_t held : 20;  // ticks from the generation to the renewal
+    uint64_t nonce : Claim::kNonceBits;
   };
   static_assert(sizeof(Slot) == 24 && kMaxAnchors <= 1 << 14 && Pool::kMaxSize <= 1 << 20);
 

@@ -8,7 +8,7 @@ namespace tidemesh::table {
 class Readiness {
  public:
   Readiness(const Context& context, const Flood& flood, const CatchUp& catch_up)
-      : context_(context), flood_(flood), catch_up_(catch_up), since_(context.now), recalled_(context.now) {}
+      : context_(context), flood_(flood), catch_up_(catch_up), since_(context.now) {}
 
   // It has all that its neighbours have, so it may add what its disk holds, and host phones.
   bool caught_up() const { return stage_ != Stage::behind; }
@@ -21,7 +21,6 @@ class Readiness {
     stage_ = Stage::behind;
     since_ = context_.now;
   }
-  void on_recalled_claim() { recalled_ = context_.now; }
   void drain() { draining_ = true; }
 
   enum class Step : uint8_t { none, caught_up, ready };
@@ -45,7 +44,7 @@ class Readiness {
   Time due() const {
     if (stage_ == Stage::ready) return kNever;
     if (stage_ == Stage::behind) return since_ + kLinksUp;
-    return std::max(since_ + kDisksHeard, std::max(recalled_, catch_up_.last_pulled_claims()) + kQuiet);
+    return std::max(since_ + kDisksHeard, catch_up_.last_pulled_claims() + kQuiet);
   }
 
   const Context& context_;
@@ -54,7 +53,6 @@ class Readiness {
   Stage stage_ = Stage::behind;
   bool draining_ = false;
   Time since_;
-  Time recalled_;
 };
 
 }  // namespace tidemesh::table

@@ -9,19 +9,16 @@ constexpr int kLaneBits = 2;
 constexpr int kMacBits = 48;
 constexpr int kSumBits = 32;
 
-constexpr int kFlagBits = 7;
+constexpr int kFlagBits = 5;
 constexpr uint8_t kStateMask = 0x07;
-constexpr uint8_t kRecalled = 0x08;
-constexpr uint8_t kRenewed = 0x10;
-constexpr uint8_t kBrief = 0x20;
-constexpr uint8_t kStretched = 0x40;
+constexpr uint8_t kRenewed = 0x08;
+constexpr uint8_t kBrief = 0x10;
 
 uint8_t flags_of(const Claim& claim, const Claims* shared) {
-  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.recalled ? kRecalled : 0) |
-                        (claim.stretched ? kStretched : 0);
+  const uint8_t flags = static_cast<uint8_t>(claim.state);
   const auto youngest = shared != nullptr ? shared->youngest(claim.address) : std::nullopt;
   if (youngest && youngest->same_claim(claim)) return flags | kBrief;
-  return flags | (claim.renewed != claim.granted ? kRenewed : 0);
+  return flags | (claim.renewed != claim.generation ? kRenewed : 0);
 }
 
 // The two ends of a stretch of `count` records differ in this bit, so it tells one from the other.
@@ -31,7 +28,8 @@ bool telling_bit(Mark mark, uint32_t count) { return (mark >> std::countr_zero(c
 class Names {
  public:
   void add(const Claim& claim) {
-    hash_ = mix(mix(hash_.value_or(0) + claim.phone.number()) + (uint64_t{claim.salt} << 32 | claim.granted));
+    hash_ =
+        mix(mix(hash_.value_or(0) + claim.phone.number()) + (uint64_t{claim.nonce} << 32 | claim.generation));
   }
   bool any() const { return hash_.has_value(); }
   uint32_t sum() const { return hash_.value_or(0); }
@@ -102,9 +100,9 @@ void RunWriter::write_claim(const Claim& claim, const Claims* shared) {
   bits_.number(zigzag(term - std::exchange(forecast_.term, term)), forecast_.term_change);
   if ((flags & kBrief) == 0) {
     bits_.put(claim.phone.number(), kMacBits);
-    bits_.put(claim.salt, Claim::kSaltBits);
+    bits_.put(claim.nonce, Claim::kNonceBits);
   }
-  if ((flags & kRenewed) != 0) bits_.number(claim.renewed - claim.granted, forecast_.held);
+  if ((flags & kRenewed) != 0) bits_.number(claim.renewed - claim.generation, forecast_.held);
   if (claim.ended()) bits_.number(claim.ended_at - claim.renewed, forecast_.held);
 }
 
@@ -114,17 +112,16 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
   forecast_.term += unzigzag(bits_.number(forecast_.term_change));
   Claim claim{.until = codec_->now_ + Ticks(sighting.version + forecast_.term - codec_->reading_),
               .address = sighting.address,
-              .granted = sighting.version,
+              .generation = sighting.version,
               .renewed = sighting.version,
-              .state = static_cast<Claim::State>(flags & kStateMask),
-              .recalled = (flags & kRecalled) != 0,
-              .stretched = (flags & kStretched) != 0};
+              .state = static_cast<Claim::State>(flags & kStateMask)};
   if (claim.state > Claim::State::revoked) bits_.fail();
   if ((flags & kBrief) == 0) {
     for (uint8_t& byte : claim.phone.bytes) byte = bits_.take(8);
-    claim.salt = bits_.take(Claim::kSaltBits);
+    claim.nonce = bits_.take(Claim::kNonceBits);
   }
-  if ((flags & kRenewed) != 0) claim.granted = checked(claim.renewed - bits_.number(forecast_.held));
+  if ((flags & kRenewed) != 0) claim.generation = claim.renewed - bits_.number(forecast_.held);
+  if (claim.generation > claim.renewed) bits_.fail();
   if (claim.ended()) claim.ended_at = checked(claim.renewed + bits_.number(forecast_.held));
   return claim;
 }
@@ -195,8 +192,8 @@ bool RunReader::read_records(Run& run, uint32_t count, bool skips, const Claims*
     if ((forecast_.flags & kBrief) == 0) continue;
     if (const auto known = shared != nullptr && ok() ? shared->youngest(record.address) : std::nullopt) {
       record.claim.phone = known->phone;
-      record.claim.granted = known->granted;
-      record.claim.salt = known->salt;
+      record.claim.generation = known->generation;
+      record.claim.nonce = known->nonce;
     }
     names.add(record.claim);
   }

@@ -140,12 +140,13 @@ void Table::add(const Move& move) {
   merge(move);
 }
 
-void Table::add(LogId log, Mark seq, const Claim& record) {
+void Table::add(LogId log, Mark seq, Claim record) {
   if (claims_.size() >= Claims::kMaxRecords) {
     return context_.problem("table_full", "the lease table is full, and a record was dropped");
   }
   log_of(log).advance(seq);
   if (record.until <= context_.now) return;
+  record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
   make_room(log, 1);
   if (!claims_.merge(record, log, seq)) return;
   log_of(log).add({seq, context_.settings.pool.index(record.address)});
@@ -186,30 +187,14 @@ void Table::publish(const Claim& record) {
   // A renewal takes the place of its grant, so it can wait only if everyone has the claim. Some router
   // is nearly always dead, and that looks like a split, so old claims are taken to be known.
   const Stamp known = std::max(absences_.horizon(), clock_.ago(context_.settings.lease * 2 / 5));
-  const bool routine = !record.ended() && !record.recalled && record.granted < known;
+  const auto renews = [&](const Claim& held) {
+    return held.same_claim(record) && held.state == record.state;
+  };
+  const bool routine =
+      record.firm() && record.generation < known && std::ranges::any_of(claims_.at(record.address), renews);
   const LogId log{kSelf, routine ? kRenewals : kGrants};
   add(log, mark(log) + 1, record);
   observer_.on_published(log.lane);
-}
-
-void Table::revive(Mac phone, Ipv4 address) {
-  for (Claim record : claims_.at(address)) {
-    if (record.phone == phone && record.live(context_.now) && std::exchange(record.recalled, false))
-      publish(record);
-  }
-}
-
-Claim Table::new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const {
-  Stamp stamp = clock_.now();
-  for (const Claim& record : claims_.at(address)) stamp = std::max(stamp, record.granted + 1);
-  return {.until = until_for(context_.now, lease),
-          .address = address,
-          .granted = stamp,
-          .renewed = stamp,
-          .ended_at = state > Claim::State::firm ? stamp : 0,
-          .phone = phone,
-          .state = state,
-          .salt = static_cast<uint8_t>(mix(context_.id.value + stamp) % (1 << Claim::kSaltBits))};
 }
 
 Move Table::publish_location(Ipv4 address, Stamp above, Duration age) {
@@ -219,20 +204,6 @@ Move Table::publish_location(Ipv4 address, Stamp above, Duration age) {
   add(move);
   observer_.on_published(log.lane);
   return move;
-}
-
-ClaimList Table::end_claims(Mac phone, Ipv4 address, Claim::State how, Duration at_least) {
-  ClaimList endings;
-  for (const Claim& record : claims_.at(address)) {
-    if (record.phone != phone || !record.live(context_.now)) continue;
-    Claim& ending = endings.emplace_back(record);
-    ending.state = how;
-    ending.recalled = ending.stretched = false;
-    ending.ended_at = how == Claim::State::revoked ? clock_.after(record.granted) : clock_.now();
-    ending.until = std::max(record.until, context_.now + at_least);
-  }
-  for (const Claim& ending : endings) publish(ending);
-  return endings;
 }
 
 bool Table::has_records(Anchor origin) const {

@@ -38,24 +38,10 @@ class Table {
   // The locations at that anchor that are in force and come after `mark` in its log.
   std::vector<Move> moves_after(Anchor anchor, Mark mark) const;
 
-  bool just_granted(const Claim& record) const { return clock_.since(record.granted) < 3s; }
-
   // These append to this router's own logs.
   void publish(const Claim& record);
-  // The phone has been seen with the address, so none of its claims on it is recalled any longer.
-  void revive(Mac phone, Ipv4 address);
-  // The phone has a lease that is unknown here. How long it was promised is unknown too, so the claim lasts
-  // as long as any lease could.
-  void adopt(Mac phone, Ipv4 address) {
-    context_.count("adoptions");
-    publish(new_claim(phone, address, Claim::State::tentative, context_.settings.lease));
-  }
-  // A first record, with a stamp that is later than any rival's.
-  Claim new_claim(Mac phone, Ipv4 address, Claim::State state, Seconds lease) const;
   // `age` is how long ago the phone was seen.
   Move publish_location(Ipv4 address, Stamp above, Duration age = {});
-  // Ends every claim that the phone has on the address, and returns the endings.
-  ClaimList end_claims(Mac phone, Ipv4 address, Claim::State how, Duration at_least);
 
   // The run must not start beyond mark(). Records up to mark() are skipped.
   void append(Anchor origin, const Run& run);
@@ -89,7 +75,7 @@ class Table {
   void compact(LogId log, size_t to_come);
   void make_room(LogId log, size_t entries);
   void add(const Move& move);
-  void add(LogId log, Mark seq, const Claim& record);
+  void add(LogId log, Mark seq, Claim record);
   void free_unleased_locations(Anchor origin);
 
   Context& context_;

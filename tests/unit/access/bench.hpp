@@ -15,6 +15,14 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+using Kind = LeaseRequest::Kind;
+
+inline auto Asks(Mac mac, Kind kind, std::optional<Ipv4> named = std::nullopt) {
+  using testing::Field;
+  return AllOf(Field(&LeaseRequest::phone, mac), Field(&LeaseRequest::kind, kind),
+               Field(&LeaseRequest::address, named));
+}
+
 struct Seen {
   Mac phone;
   std::optional<Ipv4> address;
@@ -49,10 +57,10 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   void on_sighting(Mac mac, std::optional<Ipv4> from, Sighting how, Time /*arrived*/) override {
     seen.push_back({mac, from, how});
   }
-  std::optional<Ipv4> offer(Mac /*phone*/, std::optional<Ipv4> wish) override {
-    return wish ? wish : on_offer;
+  void request(const LeaseRequest& asked) override {
+    if (asked.kind != Kind::discover) return requests.push_back(asked);
+    if (const auto offered = asked.address ? asked.address : on_offer) server.offer(asked.phone, *offered);
   }
-  void request(const LeaseRequest& asked) override { requests.push_back(asked); }
   void release(Mac /*phone*/, Ipv4 ended) override { released.push_back(ended); }
   void decline(Mac /*phone*/, Ipv4 ended) override { declined.push_back(ended); }
   bool barred(Mac mac, Ipv4 from) const override { return bars.contains({mac, from}); }
@@ -63,7 +71,6 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
     }
     return addresses;
   }
-  bool losing(Mac mac, Ipv4 from) const override { return disputes.contains({mac, from}); }
   std::optional<Mac> holder(Ipv4 held) const override {
     return holders.contains(held) ? std::optional(holders.at(held)) : std::nullopt;
   }
@@ -79,7 +86,6 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   std::map<Ipv4, Mac> holders;
   std::map<Mac, std::pair<Ipv4, Time>> hosting;
   std::set<std::pair<Mac, Ipv4>> bars;
-  std::set<std::pair<Mac, Ipv4>> disputes;
   std::set<Ipv4> routes;
 
   std::vector<Seen> seen;

@@ -87,7 +87,7 @@ TEST_F(DhcpTest, AcknowledgesARequestThatFollowedNoOfferOnlyOnceGranted) {
   Dhcp selecting = naming(DhcpType::request, phone(1), address(9));
   selecting.options[54] = bytes_of(kGateway.value);
   EXPECT_THAT(say(selecting), IsEmpty());
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9), false, true}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::selecting, address(9))));
   EXPECT_EQ(seen.at(0).address, std::nullopt);
   const Reply reply(grant(address(9), 120s));
   EXPECT_EQ(reply.type(), ack);
@@ -98,7 +98,7 @@ TEST_F(DhcpTest, AcknowledgesARequestThatFollowedNoOfferOnlyOnceGranted) {
 
 TEST_F(DhcpTest, RenewsToTheAddressInUse) {
   say({.type = DhcpType::request, .ciaddr = address(9), .broadcast = true});
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9), true}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
   EXPECT_EQ(seen.at(0).address, address(9));
   const Reply reply(grant(address(9)));
   EXPECT_EQ(reply.to(), address(9));
@@ -145,7 +145,7 @@ TEST_F(DhcpTest, ForgetsARequestThatThePhoneHasGivenUp) {
 
 TEST_F(DhcpTest, CommitsRapidly) {
   EXPECT_THAT(say({.type = discover, .options = {{80, {}}}}), IsEmpty());
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{.phone = phone(1), .discovering = true}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
   const Reply reply(grant(address(5)));
   EXPECT_EQ(reply.type(), ack);
   EXPECT_EQ(reply.yiaddr(), address(5));
@@ -154,7 +154,7 @@ TEST_F(DhcpTest, CommitsRapidly) {
 
 TEST_F(DhcpTest, RapidCommitKeepsAWishAndIsNeverNaked) {
   say({.type = discover, .options = {{50, bytes_of(address(9).value)}, {80, {}}}});
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9), false, true}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit, address(9))));
   EXPECT_THAT(refuse(), IsEmpty());
 }
 

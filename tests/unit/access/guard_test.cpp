@@ -78,7 +78,7 @@ TEST_F(GuardTest, MadeUpAddressesStarveNoPhoneThatHasALease) {
 
   EXPECT_THAT(hear(arp(1, phone(1), address(9), kGateway)), SizeIs(1));
   hear(Dhcp{.type = DhcpType::request, .ciaddr = address(9)}.frame());
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9), true}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
   wait(1min);
   EXPECT_TRUE(join(2));
 }
@@ -145,7 +145,7 @@ TEST_F(GuardTest, TablesStopAtTheirBounds) {
   constexpr size_t kPhones = Advertiser::kMaxPhones + 1;
   for (size_t number = 2; number < 2 + kPhones; ++number) {
     lease(phone(number), address(number));
-    server.on_hosting(phone(number));
+    server.on_hosting(phone(number), address(9));
     hear(Dhcp{.type = DhcpType::discover, .from = phone(number)}.frame());
   }
   EXPECT_EQ(context.counters["dhcp_offers"], DhcpServer::kMaxExchanges);

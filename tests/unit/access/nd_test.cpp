@@ -36,12 +36,12 @@ class NdTest : public Bench {
 
   std::vector<Buffer> host(uint32_t index, Seconds length = 1h) {
     lease(phone(1), address(index), length);
-    server.on_hosting(phone(1));
+    server.on_hosting(phone(1), address(index));
     return wait(0s);
   }
   std::vector<Buffer> stop_hosting() {
     hosting.clear();
-    server.on_not_hosting(phone(1));
+    server.on_hosting(phone(1), std::nullopt);
     return wait(0s);
   }
   // Answers every probe for that long.
@@ -106,16 +106,6 @@ TEST_F(NdTest, DeprecatesTheOldPrefixAfterARenumbering) {
   EXPECT_THAT(prefixes_in(only(host(9))), ElementsAre(Advertised{9, 3600, 2700}, Advertised{10, 0, 0}));
 }
 
-TEST_F(NdTest, WithdrawsALosersPrefixOnlyOnceItsLeaseHasEnded) {
-  host(9);
-  holders[address(9)] = phone(2);
-  disputes.emplace(phone(1), address(9));
-  EXPECT_THAT(stop_hosting(), IsEmpty());
-  EXPECT_THAT(wait(5s), IsEmpty());
-  disputes.clear();
-  EXPECT_THAT(prefixes_in(wait(250ms).at(0)), ElementsAre(Advertised{9, 0, 0}));
-}
-
 TEST_F(NdTest, AdvertisesAllOfALeaseThatWasSlowToSave) {
   lease(phone(1), address(9), 118s);
   server.grant(phone(1), address(9), 120s);
@@ -145,17 +135,6 @@ TEST_F(NdTest, SaysNothingWhenALeaseSeemsToRunOut) {
   EXPECT_THAT(wait(1h), IsEmpty());
 }
 
-TEST_F(NdTest, RenumbersAnIdleLoserIfItAnswers) {
-  host(9);
-  holders[address(9)] = phone(2);
-  EXPECT_EQ(type_of(stop_hosting().at(1)), Icmpv6Type::echo_request);
-  wait(5s);
-  EXPECT_THAT(requests, IsEmpty());
-  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
-  answer_for(1s);
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
-}
-
 TEST_F(NdTest, OnlyDeprecatesAPrefixThatWasReleased) {
   host(9);
   holders.clear();
@@ -164,12 +143,14 @@ TEST_F(NdTest, OnlyDeprecatesAPrefixThatWasReleased) {
   EXPECT_THAT(requests, IsEmpty());
 }
 
-TEST_F(NdTest, RenumbersAPhoneThatArrivesWithALostPrefix) {
+TEST_F(NdTest, RenumbersAPhoneWithALostPrefixOnceItSolicits) {
   bars.emplace(phone(1), address(9));
   EXPECT_THAT(prefixes_in(only(hear(ping6(phone(1), address6(9))))), ElementsAre(Advertised{9, 0, 0}));
   EXPECT_THAT(hear(ping6(phone(1), address6(9))), IsEmpty());
+  EXPECT_THAT(requests, IsEmpty()) << "a data frame must make no claim";
+  hear(solicit_router(phone(1)));
   answer_for(1s);
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }
 
 TEST_F(NdTest, GetsALeaseForAnIpv6OnlyPhone) {
@@ -177,7 +158,7 @@ TEST_F(NdTest, GetsALeaseForAnIpv6OnlyPhone) {
   EXPECT_EQ(type_of(only(wait(1s))), Icmpv6Type::neighbour_solicitation);
   EXPECT_THAT(requests, IsEmpty());
   hear(answer_solicitation(phone(1)));
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
   lease(phone(1), address(9), 120s);
   server.grant(phone(1), address(9), 120s);
   EXPECT_THAT(prefixes_in(only(wait(0s))), ElementsAre(Advertised{9, 120, 90}));
@@ -202,7 +183,7 @@ TEST_F(NdTest, TakesASecondSolicitationForAnAnswer) {
   hear(solicit_router(phone(1)));
   wait(4s);
   hear(solicit_router(phone(1)));
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }
 
 TEST_F(NdTest, DoesNotWithdrawAPrefixInItsLastSecond) {
@@ -218,17 +199,8 @@ TEST_F(NdTest, LeavesADualStackPhoneToDhcp) {
   answer_for(4s);
   lease(phone(1), address(9));
   server.grant(phone(1), address(9), 1h);
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9)}));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::init_reboot, address(9))));
   EXPECT_EQ(until_renewal(2000s), 2000s);
-}
-
-TEST_F(NdTest, WaitsForTheAddressThatAPhoneCameWithToBeAdopted) {
-  server.on_hosting(phone(1));
-  hear(solicit_router(phone(1)));
-  EXPECT_THAT(wait(2500ms), IsEmpty());
-  lease(phone(1), address(9));
-  EXPECT_THAT(prefixes_in(only(wait(1s))), SizeIs(1));
-  EXPECT_THAT(requests, IsEmpty());
 }
 
 TEST_F(NdTest, RefusesALateRequestThatWouldMakeASecondLease) {
@@ -238,7 +210,8 @@ TEST_F(NdTest, RefusesALateRequestThatWouldMakeASecondLease) {
   hear(naming(DhcpType::request, phone(1), address(5)).frame());
   EXPECT_EQ(context.counters["dhcp_naks"], 1);
   hear(naming(DhcpType::request, phone(1), address(9)).frame());
-  EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1)}, LeaseRequest{phone(1), address(9)}));
+  EXPECT_THAT(requests,
+              ElementsAre(Asks(phone(1), Kind::commit), Asks(phone(1), Kind::init_reboot, address(9))));
 }
 
 TEST_F(NdTest, RenewsForAPhoneThatAnswersOnceDhcpWouldHave) {
@@ -247,7 +220,7 @@ TEST_F(NdTest, RenewsForAPhoneThatAnswersOnceDhcpWouldHave) {
     const Seconds waited = until_renewal(length);
     EXPECT_GT(waited, length / 2);
     EXPECT_LT(waited, length * 3 / 4);
-    EXPECT_THAT(requests, ElementsAre(LeaseRequest{phone(1), address(9), true}));
+    EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
   }
 }
 
@@ -293,6 +266,13 @@ TEST_F(NdTest, DropsAndCountsInvalidSolicitations) {
   hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::neighbour_advertisement, solicited, kAllNodes));
   EXPECT_THAT(seen, IsEmpty());
   EXPECT_EQ(context.counters, (Counters{{"access_bad_nd", 7}}));
+}
+
+TEST_F(NdTest, APhoneOnCreditSolicitsTheAddressThatItCameWith) {
+  server.on_hosting(phone(1), address(9));
+  hear(solicit_router(phone(1)));
+  answer_for(1s);
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit, address(9))));
 }
 
 }  // namespace

@@ -87,27 +87,28 @@ class Bench : Engine {
     void on_sighting(Mac phone, std::optional<Ipv4>, access::Sighting, Time) override {
       bench_.places_[phone] = index_;
     }
-    std::optional<Ipv4> offer(Mac phone, std::optional<Ipv4>) override {
+    Ipv4 address_for(Mac phone) {
       const auto [lease, fresh] =
           bench_.leases_.try_emplace(phone, context_.settings.pool.at(bench_.next_address_));
       bench_.next_address_ += fresh;
       return lease->second;
     }
     void request(const access::LeaseRequest& request) override {
+      if (request.kind == access::LeaseRequest::Kind::discover)
+        return server_.offer(request.phone, address_for(request.phone));
       if (bench_.no_dhcp) return;
       if (std::exchange(bench_.refusing, false)) {
         bench_.leases_.erase(request.phone);
         return server_.refuse(request.phone);
       }
-      const Ipv4 address = offer(request.phone, {}).value_or(Ipv4{});
+      const Ipv4 address = address_for(request.phone);
       server_.grant(request.phone, address, context_.settings.lease);
-      server_.on_hosting(request.phone);
+      server_.on_hosting(request.phone, address);
     }
     void release(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     bool barred(Mac, Ipv4) const override { return false; }
     std::vector<Ipv4> lost(Mac) const override { return {}; }
-    bool losing(Mac, Ipv4) const override { return false; }
     bool routed(Ipv4) const override { return false; }
     std::optional<Mac> holder(Ipv4 address) const override { return bench_.holder(address); }
     std::optional<Held> hosted(Mac phone) const override {

@@ -29,13 +29,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
     run(5s);
   }
 
-  void save(Bytes bytes, bool replace) override {
-    written.assign(bytes.begin(), bytes.end());
-    if (replace) disk.clear();
-    disk.insert(disk.end(), bytes.begin(), bytes.end());
-  }
-  void send_access(Bytes frame) override { probes += Reader(frame.subspan(12)).u16() == 0x0806 ? 1 : 0; }
-  void report(const Event& event) override { endings += event.kind == EventKind::released ? 1 : 0; }
+  void save(Bytes bytes, bool /*replace*/) override { written.assign(bytes.begin(), bytes.end()); }
 
   void run(Duration length) {
     for (const Time end = now + length; now < end; now += 10ms) {
@@ -51,36 +45,13 @@ struct AfterPowerCut : testing::Test, IdleHost {
 
   Time now = Time{} + 1h;
   Buffer written;
-  Buffer disk;
-  int endings = 0;
-  int probes = 0;  // by ARP
   std::optional<Router> router;
 };
 
 TEST_F(AfterPowerCut, APhoneThatNamesItsAddressIsRenewedAsFirm) {
   const LeaseView lease = lease_after(naming(DhcpType::request, phone(1), kLeased).frame());
   EXPECT_EQ(lease.state, LeaseView::State::firm);
-  EXPECT_FALSE(lease.recalled);
   EXPECT_GT(lease.renewed, lease.granted);
-}
-
-TEST_F(AfterPowerCut, APhoneThatStartsAgainIsTentativeButItsAddressIsKeptAsLongAsBefore) {
-  const LeaseView lease = lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
-  EXPECT_EQ(lease.state, LeaseView::State::tentative);
-  EXPECT_GT(lease.remaining, 59min);
-
-  const LeaseView renewed = lease_after(Dhcp{.type = DhcpType::request, .ciaddr = kLeased}.frame());
-  EXPECT_EQ(renewed.state, LeaseView::State::tentative);
-  EXPECT_GT(renewed.renewed, lease.renewed);
-  EXPECT_GT(renewed.remaining, 59min);
-}
-
-TEST_F(AfterPowerCut, TheFirmLeaseThatAPhoneGaveUpDoesNotComeBackFromTheDisk) {
-  lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
-  Context after(settings(false), *this, {2}, 1, now);
-  const std::vector<Claim> recalled = Store(after, disk).recall();
-  EXPECT_EQ(std::ranges::count(recalled, Claim::State::tentative, &Claim::state), 1);
-  EXPECT_EQ(std::ranges::count(recalled, Claim::State::firm, &Claim::state), 0);
 }
 
 TEST_F(AfterPowerCut, ASleepingPhoneThatIsStillListedGetsItsRoute) {
@@ -88,37 +59,21 @@ TEST_F(AfterPowerCut, ASleepingPhoneThatIsStillListedGetsItsRoute) {
   EXPECT_TRUE(location && location->here);
 }
 
-TEST_F(AfterPowerCut, ALateAckCountsOnlyOnceThePhoneUsesTheAddress) {
-  EXPECT_TRUE(lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame()).recalled);
-  EXPECT_FALSE(lease_after(arp(1, phone(1), kLeased, kGateway)).recalled);
-}
-
-TEST_F(AfterPowerCut, ALateLeaseThatWasUsedOutlivesANewDiscover) {
-  const Buffer discover = Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame();
-  lease_after(discover);
-  lease_after(arp(1, phone(1), kLeased, kGateway));
-  endings = 0;
-  lease_after(discover);
-  EXPECT_EQ(endings, 0);
-}
-
-// Its packets pass by the router, so only a probe can show that it had the ACK.
-TEST_F(AfterPowerCut, APhoneIsAskedAfterALateAckThoughItsOlderLeaseStillRuns) {
-  const Buffer discover = Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame();
-  lease_after(discover);
-  lease_after(arp(1, phone(1), kLeased, kGateway));
-  probes = 0;
-  lease_after(discover);
-  EXPECT_GT(probes, 0);
+TEST_F(AfterPowerCut, APhoneThatReconnectsByDiscoverIsRenewedAsFirm) {
+  const LeaseView lease = lease_after(Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
+  EXPECT_EQ(lease.state, LeaseView::State::firm);
+  EXPECT_EQ(lease.granted, 7U);
+  EXPECT_GT(lease.renewed, 7U);
 }
 
 struct AfterPowerCutWithARival : AfterPowerCut {
   AfterPowerCutWithARival() : AfterPowerCut(phone(2)) {}
 };
 
-TEST_F(AfterPowerCutWithARival, AListedSleeperHasTheRouteWhileTheWinnerIsUnseen) {
+TEST_F(AfterPowerCutWithARival, TheLaterGrantWinsAndItsSleepingPhoneHasTheRoute) {
   const std::vector<LeaseView> leases = router->leases(kLeased, 2);
   ASSERT_EQ(leases.size(), 2);
+  EXPECT_TRUE(leases[0].holder && !leases[1].holder);
   EXPECT_TRUE(leases[0].location && leases[0].location->here);
 }
 

@@ -59,7 +59,7 @@ TEST(Store, DowntimeDoesNotCountButUptimeDoes) {
   ASSERT_EQ(recalled.size(), 2U);
   EXPECT_EQ(recalled[0].until, table::until_for(later.context.now, 50min));
   EXPECT_EQ(recalled[1].until, table::until_for(later.context.now, 60min));
-  EXPECT_TRUE(recalled[0].recalled && recalled[0].firm());
+  EXPECT_TRUE(recalled[0].firm());
 }
 
 // Written by 0.1.0: a firm lease, and a minute later a tentative one and a release.
@@ -81,23 +81,23 @@ TEST(Store, OpensAFileOfTheFirstRelease) {
   for (uint8_t i = 0; i < 3; ++i) {
     EXPECT_EQ(recalled[i].address, life.lease(i).address);
     EXPECT_EQ(recalled[i].phone, (Mac{{2, 0, 0, 0, 0, static_cast<uint8_t>(i + 1)}}));
-    EXPECT_EQ(std::pair(recalled[i].granted, recalled[i].renewed), std::pair(7U, 9U));
+    EXPECT_EQ(std::pair(recalled[i].generation, recalled[i].renewed), std::pair(7U, 9U));
     EXPECT_EQ(recalled[i].state, states[i]);
     EXPECT_EQ(recalled[i].until, table::until_for(life.context.now, left[i]));
   }
 }
 
-TEST(Store, ClaimsThatDifferOnlyInTheirSaltAreBothKept) {
+TEST(Store, ClaimsThatDifferOnlyInTheirNonceAreBothKept) {
   Buffer disk;
   {
     Life life(disk);
     Claim twin = life.lease(0);
-    twin.salt = 11;
+    twin.nonce = 3000;
     ASSERT_TRUE(life.sync({life.lease(0), twin}));
   }
   const std::vector<Claim> recalled = Life(disk).store.recall();
   ASSERT_EQ(recalled.size(), 2U);
-  EXPECT_EQ(recalled[1].salt, 11);
+  EXPECT_EQ(recalled[1].nonce, 3000);
 }
 
 TEST(Store, RecordsThatComeTogetherShareASync) {
@@ -148,6 +148,50 @@ TEST(Store, AReleaseRidesWithTheNextWrite) {
   EXPECT_EQ(life.syncs, 1);
   ASSERT_TRUE(life.sync({life.lease(1)}));
   EXPECT_TRUE(Life(disk).store.recall().front().ended());
+}
+
+TEST(Store, ALoanIsKeptUntilItEnds) {
+  Buffer disk;
+  Life life(disk);
+  Claim loan = life.lease(0);
+  loan.state = Claim::State::lent;
+  ASSERT_TRUE(life.sync({loan}));
+  EXPECT_EQ(Life(disk).store.recall().at(0).state, Claim::State::lent);
+  life.store.forget_loan(loan);
+  ASSERT_TRUE(life.sync({life.lease(1)}));
+  EXPECT_EQ(Life(disk).store.recall().size(), 1U);
+}
+
+TEST(Store, ANoteIsWrittenWithinHalfAMinute) {
+  Buffer disk;
+  Life life(disk);
+  life.store.note(life.lease(0));
+  life.context.timers.run(life.context.now += 30s);
+  EXPECT_EQ(Life(disk).store.recall().size(), 1U);
+}
+
+TEST(Store, KeepsTheRing) {
+  Buffer disk;
+  Life life(disk);
+  std::vector<uint32_t> routers;
+  for (uint32_t i = 0; i < 1200; ++i) routers.push_back(i * 13001);
+  life.store.set_routers(routers);
+  ASSERT_TRUE(life.sync({life.lease(0)}));
+  EXPECT_TRUE(std::ranges::equal(Life(disk).store.routers(), routers));
+}
+
+TEST(Store, TheEndOfALoanDoesNotEndTheClaimThatFollowedIt) {
+  Buffer disk;
+  Life life(disk);
+  Claim loan = life.lease(0);
+  loan.state = Claim::State::lent;
+  ASSERT_TRUE(life.sync({loan}));
+  life.store.save(life.lease(0), [](bool) {});
+  life.context.timers.run(life.context.now);
+  life.store.forget_loan(loan);
+  life.store.on_saved({});
+  ASSERT_TRUE(life.sync({life.lease(1)}));
+  EXPECT_TRUE(Life(disk).store.recall().at(0).firm());
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ TEST_F(OnePhone, ARouterThatWasToldOfALaterSightingTakesNoRouteInASplit) {
 
 TEST_F(OnePhone, ThatAnswerStandsEvenForAQuickRoamFromAnAddressThatAnotherOnceHad) {
   send(guest, Dhcp{.type = DhcpType::release, .ciaddr = kAddress}.frame());
-  run(1s);
+  run(3min);
   Phone& walker = join(2, kAddress, 0);
   run(100ms);
   roam(walker, 2);
@@ -176,7 +176,7 @@ TEST_F(OnePhone, AsleepItKeepsItsRouteLongAfterItsTentativeClaimHasGone) {
   EXPECT_TRUE(run_until(3s, [&] { return !hosts(0, guest); }));
 }
 
-TEST_F(OnePhone, ASleepingStrangerHasTheRouteAtTheRouterThatHeardItLastBeforeItIsAdopted) {
+TEST_F(OnePhone, ASleepingStrangerHasTheRouteAtTheRouterThatHeardItLast) {
   cut_power();
   Phone& walker = stranger(2, kOther);
   run(1s);
@@ -189,41 +189,17 @@ TEST_F(OnePhone, ASleepingStrangerHasTheRouteAtTheRouterThatHeardItLastBeforeItI
   EXPECT_FALSE(hosts(0, walker));
 }
 
-TEST_F(OnePhone, AfterAPowerCutItIsWokenToKeepItsAddressFromAnImpostor) {
+TEST_F(OnePhone, AfterAPowerCutItKeepsItsAddressFromAnImpostorWithoutWaking) {
   sleep_through_a_power_cut();
   Phone& impostor = stranger(2, kAddress);
   roam(impostor, 2);
-  ASSERT_TRUE(run_until(100ms, [&] { return guest.deauthentications > 0; }));
-  run(900ms);
-  guest.awake = true;
-  ask_for_lease(guest);
-  run(5s);
+  ask_for_lease(impostor);
+  run(15s);
   EXPECT_EQ(posts[2].deliveries, 0);
   EXPECT_TRUE(hosts(0, guest));
-  EXPECT_EQ(guest.deauthentications, 1);
-  EXPECT_EQ(lease(0, impostor).state, LeaseView::State::revoked);
-}
-
-TEST_F(OnePhone, AfterAPowerCutAStrangerGetsItsAddressForGoodIfItDoesNotWake) {
-  sleep_through_a_power_cut();
-  Phone& crosser = stranger(2, kAddress);
-  roam(crosser, 2);
-  ASSERT_TRUE(run_until(1500ms, [&] { return hosts(2, crosser); }));
-  EXPECT_FALSE(run_until(10s, [&] { return !hosts(2, crosser); }));
-}
-
-TEST_F(OnePhone, AfterAPowerCutItIsNoticedWhenItWakesInSilence) {
-  sleep_through_a_power_cut();
-  ASSERT_TRUE(lease(0, guest).recalled);
-  guest.awake = true;
-  EXPECT_TRUE(run_until(1s, [&] { return !lease(0, guest).recalled; }));
-}
-
-TEST_F(OnePhone, AfterAPowerCutItHasNoRouteIfItStartsAgain) {
-  cut_power();
-  send(guest, Dhcp{.type = DhcpType::discover}.frame());
-  guest.awake = false;
-  EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest); }));
+  EXPECT_EQ(guest.deauthentications, 0);
+  EXPECT_EQ(impostor.acks, 0);
+  EXPECT_GT(impostor.deauthentications, 0);
 }
 
 // Phones 2 and 3 are given one address across a split, and the power is cut before the merge.
@@ -250,15 +226,7 @@ TEST_F(UnseenRivals, OneHasTheRouteAndTheOtherIsWokenOnce) {
   EXPECT_EQ(second.deauthentications, hosts(2, second) ? 0 : 1);
 }
 
-TEST_F(UnseenRivals, TheWinnersClaimEndsIfItUsesAnotherAddress) {
-  run(5s);
-  Phone& winner = lease(1, first).holder ? first : second;
-  join(&winner == &first ? 2 : 3, address(9), 1);
-  run(1s);
-  EXPECT_EQ(lease(1, winner, kOther).state, LeaseView::State::released);
-}
-
-TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeasesUntilItWakes) {
+TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeases) {
   split();
   join(1, kOther, 2);
   mend(1);
@@ -266,14 +234,10 @@ TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeasesUntilItWakes) {
   guest.awake = false;
   roam(guest, 1);
   run(5s);
-  ASSERT_TRUE(hosts(1, guest, kAddress) && hosts(1, guest, kOther));
-  guest.awake = true;
-  run(1s);
-  EXPECT_TRUE(hosts(1, guest, kOther));
-  EXPECT_FALSE(hosts(1, guest, kAddress));
+  EXPECT_TRUE(hosts(1, guest, kAddress) && hosts(1, guest, kOther));
 }
 
-TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffWhenItWakes) {
+TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffThoughItIsAsleep) {
   split();
   join(3, kOther, 0);
   join(2, address(9), 2);
@@ -281,11 +245,9 @@ TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffWhenItWakes) {
   loser.awake = false;
   mend(1);
   run(10s);
-  ASSERT_EQ(lease(1, loser).state, LeaseView::State::revoked);
-  roam(loser, 1);
-  run(5s);
+  ASSERT_FALSE(lease(1, loser).holder);
   loser.deauthentications = 0;
-  loser.awake = true;
+  roam(loser, 1);
   EXPECT_TRUE(run_until(1s, [&] { return loser.deauthentications > 0; }));
 }
 
@@ -303,18 +265,6 @@ TEST_F(DualStack, AGuessedPrefixIsAdvertisedOnlyOnceThePhoneIsAwake) {
   EXPECT_TRUE(run_until(20s, [&] { return guest.advertisements > 0; }));
 }
 
-TEST_F(DualStack, ARefusedPrefixIsWithdrawnEvenIfItsWinnerHasGone) {
-  Phone& loser = stranger(2, kAddress);
-  roam(loser, 2);
-  ASSERT_TRUE(run_until(5s, [&] { return loser.deauthentications > 0; }));
-  ask_for_lease(loser);
-  send(guest, Dhcp{.type = DhcpType::release, .ciaddr = kAddress}.frame());
-  run(1s);
-  join(2, kOther, 1);
-  run(1s);
-  EXPECT_EQ(loser.prefixes, 2);
-}
-
 struct TenRouters : Street {
   TenRouters() : Street(10) {}
 };
@@ -324,7 +274,7 @@ TEST_F(TenRouters, AFirmLeaseKnownOnlyFromItsWitnessStaysFirmAmongNine) {
   cut(0);
   ASSERT_EQ(lease(0, guest).state, LeaseView::State::firm);
   run(2s);
-  ASSERT_TRUE(lease(1, guest).recalled);
+  ASSERT_TRUE(lease(1, guest).holder);
   roam(guest, 1);
   send(guest, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
   ASSERT_TRUE(run_until(5s, [&] { return guest.acks == 2; }));

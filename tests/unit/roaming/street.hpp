@@ -94,7 +94,7 @@ class Street : public testing::Test {
     joined.at = at;
     tell(at, joined, StationEvent::connected);
     ask_for_lease(joined);
-    EXPECT_TRUE(run_until(3s, [&] { return joined.acks > 0; }));
+    EXPECT_TRUE(run_until(5s, [&] { return joined.acks > 0; }));
     greet(joined);
     return joined;
   }

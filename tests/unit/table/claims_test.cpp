@@ -14,8 +14,9 @@ const Pool kPool{Prefix::of(Ipv4{0x64400000}, 20)};
 
 Mac phone(uint8_t number) { return {{2, 0, 0, 0, 0, number}}; }
 
-Claim claim(uint8_t number, Claim::State state, Stamp granted, Stamp renewed = 0, Seconds lease = 1h) {
-  return {until_for(kNow, lease), kAddress, granted, std::max(granted, renewed), 0, phone(number), state};
+Claim claim(uint8_t number, Claim::State state, Stamp generation, Stamp renewed = 0, Seconds lease = 1h) {
+  return {until_for(kNow, lease), kAddress, generation, std::max(generation, renewed), 0,
+          phone(number),          state};
 }
 
 Claims empty_table() {
@@ -33,15 +34,20 @@ std::vector<Sourced> any_records() {
   const auto pick = [](int count) { return *rc::gen::resize(100, rc::gen::inRange(0, count)); };
   std::vector<Sourced> records(pick(12) + 1);
   Mark seq = 0;
+  const uint64_t lifetimes = mix(pick(1000));
   for (Sourced& each : records) {
-    const Stamp granted = 1 + pick(2);
-    each = {
-        claim(pick(2), static_cast<Claim::State>(pick(5)), granted, granted + pick(3), 10min * (1 + pick(3))),
-        {static_cast<Anchor>(pick(3)), kGrants},
-        ++seq};
+    const Stamp generation = 1 + pick(2);
+    each = {claim(pick(2), static_cast<Claim::State>(pick(5)), generation, generation + pick(3)),
+            {static_cast<Anchor>(pick(3)), kGrants},
+            ++seq};
     each.record.address.value += pick(2);
-    each.record.salt = pick(2);
-    each.record.recalled = !each.record.ended() && pick(4) == 0;
+    each.record.nonce = pick(2);
+    // Copies of a record last equally long, and an ending as long as the records that it ends.
+    const Claim& c = each.record;
+    const uint64_t name =
+        c.phone.number() << 16 | c.generation << 8 | c.renewed << 4 | c.nonce << 1 | c.firm();
+    each.record.until =
+        until_for(kNow, c.ended() ? 30min : 10min * static_cast<int>(1 + mix(lifetimes + name) % 3));
   }
   return records;
 }
@@ -53,7 +59,7 @@ auto answers(const Claims& claims) {
     for (const uint8_t number : {0, 1}) {
       const Standing standing(claims.at(address), phone(number), kNow);
       const Claim own = standing.own.value_or(Claim{});
-      all.emplace_back(standing.holds(), standing.loses(), standing.barred(), own.granted, own.firm());
+      all.emplace_back(standing.wins(), standing.unclaimed(), standing.barred(), own.generation, own.firm());
     }
   }
   return all;
@@ -63,16 +69,6 @@ Claims merged(const std::vector<Sourced>& records) {
   Claims claims = empty_table();
   for (const auto& [record, log, seq] : records) claims.merge(record, log, seq);
   return claims;
-}
-
-TEST(Standing, AClaimFromADiskIsSureOnlyOnceItHasWonAConflict) {
-  Claim seen = claim(1, Claim::State::firm, 5);
-  seen.stretched = true;
-  const Claim rival = claim(2, Claim::State::tentative, 9);
-  EXPECT_FALSE(Standing({seen}, phone(1), kNow).sure);
-  EXPECT_TRUE(Standing({seen, rival}, phone(1), kNow).sure);
-  seen.recalled = true;
-  EXPECT_FALSE(Standing({seen, rival}, phone(1), kNow).sure);
 }
 
 TEST(Merge, OrderAndRepetitionChangeNoAnswer) {
@@ -105,35 +101,10 @@ TEST(Merge, SurvivorsOfAnyPartStandForThatPart) {
   }));
 }
 
-TEST(Winner, FirmThenOlderThenLowerPhoneAndLiveBeforeRecalled) {
-  EXPECT_TRUE(outranks(claim(9, firm, 50), claim(1, tentative, 10)));
-  EXPECT_TRUE(outranks(claim(9, firm, 10), claim(1, firm, 50)));
-  EXPECT_TRUE(outranks(claim(1, firm, 10), claim(2, firm, 10)));
-  Claim from_disk = claim(1, firm, 10);
-  from_disk.recalled = true;
-  EXPECT_TRUE(outranks(claim(9, tentative, 50), from_disk));
-}
-
-TEST(Standing, ALeaseIsSureWhileAnyOfItsClaimsSurelyRuns) {
-  const auto sure = [](const ClaimList& records) { return Standing(records, phone(1), kNow).sure; };
-  const Claim lapsing = claim(1, firm, 10, 20, 0s);
-  Claim running = claim(1, firm, 30);
-  EXPECT_FALSE(sure({lapsing}));
-  EXPECT_TRUE(sure({lapsing, running}));
-  EXPECT_FALSE(sure({lapsing, claim(1, tentative, 30)}));
-  running.stretched = true;
-  EXPECT_FALSE(sure({lapsing, running}));
-}
-
 TEST(Merge, RivalsStandSideBySide) {
-  const Claims claims = merged({{claim(1, firm, 10), {1}, 1}, {claim(2, firm, 20), {2}, 1}});
-  EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow).holds());
-  EXPECT_TRUE(Standing(claims.at(kAddress), phone(2), kNow).loses());
-}
-
-TEST(Merge, ARevocationOutlastsLaterRenewals) {
-  const Claims claims = merged({{claim(1, revoked, 10, 20), {1}, 1}, {claim(1, firm, 10, 99), {2}, 1}});
-  EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow).barred());
+  const Claims claims = merged({{claim(1, firm, 20), {1}, 1}, {claim(2, firm, 10), {2}, 1}});
+  EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow).wins());
+  EXPECT_TRUE(Standing(claims.at(kAddress), phone(2), kNow).barred());
 }
 
 TEST(Merge, AReleaseEndsOnlyTheRenewalsThatItKnew) {
@@ -146,8 +117,8 @@ TEST(Merge, AReleaseEndsOnlyTheRenewalsThatItKnew) {
 TEST(Merge, ARenewalWithALaggingStampIsNotShortened) {
   const Claims claims =
       merged({{claim(1, firm, 10, 20, 60min), {1}, 1}, {claim(1, firm, 10, 99, 10min), {2}, 1}});
-  EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow + 59min).holds());
-  EXPECT_FALSE(Standing(claims.at(kAddress), phone(1), kNow + 61min).holds());
+  EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow + 59min).wins());
+  EXPECT_FALSE(Standing(claims.at(kAddress), phone(1), kNow + 61min).wins());
 }
 
 TEST(Claims, IndexesSurviveGrowthAndSweeps) {
@@ -166,7 +137,7 @@ TEST(Claims, IndexesSurviveGrowthAndSweeps) {
 }
 
 auto sorted(auto claims) {
-  std::ranges::sort(claims, {}, [](const Claim& c) { return std::pair(c.address, c.granted); });
+  std::ranges::sort(claims, {}, [](const Claim& c) { return std::pair(c.address, c.generation); });
   return std::vector<Claim>(claims.begin(), claims.end());
 }
 
@@ -187,11 +158,10 @@ TEST(Claims, EveryRecordComesBackExactlyWhetherItPacksOrNot) {
     Claim record = claim(random.below(40), static_cast<Claim::State>(random.below(4)), seq);
     record.address = kPool.at(2 + random.below(300));
     record.until = now + random.between(1us, 15 * 24h);
+    if (seq % 4 != 0) record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);
     record.renewed += random.below(40'000'000);
-    record.salt = random.below(1 << Claim::kSaltBits);
+    record.nonce = random.below(1 << Claim::kNonceBits);
     record.ended_at = record.ended() ? record.renewed + 1 : 0;
-    record.recalled = random.below(4) == 0;
-    record.stretched = seq % 5 == 0;
     model.push_back({record, {static_cast<Anchor>(random.below(kMaxAnchors)), kLanes[seq % 2 * 2]}, seq});
     ASSERT_TRUE(claims.merge(record, model.back().log, seq));
 
@@ -226,6 +196,25 @@ TEST(Merge, OfTwoCopiesInOneLogTheLaterStands) {
   const Claims claims = merged({{claim(1, firm, 10), {1}, 127}, {claim(1, firm, 10), {1}, 128}});
   EXPECT_FALSE(claims.find(kAddress, {1}, 127));
   EXPECT_TRUE(claims.find(kAddress, {1}, 128));
+}
+
+TEST(Winner, FirmThenHigherGenerationThenLowerPhone) {
+  EXPECT_TRUE(outranks(claim(9, firm, 10), claim(1, tentative, 50)));
+  EXPECT_TRUE(outranks(claim(9, firm, 50), claim(1, firm, 10, 99)));
+  EXPECT_TRUE(outranks(claim(1, firm, 10), claim(2, firm, 10, 99)));
+}
+
+TEST(Merge, AReleaseDoesNotEndALaterDiscoverWhoseClockLags) {
+  Claim later = claim(1, firm, 10, 11, 61min);
+  later.nonce = 5;
+  const Claims claims = merged({{claim(1, released, 10, 99), {1}, 1}, {later, {2}, 1}});
+  EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow).wins());
+}
+
+TEST(Merge, APhoneThatReconnectsLeavesOneRecord) {
+  Claim later = claim(1, firm, 10, 300, 61min);
+  later.nonce = 5;
+  EXPECT_EQ(merged({{claim(1, firm, 10), {1}, 1}, {later, {2}, 1}}).at(kAddress), ClaimList{later});
 }
 
 }  // namespace

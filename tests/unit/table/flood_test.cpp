@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/claims.hpp"
 #include "unit/table/node.hpp"
 
 namespace tidemesh::test {
@@ -150,7 +151,7 @@ TEST(Flood, ABatchThatCannotBeReadEndsTheSession) {
   net.link(0, 1);
   net.run(5s);
   const Ipv4 gateway = net.context(0).settings.pool.gateway();
-  net[0].table.publish(net[0].table.new_claim({{2}}, gateway, table::Claim::State::firm, 1h));
+  net[0].table.publish(grant(net[0].table, net.context(0).now, {{2}}, gateway));
   net.roam(0, 0);
   net.run(1s);
   EXPECT_EQ(net.counted("mesh.sessions_broken"), 1U);
@@ -163,8 +164,8 @@ TEST(CatchUp, SpreadsLargeLogsOverAllItsLinks) {
   for (size_t i = 1; i < kLate; ++i) net.link(i - 1, i);
   for (uint32_t i = 0; i < kClaims; ++i) {
     table::Table& table = net[i % kLate].table;
-    table.publish(table.new_claim({{2, 0, 0, 0, uint8_t(i >> 8), uint8_t(i)}}, net.address(i),
-                                  table::Claim::State::firm, 1h));
+    table.publish(
+        grant(table, net.context(0).now, {{2, 0, 0, 0, uint8_t(i >> 8), uint8_t(i)}}, net.address(i)));
   }
   net.run(20s);
   for (size_t i = 0; i < kLate; ++i) net.link(i, kLate);
@@ -178,7 +179,7 @@ TEST(CatchUp, TurnsFromANeighbourThatDoesNotAnswer) {
     TableNetwork net(3);
     net.link(0, 1);
     net.run(2s);
-    net[0].table.publish(net[0].table.new_claim({{2}}, net.address(0), table::Claim::State::firm, 1h));
+    net[0].table.publish(grant(net[0].table, net.context(0).now, {{2}}, net.address(0)));
     net.run(1s);
     net[mute].serves_pulls = false;
     net.link(mute, 2);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/claims.hpp"
 #include "support/network.hpp"
 #include "table/runs.hpp"
 
@@ -25,7 +26,7 @@ struct Replica : Table::Observer {
 
   Ipv4 address(uint32_t number) const { return context.settings.pool.at(2 + number); }
   void lease(uint32_t number, Seconds length = 1h) {
-    table.publish(table.new_claim(kPhone, address(number), Claim::State::firm, length));
+    table.publish(test::grant(table, context.now, kPhone, address(number), length));
   }
   void renew(uint32_t number) {
     Claim record = table.claims().at(address(number))[0];
@@ -79,7 +80,7 @@ TEST(Table, LogsCrossInSmallPacketsWhole) {
   from.send(to, kGrants, 100);
   from.send(to, kLocations, 100);
   for (uint32_t i = 0; i < 500; ++i) {
-    EXPECT_TRUE(to.table.standing(kPhone, to.address(i)).holds());
+    EXPECT_TRUE(to.table.standing(kPhone, to.address(i)).wins());
     EXPECT_EQ(to.table.location(to.address(i)).anchor, 1);
   }
 }
@@ -184,7 +185,7 @@ TEST(Table, EverythingIsFreedInTime) {
   replica.lease(0, 60s);
   replica.table.publish_location(replica.address(0), 0);
   replica.run(61s);
-  EXPECT_TRUE(replica.table.standing(kPhone, replica.address(0)).holds());
+  EXPECT_TRUE(replica.table.standing(kPhone, replica.address(0)).wins());
   replica.run(5min);
   EXPECT_EQ(replica.freed, 1);
   EXPECT_FALSE(replica.table.location(replica.address(0)).known());
@@ -199,8 +200,8 @@ TEST(Codec, EveryRunSurvivesTheWire) {
   const auto any = [&] { return static_cast<uint32_t>(random.below(1 << random.below(13))); };
   const auto fields = [](const table::Run::Record& r, Lane lane) {
     const Claim& c = r.claim;
-    return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, c.until, c.granted, c.renewed,
-                      c.ended_at, c.phone, c.state, c.recalled, c.salt);
+    return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, c.until, c.generation, c.renewed,
+                      c.ended_at, c.phone, c.state, c.nonce);
   };
   for (int round = 0; round < 5000; ++round) {
     table::Run run{.lane = kLanes[round % 3], .from = any()};
@@ -214,7 +215,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
             replica.context.now - replica.table.clock().since(record.version) + 1h + Ticks(any());
         record.claim = {until, record.address, record.version - any(), record.version, 0, kPhone,
                         state, any() == 3};
-        record.claim.salt = round % (1 << Claim::kSaltBits);
+        record.claim.nonce = round % (1 << Claim::kNonceBits);
         if (record.claim.ended()) record.claim.ended_at = record.version + any();
       }
       run.records.push_back(record);

@@ -1,0 +1,136 @@
+#include "leasing/leasing.hpp"
+
+#include <fmt/format.h>
+
+#include <cassert>
+
+namespace tidemesh::leasing {
+namespace {
+
+// Routers that start together then cost one write.
+constexpr Duration kRingSettles = 1s;
+
+}  // namespace
+
+Leasing::Leasing(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
+                 Helpers helpers, OnGranted on_granted)
+    : context_(context),
+      table_(table),
+      readiness_(readiness),
+      mesh_(mesh),
+      helpers_(helpers),
+      on_granted_(std::move(on_granted)),
+      ring_(context.settings.pool.first_leasable(), context.settings.pool.leasable_count(), context.id) {
+  for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.now);
+}
+
+void Leasing::request(const access::LeaseRequest& request) {
+  if (!readiness_.ready()) context_.count("requests_before_ready");
+  if (!ownership_.granter.on_request(*this, request)) context_.count("requests_over_limit");
+}
+
+void Leasing::on_caught_up() {
+  bool restarted = false;
+  for (const RouterId id : mesh_.known()) {
+    restarted = restarted || (id != context_.id && id.hardware() == context_.id.hardware());
+    ring_.remember(id.hardware(), context_.started);
+  }
+  const std::vector<Claim> disk = helpers_.store.recall();
+  for (const Claim& record : disk) table_.clock().observe(record.renewed);
+  ownership_.on_caught_up(*this, disk, restarted);
+}
+
+void Leasing::on_ready() {
+  table_.claims().for_each([&](const Claim& record) {
+    if (ring_.owner(record.address) == context_.id) helpers_.store.note(record);
+  });
+  save_ring();
+  ownership_.on_ready(*this);
+}
+
+void Leasing::save_ring() {
+  ring_.forget_long_absent(context_.now);
+  helpers_.store.set_routers(ring_.members());
+  context_.after(ring_timer_, ownership::Ring::kForgottenAfter / 24, [this] { save_ring(); });
+}
+
+void Leasing::on_next_hop_changed(Anchor anchor) {
+  if (anchor == kSelf) return;
+  const RouterId id = mesh_.id_of(anchor);
+  ring_.on_route(id, mesh_.next_hop(anchor).has_value(), context_.now);
+  const bool unsaved = readiness_.ready() && !helpers_.store.routers().contains(id.hardware());
+  if (unsaved && ring_timer_.due() > context_.now + kRingSettles)
+    context_.after(ring_timer_, kRingSettles, [this] { save_ring(); });
+}
+
+// An owner keeps its arc's claims wherever they are renewed, or it would forget them if its side of a split
+// lost power.
+void Leasing::on_claim_merged(const Claim& record) {
+  const bool owned = readiness_.ready() && ring_.owner(record.address) == context_.id;
+  if (owned || (record.ended() && helpers_.store.keeps(record))) helpers_.store.note(record);
+  ownership_.steward.on_claim_merged(*this, record);
+}
+
+std::vector<RouterId> Leasing::nearest_first() const {
+  std::vector<RouterId> ids;
+  for (const Anchor anchor : mesh_.nearest(kMaxAnchors)) ids.push_back(mesh_.id_of(anchor));
+  return ids;
+}
+
+void Leasing::send(RouterId to, const Message& message) {
+  if (to != context_.id) return mesh_.send_routed(to, encode(message));
+  to_self_.push_back(message);
+  context_.after(to_self_timer_, 0s, [this] {
+    for (const Message& each : std::exchange(to_self_, {})) on_message(context_.id, each);
+  });
+}
+
+Duration Leasing::timeout(RouterId to, unsigned attempt) const {
+  const auto anchor = to == context_.id ? std::nullopt : mesh_.find(to);
+  const Duration first = (anchor ? mesh_.timeout(*anchor, 0) : 0s) + helpers_.store.sync_time();
+  // A steward that is starting, or has just gone, is tried again soon enough for the phone.
+  return std::min(RoundTrip::backed_off(first, attempt),
+                  std::max(2 * first, ownership::Ring::kAbsentAfter / 4));
+}
+
+void Leasing::wake(std::optional<Mac> phone, Duration delay) {
+  context_.after(timers_[phone], delay, [=, this] {
+    timers_.erase(phone);
+    ownership_.on_timeout(*this, phone);
+  });
+}
+
+void Leasing::confirm(Mac phone, Ticket ticket) {
+  helpers_.quorum.confirm(
+      [=, this](bool by_ten) { ownership_.granter.on_confirmed(*this, phone, ticket, by_ten); });
+}
+
+void Leasing::save(const Claim& record, Ticket ticket) {
+  helpers_.store.save(record,
+                      [=, this](bool saved) { ownership_.granter.on_saved(*this, record, ticket, saved); });
+}
+
+void Leasing::witness(const Claim& record, Ticket ticket) {
+  helpers_.witness.find(
+      record, [=, this](bool kept) { ownership_.granter.on_witnessed(*this, record, ticket, kept); });
+}
+
+void Leasing::save_loan(const Claim& loan) {
+  context_.count("loans");
+  helpers_.store.save(loan, [=, this](bool /*saved*/) { ownership_.steward.on_saved(*this, loan); });
+}
+
+void Leasing::ack(Mac phone, Ipv4 address, Seconds lease) {
+  assert(readiness_.ready() && table_.standing(phone, address).wins());
+  assert(table_.standing(phone, address).lapses >= context_.now + lease);
+  context_.count(lease == context_.settings.lease ? "acks_firm" : "acks_tentative");
+  timers_.erase(phone);
+  on_granted_(phone, address);
+  helpers_.server.grant(phone, address, lease);
+}
+
+void Leasing::report_full() {
+  context_.problem("pool_full", fmt::format("the pool {} is full", to_string(context_.settings.pool.ipv4)));
+}
+
+}  // namespace tidemesh::leasing

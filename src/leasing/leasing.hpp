@@ -1,0 +1,91 @@
+#pragma once
+
+#include "access/server.hpp"
+#include "leasing/conflicts.hpp"
+#include "leasing/quorum.hpp"
+#include "leasing/witness.hpp"
+#include "ownership/ownership.hpp"
+
+namespace tidemesh::leasing {
+
+// Runs the ownership rules in a real router: it gives them the table, the mesh, the disk and timers.
+class Leasing final : ownership::Environment {
+ public:
+  using Message = ownership::Message;
+  // Called just before each ACK.
+  using OnGranted = std::function<void(Mac phone, Ipv4 address)>;
+
+  struct Helpers {
+    Store& store;
+    Quorum& quorum;
+    Witness& witness;
+    Conflicts& conflicts;
+    access::Server& server;
+  };
+
+  Leasing(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
+          Helpers helpers, OnGranted on_granted);
+
+  void request(const access::LeaseRequest& request);
+  void release(Mac phone, Ipv4 address) { ownership_.granter.on_release(*this, phone, address); }
+  void decline(Mac phone, Ipv4 address) { ownership_.granter.on_decline(*this, phone, address); }
+
+  void on_caught_up();
+  void on_ready();
+  void on_next_hop_changed(Anchor anchor);
+  void on_claim_merged(const Claim& record);
+  void on_message(RouterId from, const Message& message) { ownership_.on_message(*this, from, message); }
+
+ private:
+  using Ticket = ownership::Ticket;
+
+  RouterId self() const override { return context_.id; }
+  const Settings& settings() const override { return context_.settings; }
+  const ownership::Ring& ring() const override { return ring_; }
+  Time now() const override { return context_.now; }
+  table::Stamp stamp() const override { return table_.clock().now(); }
+  bool caught_up() const override { return readiness_.caught_up(); }
+  bool ready() const override { return readiness_.ready(); }
+
+  table::ClaimList claims_at(Ipv4 address) const override { return table_.claims().at(address); }
+  table::ClaimList claims_of(Mac phone) const override { return table_.claims().of(phone); }
+  size_t records() const override { return table_.claims().size(); }
+  bool located(Ipv4 address) const override { return table_.location(address).known(); }
+  std::vector<RouterId> nearest_first() const override;
+  bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }
+  uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
+
+  void send(RouterId to, const Message& message) override;
+  Duration timeout(RouterId to, unsigned attempt) const override;
+  void wake(std::optional<Mac> phone, Duration delay) override;
+  void confirm(Mac phone, Ticket ticket) override;
+  void save(const Claim& record, Ticket ticket) override;
+  void witness(const Claim& record, Ticket ticket) override;
+  void save_loan(const Claim& loan) override;
+  void forget_loan(const Claim& loan) override { helpers_.store.forget_loan(loan); }
+  void remember_router(uint32_t hardware) override { ring_.remember(hardware, context_.now); }
+  void publish(const Claim& record) override { table_.publish(record); }
+
+  void offer(Mac phone, Ipv4 address) override { helpers_.server.offer(phone, address); }
+  void ack(Mac phone, Ipv4 address, Seconds lease) override;
+  void nak(Mac phone) override { helpers_.server.refuse(phone); }
+  void report_full() override;
+  void report_barred(Mac phone, Ipv4 address) override { helpers_.conflicts.on_use(phone, address); }
+
+  void save_ring();
+
+  Context& context_;
+  table::Table& table_;
+  const table::Readiness& readiness_;
+  mesh::Mesh& mesh_;
+  Helpers helpers_;
+  OnGranted on_granted_;
+  ownership::Ring ring_;
+  ownership::Ownership ownership_;
+  std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's
+  std::vector<Message> to_self_;                // two at most for each open exchange
+  Timer to_self_timer_;
+  Timer ring_timer_;
+};
+
+}  // namespace tidemesh::leasing

@@ -1,0 +1,124 @@
+#include "ownership/borrower.hpp"
+
+#include "ownership/vacancy.hpp"
+
+namespace tidemesh::ownership {
+namespace {
+
+// A crowd's routers all borrow at once, and their tables lag. So they spread over a few lenders that have
+// room.
+constexpr uint32_t kRoomy = 24;
+constexpr size_t kLenders = 4;
+// When many routers have just restarted, asking them all would keep the phone waiting.
+constexpr size_t kMostRefusals = 6;
+
+uint32_t vacancies(const Environment& env, RouterId router, Mac phone, Grade grade) {
+  const Ring::Arc arc = arc_of(env, router, grade);
+  uint32_t found = 0;
+  for (uint32_t offset = 0; offset < arc.size && found < kRoomy; ++offset)
+    found += vacant(env, env.ring().at(arc, offset), phone, grade) ? 1 : 0;
+  return found;
+}
+
+bool among(const std::vector<RouterId>& routers, RouterId router) {
+  return std::ranges::count(routers, router) > 0;
+}
+
+}  // namespace
+
+void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
+  if (lender_ != to || borrow_.address != wanted.address || borrow_.grade != wanted.grade) {
+    give_back(env);
+    lender_ = to;
+    borrow_ = wanted;
+  }
+  waiting_ = true;
+  env.send(to, borrow_);
+  env.wake(borrow_.phone, timeout(env));
+}
+
+void Borrower::ask_steward(Environment& env, const Borrow& wanted) {
+  if (const auto steward = env.ring().steward(*wanted.address, env.now())) return send(env, *steward, wanted);
+  env.wake(wanted.phone, timeout(env));
+}
+
+std::optional<RouterId> Borrower::choose(Environment& env, Mac phone,
+                                         const std::vector<RouterId>& routers) const {
+  std::vector<RouterId> roomy;
+  std::optional<RouterId> nearest;
+  for (size_t i = 0; i < routers.size() && roomy.size() < kLenders; ++i) {
+    const uint32_t found = among(empty_, routers[i]) ? 0 : vacancies(env, routers[i], phone, grade_);
+    if (found == kRoomy) roomy.push_back(routers[i]);
+    if (found > 0 && !nearest) nearest = routers[i];
+  }
+  return roomy.empty() ? nearest : roomy[env.random(roomy.size())];
+}
+
+bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
+  const auto ask = [&](std::optional<RouterId> lender) {
+    if (lender) send(env, *lender, {wanted.ticket, wanted.phone, wanted.nonce, std::nullopt, grade_});
+    return lender.has_value();
+  };
+  const auto wait = [&](bool full) {
+    if (borrow_.address) give_back(env);
+    borrow_.address.reset();
+    waiting_ = true;
+    passed_.clear();
+    empty_.clear();
+    env.wake(wanted.phone, timeout(env));
+    return !full;
+  };
+  if (lender_ && !borrow_.address && !among(passed_, *lender_) && !among(empty_, *lender_))
+    return ask(lender_);
+  if (!env.keeps(Safeguard::absent_last) && env.ring().stood_in_for_by(env.self(), env.now()).size > 0)
+    grade_ = Grade::absent;
+  for (;; empty_.clear(), grade_ = static_cast<Grade>(static_cast<int>(grade_) + 1)) {
+    if (grade_ == Grade::unused && empty_.size() >= kMostRefusals) continue;
+    if (!among(passed_, env.self()) && ask(choose(env, wanted.phone, {env.self()}))) return true;
+    std::vector<RouterId> others = env.nearest_first();
+    std::erase_if(others, [&](RouterId router) { return among(passed_, router); });
+    if (ask(choose(env, wanted.phone, others))) return true;
+    // Silence is no refusal, so the search goes no further while one of these may have an address.
+    if (choose(env, wanted.phone, passed_)) return wait(false);
+    if (grade_ == Grade::absent) break;
+  }
+  grade_ = Grade::unused;
+  give_back(env);
+  return wait(env.ring().settled(env.now()));
+}
+
+void Borrower::on_loan(const Environment& env, const Loan& loan) {
+  if (loan.verdict == Loan::Verdict::backed || loan.verdict == Loan::Verdict::lent) {
+    if (borrow_.address.value_or(loan.address) == loan.address && env.ring().contains(loan.address) &&
+        table::plausible(loan.stamp))
+      loan_ = loan;
+    return;
+  }
+  // The ticket stays open, since a copy of the question that is still on its way may yet be granted.
+  if (borrow_.address) {
+    refused_ = loan.verdict == Loan::Verdict::refused;
+    return;
+  }
+  std::vector<RouterId>& list = loan.verdict == Loan::Verdict::refused ? empty_ : passed_;
+  if (!among(list, *lender_)) list.push_back(*lender_);
+  waiting_ = false;
+}
+
+void Borrower::on_timeout(const Environment& env) {
+  if (loan_) return;
+  waiting_ = refused_ = false;
+  if (attempts_ < UINT8_MAX) ++attempts_;
+  if (lender_ && borrow_.address && !env.keeps(Safeguard::no_consent))
+    loan_ = Loan{borrow_.ticket, Loan::Verdict::backed, *borrow_.address, env.stamp()};
+  // One lost packet is no reason to tie up a second address.
+  if (lender_ && attempts_ % 2 == 0 && !among(passed_, *lender_)) passed_.push_back(*lender_);
+}
+
+void Borrower::give_back(Environment& env) {
+  if (lender_) env.send(*lender_, GiveBack{borrow_.ticket});
+  lender_.reset();
+  loan_.reset();
+  waiting_ = refused_ = false;
+}
+
+}  // namespace tidemesh::ownership

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "ownership/environment.hpp"
+
+namespace tidemesh::ownership {
+
+// Gets one loan, for one exchange: of a given address from its steward, or of any address from a router
+// nearby.
+class Borrower {
+ public:
+  const std::optional<Loan>& loan() const { return loan_; }
+  uint16_t nonce() const { return borrow_.nonce; }
+  // The steward of the given address has refused it, since the last timeout.
+  bool refused(Ipv4 address) const { return refused_ && borrow_.address == address; }
+  // That address, or any, has been asked for since the last timeout.
+  bool waiting_for(std::optional<Ipv4> address) const { return waiting_ && borrow_.address == address; }
+  bool awaits(RouterId from, Ticket ticket) const {
+    return lender_ == from && borrow_.ticket == ticket && !loan_;
+  }
+
+  // `wanted` has a ticket that is not in use.
+  void ask_steward(Environment& env, const Borrow& wanted);
+  // False if the table shows that no router in reach has an address.
+  bool ask_anyone(Environment& env, const Borrow& wanted);
+
+  void on_loan(const Environment& env, const Loan& loan);
+  void on_timeout(const Environment& env);
+  Duration timeout(const Environment& env) const {
+    return env.timeout(lender_.value_or(env.self()), attempts_);
+  }
+
+  void give_back(Environment& env);
+  // The loan is in a claim now, and must not be given back.
+  void spend() { *this = {}; }
+
+  auto fields() {
+    return std::tie(lender_, borrow_, loan_, attempts_, waiting_, refused_, grade_, empty_, passed_);
+  }
+
+ private:
+  void send(Environment& env, RouterId to, const Borrow& wanted);
+  std::optional<RouterId> choose(Environment& env, Mac phone, const std::vector<RouterId>& routers) const;
+
+  std::optional<RouterId> lender_;  // was asked last
+  Borrow borrow_;
+  std::optional<Loan> loan_;
+  uint8_t attempts_ = 0;
+  bool waiting_ = false;  // for an answer or a timeout
+  bool refused_ = false;
+  Grade grade_ = Grade::unused;
+  // At most one entry for each router.
+  std::vector<RouterId> empty_;   // they have no address of that grade
+  std::vector<RouterId> passed_;  // they were silent or not ready, which says nothing of their addresses
+};
+
+}  // namespace tidemesh::ownership

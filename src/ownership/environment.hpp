@@ -1,0 +1,73 @@
+#pragma once
+
+#include "ownership/messages.hpp"
+#include "ownership/ring.hpp"
+
+namespace tidemesh::ownership {
+
+// The longest that news may take to cross a fragment and come back. Safety rests on no shorter time.
+inline constexpr Duration kLongestTransit = 3min;
+
+// Each rule that safety needs. The model's tests take them away one at a time, and must then find a fault.
+enum class Safeguard : uint8_t {
+  reservation,      // a steward lends an address to one phone at a time
+  saved_loan,       // a loan is on the steward's disk before the borrower hears of it
+  no_consent,       // a steward that does not answer has lent nothing
+  introduction,     // a router that starts takes its arc over from those before it
+  wariness,         // a router that has restarted uses its own arc last
+  consultation,     // a renewal that may cross an ending goes through the steward
+  fresh_nonce,      // a DISCOVER makes a claim that no earlier release names
+  generation_zero,  // a stand-in does not back an address that the phone chose
+  last_look,        // the winner is judged again just before the ACK
+  absent_last,      // absent routers' addresses go last
+};
+
+// All that the ownership rules know of their router, and all that they do to it. The router and the model
+// each provide one. No method calls back.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual RouterId self() const = 0;
+  virtual const Settings& settings() const = 0;
+  virtual const Ring& ring() const = 0;
+  virtual Time now() const = 0;
+  virtual Stamp stamp() const = 0;
+  virtual bool caught_up() const = 0;
+  virtual bool ready() const = 0;
+  virtual bool keeps(Safeguard /*safeguard*/) const { return true; }
+
+  virtual table::ClaimList claims_at(Ipv4 address) const = 0;
+  virtual table::ClaimList claims_of(Mac phone) const = 0;
+  virtual size_t records() const = 0;
+  virtual bool located(Ipv4 address) const = 0;
+  virtual std::vector<RouterId> nearest_first() const = 0;  // the other routers in reach
+  virtual bool quorum_in_reach() const = 0;
+  virtual uint32_t random(uint32_t bound) = 0;
+
+  // A message may be lost, repeated or delayed for any time. One to self() is only delayed.
+  virtual void send(RouterId to, const Message& message) = 0;
+  virtual Duration timeout(RouterId to, unsigned attempt) const = 0;
+  // Each call replaces the last for that phone. No phone means the steward.
+  virtual void wake(std::optional<Mac> phone, Duration delay) = 0;
+  // These three are answered by the Granter's on_confirmed, on_saved and on_witnessed.
+  virtual void confirm(Mac phone, Ticket ticket) = 0;
+  virtual void save(const Claim& record, Ticket ticket) = 0;
+  virtual void witness(const Claim& record, Ticket ticket) = 0;
+  // The first is answered by Steward::on_saved.
+  virtual void save_loan(const Claim& loan) = 0;
+  virtual void forget_loan(const Claim& loan) = 0;
+  virtual void remember_router(uint32_t hardware) = 0;
+  virtual void publish(const Claim& record) = 0;
+
+  virtual void offer(Mac phone, Ipv4 address) = 0;
+  virtual void ack(Mac phone, Ipv4 address, Seconds lease) = 0;
+  virtual void nak(Mac phone) = 0;
+  virtual void report_full() = 0;
+  virtual void report_barred(Mac phone, Ipv4 address) = 0;
+
+  Duration since(Stamp earlier) const { return table::Ticks(int64_t{stamp()} - earlier); }
+  table::Standing standing(Mac phone, Ipv4 address) const { return {claims_at(address), phone, now()}; }
+};
+
+}  // namespace tidemesh::ownership

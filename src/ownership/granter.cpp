@@ -1,0 +1,304 @@
+#include "ownership/granter.hpp"
+
+#include <cassert>
+
+#include "ownership/vacancy.hpp"
+
+namespace tidemesh::ownership {
+namespace {
+
+using Kind = LeaseRequest::Kind;
+using table::Standing;
+
+constexpr size_t kMaxAddressesOfPhone = 8;
+constexpr size_t kMaxRecordsOfPhone = 64;
+constexpr size_t kMaxRecords = 1'000'000;
+// Something else on the access side is using a declined address (RFC 2131 §4.3.3).
+constexpr Duration kQuarantine = 10min;
+// Searching a whole pool is slow, so a failure is believed for this long.
+constexpr Duration kFullFor = 500ms;
+
+Seconds length(const Environment& env, bool firm) {
+  return firm ? env.settings().lease : env.settings().tentative_lease();
+}
+
+// False once one phone has tied up its share of the pool or the table.
+bool may_claim_another(const Environment& env, Mac phone) {
+  const table::ClaimList records = env.claims_of(phone);
+  std::vector<Ipv4> tied_up;
+  for (const Claim& record : records) {
+    const bool ties_up = record.live(env.now()) || record.state == Claim::State::declined;
+    if (ties_up && std::ranges::count(tied_up, record.address) == 0) tied_up.push_back(record.address);
+  }
+  return tied_up.size() < kMaxAddressesOfPhone && records.size() < kMaxRecordsOfPhone &&
+         env.records() < kMaxRecords;
+}
+
+// A claim outlasts its lease a little, and a phone that starts from DISCOVER in that time is a new one.
+bool renews_firm(const Environment& env, const LeaseRequest& request, const Standing& standing) {
+  return standing.own && standing.own->firm() &&
+         (!request.has_no_lease() || standing.lapses > env.now() + 2 * table::kMargin);
+}
+
+uint16_t nonce_for(Environment& env, const LeaseRequest& request, const std::optional<Claim>& own) {
+  const bool fresh =
+      request.has_no_lease() && env.keeps(Safeguard::fresh_nonce) && may_claim_another(env, request.phone);
+  return own && !fresh ? own->nonce : env.random(1 << Claim::kNonceBits);
+}
+
+}  // namespace
+
+Granter::Exchange* Granter::find(Environment& env, Mac phone, std::optional<Ticket> ticket) {
+  const auto found = exchanges_.find(phone);
+  if (found == exchanges_.end() || found->second.ticket != ticket.value_or(found->second.ticket))
+    return nullptr;
+  if (env.now() < found->second.began + kExchangeLife) return &found->second;
+  abandon(env, phone);
+  return nullptr;
+}
+
+void Granter::abandon(Environment& env, Mac phone) {
+  const auto found = exchanges_.find(phone);
+  if (found == exchanges_.end()) return;
+  found->second.borrower.give_back(env);
+  exchanges_.erase(found);
+}
+
+// A flood of made-up phones must not keep out a renewal. An offer that is dropped can still be taken up.
+bool Granter::make_room(Environment& env, Mac phone) {
+  const auto worth = [&](const auto& entry) {
+    const LeaseRequest& request = entry.second.request;
+    return std::tuple(request.kind != Kind::discover, !request.unlisted, request.kind, entry.second.began);
+  };
+  const auto least = std::ranges::min_element(exchanges_, {}, worth);
+  if (least->second.request.kind != Kind::discover && env.claims_of(phone).empty()) return false;
+  abandon(env, least->first);
+  return true;
+}
+
+bool Granter::on_request(Environment& env, const LeaseRequest& request) {
+  Exchange* exchange = find(env, request.phone);
+  const auto continues = [&](const LeaseRequest& last) {
+    return last == request || (last.kind == Kind::discover && request.kind == Kind::selecting &&
+                               last.transaction == request.transaction);
+  };
+  if (exchange == nullptr || !continues(exchange->request)) {
+    abandon(env, request.phone);
+    if (exchanges_.size() >= kMaxExchanges && !make_room(env, request.phone)) return false;
+    exchange = &exchanges_[request.phone];
+    exchange->ticket = ++next_ticket_;
+    exchange->began = env.now();
+    env.wake(request.phone, kExchangeLife);
+  }
+  exchange->request = request;
+  advance(env, *exchange);
+  return true;
+}
+
+void Granter::on_ready(Environment& env) {
+  std::vector<Mac> phones;
+  for (const auto& [phone, exchange] : exchanges_) phones.push_back(phone);
+  for (const Mac phone : phones) on_timeout(env, phone);
+}
+
+void Granter::on_timeout(Environment& env, Mac phone) {
+  Exchange* exchange = find(env, phone);
+  if (exchange == nullptr) return;
+  env.wake(phone, exchange->began + kExchangeLife - env.now());
+  exchange->borrower.on_timeout(env);
+  advance(env, *exchange);
+}
+
+void Granter::on_message(Environment& env, RouterId from, const Loan& loan) {
+  const auto asked = std::ranges::find_if(
+      exchanges_, [&](const auto& entry) { return entry.second.borrower.awaits(from, loan.ticket); });
+  Exchange* exchange = asked == exchanges_.end() ? nullptr : find(env, asked->first);
+  if (exchange == nullptr) return;
+  exchange->borrower.on_loan(env, loan);
+  advance(env, *exchange);
+}
+
+void Granter::on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten) {
+  Exchange* exchange = find(env, phone, ticket);
+  if (exchange == nullptr) return;
+  exchange->quorum = by_ten ? Quorum::ten : Quorum::fewer;
+  advance(env, *exchange);
+}
+
+void Granter::confirm(Environment& env, Exchange& exchange) {
+  if (exchange.quorum != Quorum::unasked) return;
+  exchange.quorum = env.quorum_in_reach() ? Quorum::asked : Quorum::fewer;
+  if (exchange.quorum == Quorum::asked) env.confirm(exchange.request.phone, exchange.ticket);
+}
+
+// A phone that takes any address gets one that it has, or else the one that it wishes for or had last.
+std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
+  const LeaseRequest& request = exchange.request;
+  if (!request.takes_any()) return request.address;
+  const auto usable = [&](Ipv4 address) {
+    return env.standing(request.phone, address).wins() ||
+           (!exchange.wish_refused && vacant(env, address, request.phone));
+  };
+  table::ClaimList records = env.claims_of(request.phone);
+  std::ranges::sort(records, std::greater{}, [&](const Claim& record) {
+    return std::tuple(record.address == request.address, record.renewed, record.address);
+  });
+  for (const Claim& record : records) {
+    if (env.standing(request.phone, record.address).wins()) return record.address;
+  }
+  if (const auto& loan = exchange.borrower.loan();
+      loan && !env.standing(request.phone, loan->address).barred())
+    return loan->address;
+  if (request.address && usable(*request.address)) return request.address;
+  // That is only a courtesy, and not worth a lease that no owner backs.
+  for (const Claim& record : records) {
+    if (env.ring().owner_in_reach(record.address) && usable(record.address)) return record.address;
+  }
+  return std::nullopt;
+}
+
+// Most renewals need no steward: their news has a third of a lease in which to reach it.
+bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const Standing& standing) {
+  if (!standing.own) return true;
+  const Claim& own = *standing.own;
+  const bool promotes =
+      own.generation == 0 && env.quorum_in_reach() && env.ring().owner_in_reach(own.address);
+  const bool may_have_ended = standing.lapses - env.now() < length(env, own.firm()) / 3 ||
+                              (exchange.request.has_no_lease() && tight(env));
+  return promotes || (may_have_ended && env.keeps(Safeguard::consultation));
+}
+
+void Granter::advance(Environment& env, Exchange& exchange) {
+  if (!env.ready() || exchange.saving) return;
+  const LeaseRequest& request = exchange.request;
+  const auto address = address_for(env, exchange);
+  if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
+    exchange.borrower.give_back(env);
+  const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
+  if (standing.barred()) return refuse(env, exchange, standing);
+  if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
+
+  const bool firm = renews_firm(env, request, standing);
+  if (!firm) confirm(env, exchange);
+  if (!exchange.borrower.loan() && needs_loan(env, exchange, standing)) return borrow(env, exchange, address);
+  if (request.kind == Kind::discover) return env.offer(request.phone, *address);
+  if (firm || exchange.quorum != Quorum::asked) write(env, exchange, *address, standing);
+}
+
+// A refusal of an address that the phone may have is no reason for a NAK: the table will show who is right.
+void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> address) {
+  const LeaseRequest& request = exchange.request;
+  const auto own = address ? env.standing(request.phone, *address).own : std::nullopt;
+  if (address && !own && request.has_no_lease() && exchange.borrower.refused(*address)) {
+    if (!request.takes_any()) return refuse(env, exchange, env.standing(request.phone, *address));
+    exchange.wish_refused = true;
+    address.reset();
+  }
+  if (exchange.borrower.waiting_for(address)) return;
+  const Borrow wanted{++next_ticket_, request.phone, nonce_for(env, request, own), address};
+  if (address) return exchange.borrower.ask_steward(env, wanted);
+  if (env.now() < full_until_) return env.wake(request.phone, full_until_ - env.now());
+  if (exchange.borrower.ask_anyone(env, wanted)) return;
+  full_until_ = env.now() + kFullFor;
+  env.report_full();
+}
+
+// A lease that may be firm is refused only on the word of ten routers. With fewer the phone gets no answer,
+// and goes on to DISCOVER.
+void Granter::refuse(Environment& env, Exchange& exchange, const Standing& standing) {
+  const LeaseRequest request = exchange.request;
+  if (!request.has_no_lease()) env.report_barred(request.phone, *request.address);
+  const bool may_be_firm = standing.own ? standing.own->firm() : !request.has_no_lease();
+  if (may_be_firm) confirm(env, exchange);
+  if (may_be_firm && exchange.quorum == Quorum::asked) return;
+  const bool allowed = !may_be_firm || exchange.quorum == Quorum::ten;
+  abandon(env, request.phone);
+  if (!allowed) return;
+  end_claims(env, request.phone, *request.address, Claim::State::revoked, table::kRest);
+  env.nak(request.phone);
+}
+
+void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const Standing& standing) {
+  const LeaseRequest& request = exchange.request;
+  const auto& loan = exchange.borrower.loan();
+  assert(!standing.barred() && (standing.own || (loan && loan->address == address)));
+  Claim record{.address = address,
+               .generation = standing.own ? standing.own->generation : 0,
+               .renewed = std::max(env.stamp(), loan ? loan->stamp : 0),
+               .phone = request.phone,
+               .nonce = loan ? exchange.borrower.nonce() : nonce_for(env, request, standing.own)};
+  if (record.generation == 0 && loan && loan->verdict == Loan::Verdict::backed)
+    record.generation = loan->stamp;
+  for (const Claim& known : env.claims_at(address)) {
+    if (known.phone == request.phone) record.renewed = std::max(record.renewed, known.renewed + 1);
+  }
+  // A made-up MAC address never renews, so a tight pool gets its address back soon.
+  const bool unproven = request.unlisted && request.has_no_lease() && tight(env);
+  const bool firm = renews_firm(env, request, standing) ||
+                    (exchange.quorum == Quorum::ten && record.generation != 0 && !unproven);
+  record.state = firm ? Claim::State::firm : Claim::State::tentative;
+  record.until = table::until_for(env.now(), length(env, firm) + (exchange.overran ? kExchangeLife : 0s));
+  loan ? exchange.borrower.spend() : exchange.borrower.give_back(env);
+  exchange.saving = true;
+  env.save(record, exchange.ticket);
+}
+
+// A saved claim is a lease, whether or not its phone ever hears of it.
+void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved) {
+  if (saved) env.publish(record);
+  if (find(env, record.phone, ticket) == nullptr) return;
+  saved ? env.witness(record, ticket) : abandon(env, record.phone);
+}
+
+void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept) {
+  Exchange* exchange = find(env, record.phone, ticket);
+  if (exchange == nullptr) return;
+  if (!kept) return abandon(env, record.phone);
+  const table::ClaimList records = env.claims_at(record.address);
+  const Standing standing(records, record.phone, env.now());
+  const Seconds lease = length(env, record.firm());
+  const bool covered = record.lapses() >= env.now() + lease;
+  const bool stands = standing.wins() && (record.firm() || !renews_firm(env, exchange->request, standing)) &&
+                      std::ranges::any_of(records, [&](const Claim& known) {
+                        return known.same_claim(record) && known.live(env.now());
+                      });
+  if (env.ready() && covered && (stands || !env.keeps(Safeguard::last_look)))
+    return acknowledge(env, *exchange, record);
+  exchange->saving = false;
+  exchange->overran = exchange->overran || !covered;
+  advance(env, *exchange);
+}
+
+// A loser that has come by DISCOVER has had no NAK, and its conflict ends here.
+void Granter::acknowledge(Environment& env, Exchange& exchange, const Claim& record) {
+  for (const Claim& other : env.claims_of(record.phone)) {
+    const Standing standing = env.standing(record.phone, other.address);
+    if (standing.own && standing.barred() && (!standing.own->firm() || exchange.quorum == Quorum::ten))
+      end_claims(env, record.phone, other.address, Claim::State::revoked, table::kRest);
+  }
+  abandon(env, record.phone);
+  env.ack(record.phone, record.address, length(env, record.firm()));
+}
+
+void Granter::end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State how, Duration at_least) {
+  for (Claim record : env.claims_at(address)) {
+    if (record.phone != phone || !record.live(env.now())) continue;
+    record.state = how;
+    record.ended_at = env.stamp();
+    record.until = std::max(record.until, env.now() + at_least);
+    env.publish(record);
+  }
+}
+
+void Granter::on_release(Environment& env, Mac phone, Ipv4 address) {
+  abandon(env, phone);
+  end_claims(env, phone, address, Claim::State::released, table::kRest);
+}
+
+void Granter::on_decline(Environment& env, Mac phone, Ipv4 address) {
+  abandon(env, phone);
+  end_claims(env, phone, address, Claim::State::declined,
+             std::min<Duration>(kQuarantine, env.settings().lease));
+}
+
+}  // namespace tidemesh::ownership

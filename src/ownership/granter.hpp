@@ -1,0 +1,72 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "access/lease_request.hpp"
+#include "ownership/borrower.hpp"
+
+namespace tidemesh::ownership {
+
+using access::LeaseRequest;
+
+// The one writer of claims. It takes a phone's request to an answer: a loan from the address's steward and a
+// confirmation by ten routers, if it needs them; then this router's disk, the table, a witness's disk, and
+// the ACK. The table may change during any step, so each judges the request afresh.
+class Granter {
+ public:
+  static constexpr size_t kMaxExchanges = 1024;
+  // No loan is used later than this after it was asked for.
+  static constexpr Duration kExchangeLife = 16s;
+
+  // False if too many exchanges are open.
+  bool on_request(Environment& env, const LeaseRequest& request);
+  void on_release(Environment& env, Mac phone, Ipv4 address);
+  void on_decline(Environment& env, Mac phone, Ipv4 address);
+  void on_ready(Environment& env);
+
+  void on_message(Environment& env, RouterId from, const Loan& loan);
+  void on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten);
+  void on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved);
+  void on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept);
+  void on_timeout(Environment& env, Mac phone);
+  // Ends the phone's exchange with no answer.
+  void abandon(Environment& env, Mac phone);
+
+  bool busy(Mac phone) const { return exchanges_.contains(phone); }
+  auto fields() { return std::tie(exchanges_, next_ticket_, full_until_); }
+
+ private:
+  enum class Quorum : uint8_t { unasked, asked, ten, fewer };
+
+  struct Exchange {
+    LeaseRequest request;
+    Ticket ticket = 0;
+    Time began;
+    Borrower borrower;
+    Quorum quorum = Quorum::unasked;
+    bool wish_refused = false;
+    bool saving = false;
+    bool overran = false;  // saving once took so long that the claim no longer covered the lease
+    auto fields() {
+      return std::tie(request, ticket, began, borrower, quorum, wish_refused, saving, overran);
+    }
+  };
+
+  Exchange* find(Environment& env, Mac phone, std::optional<Ticket> ticket = std::nullopt);
+  bool make_room(Environment& env, Mac phone);
+  void advance(Environment& env, Exchange& exchange);
+  static std::optional<Ipv4> address_for(Environment& env, Exchange& exchange);
+  static bool needs_loan(const Environment& env, const Exchange& exchange, const table::Standing& standing);
+  void borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> address);
+  static void confirm(Environment& env, Exchange& exchange);
+  void refuse(Environment& env, Exchange& exchange, const table::Standing& standing);
+  static void write(Environment& env, Exchange& exchange, Ipv4 address, const table::Standing& standing);
+  void acknowledge(Environment& env, Exchange& exchange, const Claim& record);
+  static void end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State how, Duration at_least);
+
+  boost::container::flat_map<Mac, Exchange> exchanges_;  // at most kMaxExchanges
+  Ticket next_ticket_ = 0;
+  Time full_until_ = Time::min();
+};
+
+}  // namespace tidemesh::ownership

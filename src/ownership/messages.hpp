@@ -1,0 +1,87 @@
+#pragma once
+
+#include "core/messages.hpp"
+#include "table/claim.hpp"
+
+// What routers say to each other about who may have an address. docs/leases.md lists the formats.
+namespace tidemesh::ownership {
+
+using table::Claim;
+using table::Stamp;
+
+// Names one step of one router's work, so that a late or repeated answer is never taken for another's.
+using Ticket = uint32_t;
+
+// The addresses that a borrower will accept, from the best. It moves on only when no router has the better
+// kind.
+enum class Grade : uint8_t {
+  unused,  // no record or location is left of them
+  spent,   // their last lease has ended, or their owner has just restarted
+  absent,  // their owner is out of reach
+};
+
+// Asks a steward to set an address aside for a phone.
+struct Borrow {
+  static constexpr Topic kTopic = Topic::borrow;
+  Ticket ticket = 0;
+  Mac phone;
+  uint16_t nonce = 0;           // of the claim that will follow
+  std::optional<Ipv4> address;  // nothing: any of `grade`
+  Grade grade = Grade::unused;
+  auto fields() { return std::tie(ticket, phone, nonce, address, grade); }
+};
+
+// The steward's answer.
+struct Loan {
+  enum class Verdict : uint8_t {
+    later,    // it is not ready
+    refused,  // the address is taken, or it has none
+    backed,   // `stamp` may be the claim's generation
+    lent,     // it only stands in for the owner, and the phone chose the address: generation 0
+  };
+
+  static constexpr Topic kTopic = Topic::loan;
+  Ticket ticket = 0;
+  Verdict verdict = Verdict::later;
+  Ipv4 address;
+  Stamp stamp = 0;
+  auto fields() { return std::tie(ticket, verdict, address, stamp); }
+};
+
+// The borrower has not used that loan, and never will.
+struct GiveBack {
+  static constexpr Topic kTopic = Topic::give_back;
+  Ticket ticket = 0;
+  auto fields() { return std::tie(ticket); }
+};
+
+// From a router that has started to one before it on the ring, which may have been handing out its arc.
+struct Introduce {
+  static constexpr Topic kTopic = Topic::introduce;
+  uint32_t offset = 0;  // into the arc, where the answer is to begin
+  auto fields() { return std::tie(offset); }
+};
+
+// An address that is set aside until the table has a record of that phone and nonce, with that stamp or
+// later.
+struct Reservation {
+  Ipv4 address;
+  Mac phone;
+  uint16_t nonce = 0;
+  Stamp stamp = 0;
+  auto fields() { return std::tie(address, phone, nonce, stamp); }
+};
+
+// The sender has left the newcomer's arc to it, apart from these addresses.
+struct Welcome {
+  static constexpr Topic kTopic = Topic::welcome;
+  uint32_t offset = 0;
+  std::optional<uint32_t> next;  // the offset of another page
+  uint32_t successor = 0;        // the router that ends the arc, which an empty disk has forgotten
+  std::vector<Reservation> reserved;
+  auto fields() { return std::tie(offset, next, successor, reserved); }
+};
+
+using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome>;
+
+}  // namespace tidemesh::ownership

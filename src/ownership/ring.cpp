@@ -1,0 +1,109 @@
+#include "ownership/ring.hpp"
+
+#include <algorithm>
+
+#include "base/random.hpp"
+
+namespace tidemesh::ownership {
+
+Ring::Ring(Ipv4 first, uint32_t size, RouterId self) : first_(first), size_(size) {
+  seats_.push_back({point_of(self.hardware()), self});
+}
+
+uint32_t Ring::point_of(uint32_t hardware) const { return mix(hardware + 1) % size_; }
+
+std::span<const Ring::Seat> Ring::seats_of(uint32_t hardware) const {
+  const auto place = [](const Seat& seat) { return std::pair(seat.point, seat.id.hardware()); };
+  const auto found = std::ranges::equal_range(seats_, std::pair(point_of(hardware), hardware), {}, place);
+  return {found.begin(), found.end()};
+}
+
+void Ring::insert(const Seat& seat) {
+  if (seats_.size() < kMaxSeats || seat.in_reach())
+    seats_.insert(std::ranges::upper_bound(seats_, seat), seat);
+}
+
+void Ring::on_route(RouterId id, bool in_reach, Time now) {
+  if (find(id).has_value() == in_reach) return;
+  std::erase_if(seats_, [&](const Seat& seat) {
+    return seat.id == id || (seat.id.hardware() == id.hardware() && !seat.in_reach());
+  });
+  if (in_reach) return insert({point_of(id.hardware()), id});
+  remember(id.hardware(), now);
+}
+
+bool Ring::remember(uint32_t hardware, Time now) {
+  if (!seats_of(hardware).empty()) return false;
+  insert({point_of(hardware), RouterId::first_of(hardware), now});
+  return true;
+}
+
+void Ring::forget_long_absent(Time now) {
+  std::erase_if(seats_, [&](const Seat& seat) { return seat.left <= now - kForgottenAfter; });
+}
+
+std::vector<uint32_t> Ring::members() const {
+  std::vector<uint32_t> found;
+  for (const Seat& seat : seats_) {
+    if (found.empty() || found.back() != seat.id.hardware()) found.push_back(seat.id.hardware());
+  }
+  return found;
+}
+
+size_t Ring::seat_of(Ipv4 address) const {
+  const auto after = std::ranges::upper_bound(seats_, address.value - first_.value, {}, &Seat::point);
+  return (after - seats_.begin() + seats_.size() - 1) % seats_.size();
+}
+
+std::optional<size_t> Ring::find(RouterId id) const {
+  for (const Seat& seat : seats_of(id.hardware())) {
+    if (seat.id == id && seat.in_reach()) return &seat - seats_.data();
+  }
+  return std::nullopt;
+}
+
+std::optional<RouterId> Ring::steward(Ipv4 address, Time now) const {
+  size_t index = seat_of(address);
+  while (seats_[index].absent(now)) index = (index + seats_.size() - 1) % seats_.size();
+  return seats_[index].in_reach() ? std::optional(seats_[index].id) : std::nullopt;
+}
+
+bool Ring::settled(Time now) const {
+  return std::ranges::all_of(seats_, [&](const Seat& seat) { return seat.in_reach() || seat.absent(now); });
+}
+
+Ring::Arc Ring::between(size_t from, size_t to) const {
+  const auto point = [&](size_t index) -> uint32_t {
+    return seats_[index % seats_.size()].point + index / seats_.size() * size_;
+  };
+  return {point(from) % size_, point(to) - point(from)};
+}
+
+Ring::Arc Ring::owned_by(RouterId id) const {
+  const auto index = find(id);
+  return index ? between(*index, *index + 1) : Arc{};
+}
+
+Ring::Arc Ring::stood_in_for_by(RouterId id, Time now) const {
+  const auto index = find(id);
+  if (!index) return {};
+  size_t end = *index + 1;
+  while (seats_[end % seats_.size()].absent(now)) ++end;
+  return between(*index + 1, end);
+}
+
+std::vector<RouterId> Ring::predecessors(RouterId id, size_t count) const {
+  std::vector<RouterId> found;
+  const auto index = find(id);
+  for (size_t back = 1; index && back < seats_.size() && found.size() < count; ++back) {
+    const Seat& seat = seats_[(*index + seats_.size() - back) % seats_.size()];
+    if (seat.in_reach()) found.push_back(seat.id);
+  }
+  return found;
+}
+
+uint32_t Ring::successor(RouterId id) const {
+  return seats_[(find(id).value_or(0) + 1) % seats_.size()].id.hardware();
+}
+
+}  // namespace tidemesh::ownership

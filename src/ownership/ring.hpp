@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+namespace tidemesh::ownership {
+
+// Shares the pool out among the routers. Each has a seat at a point that its hardware address gives, and
+// *owns* the arc from there to the next seat. An address's *steward* is its owner or, while that is absent,
+// the last router before it that is in reach. Only the steward hands it out.
+class Ring {
+ public:
+  static constexpr size_t kMaxSeats = 16384;
+  // A route that is only being repaired is back by then.
+  static constexpr Duration kAbsentAfter = 2s;
+  static constexpr Duration kForgottenAfter = 24h;
+
+  // Addresses in order, which go on from the pool's first after its last.
+  struct Arc {
+    uint32_t first = 0;
+    uint32_t size = 0;
+  };
+
+  Ring(Ipv4 first, uint32_t size, RouterId self);
+
+  void on_route(RouterId id, bool in_reach, Time now);
+  // For a router that is known to exist. False if it has a seat already.
+  bool remember(uint32_t hardware, Time now);
+  void forget_long_absent(Time now);
+  std::vector<uint32_t> members() const;
+
+  uint32_t size() const { return size_; }
+  bool contains(Ipv4 address) const { return address.value - first_.value < size_; }
+  Ipv4 at(Arc arc, uint32_t offset) const { return {first_.value + (arc.first + offset) % size_}; }
+
+  RouterId owner(Ipv4 address) const { return seats_[seat_of(address)].id; }
+  bool owner_in_reach(Ipv4 address) const { return seats_[seat_of(address)].in_reach(); }
+  // Nothing while a router that would be steward has only just gone.
+  std::optional<RouterId> steward(Ipv4 address, Time now) const;
+  // Whether every address has a steward.
+  bool settled(Time now) const;
+
+  // These are for a router in reach, and are empty for any other.
+  Arc owned_by(RouterId id) const;
+  Arc stood_in_for_by(RouterId id, Time now) const;
+  // The routers in reach before it, nearest first.
+  std::vector<RouterId> predecessors(RouterId id, size_t count) const;
+  uint32_t successor(RouterId id) const;
+
+  auto fields() { return std::tie(seats_); }
+
+ private:
+  struct Seat {
+    uint32_t point = 0;
+    RouterId id;
+    Time left = kNever;
+
+    bool in_reach() const { return left == kNever; }
+    bool absent(Time now) const { return left <= now - kAbsentAfter; }
+    auto fields() { return std::tie(id, left); }
+    auto operator<=>(const Seat&) const = default;
+  };
+
+  uint32_t point_of(uint32_t hardware) const;
+  std::span<const Seat> seats_of(uint32_t hardware) const;
+  size_t seat_of(Ipv4 address) const;
+  std::optional<size_t> find(RouterId id) const;
+  // From one seat to a later one. Indexes past the end go round again.
+  Arc between(size_t from, size_t to) const;
+  void insert(const Seat& seat);
+
+  Ipv4 first_;
+  uint32_t size_;
+  // In order. A router has one seat, and a second while the route to its earlier run is dying.
+  std::vector<Seat> seats_;
+};
+
+}  // namespace tidemesh::ownership

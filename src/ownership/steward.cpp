@@ -1,0 +1,194 @@
+#include "ownership/steward.hpp"
+
+#include "ownership/vacancy.hpp"
+
+namespace tidemesh::ownership {
+namespace {
+
+// An arc is handed out twice only if its old steward has heard of none of this many newcomers and one more.
+constexpr size_t kPredecessors = 3;
+constexpr size_t kPage = 48;
+
+bool fulfils(const Claim& record, const Claim& loan) {
+  return record.address == loan.address && record.phone == loan.phone && record.nonce == loan.nonce &&
+         record.renewed >= loan.renewed;
+}
+
+bool fulfilled(const Environment& env, const Claim& loan) {
+  return std::ranges::any_of(env.claims_at(loan.address),
+                             [&](const Claim& record) { return fulfils(record, loan); });
+}
+
+// If the borrower is cut off, its claim is not heard of for as long as it runs. A tight pool cannot wait for
+// that.
+Claim loan_of(const Environment& env, const Reservation& reservation) {
+  const Duration lease = tight(env) ? 0s : env.settings().lease;
+  return {.until = env.now() + lease + kLongestTransit,
+          .address = reservation.address,
+          .generation = reservation.stamp,
+          .renewed = reservation.stamp,
+          .phone = reservation.phone,
+          .state = Claim::State::lent,
+          .nonce = reservation.nonce};
+}
+
+}  // namespace
+
+template <typename Over>
+void Steward::end_loans(Environment& env, Over over) {
+  std::erase_if(loans_, [&](const Lent& lent) {
+    if (lent.claim.until > env.now() && !over(lent)) return false;
+    env.forget_loan(lent.claim);
+    return true;
+  });
+}
+
+void Steward::on_claim_merged(Environment& env, const Claim& record) {
+  end_loans(env, [&](const Lent& lent) { return fulfils(record, lent.claim); });
+}
+
+void Steward::on_message(Environment& env, RouterId from, const GiveBack& give_back) {
+  end_loans(env, [&](const Lent& lent) { return lent.borrower == from && lent.ticket == give_back.ticket; });
+}
+
+bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone) const {
+  return env.keeps(Safeguard::reservation) && std::ranges::any_of(loans_, [&](const Lent& lent) {
+           return lent.claim.address == address && lent.claim.phone != phone && lent.claim.until > env.now();
+         });
+}
+
+bool Steward::may_lend(const Environment& env, Ipv4 address, Mac phone) const {
+  return !reserved(env, address, phone) &&
+         (env.standing(phone, address).wins() || vacant(env, address, phone));
+}
+
+std::optional<Ipv4> Steward::draw(Environment& env, Mac phone, Grade grade) const {
+  // A phone that walks on in the middle of an exchange must not tie up a second address.
+  for (const Lent& lent : loans_) {
+    const Ipv4 address = lent.claim.address;
+    if (lent.claim.phone == phone && env.ring().owner(address) == env.self() && may_lend(env, address, phone))
+      return address;
+  }
+  if (grade == Grade::unused && env.now() < wary_until_) return std::nullopt;
+  const Ring::Arc arc = arc_of(env, env.self(), grade);
+  const uint32_t start = arc.size > 0 ? env.random(arc.size) : 0;
+  for (uint32_t step = 0; step < arc.size; ++step) {
+    const Ipv4 address = env.ring().at(arc, (start + step) % arc.size);
+    if (vacant(env, address, phone, grade) && !reserved(env, address, phone)) return address;
+  }
+  return std::nullopt;
+}
+
+void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) {
+  const auto same = [&](const Lent& lent) { return lent.borrower == from && lent.ticket == borrow.ticket; };
+  if (const auto lent = std::ranges::find_if(loans_, same); lent != loans_.end()) {
+    if (lent->saved)
+      env.send(from, Loan{lent->ticket, lent->verdict, lent->claim.address, lent->claim.renewed});
+    return;
+  }
+  end_loans(env, [](const Lent& /*lent*/) { return false; });
+  if (borrow.address && !env.ring().contains(*borrow.address)) return;
+  const bool mine = !borrow.address || env.ring().steward(*borrow.address, env.now()) == env.self();
+  if (!env.ready() || !open_ || !mine || loans_.size() >= kMaxLoans)
+    return env.send(from, Loan{borrow.ticket, Loan::Verdict::later});
+  const auto address = borrow.address ? borrow.address : draw(env, borrow.phone, borrow.grade);
+  if (!address || !may_lend(env, *address, borrow.phone))
+    return env.send(from, Loan{borrow.ticket, Loan::Verdict::refused});
+  lend(env, from, borrow, *address);
+}
+
+void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address) {
+  Stamp stamp = env.stamp();
+  for (const Claim& record : env.claims_at(address)) stamp = std::max(stamp, record.renewed + 1);
+  for (const Lent& lent : loans_) {
+    if (lent.claim.address == address) stamp = std::max(stamp, lent.claim.renewed + 1);
+  }
+  // A stale phone may name an address that the absent owner has given to another.
+  const bool backed =
+      !borrow.address || env.ring().owner(address) == env.self() || !env.keeps(Safeguard::generation_zero);
+  const Lent& lent =
+      loans_.emplace_back(Lent{.claim = loan_of(env, {address, borrow.phone, borrow.nonce, stamp}),
+                               .borrower = to,
+                               .ticket = borrow.ticket,
+                               .verdict = backed ? Loan::Verdict::backed : Loan::Verdict::lent,
+                               .saved = false});
+  // This router's own claim is on this disk before its ACK.
+  if (to == env.self() || !env.keeps(Safeguard::saved_loan)) return on_saved(env, lent.claim);
+  env.save_loan(lent.claim);
+}
+
+void Steward::on_saved(Environment& env, const Claim& loan) {
+  const auto lent = std::ranges::find(loans_, loan, &Lent::claim);
+  if (lent == loans_.end()) return env.forget_loan(loan);
+  lent->saved = true;
+  env.send(lent->borrower, Loan{lent->ticket, lent->verdict, loan.address, loan.renewed});
+}
+
+void Steward::on_caught_up(Environment& env, bool restarted) {
+  if (restarted && !open_ && env.keeps(Safeguard::wariness)) wary_until_ = env.now() + kLongestTransit;
+  end_loans(env, [&](const Lent& lent) { return fulfilled(env, lent.claim); });
+  introduce(env, false);
+}
+
+void Steward::on_timeout(Environment& env) { introduce(env, true); }
+
+// The predecessors are worked out afresh each time, so one that dies is not waited for.
+void Steward::introduce(Environment& env, bool again) {
+  if (open_) return;
+  Duration wait{};
+  for (const RouterId to :
+       env.ring().predecessors(env.self(), env.keeps(Safeguard::introduction) ? kPredecessors : 0)) {
+    const auto known = std::ranges::find(introductions_, to, &Introduction::to);
+    const bool first = known == introductions_.end();
+    const auto offset = (first ? introductions_.emplace_back(Introduction{to}) : *known).offset;
+    if (!offset) continue;
+    if (first || again) env.send(to, Introduce{*offset});
+    wait = std::max(wait, env.timeout(to, attempts_));
+  }
+  if (again && attempts_ < UINT8_MAX) ++attempts_;
+  if (wait > 0s) return env.wake(std::nullopt, wait);
+  open_ = env.ready();
+  if (open_) introductions_ = {};
+}
+
+void Steward::on_message(Environment& env, RouterId from, const Introduce& introduce) {
+  const Ring& ring = env.ring();
+  if (!env.caught_up() || ring.predecessors(from, 1).empty()) return;
+  Ring::Arc arc = ring.owned_by(from);
+  arc.size += ring.stood_in_for_by(from, env.now()).size;
+  Welcome welcome{.offset = introduce.offset, .successor = ring.successor(from)};
+  uint32_t offset = introduce.offset;
+  for (; offset < arc.size && welcome.reserved.size() < kPage; ++offset) {
+    const Ipv4 address = ring.at(arc, offset);
+    const auto add = [&](const Claim& claim) {
+      if (welcome.reserved.size() < kPage + kPage / 2)
+        welcome.reserved.push_back({address, claim.phone, claim.nonce, claim.renewed});
+    };
+    // An older claim has reached the newcomer by the flood.
+    const auto winner = table::winner(env.claims_at(address), env.now());
+    if (winner && env.since(winner->renewed) < kLongestTransit) add(*winner);
+    for (const Lent& lent : loans_) {
+      if (lent.claim.address == address && lent.claim.until > env.now()) add(lent.claim);
+    }
+  }
+  if (offset < arc.size) welcome.next = offset;
+  env.send(from, welcome);
+}
+
+void Steward::on_message(Environment& env, RouterId from, const Welcome& welcome) {
+  const auto asked = std::ranges::find(introductions_, from, &Introduction::to);
+  if (asked == introductions_.end() || asked->offset != welcome.offset) return;
+  if (loans_.size() + welcome.reserved.size() > kMaxLoans) return;
+  for (const Reservation& reservation : welcome.reserved) {
+    const Claim loan = loan_of(env, reservation);
+    if (env.ring().contains(loan.address) && table::plausible(loan.renewed) && !fulfilled(env, loan))
+      loans_.push_back({.claim = loan});
+  }
+  env.remember_router(welcome.successor);
+  asked->offset = welcome.next;
+  attempts_ = 0;
+  if (welcome.next) env.send(from, Introduce{*welcome.next});
+  introduce(env, false);
+}
+
+}  // namespace tidemesh::ownership

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "ownership/environment.hpp"
+
+namespace tidemesh::ownership {
+
+// Hands out this router's addresses, to its own phones and to other routers'. An address that it has lent
+// goes to no other phone until the claim comes back by the flood, the loan is given back, or minutes have
+// passed.
+class Steward {
+ public:
+  static constexpr size_t kMaxLoans = 4096;
+
+  // A loan that an earlier run saved.
+  void recall(const Claim& loan) { loans_.push_back({.claim = loan}); }
+  // `restarted`: others knew an earlier run of this router, whose last loans a lost disk would have
+  // forgotten.
+  void on_caught_up(Environment& env, bool restarted);
+  // Also for when the router becomes ready.
+  void on_timeout(Environment& env);
+
+  void on_message(Environment& env, RouterId from, const Borrow& borrow);
+  void on_message(Environment& env, RouterId from, const GiveBack& give_back);
+  void on_message(Environment& env, RouterId from, const Introduce& introduce);
+  void on_message(Environment& env, RouterId from, const Welcome& welcome);
+  // Even if the disk failed, or its arc would be of no use to anyone.
+  void on_saved(Environment& env, const Claim& loan);
+  void on_claim_merged(Environment& env, const Claim& record);
+
+  auto fields() { return std::tie(loans_, introductions_, attempts_, open_, wary_until_); }
+
+ private:
+  struct Lent {
+    Claim claim;
+    RouterId borrower;  // none, if an earlier run or another router lent it
+    Ticket ticket = 0;
+    Loan::Verdict verdict = Loan::Verdict::later;
+    bool saved = true;
+    auto fields() { return std::tie(claim, borrower, ticket, verdict, saved); }
+  };
+  struct Introduction {
+    RouterId to;
+    std::optional<uint32_t> offset = 0;  // nothing once it has answered in full
+    auto fields() { return std::tie(to, offset); }
+  };
+
+  bool reserved(const Environment& env, Ipv4 address, Mac phone) const;
+  bool may_lend(const Environment& env, Ipv4 address, Mac phone) const;
+  std::optional<Ipv4> draw(Environment& env, Mac phone, Grade grade) const;
+  void lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address);
+  template <typename Over>
+  void end_loans(Environment& env, Over over);
+  void introduce(Environment& env, bool again);
+
+  std::vector<Lent> loans_;                  // at most kMaxLoans
+  std::vector<Introduction> introductions_;  // until it is open; at most one for each router
+  uint8_t attempts_ = 0;
+  bool open_ = false;
+  Time wary_until_ = Time::min();
+};
+
+}  // namespace tidemesh::ownership

@@ -1,0 +1,30 @@
+#include "ownership/vacancy.hpp"
+
+namespace tidemesh::ownership {
+
+bool tight(const Environment& env) {
+  constexpr size_t kHeadroom = 4096;
+  return 2 * (env.records() + kHeadroom) > env.settings().pool.size();
+}
+
+bool vacant(const Environment& env, Ipv4 address, Mac phone) {
+  // Only in a tight pool is the steward told when a phone that has released its lease asks for it again.
+  const Duration rest = tight(env) ? 0s : std::min<Duration>(kLongestTransit, env.settings().lease / 2);
+  return std::ranges::none_of(env.claims_at(address), [&](const Claim& record) {
+    if (record.until <= env.now()) return false;
+    if (record.state == Claim::State::declined) return true;
+    if (record.phone == phone) return false;
+    return !record.ended() || env.since(record.ended_at) < std::max(rest, table::kRest);
+  });
+}
+
+bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade) {
+  if (grade == Grade::unused) return env.claims_at(address).empty() && !env.located(address);
+  return vacant(env, address, phone);
+}
+
+Ring::Arc arc_of(const Environment& env, RouterId router, Grade grade) {
+  return grade == Grade::absent ? env.ring().stood_in_for_by(router, env.now()) : env.ring().owned_by(router);
+}
+
+}  // namespace tidemesh::ownership

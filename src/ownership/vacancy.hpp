@@ -1,0 +1,18 @@
+#pragma once
+
+#include "ownership/environment.hpp"
+
+// Which addresses the table shows to be free. A steward also knows what it has lent.
+namespace tidemesh::ownership {
+
+// The pool is so small or so full that a released address may soon go to another phone.
+bool tight(const Environment& env);
+
+// Whether no lease, quarantine or rest keeps the phone from the address.
+bool vacant(const Environment& env, Ipv4 address, Mac phone);
+bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade);
+
+// Where a router looks for addresses of that grade.
+Ring::Arc arc_of(const Environment& env, RouterId router, Grade grade);
+
+}  // namespace tidemesh::ownership

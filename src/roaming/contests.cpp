@@ -1,0 +1,136 @@
+#include "roaming/contests.hpp"
+
+#include <utility>
+
+namespace tidemesh::roaming {
+namespace {
+
+constexpr size_t kMaxClones = 256;
+// Between questions. A phone that is awake has answered a probe by the first, and needs none.
+constexpr Duration kInterval = 300ms;
+// A phone that has ignored its probes for this long is asleep or gone.
+constexpr Duration kQuiet = 3 * kInterval;
+
+}  // namespace
+
+void Contests::open(Mac phone, Ipv4 address, table::Stamp beaten, bool yielding) {
+  const Key key{phone, address};
+  const auto [entry, first] = contests_.try_emplace(key);
+  Contest& contest = entry->second;
+  if (!first && (contest.yielding || !yielding)) return;
+  contest.opened = context_.now;
+  contest.beaten = beaten;
+  contest.yielding = yielding;
+  context_.after(contest.timer, kInterval, [=, this] { pursue(key); });
+}
+
+void Contests::close(Mac phone) {
+  contests_.erase(contests_.lower_bound({phone, {}}), contests_.upper_bound({phone, {UINT32_MAX}}));
+}
+
+bool Contests::yielding(Mac phone, Ipv4 address) const {
+  const auto found = contests_.find({phone, address});
+  return found != contests_.end() && found->second.yielding;
+}
+
+void Contests::on_arrival(Mac phone) {
+  for (auto it = contests_.lower_bound({phone, {}}); it != contests_.end() && it->first.first == phone; ++it)
+    it->second.yielding = it->second.clone;
+}
+
+void Contests::ask(Mac phone, Ipv4 address, bool clone) {
+  const table::Location location = table_.location(address);
+  if (!location.known() || location.anchor == kSelf) return;
+  const bool on_credit = table_.standing(phone, address).unclaimed();
+  mesh_.send_routed(location.anchor, encode(AskHosting{address, phone, on_credit, clone}));
+}
+
+void Contests::pursue(Key key) {
+  const auto [phone, address] = key;
+  Contest& contest = contests_.at(key);
+  const table::Location location = table_.location(address);
+  const bool answerable = location.known() && location.anchor != kSelf && mesh_.next_hop(location.anchor);
+  // Word that a location has lost can come before the winner itself.
+  const bool winner_on_its_way = contest.beaten > location.version && context_.now < contest.opened + kQuiet;
+  if (!answerable && !winner_on_its_way) {
+    contests_.erase(key);
+    return stations_.on_contest_won(phone, address, true);
+  }
+  stations_.probe_once(phone, address);
+  ask(phone, address, contest.clone);
+  contest.asked = context_.now;
+  const Duration timeout = answerable ? mesh_.timeout(location.anchor, contest.attempts++) : 0s;
+  context_.after(contest.timer, std::max(kInterval, timeout), [=, this] { pursue(key); });
+}
+
+void Contests::on_message(RouterId from, const AskHosting& ask) {
+  if (!context_.settings.pool.leasable(ask.address)) return;
+  const auto heard = stations_.heard(ask.phone);
+  // The asker will hear where the route has gone.
+  if (!heard && table_.location(ask.address).anchor != kSelf) return;
+  const auto guest = stations_.on_credit(ask.address);
+  Hosting answer{ask.address, ask.phone, ask.on_credit && guest && guest != ask.phone};
+  if (answer.shared) stations_.on_credit_shared(*guest);
+  if (heard) {
+    answer.silence = context_.now - std::max(*heard, context_.now - kLongestLease);
+    stations_.probe_once(ask.phone, ask.address);
+    if (ask.clone) report_clone(ask.phone, ask.address, from);
+  }
+  mesh_.send_routed(from, encode(answer));
+}
+
+void Contests::on_message(RouterId from, const Hosting& hosting) {
+  const auto here = stations_.heard(hosting.phone);
+  if (!here || !context_.settings.pool.leasable(hosting.address)) return;
+  // One that has not been heard since it lost the route has probably left.
+  if (hosting.shared && *here > context_.now - kQuiet) stations_.on_credit_shared(hosting.phone);
+  const auto found = contests_.find({hosting.phone, hosting.address});
+  if (found == contests_.end() || mesh_.id_of(table_.location(hosting.address).anchor) != from) return;
+  Contest& contest = found->second;
+  contest.attempts = 0;
+  const Time answered = context_.now - (context_.now - std::max(contest.asked, contest.opened)) / 2;
+  const Time there = hosting.silence ? answered - *hosting.silence : Time::min();
+  const bool ignored = there + kInterval / 2 < std::exchange(contest.probed, answered);
+  contest.ignored = ignored ? std::min(contest.ignored + 1, 2) : 0;
+  const bool won =
+      !hosting.silence ? !hosting.shared : *here > there && (!contest.yielding || contest.ignored == 2);
+  // A clone that is only asleep would take the route again when it woke, so it is not given up.
+  const bool lost = !won && !contest.clone && (!contest.yielding || *here < context_.now - kQuiet);
+  if (won || lost) {
+    contests_.erase(found);
+    return won ? stations_.on_contest_won(hosting.phone, hosting.address, false)
+               : stations_.on_contest_lost(hosting.phone);
+  }
+  // Heard in both places, with no arrival here: one phone cannot do that.
+  if (std::min(*here, there) > std::max(contest.opened, context_.now - kQuiet)) {
+    contest.clone = true;
+    report_clone(hosting.phone, hosting.address, from);
+  }
+}
+
+void Contests::report_clone(Mac phone, Ipv4 address, RouterId other) {
+  if (clones_.size() == kMaxClones && !clones_.contains(phone))
+    clones_.erase(std::ranges::min_element(clones_, {}, [](const auto& entry) { return entry.second.last; }));
+  const auto [entry, first] = clones_.try_emplace(phone, Clone{address, context_.now, context_.now});
+  const bool again = context_.now - std::exchange(entry->second.last, context_.now) > 2 * kQuiet;
+  const bool renumbered = std::exchange(entry->second.address, address) != address;
+  if (!first && !again && !renumbered) return;
+  context_.count("clones");
+  context_.host.report({.kind = EventKind::clone, .address = address, .phone = phone, .router = other});
+}
+
+std::vector<ConflictView> Contests::clones() const {
+  std::vector<ConflictView> views;
+  views.reserve(clones_.size());
+  for (const auto& [phone, clone] : clones_) {
+    views.push_back({.kind = ConflictView::Kind::clone,
+                     .address = clone.address,
+                     .winner = phone,
+                     .loser = phone,
+                     .settled = context_.now - clone.last > 2 * kQuiet,
+                     .age = std::chrono::floor<Seconds>(context_.now - clone.since)});
+  }
+  return views;
+}
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,26 @@
+#include "roaming/evictions.hpp"
+
+namespace tidemesh::roaming {
+namespace {
+
+// A phone whose request is not answered repeats it, or goes on to DISCOVER, within this time.
+constexpr Duration kLongestSilence = 9s;
+constexpr Duration kFirstGap = 3s;
+constexpr unsigned kMostDoublings = 3;
+
+}  // namespace
+
+void Evictions::evict(Mac phone, Time heard) {
+  Entry& entry = entries_[phone];
+  if (entry.asked > context_.now - kLongestSilence) return;
+  if (entry.times > 0) {
+    const Duration gap = kFirstGap * (1 << std::min(entry.times - 1, kMostDoublings));
+    if (heard <= entry.evicted || context_.now < entry.evicted + gap) return;
+  }
+  entry.evicted = context_.now;
+  ++entry.times;
+  context_.count("deauthentications");
+  context_.host.deauthenticate(phone);
+}
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "core/context.hpp"
+
+namespace tidemesh::roaming {
+
+// Makes a phone ask for a lease, in the only way that phones heed: by deauthenticating it. Phones shun an
+// access point that does so again and again, so it is repeated only for one that has come back and does not
+// ask.
+class Evictions {
+ public:
+  explicit Evictions(Context& context) : context_(context) {}
+
+  // `heard` is when the phone last showed itself.
+  void evict(Mac phone, Time heard);
+  // It has asked for a lease as a phone does that has just connected.
+  void on_asking(Mac phone) { entries_[phone].asked = context_.now; }
+  void forget(Mac phone) { entries_.erase(phone); }
+
+ private:
+  struct Entry {
+    Time asked = Time::min();
+    Time evicted = Time::min();
+    unsigned times = 0;
+  };
+
+  Context& context_;
+  std::map<Mac, Entry> entries_;  // at most one for each station
+};
+
+}  // namespace tidemesh::roaming

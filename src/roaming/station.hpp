@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/timer.hpp"
+#include "table/clock.hpp"
+
+namespace tidemesh::roaming {
+
+// The evidence for whether a phone is at this router. None of it bears on who owns an address.
+struct Whereabouts {
+  enum class State : uint8_t {
+    here,          // for all that is known
+    displaced,     // another router took its route, perhaps for another phone or on older evidence
+    elsewhere,     // another router has heard it since
+    disconnected,  // says its access point, whose reports may be minutes late
+  };
+
+  State state = State::elsewhere;
+  bool listed = false;           // by its access point
+  Time heard = Time::min();      // a frame or an association
+  Time displaced = Time::min();  // when it last lost its route
+  Ipv4 lost;                     // the address of that route
+  table::Stamp beaten = 0;       // the version of the location that took it
+  uint8_t reclaims = 0;          // routes taken back since it last arrived
+  Anchor came_from = kSelf;      // by the table, when it last arrived
+
+  table::Stamp beaten_at(Ipv4 address) const { return address == lost ? beaten : 0; }
+  bool may_be_here() const { return state <= State::displaced; }
+};
+
+// A phone that this router has heard of lately.
+struct Station {
+  Whereabouts where;
+  std::optional<Ipv4> address;  // the last that it sent from or was given
+  Time address_since;           // or when it associated, if that is later
+  bool used_lease = false;      // it has sent from an address that it wins, since it associated
+  std::pair<std::optional<Ipv4>, bool>
+      welcomed;  // the address last advertised for, and whether it was leased
+  Time probe_until = Time::min();
+  Timer probe;
+  Timer review;
+  Timer rival_route;
+};
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <memory>
+
+#include "ownership/ownership.hpp"
+
+// Three routers, two addresses and three phones, round the router's own ownership rules. Two routers are a
+// quorum.
+namespace tidemesh::model {
+
+using ownership::Safeguard;
+using ownership::Ticket;
+using table::Claim;
+
+inline constexpr size_t kRouters = 3;
+inline constexpr size_t kPhones = 3;
+inline constexpr uint32_t kAddresses = 2;
+using Index = uint8_t;
+
+// How often each thing may happen in one run. Within that, every order is searched.
+struct Budget {
+  uint8_t requests = 0;
+  uint8_t stale_requests = 0;  // of those, how many name an address that the phone was never given
+  uint8_t offers = 0;          // of those, how many go by OFFER and REQUEST
+  uint8_t releases = 0;
+  uint8_t timeouts = 0;  // a short timer fires, however little time has passed
+  uint8_t crashes = 0;
+  uint8_t lost_disks = 0;  // a router that has crashed returns with an old or an empty disk
+  uint8_t cuts = 0;        // a router is cut off, and may be joined again
+  uint8_t waits = 0;       // seconds pass, while messages and news stand still
+  uint8_t ages = 0;        // most of a lease passes, once news has reached every router that it can
+  auto fields() {
+    return std::tie(requests, stale_requests, offers, releases, timeouts, crashes, lost_disks, cuts, waits,
+                    ages);
+  }
+};
+
+struct Bounds {
+  Budget budget;
+  bool resident = false;  // the first phone starts with a lease that every router knows
+  bool newcomer = false;  // the second address's owner has yet to start for the first time
+  bool apart = false;     // the first router has been cut off for a while
+  bool roomy = false;     // the pool counts as large
+  std::optional<Safeguard> without;
+};
+
+struct Router {
+  explicit Router(RouterId name);
+
+  RouterId id;
+  bool up = false;
+  bool restarted = false;
+  ownership::Ownership ownership;
+  ownership::Ring ring;
+  table::ClaimList table;  // these two are sorted
+  table::ClaimList disk;
+  Time stopped;
+  Duration clock_lag{};
+  uint8_t nonces = 0;
+  uint64_t hash = 0;
+  auto fields() {
+    return std::tie(id, up, restarted, ownership, ring, table, disk, stopped, clock_lag, nonces);
+  }
+};
+
+// Something that is under way, and may happen next or never.
+struct Pending {
+  enum class Kind : uint8_t { message, save, witness, save_loan };
+
+  Kind kind{};
+  RouterId from;
+  RouterId to;
+  ownership::Message message;
+  Claim record;
+  Ticket ticket = 0;
+  uint64_t hash = 0;
+  auto fields() { return std::tie(kind, from, to, message, record, ticket); }
+};
+
+struct Phone {
+  struct Lease {
+    Ipv4 address;
+    Time until;
+    bool firm = false;
+    bool witnessed = false;
+    auto fields() { return std::tie(address, until, firm, witnessed); }
+  };
+
+  std::optional<Lease> lease;  // by the last ACK that it heard
+  std::optional<Index> asking_at;
+  access::LeaseRequest request;
+  auto fields() { return std::tie(lease, asking_at, request); }
+};
+
+// What has happened that weakens a promise.
+struct History {
+  bool split = false;
+  bool aged_apart = false;     // a lease may have run out on one side of a split, or on a disk
+  bool stand_in_lent = false;  // an absent owner's address went out, for want of any other
+  bool stand_in_drew = false;
+  bool disk_lost = false;
+  bool forgetful_lent = false;  // so did that of an owner that had lost its disk
+  uint8_t ever_lent = 0;        // a bit for each address
+  uint8_t ever_started = 0;     // and for each router
+  auto fields() {
+    return std::tie(split, aged_apart, stand_in_lent, stand_in_drew, disk_lost, forgetful_lent, ever_lent,
+                    ever_started);
+  }
+};
+
+// A copy shares the routers that do not change.
+struct World {
+  std::array<std::shared_ptr<const Router>, kRouters> routers;
+  std::vector<std::shared_ptr<const Pending>> pending;  // sorted by hash, with no two alike
+  std::array<Phone, kPhones> phones;
+  std::optional<Index> cut_off;
+  Time now = Time{} + 1h;
+  Budget left;
+  History history;
+  const char* fault = nullptr;
+
+  uint64_t hash() const;
+  std::optional<Index> running(RouterId id) const;
+  bool joined(Index a, Index b) const;
+};
+
+Ipv4 address_at(uint32_t index);
+Mac mac_of(Index phone);
+// The first owns the first address, and the second the second. The third comes between them on the ring.
+uint32_t hardware_of(Index router);
+
+}  // namespace tidemesh::model
