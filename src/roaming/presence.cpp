@@ -115,7 +115,9 @@ void Presence::on_request(const access::LeaseRequest& request) {
 
 void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
-  use(phone, station, address);
+  // A phone that has used another address since it asked may never hear this answer, so a probe decides.
+  if (!station.address) use(phone, station, address);
+  station.address_since = context_.now;
   evictions_.forget(phone);
   // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
   if (routed_.contains({phone, address}) && table_.age(table_.location(address)) > kMerge / 5)
