@@ -16,7 +16,6 @@ constexpr size_t kMaxAckBytes = 128;
 // Lets an acknowledgment share a packet with the updates that the batch causes.
 constexpr Duration kAckDelay = 10ms;
 constexpr Centiseconds kStockAckDeadline{10};
-constexpr Duration kTimeoutMargin = 25ms;
 constexpr int kMaxBackoff = 5;
 
 // A stock neighbour's refresh slows down as the table grows, so that it costs at most about 6 kB/s.
@@ -121,14 +120,14 @@ void Advertiser::on_ack(const Ack& ack) {
 Duration Advertiser::timeout() const {
   const Duration wait = neighbour_.tidemesh ? kAckDelay : Duration(kStockAckDeadline);
   const Duration sending(kBatchSize * 8000 / std::max<uint32_t>(context_.settings.link_kbps, 1));
-  const Duration base = neighbour_.link.round_trip() * 5 / 4 + wait + sending + kTimeoutMargin;
+  const Duration base = neighbour_.link.round_trip().timeout() + wait + sending;
   // The first retry is not slowed: it may be what ends a loop.
-  return base * (1 << std::max(backoff_ - 1, 0));
+  return RoundTrip::backed_off(base, std::max(backoff_ - 1, 0));
 }
 
 void Advertiser::requeue_lost() {
   const Time sent_by = context_.now - timeout();
-  if (in_flight_.empty() || in_flight_.front().sent > sent_by) return;
+  if (!timed_out()) return;
   backoff_ = std::min(backoff_ + 1, kMaxBackoff);
   for (; !in_flight_.empty() && in_flight_.front().sent <= sent_by; in_flight_.pop_front()) {
     context_.count("babel_batches_lost");
@@ -144,10 +143,12 @@ Time Advertiser::send_at() const {
   if (in_flight_.size() >= (resetting_ ? 1 : kMaxInFlight)) return kNever;
   // Bulk leaves some packets in hand, so that urgent news finds one.
   const double packets = urgent_.empty() && one_offs_.empty() ? kPacketBurst / 2 : 1;
-  return std::max(bytes_.ready_at(context_.now, 1), packets_.ready_at(context_.now, packets));
+  return std::max({bytes_.ready_at(context_.now, 1), packets_.ready_at(context_.now, packets),
+ neighbour_.interface->airtime.ready_at(context_.now, Use::repairs)});
 }
 
 Time Advertiser::due() const {
+  if (!neighbour_.up()) return kNever;
   const Time retry = in_flight_.empty() ? kNever : in_flight_.front().sent + timeout();
   return std::min({send_at(), retry, acks_due_, refresh_due_});
 }
@@ -162,6 +163,7 @@ std::optional<Buffer> Advertiser::take() {
   if (!out.empty()) {
     bytes_.spend(now, (out.size() + kFrameOverhead) / delivery_of(neighbour_.link.txcost()));
     packets_.spend(now, 1);
+    neighbour_.interface->airtime.spend(now, Use::repairs, out.size() / 2, 2);  // with its acknowledgment
   } else if (now < acks_due_) {
     return std::nullopt;
   }

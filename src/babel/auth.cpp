@@ -98,7 +98,7 @@ bool ReplayWindow::accept(uint32_t counter) {
 }
 
 Freshness::Verdict Freshness::check(Time now, const PacketCounter& counter, const std::vector<Tlv>& tlvs,
-                                    bool multicast, Nonces& nonces, Writer& out) {
+                                    bool multicast, Nonces& nonces, Writer& out, bool may_ask) {
   const bool known = now < index_expires_ && std::ranges::equal(index_, counter.index);
   if (known && !(multicast ? multicast_ : unicast_).accept(counter.value)) return Verdict::replayed;
 
@@ -108,7 +108,7 @@ Freshness::Verdict Freshness::check(Time now, const PacketCounter& counter, cons
     next_reply_ = now + kReplySpacing;
   }
   if (!known && !answered(now, tlvs)) {
-    challenge(now, nonces, out);
+    if (may_ask || !out.empty()) challenge(now, nonces, out);
     return Verdict::challenged;
   }
   index_expires_ = now + kIndexLifetime;

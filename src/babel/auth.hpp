@@ -59,9 +59,11 @@ class Freshness {
  public:
   enum class Verdict : uint8_t { fresh, new_index, challenged, replayed };
 
-  // Challenge requests and replies for the neighbour are appended to `out`.
+  // Challenge requests and replies for the neighbour are appended to `out`. Unless `may_ask`, a request goes
+  // only along with a reply.
   Verdict check(Time now, const PacketCounter& counter, const std::vector<Tlv>& tlvs, bool multicast,
-                Nonces& nonces, Writer& out);
+                Nonces& nonces, Writer& out, bool may_ask = true);
+  bool challenging(Time now) const { return now < nonce_expires_; }
 
  private:
   bool answered(Time now, const std::vector<Tlv>& tlvs) const;

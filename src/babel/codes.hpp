@@ -36,6 +36,7 @@ inline constexpr uint16_t kHelloUnicast = 0x8000;
 inline constexpr uint8_t kUpdateSetsPrefix = 0x80;
 inline constexpr uint8_t kUpdateSetsRouterId = 0x40;
 inline constexpr uint8_t kSubTlvMandatory = 0x80;
+inline constexpr uint8_t kSubTlvStamp = 112;
 inline constexpr uint8_t kProbeAsks = 1;
 inline constexpr uint8_t kProbeAnswers = 2;
 

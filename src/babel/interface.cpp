@@ -10,7 +10,6 @@ constexpr Centiseconds kAdvertisedHelloInterval{100};
 
 Interface::Interface(Context& context, Nonces& nonces, InterfaceId id, const Ipv6& address)
     : hello_due(context.now),
-      ihus_due(context.now),
       context_(context),
       id_(id),
       address_(address),

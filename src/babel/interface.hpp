@@ -1,6 +1,8 @@
 #pragma once
 
+#include "babel/airtime.hpp"
 #include "babel/auth.hpp"
+#include "babel/liveness.hpp"
 #include "core/context.hpp"
 
 namespace tidemesh::babel {
@@ -21,7 +23,8 @@ class Interface {
   Chunks multicast;
   Urgency multicast_urgency = Urgency::routine;
   Time hello_due;
-  Time ihus_due;
+  Timing timing;
+  Airtime airtime;
 
  private:
   Context& context_;

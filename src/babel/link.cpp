@@ -1,59 +1,78 @@
 #include "babel/link.hpp"
 
+#include <utility>
+
 #include "babel/speaker.hpp"
 
 namespace tidemesh::babel {
 namespace {
 
-constexpr Duration kUrgentIhuTime = 1s;
-constexpr Duration kLongestRoundTrip = 5s;
-// After a failure, this many probes tell a neighbour that can still hear us.
-constexpr int kUnpromptedGreetings = 3;
+using State = Liveness::State;
+using std::chrono::milliseconds;
 
-uint16_t stamp_of(Time time) {
-  return std::chrono::floor<std::chrono::milliseconds>(time).time_since_epoch().count();
-}
+// So many Hellos in a row carry news of a link.
+constexpr int kUrgentIhus = 4;
+// IHUs go by multicast, so a neighbour is told to expect far fewer than are sent.
+constexpr int kIhusPerAdvertised = 3;
+constexpr Duration kLongestRoundTrip = 5s;
+// After a session ends, this many probes tell a neighbour that can still hear us.
+constexpr unsigned kUnpromptedGreetings = 3;
+constexpr unsigned kMostGreetingDoublings = 4;
 
 // RFC 8966 appendix B, with a floor for neighbours whose timers are fast but not punctual.
 Duration hold_time(Centiseconds interval) { return std::max<Duration>(Duration(interval) * 7 / 2, 1s); }
 
 }  // namespace
 
-Link::Link(const Timing& timing, uint32_t& sessions, Time now)
-    : timing_(timing),
-      sessions_(sessions),
-      heard_(now),
-      ihu_urgent_until_(now + kUrgentIhuTime),
-      liveness_(timing),
-      session_(++sessions) {}
+uint16_t stamp_of(Time time) { return std::chrono::floor<milliseconds>(time).time_since_epoch().count(); }
 
-void Link::on_identity(Time now, RouterId id, bool compatible) {
+Link::Link(const Timing& timing, uint32_t& sessions, Duration hold, Time now)
+    : timing_(timing), sessions_(sessions), hold_(hold), heard_(now), liveness_(timing), session_(++sessions) {
+  hasten_ihus(now);
+}
+
+void Link::on_identity(Time now, Time arrived, const Identity& identity, bool compatible) {
   const Kind kind = compatible ? Kind::tidemesh : Kind::foreign;
-  if (kind == kind_ && id == id_) return;
+  const bool same = kind == kind_ && identity.id == id_;
+  overtaken_ = same && arrived < stamp_arrived_ + kLongestRoundTrip && newer(their_stamp_, identity.stamp);
+  if (!overtaken_) {
+    their_stamp_ = identity.stamp;
+    stamp_arrived_ = arrived;
+    liveness_.on_hello_interval(std::max<Duration>(identity.hello, kHelloInterval));
+  }
+  if (same) return;
   close(now);
   kind_ = kind;
-  id_ = id;
+  id_ = identity.id;
   their_session_ = 0;
+}
+
+std::optional<Duration> Link::sample(Time arrived, uint16_t stamp) {
+  const milliseconds trip(static_cast<uint16_t>(stamp_of(arrived) - stamp));
+  if (trip >= kLongestRoundTrip) return std::nullopt;
+  liveness_.on_round_trip(trip);
+  return trip;
 }
 
 void Link::on_probe(Time now, Time arrived, const Probe& probe) {
   if (kind_ != Kind::tidemesh || probe.session < their_session_) return;
-  if (up_ && probe.session != their_session_) fail(now);
+  if (open_ && probe.session != their_session_) fail(now);
   their_session_ = probe.session;
   echoing_ = true;
   txcost_ = probe.rxcost;
   if (probe.asks) stamp_to_answer_ = probe.stamp;
   if (probe.your_session != session_) return;
 
-  if (!up_) open(now, arrived);
-  const std::chrono::milliseconds age(static_cast<uint16_t>(stamp_of(arrived) - probe.your_stamp));
-  if (probe.answers && age < kLongestRoundTrip) liveness_.on_answer(arrived - age, arrived);
+  if (!open_) begin(now, arrived);
+  const auto trip = probe.answers ? sample(arrived, probe.your_stamp) : std::nullopt;
+  if (trip) liveness_.on_heard_back(arrived - *trip, arrived + kIhusPerAdvertised * timing_.ihu);
+  follow_liveness(now);
 }
 
-void Link::on_hello(Time arrived, const Hello& hello) {
+void Link::on_hello(const Hello& hello) {
   if (!hello.unicast) history_.on_hello(hello.seqno);
   if (kind_ != Kind::stock || hello.interval.count() == 0) return;
-  if (!up_) ihu_urgent_until_ = arrived + 2 * timing_.hello;
+  if (!open_) hasten_ihus(heard_);
   hello_hold_ = hold_time(hello.interval);
 }
 
@@ -62,18 +81,23 @@ void Link::on_ihu(Time now, Time arrived, const Ihu& ihu) {
   if (kind_ == Kind::stock) {
     txcost_ = ihu.rxcost;
     ihu_expires_ = arrived + hold_time(ihu.interval);
-    if (up_ && !hears_us) fail(now);
-  } else if (up_ && hears_us) {
-    txcost_ = ihu.rxcost;
-    liveness_.on_vouched(arrived);
-  } else if (up_) {
-    // It may be older than this session, so ask.
-    liveness_.doubt(now);
+    if (open_ && !hears_us) fail(now);
+    return;
   }
+  if (!open_ || overtaken_) return;
+  if (hears_us) {
+    txcost_ = ihu.rxcost;
+    if (ihu.your_stamp) sample(arrived, *ihu.your_stamp);
+    liveness_.on_heard_back(arrived, arrived + Duration(ihu.interval) * 7 / 6);
+  } else {
+    liveness_.give_up(now);
+  }
+  follow_liveness(now);
 }
 
 void Link::on_heard(Time arrived) {
-  if (!up_ && kind_ == Kind::tidemesh && arrived - heard_ > 5 * timing_.hello) greetings_ = 0;
+  if (kind_ == Kind::tidemesh && !open_ && arrived - heard_ > 2 * liveness_.silence()) greetings_ = 0;
+  if (open_ && !liveness_.hearing(arrived)) hasten_ihus(arrived);
   heard_ = std::max(heard_, arrived);
   liveness_.on_heard(arrived);
 }
@@ -83,78 +107,118 @@ void Link::on_stock_restart(Time now) {
   kind_ = Kind::stock;
 }
 
-void Link::open(Time now, Time arrived) {
-  up_ = true;
+void Link::doubt(Time now) {
+  if (open_ && kind_ == Kind::tidemesh) liveness_.doubt(now);
+}
+
+void Link::on_stall(Time now, bool long_one) {
+  if (kind_ != Kind::tidemesh || !open_) return long_one ? close(now) : void();
+  if (long_one) liveness_.give_up(now);
+  liveness_.on_stall(now);
+  follow_liveness(now);
+}
+
+void Link::begin(Time now, Time arrived) {
+  open_ = true;
+  state_ = State::working;
   liveness_.start(arrived);
   damper_.on_up(now);
 }
 
 void Link::fail(Time now) {
-  damper_.on_failure(now);
+  if (up()) damper_.on_failure(now);
   close(now);
 }
 
 void Link::close(Time now) {
-  up_ = echoing_ = false;
+  open_ = echoing_ = false;
   session_ = ++sessions_;
   txcost_ = kInfinity;
   greetings_ = 0;
   history_.skip_gap();
-  ihu_urgent_until_ = now + kUrgentIhuTime;
+  hasten_ihus(now);
+}
+
+void Link::hasten_ihus(Time now) {
+  ihu_due_ = urgent_ihus_ > 0 ? std::min(ihu_due_, now) : now;
+  urgent_ihus_ = kUrgentIhus;
+}
+
+void Link::follow_liveness(Time now) {
+  const State before = std::exchange(state_, liveness_.state());
+  if (state_ == before) return;
+  if (before == State::down) damper_.on_up(now);
+  if (state_ != State::down) return;
+  down_since_ = now;
+  damper_.on_failure(now);
+  history_.skip_gap();
+  hasten_ihus(now);
 }
 
 void Link::poll(Time now) {
   if (kind_ == Kind::stock) {
     const bool works = txcost_ != kInfinity && now < ihu_expires_ && now < heard_ + hello_hold_;
-    if (works && !up_) open(now, now);
-    if (!works && up_) fail(now);
-  } else if (up_) {
-    const Liveness::Action action = liveness_.poll(now);
-    if (action == Liveness::Action::probe) ask_ = true;
-    if (action == Liveness::Action::give_up) fail(now);
+    if (works && !open_) begin(now, now);
+    if (!works && open_) fail(now);
+  } else if (open_) {
+    liveness_.poll(now);
+    follow_liveness(now);
+    if (!up() && now >= down_since_ + hold_) close(now);
+  } else if (echoing_ && now - heard_ > 2 * liveness_.silence()) {
+    // Our echo may have opened the other end, so it must be taken back.
+    close(now);
   }
-  if (kind_ == Kind::tidemesh && !up_) poll_closed(now);
 }
 
-void Link::poll_closed(Time now) {
-  // Our echo may have brought the other end up, so it must be taken back.
-  if (echoing_ && now - heard_ > 5 * timing_.hello) close(now);
-  if (now < due()) return;
-  ask_ = true;
-  greeted_ = now;
-  greetings_ = std::min(greetings_ + 1, 12);
-}
+Time Link::due() const { return kind_ == Kind::tidemesh && open_ ? liveness_.due() : kNever; }
 
-// Timers of seconds need no wake-up of their own, since a Hello is always due sooner.
-Time Link::due() const {
+Time Link::ask_due() const {
   if (kind_ != Kind::tidemesh) return kNever;
-  if (up_) return liveness_.due();
+  if (open_) return liveness_.probe_due();
   if (greetings_ == 0) return Time::min();
-  if (greetings_ < kUnpromptedGreetings) return greeted_ + timing_.probe;
-  return heard_ > greeted_ ? greeted_ + timing_.probe * greetings_ : kNever;
+  if (greetings_ >= kUnpromptedGreetings && heard_ <= greeted_) return kNever;
+  const Duration first = std::max(timing_.probe, round_trip().timeout());
+  return greeted_ + RoundTrip::backed_off(first, std::min(greetings_ - 1, kMostGreetingDoublings));
 }
 
-std::optional<Probe> Link::take_probe(Time now) {
-  if (!ask_ && !stamp_to_answer_) return std::nullopt;
-  const Probe probe{.asks = ask_ || !up_,
+Probe Link::take_probe(Time now) {
+  const bool due = now >= ask_due();
+  const Probe probe{.asks = due || !up(),
                     .answers = stamp_to_answer_.has_value(),
                     .session = session_,
                     .your_session = echoing_ ? their_session_ : 0,
                     .rxcost = history_.rxcost(),
                     .stamp = stamp_of(now),
                     .your_stamp = stamp_to_answer_.value_or(0)};
-  ask_ = false;
   stamp_to_answer_.reset();
+  if (due && open_) liveness_.on_probe_sent(now);
+  if (due && !open_) {
+    greeted_ = now;
+    ++greetings_;
+  }
   return probe;
 }
 
+std::optional<Ihu> Link::take_ihu(Time now) {
+  const bool urgent = urgent_ihus_ > 0;
+  urgent_ihus_ -= urgent ? 1 : 0;
+  // Regular ones fall due together, and so share a packet.
+  ihu_due_ = urgent_ihus_ > 0 ? now : now + timing_.ihu - now.time_since_epoch() % timing_.ihu;
+  Ihu ihu{rxcost(now), std::chrono::duration_cast<Centiseconds>(kIhusPerAdvertised * timing_.ihu)};
+  const Duration held = now - stamp_arrived_;
+  if (kind_ == Kind::tidemesh && held < 10 * timing_.ihu) ihu.your_stamp = their_stamp_ + held / 1ms;
+  // A neighbour that has missed the news would go on sending into the void.
+  return urgent || ihu.rxcost != kInfinity || open_ ? std::optional(ihu) : std::nullopt;
+}
+
 uint16_t Link::rxcost(Time now) const {
-  const bool hearing = kind_ == Kind::stock ? now < heard_ + hello_hold_ : echoing_;
+  const bool hearing = kind_ == Kind::stock ? now < heard_ + hello_hold_
+                                            : echoing_ && (!open_ || liveness_.hearing(now));
   return hearing ? history_.rxcost() : kInfinity;
 }
 
 uint16_t Link::cost(Time now) const {
-  if (!up_) return kInfinity;
+  if (!up()) return kInfinity;
   return damper_.damped(now) ? kMaxCost : link_cost(history_.rxcost(), txcost_);
 }
 

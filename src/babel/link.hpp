@@ -6,58 +6,76 @@
 
 namespace tidemesh::babel {
 
+// A reading of this router's clock, for the neighbour to send back.
+uint16_t stamp_of(Time time);
+
 // Whether the link to one neighbour works both ways, and at what cost.
 //
 // A stock neighbour is judged by its Hellos and IHUs. With a tidemesh neighbour there is a session: each
-// end picks a number, and is up once the other echoes it. An end that gives up picks a higher number, so
-// the other end always goes down too, however brief the outage.
+// end picks a number, and the session is open once the other echoes it. An end that closes it picks a higher
+// number, so the other end always closes it too. A session outlives an outage of its link, because opening
+// one takes several frames, and a crowded channel has thousands.
 class Link {
  public:
   enum class Kind : uint8_t { stock, tidemesh, foreign };
 
-  // `sessions` is the last session number that this router used, on any link.
-  Link(const Timing& timing, uint32_t& sessions, Time now);
+  // `sessions` is the last session number that this router used, on any link. `hold` is how long a session
+  // outlives its link.
+  Link(const Timing& timing, uint32_t& sessions, Duration hold, Time now);
 
   // These take fresh packets only. Each may end the session, but none both ends and begins one.
-  void on_identity(Time now, RouterId id, bool compatible);
+  void on_identity(Time now, Time arrived, const Identity& identity, bool compatible);
   void on_probe(Time now, Time arrived, const Probe& probe);
-  void on_hello(Time arrived, const Hello& hello);
+  void on_hello(const Hello& hello);
   void on_ihu(Time now, Time arrived, const Ihu& ihu);
   void on_heard(Time arrived);
   void on_stock_restart(Time now);
 
-  void on_stall(Time now) { liveness_.on_stall(now); }
+  void doubt(Time now);
+  // After a long stall the link is down until the neighbour answers.
+  void on_stall(Time now, bool long_one);
   void close(Time now);
   void poll(Time now);
   Time due() const;
 
-  // The probe to send now, if any.
-  std::optional<Probe> take_probe(Time now);
-  // Whether the next multicast packet should carry this neighbour's IHU, though no round of them is due.
-  bool ihu_urgent(Time now) const { return now < ihu_urgent_until_; }
+  // When this end next wants to ask, and whether it owes an answer. Either is a reason for take_probe().
+  Time ask_due() const;
+  bool owes_answer() const { return stamp_to_answer_.has_value(); }
+  Probe take_probe(Time now);
+
+  Time ihu_due() const { return ihu_due_; }
+  // Nothing for a neighbour that has long been silent.
+  std::optional<Ihu> take_ihu(Time now);
 
   Kind kind() const { return kind_; }
   RouterId id() const { return id_; }
-  bool up() const { return up_; }
+  bool open() const { return open_; }
+  bool up() const { return open_ && state_ != Liveness::State::down; }
+  bool suspect() const { return open_ && state_ == Liveness::State::suspect; }
+  bool overdue(Time now) const { return open_ && kind_ == Kind::tidemesh && liveness_.overdue(now); }
   Time heard() const { return heard_; }
   uint16_t rxcost(Time now) const;
   uint16_t txcost() const { return txcost_; }
   uint16_t cost(Time now) const;
-  bool damped(Time now) const { return up_ && damper_.damped(now); }
-  Duration round_trip() const { return liveness_.round_trip(); }
+  bool damped(Time now) const { return up() && damper_.damped(now); }
+  const RoundTrip& round_trip() const { return liveness_.round_trip(); }
 
  private:
-  void open(Time now, Time arrived);
+  void begin(Time now, Time arrived);
   void fail(Time now);
-  void poll_closed(Time now);
+  void follow_liveness(Time now);
+  void hasten_ihus(Time now);
+  std::optional<Duration> sample(Time arrived, uint16_t stamp);
 
   const Timing& timing_;
   uint32_t& sessions_;
+  Duration hold_;
   Kind kind_ = Kind::stock;
   RouterId id_;
-  bool up_ = false;
+  bool open_ = false;
   Time heard_;
-  Time ihu_urgent_until_;
+  Time ihu_due_;
+  int urgent_ihus_ = 0;
   HelloHistory history_;
   uint16_t txcost_ = 0xffff;
   FlapDamper damper_;
@@ -68,12 +86,16 @@ class Link {
 
   // For a tidemesh neighbour.
   Liveness liveness_;
+  Liveness::State state_ = Liveness::State::working;  // as last acted on
+  Time down_since_;
   uint32_t session_;
   uint32_t their_session_ = 0;  // the highest seen
   bool echoing_ = false;        // their_session_ was heard since ours began
-  bool ask_ = false;
   std::optional<uint16_t> stamp_to_answer_;
-  int greetings_ = 0;
+  uint16_t their_stamp_ = 0;  // the latest
+  Time stamp_arrived_;
+  bool overtaken_ = false;  // the packet being read was sent before one that has been read
+  unsigned greetings_ = 0;
   Time greeted_;
 };
 

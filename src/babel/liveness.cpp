@@ -2,15 +2,34 @@
 
 #include <algorithm>
 
+#include "babel/airtime.hpp"
 #include "base/random.hpp"
 
 namespace tidemesh::babel {
 namespace {
 
 constexpr uint32_t kFullSpeedKbps = 250;
-constexpr Duration kVouchLifetime = 7s;
+// Hellos take at most one part in this many of a channel that all their senders share.
+constexpr int kHelloShare = 10;
+constexpr Duration kLongestHelloInterval = 500ms;
+// Each Hello that is lost on its way to each neighbour would draw a probe, so a crowd must miss more of them.
+constexpr int kNeighboursPerMissedHello = 20;
+constexpr int kNeighboursPerIhuInterval = 16;
+constexpr Duration kHelloSlack = 20ms;
+constexpr Duration kFirstLapse = 7s;
+
+constexpr int kSuspectProbes = 2;
+constexpr int kLeastProbes = 5;
 constexpr double kMostExtraProbes = 9;
-constexpr int kLapseProbes = 50;
+// A neighbour that has stopped hearing us says so. One that is heard and does not answer is more likely
+// losing our probes, or its answers, to a full queue.
+constexpr int kProbesWhileHeard = 50;
+// The last probe goes at least this long after the first, and so outlasts a fade.
+constexpr Duration kLongestFade = 160ms;
+// For a link that is down. Later its Hellos show that it is back.
+constexpr int kProbesWhileDown = 4;
+// With so many links in doubt that the budget has no probes for them all.
+constexpr Duration kLongestDoubt = 3s;
 
 // A neighbour may well be several times later.
 constexpr int kGracePerLateness = 8;
@@ -22,12 +41,13 @@ constexpr Duration kMostGraceForProbes = 550ms;
 
 }  // namespace
 
-Timing Timing::for_rate(uint32_t kbps) {
-  const uint32_t rate = std::clamp(kbps, kFullSpeedKbps / 5, kFullSpeedKbps);
+Timing Timing::of(uint32_t kbps, size_t neighbours) {
   Timing timing;
-  for (Duration* timer : {&timing.hello, &timing.silence, &timing.probe}) {
-    *timer = *timer * kFullSpeedKbps / rate;
-  }
+  const Duration all_hellos = std::chrono::ceil<Duration>(frame_time(kbps, 0) * (neighbours + 1));
+  timing.hello = std::clamp(all_hellos * kHelloShare, kHelloInterval, kLongestHelloInterval);
+  timing.probe = timing.probe * kFullSpeedKbps / std::clamp(kbps, kFullSpeedKbps / 5, kFullSpeedKbps);
+  timing.missed_hellos += neighbours / kNeighboursPerMissedHello;
+  timing.ihu *= 1 + neighbours / kNeighboursPerIhuInterval;
   return timing;
 }
 
@@ -38,74 +58,129 @@ void Lateness::on_late(Time now, Duration by) {
 
 Duration Lateness::grace(Time now) const { return std::max(grace_ - (now - at_) / kGraceFading, Duration{}); }
 
+Duration Liveness::silence() const { return their_hello_ * timing_.missed_hellos + kHelloSlack; }
+
 void Liveness::start(Time arrived) {
-  started_ = heard_ = vouched_ = arrived;
-  doubted_.reset();
-  probes_ = 0;
+  state_ = State::working;
+  heard_ = arrived;
+  lapses_ = arrived + kFirstLapse + 3 * timing_.ihu;
+  check_.reset();
 }
 
 void Liveness::on_heard(Time arrived) {
+  const bool returned = !hearing(arrived);
   heard_ = std::max(heard_, arrived);
-  if (!doubted_ && !lapsed(arrived)) recover();
+  if (returned) {
+    check_.reset();
+    begin(arrived, true);
+  } else if (check_ && !check_->both_ways) {
+    recover();
+  }
 }
 
-void Liveness::on_vouched(Time arrived) {
-  vouched_ = arrived;
+void Liveness::on_heard_back(Time since, Time until) {
+  lapses_ = std::max(lapses_, until);
   near_misses_ *= 0.97;
-  if (!doubted_) recover();
+  if (check_ && since >= std::chrono::floor<std::chrono::milliseconds>(check_->began)) recover();
 }
 
-void Liveness::on_answer(Time asked, Time arrived) {
-  // A probe from before this session may have waited through the neighbour's pause.
-  const Duration sample = asked < started_ ? std::min(arrived - asked, timing_.silence) : arrived - asked;
-  // Quick to rise and slow to fall, since a queue that was full may soon be full again.
-  round_trip_ = round_trip_ ? std::max((*round_trip_ * 3 + sample) / 4, (*round_trip_ + sample) / 2) : sample;
-  if (doubted_ && asked < std::chrono::floor<std::chrono::milliseconds>(*doubted_)) return;
-  vouched_ = arrived;
-  doubted_.reset();
-  recover();
+// One answer that waited through the neighbour's pause must not slow every timer for a minute.
+void Liveness::on_round_trip(Duration trip) {
+  round_trip_.sample(round_trip_.measured() ? std::min(trip, round_trip_.timeout(2)) : trip);
 }
 
-void Liveness::doubt(Time now) {
-  if (!doubted_) doubted_ = now;
-}
+void Liveness::doubt(Time now) { begin(now, false); }
 
 void Liveness::on_stall(Time now) {
-  doubted_ = now;
-  probes_ = 0;
+  check_.reset();
+  begin(now, true);
 }
 
-bool Liveness::lapsed(Time now) const { return now >= vouched_ + kVouchLifetime; }
+void Liveness::give_up(Time now) {
+  if (state_ == State::down) return;
+  state_ = State::down;
+  // An answer that is on its way still counts.
+  const Time began = check_ ? check_->began : heard_;
+  check_ = {.began = began, .both_ways = true, .next_probe = now + timing_.probe};
+}
+
+void Liveness::begin(Time now, bool both_ways) {
+  if (!check_) check_ = {.began = now, .next_probe = now};
+  check_->both_ways |= both_ways;
+}
 
 void Liveness::recover() {
-  if (probes_ > 0) near_misses_ += ((probes_ > 1 ? 1 : 0) - near_misses_) / 8;
-  probes_ = 0;
+  if (check_->probes > 0 && state_ != State::down) {
+    near_misses_ += ((check_->probes > 1 ? 1 : 0) - near_misses_) / 8;
+  }
+  state_ = State::working;
+  check_.reset();
 }
 
 // A link that is congested or has no retries shows it by near misses, long before it fails five probes.
+int Liveness::extra_probes() const { return static_cast<int>(std::min(near_misses_ * 24, kMostExtraProbes)); }
+
 int Liveness::patience() const {
-  return timing_.probes + static_cast<int>(std::min(near_misses_ * 24, kMostExtraProbes));
+  if (heard_ > check_->began) return kProbesWhileHeard;
+  return kLeastProbes + extra_probes();
 }
 
-Liveness::Action Liveness::poll(Time now) {
-  if (now < due()) return Action::none;
-  // A neighbour that has stopped hearing us says so. One that is heard and says nothing is more likely
-  // losing its IHUs, and our probes, to a full queue.
-  const int limit =
-      lapsed(now) && !doubted_ && now < heard_ + timing_.silence * 2 ? kLapseProbes : patience();
-  if (probes_ >= limit) return Action::give_up;
-  ++probes_;
+bool Liveness::hearing(Time now) const {
+  return state_ != State::down || (heard_ >= check_->began && now < heard_ + silence());
+}
+
+bool Liveness::overdue(Time now) const {
+  return check_ && state_ != State::down && now > check_->began + round_trip_.timeout();
+}
+
+void Liveness::on_probe_sent(Time now) {
+  if (!check_ || now < check_->next_probe) return;
+  Check& check = *check_;
+  if (++check.probes == 1) check.first_probe = now;
+  if (state_ == State::down) {
+    const Duration gap = RoundTrip::backed_off(std::max(round_trip_.timeout(), timing_.probe), check.probes);
+    check.next_probe = check.probes < kProbesWhileDown ? now + gap : kNever;
+    return;
+  }
+  const Duration timeout = round_trip_.timeout();
+  const Duration grace = std::min(timing_.grace, kMostGraceForProbes);
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
-  Random jitter(now.time_since_epoch().count());
-  next_step_ = now + (probes_ < limit ? jitter.between(timing_.probe * 3 / 4, timing_.probe * 5 / 4)
-                                      : std::max(timing_.probe, round_trip() * 5 / 4) +
-                                            std::min(timing_.grace, kMostGraceForProbes));
-  return Action::probe;
+  const Duration mean_gap = std::max(timing_.probe, timeout / 4);
+  const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
+  check.next_probe = now + (check.probes < kSuspectProbes ? std::min(timeout, gap) : gap);
+  if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {
+check.suspect_at = std::min(check.suspect_at, now + timeout + grace);
+}
+  if (check.probes >= patience() && now >= check.first_probe + kLongestFade) {
+    check.next_probe = kNever;
+    check.down_at = now + std::max(timeout, timing_.probe) + grace;
+  }
 }
 
-Time Liveness::due() const {
-  if (probes_ > 0) return next_step_;
-  return doubted_.value_or(std::min(heard_ + timing_.silence, vouched_ + kVouchLifetime));
+void Liveness::poll(Time now) {
+  if (state_ == State::down) return;
+  if (now >= heard_ + silence()) begin(now, false);
+  if (now >= lapses_) begin(now, true);
+  if (!check_) return;
+  if (now >= check_->suspect_at) {
+    check_->suspect_at = kNever;
+    check_->both_ways = true;
+    state_ = State::suspect;
+  }
+  if (now >= check_->down_at && check_->probes < patience()) {
+    check_->down_at = kNever;
+    check_->next_probe = now;
+  }
+  const Time hopeless = std::max(heard_, check_->began) + kLongestDoubt + timing_.grace;
+  if (now >= std::min(check_->down_at, hopeless)) give_up(now);
 }
+
+// Timers of seconds need no wake-up of their own, since a Hello is always due sooner.
+Time Liveness::due() const {
+  if (state_ == State::down) return kNever;
+  return check_ ? std::min(check_->suspect_at, check_->down_at) : heard_ + silence();
+}
+
+Time Liveness::probe_due() const { return check_ ? check_->next_probe : kNever; }
 
 }  // namespace tidemesh::babel

@@ -2,19 +2,21 @@
 
 #include <optional>
 
-#include "base/time.hpp"
+#include "base/round_trip.hpp"
 
 namespace tidemesh::babel {
 
-struct Timing {
-  Duration hello = 100ms;    // the longest gap between multicast packets
-  Duration silence = 220ms;  // before the first probe
-  Duration probe = 40ms;     // between probes
-  int probes = 5;            // the fewest that must go unanswered
-  Duration grace{};          // more time for the last of them, while this router itself runs late
+inline constexpr Duration kHelloInterval = 100ms;
 
-  // Slow links get slower timers, so that Hellos and probes do not fill them.
-  static Timing for_rate(uint32_t kbps);
+struct Timing {
+  Duration hello = kHelloInterval;  // the longest gap between multicast packets
+  Duration probe = 40ms;            // between probes
+  Duration ihu = 2s;                // between the IHUs for one neighbour
+  int missed_hellos = 2;            // before the first probe
+  Duration grace{};                 // more time for an answer, while this router itself runs late
+
+  // Slow or crowded radios get slower timers, so that Hellos and probes do not fill them.
+  static Timing of(uint32_t kbps, size_t neighbours);
 };
 
 // A router that runs late is probably not the only one, since what makes it late is a burst of news that its
@@ -29,11 +31,11 @@ class Lateness {
   Duration grace_{};  // as of `at_`
 };
 
-// Decides when a link to a tidemesh router has failed. It counts probes that were really sent, and not
-// just time, so that a stall of this process is not blamed on the link.
+// Whether the link of a session works now. It counts probes that were really sent, and not just time, so that
+// neither a stall of this process nor a spent budget is blamed on the link.
 class Liveness {
  public:
-  enum class Action : uint8_t { none, probe, give_up };
+  enum class State : uint8_t { working, suspect, down };
 
   explicit Liveness(const Timing& timing) : timing_(timing) {}
 
@@ -41,32 +43,54 @@ class Liveness {
   void start(Time arrived);
   // Any fresh packet shows that we hear the neighbour.
   void on_heard(Time arrived);
-  // An IHU shows that it hears us.
-  void on_vouched(Time arrived);
-  void on_answer(Time asked, Time arrived);
-  // From now on, only the answer to a new probe will do.
+  // An IHU or the answer to a probe shows that it still heard us at `since`, and will say so again by `until`.
+  void on_heard_back(Time since, Time until);
+  void on_hello_interval(Duration interval) { their_hello_ = interval; }
+  void on_round_trip(Duration trip);
+  // Something went unanswered.
   void doubt(Time now);
-  // Doubts the link, and forgets the probes whose answers this process slept through.
+  // This process slept, perhaps through answers. From now on only a new one will do.
   void on_stall(Time now);
+  void give_up(Time now);
 
-  Action poll(Time now);
+  void poll(Time now);
   Time due() const;
-  Duration round_trip() const { return round_trip_.value_or(timing_.probe); }
+  Time probe_due() const;
+  void on_probe_sent(Time now);
+
+  // How long the neighbour may go unheard by chance.
+  Duration silence() const;
+  State state() const { return state_; }
+  // A doubt has outlasted a round trip.
+  bool overdue(Time now) const;
+  bool hearing(Time now) const;
+  const RoundTrip& round_trip() const { return round_trip_; }
 
  private:
-  bool lapsed(Time now) const;
+  // A doubt about the link, and the probes that are to settle it.
+  struct Check {
+    Time began;
+    bool both_ways = false;  // hearing the neighbour does not end it
+    int probes = 0;
+    Time first_probe;
+    Time next_probe;
+    Time suspect_at = kNever;
+    Time down_at = kNever;
+  };
+
+  void begin(Time now, bool both_ways);
   void recover();
+  int extra_probes() const;
   int patience() const;
 
   const Timing& timing_;
-  Time started_;
+  State state_ = State::working;
   Time heard_;
-  Time vouched_;
-  std::optional<Time> doubted_;
-  std::optional<Duration> round_trip_;
-  int probes_ = 0;
-  Time next_step_;
-  double near_misses_ = 0;  // the share of recent silences that one probe did not end
+  Duration their_hello_ = kHelloInterval;
+  Time lapses_;  // unless the neighbour shows again that it hears us
+  std::optional<Check> check_;
+  RoundTrip round_trip_{15ms};
+  double near_misses_ = 0;  // the share of recent checks that one probe did not end
 };
 
 }  // namespace tidemesh::babel

@@ -2,19 +2,26 @@
 
 #include <fmt/format.h>
 
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 namespace tidemesh::babel {
 namespace {
 
-// Of tidemesh's own TLVs and of the messages in them.
-constexpr uint8_t kWireVersion = 2;
+// Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
+// router skips those that it does not know.
+constexpr uint8_t kWireVersion = 3;
 
-constexpr Duration kIhuInterval = 2s;
-// IHUs go by multicast, so a stock neighbour is told to expect far fewer than are sent.
-constexpr Centiseconds kAdvertisedIhuInterval{600};
+// Well under the time for which a router remembers a feasibility distance.
+constexpr Duration kSessionHold = 60s;
+constexpr size_t kMaxIhusPerHello = 12;
+constexpr size_t kProbeSize = 40;
+// A link that works at all opens sooner.
+constexpr Duration kLongestMeeting = 4s;
 // Longer than a neighbour takes to give up on this router's last incarnation.
 constexpr Duration kRetractionTime = 600ms;
+constexpr Duration kHousekeeping = 50ms;
+constexpr Duration kStall = 220ms;
 // A packet that waited this long, or a link that was not watched for this long, proves nothing.
 constexpr Duration kLongStall = 2s;
 // A link that heals after a long split comes back at its old cost, so routes move only once.
@@ -23,11 +30,9 @@ constexpr Duration kStrangerMemory = 10s;
 constexpr size_t kMaxStrangers = 16;
 constexpr size_t kMaxQueuedChunks = 1024;
 
-constexpr std::string_view kForeignNote = "different pool, route mode or version";
-
 uint32_t tag_of(const Settings& settings) {
   Writer text;
-  text.u8(kWireVersion).u8(static_cast<uint8_t>(settings.routes));
+  text.u8(static_cast<uint8_t>(settings.routes));
   for (const Prefix& pool : {settings.pool.ipv4, settings.pool.ipv6.value_or(Prefix{})}) {
     text.u8(pool.length).put(pool.bytes);
   }
@@ -36,9 +41,16 @@ uint32_t tag_of(const Settings& settings) {
   return tag;
 }
 
+std::string_view why_foreign(const Identity& theirs, const Identity& ours) {
+  if (theirs.version == 0) return "runs tidemesh 0.2.0 or older, and must be upgraded";
+  if (theirs.version != ours.version) return "runs a tidemesh with another wire format";
+  return theirs.tag != ours.tag ? "different pool or route mode" : "";
+}
+
 std::string_view note_for(const Neighbour& neighbour, Time now) {
   const Link& link = neighbour.link;
-  if (link.kind() == Link::Kind::foreign) return kForeignNote;
+  if (link.kind() == Link::Kind::foreign) return neighbour.foreign;
+  if (link.suspect()) return "suspect";
   if (link.up()) return link.damped(now) ? "flapping" : "";
   return now - neighbour.last_packet > 1s ? "silent" : "does not hear this router";
 }
@@ -49,11 +61,27 @@ Neighbours::Neighbours(Context& context, Observer& observer, const Key& entropy)
     : context_(context),
       observer_(observer),
       nonces_(entropy),
-      identity_{context.id, tag_of(context.settings)},
-      timing_(Timing::for_rate(context.settings.link_kbps)),
+      identity_{context.id, tag_of(context.settings), kWireVersion},
       last_run_(context.now) {}
 
-void Neighbours::on_settings_changed() { timing_ = Timing::for_rate(context_.settings.link_kbps); }
+void Neighbours::on_settings_changed() {
+  for (Interface& interface : interfaces_) review(interface);
+}
+
+// Fits the timers and the budget to the routers that share the radio.
+void Neighbours::review(Interface& interface) {
+  const Time now = context_.now;
+  const size_t present = std::ranges::count_if(table_, [&](const Neighbour& neighbour) {
+    return neighbour.interface == &interface && now < neighbour.last_packet + kSessionHold;
+  });
+  interface.timing = Timing::of(context_.settings.link_kbps, present);
+  interface.timing.grace = grace();
+  interface.airtime.configure(context_.settings.link_kbps, present);
+}
+
+void Neighbours::on_unanswered(const Neighbour& neighbour) {
+  if (neighbour.interface->airtime.on_unanswered(context_.now, neighbour.id)) context_.count("babel_backoffs");
+}
 
 void Neighbours::on_interface(InterfaceId id, const std::optional<Ipv6>& address) {
   const Interface* old = find_interface(id);
@@ -61,7 +89,7 @@ void Neighbours::on_interface(InterfaceId id, const std::optional<Ipv6>& address
   forget_if([&](const Neighbour& neighbour) { return neighbour.at.interface == id; });
   interfaces_.remove_if([&](const Interface& interface) { return interface.id() == id; });
   if (!address) return;
-  interfaces_.emplace_back(context_, nonces_, id, *address);
+  review(interfaces_.emplace_back(context_, nonces_, id, *address));
   if (retracting_until_ == kNever) retracting_until_ = context_.now + kRetractionTime;
 }
 
@@ -74,7 +102,7 @@ Interface* Neighbours::find_interface(InterfaceId id) {
 
 void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
   notice_stall();
-  const Interface* interface = find_interface(from.interface);
+  Interface* interface = find_interface(from.interface);
   if (!interface || from.address == interface->address()) return;
   const bool multicast = to == kAllRouters;
   if (!from.address.link_local() || (!multicast && to != interface->address())) {
@@ -92,8 +120,9 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
     return;
   }
 
-  Neighbour* neighbour = find_or_add(from);
+  Neighbour* neighbour = find_or_add(from, *interface);
   if (!neighbour) return;
+  if (context_.now > neighbour->last_packet + kLongestMeeting) neighbour->met = context_.now;
   neighbour->last_packet = context_.now;
   if (!check_freshness(*neighbour, *tlvs, multicast)) return;
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
@@ -130,7 +159,12 @@ bool Neighbours::check_freshness(Neighbour& neighbour, const std::vector<Tlv>& t
   }
   // Only the newest challenges matter, if packets pile up between two flushes.
   if (neighbour.challenges.size() > 512) neighbour.challenges.clear();
-  switch (neighbour.freshness.check(context_.now, *counter, tlvs, multicast, nonces_, neighbour.challenges)) {
+  Airtime& airtime = neighbour.interface->airtime;
+  const size_t before = neighbour.challenges.size();
+  const bool repeated = neighbour.freshness.challenging(context_.now);
+  const auto verdict = neighbour.freshness.check(context_.now, *counter, tlvs, multicast, nonces_,
+                                                 neighbour.challenges, airtime.ready(context_.now, Use::probes));
+  switch (verdict) {
     case Freshness::Verdict::fresh:
       return true;
     case Freshness::Verdict::new_index:
@@ -141,6 +175,8 @@ bool Neighbours::check_freshness(Neighbour& neighbour, const std::vector<Tlv>& t
       }
       return true;
     case Freshness::Verdict::challenged:
+      if (neighbour.challenges.size() > before) airtime.spend(context_.now, Use::probes, kProbeSize, 2);
+      if (repeated && neighbour.challenges.size() > before) on_unanswered(neighbour);
       context_.count("babel_challenged");
       return false;
     case Freshness::Verdict::replayed:
@@ -150,7 +186,7 @@ bool Neighbours::check_freshness(Neighbour& neighbour, const std::vector<Tlv>& t
   return false;
 }
 
-Neighbour* Neighbours::find_or_add(const NextHop& at) {
+Neighbour* Neighbours::find_or_add(const NextHop& at, Interface& interface) {
   for (Neighbour& neighbour : table_) {
     if (neighbour.at == at) return &neighbour;
   }
@@ -163,26 +199,35 @@ Neighbour* Neighbours::find_or_add(const NextHop& at) {
     return nullptr;
   }
   const auto id = static_cast<NeighbourId>(free - by_id_.begin());
-  table_.push_back({.id = id, .at = at, .link = Link(timing_, sessions_, context_.now)});
+  // A neighbour's routes to phones go stale within seconds.
+  const Duration hold = context_.settings.routes == RouteMode::plain ? 0s : kSessionHold;
+  table_.push_back({.id = id,
+                    .at = at,
+                    .interface = &interface,
+                    .link = Link(interface.timing, sessions_, hold, context_.now),
+                    .met = context_.now});
   return *free = &table_.back();
+}
+
+void Neighbours::read_identity(Neighbour& neighbour, Time arrived, const Identity& identity) {
+  neighbour.foreign = why_foreign(identity, identity_);
+  neighbour.link.on_identity(context_.now, arrived, identity, neighbour.foreign.empty());
+  publish(neighbour);
+  if (neighbour.foreign.empty()) return;
+  context_.problem("babel_foreign",
+                   fmt::format("staying apart from {}: {}", to_string(neighbour.at.address), neighbour.foreign));
 }
 
 void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self,
                                 const std::vector<Tlv>& tlvs) {
   const Time now = context_.now;
   Link& link = neighbour.link;
-  if (const auto* identity = babel::find<Identity>(tlvs)) {
-    link.on_identity(now, identity->id, identity->tag == identity_.tag);
-    publish(neighbour);
-    if (link.kind() == Link::Kind::foreign) {
-      context_.problem("babel_foreign", fmt::format("staying apart from {}: {}",
-                                                    to_string(neighbour.at.address), kForeignNote));
-    }
-  }
+  if (const auto* identity = babel::find<Identity>(tlvs)) read_identity(neighbour, arrived, *identity);
   link.on_heard(arrived);
   if (const auto* probe = babel::find<Probe>(tlvs)) link.on_probe(now, arrived, *probe);
+  publish(neighbour);
   for (const Tlv& tlv : tlvs) {
-    if (const auto* hello = std::get_if<Hello>(&tlv)) link.on_hello(arrived, *hello);
+    if (const auto* hello = std::get_if<Hello>(&tlv)) link.on_hello(*hello);
     const auto* ihu = std::get_if<Ihu>(&tlv);
     if (ihu && ihu->about.value_or(self) == self) link.on_ihu(now, arrived, *ihu);
   }
@@ -193,10 +238,10 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
 // While this process stood still it sent nothing, so its neighbours may have given it up.
 void Neighbours::notice_stall() {
   const Duration gap = context_.now - std::exchange(last_run_, context_.now);
-  if (gap <= timing_.hello + timing_.silence) return;
+  if (interfaces_.empty() || gap <= interfaces_.front().timing.hello + kStall) return;
   for (Neighbour& neighbour : table_) {
-    if (gap > kLongStall) close(neighbour);
-    neighbour.link.on_stall(context_.now);
+    neighbour.link.on_stall(context_.now, gap > kLongStall);
+    publish(neighbour);
   }
   if (!table_.empty()) context_.count("babel_stalls");
 }
@@ -220,35 +265,56 @@ void Neighbours::forget_if(const std::function<bool(const Neighbour&)>& unwanted
 
 // Tells the observer and the operator how the link has changed.
 void Neighbours::publish(Neighbour& neighbour) {
-  const uint16_t cost = neighbour.link.cost(context_.now);
-  const uint16_t before = std::exchange(neighbour.cost, cost);
-  if (cost == before) return;
-  if (cost != kInfinity && before != kInfinity) return observer_.on_cost_changed(neighbour);
-
-  context_.count(neighbour.up() ? "neighbour_ups" : "neighbour_downs");
-  context_.host.report({.kind = neighbour.up() ? EventKind::neighbour_up : EventKind::neighbour_down,
-                        .detail = to_string(neighbour.at.address)});
-  if (neighbour.up()) {
-    neighbour.tidemesh = neighbour.link.kind() == Link::Kind::tidemesh;
-    observer_.on_up(neighbour);
-  } else {
-    neighbour.queue.clear();
-    observer_.on_down(neighbour);
+  const Link& link = neighbour.link;
+  const uint16_t cost = link.cost(context_.now);
+  if (cost == neighbour.cost && link.open() == neighbour.open && link.suspect() == neighbour.suspect) return;
+  const bool was_up = neighbour.up();
+  if (link.suspect() && !neighbour.suspect) context_.count("neighbour_suspicions");
+  neighbour.cost = cost;
+  neighbour.suspect = link.suspect();
+  if (neighbour.up() != was_up) {
+    context_.count(was_up ? "neighbour_downs" : "neighbour_ups");
+    context_.host.report({.kind = was_up ? EventKind::neighbour_down : EventKind::neighbour_up,
+                          .detail = to_string(neighbour.at.address)});
+    if (was_up) neighbour.queue.clear();
   }
+  if (!std::exchange(neighbour.open, link.open())) {
+    context_.count("neighbour_sessions");
+    neighbour.tidemesh = link.kind() == Link::Kind::tidemesh;
+    observer_.on_opened(neighbour);
+  }
+  observer_.on_changed(neighbour, was_up);
+  if (!neighbour.open) observer_.on_closed(neighbour);
+}
+
+void Neighbours::doubt(NeighbourId id) {
+  Neighbour* neighbour = by_id_.at(id);
+  if (!neighbour) return;
+  on_unanswered(*neighbour);
+  neighbour->link.doubt(context_.now);
+}
+
+bool Neighbours::meeting() const {
+  return std::ranges::any_of(table_, [&](const Neighbour& neighbour) {
+    return !neighbour.up() && neighbour.link.kind() != Link::Kind::foreign &&
+           context_.now < std::min(neighbour.met + kLongestMeeting, neighbour.last_packet + 1s);
+  });
 }
 
 void Neighbours::poll() {
   notice_stall();
   const Time now = context_.now;
-  timing_.grace = lateness_.grace(now);
+  for (Interface& interface : interfaces_) interface.timing.grace = grace();
   const bool housekeeping = now >= housekeeping_due_;
   for (Neighbour& neighbour : table_) {
     if (!housekeeping && now < neighbour.link.due()) continue;
+    if (neighbour.link.overdue(now)) on_unanswered(neighbour);
     neighbour.link.poll(now);
     publish(neighbour);
   }
   if (!housekeeping) return;
-  housekeeping_due_ = now + timing_.hello / 2;
+  housekeeping_due_ = now + kHousekeeping;
+  for (Interface& interface : interfaces_) review(interface);
   forget_if([&](const Neighbour& old) { return !old.up() && now - old.last_packet > kNeighbourMemory; });
   std::erase_if(strangers_, [&](const Stranger& old) { return now - old.heard > kStrangerMemory; });
 }
@@ -275,7 +341,7 @@ void Neighbours::enqueue(Chunks& queue, Buffer chunk) {
 
 // Unicast goes first: it opens sessions and carries handovers, and a multicast packet may be long.
 Time Neighbours::flush() {
-  Time due = kNever;
+  Time due = send_probes();
   for (Neighbour& neighbour : table_) {
     flush_unicast(neighbour);
     due = std::min(due, neighbour.link.due());
@@ -287,44 +353,84 @@ Time Neighbours::flush() {
   return std::max(due, context_.now);
 }
 
+// Links that are up come first, and then those that have waited longest. An answer needs no budget, and so
+// neither does a question that goes with one.
+Time Neighbours::send_probes() {
+  const Time now = context_.now;
+  boost::container::static_vector<Neighbour*, kMaxNeighbours> asking;
+  for (Neighbour& neighbour : table_) {
+    if (neighbour.link.owes_answer()) add_probe(neighbour);
+    if (neighbour.link.ask_due() != kNever) asking.push_back(&neighbour);
+  }
+  std::ranges::sort(asking, {}, [](const Neighbour* n) { return std::tuple(!n->up(), n->link.ask_due(), n->id); });
+  Time due = kNever;
+  for (Neighbour* neighbour : asking) {
+    Airtime& airtime = neighbour->interface->airtime;
+    if (now >= neighbour->link.ask_due() && airtime.ready(now, Use::probes)) {
+      airtime.spend(now, Use::probes, kProbeSize, 2);
+      add_probe(*neighbour);
+    }
+    due = std::min(due, std::max(neighbour->link.ask_due(), airtime.ready_at(now, Use::probes)));
+  }
+  return due;
+}
+
+Identity Neighbours::identity(const Interface& interface) const {
+  Identity identity = identity_;
+  identity.stamp = stamp_of(context_.now);
+  identity.hello = std::chrono::ceil<Centiseconds>(interface.timing.hello);
+  return identity;
+}
+
+void Neighbours::add_probe(Neighbour& neighbour) {
+  Writer chunk;
+  chunk.put(std::exchange(neighbour.challenges, {}).bytes());
+  write(chunk, identity(*neighbour.interface));
+  write(chunk, neighbour.link.take_probe(context_.now));
+  neighbour.queue.insert(neighbour.queue.begin(), chunk.put(beacon_).take());
+}
+
 void Neighbours::flush_unicast(Neighbour& neighbour) {
-  const auto probe = neighbour.link.take_probe(context_.now);
-  if (probe || !neighbour.challenges.empty()) {
-    Writer chunk;
-    chunk.put(neighbour.challenges.bytes());
-    neighbour.challenges.clear();
-    write(chunk, identity_);
-    if (probe) write(chunk, *probe);
-    neighbour.queue.insert(neighbour.queue.begin(), chunk.take());
+  if (!neighbour.challenges.empty()) {
+    write(neighbour.challenges, identity(*neighbour.interface));
+    neighbour.queue.insert(neighbour.queue.begin(), std::exchange(neighbour.challenges, {}).take());
   }
   if (neighbour.queue.empty()) return;
-  find_interface(neighbour.at.interface)->send(neighbour.at.address, neighbour.queue, Urgency::urgent);
+  neighbour.interface->send(neighbour.at.address, neighbour.queue, Urgency::urgent);
   neighbour.queue.clear();
+}
+
+void Neighbours::write_ihus(Writer& out, const Interface& interface) {
+  boost::container::static_vector<Neighbour*, kMaxNeighbours> due;
+  for (Neighbour& neighbour : table_) {
+    if (neighbour.interface == &interface && neighbour.link.ihu_due() <= context_.now) due.push_back(&neighbour);
+  }
+  std::ranges::sort(due, {}, [](const Neighbour* n) { return std::pair(n->link.ihu_due(), n->id); });
+  due.resize(std::min(due.size(), kMaxIhusPerHello));
+  for (Neighbour* neighbour : due) {
+    auto ihu = neighbour->link.take_ihu(context_.now);
+    if (!ihu) continue;
+    ihu->about = neighbour->at.address;
+    write(out, *ihu);
+  }
 }
 
 void Neighbours::flush_multicast(Interface& interface) {
   const Time now = context_.now;
-  const bool round = now >= interface.ihus_due;
-  const bool retracting = now < retracting_until_;
-  if (round) interface.ihus_due = now + kIhuInterval;
-
+  if (interface.multicast.empty() && !beacon_.empty()) interface.multicast.push_back(beacon_);
   Writer chunk;
-  for (const Neighbour& neighbour : table_) {
-    if (neighbour.at.interface != interface.id()) continue;
-    if (neighbour.link.ihu_urgent(now) || (round && neighbour.link.rxcost(now) != kInfinity)) {
-      write(chunk, Ihu{neighbour.link.rxcost(now), kAdvertisedIhuInterval, neighbour.at.address});
-    }
-  }
-  if (retracting) write(chunk, Update{.interval = kNoRefresh});
+  write_ihus(chunk, interface);
+  if (now < retracting_until_) write(chunk, Update{.interval = kNoRefresh});
   // An IHU never travels without the identity, so no tidemesh router takes this one for a stock router.
-  if (round || !chunk.empty()) {
-    write(chunk, identity_);
+  if (!chunk.empty()) {
+    write(chunk, identity(interface));
     interface.multicast.insert(interface.multicast.begin(), chunk.take());
   }
   interface.send(kAllRouters, interface.multicast,
                  std::exchange(interface.multicast_urgency, Urgency::routine));
   interface.multicast.clear();
-  interface.hello_due = now + context_.random.between(timing_.hello * 9 / 10, timing_.hello);
+  const Duration hello = interface.timing.hello;
+  interface.hello_due = now + context_.random.between(hello * 9 / 10, hello);
 }
 
 std::vector<NeighbourView> Neighbours::views() const {

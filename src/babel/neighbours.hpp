@@ -12,12 +12,17 @@ namespace tidemesh::babel {
 struct Neighbour {
   NeighbourId id = 0;
   NextHop at;
+  Interface* interface = nullptr;
   Link link;
   Freshness freshness;
+  Time met;          // when its packets began, after a silence
   Time last_packet;  // authentic, though perhaps not fresh
   Writer challenges;
   Chunks queue;
+  std::string_view foreign;  // why a tidemesh router is kept apart
   // What the observer was last told.
+  bool open = false;
+  bool suspect = false;
   uint16_t cost = kInfinity;
   bool tidemesh = false;
 
@@ -31,9 +36,11 @@ class Neighbours {
   class Observer {
    public:
     virtual ~Observer() = default;
-    virtual void on_up(const Neighbour& neighbour) = 0;
-    virtual void on_down(const Neighbour& neighbour) = 0;
-    virtual void on_cost_changed(const Neighbour& neighbour) = 0;
+    // Of the session. The link may go down and come up any number of times in between.
+    virtual void on_opened(const Neighbour& neighbour) = 0;
+    virtual void on_closed(const Neighbour& neighbour) = 0;
+    // Its cost has changed, or whether it is up or suspect. This follows on_opened, and precedes on_closed.
+    virtual void on_changed(const Neighbour& neighbour, bool was_up) = 0;
     // The TLVs of one fresh packet from a neighbour that is up.
     virtual void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) = 0;
   };
@@ -49,10 +56,14 @@ class Neighbours {
   void send(NeighbourId id, Buffer chunk);
   // On each interface that has a working tidemesh neighbour.
   void multicast(const Buffer& chunk, Urgency urgency);
+  // Goes in each multicast packet that carries no other message, and with each probe.
+  void set_beacon(Buffer chunk) { beacon_ = std::move(chunk); }
+  void doubt(NeighbourId id);
   // Until this time, every Hello comes with a retraction of all routes.
   Time retracting_until() const { return retracting_until_; }
 
-  Duration grace() const { return timing_.grace; }
+  Duration grace() const { return lateness_.grace(context_.now); }
+  bool meeting() const;
   const Neighbour* find(NeighbourId id) const { return by_id_.at(id); }
   std::vector<NeighbourView> views() const;
 
@@ -65,24 +76,31 @@ class Neighbours {
   };
 
   Interface* find_interface(InterfaceId id);
-  Neighbour* find_or_add(const NextHop& at);
+  Neighbour* find_or_add(const NextHop& at, Interface& interface);
   bool check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   bool check_freshness(Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
   void note_stranger(const NextHop& at, std::string_view counter, std::string_view note);
   void read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self, const std::vector<Tlv>& tlvs);
+  void read_identity(Neighbour& neighbour, Time arrived, const Identity& identity);
   void notice_stall();
+  void review(Interface& interface);
   void close(Neighbour& neighbour);
   void forget_if(const std::function<bool(const Neighbour&)>& unwanted);
   void publish(Neighbour& neighbour);
   void enqueue(Chunks& queue, Buffer chunk);
+  void on_unanswered(const Neighbour& neighbour);
+  Identity identity(const Interface& interface) const;
+  Time send_probes();
+  void add_probe(Neighbour& neighbour);
   void flush_unicast(Neighbour& neighbour);
+  void write_ihus(Writer& out, const Interface& interface);
   void flush_multicast(Interface& interface);
 
   Context& context_;
   Observer& observer_;
   Nonces nonces_;
   Identity identity_;
-  Timing timing_;
+  Buffer beacon_;
   Lateness lateness_;
   uint32_t sessions_ = 0;
   Time last_run_;

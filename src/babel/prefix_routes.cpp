@@ -46,21 +46,21 @@ bool martian(const Prefix& prefix) {
 PrefixRoutes::PrefixRoutes(Context& context, Neighbours& neighbours, Speaker::Listener& listener)
     : context_(context), neighbours_(neighbours), listener_(listener), sweep_due_(context.now) {}
 
-void PrefixRoutes::on_up(const Neighbour& neighbour) {
+void PrefixRoutes::on_opened(const Neighbour& neighbour) {
   const auto added =
       advertisers_.try_emplace(neighbour.id, context_, table_, neighbour, batch_numbers_.at(neighbour.id),
                                [this](Index i) { settle(i); });
   added.first->second.offer_all();
 }
 
-void PrefixRoutes::on_down(const Neighbour& neighbour) {
+void PrefixRoutes::on_closed(const Neighbour& neighbour) {
   advertisers_.at(neighbour.id).abandon();
   advertisers_.erase(neighbour.id);
   tolls_.at(neighbour.id) = 0;
   drop_routes_from(neighbour.id);
 }
 
-void PrefixRoutes::on_cost_changed(const Neighbour& neighbour) {
+void PrefixRoutes::on_changed(const Neighbour& neighbour) {
   table_.for_each([&](Index index) {
     if (table_[index].route_from(neighbour.id)) select(index);
   });
@@ -161,7 +161,7 @@ void PrefixRoutes::forward(Index index, NeighbourId from, SeqnoRequest request) 
   const bool recent = context_.now < destination.forwarded_at + kDuplicateRequest;
   if (recent && !newer(request.seqno, destination.forwarded_seqno)) return;
   const auto other = std::ranges::find_if(destination.routes, [&](const Route& route) {
-    return route.neighbour != from &&
+    return route.neighbour != from && neighbours_.find(route.neighbour)->up() &&
            (destination.next_hop == from || route.neighbour == destination.next_hop);
   });
   if (other == destination.routes.end()) return;
@@ -341,7 +341,10 @@ void PrefixRoutes::send_request(Index index) {
 
   const bool everyone_waits = destination.prefix.length == 0 && is_starved(destination);
   const int quick = everyone_waits ? kQuickDefaultRetries : 1;
-  const Duration retry = kFirstRetry * (1 << std::clamp(destination.requests - quick, 0, kMaxRetryDoublings));
+  const Duration there_and_back =
+      neighbours_.find(route->neighbour)->link.round_trip().smoothed() * (1 + route->distance.metric / kMinCost);
+  const Duration retry = RoundTrip::backed_off(std::max(kFirstRetry, there_and_back),
+                                               std::clamp(destination.requests - quick, 0, kMaxRetryDoublings));
   destination.requests = std::min(destination.requests + 1, quick + kMaxRetryDoublings);
   if (!std::exchange(destination.request_planned, true)) requests_.emplace(context_.now + retry, index);
 }
@@ -378,6 +381,7 @@ Time PrefixRoutes::flush() {
   for (auto& [id, advertiser] : advertisers_) {
     Time next = advertiser.due();
     for (; next <= context_.now; next = advertiser.due()) {
+      if (advertiser.timed_out()) neighbours_.doubt(id);
       if (auto chunk = advertiser.take()) neighbours_.send(id, std::move(*chunk));
     }
     due = std::min(due, next);

@@ -11,9 +11,9 @@ class PrefixRoutes {
  public:
   PrefixRoutes(Context& context, Neighbours& neighbours, Speaker::Listener& listener);
 
-  void on_up(const Neighbour& neighbour);
-  void on_down(const Neighbour& neighbour);
-  void on_cost_changed(const Neighbour& neighbour);
+  void on_opened(const Neighbour& neighbour);
+  void on_closed(const Neighbour& neighbour);
+  void on_changed(const Neighbour& neighbour);
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
 

@@ -21,19 +21,14 @@ class Speaker::Parts final : public Neighbours::Observer {
   Parts(Context& context, Listener& listener, const Key& entropy)
       : neighbours(context, *this, entropy), routes(context, neighbours, listener), listener_(listener) {}
 
-  void on_up(const Neighbour& neighbour) override {
-    routes.on_up(neighbour);
-    if (neighbour.tidemesh) listener_.on_neighbour_up(neighbour.id, neighbour.link.id());
-  }
+  void on_opened(const Neighbour& neighbour) override { routes.on_opened(neighbour); }
+  void on_closed(const Neighbour& neighbour) override { routes.on_closed(neighbour); }
 
-  void on_down(const Neighbour& neighbour) override {
-    routes.on_down(neighbour);
-    if (neighbour.tidemesh) listener_.on_neighbour_down(neighbour.id);
-  }
-
-  void on_cost_changed(const Neighbour& neighbour) override {
-    routes.on_cost_changed(neighbour);
-    if (neighbour.tidemesh) listener_.on_cost_changed(neighbour.id);
+  void on_changed(const Neighbour& neighbour, bool was_up) override {
+    routes.on_changed(neighbour);
+    if (!neighbour.tidemesh || (!was_up && !neighbour.up())) return;
+    if (!was_up) return listener_.on_neighbour_up(neighbour.id, neighbour.link.id());
+    neighbour.up() ? listener_.on_cost_changed(neighbour.id) : listener_.on_neighbour_down(neighbour.id);
   }
 
   void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) override {
@@ -97,6 +92,16 @@ void Speaker::multicast(Bytes message, Urgency urgency) {
   parts_->neighbours.multicast(message_chunk(message), urgency);
 }
 
+void Speaker::set_beacon(Bytes message) { parts_->neighbours.set_beacon(message_chunk(message)); }
+
+void Speaker::doubt(NeighbourId neighbour) { parts_->neighbours.doubt(neighbour); }
+
+Airtime& Speaker::airtime(NeighbourId neighbour) const {
+  return parts_->neighbours.find(neighbour)->interface->airtime;
+}
+
+bool Speaker::meeting() const { return parts_->neighbours.meeting(); }
+
 NextHop Speaker::next_hop(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);
   return found ? found->at : NextHop{};
@@ -114,7 +119,7 @@ double Speaker::delivery(NeighbourId neighbour) const {
 
 RoundTrip Speaker::round_trip(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);
-  return found ? RoundTrip(found->link.round_trip()) : RoundTrip();
+  return found ? found->link.round_trip() : RoundTrip();
 }
 
 Duration Speaker::grace() const { return parts_->neighbours.grace(); }

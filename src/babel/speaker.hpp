@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "babel/airtime.hpp"
 #include "base/round_trip.hpp"
 #include "core/views.hpp"
 
@@ -60,6 +61,14 @@ class Speaker {
 
   void send(NeighbourId neighbour, Bytes message);
   void multicast(Bytes message, Urgency urgency = Urgency::routine);
+  // A short message that is repeated whenever a Hello or a probe has to go anyway.
+  void set_beacon(Bytes message);
+  // The neighbour has not answered something, so its link is checked, and its round trip measured again.
+  void doubt(NeighbourId neighbour);
+  // The budget of the radio that reaches a neighbour, which must be up.
+  Airtime& airtime(NeighbourId neighbour) const;
+  // A router has just begun to be heard, and its link is not up yet.
+  bool meeting() const;
 
   NextHop next_hop(NeighbourId neighbour) const;
   uint16_t cost(NeighbourId neighbour) const;

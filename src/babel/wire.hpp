@@ -39,6 +39,8 @@ struct Ihu {
   uint16_t rxcost = 0;
   Centiseconds interval{};
   std::optional<Ipv6> about;  // nothing means whoever receives it
+  // The receiver's last Identity::stamp, plus the time since it came.
+  std::optional<uint16_t> your_stamp;
 };
 
 // An Update TLV together with the parser state that applies to it.
@@ -74,10 +76,13 @@ struct ChallengeReply {
   Bytes nonce;
 };
 
-// Marks the sender as a tidemesh router. Routers whose tags differ stay apart.
+// Marks the sender as a tidemesh router. Routers whose tags or versions differ stay apart.
 struct Identity {
   RouterId id;
-  uint32_t tag = 0;
+  uint32_t tag = 0;     // a hash of the pools and the route mode
+  uint8_t version = 0;  // of the wire format; 0 for releases up to 0.2.0, which give none
+  uint16_t stamp = 0;   // milliseconds
+  Centiseconds hello{};  // the true interval; Hellos give a longer one, for stock routers
 };
 
 // Opens a session between two tidemesh routers, and later checks that it still works.

@@ -24,7 +24,7 @@ void for_each_tlv(Reader& in, Visit visit) {
   }
 }
 
-// Reads the sub-TLVs. We know none, so any mandatory one voids its TLV.
+// Reads the sub-TLVs. We know no mandatory one, so any voids its TLV.
 bool understood(Reader& in) {
   bool mandatory = false;
   for_each_tlv(in, [&](uint8_t type, Bytes) { mandatory |= (type & kSubTlvMandatory) != 0; });
@@ -107,8 +107,7 @@ class Parser {
         tlvs_.emplace_back(ChallengeReply{in.rest()});
         return;
       case kIdentity:
-        tlvs_.emplace_back(Identity{RouterId{in.u64()}, in.u32()});
-        return;
+        return read_identity(in);
       case kProbe:
         return read_probe(in);
       case kMessagePart:
@@ -133,7 +132,22 @@ class Parser {
     in.u8();
     Ihu ihu{in.u16(), Centiseconds(in.u16())};
     if (as == kIpv6 || as == kLinkLocal) ihu.about = read_ipv6(in, as);
-    if (ihu.about || as == kWildcard) keep(ihu, in);
+    if (!ihu.about && as != kWildcard) return;
+    Reader sub_tlvs = in;
+    for_each_tlv(sub_tlvs, [&](uint8_t type, Bytes value) {
+      if (type == kSubTlvStamp && value.size() == 2) ihu.your_stamp = Reader(value).u16();
+    });
+    keep(ihu, in);
+  }
+
+  void read_identity(Reader& in) {
+    Identity identity{RouterId{in.u64()}, in.u32()};
+    if (!in.empty()) {
+      identity.version = in.u8();
+      identity.stamp = in.u16();
+      identity.hello = Centiseconds(in.u8());
+    }
+    tlvs_.emplace_back(identity);
   }
 
   void read_next_hop(Reader& in) {

@@ -58,7 +58,9 @@ void write(Writer& out, const Ihu& ihu) {
     as = kLinkLocal;
     address = address.last(8);
   }
-  Open(out, kIhu)->u8(as).u8(0).u16(ihu.rxcost).u16(ihu.interval.count()).put(address);
+  Open tlv(out, kIhu);
+  tlv->u8(as).u8(0).u16(ihu.rxcost).u16(ihu.interval.count()).put(address);
+  if (ihu.your_stamp) tlv->u8(kSubTlvStamp).u8(2).u16(*ihu.your_stamp);
 }
 
 void write(Writer& out, const Update& update) {
@@ -88,7 +90,8 @@ void write(Writer& out, const ChallengeRequest& request) { Open(out, kChallengeR
 void write(Writer& out, const ChallengeReply& reply) { Open(out, kChallengeReply)->put(reply.nonce); }
 
 void write(Writer& out, const Identity& identity) {
-  Open(out, kIdentity)->u64(identity.id.value).u32(identity.tag);
+  Open tlv(out, kIdentity);
+  tlv->u64(identity.id.value).u32(identity.tag).u8(identity.version).u16(identity.stamp).u8(identity.hello.count());
 }
 
 void write(Writer& out, const Probe& probe) {

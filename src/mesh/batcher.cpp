@@ -74,7 +74,7 @@ void Batcher::send() {
 }
 
 Time Batcher::poll() {
-  // A router with no neighbour has no budget to stop it, so one call does a bounded amount.
+  // On a very fast link the budget is slow to stop it, so one call does a bounded amount.
   for (int sent = 0; sent < 16; ++sent) {
     const Time at = due();
     if (at > context_.now) return at;

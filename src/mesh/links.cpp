@@ -1,5 +1,7 @@
 #include "mesh/links.hpp"
 
+#include <boost/container/small_vector.hpp>
+
 namespace tidemesh::mesh {
 namespace {
 
@@ -43,10 +45,22 @@ void Links::send(NeighbourId neighbour, Bytes message) {
   speaker_.send(neighbour, message);
 }
 
+void Links::spend(NeighbourId neighbour, Use use, Bytes message) {
+  speaker_.airtime(neighbour).spend(context_.now, use, message.size(),
+                                    unicast_time(neighbour, message) / frame_time(message));
+}
+
+void Links::request(NeighbourId neighbour, Bytes message) {
+  if (!budgets_.contains(neighbour)) return;
+  spend(neighbour, Use::repairs, message);
+  send(neighbour, message);
+}
+
 void Links::send_bulk(NeighbourId neighbour, Bytes message) {
   const auto found = budgets_.find(neighbour);
   if (found == budgets_.end()) return;
   found->second.spent_on_bulk += unicast_time(neighbour, message);
+  spend(neighbour, Use::bulk, message);
   send(neighbour, message);
 }
 
@@ -59,19 +73,33 @@ void Links::send_express(NeighbourId neighbour, Bytes message) {
   send(neighbour, message);
 }
 
-void Links::repair(NeighbourId neighbour, Bytes message) {
+bool Links::crowded() const { return budgets_.size() > kMaxCopies; }
+
+bool Links::repair(NeighbourId neighbour, Bytes batch) {
   Budget& budget = budgets_.at(neighbour);
-  const double seconds = unicast_time(neighbour, message);
-  charge(budget, seconds);
-  budget.last_unicast = context_.now;
+  const double seconds = unicast_time(neighbour, batch);
   ++budget.lost;
   budget.repairs.spend(context_.now, seconds * std::min(slowdown(budget), kMaxRepairSlowdown));
-  speaker_.send(neighbour, message);
+  if (crowded()) {
+    multicast(batch, Urgency::urgent, Use::repairs);
+    return true;
+  }
+  charge(budget, seconds);
+  spend(neighbour, Use::repairs, batch);
+  budget.last_unicast = context_.now;
+  speaker_.send(neighbour, batch);
+  return false;
 }
 
-void Links::multicast(Bytes message, Urgency urgency) {
-  if (budgets_.empty()) return;
-  for (auto& [neighbour, budget] : budgets_) charge(budget, frame_time(message));
+void Links::multicast(Bytes message, Urgency urgency, Use use) {
+  boost::container::small_vector<babel::Airtime*, 4> radios;
+  for (auto& [neighbour, budget] : budgets_) {
+    charge(budget, frame_time(message));
+    babel::Airtime* radio = &speaker_.airtime(neighbour);
+    if (std::ranges::count(radios, radio) > 0) continue;
+    radios.push_back(radio);
+    radio->spend(context_.now, use, message.size());
+  }
   speaker_.multicast(message, urgency);
 }
 
@@ -79,11 +107,15 @@ void Links::multicast(Bytes message, Urgency urgency) {
 void Links::send_batch(Bytes batch, Urgency urgency) {
   const size_t for_length = std::max(span_ - kShortSpan, 0) / kMetricPerCopy;
   const size_t copies = urgency == Urgency::urgent ? kMaxCopies : std::min(for_length, kMaxCopies);
-  if (budgets_.size() <= copies) {
-    for (const auto& [neighbour, budget] : budgets_) send(neighbour, batch);
+  const auto congested = [&](const auto& link) { return speaker_.airtime(link.first).congested(context_.now); };
+  if (budgets_.size() <= copies && std::ranges::none_of(budgets_, congested)) {
+    for (const auto& [neighbour, budget] : budgets_) {
+      spend(neighbour, Use::news, batch);
+      send(neighbour, batch);
+    }
     return;
   }
-  multicast(batch, urgency);
+  multicast(batch, urgency, Use::news);
   for (auto& [neighbour, budget] : budgets_) ++budget.batches;
 }
 
@@ -131,9 +163,18 @@ void Links::on_congestion(NeighbourId neighbour) {
   context_.count("mesh.congestion");
 }
 
+Duration Links::timeout(NeighbourId neighbour, unsigned attempt) const {
+  const Duration sending(2 * babel::kMaxMessage * 8000 / context_.settings.link_kbps);
+  return RoundTrip::backed_off(round_trip(neighbour).timeout() + sending, attempt);
+}
+
+Time Links::request_ready_at(NeighbourId neighbour) const {
+  return speaker_.airtime(neighbour).ready_at(context_.now, Use::repairs);
+}
+
 Time Links::repair_ready_at(NeighbourId neighbour) const {
   const Budget& budget = budgets_.at(neighbour);
-  return std::max(budget.live.ready_at(context_.now, 0), budget.repairs.ready_at(context_.now, 0));
+  return std::max({budget.live.ready_at(context_.now, 0), budget.repairs.ready_at(context_.now, 0), request_ready_at(neighbour)});
 }
 
 Time Links::bulk_ready_at(NeighbourId neighbour) const {
@@ -141,14 +182,14 @@ Time Links::bulk_ready_at(NeighbourId neighbour) const {
   if (found == budgets_.end()) return kNever;
   const Budget& budget = found->second;
   const Time turn = budget.last_large + std::chrono::ceil<Duration>(kBulkTurn * slowdown(budget));
-  return std::max(budget.live.ready_at(context_.now, kRepairReserve),
-                  std::min(budget.bulk.ready_at(context_.now, 0), turn));
+  return std::max({budget.live.ready_at(context_.now, kRepairReserve),
+                  std::min(budget.bulk.ready_at(context_.now, 0), turn), speaker_.airtime(neighbour).ready_at(context_.now, Use::bulk)});
 }
 
 Time Links::live_ready_at() const {
-  Time ready = context_.now;
+  Time ready = budgets_.empty() ? kNever : context_.now;
   for (const auto& [neighbour, budget] : budgets_) {
-    ready = std::max(ready, budget.live.ready_at(context_.now, kRepairReserve));
+    ready = std::max({ready, budget.live.ready_at(context_.now, kRepairReserve), speaker_.airtime(neighbour).ready_at(context_.now, Use::news)});
   }
   return ready;
 }

@@ -8,12 +8,13 @@
 namespace tidemesh::mesh {
 
 using babel::NeighbourId;
+using babel::Use;
 
 // These are walked at every wake, when each node of a tree would be a cache miss.
 template <typename T>
 using ByNeighbour = boost::container::flat_map<NeighbourId, T>;
 
-// Sends messages, and keeps account of the share of each link that they take. Only express ones are refused:
+// Sends messages, and keeps account of the share of each link, and of each radio, that they take. Only express ones are refused:
 // senders of traffic that can wait ask when there is room for it.
 class Links {
  public:
@@ -24,12 +25,19 @@ class Links {
 
   void set_span(uint16_t metric) { span_ = metric; }
 
+  size_t size() const { return budgets_.size(); }
+
   void send(NeighbourId neighbour, Bytes message);
+  // A request for something, which waits for request_ready_at().
+  void request(NeighbourId neighbour, Bytes message);
   // For pages and catch-up.
   void send_bulk(NeighbourId neighbour, Bytes message);
   void send_express(NeighbourId neighbour, Bytes message);
-  void repair(NeighbourId neighbour, Bytes message);
-  void multicast(Bytes message, Urgency urgency);
+  // True if it went to all the neighbours.
+  bool repair(NeighbourId neighbour, Bytes batch);
+  void set_beacon(Bytes message) { speaker_.set_beacon(message); }
+  bool meeting() const { return speaker_.meeting(); }
+  void doubt(NeighbourId neighbour) { speaker_.doubt(neighbour); }
   // Each repair counts as the loss of one of these.
   void send_batch(Bytes batch, Urgency urgency);
 
@@ -46,10 +54,15 @@ class Links {
   double spent_on_bulk(NeighbourId neighbour) const { return budgets_.at(neighbour).spent_on_bulk; }
 
   RoundTrip round_trip(NeighbourId neighbour) const { return speaker_.round_trip(neighbour); }
+  // For the answer to a request, which may be a message of the greatest size.
+  Duration timeout(NeighbourId neighbour, unsigned attempt) const;
+  // So many routers share the radio that what one has missed, several have.
+  bool crowded() const;
   Duration grace() const { return speaker_.grace(); }
+  Time request_ready_at(NeighbourId neighbour) const;
   Time repair_ready_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
-  // For a multicast, which crosses every link.
+  // For a multicast, which crosses every link. Never, while there is none.
   Time live_ready_at() const;
 
  private:
@@ -70,6 +83,8 @@ class Links {
     double slowdown = 1;  // as of `congested`
   };
 
+  void multicast(Bytes message, Urgency urgency, Use use);
+  void spend(NeighbourId neighbour, Use use, Bytes message);
   double slowdown(const Budget& budget) const;
   double least_slowdown() const;
   double frame_time(Bytes message) const;

@@ -12,6 +12,8 @@ namespace tidemesh::mesh {
 namespace {
 
 constexpr Duration kSweepInterval = 5s;
+// Far too short for the numbers of a neighbour's batches to come round again.
+constexpr Duration kLongestPause = 60s;
 // A router this new wants the best routes soon, and its links are expected to be busy.
 constexpr Duration kStarting = 10s;
 // Handovers need the shortest paths to this many of the nearest routers.
@@ -41,6 +43,7 @@ class Mesh::Parts {
 
   void open(NeighbourId neighbour, RouterId id);
   void close(NeighbourId neighbour);
+  void review(NeighbourId neighbour, Session& session);
   bool dispatch(NeighbourId neighbour, Session& session, Bytes message);
   Time poll();
 
@@ -66,6 +69,9 @@ class Mesh::Parts {
   std::map<NeighbourId, Fetch> fetches;
 
  private:
+  bool starting() const { return context.now < context.started + kStarting; }
+  bool newcomer(RouterId id) const;
+  Time fit_at(RouterId id) const;
   bool on_fetch(NeighbourId neighbour, Reader& in);
   void send_page(NeighbourId neighbour, const Fetch& fetch);
   Time serve_fetches();
@@ -76,15 +82,19 @@ class Mesh::Parts {
   Time sweep_at_ = context.now + kSweepInterval;
 };
 
-void Mesh::Parts::open(NeighbourId neighbour, RouterId id) {
+bool Mesh::Parts::newcomer(RouterId id) const {
   const auto anchor = anchors.find(id);
-  const bool starting = context.now < context.started + kStarting;
-  const bool newcomer = !anchor || !routes.settled(*anchor);
+  return !anchor || !routes.settled(*anchor);
+}
+
+Time Mesh::Parts::fit_at(RouterId id) const { return context.now + (newcomer(id) && !starting() ? kStarting : 0s); }
+
+void Mesh::Parts::open(NeighbourId neighbour, RouterId id) {
   const Session::Shared shared{context, links, anchors, routes, listener};
   Session& session =
-      sessions.try_emplace(neighbour, shared, neighbour, id, starting || newcomer).first->second;
+      sessions.try_emplace(neighbour, shared, neighbour, id, starting() || newcomer(id)).first->second;
   for (const Anchor near : routes.nearest(kFetchedFirst)) session.need(near);
-  routes.add(neighbour, id, context.now + (newcomer && !starting ? kStarting : 0s));
+  routes.add(neighbour, id, fit_at(id));
   context.count("mesh.sessions");
   listener.on_session_opened(neighbour);
 }
@@ -94,6 +104,19 @@ void Mesh::Parts::close(NeighbourId neighbour) {
   sessions.at(neighbour).clear();
   sessions.erase(neighbour);
   listener.on_session_closed(neighbour);
+}
+
+void Mesh::Parts::review(NeighbourId neighbour, Session& session) {
+  const RouterId id = session.id();
+  if (session.broken()) {
+    context.count("mesh.sessions_broken");
+    close(neighbour);
+    open(neighbour, id);
+  } else if (session.take_mended()) {
+    context.count("mesh.sessions_resumed");
+    listener.on_session_resumed(neighbour);
+    routes.resume(neighbour, fit_at(id));
+  }
 }
 
 bool Mesh::Parts::dispatch(NeighbourId neighbour, Session& session, Bytes message) {
@@ -169,6 +192,10 @@ Time Mesh::Parts::serve_fetches() {
 // An idle anchor is first taken out of the neighbours' dictionaries, and forgotten once it is out of all
 // of theirs too. Until then one of them may name it.
 void Mesh::Parts::sweep() {
+  for (auto next = sessions.begin(); next != sessions.end();) {
+    const auto& [neighbour, session] = *next++;
+    if (context.now - session.paused_since().value_or(context.now) > kLongestPause) close(neighbour);
+  }
   for (Anchor anchor = 1; anchor < anchors.end(); ++anchor) {
     if (!anchors.exists(anchor)) continue;
     const bool expired = routes.expire(anchor);
@@ -190,7 +217,9 @@ void Mesh::Parts::sweep() {
 // A router in the middle has routes half as long as the district, but carries news from end to end.
 void Mesh::Parts::measure_district() {
   int span = static_cast<int>(farthest_);
-  for (const auto& [neighbour, session] : sessions) span = std::max(span, session.span() - kSpanFading);
+  for (const auto& [neighbour, session] : sessions) {
+    if (!session.paused_since()) span = std::max(span, session.span() - kSpanFading);
+  }
   batcher.set_district(routes.reachable(), span);
   links.set_span(span);
 }
@@ -202,6 +231,7 @@ Time Mesh::Parts::poll() {
   const std::vector<Anchor> missed = routes.take_missed();
   for (auto& [neighbour, session] : sessions) {
     for (const Anchor anchor : missed) session.need(anchor);
+    if (session.paused_since()) continue;
     due = std::min(due, session.poll());
     routes.set_toll(neighbour, pacer.toll(neighbour));
     if (session.lag() > kMostLag) lagging_until[neighbour] = context.now + kLagRemembered;
@@ -224,6 +254,12 @@ void Mesh::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   parts_->links.add(neighbour);
   parts_->pacer.add(neighbour);
   parts_->courier.add(neighbour, id);
+  const auto paused = parts_->sessions.find(neighbour);
+  if (paused != parts_->sessions.end() && paused->second.id() == id) {
+    paused->second.resume();
+    return parts_->review(neighbour, paused->second);
+  }
+  if (paused != parts_->sessions.end()) parts_->close(neighbour);
   parts_->open(neighbour, id);
 }
 
@@ -233,7 +269,9 @@ void Mesh::on_neighbour_down(NeighbourId neighbour) {
   parts_->outbox.remove(neighbour);
   parts_->fetches.erase(neighbour);
   parts_->lagging_until.erase(neighbour);
-  parts_->close(neighbour);
+  parts_->sessions.at(neighbour).pause();
+  parts_->routes.pause(neighbour);
+  parts_->listener.on_session_paused(neighbour);
   parts_->courier.remove(neighbour);
 }
 
@@ -246,11 +284,7 @@ void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) 
   if (found == parts_->sessions.end()) return;
   Session& session = found->second;
   if (!parts_->dispatch(neighbour, session, message)) parts_->context.count("mesh.malformed");
-  if (!session.broken()) return;
-  const RouterId id = session.id();
-  parts_->context.count("mesh.sessions_broken");
-  parts_->close(neighbour);
-  parts_->open(neighbour, id);
+  parts_->review(neighbour, session);
 }
 
 void Mesh::drain() {
@@ -319,6 +353,22 @@ void Mesh::send_routed(Anchor to, Bytes payload) {
 Duration Mesh::timeout(Anchor to, unsigned attempt) const { return parts_->paths.timeout(to, attempt); }
 
 void Mesh::on_round_trip(Anchor to, Duration trip) { parts_->paths.sample(to, trip); }
+
+Duration Mesh::direct_timeout(NeighbourId neighbour, unsigned attempt) const {
+  return parts_->links.timeout(neighbour, attempt);
+}
+
+bool Mesh::joining() const {
+  return parts_->links.meeting() ||
+         std::ranges::any_of(parts_->sessions, [](const auto& entry) { return entry.second.joining(); });
+}
+
+void Mesh::send_request(NeighbourId neighbour, Bytes payload) {
+  assert(payload.size() <= kMaxPayload);
+  parts_->links.request(neighbour, begin(Message::direct).put(payload).bytes());
+}
+
+Time Mesh::request_ready_at(NeighbourId neighbour) const { return parts_->links.request_ready_at(neighbour); }
 
 RoundTrip Mesh::round_trip(NeighbourId neighbour) const { return parts_->links.round_trip(neighbour); }
 

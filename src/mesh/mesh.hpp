@@ -30,6 +30,10 @@ class Mesh {
     virtual void on_session_opened(NeighbourId neighbour) = 0;
     virtual void on_session_synced(NeighbourId neighbour) = 0;
     virtual void on_session_closed(NeighbourId neighbour) = 0;
+    // While its link is down, no route uses the neighbour but what it said stands. The batches that were
+    // missed come before on_session_resumed. A paused session may be paused again, or closed.
+    virtual void on_session_paused(NeighbourId neighbour) = 0;
+    virtual void on_session_resumed(NeighbourId neighbour) = 0;
 
     // A row takes 20 bytes at most.
     virtual void write_row(Anchor anchor, Writer& out) = 0;
@@ -94,8 +98,13 @@ class Mesh {
   std::vector<Anchor> nearest(size_t count) const;  // other routers with a route, nearest first
   std::vector<RouteView> routes() const;
 
-  // These three are unicast, and may be lost. A direct message that mends the table counts as bulk.
+  // A neighbour may be about to show that this router is behind.
+  bool joining() const;
+
+  // These four are unicast, and may be lost. A direct message that mends the table counts as bulk.
   void send_bulk(NeighbourId neighbour, Bytes payload);
+  // A direct message that asks for bulk.
+  void send_request(NeighbourId neighbour, Bytes payload);
   // It may wait 15 ms at each busy link.
   void send_routed(Anchor to, Bytes payload);
   void send_routed(RouterId to, Bytes payload) {
@@ -105,12 +114,14 @@ class Mesh {
   void send_express(NeighbourId neighbour, Bytes payload);
   // When the link's control budget will have room for a whole bulk message to that neighbour.
   Time bulk_ready_at(NeighbourId neighbour) const;
+  Time request_ready_at(NeighbourId neighbour) const;
 
   // How long to wait for the answer to a routed message before sending it again. The first attempt is 0.
   Duration timeout(Anchor to, unsigned attempt) const;
   // An answer came this long after the very attempt that it answers.
   void on_round_trip(Anchor to, Duration trip);
-  // Of the link to a neighbour, for the timeouts of direct messages.
+  // The same for a direct message.
+  Duration direct_timeout(NeighbourId neighbour, unsigned attempt) const;
   RoundTrip round_trip(NeighbourId neighbour) const;
 
  private:

@@ -13,6 +13,7 @@ struct Offers {
   RouterId id;
   uint16_t cost = 0;
   Time fit_at;
+  bool paused = false;  // with its session
   bool draining = false;
   bool lagging = false;
   uint16_t toll = 0;

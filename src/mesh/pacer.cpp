@@ -24,6 +24,9 @@ constexpr double kLeastOnDoubt = 0.85;
 constexpr double kLeast = 1.0 / 8;
 constexpr double kMost = 1e5;
 
+// With less than this share going to phones there is no pace to find, and echoes would only fill the air.
+constexpr double kIdle = 0.001;
+
 constexpr double kLeastRise = 1.02;
 constexpr Duration kHold = 2s;
 
@@ -87,10 +90,10 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   apply(neighbour, pace);
 
   const bool busy = pace.dropped_at == now ||
-                    std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2 || pace.unanswered > 0;
+                    std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2 || (pace.unanswered > 0 && pace.phones > kIdle);
   busy_ = busy_ || busy;
   pace.unechoed += passed;
-  const bool enough = pace.unechoed >= kBytesPerEcho || pace.round_trip == 0us;
+  const bool enough = pace.unechoed >= kBytesPerEcho || (pace.round_trip == 0us && pace.unechoed > 0);
   if (!busy && (!enough || now < pace.echoed_at + kQuietInterval)) return;
   pace.echoed_at = now;
   pace.unechoed = 0;

@@ -86,7 +86,9 @@ void Routes::continue_search(Anchor anchor) {
     context_.count("mesh.seqno_requests");
     publisher_.ask(anchor, Entry::Kind::wish, {route.distance.seqno, 0}, tag_of(offers_.at(*asked).id),
                    search.round == 0 ? Pace::urgent : Pace::live);
-    search.due = context_.now + kRequestRetry * (1 << search.round);
+    const Duration there_and_back =
+        speaker_.round_trip(*asked).smoothed() * (offers_.at(*asked).metric(anchor) / kCleanHop);
+    search.due = context_.now + RoundTrip::backed_off(std::max(kRequestRetry, there_and_back), search.round);
     if (search.round < kMaxRequestDoublings) ++search.round;
   }
   timers_.emplace(search.due, anchor, Task::search);

@@ -49,17 +49,31 @@ void Routes::add(NeighbourId neighbour, RouterId id, Time fit_at) {
   offers_[neighbour] = {.id = id, .cost = hop_cost(speaker_.cost(neighbour)), .fit_at = fit_at};
 }
 
-void Routes::remove(NeighbourId neighbour) {
-  offers_.at(neighbour).distances.clear();
+void Routes::pause(NeighbourId neighbour) {
+  Offers& offers = offers_.at(neighbour);
+  if (std::exchange(offers.paused, true)) return;
+  offers.cost = babel::kInfinity;
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (routes_[anchor].via == neighbour) select(anchor);
     if (routes_[anchor].trail == neighbour) drop_trail(anchor);
   }
+}
+
+void Routes::resume(NeighbourId neighbour, Time fit_at) {
+  Offers& offers = offers_.at(neighbour);
+  offers.paused = false;
+  offers.fit_at = std::max(offers.fit_at, fit_at);
+  on_cost_changed(neighbour);
+}
+
+void Routes::remove(NeighbourId neighbour) {
+  pause(neighbour);
   offers_.erase(neighbour);
 }
 
 void Routes::on_cost_changed(NeighbourId neighbour) {
   Offers& offers = offers_.at(neighbour);
+  if (offers.paused) return;
   const uint16_t cost =
       hop_cost(offers.lagging ? babel::kInfinity : speaker_.cost(neighbour) + 2 * offers.toll);
   if (std::abs(cost - offers.cost) < kCostStep) return;

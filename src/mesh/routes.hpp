@@ -26,6 +26,9 @@ class Routes {
 
   // Until `fit_at` the neighbour may be catching up, and lack host routes that nothing shows to be missing.
   void add(NeighbourId neighbour, RouterId id, Time fit_at);
+  // What a paused neighbour offers is remembered, and not used.
+  void pause(NeighbourId neighbour);
+  void resume(NeighbourId neighbour, Time fit_at);
   void remove(NeighbourId neighbour);
   void on_cost_changed(NeighbourId neighbour);
   // Host routes come only from the next hop, so one whose batches are late costs as much as a link can.

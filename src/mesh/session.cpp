@@ -11,8 +11,10 @@ constexpr Duration kSlowPageGap = 1750ms;
 constexpr Duration kSecondLook = 400ms;
 // Batches this old are mostly outdated, and a new session fetches only what is true by now.
 constexpr Duration kHopelessLag = 8s;
-constexpr Duration kFetchRetry = 60ms;
-constexpr uint8_t kMaxFetchDoublings = 3;
+// After an outage, a new session is cheaper than more batches than this.
+constexpr size_t kMostMissed = 64;
+// A page may have to wait for its turn.
+constexpr Duration kPageWait = 30ms;
 
 }  // namespace
 
@@ -30,7 +32,33 @@ std::optional<Anchor> Session::name_of(Anchor ours) const {
 }
 
 void Session::expect(Sequence end) {
-  if (inbox_ && (!inbox_->expect(end) || lag() > kHopelessLag)) broken_ = true;
+  if (!inbox_) return;
+  broken_ |= !inbox_->expect(end) || lag() > kHopelessLag;
+  if (state_ != State::resumed) return;
+  state_ = State::mending;
+  broken_ |= inbox_->backlog() > kMostMissed;
+}
+
+void Session::pause() {
+  state_ = State::paused;
+  paused_at_ = shared_.context.now;
+}
+
+void Session::resume() {
+  state_ = inbox_ ? State::resumed : State::mending;
+  if (inbox_) inbox_->restart();
+  unanswered_ = 0;
+}
+
+bool Session::take_mended() {
+  if (state_ != State::mending || (inbox_ && inbox_->backlog() > 0)) return false;
+  state_ = State::live;
+  return true;
+}
+
+// A session that fetches slowly leads nowhere new.
+bool Session::joining() const {
+  return state_ != State::paused && (state_ != State::live || (!synced() && (hurried_ || !inbox_)));
 }
 
 bool Session::on_batch(Bytes message) {
@@ -210,6 +238,8 @@ void Session::need(Anchor anchor) {
 
 Time Session::poll() {
   const Time now = shared_.context.now;
+  if (state_ == State::paused) return kNever;
+  if (fetch_at_ <= now) fetch_at_ = shared_.links.request_ready_at(neighbour_);
   if (fetch_at_ <= now) {
     Writer fetch = begin(Message::fetch);
     const bool few = out_of_turn() <= kMaxNamed;
@@ -218,9 +248,9 @@ Time Session::poll() {
       for (const auto& [theirs, plea] : early_pleas_) fetch.u16(theirs);
       for (const RouterId id : named_) fetch.u64(id.value);
     }
-    shared_.links.send(neighbour_, fetch.bytes());
-    fetch_at_ = now + kFetchRetry * (1 << unanswered_);
-    if (unanswered_ < kMaxFetchDoublings) ++unanswered_;
+    if (unanswered_ > 0) shared_.links.doubt(neighbour_);
+    shared_.links.request(neighbour_, fetch.bytes());
+    fetch_at_ = now + RoundTrip::backed_off(shared_.links.timeout(neighbour_, 0) + kPageWait, unanswered_++);
   }
   return inbox_ ? std::min(fetch_at_, inbox_->poll()) : fetch_at_;
 }

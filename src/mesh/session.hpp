@@ -42,6 +42,17 @@ class Session {
   bool on_gone(Bytes message);
   bool on_page(Bytes message);
 
+  // The link has gone down, or come back. All that was heard is kept, and only what was missed is fetched.
+  void pause();
+  void resume();
+  std::optional<Time> paused_since() const {
+    return state_ == State::paused ? std::optional(paused_at_) : std::nullopt;
+  }
+  // True once, when a session that has resumed has all that it missed.
+  bool take_mended();
+  // It may be about to bring much that this router lacks.
+  bool joining() const;
+
   // Fetches this anchor's row ahead of its turn, in case the neighbour has a route.
   void need(Anchor anchor);
   Time poll();
@@ -49,6 +60,9 @@ class Session {
   void clear();
 
  private:
+  // A session has resumed until it learns how far the stream has got, and then mends until it is there too.
+  enum class State : uint8_t { live, paused, resumed, mending };
+
   struct Page {
     Sequence stamp;
     uint16_t next;
@@ -85,7 +99,9 @@ class Session {
   // Searches and wishes that came before their anchor's page, by the neighbour's number. None is sent twice.
   std::map<Anchor, std::pair<Entry, Time>> early_pleas_;
   Time fetch_at_;
-  uint8_t unanswered_ = 0;
+  unsigned unanswered_ = 0;
+  State state_ = State::live;
+  Time paused_at_;
   bool hurried_;
   bool overtaken_ = false;  // a batch overtook the last page, so batches wait for the next one
   bool broken_ = false;

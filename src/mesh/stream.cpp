@@ -3,13 +3,11 @@
 namespace tidemesh::mesh {
 namespace {
 
-// Just before Babel would send a Hello anyway, so it costs hardly anything.
-constexpr Duration kReminder = 90ms;
-constexpr unsigned kEagerReminders = 16;
-constexpr Duration kIdleReminder = 2s;
-
 constexpr size_t kMaxRequested = 64;
-constexpr Duration kLongestRetry = 500ms;
+// A link may simply be very lossy, and requests that backed off for ever would let its session break.
+constexpr Duration kLongestBackoff = 500ms;
+// In a crowd, the first to ask usually asks for all.
+constexpr Duration kWaitPerNeighbour = 4ms;
 // Unicast is rarely lost this many times running, unless a queue is overflowing.
 constexpr uint8_t kStrugglingAfter = 2;
 
@@ -19,8 +17,7 @@ void Outbox::send(Bytes batch, Urgency urgency) {
   for (auto& [neighbour, repairs] : repairs_) repairs.repaired.reset(next_ % kRingSize);
   ring_[next_++ % kRingSize] = Buffer(batch.begin(), batch.end());
   links_.send_batch(batch, urgency);
-  reminders_ = 0;
-  remind_at_ = context_.now + kReminder;
+  links_.set_beacon(begin(Message::mark).u16(next_).bytes());
 }
 
 const Buffer* Outbox::find(Sequence sequence) const {
@@ -42,23 +39,18 @@ bool Outbox::on_request(NeighbourId neighbour, Reader& in) {
   return true;
 }
 
-void Outbox::remind() {
-  links_.multicast(begin(Message::mark).u16(next_).bytes(), Urgency::routine);
-  context_.count("mesh.reminders");
-  remind_at_ = context_.now + (++reminders_ < kEagerReminders ? kReminder : kIdleReminder);
-}
-
 Time Outbox::poll() {
-  if (remind_at_ <= context_.now) remind();
-  Time due = remind_at_;
+  Time due = kNever;
   for (auto& [neighbour, repairs] : repairs_) {
     auto& wanted = repairs.wanted;
     while (!wanted.empty() && links_.repair_ready_at(neighbour) <= context_.now) {
       if (const Buffer* batch = find(wanted.front())) {
-        links_.repair(neighbour, *batch);
-        repairs.repaired.set(wanted.front() % kRingSize);
-        context_.count("mesh.repairs");
+        const Sequence sequence = wanted.front();
         wanted.pop_front();
+        repairs.repaired.set(sequence % kRingSize);
+        context_.count("mesh.repairs");
+        if (!links_.repair(neighbour, *batch)) continue;
+        for (auto& [other, theirs] : repairs_) std::erase(theirs.wanted, sequence);
       } else {
         links_.send(neighbour, begin(Message::gone).u16(wanted.front()).bytes());
         wanted.clear();
@@ -72,9 +64,19 @@ Time Outbox::poll() {
 bool Inbox::expect(Sequence end) {
   if (!babel::newer(end, next_)) return true;
   if (index(end) > kRingSize) return false;
-  if (index(end) > window_.size())
-    window_.resize(index(end), {.missed = context_.now, .ask_at = context_.now});
+  if (index(end) > window_.size()) window_.resize(index(end), {.missed = context_.now, .ask_at = first_ask()});
   return true;
+}
+
+Duration Inbox::longest_wait() const { return std::max(links_.timeout(neighbour_, 1), kLongestBackoff); }
+
+Time Inbox::first_ask() const {
+  if (!links_.crowded()) return context_.now;
+  return context_.now + context_.random.between(0ms, kWaitPerNeighbour * links_.size());
+}
+
+void Inbox::restart() {
+  for (Slot& slot : window_) slot = {.batch = std::move(slot.batch), .missed = context_.now, .ask_at = first_ask()};
 }
 
 bool Inbox::awaits(Sequence sequence) const {
@@ -85,8 +87,8 @@ void Inbox::put(Sequence sequence, Bytes batch) {
   if (!awaits(sequence)) return;
   Slot& slot = window_[index(sequence)];
   slot.batch.assign(batch.begin(), batch.end());
-  if (slot.asked > 0)
-    round_trip_ += (std::min(context_.now - slot.first_asked, kLongestRetry) - round_trip_) / 8;
+  // Which request it answers is unknown, so the sample errs on the long side.
+  if (slot.asked > 0) round_trip_.sample(std::min(context_.now - slot.first_asked, longest_wait()));
 }
 
 std::optional<Buffer> Inbox::take() {
@@ -98,8 +100,12 @@ std::optional<Buffer> Inbox::take() {
 }
 
 Time Inbox::poll() {
+  if (window_.empty()) return kNever;
+  const Time ready = links_.request_ready_at(neighbour_);
+  if (ready > context_.now) return ready;
   Time due = kNever;
   Writer missing;
+  bool repeated = false;
   bool struggling = false;
   size_t considered = 0;
   for (size_t i = 0; i < window_.size() && considered < kMaxRequested; ++i) {
@@ -108,15 +114,16 @@ Time Inbox::poll() {
     ++considered;
     if (slot.ask_at <= context_.now) {
       if (slot.asked == 0) slot.first_asked = context_.now;
+      repeated |= slot.asked > 0;
       struggling |= slot.asked >= kStrugglingAfter;
-      slot.ask_at = context_.now + std::min((2 * round_trip_ + 10ms) * (1 << slot.asked), kLongestRetry);
-      slot.asked = std::min(slot.asked + 1, 6);
+      slot.ask_at = first_ask() + std::clamp(round_trip_.timeout(slot.asked++), links_.timeout(neighbour_, 0), longest_wait());
       missing.u16(next_ + i);
     }
     due = std::min(due, slot.ask_at);
   }
   if (!missing.empty()) {
-    links_.send(neighbour_, begin(Message::request).u8(struggling).put(missing.bytes()).bytes());
+    if (repeated) links_.doubt(neighbour_);
+    links_.request(neighbour_, begin(Message::request).u8(struggling).put(missing.bytes()).bytes());
   }
   return due;
 }

@@ -18,8 +18,7 @@ class Outbox {
   Outbox(Context& context, Links& links) : context_(context), links_(links) {}
 
   Sequence next() const { return next_; }
-  // `batch` carries the number next(). Until another follows, neighbours are reminded of it, since a lost
-  // last batch leaves no gap to notice.
+  // `batch` carries the number next(). A lost last batch leaves no gap to notice, so Hellos carry the number too.
   void send(Bytes batch, Urgency urgency = Urgency::routine);
 
   bool on_request(NeighbourId neighbour, Reader& in);  // false if malformed
@@ -33,15 +32,12 @@ class Outbox {
   };
 
   const Buffer* find(Sequence sequence) const;
-  void remind();
 
   Context& context_;
   Links& links_;
   std::array<Buffer, kRingSize> ring_;
   Sequence next_ = 0;
   ByNeighbour<Repairs> repairs_;
-  Time remind_at_ = kNever;
-  unsigned reminders_ = 0;
 };
 
 // One neighbour's batches, from a given number on.
@@ -57,6 +53,9 @@ class Inbox {
   void put(Sequence sequence, Bytes batch);
   std::optional<Buffer> take();
   bool awaits(Sequence sequence) const;
+  size_t backlog() const { return window_.size(); }
+  // The link is back, and the time for which it was down does not count.
+  void restart();
   // How long the next batch has been known to be missing.
   Duration lag() const { return window_.empty() ? Duration{} : context_.now - window_.front().missed; }
 
@@ -68,9 +67,11 @@ class Inbox {
     Time missed;
     Time first_asked;
     Time ask_at;
-    uint8_t asked = 0;
+    unsigned asked = 0;
   };
 
+  Time first_ask() const;
+  Duration longest_wait() const;
   size_t index(Sequence sequence) const { return static_cast<Sequence>(sequence - next_); }
 
   Context& context_;
@@ -78,7 +79,7 @@ class Inbox {
   NeighbourId neighbour_;
   Sequence next_;
   std::deque<Slot> window_;
-  Duration round_trip_ = 10ms;
+  RoundTrip round_trip_{10ms};  // which includes a repair's wait for its turn
 };
 
 }  // namespace tidemesh::mesh

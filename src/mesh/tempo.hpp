@@ -19,9 +19,11 @@ class Tempo {
   Time last() const { return last_; }
 
   // News has two seconds to cross the district, so a very large or long one waits less at each hop.
-  void set_district(size_t routers, uint32_t span) {
+  // In a crowd, each batch is missed and asked for by several routers, and has few hops to go.
+  void set_district(size_t routers, uint32_t span, size_t neighbours = 0) {
     const double excess = std::max(routers / kManyRouters, span / kLongMetric);
     interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
+    if (neighbours > kCrowd) interval_ += (neighbours - kCrowd) * kIntervalPerNeighbour;
   }
 
   // When the next batch is due, given how many items are waiting now.
@@ -31,7 +33,7 @@ class Tempo {
     waiting_ = waiting;
     if (waiting == 0) return kNever;
     const Time enough = now + std::chrono::ceil<Duration>((patience_ - waited_) / waiting_);
-    return std::clamp(enough, last_ + kShortestGap, last_ + kLongestGap);
+    return std::clamp(enough, last_ + kShortestGap, last_ + std::max(kLongestGap, 3 * interval_));
   }
 
   // A batch that was urgent, or the rest of a full one, is not `chosen` here.
@@ -51,6 +53,8 @@ class Tempo {
 
   static constexpr double kManyRouters = 2000;
   static constexpr double kLongMetric = 2000;  // about 55 hops
+  static constexpr size_t kCrowd = 16;
+  static constexpr Duration kIntervalPerNeighbour = 12ms;
   static constexpr Duration kShortestGap = 5ms;
   static constexpr Duration kLongestGap = 3 * kBatchInterval;
   static constexpr Duration kLeastPatience = 2ms;

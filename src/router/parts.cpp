@@ -5,8 +5,9 @@ namespace {
 
 using table::Claim;
 
-// A router that is called this late has been paused, and may have missed anything.
-constexpr Duration kPause = 700ms;
+// A router that is called this late has been paused, and may have missed anything. After a shorter stall its
+// sessions resume, and it is soon no further behind than a router at the end of a slow link.
+constexpr Duration kPause = 5s;
 
 RouterId new_id(const Boot& boot) {
   return {boot.hardware.number() << 40 | Reader(boot.entropy).number(5) | 1};

@@ -52,7 +52,12 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_rival_origin(const Prefix& prefix, RouterId origin) override;
 
   void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
-  void on_session_synced(NeighbourId neighbour) override { flood.on_session_synced(neighbour); }
+  void on_session_synced(NeighbourId) override {}
+  void on_session_paused(NeighbourId neighbour) override {
+    flood.on_session_paused(neighbour);
+    catch_up.on_session_closed(neighbour);
+  }
+  void on_session_resumed(NeighbourId neighbour) override { flood.on_session_resumed(neighbour); }
   void on_session_closed(NeighbourId neighbour) override;
   void write_row(Anchor anchor, Writer& out) override { flood.write_row(anchor, out); }
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) override {

@@ -16,10 +16,8 @@ static_assert(2 + kMaxRequestLogs * kMaxItemBytes <= mesh::kMaxPayload);
 // The asker can only guess at sizes. It asks again for the rest, unless it has found a greater need.
 constexpr size_t kMaxAnswerMessages = 6;
 
-constexpr Duration kFirstPatience = 200ms;
-constexpr Duration kMaxPatience = 3s;
-// Live news may use the whole budget of a link, and catch-up must still end.
-constexpr Duration kMaxServingGap = 60ms;
+// While live news fills a link, the answers come only now and then.
+constexpr Duration kServingGap = 170ms;
 
 constexpr size_t kMaxRunRecords = 400;
 constexpr uint8_t kBriefPlease = 0x80;
@@ -148,9 +146,17 @@ void CatchUp::drop_satisfied() {
   }
 }
 
+Time CatchUp::deadline(NeighbourId neighbour, const Asking& asking) const {
+  return context_.now + RoundTrip::backed_off(mesh_.direct_timeout(neighbour, 0) + kServingGap, asking.timeouts);
+}
+
 bool CatchUp::ask(NeighbourId neighbour) {
   const auto found = asking_.find(neighbour);
   if (found != asking_.end() && found->second.requests.size() >= kWindow) return false;
+  if (const Time ready = mesh_.request_ready_at(neighbour); ready > context_.now) {
+    ask_again_at_ = std::min(ask_again_at_, ready);
+    return false;
+  }
   Request request{.number = next_number_};
   size_t bytes = 0;
   // Only the next hop can give locations. A router that starts needs everything, and keeps all its links busy
@@ -172,9 +178,9 @@ bool CatchUp::ask(NeighbourId neighbour) {
     write_item(out, neighbour, log);
     if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
-  mesh_.send_bulk(neighbour, out.bytes());
-  Asking& asking = asking_.try_emplace(neighbour, Asking{.patience = kFirstPatience}).first->second;
-  if (asking.requests.empty()) asking.deadline = context_.now + asking.patience;
+  mesh_.send_request(neighbour, out.bytes());
+  Asking& asking = asking_[neighbour];
+  if (asking.requests.empty()) asking.deadline = deadline(neighbour, asking);
   asking.requests.push_back(std::move(request));
   return true;
 }
@@ -212,7 +218,7 @@ void CatchUp::on_pulled(NeighbourId neighbour, Reader& in) {
   if (answered == asking.requests.end()) return;
   // Requests are served in order, so the earlier ones are over too.
   finish(asking, answered - asking.requests.begin() + (last ? 1 : 0));
-  asking.deadline = context_.now + asking.patience;
+  asking.deadline = deadline(neighbour, asking);
 }
 
 Time CatchUp::poll_asking() {
@@ -220,9 +226,10 @@ Time CatchUp::poll_asking() {
     if (asking.requests.empty() || asking.deadline > context_.now) continue;
     context_.count("pulls_timed_out");
     finish(asking, asking.requests.size());
-    asking.patience = std::min(asking.patience * 2, kMaxPatience);
+    ++asking.timeouts;
   }
-  if (std::exchange(worth_asking_, false)) {
+  if (std::exchange(worth_asking_, false) || ask_again_at_ <= context_.now) {
+    ask_again_at_ = kNever;
     drop_satisfied();
     starting_ = starting_ && (behind_ > 0 || flood_.joining() || context_.now < context_.started + 1s);
     // One request to each in turn, the least busy first, spreads a large catch-up over all the links. One
@@ -230,15 +237,15 @@ Time CatchUp::poll_asking() {
     std::vector<NeighbourId> turns = behind_ > 0 ? flood_.neighbours() : std::vector<NeighbourId>();
     std::ranges::stable_sort(turns, {}, [&](NeighbourId neighbour) {
       const auto found = asking_.find(neighbour);
-      if (found == asking_.end()) return std::pair(kFirstPatience, size_t{0});
-      return std::pair(found->second.patience, found->second.requests.size());
+      if (found == asking_.end()) return std::pair(0U, size_t{0});
+      return std::pair(found->second.timeouts, found->second.requests.size());
     });
     for (bool asked = true; std::exchange(asked, false);) {
       for (const NeighbourId neighbour : turns) asked |= ask(neighbour);
     }
   }
   std::erase_if(asking_, [](const auto& entry) { return entry.second.requests.empty(); });
-  Time next = kNever;
+  Time next = ask_again_at_;
   for (const auto& [neighbour, asking] : asking_) next = std::min(next, asking.deadline);
   return next;
 }
@@ -257,7 +264,7 @@ void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
   }
   if (!in.ok()) return;
   send_agreed(neighbour, agreed);
-  Serving& serving = serving_.try_emplace(neighbour, Serving{.overdue = context_.now}).first->second;
+  Serving& serving = serving_[neighbour];
   if (serving.orders.size() == kWindow) serving.orders.pop_front();
   serving.orders.push_back(std::move(order));
 }
@@ -286,14 +293,13 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
     serving.orders.pop_front();
   }
   mesh_.send_bulk(neighbour, out.bytes());
-  serving.overdue = context_.now + kMaxServingGap;
 }
 
 Time CatchUp::poll_serving() {
   Time next = kNever;
   for (auto& [neighbour, serving] : serving_) {
     while (!serving.orders.empty()) {
-      const Time due = std::min(mesh_.bulk_ready_at(neighbour), serving.overdue);
+      const Time due = mesh_.bulk_ready_at(neighbour);
       if (due > context_.now) {
         next = std::min(next, due);
         break;
@@ -302,7 +308,7 @@ Time CatchUp::poll_serving() {
     }
   }
   std::erase_if(serving_, [&](const auto& entry) {
-    return entry.second.orders.empty() && entry.second.overdue <= context_.now;
+    return entry.second.orders.empty();
   });
   return next;
 }

@@ -15,6 +15,7 @@ class CatchUp {
   CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh);
 
   void on_behind(LogId log, bool small);
+  // Also when it is paused.
   void on_session_closed(NeighbourId neighbour);
   void on_pull(NeighbourId neighbour, Reader& in);
   void on_pulled(NeighbourId neighbour, Reader& in);
@@ -34,7 +35,7 @@ class CatchUp {
   };
   struct Asking {
     std::deque<Request> requests;  // at most kWindow
-    Duration patience{};
+    unsigned timeouts = 0;
     Time deadline = kNever;
   };
   struct Item {
@@ -49,7 +50,6 @@ class CatchUp {
   };
   struct Serving {
     std::deque<Order> orders;  // at most kWindow
-    Time overdue;
   };
   struct Answered {
     double records = 1;
@@ -65,6 +65,7 @@ class CatchUp {
   void send_agreed(NeighbourId neighbour, const Writer& agreed);
   void drop_satisfied();
   void write_item(Writer& out, NeighbourId neighbour, LogId log) const;
+  Time deadline(NeighbourId neighbour, const Asking& asking) const;
   bool ask(NeighbourId neighbour);
   void finish(Asking& asking, size_t requests);
   void serve(NeighbourId neighbour, Serving& serving);
@@ -85,6 +86,7 @@ class CatchUp {
   size_t behind_ = 0;
   bool starting_ = true;
   bool worth_asking_ = false;
+  Time ask_again_at_ = kNever;  // when the budget has room
   uint8_t next_number_ = 0;
   Time last_pulled_claims_;
   std::map<NeighbourId, Serving> serving_;

@@ -16,9 +16,6 @@ constexpr Duration kStillSpreading = 4s;
 constexpr size_t kMaxRunRecords = 512;
 constexpr size_t kPrefetched = 64;
 
-// A session that takes longer is being fetched slowly, because it leads nowhere new.
-constexpr Duration kMaxJoin = 2s;
-
 }  // namespace
 
 Flood::Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind)
@@ -31,23 +28,20 @@ Flood::Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behin
         progress_[origin].healed = true;
       }) {}
 
-void Flood::on_session_opened(NeighbourId neighbour) {
-  open_.push_back(neighbour);
-  unsynced_[neighbour] = context_.now;
-}
-
-void Flood::on_session_synced(NeighbourId neighbour) { unsynced_.erase(neighbour); }
-
 void Flood::on_session_closed(NeighbourId neighbour) {
-  std::erase(open_, neighbour);
-  unsynced_.erase(neighbour);
+  on_session_paused(neighbour);
   heard_[neighbour] = std::vector<Heard>();
   vouching_.on_session_closed(neighbour);
 }
 
-bool Flood::joining() const {
-  return std::ranges::any_of(unsynced_,
-                             [&](const auto& entry) { return context_.now - entry.second < kMaxJoin; });
+void Flood::on_session_resumed(NeighbourId neighbour) {
+  open_.push_back(neighbour);
+  for (size_t origin = 0; origin < heard_[neighbour].size(); ++origin) {
+    for (const Lane lane : kLanes) {
+      const LogId log{static_cast<Anchor>(origin), lane};
+      if (offers(neighbour, log)) on_behind_(log, false);
+    }
+  }
 }
 
 void Flood::on_next_hop_changed(Anchor anchor) {
@@ -60,7 +54,9 @@ void Flood::forget(Anchor anchor) {
   grown_to(progress_, anchor) = {};
   vouching_.forget(anchor);
   for (Queue& queue : queues_) queue.origins.erase(anchor);
-  for (const NeighbourId neighbour : open_) grown_to(heard_[neighbour], anchor) = {};
+  for (std::vector<Heard>& heard : heard_) {
+    if (anchor < heard.size()) heard[anchor] = {};
+  }
 }
 
 Mark Flood::heard(NeighbourId neighbour, LogId log) const {

@@ -20,8 +20,9 @@ class Flood {
 
   Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind);
 
-  void on_session_opened(NeighbourId neighbour);
-  void on_session_synced(NeighbourId neighbour);
+  void on_session_opened(NeighbourId neighbour) { open_.push_back(neighbour); }
+  void on_session_paused(NeighbourId neighbour) { std::erase(open_, neighbour); }
+  void on_session_resumed(NeighbourId neighbour);
   void on_session_closed(NeighbourId neighbour);
   void on_next_hop_changed(Anchor anchor);
   void forget(Anchor anchor);
@@ -41,7 +42,7 @@ class Flood {
 
   const std::vector<NeighbourId>& neighbours() const { return open_; }
   // Whether a new neighbour may be about to show that this router is behind.
-  bool joining() const;
+  bool joining() const { return mesh_.joining(); }
   Mark heard(NeighbourId neighbour, LogId log) const;
   Mark vouched(NeighbourId neighbour, Anchor origin) const { return vouching_.by(neighbour, origin); }
   // The neighbour has every location that is in force here, up to `mark`.
@@ -92,7 +93,6 @@ class Flood {
   mesh::Mesh& mesh_;
   OnBehind on_behind_;
   std::vector<NeighbourId> open_;
-  std::map<NeighbourId, Time> unsynced_;                         // since when
   std::array<std::vector<Heard>, babel::kMaxNeighbours> heard_;  // by anchor
   std::vector<Progress> progress_;                               // by anchor
   std::array<Queue, kLanes.size()> queues_;

@@ -160,6 +160,8 @@ class Network {
 
   // Sees every packet as it is sent.
   std::function<void(const Packet&)> tap;
+  // Says whether the air takes a packet at all.
+  std::function<bool(const Packet&)> admits;
   // Routine packets wait until their router wakes, or has slept for kRoutineWait, as in the daemon.
   bool lazy = false;
   // Of all routers together.
@@ -218,6 +220,7 @@ class Network {
     for (Packet& packet : life->host.outbox) {
       packet.sender = next.router;
       if (tap) tap(packet);
+      if (admits && !admits(packet)) continue;
       for (auto& [to, out] : routers_[next.router].wires) transmit(packet, to, out);
     }
     life->host.outbox.clear();

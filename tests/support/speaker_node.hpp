@@ -17,12 +17,15 @@ struct Node : babel::Speaker::Listener {
 
   void on_neighbour_up(babel::NeighbourId neighbour, RouterId id) override {
     EXPECT_TRUE(up.emplace(neighbour, id).second);
+    costs[neighbour] = speaker.cost(neighbour);
   }
   void on_neighbour_down(babel::NeighbourId neighbour) override {
     EXPECT_EQ(up.erase(neighbour), 1);
     ++downs;
   }
-  void on_cost_changed(babel::NeighbourId) override { ++cost_changes; }
+  void on_cost_changed(babel::NeighbourId neighbour) override {
+    cost_changes += std::exchange(costs[neighbour], speaker.cost(neighbour)) != speaker.cost(neighbour);
+  }
   void on_message(babel::NeighbourId neighbour, Bytes message, bool multicast) override {
     EXPECT_TRUE(up.contains(neighbour));
     (multicast ? multicasts : unicasts).emplace_back(message.begin(), message.end());
@@ -31,6 +34,7 @@ struct Node : babel::Speaker::Listener {
 
   babel::Speaker speaker;
   std::map<babel::NeighbourId, RouterId> up;
+  std::map<babel::NeighbourId, uint16_t> costs;
   int downs = 0;
   int cost_changes = 0;
   std::vector<Buffer> unicasts;

@@ -64,15 +64,21 @@ TEST(Neighbours, AFullQueueOrASuddenDelayIsNoFailure) {
   }
 }
 
+uint64_t sessions(Net& net, size_t router) { return net.context(router).counters["neighbour_sessions"]; }
+
 TEST(Neighbours, AnOutageOfAnyLengthEndsTheSessionAtBothEndsOrNeither) {
-  for (Duration outage = 100ms; outage < 1s; outage += 10ms) {
-    Net net = pair(kLossy, outage.count());
-    net.wire(0, 1).up = false;
-    net.run(outage);
-    net.mend(0, 1);
-    net.run(2s);
-    ASSERT_TRUE(both_up(net));
-    ASSERT_EQ(net[0].downs, net[1].downs);
+  for (const Duration least : {0s, 60s}) {
+    for (Duration outage = least + 100ms; outage < least + 1500ms; outage += 10ms) {
+      Net net = pair(kLossy, outage.count());
+      net.wire(0, 1).up = false;
+      net.run(outage);
+      net.mend(0, 1);
+      net.run(2s);
+      ASSERT_TRUE(both_up(net));
+      ASSERT_EQ(sessions(net, 0), sessions(net, 1));
+      ASSERT_TRUE(outage > 60s || sessions(net, 0) == 1);
+      ASSERT_TRUE(outage < 61s || sessions(net, 0) == 2);
+    }
   }
 }
 

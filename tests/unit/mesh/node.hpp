@@ -71,6 +71,11 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
     synced.erase(neighbour);
   }
 
+  void on_session_paused(NeighbourId neighbour) override {
+    for (const auto& [anchor, count] : views_.at(neighbour)) breaches += mesh.next_hop(anchor) == neighbour;
+  }
+  void on_session_resumed(NeighbourId neighbour) override { breaches += !views_.contains(neighbour); }
+
   void write_row(Anchor anchor, Writer& out) override { out.u32(own_[anchor].told).zeros(2); }
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) override {
     views_.at(neighbour)[anchor] = in.u32();
