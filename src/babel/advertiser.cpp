@@ -127,7 +127,7 @@ Duration Advertiser::timeout() const {
 
 void Advertiser::requeue_lost() {
   const Time sent_by = context_.now - timeout();
-  if (!timed_out()) return;
+  if (in_flight_.empty() || in_flight_.front().sent > sent_by) return;
   backoff_ = std::min(backoff_ + 1, kMaxBackoff);
   for (; !in_flight_.empty() && in_flight_.front().sent <= sent_by; in_flight_.pop_front()) {
     context_.count("babel_batches_lost");
@@ -144,7 +144,7 @@ Time Advertiser::send_at() const {
   // Bulk leaves some packets in hand, so that urgent news finds one.
   const double packets = urgent_.empty() && one_offs_.empty() ? kPacketBurst / 2 : 1;
   return std::max({bytes_.ready_at(context_.now, 1), packets_.ready_at(context_.now, packets),
- neighbour_.interface->airtime.ready_at(context_.now, Use::repairs)});
+                   neighbour_.interface->airtime.ready_at(context_.now, Use::repairs)});
 }
 
 Time Advertiser::due() const {

@@ -39,7 +39,6 @@ class Advertiser {
   // Gives the chunk to send now, if any.
   std::optional<Buffer> take();
   Time due() const;
-  bool timed_out() const { return !in_flight_.empty() && in_flight_.front().sent + timeout() <= context_.now; }
 
  private:
   struct Batch {

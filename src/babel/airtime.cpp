@@ -1,5 +1,7 @@
 #include "babel/airtime.hpp"
 
+#include <utility>
+
 namespace tidemesh::babel {
 namespace {
 
@@ -8,21 +10,29 @@ constexpr size_t kFrameOverhead = 100;
 // Waiting for the channel, the preamble and the acknowledgement.
 constexpr Duration kFrameTime = 180us;
 
-// Multiples of the fair share. The highest lets a router with six neighbours serve several catch-ups at once.
-constexpr double kHighestLevel = 64;
 // The channel may be much slower than it is said to be.
 constexpr double kLowestLevel = 0.25;
-// For queues to drain, before a cut is judged.
-constexpr Duration kCutSpacing = 300ms;
-// The more routers there are, the more harm it does when they all overshoot, and the later that shows. This
-// is multiplied by the square of their number.
-constexpr std::chrono::duration<double> kRecovery = 4ms;
+// For queues to drain, and for the Hellos that they lost to be missed, before a cut is judged.
+constexpr Duration kCutSpacing = 700ms;
+// Both are divided by the square of the number of routers, as the harm grows when they all overshoot. The
+// first is the rise in a second of Hellos. The second is the level for when many fall silent at once.
+constexpr double kRise = 700;
+constexpr double kLevelInSilence = 2000;
+constexpr Duration kLongestRise = 100ms;  // for one Hello
 
-// Silence from so many neighbours, or from over half of them, says more about the channel than about them.
-constexpr size_t kFewestSilent = 3;
-constexpr size_t kManySilent = 5;
-// A router in a crowd asks seldom, and so must remember longer.
-constexpr Duration kRememberedPerRouter = 60ms;
+// A full channel loses Hellos, and everyone on it sees that alike. This is Page's CUSUM test for that.
+constexpr double kToleratedLoss = 0.15;
+constexpr double kMostExcess = 8;
+// A longer gap is one link's outage.
+constexpr int kLongestGap = 2;
+constexpr double kHellosAveraged = 256;
+// The usual loss must not learn an overload, so it rises slowly. This is the time for it to rise by 1.
+constexpr Duration kUsualLossRise = 100s;
+
+// With fewer neighbours, a bad link or two looks like a bad channel.
+constexpr size_t kFewestNeighbours = 3;
+// Silence from so many neighbours says more about the channel than about them.
+constexpr size_t kManyOverdue = 8;
 
 }  // namespace
 
@@ -35,29 +45,33 @@ void Airtime::configure(uint32_t kbps, size_t neighbours) {
   routers_ = neighbours + 1;
 }
 
-double Airtime::level(Time now) const {
-  if (cut_to_ == 0) return kHighestLevel;
-  const double rounds = (now - cut_at_) / (kRecovery * routers_ * routers_);
-  return std::min(cut_to_ * (1 + rounds * rounds), kHighestLevel);
-}
-
-bool Airtime::congested(Time now) const { return level(now) < kHighestLevel / 4; }
-
 void Airtime::spend(Time now, Use use, size_t bytes, double frames) {
   const double seconds = frames * frame_time(kbps_, bytes).count();
-  buckets_.at(static_cast<size_t>(use)).spend(now, seconds * routers_ / level(now));
+  buckets_.at(static_cast<size_t>(use)).spend(now, seconds * routers_ / level_);
 }
 
-bool Airtime::on_unanswered(Time now, uint8_t neighbour) {
+bool Airtime::on_hello(Time now, int missed) {
+  const double lost = std::clamp(missed, 0, kLongestGap);
+  const double surprise = lost - (lost + 1) * usual_loss_;
+  const Duration waited = std::min<Duration>(now - std::exchange(last_hello_, now), 1s);
+  loss_ += (lost - (lost + 1) * loss_) / kHellosAveraged;
+  usual_loss_ = std::min(loss_, usual_loss_ + 1.0 * waited / kUsualLossRise);
   if (now < cut_at_ + kCutSpacing) return false;
-  std::erase_if(unanswered_, [&](const auto& entry) {
-    return entry.first == neighbour || now - entry.second > kRememberedPerRouter * routers_;
-  });
-  unanswered_.emplace_back(neighbour, now);
-  if (unanswered_.size() < std::clamp((routers_ + 1) / 2, kFewestSilent, kManySilent)) return false;
-  unanswered_.clear();
-  cut_to_ = std::clamp(level(now) / 2, kLowestLevel, 1.0);
+  excess_ =
+      neighbours() > kFewestNeighbours ? std::max(excess_ + surprise - (lost + 1) * kToleratedLoss, 0.0) : 0;
+  const double rise = kRise * std::min(waited, kLongestRise) / 1s / (routers_ * routers_);
+  if (excess_ < kMostExcess / 2) level_ = std::min(level_ * (1 + rise), kHighestLevel);
+  if (excess_ < kMostExcess) return false;
+  level_ = std::clamp(level_ / 2, kLowestLevel, 1.0);
+  excess_ = 0;
   cut_at_ = now;
+  return true;
+}
+
+bool Airtime::on_overdue(size_t links) {
+  const double level = std::max(kLevelInSilence / (routers_ * routers_), 1.0);
+  if (links < kManyOverdue || level_ <= level) return false;
+  level_ = level;
   return true;
 }
 

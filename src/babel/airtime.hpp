@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <vector>
 
 #include "base/token_bucket.hpp"
 
@@ -9,10 +8,11 @@ namespace tidemesh::babel {
 
 // Control traffic that can wait. Each kind has its own part of the budget, so that none can starve another.
 enum class Use : uint8_t {
-  probes,   // and challenges, together with the answers that they cause
-  news,     // batches
-  repairs,  // requests, what they bring, and prefix routes
-  bulk,     // pages and catch-up
+  probes,    // and challenges, together with the answers that they cause
+  news,      // batches
+  requests,  // for batches, pages and catch-up
+  repairs,   // batches that were missed, and prefix routes
+  bulk,      // pages and catch-up
 };
 
 // For one attempt at a frame that carries so many bytes beyond its headers and its MAC.
@@ -22,7 +22,8 @@ std::chrono::duration<double> frame_time(uint32_t kbps, size_t bytes);
 //
 // Neighbours may share the air, and what makes one of them talk often makes them all talk. So the budget is
 // a share of the channel divided by the number of routers on it. Whether the air really is shared shows only
-// in trouble, so the budget starts at many times that, falls to it when the channel seems full, and recovers.
+// in trouble, so the budget starts at many times that fair share. It falls when the channel seems full, and
+// rises again with each Hello that arrives while it does not.
 class Airtime {
  public:
   void configure(uint32_t kbps, size_t neighbours);
@@ -32,21 +33,30 @@ class Airtime {
   Time ready_at(Time now, Use use) const { return bucket(use).ready_at(now, 0); }
   bool ready(Time now, Use use) const { return bucket(use).available(now) >= 0; }
 
-  // That neighbour has let something go unanswered. True if the budget is cut, because so many have.
-  bool on_unanswered(Time now, uint8_t neighbour);
-  bool congested(Time now) const;
+  // These two return true if the budget is cut. A Hello has come, and so many just before it have not.
+  bool on_hello(Time now, int missed);
+  // So many links have been in doubt for over a round trip.
+  bool on_overdue(size_t links);
+
+  bool congested() const { return level_ < kHighestLevel / 4; }
+  size_t neighbours() const { return routers_ - 1; }
 
  private:
+  // This lets a router with six neighbours serve several catch-ups at once.
+  static constexpr double kHighestLevel = 64;
+
   const TokenBucket& bucket(Use use) const { return buckets_.at(static_cast<size_t>(use)); }
-  double level(Time now) const;
 
   // Tokens are seconds of the whole channel, as if every router on it sent the same.
-  std::array<TokenBucket, 4> buckets_{{{0.1, 0.1}, {0.15, 0.05}, {0.25, 0.05}, {0.25, 0.03}}};
+  std::array<TokenBucket, 5> buckets_{{{0.15, 0.1}, {0.1, 0.05}, {0.15, 0.03}, {0.2, 0.05}, {0.2, 0.03}}};
   uint32_t kbps_ = 1;
   size_t routers_ = 1;
-  std::vector<std::pair<uint8_t, Time>> unanswered_;  // lately, once for each neighbour
+  double level_ = kHighestLevel;  // times the fair share
+  double loss_ = 0.15;            // of Hellos
+  double usual_loss_ = loss_;
+  double excess_ = 0;  // Hellos lost beyond that, lately
+  Time last_hello_;
   Time cut_at_ = Time::min();
-  double cut_to_ = 0;  // or 0 if it never was cut
 };
 
 }  // namespace tidemesh::babel

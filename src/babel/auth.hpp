@@ -63,7 +63,6 @@ class Freshness {
   // only along with a reply.
   Verdict check(Time now, const PacketCounter& counter, const std::vector<Tlv>& tlvs, bool multicast,
                 Nonces& nonces, Writer& out, bool may_ask = true);
-  bool challenging(Time now) const { return now < nonce_expires_; }
 
  private:
   bool answered(Time now, const std::vector<Tlv>& tlvs) const;

@@ -27,7 +27,12 @@ Duration hold_time(Centiseconds interval) { return std::max<Duration>(Duration(i
 uint16_t stamp_of(Time time) { return std::chrono::floor<milliseconds>(time).time_since_epoch().count(); }
 
 Link::Link(const Timing& timing, uint32_t& sessions, Duration hold, Time now)
-    : timing_(timing), sessions_(sessions), hold_(hold), heard_(now), liveness_(timing), session_(++sessions) {
+    : timing_(timing),
+      sessions_(sessions),
+      hold_(hold),
+      heard_(now),
+      liveness_(timing),
+      session_(++sessions) {
   hasten_ihus(now);
 }
 
@@ -212,8 +217,8 @@ std::optional<Ihu> Link::take_ihu(Time now) {
 }
 
 uint16_t Link::rxcost(Time now) const {
-  const bool hearing = kind_ == Kind::stock ? now < heard_ + hello_hold_
-                                            : echoing_ && (!open_ || liveness_.hearing(now));
+  const bool hearing =
+      kind_ == Kind::stock ? now < heard_ + hello_hold_ : echoing_ && (!open_ || liveness_.hearing(now));
   return hearing ? history_.rxcost() : kInfinity;
 }
 

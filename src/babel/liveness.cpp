@@ -86,7 +86,7 @@ void Liveness::on_heard_back(Time since, Time until) {
 
 // One answer that waited through the neighbour's pause must not slow every timer for a minute.
 void Liveness::on_round_trip(Duration trip) {
-  round_trip_.sample(round_trip_.measured() ? std::min(trip, round_trip_.timeout(2)) : trip);
+  round_trip_.sample(round_trip_.measured() ? std::min(trip, round_trip_.timeout(1)) : trip);
 }
 
 void Liveness::doubt(Time now) { begin(now, false); }
@@ -142,15 +142,16 @@ void Liveness::on_probe_sent(Time now) {
     check.next_probe = check.probes < kProbesWhileDown ? now + gap : kNever;
     return;
   }
-  const Duration timeout = round_trip_.timeout();
+  // Several probes are out at once, so the odd slow answer need not be waited for.
+  const Duration timeout = std::min(round_trip_.timeout(), 2 * round_trip_.smoothed() + timing_.probe);
   const Duration grace = std::min(timing_.grace, kMostGraceForProbes);
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
   const Duration mean_gap = std::max(timing_.probe, timeout / 4);
   const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(timeout, gap) : gap);
   if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {
-check.suspect_at = std::min(check.suspect_at, now + timeout + grace);
-}
+    check.suspect_at = std::min(check.suspect_at, now + timeout + grace);
+  }
   if (check.probes >= patience() && now >= check.first_probe + kLongestFade) {
     check.next_probe = kNever;
     check.down_at = now + std::max(timeout, timing_.probe) + grace;

@@ -43,7 +43,8 @@ class Liveness {
   void start(Time arrived);
   // Any fresh packet shows that we hear the neighbour.
   void on_heard(Time arrived);
-  // An IHU or the answer to a probe shows that it still heard us at `since`, and will say so again by `until`.
+  // An IHU or the answer to a probe shows that it still heard us at `since`, and will say so again by
+  // `until`.
   void on_heard_back(Time since, Time until);
   void on_hello_interval(Duration interval) { their_hello_ = interval; }
   void on_round_trip(Duration trip);

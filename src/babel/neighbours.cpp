@@ -71,16 +71,17 @@ void Neighbours::on_settings_changed() {
 // Fits the timers and the budget to the routers that share the radio.
 void Neighbours::review(Interface& interface) {
   const Time now = context_.now;
-  const size_t present = std::ranges::count_if(table_, [&](const Neighbour& neighbour) {
-    return neighbour.interface == &interface && now < neighbour.last_packet + kSessionHold;
-  });
+  size_t present = 0;
+  size_t overdue = 0;
+  for (const Neighbour& neighbour : table_) {
+    if (neighbour.interface != &interface) continue;
+    present += now < neighbour.last_packet + kSessionHold ? 1 : 0;
+    overdue += neighbour.link.overdue(now) ? 1 : 0;
+  }
   interface.timing = Timing::of(context_.settings.link_kbps, present);
   interface.timing.grace = grace();
   interface.airtime.configure(context_.settings.link_kbps, present);
-}
-
-void Neighbours::on_unanswered(const Neighbour& neighbour) {
-  if (neighbour.interface->airtime.on_unanswered(context_.now, neighbour.id)) context_.count("babel_backoffs");
+  if (interface.airtime.on_overdue(overdue)) context_.count("babel_backoffs");
 }
 
 void Neighbours::on_interface(InterfaceId id, const std::optional<Ipv6>& address) {
@@ -124,9 +125,18 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (!neighbour) return;
   if (context_.now > neighbour->last_packet + kLongestMeeting) neighbour->met = context_.now;
   neighbour->last_packet = context_.now;
+  if (const auto* hello = babel::find<Hello>(*tlvs); hello && multicast) count_hello(*neighbour, *hello);
   if (!check_freshness(*neighbour, *tlvs, multicast)) return;
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
   if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
+}
+
+// A Hello need not be fresh for this, since a channel is never fuller than while its routers challenge each
+// other.
+void Neighbours::count_hello(Neighbour& neighbour, const Hello& hello) {
+  const auto missed = static_cast<int16_t>(hello.seqno - neighbour.last_hello.value_or(hello.seqno - 1) - 1);
+  neighbour.last_hello = hello.seqno;
+  if (neighbour.interface->airtime.on_hello(context_.now, missed)) context_.count("babel_backoffs");
 }
 
 bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope) {
@@ -161,9 +171,9 @@ bool Neighbours::check_freshness(Neighbour& neighbour, const std::vector<Tlv>& t
   if (neighbour.challenges.size() > 512) neighbour.challenges.clear();
   Airtime& airtime = neighbour.interface->airtime;
   const size_t before = neighbour.challenges.size();
-  const bool repeated = neighbour.freshness.challenging(context_.now);
-  const auto verdict = neighbour.freshness.check(context_.now, *counter, tlvs, multicast, nonces_,
-                                                 neighbour.challenges, airtime.ready(context_.now, Use::probes));
+  const auto verdict =
+      neighbour.freshness.check(context_.now, *counter, tlvs, multicast, nonces_, neighbour.challenges,
+                                airtime.ready(context_.now, Use::probes));
   switch (verdict) {
     case Freshness::Verdict::fresh:
       return true;
@@ -176,7 +186,6 @@ bool Neighbours::check_freshness(Neighbour& neighbour, const std::vector<Tlv>& t
       return true;
     case Freshness::Verdict::challenged:
       if (neighbour.challenges.size() > before) airtime.spend(context_.now, Use::probes, kProbeSize, 2);
-      if (repeated && neighbour.challenges.size() > before) on_unanswered(neighbour);
       context_.count("babel_challenged");
       return false;
     case Freshness::Verdict::replayed:
@@ -214,8 +223,8 @@ void Neighbours::read_identity(Neighbour& neighbour, Time arrived, const Identit
   neighbour.link.on_identity(context_.now, arrived, identity, neighbour.foreign.empty());
   publish(neighbour);
   if (neighbour.foreign.empty()) return;
-  context_.problem("babel_foreign",
-                   fmt::format("staying apart from {}: {}", to_string(neighbour.at.address), neighbour.foreign));
+  context_.problem("babel_foreign", fmt::format("staying apart from {}: {}", to_string(neighbour.at.address),
+                                                neighbour.foreign));
 }
 
 void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& self,
@@ -288,10 +297,7 @@ void Neighbours::publish(Neighbour& neighbour) {
 }
 
 void Neighbours::doubt(NeighbourId id) {
-  Neighbour* neighbour = by_id_.at(id);
-  if (!neighbour) return;
-  on_unanswered(*neighbour);
-  neighbour->link.doubt(context_.now);
+  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.doubt(context_.now);
 }
 
 bool Neighbours::meeting() const {
@@ -308,7 +314,6 @@ void Neighbours::poll() {
   const bool housekeeping = now >= housekeeping_due_;
   for (Neighbour& neighbour : table_) {
     if (!housekeeping && now < neighbour.link.due()) continue;
-    if (neighbour.link.overdue(now)) on_unanswered(neighbour);
     neighbour.link.poll(now);
     publish(neighbour);
   }
@@ -362,7 +367,8 @@ Time Neighbours::send_probes() {
     if (neighbour.link.owes_answer()) add_probe(neighbour);
     if (neighbour.link.ask_due() != kNever) asking.push_back(&neighbour);
   }
-  std::ranges::sort(asking, {}, [](const Neighbour* n) { return std::tuple(!n->up(), n->link.ask_due(), n->id); });
+  std::ranges::sort(asking, {},
+                    [](const Neighbour* n) { return std::tuple(!n->up(), n->link.ask_due(), n->id); });
   Time due = kNever;
   for (Neighbour* neighbour : asking) {
     Airtime& airtime = neighbour->interface->airtime;
@@ -403,7 +409,8 @@ void Neighbours::flush_unicast(Neighbour& neighbour) {
 void Neighbours::write_ihus(Writer& out, const Interface& interface) {
   boost::container::static_vector<Neighbour*, kMaxNeighbours> due;
   for (Neighbour& neighbour : table_) {
-    if (neighbour.interface == &interface && neighbour.link.ihu_due() <= context_.now) due.push_back(&neighbour);
+    if (neighbour.interface == &interface && neighbour.link.ihu_due() <= context_.now)
+      due.push_back(&neighbour);
   }
   std::ranges::sort(due, {}, [](const Neighbour* n) { return std::pair(n->link.ihu_due(), n->id); });
   due.resize(std::min(due.size(), kMaxIhusPerHello));

@@ -15,8 +15,9 @@ struct Neighbour {
   Interface* interface = nullptr;
   Link link;
   Freshness freshness;
-  Time met;          // when its packets began, after a silence
-  Time last_packet;  // authentic, though perhaps not fresh
+  Time met;                            // when its packets began, after a silence
+  Time last_packet;                    // authentic, though perhaps not fresh
+  std::optional<uint16_t> last_hello;  // likewise
   Writer challenges;
   Chunks queue;
   std::string_view foreign;  // why a tidemesh router is kept apart
@@ -77,6 +78,7 @@ class Neighbours {
 
   Interface* find_interface(InterfaceId id);
   Neighbour* find_or_add(const NextHop& at, Interface& interface);
+  void count_hello(Neighbour& neighbour, const Hello& hello);
   bool check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   bool check_freshness(Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
   void note_stranger(const NextHop& at, std::string_view counter, std::string_view note);
@@ -88,7 +90,6 @@ class Neighbours {
   void forget_if(const std::function<bool(const Neighbour&)>& unwanted);
   void publish(Neighbour& neighbour);
   void enqueue(Chunks& queue, Buffer chunk);
-  void on_unanswered(const Neighbour& neighbour);
   Identity identity(const Interface& interface) const;
   Time send_probes();
   void add_probe(Neighbour& neighbour);

@@ -341,10 +341,10 @@ void PrefixRoutes::send_request(Index index) {
 
   const bool everyone_waits = destination.prefix.length == 0 && is_starved(destination);
   const int quick = everyone_waits ? kQuickDefaultRetries : 1;
-  const Duration there_and_back =
-      neighbours_.find(route->neighbour)->link.round_trip().smoothed() * (1 + route->distance.metric / kMinCost);
-  const Duration retry = RoundTrip::backed_off(std::max(kFirstRetry, there_and_back),
-                                               std::clamp(destination.requests - quick, 0, kMaxRetryDoublings));
+  const Duration there_and_back = neighbours_.find(route->neighbour)->link.round_trip().smoothed() *
+                                  (1 + route->distance.metric / kMinCost);
+  const Duration retry = RoundTrip::backed_off(
+      std::max(kFirstRetry, there_and_back), std::clamp(destination.requests - quick, 0, kMaxRetryDoublings));
   destination.requests = std::min(destination.requests + 1, quick + kMaxRetryDoublings);
   if (!std::exchange(destination.request_planned, true)) requests_.emplace(context_.now + retry, index);
 }
@@ -381,7 +381,6 @@ Time PrefixRoutes::flush() {
   for (auto& [id, advertiser] : advertisers_) {
     Time next = advertiser.due();
     for (; next <= context_.now; next = advertiser.due()) {
-      if (advertiser.timed_out()) neighbours_.doubt(id);
       if (auto chunk = advertiser.take()) neighbours_.send(id, std::move(*chunk));
     }
     due = std::min(due, next);

@@ -79,9 +79,9 @@ struct ChallengeReply {
 // Marks the sender as a tidemesh router. Routers whose tags or versions differ stay apart.
 struct Identity {
   RouterId id;
-  uint32_t tag = 0;     // a hash of the pools and the route mode
-  uint8_t version = 0;  // of the wire format; 0 for releases up to 0.2.0, which give none
-  uint16_t stamp = 0;   // milliseconds
+  uint32_t tag = 0;      // a hash of the pools and the route mode
+  uint8_t version = 0;   // of the wire format; 0 for releases up to 0.2.0, which give none
+  uint16_t stamp = 0;    // milliseconds
   Centiseconds hello{};  // the true interval; Hellos give a longer one, for stock routers
 };
 

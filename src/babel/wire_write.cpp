@@ -91,7 +91,11 @@ void write(Writer& out, const ChallengeReply& reply) { Open(out, kChallengeReply
 
 void write(Writer& out, const Identity& identity) {
   Open tlv(out, kIdentity);
-  tlv->u64(identity.id.value).u32(identity.tag).u8(identity.version).u16(identity.stamp).u8(identity.hello.count());
+  tlv->u64(identity.id.value)
+      .u32(identity.tag)
+      .u8(identity.version)
+      .u16(identity.stamp)
+      .u8(identity.hello.count());
 }
 
 void write(Writer& out, const Probe& probe) {

@@ -6,6 +6,16 @@ namespace tidemesh {
 
 // The first byte of a message between routers. docs/table.md lists the formats.
 enum class Topic : uint8_t {
+  // Between the mesh layers of neighbours.
+  batch = 16,
+  stream_end,
+  request,
+  gone,
+  fetch,
+  page,
+  letters,
+  echo,
+  echoed,
   // To a neighbour.
   pull = 1,
   pulled,

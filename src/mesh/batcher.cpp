@@ -13,8 +13,7 @@ constexpr size_t kUrgentWeight = 20;
 // How long a routine route change waits for a batch that is going anyway.
 constexpr Duration kRoutineDelay = 250ms;
 
-// What is left after the type, the number, the span and the entries' length.
-constexpr size_t kRoom = babel::kMaxMessage - 7;
+constexpr size_t kRoom = babel::kMaxMessage - Batch::kMaxHeader;
 constexpr size_t kLeastUsefulRoom = 200;
 
 }  // namespace
@@ -52,15 +51,12 @@ void Batcher::send() {
     listener_.write_batch(held_, room);
     assert(held_.size() <= room);
   }
-  Writer batch = begin(draining_ ? Message::draining_batch : Message::batch);
-  entries.finish(batch.u16(outbox_.next()).u16(span_));
-  const size_t head = batch.size();
-  if (!publisher_.owes_definitions() && entries.size() + held_.size() <= kRoom) {
-    batch.put(std::exchange(held_, {}).bytes());
-  }
+  const bool fits = !publisher_.owes_definitions() && entries.size() + held_.size() <= kRoom;
+  const Buffer written = fits ? std::exchange(held_, {}).take() : Buffer();
+  const Batch batch{outbox_.next(), 0s, span_, draining_, entries.bytes(), written};
 
   tempo_.on_batch(now, !urgent && !left_over_);
-  const bool empty = entries.size() == 0 && batch.size() == head;
+  const bool empty = entries.size() == 0 && written.empty();
   left_over_ = !empty && (listener_.news().items + publisher_.live() > 0 || routes_urgent());
   if (!publisher_.has_routine()) routine_at_ = kNever;
   if (!std::exchange(drain_unsaid_, false) && empty) return;
@@ -68,7 +64,7 @@ void Batcher::send() {
   // Where news is rare, waking the neighbours costs little, and no other batch will show up a loss.
   const bool quiet = live && quiet_.available(now) >= 2;
   if (live) quiet_.try_spend(now);
-  outbox_.send(batch.bytes(), urgent || quiet ? Urgency::urgent : Urgency::routine);
+  outbox_.send(batch, urgent || quiet ? Urgency::urgent : Urgency::routine);
   context_.count("mesh.batches");
   context_.count("mesh.route_bytes", entries.size());
 }

@@ -17,7 +17,9 @@ class Batcher {
   bool draining() const { return draining_; }
 
   // `span` is the metric of the longest route in the district. Every batch passes it on.
-  void set_district(size_t routers, uint16_t span) { tempo_.set_district(routers, span_ = span, links_.size()); }
+  void set_district(size_t routers, uint16_t span) {
+    tempo_.set_district(routers, span_ = span, links_.size());
+  }
   Time poll();
 
  private:

@@ -4,74 +4,51 @@ namespace tidemesh::mesh {
 namespace {
 
 constexpr uint8_t kHopLimit = 255;
-
-// A letter names only the ends that differ from the last letter's, or at first from the link's own.
-constexpr uint32_t kNamesTo = 1;
-constexpr uint32_t kNamesFrom = 2;
-constexpr unsigned kFlagBits = 2;
-constexpr size_t kMaxHeader = 19;
+constexpr size_t kRoom = babel::kMaxMessage - 3;
 
 }  // namespace
 
-void Courier::send(Anchor to, Bytes payload) {
-  forward({{anchors_.id_of(to), context_.id}, kHopLimit, payload});
-}
+void Courier::send(Anchor to, Bytes payload) { forward({anchors_.id_of(to), context_.id}, 0, payload); }
 
-void Courier::forward(const Letter& letter) {
-  const auto to = anchors_.find(letter.ends.to);
+void Courier::forward(Ends ends, uint8_t hops, Bytes payload) {
+  const auto to = anchors_.find(ends.to);
   const auto via = to ? routes_.next_hop(*to) : std::nullopt;
-  if (!via || letter.hops_left == 0) return context_.count("mesh.routed_dropped");
+  if (!via || hops == kHopLimit || payload.size() > kMaxPayload) return context_.count("mesh.routed_dropped");
   Bundle& bundle = bundles_.at(*via);
-  if (bundle.out.size() + kMaxHeader + letter.payload.size() > babel::kMaxMessage) flush(*via, bundle);
-  if (bundle.out.empty()) {
-    bundle.out = begin(Message::routed);
-    bundle.last = {bundle.peer, context_.id};
-    waiting_ = true;
-  }
-  const bool names_to = letter.ends.to != bundle.last.to;
-  const bool names_from = letter.ends.from != bundle.last.from;
-  bundle.out.varint(letter.payload.size() << kFlagBits | (names_to ? kNamesTo : 0) |
-                    (names_from ? kNamesFrom : 0));
-  bundle.out.u8(letter.hops_left - 1);
-  if (names_to) bundle.out.u64(letter.ends.to.value);
-  if (names_from) bundle.out.u64(letter.ends.from.value);
-  bundle.out.put(letter.payload);
-  bundle.last = letter.ends;
+  if (bundle.bytes + Letter::kMaxHeader + payload.size() > kRoom) flush(*via, bundle);
+  if (bundle.payloads.empty()) bundle.last = {bundle.peer, context_.id};
+  const auto unless = [](RouterId id, RouterId last) {
+    return id != last ? std::optional(id) : std::nullopt;
+  };
+  bundle.out.letters.push_back({unless(ends.to, bundle.last.to), unless(ends.from, bundle.last.from),
+                                static_cast<uint8_t>(hops + 1),
+                                bundle.payloads.emplace_back(payload.begin(), payload.end())});
+  bundle.bytes += Letter::kMaxHeader + payload.size();
+  bundle.last = ends;
+  waiting_ = true;
 }
 
-bool Courier::on_bundle(NeighbourId neighbour, Reader& in) {
-  std::vector<Letter> letters;
-  Letter letter{{context_.id, bundles_.at(neighbour).peer}};
-  while (!in.empty()) {
-    const uint32_t head = in.varint();
-    letter.hops_left = in.u8();
-    if ((head & kNamesTo) != 0) letter.ends.to = {in.u64()};
-    if ((head & kNamesFrom) != 0) letter.ends.from = {in.u64()};
-    letter.payload = in.take(head >> kFlagBits);
-    if (letter.payload.size() > kMaxPayload) in.fail();
-    letters.push_back(letter);
+void Courier::on_letters(NeighbourId neighbour, const Letters& bundle) {
+  Ends ends{context_.id, bundles_.at(neighbour).peer};
+  for (const Letter& letter : bundle.letters) {
+    ends = {letter.to.value_or(ends.to), letter.from.value_or(ends.from)};
+    Reader payload(letter.payload);
+    ends.to == context_.id ? listener_.on_routed(ends.from, payload)
+                           : forward(ends, letter.hops, letter.payload);
   }
-  if (!in.ok()) return false;
-  for (const Letter& each : letters) {
-    if (each.ends.to != context_.id) {
-      forward(each);
-      continue;
-    }
-    Reader payload(each.payload);
-    listener_.on_routed(each.ends.from, payload);
-  }
-  return true;
 }
 
 void Courier::flush(NeighbourId neighbour, Bundle& bundle) {
-  links_.send(neighbour, std::exchange(bundle.out, {}).bytes());
+  links_.send(neighbour, encode(std::exchange(bundle.out, {})));
+  bundle.payloads.clear();
+  bundle.bytes = 0;
 }
 
 Time Courier::poll() {
   Time due = kNever;
   if (!std::exchange(waiting_, false)) return due;
   for (auto& [neighbour, bundle] : bundles_) {
-    if (bundle.out.empty()) continue;
+    if (bundle.payloads.empty()) continue;
     if (links_.frame_going(neighbour) || bundle.frames.try_spend(context_.now)) {
       flush(neighbour, bundle);
     } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mesh/messages.hpp"
 #include "mesh/routes.hpp"
 
 namespace tidemesh::mesh {
@@ -16,7 +17,7 @@ class Courier {
   void remove(NeighbourId neighbour) { bundles_.erase(neighbour); }
 
   void send(Anchor to, Bytes payload);
-  bool on_bundle(NeighbourId neighbour, Reader& in);  // false if malformed
+  void on_letters(NeighbourId neighbour, const Letters& bundle);
   Time poll();
 
  private:
@@ -25,20 +26,16 @@ class Courier {
     RouterId from;
   };
 
-  struct Letter {
-    Ends ends;
-    uint8_t hops_left = 0;
-    Bytes payload;
-  };
-
   struct Bundle {
     RouterId peer;
-    Writer out;
+    Letters out;
+    std::vector<Buffer> payloads;  // which `out` points into
+    size_t bytes = 0;
     Ends last;
     TokenBucket frames{70, 6};
   };
 
-  void forward(const Letter& letter);
+  void forward(Ends ends, uint8_t hops, Bytes payload);
   void flush(NeighbourId neighbour, Bundle& bundle);
 
   Context& context_;

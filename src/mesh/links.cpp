@@ -21,6 +21,7 @@ constexpr Duration kBulkTurn = 100ms;
 constexpr size_t kLarge = 128;
 // More neighbours than this would spend too much of the air that they share on copies of one batch.
 constexpr size_t kMaxCopies = 16;
+constexpr size_t kMaxCopiesOnFullAir = 6;
 // News has 2 s to cross the district. The longer that is, the more paths it takes to outrun a lost multicast.
 constexpr int kShortSpan = 1200;
 constexpr int kMetricPerCopy = 350;
@@ -52,7 +53,7 @@ void Links::spend(NeighbourId neighbour, Use use, Bytes message) {
 
 void Links::request(NeighbourId neighbour, Bytes message) {
   if (!budgets_.contains(neighbour)) return;
-  spend(neighbour, Use::repairs, message);
+  spend(neighbour, Use::requests, message);
   send(neighbour, message);
 }
 
@@ -64,6 +65,11 @@ void Links::send_bulk(NeighbourId neighbour, Bytes message) {
   send(neighbour, message);
 }
 
+bool Links::send_page(NeighbourId neighbour, Bytes page) {
+  crowded(neighbour) ? multicast(page, Urgency::urgent, Use::bulk) : send_bulk(neighbour, page);
+  return crowded(neighbour);
+}
+
 void Links::send_express(NeighbourId neighbour, Bytes message) {
   const auto found = budgets_.find(neighbour);
   if (found == budgets_.end()) return;
@@ -73,14 +79,17 @@ void Links::send_express(NeighbourId neighbour, Bytes message) {
   send(neighbour, message);
 }
 
-bool Links::crowded() const { return budgets_.size() > kMaxCopies; }
+bool Links::crowded(NeighbourId neighbour) const {
+  const babel::Airtime& radio = speaker_.airtime(neighbour);
+  return radio.neighbours() > (radio.congested() ? kMaxCopiesOnFullAir : kMaxCopies);
+}
 
 bool Links::repair(NeighbourId neighbour, Bytes batch) {
   Budget& budget = budgets_.at(neighbour);
   const double seconds = unicast_time(neighbour, batch);
   ++budget.lost;
   budget.repairs.spend(context_.now, seconds * std::min(slowdown(budget), kMaxRepairSlowdown));
-  if (crowded()) {
+  if (crowded(neighbour)) {
     multicast(batch, Urgency::urgent, Use::repairs);
     return true;
   }
@@ -107,8 +116,8 @@ void Links::multicast(Bytes message, Urgency urgency, Use use) {
 void Links::send_batch(Bytes batch, Urgency urgency) {
   const size_t for_length = std::max(span_ - kShortSpan, 0) / kMetricPerCopy;
   const size_t copies = urgency == Urgency::urgent ? kMaxCopies : std::min(for_length, kMaxCopies);
-  const auto congested = [&](const auto& link) { return speaker_.airtime(link.first).congested(context_.now); };
-  if (budgets_.size() <= copies && std::ranges::none_of(budgets_, congested)) {
+  const auto in_crowd = [&](const auto& link) { return crowded(link.first); };
+  if (budgets_.size() <= copies && std::ranges::none_of(budgets_, in_crowd)) {
     for (const auto& [neighbour, budget] : budgets_) {
       spend(neighbour, Use::news, batch);
       send(neighbour, batch);
@@ -169,12 +178,13 @@ Duration Links::timeout(NeighbourId neighbour, unsigned attempt) const {
 }
 
 Time Links::request_ready_at(NeighbourId neighbour) const {
-  return speaker_.airtime(neighbour).ready_at(context_.now, Use::repairs);
+  return speaker_.airtime(neighbour).ready_at(context_.now, Use::requests);
 }
 
 Time Links::repair_ready_at(NeighbourId neighbour) const {
   const Budget& budget = budgets_.at(neighbour);
-  return std::max({budget.live.ready_at(context_.now, 0), budget.repairs.ready_at(context_.now, 0), request_ready_at(neighbour)});
+  return std::max({budget.live.ready_at(context_.now, 0), budget.repairs.ready_at(context_.now, 0),
+                   speaker_.airtime(neighbour).ready_at(context_.now, Use::repairs)});
 }
 
 Time Links::bulk_ready_at(NeighbourId neighbour) const {
@@ -183,13 +193,18 @@ Time Links::bulk_ready_at(NeighbourId neighbour) const {
   const Budget& budget = found->second;
   const Time turn = budget.last_large + std::chrono::ceil<Duration>(kBulkTurn * slowdown(budget));
   return std::max({budget.live.ready_at(context_.now, kRepairReserve),
-                  std::min(budget.bulk.ready_at(context_.now, 0), turn), speaker_.airtime(neighbour).ready_at(context_.now, Use::bulk)});
+                   std::min(budget.bulk.ready_at(context_.now, 0), turn),
+                   speaker_.airtime(neighbour).ready_at(context_.now, Use::bulk)});
 }
 
 Time Links::live_ready_at() const {
   Time ready = budgets_.empty() ? kNever : context_.now;
   for (const auto& [neighbour, budget] : budgets_) {
-    ready = std::max({ready, budget.live.ready_at(context_.now, kRepairReserve), speaker_.airtime(neighbour).ready_at(context_.now, Use::news)});
+    ready = std::max(ready, budget.live.ready_at(context_.now, kRepairReserve));
+    // New batches wait for repairs, or a crowd would lose them faster than it could mend them.
+    for (const Use use : {Use::news, Use::requests, Use::repairs}) {
+      ready = std::max(ready, speaker_.airtime(neighbour).ready_at(context_.now, use));
+    }
   }
   return ready;
 }

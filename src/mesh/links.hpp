@@ -14,8 +14,8 @@ using babel::Use;
 template <typename T>
 using ByNeighbour = boost::container::flat_map<NeighbourId, T>;
 
-// Sends messages, and keeps account of the share of each link, and of each radio, that they take. Only express ones are refused:
-// senders of traffic that can wait ask when there is room for it.
+// Sends messages, and keeps account of the share of each link, and of each radio, that they take. Only
+// express ones are refused: senders of traffic that can wait ask when there is room for it.
 class Links {
  public:
   Links(Context& context, babel::Speaker& speaker) : context_(context), speaker_(speaker) {}
@@ -30,10 +30,11 @@ class Links {
   void send(NeighbourId neighbour, Bytes message);
   // A request for something, which waits for request_ready_at().
   void request(NeighbourId neighbour, Bytes message);
-  // For pages and catch-up.
+  // For catch-up.
   void send_bulk(NeighbourId neighbour, Bytes message);
   void send_express(NeighbourId neighbour, Bytes message);
-  // True if it went to all the neighbours.
+  // These two return true if the message went to all the neighbours.
+  bool send_page(NeighbourId neighbour, Bytes page);
   bool repair(NeighbourId neighbour, Bytes batch);
   void set_beacon(Bytes message) { speaker_.set_beacon(message); }
   bool meeting() const { return speaker_.meeting(); }
@@ -57,7 +58,7 @@ class Links {
   // For the answer to a request, which may be a message of the greatest size.
   Duration timeout(NeighbourId neighbour, unsigned attempt) const;
   // So many routers share the radio that what one has missed, several have.
-  bool crowded() const;
+  bool crowded(NeighbourId neighbour) const;
   Duration grace() const { return speaker_.grace(); }
   Time request_ready_at(NeighbourId neighbour) const;
   Time repair_ready_at(NeighbourId neighbour) const;

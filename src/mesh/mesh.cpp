@@ -44,8 +44,15 @@ class Mesh::Parts {
   void open(NeighbourId neighbour, RouterId id);
   void close(NeighbourId neighbour);
   void review(NeighbourId neighbour, Session& session);
-  bool dispatch(NeighbourId neighbour, Session& session, Bytes message);
   Time poll();
+
+  using Message = std::variant<Batch, StreamEnd, Request, Gone, Fetch, Page, Letters, Echo, Echoed>;
+  void on_message(NeighbourId from, const auto& of_stream) { sessions.at(from).on_message(of_stream); }
+  void on_message(NeighbourId from, const Request& request) { outbox.on_request(from, request); }
+  void on_message(NeighbourId from, const Fetch& fetch);
+  void on_message(NeighbourId from, const Letters& letters) { courier.on_letters(from, letters); }
+  void on_message(NeighbourId from, const Echo& echo) { pacer.on_echo(from, echo); }
+  void on_message(NeighbourId from, const Echoed& echoed) { pacer.on_echoed(from, echoed); }
 
   Context& context;
   Listener& listener;
@@ -61,23 +68,19 @@ class Mesh::Parts {
   std::map<NeighbourId, Session> sessions;
   std::map<NeighbourId, Time> lagging_until;  // outlives a session that breaks
 
-  // A neighbour's request for a page, until the link has room for it.
-  struct Fetch {
-    uint16_t first;
-    std::vector<Anchor> out_of_turn;
-  };
-  std::map<NeighbourId, Fetch> fetches;
+  std::map<NeighbourId, Fetch> fetches;  // until the link has room for the page
 
  private:
   bool starting() const { return context.now < context.started + kStarting; }
   bool newcomer(RouterId id) const;
   Time fit_at(RouterId id) const;
-  bool on_fetch(NeighbourId neighbour, Reader& in);
-  void send_page(NeighbourId neighbour, const Fetch& fetch);
+  bool send_page(NeighbourId neighbour, const Fetch& fetch);
   Time serve_fetches();
+  Time poll_sessions();
   void sweep();
   void measure_district();
 
+  NeighbourId first_polled_ = 0;
   uint32_t farthest_ = 0;
   Time sweep_at_ = context.now + kSweepInterval;
 };
@@ -87,7 +90,9 @@ bool Mesh::Parts::newcomer(RouterId id) const {
   return !anchor || !routes.settled(*anchor);
 }
 
-Time Mesh::Parts::fit_at(RouterId id) const { return context.now + (newcomer(id) && !starting() ? kStarting : 0s); }
+Time Mesh::Parts::fit_at(RouterId id) const {
+  return context.now + (newcomer(id) && !starting() ? kStarting : 0s);
+}
 
 void Mesh::Parts::open(NeighbourId neighbour, RouterId id) {
   const Session::Shared shared{context, links, anchors, routes, listener};
@@ -119,73 +124,41 @@ void Mesh::Parts::review(NeighbourId neighbour, Session& session) {
   }
 }
 
-bool Mesh::Parts::dispatch(NeighbourId neighbour, Session& session, Bytes message) {
-  Reader in(message);
-  const auto type = static_cast<Message>(in.u8());
-  if (!in.ok()) return false;
-  switch (type) {
-    case Message::batch:
-    case Message::draining_batch:
-      return session.on_batch(message);
-    case Message::mark:
-      return session.on_mark(message);
-    case Message::gone:
-      return session.on_gone(message);
-    case Message::page:
-      return session.on_page(message);
-    case Message::request:
-      return outbox.on_request(neighbour, in);
-    case Message::fetch:
-      return on_fetch(neighbour, in);
-    case Message::routed:
-      return courier.on_bundle(neighbour, in);
-    case Message::echo:
-      return pacer.on_echo(neighbour, in);
-    case Message::echoed:
-      return pacer.on_echoed(neighbour, in);
-    case Message::direct:
-      listener.on_direct(neighbour, in);
-      return true;
-  }
-  return false;
+void Mesh::Parts::on_message(NeighbourId from, const Fetch& fetch) {
+  if (fetch.anchors.size() + fetch.routers.size() > Fetch::kMaxNamed) return context.count("mesh.malformed");
+  if (!batcher.draining()) fetches[from] = fetch;
 }
 
-bool Mesh::Parts::on_fetch(NeighbourId neighbour, Reader& in) {
-  Fetch fetch{.first = in.u16()};
-  for (uint8_t numbers = in.u8(); numbers > 0; --numbers) fetch.out_of_turn.push_back(in.u16());
-  while (!in.empty()) fetch.out_of_turn.push_back(anchors.find({in.u64()}).value_or(kMaxAnchors));
-  if (!in.ok() || fetch.out_of_turn.size() > Session::kMaxNamed) return false;
-  if (!batcher.draining()) fetches[neighbour] = std::move(fetch);
-  return true;
-}
-
-void Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
-  constexpr size_t kRoom = babel::kMaxMessage - 13;
+bool Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
   EntryWriter entries;
-  for (const Anchor anchor : fetch.out_of_turn) publisher.write_known(entries, anchor);
-  uint16_t next = fetch.first;
-  while (next < anchors.end() && entries.size() + Entry::kMaxSize <= kRoom) {
+  for (const Anchor anchor : fetch.anchors) publisher.write_known(entries, anchor);
+  for (const RouterId id : fetch.routers)
+    publisher.write_known(entries, anchors.find(id).value_or(kMaxAnchors));
+  Anchor next = fetch.first;
+  while (next < anchors.end() && entries.size() + Entry::kMaxSize + Page::kMaxHeader <= babel::kMaxMessage) {
     publisher.write_known(entries, next++);
   }
-  Writer page = begin(Message::page);
-  page.u16(outbox.next()).u16(fetch.first).u16(next < anchors.end() ? next : Session::kNoMore);
-  entries.finish(page.u32(routes.reach_sum()));
-  links.send_bulk(neighbour, page.bytes());
+  const Buffer page = encode(Page{outbox.next(), fetch.first, next < anchors.end() ? next : Page::kNoMore,
+                                  routes.reach_sum(), entries.bytes()});
   context.count("mesh.page_bytes", page.size());
+  return links.send_page(neighbour, page);
 }
 
 Time Mesh::Parts::serve_fetches() {
   Time due = kNever;
-  std::erase_if(fetches, [&](const auto& waiting) {
-    const auto& [neighbour, fetch] = waiting;
-    const Time ready = links.bulk_ready_at(neighbour);
-    if (ready > context.now) {
+  for (auto next = fetches.begin(); next != fetches.end();) {
+    const NeighbourId neighbour = next->first;
+    if (const Time ready = links.bulk_ready_at(neighbour); ready > context.now) {
       due = std::min(due, ready);
-      return false;
+      ++next;
+      continue;
     }
-    send_page(neighbour, fetch);
-    return true;
-  });
+    const Fetch fetch = std::move(fetches.extract(next).mapped());
+    if (send_page(neighbour, fetch)) {
+      std::erase_if(fetches, [&](const auto& other) { return other.second.first == fetch.first; });
+    }
+    next = fetches.upper_bound(neighbour);
+  }
   return due;
 }
 
@@ -224,6 +197,18 @@ void Mesh::Parts::measure_district() {
   links.set_span(span);
 }
 
+// A different one goes first each time, since their requests share a budget.
+Time Mesh::Parts::poll_sessions() {
+  Time due = kNever;
+  auto next = sessions.upper_bound(first_polled_);
+  for (size_t polled = 0; polled < sessions.size(); ++polled, ++next) {
+    if (next == sessions.end()) next = sessions.begin();
+    if (polled == 0) first_polled_ = next->first;
+    due = std::min(due, next->second.poll());
+  }
+  return due;
+}
+
 Time Mesh::Parts::poll() {
   if (sweep_at_ <= context.now) sweep();
   measure_district();
@@ -232,15 +217,15 @@ Time Mesh::Parts::poll() {
   for (auto& [neighbour, session] : sessions) {
     for (const Anchor anchor : missed) session.need(anchor);
     if (session.paused_since()) continue;
-    due = std::min(due, session.poll());
     routes.set_toll(neighbour, pacer.toll(neighbour));
     if (session.lag() > kMostLag) lagging_until[neighbour] = context.now + kLagRemembered;
   }
   for (const auto& [neighbour, until] : lagging_until) routes.set_lagging(neighbour, until > context.now);
   std::erase_if(lagging_until, [&](const auto& entry) { return entry.second <= context.now; });
+  due = std::min(due, poll_sessions());
   if (!fetches.empty()) due = std::min(due, serve_fetches());
-  due = std::min(due, batcher.poll());
   due = std::min(due, outbox.poll());
+  due = std::min(due, batcher.poll());
   due = std::min(due, pacer.poll());
   return std::min(due, courier.poll());
 }
@@ -283,7 +268,13 @@ void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) 
   const auto found = parts_->sessions.find(neighbour);
   if (found == parts_->sessions.end()) return;
   Session& session = found->second;
-  if (!parts_->dispatch(neighbour, session, message)) parts_->context.count("mesh.malformed");
+  Reader in(message);
+  const auto topic = static_cast<Topic>(in.u8());
+  if (!dispatch(*parts_, neighbour, topic, in)) {
+    if (!in.ok()) return parts_->context.count("mesh.malformed");
+    in = Reader(message);
+    parts_->listener.on_direct(neighbour, in);
+  }
   parts_->review(neighbour, session);
 }
 
@@ -337,12 +328,12 @@ std::vector<RouteView> Mesh::routes() const { return parts_->routes.views(); }
 
 void Mesh::send_bulk(NeighbourId neighbour, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
-  parts_->links.send_bulk(neighbour, begin(Message::direct).put(payload).bytes());
+  parts_->links.send_bulk(neighbour, payload);
 }
 
 void Mesh::send_express(NeighbourId neighbour, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
-  parts_->links.send_express(neighbour, begin(Message::direct).put(payload).bytes());
+  parts_->links.send_express(neighbour, payload);
 }
 
 void Mesh::send_routed(Anchor to, Bytes payload) {
@@ -365,7 +356,7 @@ bool Mesh::joining() const {
 
 void Mesh::send_request(NeighbourId neighbour, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
-  parts_->links.request(neighbour, begin(Message::direct).put(payload).bytes());
+  parts_->links.request(neighbour, payload);
 }
 
 Time Mesh::request_ready_at(NeighbourId neighbour) const { return parts_->links.request_ready_at(neighbour); }

@@ -35,7 +35,7 @@ class Mesh {
     virtual void on_session_paused(NeighbourId neighbour) = 0;
     virtual void on_session_resumed(NeighbourId neighbour) = 0;
 
-    // A row takes 20 bytes at most.
+    // A row takes 20 bytes at most. A later release may add to its end.
     virtual void write_row(Anchor anchor, Writer& out) = 0;
     virtual void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) = 0;
 
@@ -46,8 +46,8 @@ class Mesh {
     virtual News news() const = 0;
     // Appends at most `room` bytes. If news() then says that more is left, that goes as soon as it can.
     virtual void write_batch(Writer& out, size_t room) = 0;
-    // Failing `in` ends the session.
-    virtual void read_batch(NeighbourId neighbour, Reader& in) = 0;
+    // The batch was written at least `age` ago. Failing `in` ends the session.
+    virtual void read_batch(NeighbourId neighbour, Reader& in, Duration age) = 0;
 
     // False if the neighbour lacks host routes to that anchor which this router has installed. A working
     // next hop is not left for such a neighbour.
@@ -57,6 +57,7 @@ class Mesh {
     // Called once next_hop() gives the new answer, and before the forwarding tables change.
     virtual void on_next_hop_changed(Anchor anchor) = 0;
 
+    // Any message whose topic is not the mesh's own.
     virtual void on_direct(NeighbourId neighbour, Reader& in) = 0;
     virtual void on_routed(RouterId from, Reader& in) = 0;
 

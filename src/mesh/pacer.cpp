@@ -3,8 +3,6 @@
 #include <cmath>
 #include <utility>
 
-#include "mesh/wire.hpp"
-
 namespace tidemesh::mesh {
 namespace {
 
@@ -90,7 +88,8 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   apply(neighbour, pace);
 
   const bool busy = pace.dropped_at == now ||
-                    std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2 || (pace.unanswered > 0 && pace.phones > kIdle);
+                    std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2 ||
+                    (pace.unanswered > 0 && pace.phones > kIdle);
   busy_ = busy_ || busy;
   pace.unechoed += passed;
   const bool enough = pace.unechoed >= kBytesPerEcho || (pace.round_trip == 0us && pace.unechoed > 0);
@@ -98,27 +97,20 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   pace.echoed_at = now;
   pace.unechoed = 0;
   ++pace.unanswered;
-  links_.send(
-      neighbour,
-      begin(Message::echo).u32(stamp_of(now)).u8(std::min<int64_t>(traffic.queue / 1ms, 255)).bytes());
+  links_.send(neighbour, encode(Echo{stamp_of(now), traffic.queue}));
 }
 
-bool Pacer::on_echo(NeighbourId neighbour, Reader& in) {
-  const Bytes fields = in.take(5);
-  if (in.ok()) links_.send(neighbour, begin(Message::echoed).put(fields).bytes());
-  return in.ok();
+void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
+  links_.send(neighbour, encode(Echoed{echo.stamp, echo.queue}));
 }
 
-bool Pacer::on_echoed(NeighbourId neighbour, Reader& in) {
-  const Duration round_trip = 1us * (stamp_of(context_.now) - in.u32());
-  const Duration reckoned = 1ms * in.u8();
-  if (!in.ok()) return false;
+void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
+  const Duration round_trip = 1us * (stamp_of(context_.now) - echoed.stamp);
   Pace& pace = paces_.at(neighbour);
   pace.round_trip = std::max(round_trip, 1us);
-  adjust(pace, context_.now - round_trip, reckoned);
+  adjust(pace, context_.now - round_trip, echoed.queue);
   pace.unanswered = (pace.echoed_at - context_.now + round_trip) / kInterval;
   apply(neighbour, pace);
-  return true;
 }
 
 void Pacer::adjust(Pace& pace, Time sent, Duration reckoned) {

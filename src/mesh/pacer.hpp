@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mesh/links.hpp"
+#include "mesh/messages.hpp"
 
 namespace tidemesh::mesh {
 
@@ -16,9 +17,8 @@ class Pacer {
 
   void add(NeighbourId neighbour);
   void remove(NeighbourId neighbour) { paces_.erase(neighbour); }
-  // Both are false for a malformed message.
-  bool on_echo(NeighbourId neighbour, Reader& in);
-  bool on_echoed(NeighbourId neighbour, Reader& in);
+  void on_echo(NeighbourId neighbour, const Echo& echo);
+  void on_echoed(NeighbourId neighbour, const Echoed& echoed);
   Time poll();
   // What to add to the cost of a link that phones overload, so that routes with another way leave it.
   uint16_t toll(NeighbourId neighbour) const;

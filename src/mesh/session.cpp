@@ -61,71 +61,46 @@ bool Session::joining() const {
   return state_ != State::paused && (state_ != State::live || (!synced() && (hurried_ || !inbox_)));
 }
 
-bool Session::on_batch(Bytes message) {
-  Reader in(message.subspan(1));
-  const Sequence sequence = in.u16();
-  if (!in.ok()) return false;
-  if (!inbox_) return true;
-  expect(sequence + 1);
-  inbox_->put(sequence, message);
+void Session::on_message(const Batch& batch) {
+  if (!inbox_) return;
+  if (state_ == State::live && !page_ && !overtaken_ && inbox_->pass(batch.number)) return apply_batch(batch);
+  expect(batch.number + 1);
+  inbox_->put(batch);
   deliver();
-  return true;
 }
 
-bool Session::on_mark(Bytes message) {
-  Reader in(message.subspan(1));
-  const Sequence end = in.u16();
-  if (in.ok()) expect(end);
-  return in.ok();
-}
-
-bool Session::on_gone(Bytes message) {
-  Reader in(message.subspan(1));
-  const Sequence sequence = in.u16();
-  if (in.ok() && inbox_ && inbox_->awaits(sequence)) broken_ = true;
-  return in.ok();
-}
-
-bool Session::on_page(Bytes message) {
-  Reader in(message.subspan(1));
-  const Sequence stamp = in.u16();
-  const uint16_t first = in.u16();
-  const uint16_t next = in.u16();
-  const uint32_t reach_sum = in.u32();
-  const Bytes entries = in.rest();
-  if (!in.ok() || next < first) return false;
-  if (first != cursor_ || synced() || page_) return true;
-  if (!inbox_) inbox_.emplace(shared_.context, shared_.links, neighbour_, stamp);
+void Session::on_message(const Page& page) {
+  if (page.next < page.first) return shared_.context.count("mesh.malformed");
+  if (page.first != cursor_ || synced() || page_) return;
+  if (!inbox_) inbox_.emplace(shared_.context, shared_.links, neighbour_, page.stamp);
   unanswered_ = 0;
-  overtaken_ = babel::newer(inbox_->next(), stamp);
+  overtaken_ = babel::newer(inbox_->next(), page.stamp);
   if (overtaken_) {
     fetch_at_ = shared_.context.now;
-    return true;
+    return;
   }
-  page_ = {stamp, next, reach_sum, Buffer(entries.begin(), entries.end())};
+  page_ = {page.stamp, page.next, page.reach_sum, Buffer(page.entries.begin(), page.entries.end())};
   fetch_at_ = kNever;
-  expect(stamp);
+  expect(page.stamp);
   deliver();
-  return true;
 }
 
 void Session::deliver() {
   while (inbox_ && !broken_ && !overtaken_) {
     if (page_ && page_->stamp == inbox_->next()) {
-      const Page page = std::move(*page_);
+      const KeptPage page = std::move(*page_);
       page_.reset();
       apply_page(page);
     } else if (const auto batch = inbox_->take()) {
-      apply_batch(*batch);
+      apply_batch(batch->at(shared_.context.now));
     } else {
       return;
     }
   }
 }
 
-void Session::apply_page(const Page& page) {
-  Reader in(page.entries);
-  if (!apply_entries(in)) return;
+void Session::apply_page(const KeptPage& page) {
+  if (!apply_entries(page.entries)) return;
   cursor_ = page.next;
   if (synced()) {
     early_pleas_.clear();
@@ -138,15 +113,13 @@ void Session::apply_page(const Page& page) {
   fetch_at_ = shared_.context.now + (hurried_ || out_of_turn() > 0 ? 0s : gap);
 }
 
-void Session::apply_batch(Bytes message) {
-  Reader in(message);
-  const auto type = static_cast<Message>(in.u8());
-  in.u16();
-  span_ = in.u16();
-  if (!apply_entries(in)) return;
-  if (type == Message::draining_batch) shared_.routes.on_draining(neighbour_);
-  if (!in.empty()) shared_.listener.read_batch(neighbour_, in);
-  if (!in.ok()) on_malformed();
+void Session::apply_batch(const Batch& batch) {
+  span_ = batch.span;
+  if (!apply_entries(batch.entries)) return;
+  if (batch.stopping) shared_.routes.on_draining(neighbour_);
+  Reader news(batch.news);
+  if (!news.empty()) shared_.listener.read_batch(neighbour_, news, batch.age);
+  if (!news.ok()) on_malformed();
 }
 
 // What follows may build on what could not be read.
@@ -155,8 +128,8 @@ void Session::on_malformed() {
   broken_ = true;
 }
 
-bool Session::apply_entries(Reader& in) {
-  const auto entries = read_entries(in);
+bool Session::apply_entries(Bytes bytes) {
+  const auto entries = read_entries(bytes);
   if (!entries) {
     on_malformed();
     return false;
@@ -224,7 +197,7 @@ void Session::clear() {
 }
 
 void Session::fetch_out_of_turn() {
-  hurried_ |= out_of_turn() > kMaxNamed;
+  hurried_ |= out_of_turn() > Fetch::kMaxNamed;
   if (!page_ && unanswered_ == 0) fetch_at_ = shared_.context.now;
 }
 
@@ -241,15 +214,12 @@ Time Session::poll() {
   if (state_ == State::paused) return kNever;
   if (fetch_at_ <= now) fetch_at_ = shared_.links.request_ready_at(neighbour_);
   if (fetch_at_ <= now) {
-    Writer fetch = begin(Message::fetch);
-    const bool few = out_of_turn() <= kMaxNamed;
-    fetch.u16(cursor_).u8(few ? early_pleas_.size() : 0);
-    if (few) {
-      for (const auto& [theirs, plea] : early_pleas_) fetch.u16(theirs);
-      for (const RouterId id : named_) fetch.u64(id.value);
+    Fetch fetch{cursor_};
+    if (out_of_turn() <= Fetch::kMaxNamed) {
+      for (const auto& [theirs, plea] : early_pleas_) fetch.anchors.push_back(theirs);
+      fetch.routers = named_;
     }
-    if (unanswered_ > 0) shared_.links.doubt(neighbour_);
-    shared_.links.request(neighbour_, fetch.bytes());
+    shared_.links.request(neighbour_, encode(fetch));
     fetch_at_ = now + RoundTrip::backed_off(shared_.links.timeout(neighbour_, 0) + kPageWait, unanswered_++);
   }
   return inbox_ ? std::min(fetch_at_, inbox_->poll()) : fetch_at_;

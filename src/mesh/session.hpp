@@ -19,15 +19,11 @@ class Session {
     Mesh::Listener& listener;
   };
 
-  // A page gives this as the next anchor to fetch when there is none.
-  static constexpr uint16_t kNoMore = 0xffff;
-  static constexpr size_t kMaxNamed = 24;
-
   // Unless it is `hurried`, the session fetches slowly.
   Session(const Shared& shared, NeighbourId neighbour, RouterId id, bool hurried);
 
   RouterId id() const { return id_; }
-  bool synced() const { return cursor_ == kNoMore; }
+  bool synced() const { return cursor_ == Page::kNoMore; }
   // It has missed something for good, and must be replaced.
   bool broken() const { return broken_; }
   Duration lag() const { return inbox_ ? inbox_->lag() : Duration{}; }
@@ -36,11 +32,10 @@ class Session {
   std::optional<Anchor> translate(uint32_t theirs) const;
   std::optional<Anchor> name_of(Anchor ours) const;
 
-  // Each takes a whole message, and returns false if it is malformed.
-  bool on_batch(Bytes message);
-  bool on_mark(Bytes message);
-  bool on_gone(Bytes message);
-  bool on_page(Bytes message);
+  void on_message(const Batch& batch);
+  void on_message(const StreamEnd& end) { expect(end.next); }
+  void on_message(const Gone& gone) { broken_ |= inbox_ && inbox_->awaits(gone.number); }
+  void on_message(const Page& page);
 
   // The link has gone down, or come back. All that was heard is kept, and only what was missed is fetched.
   void pause();
@@ -63,7 +58,7 @@ class Session {
   // A session has resumed until it learns how far the stream has got, and then mends until it is there too.
   enum class State : uint8_t { live, paused, resumed, mending };
 
-  struct Page {
+  struct KeptPage {
     Sequence stamp;
     uint16_t next;
     uint32_t reach_sum;
@@ -76,10 +71,10 @@ class Session {
 
   void expect(Sequence end);
   void deliver();
-  void apply_page(const Page& page);
-  void apply_batch(Bytes message);
+  void apply_page(const KeptPage& page);
+  void apply_batch(const Batch& batch);
   void on_malformed();
-  bool apply_entries(Reader& in);
+  bool apply_entries(Bytes bytes);
   void apply(const Entry& entry);
   void define(const Entry& entry);
   void undefine(Anchor theirs);
@@ -90,8 +85,8 @@ class Session {
   NeighbourId neighbour_;
   RouterId id_;
   std::vector<Word> dictionary_;
-  std::optional<Inbox> inbox_;  // from the first page on
-  std::optional<Page> page_;    // waiting for the stream to reach it
+  std::optional<Inbox> inbox_;    // from the first page on
+  std::optional<KeptPage> page_;  // waiting for the stream to reach it
   uint16_t cursor_ = 0;
   uint16_t span_ = 0;
   std::vector<RouterId> named_;    // until their rows come

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "mesh/links.hpp"
-#include "mesh/wire.hpp"
+#include "mesh/messages.hpp"
 
 // Reliable, ordered multicast. Receivers ask for what they missed, and nobody acknowledges anything.
 namespace tidemesh::mesh {
@@ -18,10 +18,11 @@ class Outbox {
   Outbox(Context& context, Links& links) : context_(context), links_(links) {}
 
   Sequence next() const { return next_; }
-  // `batch` carries the number next(). A lost last batch leaves no gap to notice, so Hellos carry the number too.
-  void send(Bytes batch, Urgency urgency = Urgency::routine);
+  // `batch` carries the number next(). A lost last batch leaves no gap to notice, so Hellos carry the number
+  // too.
+  void send(const Batch& batch, Urgency urgency = Urgency::routine);
 
-  bool on_request(NeighbourId neighbour, Reader& in);  // false if malformed
+  void on_request(NeighbourId neighbour, const Request& request);
   void remove(NeighbourId neighbour) { repairs_.erase(neighbour); }
   Time poll();
 
@@ -31,11 +32,12 @@ class Outbox {
     std::bitset<kRingSize> repaired;  // by place in the ring
   };
 
-  const Buffer* find(Sequence sequence) const;
+  const KeptBatch* find(Sequence sequence) const;
+  void repair(NeighbourId neighbour, Repairs& repairs);
 
   Context& context_;
   Links& links_;
-  std::array<Buffer, kRingSize> ring_;
+  std::array<std::optional<KeptBatch>, kRingSize> ring_;
   Sequence next_ = 0;
   ByNeighbour<Repairs> repairs_;
 };
@@ -50,8 +52,10 @@ class Inbox {
   // Notes that all batches before `end` were sent. False if some of them are beyond repair.
   bool expect(Sequence end);
   // Call expect() first.
-  void put(Sequence sequence, Bytes batch);
-  std::optional<Buffer> take();
+  void put(const Batch& batch);
+  std::optional<KeptBatch> take();
+  // In place of put() and take(), for a batch that comes in its turn while none is awaited.
+  bool pass(Sequence sequence);
   bool awaits(Sequence sequence) const;
   size_t backlog() const { return window_.size(); }
   // The link is back, and the time for which it was down does not count.
@@ -63,7 +67,7 @@ class Inbox {
 
  private:
   struct Slot {
-    Buffer batch;  // empty while it is missing
+    std::optional<KeptBatch> batch;
     Time missed;
     Time first_asked;
     Time ask_at;

@@ -110,8 +110,8 @@ void EntryWriter::add(const Entry& entry, Distance last) {
   }
 }
 
-std::optional<std::vector<Entry>> read_entries(Reader& in) {
-  Reader section(in.take(in.varint()));
+std::optional<std::vector<Entry>> read_entries(Bytes bytes) {
+  Reader section(bytes);
   std::vector<Entry> entries;
   entries.reserve(section.size() / 3);
   Anchor anchor = 0;
@@ -121,7 +121,7 @@ std::optional<std::vector<Entry>> read_entries(Reader& in) {
     entries.push_back({.kind = static_cast<Kind>(head % (1 << kKindBits)), .anchor = anchor});
     read_body(section, entries.back());
   }
-  if (!in.ok() || !section.ok()) return std::nullopt;
+  if (!section.ok()) return std::nullopt;
   return entries;
 }
 

@@ -7,33 +7,13 @@
 #include "base/bytes.hpp"
 #include "core/host.hpp"
 
-// The messages that tidemesh routers exchange. docs/mesh.md gives their layout.
+// The entries of batches and pages. docs/mesh.md gives their layout.
 namespace tidemesh::mesh {
 
 using babel::Distance;
 
 // Numbers a router's batches, and wraps.
 using Sequence = uint16_t;
-
-enum class Message : uint8_t {
-  batch,
-  draining_batch,
-  mark,
-  request,
-  gone,
-  fetch,
-  page,
-  direct,
-  routed,
-  echo,
-  echoed
-};
-
-inline Writer begin(Message type) {
-  Writer out;
-  out.u8(static_cast<uint8_t>(type));
-  return out;
-}
 
 // One fact about one of the sender's anchors. Several kinds are relative to the distance that the
 // sender last gave for it, which a reliable stream makes safe.
@@ -69,15 +49,14 @@ class EntryWriter {
  public:
   void add(const Entry& entry, Distance last);
   size_t size() const { return out_.size(); }
-  // Appends the entries and their length.
-  void finish(Writer& out) const { out.varint(out_.size()).put(out_.bytes()); }
+  Bytes bytes() const { return out_.bytes(); }
 
  private:
   Writer out_;
   Anchor previous_ = 0;
 };
 
-// Gives nothing if any is malformed. Rows point into the reader's bytes.
-std::optional<std::vector<Entry>> read_entries(Reader& in);
+// Gives nothing if any is malformed. Rows point into the bytes.
+std::optional<std::vector<Entry>> read_entries(Bytes bytes);
 
 }  // namespace tidemesh::mesh

@@ -130,19 +130,10 @@ void Router::Parts::on_forgotten(Anchor anchor) {
 }
 
 void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
-  switch (static_cast<Topic>(in.u8())) {
-    case Topic::pull:
-      return catch_up.on_pull(neighbour, in);
-    case Topic::pulled:
-      return catch_up.on_pulled(neighbour, in);
-    case Topic::agreed:
-      return catch_up.on_agreed(neighbour, in);
-    case Topic::compare:
-      return catch_up.on_compare(neighbour, in);
-    case Topic::digest:
-      return audit.on_digest(neighbour, in);
-    case Topic::suspects:
-      return audit.on_suspects(in);
+  const auto topic = static_cast<Topic>(in.u8());
+  if (dispatch(catch_up, neighbour, topic, in) || dispatch(audit, neighbour, topic, in)) return;
+  if (!in.ok()) return context.count("malformed_messages");
+  switch (topic) {
     case Topic::handover:
       return handover.on_handover(neighbour, in);
     case Topic::ask_installed:

@@ -65,7 +65,9 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   News news() const override { return flood.news(); }
   void write_batch(Writer& out, size_t room) override { flood.write_batch(out, room); }
-  void read_batch(NeighbourId neighbour, Reader& in) override { flood.read_batch(neighbour, in); }
+  void read_batch(NeighbourId neighbour, Reader& in, Duration age) override {
+    flood.read_batch(neighbour, in, age);
+  }
   bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
     return routes.up_to_date(neighbour, anchor);
   }

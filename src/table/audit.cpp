@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "core/topic.hpp"
-
 namespace tidemesh::table {
 namespace {
 
@@ -46,36 +44,35 @@ void Audit::send_digest() {
   const auto& neighbours = flood_.neighbours();
   const auto count = static_cast<uint32_t>(std::bit_ceil(table_.claims().size() / kSliceRecords + 1));
   const Slice slice{static_cast<uint32_t>(++turn_ / neighbours.size() % count), count};
-  Digest digest{};
-  for (const Claim& record : records_in(slice)) digest[hash(record) % kParts] += hash(record) >> 32;
-  Writer out = message(Topic::digest);
-  out.varint(slice.number).varint(slice.count);
-  for (const uint32_t part : digest) out.u32(part);
-  mesh_.send_bulk(neighbours[turn_ % neighbours.size()], out.bytes());
+  Digest digest{slice.number, slice.count, std::vector<uint32_t>(kParts)};
+  for (const Claim& record : records_in(slice)) digest.parts[hash(record) % kParts] += hash(record) >> 32;
+  mesh_.send_bulk(neighbours[turn_ % neighbours.size()], encode(digest));
 }
 
-void Audit::on_digest(NeighbourId neighbour, Reader& in) {
-  const Slice slice{in.varint(), in.varint()};
-  Digest difference{};
-  for (uint32_t& part : difference) part = in.u32();
-  if (slice.number >= slice.count || !std::has_single_bit(slice.count)) in.fail();
+void Audit::on_message(NeighbourId neighbour, const Digest& digest) {
+  const Slice slice{digest.slice, digest.slices};
+  std::vector<uint32_t> difference = digest.parts;
+  if (slice.number >= slice.count || !std::has_single_bit(slice.count) || difference.size() != kParts) {
+    return context_.count("malformed_messages");
+  }
   // While the two are far apart, the logs are what mends it.
-  if (!in.ok() || table_.claims().size() > size_t{4} * kSliceRecords * slice.count) return;
+  if (table_.claims().size() > size_t{4} * kSliceRecords * slice.count) return;
 
   const std::vector<Claim> records = records_in(slice);
   for (const Claim& record : records) difference[hash(record) % kParts] -= hash(record) >> 32;
   const auto differing = std::ranges::count_if(difference, [](uint32_t part) { return part != 0; });
   if (differing == 0 || (differing > 8 && records.size() > kSliceRecords / 2)) return;
-  Writer out = message(Topic::suspects);
+  Writer out;
   const Codec codec = table_.start_writing(out);
   for (const Claim& record : records) {
-    if (out.size() + Codec::kMaxRecordSize > mesh::kMaxPayload) break;
+    if (out.size() + Codec::kMaxRecordSize + Suspects::kMaxHeader > mesh::kMaxPayload) break;
     if (difference[hash(record) % kParts] != 0) codec.write_claim(out, record);
   }
-  mesh_.send_bulk(neighbour, out.bytes());
+  mesh_.send_bulk(neighbour, encode(Suspects{out.bytes()}));
 }
 
-void Audit::on_suspects(Reader& in) {
+void Audit::on_message(NeighbourId /*neighbour*/, const Suspects& suspects) {
+  Reader in(suspects.claims);
   const Codec codec = table_.start_reading(in);
   while (!in.empty()) {
     const Claim record = codec.read_claim(in);

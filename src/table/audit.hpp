@@ -12,13 +12,14 @@ class Audit {
 
   // The record exists, so it should reach the table within `wait`.
   void expect(const Claim& record, Duration wait);
-  void on_digest(NeighbourId neighbour, Reader& in);
-  void on_suspects(Reader& in);
   Time poll();
+
+  using Message = std::variant<Digest, Suspects>;
+  void on_message(NeighbourId neighbour, const Digest& digest);
+  void on_message(NeighbourId neighbour, const Suspects& suspects);
 
  private:
   static constexpr size_t kParts = 16;
-  using Digest = std::array<uint32_t, kParts>;
 
   struct Slice {
     uint32_t number = 0;

@@ -2,17 +2,14 @@
 
 #include <utility>
 
-#include "core/topic.hpp"
-
 namespace tidemesh::table {
 namespace {
 
 // Three requests of about 5 kB keep a link busy, and a new gap waits behind them for 150 ms at most.
 constexpr size_t kWindow = 3;
 constexpr size_t kRequestBytes = 5000;
-constexpr size_t kMaxRequestLogs = 60;
-constexpr size_t kMaxItemBytes = 18;
-static_assert(2 + kMaxRequestLogs * kMaxItemBytes <= mesh::kMaxPayload);
+constexpr size_t kMaxRequestLogs = 52;
+static_assert(4 + kMaxRequestLogs * Pull::Item::kMaxSize <= mesh::kMaxPayload);
 // The asker can only guess at sizes. It asks again for the rest, unless it has found a greater need.
 constexpr size_t kMaxAnswerMessages = 6;
 
@@ -20,13 +17,9 @@ constexpr size_t kMaxAnswerMessages = 6;
 constexpr Duration kServingGap = 170ms;
 
 constexpr size_t kMaxRunRecords = 400;
-constexpr uint8_t kBriefPlease = 0x80;
-constexpr uint8_t kSumFollows = 0x40;
 
 // The latest answers count for most, in the guess at how much of a gap still stands.
 constexpr double kFading = 0.9;
-
-Anchor read_origin(Reader& in) { return std::min<uint32_t>(in.varint(), kMaxAnchors); }
 
 }  // namespace
 
@@ -75,32 +68,25 @@ uint32_t CatchUp::sum_of_locations(Anchor origin, Mark to) const {
   return sum;
 }
 
-void CatchUp::write_sum(Writer& out, NeighbourId neighbour, Anchor origin) const {
+Sum CatchUp::sum_for(NeighbourId neighbour, Anchor origin) const {
   const LogId log{origin, kLocations};
   const Mark to = std::min(table_.mark(log), flood_.heard(neighbour, log));
-  out.varint(to).u32(sum_of_locations(origin, to));
+  return {to, sum_of_locations(origin, to)};
 }
 
-// Gives the mark up to which the logs are the same, if they are.
-std::optional<Mark> CatchUp::check_sum(Reader& in, Anchor origin, Writer& agreed) const {
-  const Mark to = in.varint();
-  if (in.u32() != sum_of_locations(origin, to) || to > table_.mark({origin, kLocations})) return std::nullopt;
-  agreed.varint(origin).varint(to);
-  return to;
+bool CatchUp::matches(Anchor origin, Sum sum) const {
+  return sum.to <= table_.mark({origin, kLocations}) && sum.value == sum_of_locations(origin, sum.to);
 }
 
-void CatchUp::send_agreed(NeighbourId neighbour, const Writer& agreed) {
-  if (!agreed.empty()) mesh_.send_bulk(neighbour, message(Topic::agreed).put(agreed.bytes()).bytes());
+void CatchUp::send_agreed(NeighbourId neighbour, const Agreed& agreed) {
+  if (!agreed.items.empty()) mesh_.send_bulk(neighbour, encode(agreed));
 }
 
 // Host routes are down while they are rechecked, and the neighbour nearly always has the very same ones.
-void CatchUp::write_item(Writer& out, NeighbourId neighbour, LogId log) const {
+Pull::Item CatchUp::item_for(NeighbourId neighbour, LogId log) const {
   const Mark from = flood_.wanted_from(neighbour, log);
-  const bool recheck = from < table_.mark(log);
-  out.varint(mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors))
-      .u8(log.lane | (wants_brief(log) ? kBriefPlease : 0) | (recheck ? kSumFollows : 0))
-      .varint(from);
-  if (recheck) write_sum(out, neighbour, log.origin);
+  return {mesh_.theirs(neighbour, log.origin).value_or(kMaxAnchors), log.lane, wants_brief(log), from,
+          from < table_.mark(log) ? std::optional(sum_for(neighbour, log.origin)) : std::nullopt};
 }
 
 void CatchUp::compare(NeighbourId neighbour, Anchor origin) {
@@ -112,12 +98,13 @@ Time CatchUp::poll_comparing() {
   Time next = kNever;
   for (auto& [neighbour, origins] : to_compare_) {
     while (!origins.empty() && mesh_.bulk_ready_at(neighbour) <= context_.now) {
-      Writer out = message(Topic::compare);
-      for (size_t logs = 0; logs < kMaxRequestLogs && !origins.empty(); ++logs) {
+      Compare compare;
+      while (compare.items.size() < kMaxRequestLogs && !origins.empty()) {
         const Anchor origin = origins.extract(origins.begin()).value();
-        write_sum(out.varint(mesh_.theirs(neighbour, origin).value_or(kMaxAnchors)), neighbour, origin);
+        compare.items.push_back(
+            {mesh_.theirs(neighbour, origin).value_or(kMaxAnchors), sum_for(neighbour, origin)});
       }
-      mesh_.send_bulk(neighbour, out.bytes());
+      mesh_.send_bulk(neighbour, encode(compare));
     }
     if (!origins.empty()) next = std::min(next, mesh_.bulk_ready_at(neighbour));
   }
@@ -125,17 +112,18 @@ Time CatchUp::poll_comparing() {
   return next;
 }
 
-void CatchUp::on_compare(NeighbourId neighbour, Reader& in) {
-  Writer agreed;
-  for (size_t logs = 0; logs < kMaxRequestLogs && !in.empty(); ++logs) check_sum(in, read_origin(in), agreed);
-  if (in.ok()) send_agreed(neighbour, agreed);
+void CatchUp::on_message(NeighbourId neighbour, const Compare& compare) {
+  if (compare.items.size() > kMaxRequestLogs) return context_.count("malformed_messages");
+  Agreed agreed;
+  for (const auto& [origin, sum] : compare.items) {
+    if (matches(origin, sum)) agreed.items.push_back({origin, sum.to});
+  }
+  send_agreed(neighbour, agreed);
 }
 
-void CatchUp::on_agreed(NeighbourId neighbour, Reader& in) {
-  while (!in.empty()) {
-    const auto origin = mesh_.ours(neighbour, in.varint());
-    const Mark to = in.varint();
-    if (in.ok() && origin) flood_.on_agreed(neighbour, *origin, to);
+void CatchUp::on_message(NeighbourId neighbour, const Agreed& agreed) {
+  for (const auto& [theirs, to] : agreed.items) {
+    if (const auto origin = mesh_.ours(neighbour, theirs)) flood_.on_agreed(neighbour, *origin, to);
   }
 }
 
@@ -147,7 +135,8 @@ void CatchUp::drop_satisfied() {
 }
 
 Time CatchUp::deadline(NeighbourId neighbour, const Asking& asking) const {
-  return context_.now + RoundTrip::backed_off(mesh_.direct_timeout(neighbour, 0) + kServingGap, asking.timeouts);
+  return context_.now +
+         RoundTrip::backed_off(mesh_.direct_timeout(neighbour, 0) + kServingGap, asking.timeouts);
 }
 
 bool CatchUp::ask(NeighbourId neighbour) {
@@ -172,13 +161,12 @@ bool CatchUp::ask(NeighbourId neighbour) {
   }
   if (request.logs.empty()) return false;
 
-  Writer out = message(Topic::pull);
-  out.u8(next_number_++);
+  Pull pull{next_number_++};
   for (const LogId log : request.logs) {
-    write_item(out, neighbour, log);
+    pull.items.push_back(item_for(neighbour, log));
     if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
-  mesh_.send_request(neighbour, out.bytes());
+  mesh_.send_request(neighbour, encode(pull));
   Asking& asking = asking_[neighbour];
   if (asking.requests.empty()) asking.deadline = deadline(neighbour, asking);
   asking.requests.push_back(std::move(request));
@@ -194,9 +182,8 @@ void CatchUp::finish(Asking& asking, size_t requests) {
   worth_asking_ = true;
 }
 
-void CatchUp::on_pulled(NeighbourId neighbour, Reader& in) {
-  const uint8_t number = in.u8();
-  const bool last = in.u8() != 0;
+void CatchUp::on_message(NeighbourId neighbour, const Pulled& pulled) {
+  Reader in(pulled.runs);
   const Codec codec = table_.start_reading(in);
   for (RunReader reader(codec, in); !reader.empty();) {
     const auto origin = mesh_.ours(neighbour, reader.read_name().origin);
@@ -214,10 +201,10 @@ void CatchUp::on_pulled(NeighbourId neighbour, Reader& in) {
   const auto found = asking_.find(neighbour);
   if (found == asking_.end()) return;
   Asking& asking = found->second;
-  const auto answered = std::ranges::find(asking.requests, number, &Request::number);
+  const auto answered = std::ranges::find(asking.requests, pulled.number, &Request::number);
   if (answered == asking.requests.end()) return;
   // Requests are served in order, so the earlier ones are over too.
-  finish(asking, answered - asking.requests.begin() + (last ? 1 : 0));
+  finish(asking, answered - asking.requests.begin() + (pulled.last ? 1 : 0));
   asking.deadline = deadline(neighbour, asking);
 }
 
@@ -250,19 +237,16 @@ Time CatchUp::poll_asking() {
   return next;
 }
 
-void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
-  Order order{.number = in.u8()};
-  Writer agreed;
-  while (!in.empty()) {
-    const Anchor origin = read_origin(in);
-    const uint8_t log = in.u8();
-    const auto lane = static_cast<Lane>(log & ~(kBriefPlease | kSumFollows));
-    Item item{{origin, lane}, (log & kBriefPlease) != 0, in.varint()};
-    if (lane >= kLanes.size() || order.items.size() == kMaxRequestLogs) in.fail();
-    if ((log & kSumFollows) != 0) item.from = check_sum(in, origin, agreed).value_or(item.from);
-    order.items.push_back(item);
+void CatchUp::on_message(NeighbourId neighbour, const Pull& pull) {
+  if (pull.items.size() > kMaxRequestLogs) return context_.count("malformed_messages");
+  Order order{.number = pull.number};
+  Agreed agreed;
+  for (const Pull::Item& item : pull.items) {
+    if (item.lane >= kLanes.size()) continue;
+    const bool same = item.sum && matches(item.origin, *item.sum);
+    if (same) agreed.items.push_back({item.origin, item.sum->to});
+    order.items.push_back({{item.origin, item.lane}, item.brief, same ? item.sum->to : item.from});
   }
-  if (!in.ok()) return;
   send_agreed(neighbour, agreed);
   Serving& serving = serving_[neighbour];
   if (serving.orders.size() == kWindow) serving.orders.pop_front();
@@ -271,10 +255,9 @@ void CatchUp::on_pull(NeighbourId neighbour, Reader& in) {
 
 void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
   Order& order = serving.orders.front();
-  Writer out = message(Topic::pulled);
-  out.u8(order.number).u8(0);
+  Writer out;
   const Codec codec = table_.start_writing(out);
-  RunWriter writer(codec, out, mesh::kMaxPayload);
+  RunWriter writer(codec, out, mesh::kMaxPayload - Pulled::kMaxHeader);
   while (!order.items.empty()) {
     Item& item = order.items.front();
     if (item.from >= table_.mark(item.log)) {
@@ -288,11 +271,9 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
     if (reached != run_.to) break;
   }
   writer.finish();
-  if (order.items.empty() || ++order.messages == kMaxAnswerMessages) {
-    out.patch(2, 1, 1);
-    serving.orders.pop_front();
-  }
-  mesh_.send_bulk(neighbour, out.bytes());
+  const bool last = order.items.empty() || ++order.messages == kMaxAnswerMessages;
+  mesh_.send_bulk(neighbour, encode(Pulled{order.number, last, out.bytes()}));
+  if (last) serving.orders.pop_front();
 }
 
 Time CatchUp::poll_serving() {
@@ -307,9 +288,7 @@ Time CatchUp::poll_serving() {
       serve(neighbour, serving);
     }
   }
-  std::erase_if(serving_, [&](const auto& entry) {
-    return entry.second.orders.empty();
-  });
+  std::erase_if(serving_, [&](const auto& entry) { return entry.second.orders.empty(); });
   return next;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "table/flood.hpp"
+#include "table/messages.hpp"
 
 namespace tidemesh::table {
 
@@ -17,13 +18,15 @@ class CatchUp {
   void on_behind(LogId log, bool small);
   // Also when it is paused.
   void on_session_closed(NeighbourId neighbour);
-  void on_pull(NeighbourId neighbour, Reader& in);
-  void on_pulled(NeighbourId neighbour, Reader& in);
   // Asks whether the neighbour has the same locations of that router, if it does not vouch for them.
   void compare(NeighbourId neighbour, Anchor origin);
-  void on_compare(NeighbourId neighbour, Reader& in);
-  void on_agreed(NeighbourId neighbour, Reader& in);
   Time poll();
+
+  using Message = std::variant<Pull, Pulled, Compare, Agreed>;
+  void on_message(NeighbourId neighbour, const Pull& pull);
+  void on_message(NeighbourId neighbour, const Pulled& pulled);
+  void on_message(NeighbourId neighbour, const Compare& compare);
+  void on_message(NeighbourId neighbour, const Agreed& agreed);
 
   size_t behind() const { return behind_; }
   Time last_pulled_claims() const { return last_pulled_claims_; }
@@ -60,11 +63,11 @@ class CatchUp {
   bool wants_brief(LogId log) const;
   size_t expected_bytes(NeighbourId neighbour, LogId log) const;
   uint32_t sum_of_locations(Anchor origin, Mark to) const;
-  void write_sum(Writer& out, NeighbourId neighbour, Anchor origin) const;
-  std::optional<Mark> check_sum(Reader& in, Anchor origin, Writer& agreed) const;
-  void send_agreed(NeighbourId neighbour, const Writer& agreed);
+  Sum sum_for(NeighbourId neighbour, Anchor origin) const;
+  bool matches(Anchor origin, Sum sum) const;
+  void send_agreed(NeighbourId neighbour, const Agreed& agreed);
   void drop_satisfied();
-  void write_item(Writer& out, NeighbourId neighbour, LogId log) const;
+  Pull::Item item_for(NeighbourId neighbour, LogId log) const;
   Time deadline(NeighbourId neighbour, const Asking& asking) const;
   bool ask(NeighbourId neighbour);
   void finish(Asking& asking, size_t requests);

@@ -38,6 +38,8 @@ class Codec {
 
   static Codec start_writing(const Context& context, const Clock& clock, Writer& out);
   static Codec start_reading(const Context& context, Reader& in);
+  // The lifetimes in a message that has waited this long have been running meanwhile.
+  void backdate(Duration age) { now_ -= age; }
   Stamp reading() const { return reading_; }
 
   void write_address(Writer& out, Ipv4 address) const;

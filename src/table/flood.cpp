@@ -111,12 +111,12 @@ void Flood::note(NeighbourId neighbour, Anchor origin, const Run& run) {
 void Flood::write_row(Anchor anchor, Writer& out) const {
   const Marks sent = anchor < progress_.size() ? progress_[anchor].sent : Marks{};
   for (const Mark mark : sent) out.varint(mark);
-  if (const auto limit = vouching_.own_limit(anchor)) out.varint(std::min(*limit, sent[kLocations]));
+  out.varint(sent[kLocations] - std::min(vouching_.own_limit(anchor).value_or(UINT32_MAX), sent[kLocations]));
 }
 
 void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
   const Marks marks{in.varint(), in.varint(), in.varint()};
-  const Mark vouched = in.empty() ? marks[kLocations] : in.varint();
+  const Mark vouched = marks[kLocations] - std::min(in.varint(), marks[kLocations]);
   if (!in.ok()) return;
   table_.absences().on_heard_of(anchor);
   vouching_.note(neighbour, anchor, vouched);
@@ -225,9 +225,10 @@ bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
 }
 
 // Most runs are old news that another neighbour brought first, so the batch is skimmed for the rest.
-void Flood::read_batch(NeighbourId neighbour, Reader& in) {
+void Flood::read_batch(NeighbourId neighbour, Reader& in, Duration age) {
   if (in.empty()) return;
-  const Codec codec = table_.start_reading(in);
+  Codec codec = table_.start_reading(in);
+  codec.backdate(age);
   struct Skimmed {
     LogId log;
     Mark from;

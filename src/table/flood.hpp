@@ -35,7 +35,7 @@ class Flood {
   void hurry() { urgent_ = true; }
   mesh::Mesh::Listener::News news() const;
   void write_batch(Writer& out, size_t room);
-  void read_batch(NeighbourId neighbour, Reader& in);
+  void read_batch(NeighbourId neighbour, Reader& in, Duration age);
   // False if the run was of no use, or may not be taken from that neighbour.
   bool take(NeighbourId neighbour, Anchor origin, const Run& run);
   void take_pulled(NeighbourId neighbour, Anchor origin, const Run& run);

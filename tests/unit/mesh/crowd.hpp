@@ -9,16 +9,18 @@ class Crowd : public MeshNetwork {
  public:
   enum class Jam : uint8_t { none, multicast, all };
 
-  Crowd(size_t routers, uint32_t kbps, double loss, uint64_t seed) : MeshNetwork(routers, seed), kbps_(kbps) {
+  Crowd(size_t routers, const Settings& settings, double loss, uint64_t seed = 1)
+      : MeshNetwork(routers, seed, settings), kbps_(settings.link_kbps) {
     lazy = true;
     for (size_t a = 0; a < routers; ++a) {
-      for (size_t b = 0; b < a; ++b) link(a, b, {.loss = loss, .kbps = kbps});
+      for (size_t b = 0; b < a; ++b) link(a, b, {.loss = loss, .kbps = kbps_});
     }
     (*this)[0].speaker.announce(Prefix{});
     admits = [this](const Packet& packet) { return takes(packet); };
   }
 
-  // Lets time run while some router has news ten times a second, and gives the share of the channel asked for.
+  // Lets time run while some router has news ten times a second, and gives the share of the channel asked
+  // for.
   double offered_during(Duration time) {
     offered_ = {};
     for (Duration left = time; left > 0s; left -= 100ms) {
@@ -43,7 +45,7 @@ class Crowd : public MeshNetwork {
     const bool multicast = packet.to == babel::kAllRouters;
     const Duration air = (multicast ? 120us : 180us) + Duration((packet.bytes.size() + 62) * 8000 / kbps_);
     offered_ += air;
-    if (free_at_ > now() + 10ms) return false;
+    if (free_at_ > now() + 100ms) return false;
     free_at_ = std::max(free_at_, now()) + air;
     return jam == Jam::none || (jam == Jam::multicast && !multicast);
   }

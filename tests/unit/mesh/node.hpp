@@ -96,7 +96,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
       untold_.pop_front();
     }
   }
-  void read_batch(NeighbourId neighbour, Reader& in) override {
+  void read_batch(NeighbourId neighbour, Reader& in, Duration) override {
     while (!in.empty()) {
       const auto anchor = mesh.ours(neighbour, in.varint());
       const uint32_t from = in.varint();

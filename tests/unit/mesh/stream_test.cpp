@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "mesh/messages.hpp"
 #include "mesh/tempo.hpp"
-#include "mesh/wire.hpp"
 #include "unit/mesh/node.hpp"
 
 namespace tidemesh::test {
@@ -190,6 +190,25 @@ TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
   // Not quite all: Babel still thinks the link lossy.
   EXPECT_GT(quantile(recovered, 0), 0.25);
   EXPECT_GT(quantile(recovered, 0.05), 0.3);
+}
+
+TEST(Session, OutlivesAnOutageOfItsLink) {
+  for (const Duration outage : {1s, 30s}) {
+    MeshNetwork net(4);
+    net.line({.loss = 0.2});
+    net.run(5s);
+    const uint64_t pages = net.counted("mesh.page_bytes");
+    net.cut(1, 2);
+    for (size_t i = 0; i < 8; ++i) {
+      net[i % 4].step();
+      net.run(outage / 8);
+    }
+    EXPECT_FALSE(net.peek(1).mesh.next_hop(net.peek(1).mesh.find(net.context(2).id).value_or(kSelf)));
+    net.mend(1, 2);
+    EXPECT_TRUE(net.run_until([&] { return net.connected() && net.counts_agree(); }, 1500ms));
+    EXPECT_EQ(net.counted("mesh.page_bytes"), pages);
+    EXPECT_EQ(net.breaches(), 0);
+  }
 }
 
 TEST(Session, StartsAgainWhenItFallsOutOfTheRing) {
@@ -436,13 +455,27 @@ TEST(Messages, StopAtTheirHopLimit) {
   net.line();
   net.run(5s);
   for (const uint8_t hops : {2, 3}) {
-    Writer message = mesh::begin(mesh::Message::routed);
-    message.varint(1).u8(hops).u64(net.context(3).id.value);
-    net[0].mesh.on_message(*net.peek(0).synced.begin(), message.bytes(), false);
+    const mesh::Letter letter{.to = net.context(3).id, .hops = static_cast<uint8_t>(255 - hops)};
+    net[0].mesh.on_message(*net.peek(0).synced.begin(), encode(mesh::Letters{{letter}}), false);
     net.run(100ms);
     EXPECT_EQ(net.peek(3).routed.size(), hops - 2);
   }
   EXPECT_EQ(net.counted("mesh.routed_dropped"), 1);
+}
+
+TEST(Messages, OfALaterReleaseAreReadAsFarAsTheyAreKnown) {
+  MeshNetwork net(2);
+  net.line();
+  net.run(5s);
+  const NeighbourId neighbour = *net.peek(0).synced.begin();
+  const Buffer payload{1, 2, 3};
+  Buffer longer = encode(mesh::Letters{{{.payload = payload}}});
+  longer.insert(longer.end(), 9, 0xff);
+  net[0].mesh.on_message(neighbour, longer, false);
+  net[0].mesh.on_message(neighbour, Buffer{31, 0xff}, false);
+  EXPECT_EQ(net.peek(0).routed.at(0).second, payload);
+  EXPECT_EQ(net.peek(0).direct.size(), 1);
+  EXPECT_EQ(net.counted("mesh.malformed"), 0);
 }
 
 TEST(Messages, ThatAreMalformedAreCountedAndChangeNothing) {
@@ -450,8 +483,8 @@ TEST(Messages, ThatAreMalformedAreCountedAndChangeNothing) {
   net.line();
   net.run(5s);
   const NeighbourId neighbour = *net.peek(0).synced.begin();
-  const std::vector<Buffer> bad{{},  {200},        {0, 1},       {2},      {3, 0, 1},
-                                {4}, {5, 0, 0, 1}, {6, 0, 0, 0}, {8, 1, 2}};
+  const std::vector<Buffer> bad{{},   {16, 1},       {17},          {18, 0, 1}, {18, 2, 0},
+                                {19}, {20, 0, 0, 1}, {21, 0, 0, 0}, {22, 1, 2}};
   for (const Buffer& message : bad) net[0].mesh.on_message(neighbour, message, false);
   EXPECT_EQ(net.counted("mesh.malformed"), bad.size());
   net[1].step();

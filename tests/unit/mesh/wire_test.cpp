@@ -10,15 +10,10 @@ using Kind = Entry::Kind;
 Buffer encode(const Entry& entry, Distance last) {
   EntryWriter entries;
   entries.add(entry, last);
-  Writer out;
-  entries.finish(out);
-  return out.take();
+  return {entries.bytes().begin(), entries.bytes().end()};
 }
 
-std::vector<Entry> decode(Bytes bytes) {
-  Reader in(bytes);
-  return read_entries(in).value_or(std::vector<Entry>{});
-}
+std::vector<Entry> decode(Bytes bytes) { return read_entries(bytes).value_or(std::vector<Entry>{}); }
 
 TEST(Entries, CarryEveryChangeOfDistance) {
   const std::vector<Distance> distances{{}, {0, 0}, {0, 40}, {0, 9000}, {1, 50}, {0xffff, 0xfffe}, {700, 3}};
@@ -47,13 +42,10 @@ TEST(Entries, AreRefusedWholeWhenCutShort) {
   const Buffer row(Entry::kMaxRow, 9);
   const Buffer whole =
       encode({.kind = Kind::define, .anchor = 9000, .id = {77}, .row = row, .distance = {1, 0xfffe}}, {});
-  ASSERT_EQ(whole.size(), 1 + Entry::kMaxSize);
+  ASSERT_EQ(whole.size(), Entry::kMaxSize);
   ASSERT_EQ(decode(whole).at(0).id, RouterId{77});
-  for (size_t size = 2; size < whole.size(); ++size) {
-    Buffer cut(whole.begin(), whole.begin() + size);
-    EXPECT_TRUE(decode(cut).empty());
-    cut[0] = size - 1;
-    EXPECT_TRUE(decode(cut).empty());
+  for (size_t size = 1; size < whole.size(); ++size) {
+    EXPECT_FALSE(read_entries(Bytes(whole).first(size)));
   }
 }
 

@@ -145,6 +145,23 @@ TEST(Flood, KeepsUpThroughALinkThatLosesMostFrames) {
   EXPECT_EQ(net.counted("mesh.sessions_broken"), 0U);
 }
 
+TEST(Flood, ALeaseThatWaitsOutAnOutageGetsNoLonger) {
+  TableNetwork net(3);
+  net.link(0, 1);
+  net.link(0, 2);
+  net.run(5s);
+  net.cut(0, 1);
+  const table::Claim claim = net[0].table.new_claim({{2}}, net.address(0), table::Claim::State::firm, 1h);
+  net[0].table.publish(claim);
+  net.run(30s);
+  net.mend(0, 1);
+  net.run(1s);
+  EXPECT_EQ(net.counted("mesh.sessions_resumed"), 2U);
+  const Time until = net.peek(1).table.claims().at(net.address(0)).at(0).until;
+  EXPECT_GE(until, claim.until);
+  EXPECT_LT(until, claim.until + 1s);
+}
+
 // The runs after the bad one are lost, and later ones say only that they follow those.
 TEST(Flood, ABatchThatCannotBeReadEndsTheSession) {
   TableNetwork net(2);

@@ -72,7 +72,9 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   }
   News news() const override { return flood.news(); }
   void write_batch(Writer& out, size_t room) override { flood.write_batch(out, room); }
-  void read_batch(NeighbourId neighbour, Reader& in) override { flood.read_batch(neighbour, in); }
+  void read_batch(NeighbourId neighbour, Reader& in, Duration age) override {
+    flood.read_batch(neighbour, in, age);
+  }
   bool up_to_date(NeighbourId neighbour, Anchor anchor) const override {
     return routes.up_to_date(neighbour, anchor);
   }
@@ -83,10 +85,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   }
   void on_direct(NeighbourId neighbour, Reader& in) override {
     const auto topic = static_cast<Topic>(in.u8());
-    if (topic == Topic::pulled) return catch_up.on_pulled(neighbour, in);
-    if (topic == Topic::agreed) return catch_up.on_agreed(neighbour, in);
-    if (topic == Topic::compare) return catch_up.on_compare(neighbour, in);
-    if (serves_pulls) catch_up.on_pull(neighbour, in);
+    if (topic != Topic::pull || serves_pulls) dispatch(catch_up, neighbour, topic, in);
   }
   void on_routed(RouterId, Reader&) override {}
   bool in_use(Anchor anchor) const override { return table.has_records(anchor); }

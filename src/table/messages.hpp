@@ -1,0 +1,79 @@
+#pragma once
+
+#include "core/messages.hpp"
+#include "table/lane.hpp"
+
+// What the tables of two neighbours say to each other. docs/table.md explains each. An anchor is always that
+// of the router that is asked, which is the one that answers.
+namespace tidemesh::table {
+
+// Over the numbers of the locations that are in force, up to a mark.
+struct Sum {
+  Mark to = 0;
+  uint32_t value = 0;
+  auto fields() { return std::tie(to, value); }
+};
+
+struct Pull {
+  struct Item {
+    static constexpr size_t kMaxSize = 21;
+    Anchor origin = 0;
+    Lane lane = kGrants;
+    bool brief = false;
+    Mark from = 0;
+    std::optional<Sum> sum;  // nothing up to its mark is wanted, if it matches
+    auto fields() { return std::tie(origin, lane, brief, from, sum); }
+  };
+  static constexpr Topic kTopic = Topic::pull;
+  uint8_t number = 0;
+  std::vector<Item> items;
+  auto fields() { return std::tie(number, items); }
+};
+
+struct Pulled {
+  static constexpr Topic kTopic = Topic::pulled;
+  static constexpr size_t kMaxHeader = 6;
+  uint8_t number = 0;
+  bool last = false;
+  Bytes runs;
+  auto fields() { return std::tie(number, last, runs); }
+};
+
+struct Compare {
+  struct Item {
+    Anchor origin = 0;
+    Sum sum;
+    auto fields() { return std::tie(origin, sum); }
+  };
+  static constexpr Topic kTopic = Topic::compare;
+  std::vector<Item> items;
+  auto fields() { return std::tie(items); }
+};
+
+struct Agreed {
+  struct Item {
+    Anchor origin = 0;
+    Mark to = 0;
+    auto fields() { return std::tie(origin, to); }
+  };
+  static constexpr Topic kTopic = Topic::agreed;
+  std::vector<Item> items;
+  auto fields() { return std::tie(items); }
+};
+
+struct Digest {
+  static constexpr Topic kTopic = Topic::digest;
+  uint32_t slice = 0;
+  uint32_t slices = 1;
+  std::vector<uint32_t> parts;
+  auto fields() { return std::tie(slice, slices, parts); }
+};
+
+struct Suspects {
+  static constexpr Topic kTopic = Topic::suspects;
+  static constexpr size_t kMaxHeader = 3;
+  Bytes claims;
+  auto fields() { return std::tie(claims); }
+};
+
+}  // namespace tidemesh::table
