@@ -91,7 +91,8 @@ void print_times(std::ostream& out, const Scenario& scenario, const Verdict& ver
       ", floor " + text_of(verdict.handover_floor.percentile(0.99)));
   row("hard handover p99", verdict.hard_handover, 0.99, 400ms);
   row("download stall p99", verdict.service.download_stall, 0.99, 120ms);
-  row("call's delay a hop, p99", verdict.service.call_hop, 0.99, 30ms);
+  if (!verdict.service.download_kbps.empty())
+    row("call's delay a hop, p99", verdict.service.call_hop, 0.99, 30ms);
   row("reroute p99", verdict.reroute, 0.99, storm ? 250ms : 100ms);
   row("restart, max", verdict.service.restart, 1, 50ms);
   row("DHCP p99", verdict.dhcp, 0.99, 250ms);
@@ -119,8 +120,8 @@ void print_service(std::ostream& out, const Service& service) {
     print_figure(out, "download goodput, mean", fmt::format("{:.0f} kb/s", goodput->mean),
                  fmt::format("{} downloads, the slowest {:.0f} kb/s", service.download_kbps.size(),
                              std::ranges::min(service.download_kbps)));
+    if (service.call_loss) print_share(out, "calls' loss, mean", service.call_loss->mean, 0.01);
   }
-  if (service.call_loss) print_share(out, "calls' loss, mean", service.call_loss->mean, 0.01);
   if (service.airtime_share) {
     print_share(out, "control's air, median", service.airtime_share->p50, 0.08);
     print_share(out, "control's air, max", service.airtime_share->max, 0.3);

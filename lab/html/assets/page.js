@@ -81,6 +81,7 @@ function showFigures() {
     ["Probes doubled in a roam, mean", report.roam_doubled?.mean, hundredths],
     ["A download's goodput, mean", report.download_kbps?.mean, (value) => `${number(value)} kbit/s`],
     ["A call's loss, mean", report.call_loss?.mean, percent],
+    ["Neighbours lost to fades", report.fades.count ? report.fades.alarms : null, (value) => number(value)],
     ["Control's air, median router", report.airtime_share?.p50, percent],
     ["Control's air, busiest router", report.airtime_share?.max, percent],
     ["Control share, steady", report.control_share.steady, percent],
