@@ -1,52 +1,93 @@
-#include "checks/knowledge.hpp"
+#include <algorithm>
+
+#include "checks/claims.hpp"
 
 namespace tidemesh::lab {
 namespace {
 
-// Routers may round a lease's length down.
-constexpr Duration kLastSecond = 1s;
-// A phone that is served for this long before its lease ends has asked at least three times.
-constexpr Duration kTimeToRenew = 4s;
+// A phone waits for at least 5 s before it gives up asking for its old address.
+constexpr Duration kTimeToAnswer = 4s;
+constexpr Duration kLookInterval = 500ms;
 
-// The phone asked in vain for the whole second half of its lease.
-void check_expiry(Inquiry& inquiry, const Hold& hold) {
-  const Sight& ack = *hold.acks.back();
-  const Duration from = hold.end - Seconds(ack.lease_s) / 2;
-  const Stay* stay = inquiry.served(hold.phone, from, hold.end);
-  if (stay == nullptr || hold.end - from < kTimeToRenew || !inquiry.belongs(hold.address, stay->router))
-    return;
-  if (!inquiry.could_grant(stay->router, from - kReachLimit, from + kTimeToRenew)) return;
-  inquiry.violate(Check::address_kept, hold.end, "the lease of {} ran out at {}, unanswered since t={:.3f}",
-                  inquiry.lease(hold), inquiry.router(stay->router), to_seconds(from));
+// The first request for the hold's address, since its last ACK, that a router had the time to answer, or
+// null.
+const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
+  for (const Bid& bid : inquiry.ledger.bids(hold.phone)) {
+    if (bid.t < hold.acks.back()->t || bid.heard() || bid.sight->address != hold.address) continue;
+    const Duration due = inquiry.answer_due(*bid.sight, kTimeToAnswer + inquiry.timeline.slack());
+    if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
+        !may_lose(inquiry, hold, bid.sight->router, due))
+      return bid.sight;
+  }
+  return nullptr;
+}
+
+// A DISCOVER names no address. A router that need not know the lease, or that knows another of the phone's
+// own, cannot tell which it had.
+bool discovered_anew(const Inquiry& inquiry, const Hold& hold, const Sight& ack) {
+  return !knows(inquiry, ack.router, hold, ack.asked) || !knows(inquiry, ack.router, hold, ack.t - 1us) ||
+         !standing_bids(inquiry, hold.phone, ack.address, ack.router, ack.asked - 1us).empty();
 }
 
 void check_ending(Inquiry& inquiry, const Hold& hold) {
-  if (hold.end > inquiry.end || inquiry.ledger.cloned(hold.phone, hold.end)) return;
-  if (inquiry.beaten(hold, hold.end + kMergeLimit)) return;
-  if (hold.ending == nullptr) return check_expiry(inquiry, hold);
-  const Sight& ending = *hold.ending;
-  if (ending.saw != Saw::nak && ending.saw != Saw::ack) return;
-  if (!inquiry.belongs(hold.address, ending.router) || ending.t + kLastSecond >= expiry_of(*hold.acks.back()))
+  if (hold.end > inquiry.end || hold.ended_by(Saw::released) || hold.ended_by(Saw::declined)) return;
+  if (const Sight* request = hold.ended_by(Saw::nak) ? nullptr : ignored_request(inquiry, hold)) {
+    inquiry.violate(Check::address_kept, hold.end, "the lease of {} {}, unanswered by {} since t={:.3f}",
+                    inquiry.lease(hold), hold.ending == nullptr ? "ran out" : "was given up",
+                    inquiry.router(request->router), to_seconds(request->t));
     return;
-  inquiry.violate(
-      Check::address_kept, ending.t, "{} was {} by {}, with no conflict and its lease running until t={:.0f}",
-      inquiry.lease(hold), ending.saw == Saw::nak ? "refused" : "given " + to_string(ending.address),
-      inquiry.router(ending.router), to_seconds(expiry_of(*hold.acks.back())));
+  }
+  if (hold.ending == nullptr) return;
+  const Sight& ending = *hold.ending;
+  if (!inquiry.belongs(hold.address, ending.router) || ending.t + kRounding >= expiry_of(*hold.acks.back()))
+    return;
+  if (ending.saw == Saw::ack && discovered_anew(inquiry, hold, ending)) return;
+  if (may_lose(inquiry, hold, ending.router, ending.asked) ||
+      may_lose(inquiry, hold, ending.router, ending.t - 1us))
+    return;
+  inquiry.violate(Check::address_kept, ending.t,
+                  "{} was {} by {}, with its lease running until t={:.0f} and no claim that may beat it",
+                  inquiry.lease(hold),
+                  ending.saw == Saw::nak ? "refused" : "given " + to_string(ending.address),
+                  inquiry.router(ending.router), to_seconds(expiry_of(*hold.acks.back())));
 }
 
-// An absent phone cannot see that its lease was taken away.
-void check_revocation(Inquiry& inquiry, const Hold& hold) {
-  const TableEvent* revoked = inquiry.said.first(hold.address, [&](const TableEvent& event) {
-    return event.kind == EventKind::revoked && event.phone == hold.phone && hold.covers(event.t);
-  });
-  if (revoked == nullptr || (hold.ending != nullptr && hold.ending->saw != Saw::released)) return;
-  if (inquiry.beaten(hold, revoked->t + kMergeLimit) || inquiry.ledger.cloned(hold.phone, revoked->t)) return;
-  // News of an earlier lease's end may come late.
-  for (const Hold& earlier : inquiry.ledger.holds(hold.phone)) {
-    if (earlier.address == hold.address && earlier.end <= hold.begin()) return;
+// A phone may be absent, or miss its NAK, so a revocation is judged where it began.
+void check_revocation(Inquiry& inquiry, const Hold& hold, const TableEvent& revoked) {
+  if (may_lose(inquiry, hold, revoked.router, revoked.t - 1us)) return;
+  inquiry.violate(Check::address_kept, revoked.t,
+                  "{} revoked the lease of {}, with no claim that may beat it",
+                  inquiry.router(revoked.router), inquiry.lease(hold));
+}
+
+// A packet for the address was delivered to `taker`, at that router.
+bool check_delivery(Inquiry& inquiry, const Hold& hold, PhoneIndex taker, RouterIndex router, Duration t) {
+  const Duration since = t - inquiry.timeline.reach_limit();
+  if (!inquiry.timeline.settled(router, since, t) || !knows(inquiry, router, hold, since) ||
+      !knows(inquiry, router, hold, t) || may_lose(inquiry, hold, router, since, taker) ||
+      may_lose(inquiry, hold, router, t, taker))
+    return true;
+  inquiry.violate(Check::address_kept, t,
+                  "{} gave the packets of {} to {}, which has no claim that may beat it",
+                  inquiry.router(router), inquiry.lease(hold), inquiry.phone(taker));
+  return false;
+}
+
+void check_deliveries(Inquiry& inquiry, const Series& series) {
+  const Ledger& ledger = inquiry.ledger;
+  Duration looked = kLongAgo;
+  for (const Probe& probe : series.probes) {
+    if (probe.sent < looked + kLookInterval || (probe.arrived == kLost && probe.stranger == kNone)) continue;
+    looked = probe.sent;
+    const PhoneIndex taker = probe.stranger != kNone ? probe.stranger : series.phone;
+    for (const Hold* hold : ledger.holds_of(probe.address)) {
+      if (ledger.identity(hold->phone) == ledger.identity(taker) || !hold->covers(probe.sent)) continue;
+      const Stay* stay = ledger.stay_at(taker, probe.sent);
+      if (stay == nullptr || stay->end < probe.sent + inquiry.timeline.reach_limit()) continue;
+      if (ledger.cloned(hold->phone, probe.sent) || ledger.cloned(taker, probe.sent)) continue;
+      if (!check_delivery(inquiry, *hold, taker, stay->router, probe.sent)) return;
+    }
   }
-  inquiry.violate(Check::address_kept, revoked->t, "{} revoked the lease of {}, with no conflict",
-                  inquiry.router(revoked->router), inquiry.lease(hold));
 }
 
 void count(Inquiry& inquiry, const Sight& sight) {
@@ -61,6 +102,14 @@ void count(Inquiry& inquiry, const Sight& sight) {
                        !inquiry.timeline.together(grant.router, sight.router, sight.t, sight.t);
     if (apart) inquiry.saw("crossings");
   }
+  if (hold != nullptr && sight.saw == Saw::ack && sight.asking == Asking::discover)
+    inquiry.saw(sight.address == hold->address ? "rediscovered" : "second_addresses");
+  const bool brings = sight.saw == Saw::assumed || (sight.saw == Saw::request && sight.asked == sight.t);
+  const auto anothers = [&](const Hold* other) {
+    return other->phone != sight.phone && other->covers(sight.t);
+  };
+  if (hold == nullptr && brings && std::ranges::any_of(inquiry.ledger.holds_of(sight.address), anothers))
+    inquiry.saw("intruders");
   if (sight.saw == Saw::nak) inquiry.saw("naks");
   if (sight.saw == Saw::deauth) inquiry.saw("deauths");
   if (sight.saw == Saw::released) inquiry.saw("releases");
@@ -75,8 +124,12 @@ void check_addresses(Inquiry& inquiry) {
   }
   for (const Hold* hold : inquiry.ledger.all_holds()) {
     if (hold->ending == nullptr && hold->end <= inquiry.end) inquiry.saw("expiries");
-    check_ending(inquiry, *hold);
-    check_revocation(inquiry, *hold);
+    if (inquiry.ledger.cloned(hold->phone, hold->end)) continue;
+    const TableEvent* revoked = inquiry.revocation(*hold);
+    revoked != nullptr ? check_revocation(inquiry, *hold, *revoked) : check_ending(inquiry, *hold);
+  }
+  for (const Series& series : inquiry.record.series) {
+    if (!series.upstream) check_deliveries(inquiry, series);
   }
 }
 

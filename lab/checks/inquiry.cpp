@@ -1,11 +1,10 @@
 #include "checks/inquiry.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tidemesh::lab {
 namespace {
-
-constexpr Duration kJustMissed = 300ms;
 
 // The situations that a run counts, so that a scenario can insist on meeting its subject.
 constexpr auto kSituations = std::to_array<std::string_view>({"roams",
@@ -32,7 +31,11 @@ constexpr auto kSituations = std::to_array<std::string_view>({"roams",
                                                               "declines",
                                                               "duplicates",
                                                               "losers_refused",
-                                                              "revocations_waited",
+                                                              "losers_renumbered",
+                                                              "rediscovered",
+                                                              "second_addresses",
+                                                              "intruders",
+                                                              "slack_s",
                                                               "clones",
                                                               "merges",
                                                               "starts",
@@ -51,6 +54,20 @@ Inquiry::Inquiry(const Scenario& given, const Record& observed)
       timeline(given, [this](Duration t) { return ledger.leases_at(t); }),
       said(given, observed) {
   for (const std::string_view situation : kSituations) verdict.seen[situation] = 0;
+  saw("slack_s", std::chrono::ceil<Seconds>(timeline.slack()).count());
+  find_revocations();
+}
+
+// News of an earlier lease's end may come late, so each revocation counts from its first word.
+void Inquiry::find_revocations() {
+  std::set<std::tuple<Ipv4, PhoneIndex, uint32_t>> told;
+  for (const TableEvent& event : record.table_events) {
+    if (event.kind != EventKind::revoked || !told.emplace(event.address, event.phone, event.version).second)
+      continue;
+    for (const Hold* hold : ledger.holds_of(event.address)) {
+      if (hold->phone == event.phone && hold->covers(event.t)) revocations_.emplace(hold, &event);
+    }
+  }
 }
 
 std::string Inquiry::router(RouterIndex index) const {
@@ -78,70 +95,57 @@ const Stay* Inquiry::served(PhoneIndex index, Duration from, Duration to) const 
   return well ? stay : nullptr;
 }
 
-bool Inquiry::could_grant(RouterIndex index, Duration from, Duration to) const {
-  const auto usable = [&](const Truth::Edge& edge) { return timeline.usable_sometime(edge.link, from, to); };
-  const auto saves = [&](const Truth::Edge& edge) {
-    return usable(edge) && timeline.disk_works(edge.to, from, to);
+Duration Inquiry::answer_due(const Sight& request, Duration limit) const {
+  const Duration due = timeline.has_run(request.router, request.t, limit);
+  const Stay* stay = ledger.stay_at(request.phone, request.t);
+  if (due > end || stay == nullptr || stay->end <= due || ledger.slept(request.phone, request.t, due))
+    return kForever;
+  const auto usable = [&](const Truth::Edge& edge) {
+    return timeline.usable_sometime(edge.link, request.t, due);
   };
-  const auto edges = timeline.edges(index);
-  return !timeline.hit_near(index, 1, from, to) &&
-         (std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves));
+  const auto saves = [&](const Truth::Edge& edge) {
+    return timeline.usable_sometime(edge.link, due - limit / 2, due) &&
+           timeline.disk_works(edge.to, request.t, due);
+  };
+  const auto edges = timeline.edges(request.router);
+  const bool can_save = timeline.disk_works(request.router, request.t, due) &&
+                        (std::ranges::none_of(edges, usable) || std::ranges::any_of(edges, saves));
+  return can_save ? due : kForever;
+}
+
+bool Inquiry::has_quorum(RouterIndex index, Duration from, Duration to) const {
+  const Duration lately = from - timeline.reach_limit();
+  size_t sure = 0;
+  for (RouterIndex other = 0; other < scenario.routers.size() && sure < kQuorum; ++other)
+    sure += timeline.steady(index, other, from, to);
+  return sure == kQuorum && !timeline.hit_near(index, kQuorum, lately, to);
 }
 
 bool Inquiry::belongs(Ipv4 address, RouterIndex index) const {
   return scenario.pool_of(index).contains(Prefix::of(address, 32));
 }
 
-bool Inquiry::recalled(const TableEvent& origin) const {
-  const Spell* life = timeline.spell_at(origin.router, origin.t);
-  return life != nullptr && life->booted != kLongAgo &&
-         said.ready(origin.router, life->booted, origin.t) == kLost;
+const TableEvent* Inquiry::revocation(const Hold& hold) const {
+  const auto found = revocations_.find(&hold);
+  return found == revocations_.end() ? nullptr : found->second;
 }
 
-bool Inquiry::beaten(const Hold& hold, Duration t) const {
-  const auto names = [&](const TableEvent& event) {
-    return event.kind == EventKind::conflict && event.other == hold.phone && event.t <= t;
-  };
-  return contested(hold, t) && (!said.given() || said.first(hold.address, names) != nullptr);
+bool Inquiry::in_force(const Hold& hold, Duration t) const {
+  const TableEvent* revoked = revocation(hold);
+  return hold.covers(t) && (revoked == nullptr || t < revoked->t);
 }
 
 bool Inquiry::contested(const Hold& hold, Duration t) const {
-  const auto rivals = ledger.rivals(hold);
-  if (std::ranges::any_of(rivals, [t](const Hold* rival) { return rival->begin() <= t; })) return true;
-  // No other phone believed in its claim, but routers could not always know that. They must have said so.
-  const PhoneIndex self = ledger.identity(hold.phone);
-  return said.first(hold.address, [&](const TableEvent& event) {
-    if (event.kind != EventKind::conflict || event.t > t || (event.phone != self && event.other != self)) {
-      return false;
-    }
-    const PhoneIndex rival = event.phone == self ? event.other : event.phone;
-    if (rival >= scenario.phones.size()) return false;
-    // A lease that it gave up, or a claim made for it across a split, may still have been running.
-    const auto lingers = [&](const Hold* other) {
-      const Duration known = other->end + kKnownLimit;
-      if (other->ending != nullptr && other->ending->saw == Saw::released && known < event.t &&
-          timeline.together(other->ending->router, event.router, other->end - kMergeLimit, event.t)) {
-        return false;
-      }
-      return ledger.identity(other->phone) == rival && other->begin() <= t && event.t > other->begin() &&
-             hold.begin() < expiry_of(*other->acks.back()) + ledger.tentative_length() + kMergeLimit;
-    };
-    // A lease that its phone never heard of may win only if the phone left just as it was acknowledged.
-    const auto missed_it = [&](const Sight* left) {
-      const auto granted = [&](const TableEvent* made) {
-        return made->kind == EventKind::lease && made->phone == rival &&
-               std::chrono::abs(made->t - left->t) < kJustMissed;
-      };
-      return event.phone == self || std::ranges::any_of(said.about(hold.address, left->router), granted);
-    };
-    // Another pool with the same IPv6 prefix gives out the same subnets.
-    const auto foreign = [&](const Hold& other) {
-      return scenario.ipv6 && !belongs(hold.address, other.acks.front()->router) && other.covers(event.t);
-    };
-    return std::ranges::any_of(ledger.holds_of(hold.address), lingers) ||
-           std::ranges::any_of(ledger.holds(rival), foreign) ||
-           std::ranges::any_of(ledger.unanswered(rival, event.t), missed_it) || ledger.cloned(rival, t);
-  }) != nullptr;
+  return std::ranges::any_of(ledger.rivals(hold), [t](const Hold* rival) { return rival->begin() <= t; });
+}
+
+PhoneIndex Inquiry::winner(RouterIndex index, Ipv4 address, Duration t) const {
+  PhoneIndex named = kNone;
+  for (const TableEvent* event : said.about(address, index)) {
+    if (event->kind == EventKind::conflict && event->t <= t && t < timeline.next_kill(index, event->t))
+      named = event->phone;
+  }
+  return named;
 }
 
 }  // namespace tidemesh::lab

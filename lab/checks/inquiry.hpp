@@ -32,17 +32,22 @@ struct Inquiry {
 
   // The phone stood awake for all of that time at one router, which had caught up and could write its disk.
   const Stay* served(PhoneIndex index, Duration from, Duration to) const;
-  // Nothing stood in the way of saving a lease there: its links were calm, and a neighbour's disk worked if
-  // it had any.
-  bool could_grant(RouterIndex index, Duration from, Duration to) const;
+  // When the router that got the request has had `limit` of running time for it. Never, if the phone did not
+  // wait there awake, the router was not caught up, or a failing disk left it no way to save a lease.
+  Duration answer_due(const Sight& request, Duration limit) const;
+  // For all of that time it was one of ten settled routers, with no fault among them.
+  bool has_quorum(RouterIndex index, Duration from, Duration to) const;
   // The router's pool has the address.
   bool belongs(Ipv4 address, RouterIndex index) const;
-  // The first word of a record came from a router that was still starting, and so from its disk.
-  bool recalled(const TableEvent& origin) const;
-  // Another phone had a claim on the address by then that routers could take for a live one.
+
+  // The first word, anywhere, that this hold's claim was revoked, or null.
+  const TableEvent* revocation(const Hold& hold) const;
+  // It covers `t`, and has not been revoked.
+  bool in_force(const Hold& hold, Duration t) const;
+  // Another phone had held the address beside it by then.
   bool contested(const Hold& hold, Duration t) const;
-  // It was contested, and a router had named it the loser.
-  bool beaten(const Hold& hold, Duration t) const;
+  // The phone that the router, in its present life, had last named the winner, or kNone.
+  PhoneIndex winner(RouterIndex index, Ipv4 address, Duration t) const;
 
   const Scenario& scenario;
   const Record& record;
@@ -51,13 +56,20 @@ struct Inquiry {
   const Timeline timeline;
   const Testimony said;
   Verdict verdict;
+
+ private:
+  void find_revocations();
+
+  boost::unordered_flat_map<const Hold*, const TableEvent*> revocations_;
 };
 
 void check_leases(Inquiry& inquiry);      // lease_saved, lease_known
 void check_addresses(Inquiry& inquiry);   // address_kept
 void check_reach(Inquiry& inquiry);       // roam_reached, and the handover gaps
-void check_conflicts(Inquiry& inquiry);   // conflict_settled
-void check_fragments(Inquiry& inquiry);   // small_fragment, and the time that DHCP takes
+void check_conflicts(Inquiry& inquiry);   // conflict_settled: one address, two phones
+void check_clones(Inquiry& inquiry);      // conflict_settled: one MAC address, two phones
+void check_fragments(Inquiry& inquiry);   // small_fragment: which leases are firm
+void check_service(Inquiry& inquiry);     // small_fragment: phones are served; and the time that DHCP takes
 void check_tables(Inquiry& inquiry);      // tables_equal, and where the tables place each phone
 void check_forwarding(Inquiry& inquiry);  // no_long_loop, outages and route flaps
 void measure_merges(Inquiry& inquiry);

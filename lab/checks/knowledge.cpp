@@ -7,10 +7,6 @@ namespace {
 
 // A router cannot use a neighbour before it has noticed the link, nor trust a disk that has just recovered.
 constexpr Duration kNotice = 2s;
-// Routers count a lease from a slightly different moment, and in whole seconds.
-constexpr Duration kExpirySlack = 1s;
-// Of routers' stamps.
-constexpr Duration kTick = 250ms;
 
 // The neighbours of which one must have saved the lease. There are none if the router could have been alone.
 std::vector<RouterIndex> possible_witnesses(const Inquiry& inquiry, const Sight& ack) {
@@ -18,7 +14,7 @@ std::vector<RouterIndex> possible_witnesses(const Inquiry& inquiry, const Sight&
   std::vector<RouterIndex> witnesses;
   bool sure = false;
   for (const Truth::Edge& edge : timeline.edges(ack.router)) {
-    const Duration from = ack.requested - kNotice;
+    const Duration from = ack.requested - kNotice - timeline.slack();
     if (timeline.usable_sometime(edge.link, from, ack.t)) witnesses.push_back(edge.to);
     sure = sure || (timeline.usable_throughout(edge.link, from, ack.t) &&
                     timeline.settled(edge.to, from, ack.t) && timeline.disk_works(edge.to, from, ack.t));
@@ -30,27 +26,21 @@ std::vector<RouterIndex> possible_witnesses(const Inquiry& inquiry, const Sight&
 std::vector<const Duty*> elders(const Timeline& timeline, const std::vector<Duty>& latest, Duration t) {
   std::vector<const Duty*> found(latest.size());
   for (const Duty& duty : latest) {
-    if (duty.until <= t || duty.due + kKnownLimit > t) continue;
-    if (!timeline.settled(duty.router, t - kKnownLimit, t)) continue;
+    if (duty.until <= t || duty.due + timeline.known_limit() > t) continue;
+    if (!timeline.settled(duty.router, t - timeline.known_limit(), t)) continue;
     const Duty*& elder = found[timeline.fragment(duty.router, t)];
     if (elder == nullptr || duty.due < elder->due) elder = &duty;
   }
   return found;
 }
 
-template <typename Test>
-bool any_running_ack(const Inquiry& inquiry, const Hold& hold, Duration t, bool firm_only, Test test) {
-  return hold.covers(t) && std::ranges::any_of(hold.acks, [&](const Sight* ack) {
-           return ack->t <= t && t < expiry_of(*ack) - kExpirySlack &&
-                  (!firm_only || inquiry.ledger.firm(*ack)) && test(*ack);
-         });
-}
+bool running(const Sight& ack, Duration t) { return ack.t <= t && t < expiry_of(ack) - kRounding; }
 
 }  // namespace
 
 std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration until) {
   const Timeline& timeline = inquiry.timeline;
-  const Duration first = std::max<Duration>(ack.t + kKnownLimit, 0s);
+  const Duration first = std::max<Duration>(ack.t + timeline.known_limit(), 0s);
   if (first > until) return {};
   std::vector<Duration> moments{first};
   std::ranges::copy(timeline.checkpoints(first, until), std::back_inserter(moments));
@@ -65,8 +55,9 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
       if (latest[router].until > t || !timeline.settled(router, t, t)) continue;
       // One that started again since the ACK has only its disk, and needs time to spread that.
       const auto passes_on = [&](RouterIndex keeper) {
-        const bool spread = keeper == router || timeline.settled(keeper, ack.t, t) ||
-                            timeline.settled(keeper, t - kKnownLimit, t);
+        const bool spread = keeper == router ||
+                            timeline.has_run(keeper, ack.t, timeline.known_limit()) <= t ||
+                            timeline.settled(keeper, t - timeline.known_limit(), t);
         // It was written between these two, and an old disk may be from then.
         const bool kept =
             timeline.disk_kept(keeper, ack.requested, t) && timeline.disk_kept(keeper, ack.t, t);
@@ -89,74 +80,65 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
   return all;
 }
 
-std::vector<bool> must_hold(const Inquiry& inquiry, const Hold& hold, Duration t, bool firm_only,
-                            Duration granter_has) {
-  std::vector<bool> must(inquiry.scenario.routers.size());
-  any_running_ack(inquiry, hold, t, firm_only, [&](const Sight& ack) {
-    for (const Duty& duty : duties(inquiry, ack, t)) {
-      if (duty.until > t) must[duty.router] = true;
-    }
-    if (ack.t + granter_has <= t && inquiry.timeline.next_kill(ack.router, ack.t) > t)
-      must[ack.router] = true;
-    return false;
-  });
-  return must;
-}
-
 Uptake::Uptake(const Inquiry& inquiry, const Sight& ack)
-    : inquiry_(inquiry),
-      address_(ack.address),
-      phone_(inquiry.ledger.identity(ack.phone)),
-      firm_(inquiry.ledger.firm(ack)) {
-  for (const TableEvent* event : inquiry.said.about(address_, ack.router)) {
-    if (event->kind == EventKind::lease && event->phone == phone_ && event->t <= ack.t) {
-      stamp_ = event->version;
-      published_ = event->t;
-    }
+    : inquiry_(inquiry), ack_(ack), phone_(inquiry.ledger.identity(ack.phone)) {
+  for (const TableEvent* event : inquiry.said.about(ack.address, ack.router)) {
+    if (event->kind == EventKind::lease && event->phone == phone_ && event->t <= ack.t) grant_ = event;
   }
-  // Another router, serving an earlier copy of the request, may have superseded this one's record already.
-  const TableEvent* origin = inquiry.said.first(address_, [&](const TableEvent& event) {
-    return event.kind == EventKind::lease && event.phone == phone_ && event.version == stamp_;
-  });
-  if (origin != nullptr && origin->router != ack.router && origin->t >= ack.asked)
-    slack_ = 1 + (ack.t - ack.asked) / kTick;
 }
 
 Duration Uptake::at(RouterIndex router, Duration t) const {
   const Spell* spell = inquiry_.timeline.spell_at(router, t);
   if (spell == nullptr) return kLost;
-  for (const TableEvent* event : inquiry_.said.about(address_, router)) {
-    if (event->kind == EventKind::lease && event->phone == phone_ && event->t >= spell->booted &&
-        event->version + slack_ >= stamp_ && (event->firm || !firm_)) {
+  for (const TableEvent* event : inquiry_.said.about(ack_.address, router)) {
+    if (event->kind != EventKind::lease || event->phone != phone_ || event->t < spell->booted) continue;
+    const bool as_new = event->t >= ack_.asked || (grant_ != nullptr && event->version >= grant_->version);
+    if (as_new && (event->firm || !inquiry_.ledger.firm(ack_)))
       return event->t < inquiry_.timeline.next_kill(router, t) ? event->t : kLost;
-    }
   }
   return kLost;
 }
 
-// A granter that lost its disk may repeat old stamps, so only that very stamp proves anything, and not from
-// before the granter's own event.
 bool Uptake::said_by(RouterIndex router, Duration t) const {
   const Spell* spell = inquiry_.timeline.spell_at(router, t);
+  if (spell == nullptr || grant_ == nullptr) return false;
   bool said = false;
-  for (const TableEvent* event : inquiry_.said.about(address_, router)) {
-    if (spell == nullptr || event->phone != phone_ || event->version != stamp_) continue;
-    if (event->t < std::max(spell->booted, published_) || event->t > t) continue;
-    if (event->kind == EventKind::lease && (event->firm || !firm_)) said = true;
-    // It was an earlier claim with that stamp, which the phone had released before this ACK.
-    const auto earlier = [&](const TableEvent& other) {
-      return other.kind == EventKind::released && other.phone == phone_ && other.version == stamp_ &&
-             other.t < published_;
-    };
-    if (event->kind == EventKind::released && inquiry_.said.first(address_, earlier) != nullptr) said = false;
+  for (const TableEvent* event : inquiry_.said.about(ack_.address, router)) {
+    if (event->phone != phone_ || event->t < std::max(spell->booted, grant_->t) || event->t > t) continue;
+    if (event->kind == EventKind::lease) {
+      said = said || (event->version == grant_->version && event->firm == grant_->firm);
+    } else if (event->kind != EventKind::conflict && event->kind != EventKind::location) {
+      said = false;
+    }
   }
   return said;
 }
 
-bool holds_or_must(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t, bool firm_only) {
-  const auto took = [&](const Sight& ack) { return Uptake(inquiry, ack).said_by(router, t); };
-  return (inquiry.said.covers(hold.address) && any_running_ack(inquiry, hold, t, firm_only, took)) ||
-         must_hold(inquiry, hold, t, firm_only)[router];
+bool knows(const Inquiry& inquiry, RouterIndex router, const Sight& ack, Duration t) {
+  if (ack.t > t) return false;
+  if (router == ack.router && inquiry.timeline.next_kill(router, ack.t - 1us) > t) return true;
+  if (Uptake(inquiry, ack).said_by(router, t)) return true;
+  const auto kept = [&](const Duty& duty) {
+    return duty.router == router && duty.until > t &&
+           inquiry.timeline.flood_deadline(duty.source, router, duty.due) <= t;
+  };
+  return std::ranges::any_of(duties(inquiry, ack, std::min(t, expiry_of(ack) - kRounding)), kept);
+}
+
+bool knows(const Inquiry& inquiry, RouterIndex router, const Hold& hold, Duration t, bool firm_only) {
+  return inquiry.in_force(hold, t) && std::ranges::any_of(hold.acks, [&](const Sight* ack) {
+           return running(*ack, t) && (!firm_only || inquiry.ledger.firm(*ack)) &&
+                  knows(inquiry, router, *ack, t);
+         });
+}
+
+std::vector<bool> must_know(const Inquiry& inquiry, const Hold& hold, Duration t) {
+  std::vector<bool> must(inquiry.scenario.routers.size());
+  for (const Sight* ack : hold.acks) {
+    if (!running(*ack, t)) continue;
+    for (const Duty& duty : duties(inquiry, *ack, t)) must[duty.router] = must[duty.router] || duty.until > t;
+  }
+  return must;
 }
 
 }  // namespace tidemesh::lab

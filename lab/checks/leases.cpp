@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "checks/knowledge.hpp"
+#include "checks/claims.hpp"
 #include "world/engine.hpp"
 
 namespace tidemesh::lab {
@@ -10,43 +10,61 @@ namespace {
 // Of a lease's last moments nothing is asked: routers round its length, and its end may outrun its start.
 constexpr Duration kLastMoments = 3s;
 
-// The time from which the hold may rightly be gone from the tables.
-Duration doubtful_from(const Inquiry& inquiry, const Hold& hold) {
-  Duration from = std::min(hold.end - kLastMoments, inquiry.end);
-  const PhoneIndex self = inquiry.ledger.identity(hold.phone);
-  const TableEvent* beaten = inquiry.said.first(hold.address, [&](const TableEvent& event) {
-    return event.kind == EventKind::conflict && event.other == self;
-  });
-  if (beaten != nullptr && inquiry.contested(hold, beaten->t + kMergeLimit)) from = std::min(from, beaten->t);
-  return from;
-}
-
 // A lease that is missing after its granter died was not saved. Any other was not spread.
 Check blame(const Inquiry& inquiry, const Sight& ack, Duration t) {
   return inquiry.timeline.next_kill(ack.router, ack.t - 1us) <= t ? Check::lease_saved : Check::lease_known;
 }
 
-void check_grant(Inquiry& inquiry, const Hold& hold) {
-  const Sight& ack = *hold.acks.front();
-  inquiry.checked(Check::lease_saved);
-  const auto earlier = [&](const Hold* other) { return other->end <= ack.t && other->phone != hold.phone; };
-  if (std::ranges::any_of(inquiry.ledger.holds_of(hold.address), earlier)) inquiry.saw("addresses_reused");
-  for (const Hold* rival : inquiry.ledger.rivals(hold)) {
-    // A holder that has lost a conflict while it was away no longer has a lease.
-    if (!rival->covers(ack.t) || inquiry.contested(*rival, ack.requested - 1us)) continue;
-    const auto lost = [&](const TableEvent* event) {
-      const bool names_it = (event->kind == EventKind::revoked && event->phone == rival->phone) ||
-                            (event->kind == EventKind::conflict && event->other == rival->phone);
-      return names_it && ack.requested <= event->t && event->t < ack.t && inquiry.beaten(*rival, event->t);
+// Only a DHCP request makes a claim.
+void check_origins(Inquiry& inquiry, Ipv4 address) {
+  const Ledger& ledger = inquiry.ledger;
+  for (const PhoneIndex phone : inquiry.said.phones(address)) {
+    const TableEvent* first = inquiry.said.first(address, [&](const TableEvent& event) {
+      return event.kind == EventKind::lease && event.phone == phone;
+    });
+    // A run that starts from an earlier one's disks has not seen the requests behind those.
+    if (first == nullptr || ledger.cloned(phone, first->t) || inquiry.record.survival.leases > 0) continue;
+    const auto asks = [&](const Bid& bid) {
+      return bid.t <= first->t && (bid.sight->address == address || bid.sight->address == Ipv4{});
     };
-    if (std::ranges::any_of(inquiry.said.about(hold.address, ack.router), lost)) continue;
-    if (inquiry.ledger.cloned(rival->phone, ack.t)) continue;
-    if (!holds_or_must(inquiry, *rival, ack.router, ack.requested)) continue;
-    const Sight& last = rival->ack_at(ack.requested);
+    if (std::ranges::any_of(ledger.bids(phone), asks)) continue;
+    inquiry.violate(Check::lease_saved, first->t, "{} wrote a claim on {} that {} never asked for",
+                    inquiry.router(first->router), to_string(address), inquiry.phone(phone));
+  }
+}
+
+// The fragment stands behind it. A phone that only names an address gets it tentatively, on its own word.
+bool backed(const Inquiry& inquiry, const Sight& ack) {
+  return inquiry.ledger.firm(ack) || ack.asking == Asking::discover;
+}
+
+bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& second) {
+  const Duration from = std::min(first.asked, second.asked);
+  return inquiry.timeline.bound(first.router, second.router, from) &&
+         inquiry.timeline.together(first.router, second.router, from, second.t);
+}
+
+// The ACK is of an address that the rival holds.
+void check_grant(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Hold& rival) {
+  const Ledger& ledger = inquiry.ledger;
+  if (!inquiry.in_force(rival, ack.t) || rival.end - kRounding <= ack.t) return;
+  if (ledger.cloned(rival.phone, ack.t) || ledger.cloned(hold.phone, ack.t)) return;
+  const Duration asked = std::ranges::find(ledger.bids(hold.phone), &ack, &Bid::sight)->t - 1us;
+  const Sight& last = rival.ack_at(ack.t);
+  const auto fail = [&](std::string_view how) {
     inquiry.violate(Check::lease_saved, ack.t,
-                    "{} granted {}, which {} holds until t={:.3f} (by {} at t={:.3f})",
-                    inquiry.router(ack.router), inquiry.lease(hold), inquiry.phone(rival->phone),
-                    to_seconds(expiry_of(last)), inquiry.router(last.router), to_seconds(last.t));
+                    "{} granted {}, which {} holds until t={:.3f} (by {} at t={:.3f}), {}",
+                    inquiry.router(ack.router), inquiry.lease(hold), inquiry.phone(rival.phone),
+                    to_seconds(expiry_of(last)), inquiry.router(last.router), to_seconds(last.t), how);
+  };
+  if (knows(inquiry, ack.router, rival, ack.requested)) {
+    const bool wins =
+        may_lose(inquiry, rival, ack.router, asked, hold.phone) &&
+        (!inquiry.said.given() || inquiry.winner(ack.router, hold.address, ack.t) != rival.phone);
+    if (!wins) fail("as it must know");
+  } else if (backed(inquiry, ack) && backed(inquiry, last) && in_one_fragment(inquiry, last, ack) &&
+             standing_bids(inquiry, hold.phone, hold.address, ack.router, asked).empty()) {
+    fail("in one fragment");
   }
 }
 
@@ -109,9 +127,10 @@ void check_spread(Inquiry& inquiry, const Hold& hold, const Sight& ack, Duration
 
 // Events show that a router took a lease. Only its table shows that it kept it, for as long as it should.
 void check_kept(Inquiry& inquiry, const Hold& hold) {
-  const Sight& ack = hold.ack_at(inquiry.end - 2 * kKnownLimit);
+  const Duration limit = inquiry.timeline.known_limit();
+  const Sight& ack = hold.ack_at(inquiry.end - 2 * limit);
   const Mac mac = phone_mac(inquiry.scenario, hold.phone);
-  for (const Duty& duty : duties(inquiry, ack, inquiry.end - kKnownLimit)) {
+  for (const Duty& duty : duties(inquiry, ack, inquiry.end - limit)) {
     const TableDump* table = inquiry.said.table(duty.router);
     if (table == nullptr || duty.until <= inquiry.end) continue;
     const Duration until = std::min(expiry_of(ack), hold.end);
@@ -131,16 +150,28 @@ void check_kept(Inquiry& inquiry, const Hold& hold) {
 }  // namespace
 
 void check_leases(Inquiry& inquiry) {
-  for (const Hold* hold : inquiry.ledger.all_holds()) {
-    check_grant(inquiry, *hold);
-    if (!inquiry.said.covers(hold->address) || inquiry.ledger.cloned(hold->phone, inquiry.end)) continue;
-    const Duration doubtful = doubtful_from(inquiry, *hold);
+  const Ledger& ledger = inquiry.ledger;
+  for (const Ipv4 address : inquiry.said.addresses()) check_origins(inquiry, address);
+  for (const Hold* hold : ledger.all_holds()) {
+    inquiry.checked(Check::lease_saved);
+    const auto earlier = [&](const Hold* other) {
+      return other->end <= hold->begin() && other->phone != hold->phone;
+    };
+    inquiry.saw("addresses_reused", std::ranges::any_of(ledger.holds_of(hold->address), earlier));
+    for (const Hold* rival : ledger.rivals(*hold)) {
+      for (const Sight* ack : hold->acks) check_grant(inquiry, *hold, *ack, *rival);
+    }
+    if (!inquiry.said.covers(hold->address) || ledger.cloned(hold->phone, inquiry.end)) continue;
+    const TableEvent* revoked = inquiry.revocation(*hold);
+    const Duration over =
+        std::min({hold->end - kLastMoments, inquiry.end, revoked != nullptr ? revoked->t : kForever});
     for (size_t i = 0; i < hold->acks.size(); ++i) {
       const Sight& ack = *hold->acks[i];
-      const Duration renewed = i + 1 < hold->acks.size() ? hold->acks[i + 1]->t + kKnownLimit : kForever;
-      check_spread(inquiry, *hold, ack, std::min({doubtful, renewed, expiry_of(ack) - kLastMoments}));
+      const Duration renewed =
+          i + 1 < hold->acks.size() ? hold->acks[i + 1]->t + inquiry.timeline.known_limit() : kForever;
+      check_spread(inquiry, *hold, ack, std::min({over, renewed, expiry_of(ack) - kLastMoments}));
     }
-    if (doubtful == inquiry.end) check_kept(inquiry, *hold);
+    if (over == inquiry.end) check_kept(inquiry, *hold);
   }
 }
 

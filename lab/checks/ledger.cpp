@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace tidemesh::lab {
+namespace {
+
+// The item whose time includes `t`, or null.
+template <typename Item>
+const Item* covering(std::span<const Item> items, Duration t, auto begin) {
+  const auto item = std::ranges::upper_bound(items, t, {}, &Item::end);
+  return item != items.end() && std::invoke(begin, *item) <= t ? &*item : nullptr;
+}
+
+}  // namespace
 
 const Sight& Hold::ack_at(Duration t) const {
   const auto after = std::ranges::upper_bound(acks, t, {}, &Sight::t);
@@ -13,47 +23,62 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
     : scenario_(scenario),
       tentative_(std::min<Seconds>(120s, scenario.lease / 2)),
       phones_(scenario.phones.size()) {
-  for (const Step& step : scenario.steps) {
-    if (step.verb == Verb::join) phones_[step.phone].joins.push_back(step.t);
-    if (step.verb == Verb::sleep) {
-      auto& naps = phones_[step.phone].naps;
-      // A phone wakes when its latest step says, even if an earlier one said later.
-      if (!naps.empty()) naps.back().second = std::min(naps.back().second, step.t);
-      naps.emplace_back(step.t, step.t + step.length);
-    }
-    if (step.verb == Verb::decline) phones_[step.phone].declines = true;
-    if (step.verb == Verb::join && identity(step.phone) != step.phone) {
-      Duration& cloned = phones_[identity(step.phone)].cloned;
-      cloned = std::min(cloned, step.t);
-    }
+  for (const Step& step : scenario.steps) take_step(step);
+  for (const Sight& sight : record.sights) {
+    Phone& phone = phones_[sight.phone];
+    phone.sights.push_back(&sight);
+    take_place(phone, sight);
+    take_lease(phone, sight);
+    take_bid(phone, sight);
+    if (sight.address == Ipv4{}) continue;
+    auto& users = users_[sight.address.value];
+    if (std::ranges::count(users, sight.phone) == 0) users.push_back(sight.phone);
   }
-  for (const Sight& sight : record.sights) take(phones_[sight.phone], sight);
-  for (const Phone& phone : phones_) {
+  for (Phone& phone : phones_) {
     for (const Hold& hold : phone.holds) {
       all_.push_back(&hold);
-      by_address_[hold.address.value].push_back(&hold);
+      holds_[hold.address.value].push_back(&hold);
+      if (!hold.ended_by(Saw::released) && !hold.ended_by(Saw::nak)) continue;
+      for (Bid& bid : phone.bids) {
+        if (std::ranges::count(hold.acks, bid.sight) > 0) bid.ending = hold.ending;
+      }
     }
   }
 }
 
-void Ledger::take(Phone& phone, const Sight& sight) {
-  phone.sights.push_back(&sight);
-  if (sight.saw == Saw::associated || sight.saw == Saw::left || sight.saw == Saw::deauth) {
-    if (!phone.stays.empty()) phone.stays.back().end = std::min(phone.stays.back().end, sight.t);
-    const bool roamed = sight.step != kNone && scenario_.steps[sight.step].verb == Verb::roam;
-    // A join at a router without power has no sight of its own.
-    const auto later = std::ranges::upper_bound(phone.joins, sight.t);
-    if (later != phone.joins.begin()) phone.asked_again = std::max(phone.asked_again, *std::prev(later));
-    if (sight.saw == Saw::deauth) phone.asked_again = sight.t;
-    if (sight.saw == Saw::associated)
-      phone.stays.push_back({sight.router, sight.t, kLost, roamed, phone.asked_again});
-    return;
+void Ledger::take_step(const Step& step) {
+  if (step.verb == Verb::sleep) {
+    auto& naps = phones_[step.phone].naps;
+    // A phone wakes when its latest step says, even if an earlier one said later.
+    if (!naps.empty()) naps.back().second = std::min(naps.back().second, step.t);
+    naps.emplace_back(step.t, step.t + step.length);
   }
-  if (sight.saw == Saw::reached || sight.saw == Saw::discover || sight.saw > Saw::declined) return;
+  if (step.verb == Verb::decline) phones_[step.phone].declines = true;
+  if (step.verb == Verb::join && identity(step.phone) != step.phone) {
+    Duration& cloned = phones_[identity(step.phone)].cloned;
+    cloned = std::min(cloned, step.t);
+  }
+}
+
+void Ledger::take_place(Phone& phone, const Sight& sight) const {
+  const bool moves = sight.saw == Saw::associated || sight.saw == Saw::left || sight.saw == Saw::deauth;
+  if (moves && !phone.stays.empty()) phone.stays.back().end = std::min(phone.stays.back().end, sight.t);
+  if (sight.saw == Saw::associated) {
+    const bool roamed = sight.step != kNone && scenario_.steps[sight.step].verb == Verb::roam;
+    phone.stays.push_back({sight.router, sight.t, kLost, roamed});
+  }
+  const auto in_use = [&] { return !phone.uses.empty() && phone.uses.back().end == kLost; };
+  if (in_use() && (moves || sight.waiting)) phone.uses.back().end = sight.t;
+  const bool begins = sight.saw == Saw::associated || sight.saw == Saw::ack || sight.saw == Saw::assumed;
+  if (begins && !in_use() && !sight.waiting) phone.uses.push_back({sight.t, kLost, sight.address});
+}
+
+void Ledger::take_lease(Phone& phone, const Sight& sight) {
   Hold* hold = !phone.holds.empty() && sight.t < phone.holds.back().end ? &phone.holds.back() : nullptr;
-  if (hold != nullptr && (sight.saw != Saw::ack || sight.address != hold->address)) {
+  const bool loses = sight.saw == Saw::nak || sight.saw == Saw::released || sight.saw == Saw::declined;
+  if (hold != nullptr && (sight.address == hold->address ? loses : sight.saw == Saw::ack)) {
     hold->end = sight.t;
-    hold->ending = sight.saw == Saw::expired ? nullptr : &sight;
+    hold->ending = &sight;
     hold = nullptr;
   }
   if (sight.saw != Saw::ack) return;
@@ -62,21 +87,38 @@ void Ledger::take(Phone& phone, const Sight& sight) {
   hold->end = expiry_of(sight);
 }
 
+// An ACK answers all that the phone has sent in this exchange since it came to that router.
+void Ledger::take_bid(Phone& phone, const Sight& sight) {
+  if (sight.saw != Saw::request && sight.saw != Saw::ack) return;
+  const auto answered = [&](const Bid& bid) {
+    return sight.saw == Saw::ack && !bid.heard() && bid.sight->asked == sight.asked &&
+           bid.t >= phone.stays.back().begin;
+  };
+  Duration t = sight.t;
+  for (; !phone.bids.empty() && answered(phone.bids.back()); phone.bids.pop_back()) t = phone.bids.back().t;
+  phone.bids.push_back({&sight, t});
+}
+
 const Stay* Ledger::stay_at(PhoneIndex phone, Duration t) const {
-  const auto all = stays(phone);
-  const auto stay = std::ranges::upper_bound(all, t, {}, &Stay::end);
-  return stay != all.end() && stay->begin <= t ? &*stay : nullptr;
+  return covering(stays(phone), t, &Stay::begin);
+}
+
+const Use* Ledger::use_at(PhoneIndex phone, Duration t) const {
+  return covering(uses(phone), t, &Use::begin);
 }
 
 const Hold* Ledger::hold_at(PhoneIndex phone, Duration t) const {
-  const auto all = holds(phone);
-  const auto hold = std::ranges::upper_bound(all, t, {}, &Hold::end);
-  return hold != all.end() && hold->covers(t) ? &*hold : nullptr;
+  return covering(holds(phone), t, &Hold::begin);
 }
 
 std::span<const Hold* const> Ledger::holds_of(Ipv4 address) const {
-  const auto found = by_address_.find(address.value);
-  return found == by_address_.end() ? std::span<const Hold* const>() : found->second;
+  const auto found = holds_.find(address.value);
+  return found == holds_.end() ? std::span<const Hold* const>() : found->second;
+}
+
+std::span<const PhoneIndex> Ledger::users_of(Ipv4 address) const {
+  const auto found = users_.find(address.value);
+  return found == users_.end() ? std::span<const PhoneIndex>() : found->second;
 }
 
 std::vector<const Hold*> Ledger::rivals(const Hold& hold) const {
@@ -95,20 +137,6 @@ size_t Ledger::leases_at(Duration t) const {
 PhoneIndex Ledger::identity(PhoneIndex phone) const {
   const PhoneIndex original = scenario_.phones[phone].mac_of;
   return original == kNone ? phone : original;
-}
-
-std::vector<const Sight*> Ledger::unanswered(PhoneIndex phone, Duration t) const {
-  std::vector<const Sight*> found;
-  const Sight* last = nullptr;
-  for (const Sight* sight : sights(phone)) {
-    if (sight->t > t) break;
-    const bool leaves = sight->saw == Saw::left || sight->saw == Saw::deauth;
-    if (last != nullptr && (leaves || sight->saw == Saw::discover)) found.push_back(sight);
-    if (sight->saw == Saw::discover || sight->saw == Saw::ack)
-      last = sight->saw == Saw::ack ? nullptr : sight;
-  }
-  if (last != nullptr) found.push_back(last);
-  return found;
 }
 
 Duration Ledger::awake_from(PhoneIndex phone, Duration t) const {

@@ -8,17 +8,14 @@ namespace tidemesh::lab {
 // The router that the phone stood at before this stay, or kNone.
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay);
 
-// The access point may still list it from an earlier stay, and then reports no association.
-bool still_listed(const Ledger& ledger, PhoneIndex phone, const Stay& stay);
+// Since when the phone has used the hold's address without a break, at `t`. Far ahead if it is not using it.
+Duration findable_from(const Ledger& ledger, const Hold& hold, Duration t);
 
-// When the phone could first be found at this stay with this address. Far ahead if it never could.
-Duration findable_from(const Hold& hold, const Stay& stay);
-
-// The address may rightly lead elsewhere at `t`: it is shared, or in a conflict that is not yet due, or its
-// router cannot take it.
+// The address may rightly lead elsewhere at `t`, or nowhere.
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t);
 
-// Every deadline for the phone to be reached has passed by `t`, as far as its own end goes.
-bool owed(const Inquiry& inquiry, PhoneIndex phone, Duration t);
+// Every deadline for the phone to be reached has passed by `t`, as far as its own end goes, if it has had no
+// packets since `missing_since`.
+bool owed(const Inquiry& inquiry, PhoneIndex phone, Duration t, Duration missing_since);
 
 }  // namespace tidemesh::lab

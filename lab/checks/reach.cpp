@@ -14,7 +14,7 @@ constexpr Duration kShortestOutage = 1s;
 // For each roam, how long its slowest series waited for a first packet.
 using Waits = boost::unordered_flat_map<const Stay*, Duration>;
 
-// The probes of one series that were sent during one stay with one address.
+// The probes of one series that were sent while the phone used one address at one router.
 class Stretch {
  public:
   Stretch(Inquiry& inquiry, Waits& waits, const Series& series, const Hold& hold, const Stay& stay,
@@ -25,7 +25,8 @@ class Stretch {
         hold_(hold),
         stay_(stay),
         probes_(probes),
-        findable_(findable_from(hold, stay)) {}
+        findable_(findable_from(inquiry.ledger, hold, probes.front().sent)),
+        limit_(inquiry.timeline.reach_limit()) {}
 
   void check() {
     const bool from_the_start = probes_.front().sent < findable_ + 500ms;
@@ -41,8 +42,8 @@ class Stretch {
           std::find_if(lost, probes_.end(), [](const Probe& probe) { return probe.arrived != kLost; });
       const Duration over = next != probes_.end() ? next->arrived : probes_.back().sent + 1us;
       const bool leading = lost == probes_.begin() && from_the_start;
-      const Duration due =
-          std::max(findable_ + kReachLimit, leading ? kLongAgo : lost->sent + kShortestOutage);
+      const Duration due = std::max(
+          findable_ + limit_, leading ? kLongAgo : lost->sent + kShortestOutage + inquiry_.timeline.slack());
       const size_t missing = std::ranges::count(lost, next, false, &Probe::faded);
       if (missing >= kFewestLost && over > due && !excused({lost, next}, due, over)) return;
       lost = next + (next != probes_.end());
@@ -62,14 +63,13 @@ class Stretch {
   std::vector<RouterIndex> far_ends(const Probe& probe, Duration t) const {
     if (!series_.upstream) return {probe.from};
     if (series_.end == Series::End::phone) {
-      const bool steady =
-          series_.peer != kNone && owed(inquiry_, series_.peer, t) &&
-          inquiry_.ledger.stay_at(series_.peer, t)->begin + kReachLimit + kShortestOutage <= t;
+      const bool steady = series_.peer != kNone && owed(inquiry_, series_.peer, t, t) &&
+                          inquiry_.ledger.stay_at(series_.peer, t)->begin + limit_ + kShortestOutage <= t;
       return steady ? std::vector{inquiry_.ledger.stay_at(series_.peer, t)->router}
                     : std::vector<RouterIndex>();
     }
     const std::vector<uint32_t> now = inquiry_.timeline.hops_from(stay_.router, t, t);
-    const std::vector<uint32_t> lately = inquiry_.timeline.hops_from(stay_.router, t - kReachLimit, t);
+    const std::vector<uint32_t> lately = inquiry_.timeline.hops_from(stay_.router, t - limit_, t);
     uint32_t nearest = kNone;
     for (RouterIndex router = 0; router < now.size(); ++router) {
       if (inquiry_.scenario.routers[router].uplink) nearest = std::min(nearest, now[router]);
@@ -84,12 +84,12 @@ class Stretch {
 
   bool broken_at(const Probe& first, const Probe& probe, Duration t) const {
     const Timeline& timeline = inquiry_.timeline;
-    if (!owed(inquiry_, series_.phone, t)) return false;
+    if (!owed(inquiry_, series_.phone, t, first.sent)) return false;
     std::vector<RouterIndex> routers = far_ends(probe, t);
     const auto bound = [&](RouterIndex far) { return far != kNone && timeline.bound(far, stay_.router, t); };
     if (std::ranges::none_of(routers, bound)) return false;
     if (first.from != kNone && first.from != probe.from) routers.push_back(first.from);
-    return std::ranges::none_of(timeline.faults(t - kReachLimit, t), [&](const Fault& fault) {
+    return std::ranges::none_of(timeline.faults(t - limit_, t), [&](const Fault& fault) {
       const auto lengthened = [&](RouterIndex far) {
         return far != kNone && timeline.lengthens(fault, stay_.router, far);
       };
@@ -107,7 +107,7 @@ class Stretch {
       const bool stranded = fault.kind == Fault::Kind::down && probe.arrived == kLost && since >= 0s &&
                             path.routers.size() > 1 && path.routers.back() != stay_.router &&
                             std::ranges::count(link.ends, path.routers.back()) > 0;
-      return -kShortestOutage <= since && since <= kReachLimit && (stranded || path.uses(link));
+      return -kShortestOutage <= since && since <= limit_ && (stranded || path.uses(link));
     });
   }
 
@@ -147,18 +147,20 @@ class Stretch {
   const Stay& stay_;
   std::span<const Probe> probes_;
   Duration findable_;
+  Duration limit_;
 };
 
 void check_series(Inquiry& inquiry, Waits& waits, const Series& series) {
   for (auto first = series.probes.begin(); first != series.probes.end();) {
     const Stay* stay = inquiry.ledger.stay_at(series.phone, first->sent);
     const Hold* hold = inquiry.ledger.hold_at(series.phone, first->sent);
-    if (stay == nullptr || hold == nullptr) {
+    const Use* use = inquiry.ledger.use_at(series.phone, first->sent);
+    if (stay == nullptr || hold == nullptr || use == nullptr) {
       ++first;
       continue;
     }
-    auto last = std::ranges::lower_bound(first, series.probes.end(), std::min(stay->end, hold->end), {},
-                                         &Probe::sent);
+    auto last =
+        std::ranges::lower_bound(first, series.probes.end(), std::min(use->end, hold->end), {}, &Probe::sent);
     // A phone sends nothing while it sleeps, so losses before and after are not one outage.
     const auto awake = [&](const Probe& probe) {
       return !inquiry.ledger.slept(series.phone, first->sent + 1us, probe.sent);

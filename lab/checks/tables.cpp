@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <set>
 
-#include "checks/knowledge.hpp"
 #include "checks/obligation.hpp"
 #include "world/engine.hpp"
 
@@ -10,15 +9,12 @@ namespace {
 
 // Routers end a lease a few seconds apart.
 constexpr Seconds kAboutToExpire = 10s;
-// Stamps tick four times a second, and routers' clocks differ a little.
-constexpr uint32_t kStampSkew = 8;
 
 struct Claim {
   Mac phone;
   LeaseView::State state;
   bool holder;
   uint32_t granted;
-  uint32_t renewed;
   bool operator==(const Claim&) const = default;
 };
 
@@ -28,16 +24,14 @@ struct Entry {
   RouterId location;
   uint32_t version = 0;
   bool expiring = false;
-  bool turning = false;  // the record that is shown is about to run out
 };
 
 Entry entry_of(std::span<const LeaseView> leases) {
   Entry entry;
   for (const LeaseView& lease : leases) {
     if (!live(lease)) continue;
-    entry.claims.push_back({lease.phone, lease.state, lease.holder, lease.granted, lease.renewed});
+    entry.claims.push_back({lease.phone, lease.state, lease.holder, lease.granted});
     entry.expiring = entry.expiring || lease.remaining < kAboutToExpire;
-    entry.turning = entry.turning || lease.shown_for < kAboutToExpire;
     if (lease.location)
       std::tie(entry.location, entry.version) = std::tie(lease.location->router, lease.location->version);
   }
@@ -47,9 +41,9 @@ Entry entry_of(std::span<const LeaseView> leases) {
 std::string describe(const Inquiry& inquiry, const Entry& entry) {
   std::string text;
   for (const Claim& claim : entry.claims) {
-    text += fmt::format("{} {}{}, granted {}, renewed {}; ", inquiry.phone(number_of(claim.phone)),
+    text += fmt::format("{} {}{}, generation {}; ", inquiry.phone(number_of(claim.phone)),
                         claim.state == LeaseView::State::firm ? "firm" : "tentative",
-                        claim.holder ? "" : " (beaten)", claim.granted, claim.renewed);
+                        claim.holder ? "" : " (beaten)", claim.granted);
   }
   if (text.empty()) return "no live lease";
   return text + (entry.location == RouterId{}
@@ -60,12 +54,19 @@ std::string describe(const Inquiry& inquiry, const Entry& entry) {
 
 // News of the address began within the last five seconds, and may still be on its way.
 bool in_flux(const Inquiry& inquiry, Ipv4 address) {
-  const Duration since = inquiry.end - kKnownLimit;
+  const Duration since = inquiry.end - inquiry.timeline.known_limit();
   std::set<std::tuple<EventKind, PhoneIndex, uint32_t>> old;
   for (const TableEvent* event : inquiry.said.about(address)) {
     if (event->t < since) old.emplace(event->kind, event->phone, event->version);
   }
   const auto holds = inquiry.ledger.holds_of(address);
+  // Real routers are asked for their tables just after the record has closed, and phones go on renewing.
+  const auto promotion_due = [&](const Hold* hold) {
+    const Sight& ack = *hold->acks.back();
+    return !inquiry.ledger.firm(ack) &&
+           std::chrono::abs(ack.t + Seconds(ack.lease_s) / 2 - inquiry.end) < kKnownLimit;
+  };
+  if (inquiry.record.engine == "procs" && std::ranges::any_of(holds, promotion_due)) return true;
   const auto woke = [&](PhoneIndex phone) {
     const Duration awake = inquiry.ledger.awake_from(phone, since);
     return since < awake && awake <= inquiry.end;
@@ -80,27 +81,6 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
   });
 }
 
-// Real routers are asked for their tables just after the record of their events has closed, and phones
-// go on renewing. Such a renewal is about as new as the newest stamp that the router reported.
-bool renewed_after_end(const Inquiry& inquiry, RouterIndex router, Ipv4 address, const Entry& entry) {
-  if (inquiry.record.engine != "procs") return false;
-  return std::ranges::any_of(entry.claims, [&](const Claim& claim) {
-    return std::ranges::none_of(inquiry.record.table_events, [&](const TableEvent& event) {
-      if (event.kind != EventKind::lease) return false;
-      return event.address == address ? event.version >= claim.renewed
-                                      : event.router == router && event.version > claim.renewed + kStampSkew;
-    });
-  });
-}
-
-// A phone may have two records that run out at different times. A table shows the better one until that runs
-// out, which routers see a few seconds apart.
-bool record_expiring(const Entry& first, const Entry& second) {
-  return first.claims.size() == 1 && second.claims.size() == 1 && first.location == second.location &&
-         first.version == second.version && first.claims[0].phone == second.claims[0].phone &&
-         (first.turning || second.turning);
-}
-
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
   inquiry.checked(Check::tables_equal);
   for (const TableDump* table : {&one, &other}) {
@@ -112,10 +92,7 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
                          first.version == second.version;
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
-      if (in_flux(inquiry, lease.address) || record_expiring(first, second)) continue;
-      if (renewed_after_end(inquiry, one.router, lease.address, first) ||
-          renewed_after_end(inquiry, other.router, lease.address, second))
-        continue;
+      if (in_flux(inquiry, lease.address)) continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
                       inquiry.router(other.router), describe(inquiry, second));
@@ -125,17 +102,19 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
 
 // A phone that has stood still for ten seconds is where the tables say.
 void check_location(Inquiry& inquiry, const Hold& hold) {
-  const Duration since = inquiry.end - kMergeLimit;
+  const Duration since = inquiry.end - inquiry.timeline.merge_limit();
   const Stay* stay = inquiry.served(hold.phone, since, inquiry.end);
   if (stay == nullptr || hold.begin() > since || hold.end < inquiry.end + kKnownLimit) return;
-  if (!owed(inquiry, hold.phone, inquiry.end)) return;
+  if (findable_from(inquiry.ledger, hold, inquiry.end) > since ||
+      !owed(inquiry, hold.phone, inquiry.end, inquiry.end))
+    return;
   inquiry.checked(Check::conflict_settled);
   for (const TableDump& table : inquiry.record.tables) {
     const Entry entry = entry_of(inquiry.said.leases(table.router, hold.address));
     if (entry.location != RouterId{} && router_of(entry.location) == stay->router) continue;
     if (!inquiry.timeline.bound(stay->router, table.router, inquiry.end)) continue;
-    if (inquiry.timeline.path_hit(std::array{stay->router, table.router}, inquiry.end - kReachLimit,
-                                  inquiry.end))
+    if (inquiry.timeline.path_hit(std::array{stay->router, table.router},
+                                  inquiry.end - inquiry.timeline.reach_limit(), inquiry.end))
       continue;
     inquiry.violate(Check::conflict_settled, table.t,
                     "{} is at {} since t={:.3f}, and at the end {} has [{}]", inquiry.lease(hold),
@@ -152,7 +131,7 @@ void check_tables(Inquiry& inquiry) {
   std::map<RouterIndex, const TableDump*> firsts;  // by fragment
   std::set<Ipv4> passed;
   for (const TableDump& table : inquiry.record.tables) {
-    if (!timeline.settled(table.router, inquiry.end - kKnownLimit, inquiry.end)) continue;
+    if (!timeline.settled(table.router, inquiry.end - timeline.known_limit(), inquiry.end)) continue;
     const TableDump& first =
         *firsts.try_emplace(timeline.fragment(table.router, inquiry.end), &table).first->second;
     if (&first != &table && timeline.bound(first.router, table.router, inquiry.end))

@@ -1,6 +1,7 @@
 #include "checks/testimony.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tidemesh::lab {
 namespace {
@@ -27,9 +28,25 @@ Testimony::Testimony(const Scenario& scenario, const Record& record)
     for (const TableEvent* event : events) keyed.emplace_back(event->router, event);
     std::ranges::sort(keyed);
     std::ranges::transform(keyed, events.begin(), [](const auto& pair) { return pair.second; });
+    std::set<PhoneIndex> named;
+    for (const TableEvent* event : events) named.insert({event->phone, event->other});
+    phones_[address].assign(named.begin(), named.lower_bound(scenario.phones.size()));
   }
   for (const Notice& notice : record.notices) notices_[notice.router].push_back(&notice);
   for (const TableDump& table : record.tables) tables_[table.router] = &table;
+}
+
+std::vector<Ipv4> Testimony::addresses() const {
+  std::vector<Ipv4> all;
+  all.reserve(events_.size());
+  for (const auto& [address, events] : events_) all.push_back({address});
+  std::ranges::sort(all);
+  return all;
+}
+
+std::span<const PhoneIndex> Testimony::phones(Ipv4 address) const {
+  const auto found = phones_.find(address.value);
+  return found == phones_.end() ? std::span<const PhoneIndex>() : found->second;
 }
 
 Testimony::Events Testimony::about(Ipv4 address) const {

@@ -18,6 +18,10 @@ class Testimony {
   bool given() const { return given_; }
   bool covers(Ipv4 address) const { return given_ && record_.sampled(address); }
 
+  // Those that any event is about, and the phones that its events name, in order.
+  std::vector<Ipv4> addresses() const;
+  std::span<const PhoneIndex> phones(Ipv4 address) const;
+
   // By router, and then by time.
   Events about(Ipv4 address) const;
   Events about(Ipv4 address, RouterIndex router) const;
@@ -43,6 +47,7 @@ class Testimony {
   const Record& record_;
   bool given_;
   boost::unordered_flat_map<uint32_t, std::vector<const TableEvent*>> events_;
+  boost::unordered_flat_map<uint32_t, std::vector<PhoneIndex>> phones_;
   std::vector<std::vector<const Notice*>> notices_;
   std::vector<const TableDump*> tables_;
 };

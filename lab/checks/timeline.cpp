@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 #include <utility>
+
+#include "world/channel.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -17,12 +20,44 @@ auto between(const Items& items, Duration after, Duration until, Key key) {
                    std::ranges::upper_bound(items, std::max(after, until), {}, key));
 }
 
+// Time for three round trips over the slow links that a path can hold, and for the table to cross the
+// slowest.
+Duration slack_of(const Scenario& scenario, const Truth& graph, size_t leases) {
+  constexpr Duration kSlowDelay = 25ms;
+  constexpr uint32_t kSlowKbps = 1000;
+  constexpr size_t kFrameBytes = 1500;
+  constexpr size_t kLeaseBytes = 200;
+  std::vector<Duration> costs(scenario.links.size());
+  Duration table{};
+  const auto take = [&](LinkIndex index, const LinkSpec& link) {
+    if (link.delay + link.jitter < kSlowDelay && link.kbps >= kSlowKbps) return;
+    costs[index] = std::max(costs[index], link.delay + link.jitter + airtime(kFrameBytes, link.kbps));
+    table = std::max(table, airtime(leases * kLeaseBytes, link.kbps));
+  };
+  std::vector<LinkSpec> links = scenario.links;
+  for (LinkIndex index = 0; index < links.size(); ++index) take(index, links[index]);
+  for (const Step& step : scenario.steps) {
+    for (const LinkChange& change : step.links) {
+      change.apply(links[change.link]);
+      take(change.link, links[change.link]);
+    }
+  }
+  std::vector<uint32_t> hops = graph.hops_from(0);
+  std::erase(hops, kNone);
+  const size_t longest = hops.size() < 2 ? costs.size() : 2 * size_t{std::ranges::max(hops)};
+  std::ranges::sort(costs, std::greater());
+  costs.resize(std::min(longest, scenario.routers.size() - 1));
+  return 6 * std::accumulate(costs.begin(), costs.end(), Duration{}) + table;
+}
+
 }  // namespace
 
 Timeline::Timeline(const Scenario& scenario, const std::function<size_t(Duration)>& leases_at)
     : scenario_(scenario),
       graph_(scenario),
-      merge_limit_(kMergeLimit * std::max(kStatedLeases, leases_at(scenario.length)) / kStatedLeases),
+      slack_(slack_of(scenario, graph_, leases_at(scenario.length))),
+      merge_limit_(slack_ +
+                   kMergeLimit * std::max(kStatedLeases, leases_at(scenario.length)) / kStatedLeases),
       routers_(scenario.routers.size()),
       toggles_(scenario.links.size()) {
   follow_routers(leases_at);
@@ -34,7 +69,7 @@ Timeline::Timeline(const Scenario& scenario, const std::function<size_t(Duration
     for (const Spell& spell : router.spells) {
       changes.insert({spell.begin, spell.settled, spell.end});
       if (spell.begin == kLongAgo) continue;
-      checkpoints.insert({spell.settled, spell.settled + kReachLimit, spell.settled + kKnownLimit});
+      checkpoints.insert({spell.settled, spell.settled + reach_limit(), spell.settled + known_limit()});
     }
   }
   changes.erase(kForever);
@@ -53,14 +88,23 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
   }
   for (const Step& step : scenario_.steps) {
     const bool begins = step.verb == Verb::start || step.verb == Verb::resume;
-    const Duration allowance = begins ? 5s + 250us * static_cast<int64_t>(leases_at(step.t)) : 0s;
+    const Duration allowance = begins ? 5s + slack_ + 250us * static_cast<int64_t>(leases_at(step.t)) : 0s;
+    if (step.verb == Verb::start) starts_.push_back(step.t);
     for (const RouterIndex index : step.routers) {
       auto& [spells, kills, disks] = routers_[index];
       if (step.verb == Verb::start || step.verb == Verb::disk) disks.emplace_back(step.t, step.disk);
       if (step.verb == Verb::kill) kills.push_back(step.t);
       if (begins) {
-        const Duration booted = step.verb == Verb::start || spells.empty() ? step.t : spells.back().booted;
-        spells.push_back({step.t, kForever, step.t + allowance, booted});
+        Spell spell{step.t, kForever, step.t + allowance, step.t, step.t + allowance};
+        if (step.verb == Verb::resume && !spells.empty()) {
+          const Spell& last = spells.back();
+          spell.booted = last.booted;
+          if (step.t - last.end < kLongPause) {
+            spell.caught_up = last.caught_up + (last.caught_up > last.end ? step.t - last.end : 0s);
+            spell.settled = std::max(spell.caught_up, step.t + 1s + slack_);
+          }
+        }
+        spells.push_back(spell);
       } else if ((step.verb == Verb::kill || step.verb == Verb::pause) && !spells.empty()) {
         spells.back().end = std::min(spells.back().end, step.t);
       }
@@ -147,6 +191,28 @@ bool Timeline::settled(RouterIndex router, Duration from, Duration to) const {
   return spell != nullptr && spell->settled <= from;
 }
 
+Duration Timeline::has_run(RouterIndex router, Duration from, Duration length) const {
+  const auto all = spells(router);
+  auto spell = std::ranges::upper_bound(all, from, {}, &Spell::end);
+  for (; spell != all.end() && spell->caught_up <= from; ++spell) {
+    const Duration begin = std::max(from, spell->settled);
+    if (begin + length < spell->end) return begin + length;
+    length -= std::max<Duration>(0s, spell->end - begin);
+  }
+  return kForever;
+}
+
+Duration Timeline::running_from(RouterIndex router, Duration t) const {
+  const auto all = spells(router);
+  const auto spell = std::ranges::upper_bound(all, t, {}, &Spell::end);
+  return spell == all.end() ? t : std::max(t, spell->begin);
+}
+
+Duration Timeline::last_start(Duration t) const {
+  const auto later = std::ranges::upper_bound(starts_, t);
+  return later == starts_.begin() ? kLongAgo : *std::prev(later);
+}
+
 Duration Timeline::next_kill(RouterIndex router, Duration t) const {
   const auto kill = std::ranges::upper_bound(routers_[router].kills, t);
   return kill == routers_[router].kills.end() ? kForever : *kill;
@@ -189,7 +255,7 @@ bool Timeline::bound(RouterIndex a, RouterIndex b, Duration t) const {
   };
   if (!settled(a, t, t) || !settled(b, t, t)) return false;
   if (a == b) return true;
-  if (std::ranges::any_of(eras_in(settled_, t - kReachLimit, t), apart)) return false;
+  if (std::ranges::any_of(eras_in(settled_, t - reach_limit(), t), apart)) return false;
   if (together(a, b, t - merge_limit_, t)) return true;
   // One of them started lately. That is no merge, but it shares the allowance of a merge in its fragment.
   const RouterIndex name = fragment(a, t);
@@ -283,10 +349,10 @@ bool Timeline::lengthens(const Fault& fault, RouterIndex a, RouterIndex b) const
 
 Duration Timeline::flood_deadline(RouterIndex a, RouterIndex b, Duration due) const {
   Duration last = kLongAgo;
-  for (const Fault& fault : faults(due - kKnownLimit, kForever)) {
+  for (const Fault& fault : faults(due - known_limit(), kForever)) {
     if (fault.t > due) break;
     if (fault.kind != Fault::Kind::down || std::exchange(last, fault.t) == fault.t) continue;
-    if (lengthens(fault, a, b)) due = fault.t + kKnownLimit;
+    if (lengthens(fault, a, b)) due = fault.t + known_limit();
   }
   return due;
 }

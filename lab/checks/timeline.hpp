@@ -15,6 +15,8 @@ inline constexpr Duration kReachLimit = 2s;
 inline constexpr Duration kKnownLimit = 5s;
 inline constexpr Duration kMergeLimit = 10s;
 inline constexpr Duration kLoopLimit = 1s;
+inline constexpr Duration kServeLimit = 10s;
+inline constexpr Duration kLongPause = 5s;
 inline constexpr size_t kQuorum = 10;
 
 // A link began or ceased to be usable, or its qualities changed. A router's fault is one for each of its
@@ -37,8 +39,9 @@ struct Merge {
 struct Spell {
   Duration begin = kLongAgo;
   Duration end = kForever;
-  Duration settled = kLongAgo;  // its allowance to catch up is over
-  Duration booted = kLongAgo;   // its start, which a resume does not change
+  Duration settled = kLongAgo;    // its allowance to catch up is over
+  Duration booted = kLongAgo;     // its start, which a resume does not change
+  Duration caught_up = kLongAgo;  // as `settled`, but a short pause does not move it
 };
 
 // The truth of a whole run, for any moment in any order.
@@ -46,11 +49,24 @@ class Timeline {
  public:
   Timeline(const Scenario& scenario, const std::function<size_t(Duration)>& leases_at);
 
+  // What slow links add to every deadline of the run. Zero if it has none.
+  Duration slack() const { return slack_; }
+  Duration reach_limit() const { return kReachLimit + slack_; }
+  Duration known_limit() const { return kKnownLimit + slack_; }
+  Duration serve_limit() const { return kServeLimit + slack_; }
+
   std::span<const Spell> spells(RouterIndex router) const { return routers_[router].spells; }
   // Null if it is not running.
   const Spell* spell_at(RouterIndex router, Duration t) const;
   // It ran, past its allowance, for all of that time.
   bool settled(RouterIndex router, Duration from, Duration to) const;
+  // When it has been settled for `length` in all since `from`, with nothing but short pauses between, or
+  // kForever.
+  Duration has_run(RouterIndex router, Duration from, Duration length) const;
+  // The first moment, from `t` on, at which it runs; `t` if it never does.
+  Duration running_from(RouterIndex router, Duration t) const;
+  // Of any router, by `t`, or kLongAgo.
+  Duration last_start(Duration t) const;
   Duration next_kill(RouterIndex router, Duration t) const;
   // What it had synced at `from` was still there at `to`.
   bool disk_kept(RouterIndex router, Duration from, Duration to) const;
@@ -62,6 +78,9 @@ class Timeline {
   // The promises hold between them at `t`: they are in one fragment, and no allowance for a start or a merge
   // that stands between them is still running.
   bool bound(RouterIndex a, RouterIndex b, Duration t) const;
+  bool steady(RouterIndex a, RouterIndex b, Duration from, Duration to) const {
+    return bound(a, b, from) && together(a, b, from, to);
+  }
   // Those at which bound() can become true, in order.
   std::span<const Duration> checkpoints(Duration after, Duration until) const;
   std::span<const Merge> merges() const { return merges_; }
@@ -108,7 +127,9 @@ class Timeline {
 
   const Scenario& scenario_;
   Truth graph_;
+  Duration slack_;
   Duration merge_limit_;
+  std::vector<Duration> starts_;
   std::vector<Router> routers_;
   std::vector<std::vector<Duration>> toggles_;  // by link: it becomes usable at the even ones
   std::vector<Fault> faults_;

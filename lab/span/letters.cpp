@@ -39,10 +39,10 @@ struct Bounds {
 struct Luggage {
   static void carry(auto& pack, auto& phone) {
     auto& [plan, index, mac, random, stack, prober, downloads, site, steps_done, arriving_by, bound_for,
-           present, associated, reconnect, by, reached, served, last_address, associate_at, depart_at,
+           present, associated, reconnect, by, greet, reached, served, last_address, associate_at, depart_at,
            awake_at, armed] = phone;
-    pack(random, steps_done, arriving_by, present, reconnect, by, reached, served, last_address, associate_at,
-         depart_at, awake_at);
+    pack(random, steps_done, arriving_by, present, reconnect, by, greet, reached, served, last_address,
+         associate_at, depart_at, awake_at);
     carry_stack(pack, stack);
     carry_prober(pack, prober);
     pack(downloads.tasks_);

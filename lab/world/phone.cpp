@@ -50,6 +50,7 @@ std::optional<RouterIndex> Phone::wake() {
   while (bound_for_ == kNone && next_step() <= now()) perform(plan_.scripts[index_].steps[steps_done_++]);
   if (bound_for_ != kNone) return std::exchange(bound_for_, kNone);
   if (associate_at_ <= now()) associate();
+  greet();
   stack_.run();
   prober_.run();
   downloads_.run();
@@ -131,9 +132,15 @@ void Phone::associate() {
   if (!std::exchange(associated_, true)) site_->access_point().associate(*this);
   reached_ = false;
   note(Saw::associated, step);
-  stack_.greet_gateway();
+  greet_ = true;
+  greet();
   if (std::exchange(reconnect_, false)) stack_.dhcp().connect(now(), std::exchange(by_, By::reboot));
   prober_.on_associated(step);
+}
+
+// A phone that arrives asleep asks for its gateway when it wakes.
+void Phone::greet() {
+  if (can_send() && std::exchange(greet_, false)) stack_.greet_gateway();
 }
 
 void Phone::walk_off(uint32_t step, Duration noticed) {
@@ -197,7 +204,7 @@ void Phone::on_tcp(const Packet& packet) {
 }
 
 void Phone::on_sight(const Sight& sight) {
-  site_->note(index_, sight);
+  note(sight);
   if (sight.saw == Saw::ack) last_address_ = sight.address;
   if (sight.saw == Saw::discover || sight.saw == Saw::request ||
       (sight.saw == Saw::ack && sight.asking == Asking::renew))
@@ -211,8 +218,11 @@ void Phone::on_sight(const Sight& sight) {
   if (plan_.scenario.phones[index_].departed) depart_at_ = now() + 100ms;
 }
 
-void Phone::note(Saw saw, uint32_t step) {
-  site_->note(index_, {.saw = saw, .address = stack_.address(), .step = step});
+void Phone::note(Saw saw, uint32_t step) { note({.saw = saw, .address = stack_.address(), .step = step}); }
+
+void Phone::note(Sight sight) {
+  sight.waiting = !stack_.dhcp().configured();
+  site_->note(index_, sight);
 }
 
 }  // namespace tidemesh::lab

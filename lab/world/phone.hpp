@@ -51,10 +51,12 @@ class Phone : Stack::Listener {
   Ipv4 address_in(const Step& step) const;
   void bring_address(const Step& step);
   void associate();
+  void greet();
   // The access point hears of it after `noticed`.
   void walk_off(uint32_t step, Duration noticed);
   void go_away(uint32_t step, Duration noticed);
   void note(Saw saw, uint32_t step = kNone);
+  void note(Sight sight);
   void arm();
 
   const Plan& plan_;
@@ -73,6 +75,7 @@ class Phone : Stack::Listener {
   bool associated_ = false;
   bool reconnect_ = false;  // its next association starts with DHCP
   By by_ = By::reboot;
+  bool greet_ = false;
   bool reached_ = false;
   bool served_ = false;  // it has had a lease
   Ipv4 last_address_;

@@ -39,6 +39,7 @@ struct Sight {
   uint32_t step = kNone;  // associated, left: the join, roam or leave in Scenario::steps that caused it
   Duration asked{};       // ack, nak, request: the exchange's first DISCOVER or REQUEST
   Duration requested{};   // ack, nak: its latest message
+  bool waiting = false;   // after this it has no address in use
 };
 
 inline constexpr Duration kLost = Duration::max();

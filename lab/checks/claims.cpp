@@ -1,0 +1,113 @@
+#include "checks/claims.hpp"
+
+#include <algorithm>
+
+namespace tidemesh::lab {
+namespace {
+
+// When the claim runs out, if its routers run all the while.
+Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
+  const Sight& sight = *bid.sight;
+  if (bid.heard()) return sight.t + Seconds(sight.lease_s);
+  return inquiry.timeline.running_from(sight.router, bid.t) + inquiry.timeline.serve_limit() +
+         inquiry.scenario.lease;
+}
+
+// The release or NAK that ended the claim at a router which knew it, or null.
+const Sight* ending_of(const Inquiry& inquiry, const Bid& bid) {
+  const Sight* ending = bid.ending;
+  const bool taken = ending != nullptr && inquiry.timeline.settled(ending->router, ending->t, ending->t) &&
+                     knows(inquiry, ending->router, *bid.sight, ending->t - 1us);
+  return taken ? ending : nullptr;
+}
+
+// It was over before the hold's phone first asked for the address, and the router that then handed the
+// address out had known it. The later grant must beat it, wherever it comes back from.
+bool superseded(const Inquiry& inquiry, const Bid& bid, const Hold& hold) {
+  const Sight& grant = *hold.acks.front();
+  if (!bid.heard() || grant.asking != Asking::discover) return false;
+  const Sight* ending = ending_of(inquiry, bid);
+  const Duration over = std::min(lapse_of(inquiry, bid), ending != nullptr ? ending->t : kForever);
+  return over <= grant.asked && knows(inquiry, grant.router, *bid.sight, grant.asked) &&
+         standing_bids(inquiry, hold.phone, hold.address, grant.router, grant.asked - 1us).empty();
+}
+
+// Its router knew the hold, so it had no right to save a claim for a phone that had none.
+bool forbidden(const Inquiry& inquiry, const Bid& bid, const Hold& hold) {
+  const Hold* own = inquiry.ledger.hold_at(bid.sight->phone, bid.t);
+  return !bid.heard() && (own == nullptr || own->address != hold.address) &&
+         knows(inquiry, bid.sight->router, hold, bid.t);
+}
+
+}  // namespace
+
+bool may_stand(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Duration t) {
+  const Timeline& timeline = inquiry.timeline;
+  if (bid.t > t) return false;
+  // No router has a clock that runs while it is off, so a disk brings a claim back for up to its whole
+  // length.
+  const Duration started = timeline.last_start(t);
+  const Duration length = bid.heard() ? Seconds(bid.sight->lease_s) : inquiry.scenario.lease;
+  if (started > bid.t && t < started + length + timeline.merge_limit()) return true;
+  if (t >= lapse_of(inquiry, bid) + timeline.known_limit()) return false;
+  const Sight* ending = bid.ending;
+  if (ending == nullptr || t < ending->t + timeline.known_limit()) return true;
+  return !timeline.together(ending->router, router, ending->t, t) ||
+         !timeline.bound(ending->router, router, t) || ending_of(inquiry, bid) == nullptr;
+}
+
+std::vector<const Bid*> standing_bids(const Inquiry& inquiry, PhoneIndex phone, Ipv4 address,
+                                      RouterIndex router, Duration t) {
+  // Only routers can say which address an unanswered DISCOVER was given.
+  const auto names_it = [&](const TableEvent* event) {
+    const PhoneIndex self = inquiry.ledger.identity(phone);
+    return event->t <= t + inquiry.timeline.merge_limit() && (event->phone == self || event->other == self);
+  };
+  std::optional<bool> named;
+  std::vector<const Bid*> found;
+  for (const Bid& bid : inquiry.ledger.bids(phone)) {
+    const bool blind = bid.sight->address == Ipv4{};
+    if (blind && !named) named = std::ranges::any_of(inquiry.said.about(address), names_it);
+    if ((blind ? named == true : bid.sight->address == address) && may_stand(inquiry, bid, router, t))
+      found.push_back(&bid);
+  }
+  return found;
+}
+
+Strength strength_of(const Inquiry& inquiry, std::span<const Bid* const> bids, Duration t) {
+  const auto firm = [&](const Bid* bid) {
+    const Sight& sight = *bid->sight;
+    if (bid->heard()) return inquiry.ledger.firm(sight);
+    const Hold* hold = inquiry.ledger.hold_at(sight.phone, bid->t);
+    return (hold != nullptr && inquiry.ledger.firm(hold->ack_at(bid->t))) ||
+           inquiry.timeline.largest_size(sight.router, bid->t, t) >= kQuorum;
+  };
+  if (bids.empty()) return Strength::none;
+  return std::ranges::any_of(bids, firm) ? Strength::firm : Strength::tentative;
+}
+
+Strength rival_strength(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t,
+                        PhoneIndex rival) {
+  const Ledger& ledger = inquiry.ledger;
+  const auto named = inquiry.said.phones(hold.address);
+  std::vector<const Bid*> bids;
+  const auto add = [&](PhoneIndex phone) {
+    if (ledger.identity(phone) == ledger.identity(hold.phone) || (rival != kNone && phone != rival)) return;
+    for (const Bid* bid : standing_bids(inquiry, phone, hold.address, router, t)) {
+      if (!superseded(inquiry, *bid, hold) && !forbidden(inquiry, *bid, hold)) bids.push_back(bid);
+    }
+  };
+  std::ranges::for_each(ledger.users_of(hold.address), add);
+  for (const PhoneIndex phone : named) {
+    if (std::ranges::count(ledger.users_of(hold.address), phone) == 0) add(phone);
+  }
+  return strength_of(inquiry, bids, t);
+}
+
+bool may_lose(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t, PhoneIndex rival) {
+  const Strength strength = rival_strength(inquiry, hold, router, t, rival);
+  return strength == Strength::firm ||
+         (strength == Strength::tentative && !knows(inquiry, router, hold, t, true));
+}
+
+}  // namespace tidemesh::lab

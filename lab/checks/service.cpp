@@ -1,0 +1,120 @@
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "checks/claims.hpp"
+#include "core/settings.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+// A phone asks for its old address for this long at most, and then sends DISCOVER.
+constexpr Duration kPatience = 10s;
+constexpr ptrdiff_t kTries = 3;
+
+// Other phones may have claims or offers on every address.
+bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
+  const auto size = static_cast<size_t>(Pool{inquiry.scenario.pool_of(request.router)}.size()) - 3;
+  if (inquiry.ledger.all_holds().size() + 2 * inquiry.scenario.phones.size() < size) return false;
+  std::set<Ipv4> named;
+  size_t unnamed = 0;
+  for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
+    const Sight* last = nullptr;
+    for (const Bid& bid : inquiry.ledger.bids(phone)) {
+      const Sight& sight = *bid.sight;
+      if (bid.t > due || !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t))) continue;
+      if (sight.address != Ipv4{}) {
+        named.insert(sight.address);
+      } else if (phone != request.phone && (last == nullptr || last->router != sight.router)) {
+        ++unnamed;
+        last = &sight;
+      }
+    }
+  }
+  return named.size() + unnamed >= size;
+}
+
+// The phone named an address that another has asked for, and so may have to wait and start again.
+bool disputed(const Inquiry& inquiry, const Sight& request, Duration t) {
+  const auto another = [&](PhoneIndex phone) {
+    return phone != request.phone &&
+           !standing_bids(inquiry, phone, request.address, request.router, t).empty();
+  };
+  return request.address != Ipv4{} &&
+         (std::ranges::any_of(inquiry.ledger.users_of(request.address), another) ||
+          std::ranges::any_of(inquiry.said.phones(request.address), another));
+}
+
+void explain(Inquiry& inquiry, const Sight& request, Duration due) {
+  if (!may_be_full(inquiry, request, due)) {
+    inquiry.violate(Check::small_fragment, due, "{} has asked {} for an address since t={:.3f}, in vain",
+                    inquiry.phone(request.phone), inquiry.router(request.router), to_seconds(request.t));
+    return;
+  }
+  inquiry.saw("pool_full");
+  const auto explains = [&](const Notice* notice) {
+    return notice->kind == EventKind::problem && notice->detail.find("is full") != std::string::npos &&
+           notice->t <= due && due < inquiry.timeline.next_kill(request.router, notice->t);
+  };
+  if (inquiry.said.given() && std::ranges::none_of(inquiry.said.notices(request.router), explains)) {
+    inquiry.violate(Check::small_fragment, due, "{} made {} no offer, and did not report a full pool",
+                    inquiry.router(request.router), inquiry.phone(request.phone));
+  }
+}
+
+// These are all that a phone sent between one ACK and the next, which came at `answered`.
+void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Duration answered) {
+  const Duration limit = inquiry.timeline.serve_limit();
+  if (requests.empty() || answered < 0s || answered - requests.front()->t <= limit) return;
+  const PhoneIndex phone = requests.front()->phone;
+  inquiry.saw("unanswered");
+  if (inquiry.ledger.declines(phone) || inquiry.ledger.cloned(phone, answered)) return;
+  for (const Sight* request : requests) {
+    Duration due = inquiry.answer_due(*request, limit);
+    if (due < answered && disputed(inquiry, *request, due))
+      due = inquiry.answer_due(*request, limit + kPatience);
+    const auto in_time = [&](const Sight* sent) {
+      return request->t <= sent->t && sent->t + limit / 2 < due;
+    };
+    // A phone whose request for its own address goes unanswered may carry on with it.
+    if (due >= answered || std::ranges::count_if(requests, in_time) < kTries) continue;
+    if (inquiry.ledger.use_at(phone, due) == nullptr) return explain(inquiry, *request, due);
+  }
+}
+
+void check_service(Inquiry& inquiry, PhoneIndex phone) {
+  std::vector<const Sight*> requests;
+  for (const Sight* sight : inquiry.ledger.sights(phone)) {
+    if (sight->saw == Saw::request) requests.push_back(sight);
+    if (sight->saw == Saw::ack) check_requests(inquiry, std::exchange(requests, {}), sight->t);
+  }
+  check_requests(inquiry, requests, inquiry.end);
+}
+
+// An exchange lasts from the first DISCOVER to the ACK, however often the phone starts it again.
+void measure_dhcp(Inquiry& inquiry, PhoneIndex phone) {
+  const Sight* open = nullptr;
+  const auto close = [&](Duration t, bool answered) {
+    const Sight* discover = std::exchange(open, nullptr);
+    if (discover == nullptr || discover->t < 0s) return;
+    // One that it gave up within a second says nothing about the router.
+    if (answered || t - discover->t > 1s) inquiry.verdict.dhcp.add(answered ? t - discover->t : kLost);
+  };
+  for (const Sight* sight : inquiry.ledger.sights(phone)) {
+    const bool gone = sight->step != kNone && inquiry.scenario.steps[sight->step].verb == Verb::leave;
+    if (sight->saw == Saw::discover && open == nullptr) open = sight;
+    if (sight->saw == Saw::ack || gone) close(sight->t, !gone);
+  }
+  close(inquiry.end, false);
+}
+
+}  // namespace
+
+void check_service(Inquiry& inquiry) {
+  for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
+    check_service(inquiry, phone);
+    measure_dhcp(inquiry, phone);
+  }
+}
+
+}  // namespace tidemesh::lab
