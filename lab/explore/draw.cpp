@@ -71,7 +71,7 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
                     .seed = seed,
                     .pool = Prefix::of(Ipv4{0x64400000}, pick(std::array{28, 28, 27, 26, 24, 20}, random)),
                     .lease = Seconds(pick(std::array{10, 20, 30, 60, 3600, 3600}, random))};
-  if (mix != Mix::all) scenario.pool = Prefix::of(scenario.pool.ipv4(), pick(std::array{28, 27}, random));
+  if (tight(mix)) scenario.pool = Prefix::of(scenario.pool.ipv4(), pick(std::array{28, 27}, random));
   if (random.chance(0.15)) scenario.ipv6 = parse_prefix("2001:db8::/48");
   draw_routers(scenario, std::min(draw_size(random), most_routers), random);
   draw_links(scenario, random);

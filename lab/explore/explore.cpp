@@ -44,10 +44,12 @@ Outcome outcome_of(const Ending& ending) {
   return nlohmann::json::parse(ending.text).get<Outcome>();
 }
 
-// Failures are of one kind if they differ only in their numbers.
+// Failures are of one kind if they differ only in their numbers, times and asides.
 std::string kind_of(const std::string& failure) {
   static const std::regex kNumber(R"(-?\b\d([\d.:]*\d)?)");
-  return std::regex_replace(failure, kNumber, "N");
+  static const std::regex kAside(
+      R"( \([^)]*\)| \[[^\]]*\]| IPv[46]|(,? (since|until|from|at|to the last probe at))? t=N)");
+  return std::regex_replace(std::regex_replace(failure, kNumber, "N"), kAside, "");
 }
 
 class Explorer {
@@ -85,9 +87,10 @@ class Explorer {
   void take(uint64_t seed, const Outcome& outcome) {
     for (const auto& [name, count] : outcome.checked) total_.checked[name] += count;
     for (const auto& [name, count] : outcome.seen) total_.seen[name] += count;
-    if (!outcome.failures.empty()) {
-      ++failed_;
-      kinds_[kind_of(outcome.failures.front())].insert(seed);
+    failed_ += !outcome.failures.empty();
+    std::set<std::string> checks;
+    for (const std::string& failure : outcome.failures) {
+      if (checks.insert(failure.substr(0, failure.find(':'))).second) kinds_[kind_of(failure)].insert(seed);
     }
     if (++tried_ % 1000 == 0) fmt::print(stderr, "{} seeds tried, {} failed\n", tried_, failed_);
   }
@@ -99,12 +102,10 @@ class Explorer {
   }
 
   void print_kinds() {
-    constexpr ptrdiff_t kSeedsShown = 8;
+    constexpr ptrdiff_t kSeedsShown = 4;
     for (const auto& [kind, seeds] : kinds_) {
-      const auto plain =
-          std::ranges::count(seeds, RouteMode::plain, [&](uint64_t seed) { return routes_of(seed); });
       out_ << fmt::format(
-          "\n{:5} {}\n      {} with plain routes; seeds {}\n", seeds.size(), kind, plain,
+          "{:6} {} (seeds {})\n", seeds.size(), kind,
           fmt::join(seeds.begin(), std::ranges::next(seeds.begin(), kSeedsShown, seeds.end()), " "));
     }
     out_ << std::flush;
@@ -156,7 +157,7 @@ class Explorer {
   uint64_t tried_ = 0;
   uint64_t failed_ = 0;
   Outcome total_;
-  std::map<std::string, std::set<uint64_t>> kinds_;  // the seeds, by their first failure
+  std::map<std::string, std::set<uint64_t>> kinds_;  // the seeds, by their first failure of each check
 };
 
 }  // namespace
@@ -174,6 +175,9 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
   command.add_flag_callback(
       "--sleepers", [&options] { options.mix = Mix::sleepers; },
       "As --conflicts, with phones that fall asleep soon after they arrive");
+  command.add_flag_callback(
+      "--slow", [&options] { options.mix = Mix::slow; },
+      "Give every district slow links, and half of them a crowd");
   add_routes_option(
       command, [&options](RouteMode mode) { options.routes = mode; }, "plain for every fourth seed");
   command.add_option("--out", options.out, "The folder for shrunk failures");

@@ -65,6 +65,9 @@ constexpr auto kEasings = std::to_array<void (*)(Scenario&)>({
     [](Scenario& s) { s.ipv6.reset(); },
     [](Scenario& s) { s.lease = 1h; },
     [](Scenario& s) {
+      for (PhoneSpec& phone : s.phones) phone.make = Make::plain;
+    },
+    [](Scenario& s) {
       for (LinkSpec& link : s.links) link = {.ends = link.ends, .up = link.up};
     },
     [](Scenario& s) {

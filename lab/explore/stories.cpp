@@ -2,41 +2,54 @@
 
 #include <algorithm>
 
-#include "scenario/district.hpp"
-#include "scenario/truth.hpp"
+#include "core/settings.hpp"
+#include "explore/stage.hpp"
 
 namespace tidemesh::lab {
 namespace {
 
-using Routers = std::vector<RouterIndex>;
-
-class Storyteller {
+class Storyteller : Stage {
  public:
-  Storyteller(Scenario& scenario, Random& random) : scenario_(scenario), random_(random), map_(scenario) {}
+  using Stage::Stage;
 
   void tell(Mix mix) {
     using Story = void (Storyteller::*)(Duration);
     using S = Storyteller;
     static constexpr auto kStories = std::to_array<Story>(
-        {&S::walk,     &S::dash,      &S::dash,  &S::crowd,   &S::comeback,       &S::clone,
-         &S::quirk,    &S::split,     &S::split, &S::split,   &S::kill_after_ack, &S::kill_after_roam,
-         &S::restart,  &S::power_cut, &S::pause, &S::one_way, &S::flap,           &S::bad_disk,
-         &S::nuisance, &S::firm_clash});
+        {&S::walk,     &S::dash,       &S::dash,    &S::crowd,    &S::comeback,       &S::clone,
+         &S::quirk,    &S::split,      &S::split,   &S::split,    &S::kill_after_ack, &S::kill_after_roam,
+         &S::restart,  &S::power_cut,  &S::pause,   &S::one_way,  &S::flap,           &S::bad_disk,
+         &S::nuisance, &S::firm_clash, &S::shuttle, &S::intruder, &S::intruder,       &S::overstay,
+         &S::stray,    &S::stalls});
     static constexpr auto kConflicts =
-        std::to_array<Story>({&S::split, &S::split, &S::firm_clash, &S::shuttle, &S::shuttle, &S::shuttle,
-                              &S::power_cut, &S::power_cut, &S::kill_after_ack, &S::restart, &S::pause,
-                              &S::comeback, &S::crowd, &S::bad_disk, &S::quirk, &S::walk});
-    const std::span stories = mix == Mix::all ? std::span<const Story>(kStories) : kConflicts;
+        std::to_array<Story>({&S::split,   &S::split,     &S::firm_clash, &S::shuttle,        &S::shuttle,
+                              &S::shuttle, &S::power_cut, &S::power_cut,  &S::kill_after_ack, &S::restart,
+                              &S::pause,   &S::comeback,  &S::crowd,      &S::bad_disk,       &S::quirk,
+                              &S::walk,    &S::intruder,  &S::intruder,   &S::overstay,       &S::stalls});
+    const std::span stories = tight(mix) ? std::span<const Story>(kConflicts) : kStories;
     // Stories that begin together trip over each other the most.
     Duration t = between(0s, 3s);
-    for (uint64_t count = (mix == Mix::all ? 1 : 3) + random_.below(8); count > 0; --count) {
+    for (uint64_t count = (tight(mix) ? 3 : 1) + random_.below(8); count > 0; --count) {
       (this->*pick(stories, random_))(t);
       t = random_.chance(0.4) ? t + brief(2s) : between(0s, scenario_.length * 3 / 4);
     }
+    // These two make a run long, or its deadlines loose, so few seeds have them.
+    const bool slow = random_.chance(mix == Mix::slow ? 1 : 0.08);
+    if (slow) slow_links(brief(10s));
+    if (random_.chance(mix == Mix::slow ? 0.5 : slow ? 0.2 : 0.01)) throng(between(1s, 10s));
     if (mix == Mix::sleepers) doze();
+    vary_phones();
   }
 
  private:
+  void vary_phones() {
+    for (PhoneSpec& phone : scenario_.phones)
+      phone.make = pick(std::array{Make::plain, Make::plain, Make::android, Make::apple}, random_);
+    for (Step& step : scenario_.steps) {
+      if (step.verb == Verb::join && step.address_of == kNone && random_.chance(0.3)) step.by = By::discover;
+    }
+  }
+
   // Phones fall asleep soon after they arrive, and so cannot say which router has them.
   void doze() {
     for (const Step& step : std::vector(scenario_.steps)) {
@@ -79,6 +92,66 @@ class Storyteller {
     }
   }
 
+  // Enough join at a few routers to use up their own addresses, and to load the links.
+  void throng(Duration t) {
+    const Routers gates =
+        routers_around(scenario_, any_router(), 1 + random_.below(scenario_.routers.size()));
+    const uint32_t room = Pool{scenario_.pool}.size() * 3 / 4;
+    const Duration span = between(200ms, 4s);
+    for (uint64_t phones = std::min<uint64_t>(room, 30 + random_.below(170)); phones > 0; --phones)
+      newcomer(t + between(0s, span), pick(gates, random_));
+  }
+
+  // A station brings another phone's address, by a static setting or a stale lease, often just after a fault
+  // has left that phone's lease on disks alone, and while the phone is silent.
+  void intruder(Duration t) {
+    const RouterIndex granter = any_router();
+    const PhoneIndex victim = random_.chance(0.6) ? newcomer(t, granter) : any_phone(t);
+    const uint64_t fault = random_.below(4);
+    t += 5ms + brief(1s);
+    if (fault == 0) take_down(t, {granter});
+    if (fault == 1) power_cut(t);
+    const bool leaves = random_.chance(0.4);
+    if (leaves) add({.t = t, .verb = Verb::leave, .phone = victim});
+    if (!leaves && random_.chance(0.6))
+      add({.t = t, .verb = Verb::sleep, .phone = victim, .length = between(5s, 40s)});
+    t += between(0s, 20s);
+    const PhoneIndex station = newcomer(t, any_router());
+    scenario_.steps.back().address_of = victim;
+    scenario_.steps.back().by = random_.chance(0.5) ? By::fixed : By::reboot;
+    if (random_.chance(0.3)) roam(t + brief(10s), station, any_router());
+    if (random_.chance(0.3)) add({.t = t + between(1s, 15s), .verb = Verb::leave, .phone = station});
+    if (leaves) add({.t = t + between(1s, 15s), .verb = Verb::join, .phone = victim, .to = any_router()});
+  }
+
+  // A phone comes back with an address that is no longer its own, as do disks that saw it granted.
+  void overstay(Duration t) {
+    const RouterIndex granter = any_router();
+    const PhoneIndex phone = newcomer(t, granter);
+    t += between(500ms, 2s);
+    add({.t = t, .verb = Verb::leave, .release = random_.chance(0.4), .phone = phone});
+    const Duration back = t + between(3s, 30s);
+    if (random_.chance(0.6)) {
+      const Routers keepers{random_.chance(0.5) ? granter : beside(granter)};
+      add({.t = t - brief(400ms), .verb = Verb::kill, .routers = keepers});
+      add({.t = back - brief(3s), .verb = Verb::start, .routers = keepers});
+    }
+    crowd(back - 3s);
+    const By by = random_.chance(0.5) ? By::fixed : By::reboot;
+    add({.t = back, .verb = Verb::join, .phone = phone, .to = any_router(), .by = by, .address_of = phone});
+  }
+
+  // From an address outside the pool, one inside it, or another phone's.
+  void stray(Duration t) {
+    Step step{.t = t, .verb = Verb::stray, .phone = any_phone(t)};
+    const Pool pool{scenario_.pool};
+    const uint64_t which = random_.below(3);
+    if (which == 0) step.address = Ipv4{0xc0a80107};
+    if (which == 1) step.address = pool.at(2 + random_.below(pool.size() - 3));
+    if (which == 2) step.address_of = any_phone(t);
+    add(std::move(step));
+  }
+
   void comeback(Duration t) {
     const PhoneIndex phone = any_phone(t);
     add({.t = t,
@@ -107,12 +180,13 @@ class Storyteller {
     const uint64_t which = random_.below(4);
     if (which == 0) {
       add({.t = t, .verb = Verb::sleep, .phone = phone, .length = between(1s, 20s)});
-      add({.t = t + 25s, .verb = Verb::stray, .phone = phone, .address = Ipv4{0xc0a80107}});
     } else if (which == 1) {
       add({.t = t,
            .verb = Verb::decline,
            .phone = newcomer(t, any_router()),
            .count = 1 + static_cast<uint32_t>(random_.below(4))});
+    } else if (which == 2 && random_.chance(0.1)) {
+      add({.t = t, .verb = Verb::download, .phone = phone, .length = between(1s, 5s)});
     } else if (which == 2) {
       const PhoneIndex peer = any_phone(t);
       add({.t = t,
@@ -145,6 +219,10 @@ class Storyteller {
     for (uint64_t crossings = random_.below(4); crossings > 0; --crossings) {
       const Duration when = t + between(0s, length + 1s);
       roam(when, any_phone(when), either());
+    }
+    if (random_.chance(0.15)) {
+      add({.t = t + length / 8, .verb = Verb::kill, .routers = side});
+      add({.t = t + length / 4, .verb = Verb::start, .routers = side});
     }
     if (random_.chance(0.1)) return;
     change(t + length, Verb::mend, {pick(border, random_)});
@@ -248,6 +326,37 @@ class Storyteller {
     add({.t = t + length, .verb = Verb::resume, .routers = {router}});
   }
 
+  // A router's daemon is held up again and again, while phones come to it.
+  void stalls(Duration t) {
+    const Routers routers{any_router()};
+    const Duration length = between(100ms, 1500ms);
+    const Duration gap = between(1200ms, 4s);
+    newcomer(t + brief(5s), routers[0]);
+    roam(t + between(0s, 10s), any_phone(t), routers[0]);
+    for (const Duration end = std::min(t + between(5s, 60s), scenario_.length); t + length < end;
+         t += length + gap) {
+      add({.t = t, .verb = Verb::pause, .routers = routers});
+      add({.t = t + length, .verb = Verb::resume, .routers = routers});
+    }
+  }
+
+  void slow_links(Duration t) {
+    const double share = pick(std::array{0.1, 0.5, 1.0}, random_);
+    const uint64_t how = random_.below(3);
+    const Duration delay = between(50ms, 300ms);
+    Step slow{.t = t, .verb = Verb::degrade};
+    Step usual{.t = t + between(2s, 30s), .verb = Verb::degrade};
+    for (LinkIndex link = 0; link < scenario_.links.size(); ++link) {
+      if (!random_.chance(share)) continue;
+      const LinkSpec& spec = scenario_.links[link];
+      slow.links.push_back(
+          {.link = link, .kbps = how == 0 ? spec.kbps : 200, .delay = how == 1 ? spec.delay : delay});
+      usual.links.push_back({.link = link, .kbps = spec.kbps, .delay = spec.delay});
+    }
+    add(std::move(slow));
+    if (random_.chance(0.3)) add(std::move(usual));
+  }
+
   void one_way(Duration t) {
     const LinkIndex link = random_.below(scenario_.links.size());
     const std::array<double, 2> usual = scenario_.links[link].loss;
@@ -288,55 +397,6 @@ class Storyteller {
       add({.t = t, .verb = Verb::degrade, .links = {{link, std::array{0.3, 0.3}, 1000, 10ms, 10ms}}});
     }
   }
-
-  // Files keep whole milliseconds best.
-  Duration between(Duration low, Duration high) { return random_.between(low, high) / 1ms * 1ms; }
-  // Up to `most`, and often far less: races need that.
-  Duration brief(Duration most) { return between(0s, most / (1 << random_.below(3) * 2)); }
-
-  RouterIndex any_router() { return random_.below(scenario_.routers.size()); }
-  RouterIndex beside(RouterIndex router) { return pick(map_.edges(router), random_).to; }
-  PhoneIndex any_phone(Duration t) {
-    return scenario_.phones.empty() ? newcomer(t / 2, any_router()) : random_.below(scenario_.phones.size());
-  }
-
-  void add(Step step) { scenario_.steps.push_back(std::move(step)); }
-
-  PhoneIndex newcomer(Duration t, RouterIndex at) {
-    const PhoneIndex phone = scenario_.phones.size();
-    scenario_.phones.push_back({.id = phone});
-    add({.t = t, .verb = Verb::join, .phone = phone, .to = at});
-    return phone;
-  }
-
-  void roam(Duration t, PhoneIndex phone, RouterIndex to) {
-    add({.t = t,
-         .verb = Verb::roam,
-         .silent = random_.chance(0.8),
-         .phone = phone,
-         .to = to,
-         .dark = pick(std::array{30ms, 30ms, 5ms, 200ms}, random_)});
-  }
-
-  void change(Duration t, Verb verb, const std::vector<LinkIndex>& links) {
-    Step step{.t = t, .verb = verb};
-    for (const LinkIndex link : links) step.links.push_back({.link = link});
-    add(std::move(step));
-  }
-
-  void take_down(Duration t, const Routers& routers) {
-    using enum Disk;
-    add({.t = t, .verb = Verb::kill, .power = random_.chance(0.7), .routers = routers});
-    if (random_.chance(0.15)) return;
-    add({.t = t + brief(15s),
-         .verb = Verb::start,
-         .disk = pick(std::array{kept, kept, empty, empty, old, torn, corrupt}, random_),
-         .routers = routers});
-  }
-
-  Scenario& scenario_;
-  Random& random_;
-  const Truth map_;  // made before there are steps, and only asked for edges
 };
 
 }  // namespace

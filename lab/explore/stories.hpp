@@ -9,7 +9,10 @@ enum class Mix : uint8_t {
   all,
   conflicts,  // more stories, in tight pools, and only those that make duplicates or disturb their settling
   sleepers,   // those, and phones fall asleep soon after they arrive
+  slow,       // every story, over slow links, and often with a crowd
 };
+
+inline bool tight(Mix mix) { return mix == Mix::conflicts || mix == Mix::sleepers; }
 
 // Adds a few short stories to a district, each a fault and what phones do around it. They overlap and know
 // nothing of each other, so the steps need tidy().
