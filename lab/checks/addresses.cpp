@@ -119,6 +119,7 @@ void count(Inquiry& inquiry, const Sight& sight) {
 }  // namespace
 
 void check_addresses(Inquiry& inquiry) {
+  inquiry.saw("strays", std::ranges::count(inquiry.scenario.steps, Verb::stray, &Step::verb));
   for (const Sight& sight : inquiry.record.sights) {
     if (sight.t >= 0s) count(inquiry, sight);
   }

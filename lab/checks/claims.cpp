@@ -28,7 +28,9 @@ bool superseded(const Inquiry& inquiry, const Bid& bid, const Hold& hold) {
   if (!bid.heard() || grant.asking != Asking::discover) return false;
   const Sight* ending = ending_of(inquiry, bid);
   const Duration over = std::min(lapse_of(inquiry, bid), ending != nullptr ? ending->t : kForever);
-  return over <= grant.asked && knows(inquiry, grant.router, *bid.sight, grant.asked) &&
+  const Duration last = std::min(over - 1us, expiry_of(*bid.sight) - 2 * kRounding);
+  return over <= grant.asked && knows(inquiry, grant.router, *bid.sight, last) &&
+         inquiry.timeline.next_kill(grant.router, last) > grant.t &&
          standing_bids(inquiry, hold.phone, hold.address, grant.router, grant.asked - 1us).empty();
 }
 

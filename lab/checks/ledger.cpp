@@ -92,7 +92,7 @@ void Ledger::take_bid(Phone& phone, const Sight& sight) {
   if (sight.saw != Saw::request && sight.saw != Saw::ack) return;
   const auto answered = [&](const Bid& bid) {
     return sight.saw == Saw::ack && !bid.heard() && bid.sight->asked == sight.asked &&
-           bid.t >= phone.stays.back().begin;
+           (phone.stays.empty() || bid.t >= phone.stays.back().begin);
   };
   Duration t = sight.t;
   for (; !phone.bids.empty() && answered(phone.bids.back()); phone.bids.pop_back()) t = phone.bids.back().t;

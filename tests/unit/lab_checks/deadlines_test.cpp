@@ -2,77 +2,13 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "checks/handover.hpp"
 #include "report/report.hpp"
-#include "support/line_scenario.hpp"
+#include "trial.hpp"
 
 namespace tidemesh::lab {
 namespace {
-
-constexpr Ipv4 kAddress{0x64400009};
-
-class Trial {
- public:
-  explicit Trial(uint32_t routers, std::string_view lines = "") : scenario(line_scenario(routers, lines)) {}
-
-  void stands(Duration t, PhoneIndex phone, RouterIndex router) {
-    record.sights.push_back({.t = t, .phone = phone, .router = router, .saw = Saw::associated});
-  }
-
-  void acks(Duration t, PhoneIndex phone, RouterIndex router, uint32_t lease_s = 3600) {
-    record.sights.push_back(
-        {t, phone, router, Saw::ack, Asking::discover, kAddress, lease_s, kNone, t - 50ms, t - 50ms});
-  }
-
-  // Every router takes phone 0's lease at `t`, except the last, which takes it at `late`.
-  void spreads(Duration t, Duration late) {
-    for (RouterIndex router = 0; router < scenario.routers.size(); ++router) {
-      record.table_events.push_back({.t = router + 1 < scenario.routers.size() ? t : late,
-                                     .router = router,
-                                     .address = kAddress,
-                                     .phone = 0,
-                                     .kind = EventKind::lease,
-                                     .firm = true});
-    }
-  }
-
-  // Phone 0 comes to router `to` at t=20, and is probed along the line from router 0 until a probe arrives at
-  // `reached`.
-  void roams(RouterIndex to, Duration reached) {
-    acks(-10s, 0, 0);
-    stands(20s, 0, to);
-    Series& series = record.series.emplace_back(Series{.kind = Series::Kind::arrival});
-    for (Duration t = 20300ms; t < reached; t += 200ms) series.probes.push_back({.sent = t, .from = 0});
-    Path& path = record.paths.emplace_back(Path{.probe = 1, .routers = std::vector<RouterIndex>(to + 1)});
-    std::iota(path.routers.begin(), path.routers.end(), 0);
-    series.probes.push_back({.sent = reached - 1ms, .arrived = reached, .from = 0, .to = to});
-  }
-
-  Verdict verdict() {
-    std::ranges::stable_sort(record.sights, {}, &Sight::t);
-    std::ranges::stable_sort(record.table_events, {}, &TableEvent::t);
-    return check(scenario, record);
-  }
-  uint64_t violations(Check which) { return verdict().tally(which).violations; }
-
-  Scenario scenario;
-  Record record;
-};
-
-std::string split(double from, double to, RouterIndex after) {
-  return fmt::format(R"({{"t": {0}, "do": "cut", "links": [[{2}, {3}]]}}
-{{"t": {1}, "do": "mend", "links": [[{2}, {3}]]}})",
-                     from, to, after, after + 1);
-}
-
-// `attempt` counts the violations if the awaited thing happens at the time given.
-template <typename Attempt>
-void expect_deadline(Duration due, Attempt attempt) {
-  EXPECT_EQ(attempt(due - 10ms), 0) << "just before " << to_seconds(due);
-  EXPECT_EQ(attempt(due + 250ms), 1) << "just after " << to_seconds(due);
-}
 
 void expect_reach_deadline(Duration due, std::string_view lines) {
   expect_deadline(due, [&](Duration reached) {
@@ -150,6 +86,19 @@ TEST(LeaseKnown, LetsARenewalWaitOnlyAfterAMerge) {
   });
 }
 
+TEST(LeaseKnown, GivesAShortPauseOneSecond) {
+  expect_lease_deadline(25500ms, R"({"t": 19.6, "do": "pause", "routers": [11]}
+{"t": 24.5, "do": "resume", "routers": [11]})");
+  expect_lease_deadline(29500ms, R"({"t": 19.5, "do": "pause", "routers": [11]}
+{"t": 24.5, "do": "resume", "routers": [11]})");
+}
+
+TEST(LeaseKnown, AllowsThreeRoundTripsOverSlowLinks) {
+  expect_lease_deadline(
+      26200ms, R"({"t": 1, "do": "degrade", "links": [[2, 3], [3, 4]], "delay_ms": 94, "jitter_ms": 0})");
+  expect_lease_deadline(25s, R"({"t": 1, "do": "degrade", "links": [[2, 3], [3, 4]], "delay_ms": 20})");
+}
+
 TEST(LeaseKnown, AllowsFiveSeconds) { expect_lease_deadline(25s, ""); }
 
 TEST(LeaseKnown, AllowsTenAfterAMerge) { expect_lease_deadline(50s, split(1, 40, 10)); }
@@ -157,15 +106,6 @@ TEST(LeaseKnown, AllowsTenAfterAMerge) { expect_lease_deadline(50s, split(1, 40,
 TEST(LeaseKnown, GivesAStartingRouterFiveSeconds) {
   expect_lease_deadline(45s, R"({"t": 1, "do": "kill", "routers": [11]}
 {"t": 40, "do": "start", "routers": [11], "disk": "empty"})");
-}
-
-TEST(LeaseSaved, ForbidsADuplicateOnceTheRouterShouldKnow) {
-  expect_deadline(25050ms, [](Duration second) {
-    Trial trial(12);
-    trial.acks(20s, 0, 0);
-    trial.acks(second, 1, 11);
-    return trial.violations(Check::lease_saved);
-  });
 }
 
 TEST(LeaseSaved, OutlivesALostDiskOnlyIfThereWasANeighbour) {
@@ -203,48 +143,6 @@ TEST(NoLongLoop, AllowsOneSecond) {
     trial.record.loops.push_back({20s, last, kAddress});
     return trial.violations(Check::no_long_loop);
   });
-}
-
-TEST(ConflictSettled, RefusesTheLoserWithinTenSecondsOfTheMerge) {
-  expect_deadline(50s, [](Duration refused) {
-    Trial trial(24, split(1, 40, 11));
-    trial.stands(19s, 1, 23);
-    trial.acks(10s, 0, 0);
-    trial.acks(20s, 1, 23);
-    for (RouterIndex router = 0; router < 24; ++router) {
-      trial.record.table_events.push_back({41s, router, kAddress, 0, 1, kNone, 0, EventKind::conflict});
-    }
-    trial.record.sights.push_back({.t = refused, .phone = 1, .router = 23, .saw = Saw::nak});
-    EXPECT_EQ(trial.violations(Check::address_kept), 0);
-    return trial.violations(Check::conflict_settled);
-  });
-}
-
-TEST(ConflictSettled, ThrowsOffALoserThatNeverStandsStill) {
-  for (const bool thrown_off : {false, true}) {
-    Trial trial(24, split(1, 40, 11));
-    trial.acks(10s, 0, 0);
-    trial.acks(20s, 1, 23);
-    for (int stay = 0; stay < 50; ++stay) trial.stands(19s + 2s * stay, 1, 23 - stay % 2);
-    for (RouterIndex router = 0; router < 24; ++router) {
-      trial.record.table_events.push_back({41s, router, kAddress, 0, 1, kNone, 0, EventKind::conflict});
-    }
-    if (thrown_off) trial.record.sights.push_back({.t = 44s, .phone = 1, .router = 23, .saw = Saw::deauth});
-    EXPECT_EQ(trial.violations(Check::conflict_settled), thrown_off ? 0 : 1);
-  }
-}
-
-TEST(SmallFragment, ServesFromAPoolWhoseLeasesRanOutWhateverWasKilled) {
-  Trial trial(12, R"({"t": 1, "do": "kill", "routers": [11]})");
-  trial.scenario.pool = Prefix::of(kAddress, 28);
-  for (uint32_t i = 0; i < 13; ++i) {
-    trial.acks(2s + 2s * i, 0, 0, 1);
-    trial.record.sights.back().address = Ipv4{0x64400002 + i};
-  }
-  trial.stands(70s, 1, 0);
-  trial.record.sights.push_back({.t = 70s, .phone = 1, .router = 0, .saw = Saw::discover});
-  EXPECT_THAT(trial.verdict().violations,
-              testing::Contains(testing::Field(&Violation::detail, testing::HasSubstr("in vain"))));
 }
 
 // Probes every 10 ms from t=0 to t=3, of which those in the given times are lost. The others take 5 ms.

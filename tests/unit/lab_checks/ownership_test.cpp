@@ -1,0 +1,171 @@
+// Hand-made records in which an address is contended for, rightly and wrongly.
+#include "trial.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+constexpr uint32_t kTentative = 120;
+
+bool says(Trial& trial, std::string_view words) {
+  return std::ranges::any_of(trial.verdict().violations, [&](const Violation& found) {
+    return found.detail.find(words) != std::string::npos;
+  });
+}
+
+TEST(LeaseSaved, ForbidsASecondGrantInOneFragmentHoweverSoon) {
+  for (const bool apart : {false, true}) {
+    Trial trial(24, apart ? split(1, 90, 11) : "");
+    trial.acks(20s, 0, 0);
+    trial.acks(20001ms, 1, 23);
+    EXPECT_EQ(trial.violations(Check::lease_saved), !apart);
+  }
+}
+
+TEST(LeaseSaved, ForbidsATentativeAckOfANamedAddressOnceTheRouterShouldKnowIt) {
+  expect_deadline(25050ms, [](Duration second) {
+    Trial trial(12);
+    trial.acks(20s, 0, 0);
+    trial.acks(second, 1, 11, kTentative).asking = Asking::reboot;
+    return trial.violations(Check::lease_saved);
+  });
+}
+
+TEST(LeaseSaved, LetsOnlyTheWinnerRenewBesideAKnownRival) {
+  for (const PhoneIndex winner : {0, 1}) {
+    Trial trial(24, split(1, 40, 11));
+    trial.acks(10s, 0, 0);
+    trial.acks(20s, 1, 23);
+    trial.names_winner(41s, winner);
+    trial.acks(60s, 1, 23).asking = Asking::renew;
+    EXPECT_EQ(says(trial, "as it must know"), winner == 0);
+  }
+}
+
+TEST(LeaseSaved, ForbidsAClaimThatNoRequestAskedFor) {
+  for (const Saw saw : {Saw::request, Saw::assumed}) {
+    Trial trial(2);
+    trial.sees(10s, 1, 0, saw);
+    trial.record.table_events.push_back({11s, 0, kAddress, 1, kNone, kNone, 0, EventKind::lease});
+    EXPECT_EQ(says(trial, "never asked for"), saw == Saw::assumed);
+  }
+}
+
+TEST(AddressKept, LetsOnlyAFirmLeaseBeatAKnownFirmOne) {
+  for (const uint32_t rival : {kTentative, 3600U}) {
+    Trial trial(24, split(1, 40, 11));
+    trial.acks(10s, 0, 0);
+    trial.acks(20s, 1, 23, rival);
+    trial.sees(45s, 0, 0, Saw::nak);
+    EXPECT_EQ(trial.violations(Check::address_kept), rival == kTentative);
+  }
+}
+
+TEST(AddressKept, CountsAClaimWhoseAckWasNotHeardUnlessItsRouterKnewTheLease) {
+  for (const bool knew : {false, true}) {
+    Trial trial(24, split(knew ? 16 : 1, 40, 11));
+    trial.acks(10s, 0, 0);
+    trial.sees(20s, 1, 23, Saw::request);
+    trial.sees(45s, 0, 0, Saw::nak);
+    EXPECT_EQ(trial.violations(Check::address_kept), knew);
+  }
+}
+
+TEST(AddressKept, LetsNoLeaseFromADiskBeatOneGrantedAfterItEnded) {
+  for (const bool knew : {false, true}) {
+    Trial trial(24, split(knew ? 16 : 1, 45, 11) + R"(
+{"t": 50, "do": "kill", "routers": [22]}
+{"t": 51, "do": "start", "routers": [22]})");
+    trial.scenario.lease = 30s;
+    trial.acks(10s, 1, 23, 30);
+    trial.acks(42s, 0, 0, 30);
+    trial.sees(60s, 0, 0, Saw::nak);
+    EXPECT_EQ(trial.violations(Check::address_kept), knew);
+  }
+}
+
+TEST(AddressKept, ForbidsItsPacketsToAStationWithNoClaim) {
+  expect_deadline(17s, [](Duration delivered) {
+    Trial trial(12);
+    trial.acks(10s, 0, 0);
+    trial.stands(11s, 1, 11);
+    trial.record.series.push_back(
+        {.phone = 0, .probes = {{.sent = delivered, .from = 0, .address = kAddress, .stranger = 1}}});
+    return trial.violations(Check::address_kept);
+  });
+}
+
+TEST(ConflictSettled, ThrowsOffTheLoserWithinTenSecondsOfTheMerge) {
+  expect_deadline(50s, [](Duration thrown_off) {
+    Trial trial(24, split(1, 40, 11));
+    trial.stands(19s, 1, 23);
+    trial.acks(10s, 0, 0);
+    trial.acks(20s, 1, 23);
+    trial.names_winner(41s, 0);
+    trial.sees(thrown_off, 1, 23, Saw::deauth);
+    return trial.violations(Check::conflict_settled);
+  });
+}
+
+TEST(ConflictSettled, ThrowsOffALoserThatNeverStandsStill) {
+  Trial trial(24, split(1, 40, 11));
+  trial.acks(10s, 0, 0);
+  trial.acks(20s, 1, 23);
+  for (int stay = 0; stay < 50; ++stay) trial.stands(19s + 2s * stay, 1, 23 - stay % 2);
+  trial.names_winner(41s, 0);
+  EXPECT_TRUE(says(trial, "has not deauthenticated"));
+}
+
+TEST(ConflictSettled, RefusesALoserThatAsksWithinThreeSeconds) {
+  expect_deadline(63s, [](Duration refused) {
+    Trial trial(24, split(1, 40, 11));
+    trial.acks(10s, 0, 0);
+    trial.acks(20s, 1, 23);
+    trial.names_winner(41s, 0);
+    trial.stands(60s, 1, 23);
+    trial.sees(60s, 1, 23, Saw::request);
+    trial.sees(refused, 1, 23, Saw::nak);
+    return trial.violations(Check::conflict_settled);
+  });
+}
+
+TEST(SmallFragment, RefusesNoFirmLeaseThatItCannotKnow) {
+  for (const uint32_t lease_s : {kTentative, 3600U}) {
+    Trial trial(14, split(1, 99, 10));
+    trial.acks(10s, 0, 0, lease_s);
+    trial.acks(10s, 1, 13, kTentative);
+    trial.sees(20s, 0, 13, Saw::nak);
+    EXPECT_EQ(says(trial, "refused the firm lease"), lease_s != kTentative);
+  }
+}
+
+// Phone 1 asks router 0 from t=20, and has its ACK at `answered`.
+void asks(Trial& trial, Duration answered) {
+  trial.stands(20s, 1, 0);
+  for (const Duration t : {20s, 21s, 23s}) trial.sees(t, 1, 0, Saw::request, Asking::discover).address = {};
+  trial.acks(answered, 1, 0, kTentative);
+}
+
+TEST(SmallFragment, ServesAPhoneWithinTenSecondsOfTheRoutersOwnTime) {
+  const std::string stall = R"({"t": 24, "do": "pause", "routers": [0]}
+{"t": 26, "do": "resume", "routers": [0]})";
+  for (const auto& each : {std::pair(30s, std::string()), std::pair(33s, stall)}) {
+    expect_deadline(each.first, [&](Duration answered) {
+      Trial trial(2, each.second);
+      asks(trial, answered);
+      return trial.violations(Check::small_fragment);
+    });
+  }
+}
+
+TEST(SmallFragment, ServesFromAPoolWhoseLeasesRanOut) {
+  for (const uint32_t lease_s : {1U, kTentative}) {
+    Trial trial(2);
+    trial.scenario.pool = Prefix::of(kAddress, 28);
+    for (uint32_t i = 0; i < 13; ++i) trial.acks(2s + 10ms * i, 0, 0, lease_s).address = Ipv4{0x64400002 + i};
+    asks(trial, 90s);
+    EXPECT_EQ(says(trial, "in vain"), lease_s == 1);
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::lab
