@@ -63,6 +63,7 @@ void drop_routers(Scenario& scenario, Gap gap) {
 constexpr auto kEasings = std::to_array<void (*)(Scenario&)>({
     [](Scenario& s) { s.length = std::chrono::floor<Seconds>(s.steps.empty() ? 0s : s.steps.back().t) + 1s; },
     [](Scenario& s) { s.ipv6.reset(); },
+    [](Scenario& s) { s.channel_kbps.reset(); },
     [](Scenario& s) { s.lease = 1h; },
     [](Scenario& s) {
       for (PhoneSpec& phone : s.phones) phone.make = Make::plain;

@@ -19,6 +19,10 @@ class Stage {
   Duration brief(Duration most) { return between(0s, most / (1 << random_.below(3) * 2)); }
 
   RouterIndex any_router() { return random_.below(scenario_.routers.size()); }
+  Routers some_routers() {
+    const RouterIndex centre = any_router();
+    return routers_around(scenario_, centre, 1 + random_.below(scenario_.routers.size()));
+  }
   RouterIndex beside(RouterIndex router) { return pick(map_.edges(router), random_).to; }
   PhoneIndex any_phone(Duration t) {
     return scenario_.phones.empty() ? newcomer(t / 2, any_router()) : random_.below(scenario_.phones.size());

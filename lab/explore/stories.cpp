@@ -20,7 +20,7 @@ class Storyteller : Stage {
          &S::quirk,    &S::split,      &S::split,   &S::split,    &S::kill_after_ack, &S::kill_after_roam,
          &S::restart,  &S::power_cut,  &S::pause,   &S::one_way,  &S::flap,           &S::bad_disk,
          &S::nuisance, &S::firm_clash, &S::shuttle, &S::intruder, &S::intruder,       &S::overstay,
-         &S::stray,    &S::stalls});
+         &S::stray,    &S::stalls,     &S::upgrade, &S::fades});
     static constexpr auto kConflicts =
         std::to_array<Story>({&S::split,   &S::split,     &S::firm_clash, &S::shuttle,        &S::shuttle,
                               &S::shuttle, &S::power_cut, &S::power_cut,  &S::kill_after_ack, &S::restart,
@@ -37,6 +37,8 @@ class Storyteller : Stage {
     const bool slow = random_.chance(mix == Mix::slow ? 1 : 0.08);
     if (slow) slow_links(brief(10s));
     if (random_.chance(mix == Mix::slow ? 0.5 : slow ? 0.2 : 0.01)) throng(between(1s, 10s));
+    if (!slow && random_.chance(0.05)) scenario_.channel_kbps = 6000;
+    if (random_.chance(0.05)) add({.verb = Verb::slow, .factor = 40, .routers = some_routers()});
     if (mix == Mix::sleepers) doze();
     vary_phones();
   }
@@ -94,8 +96,7 @@ class Storyteller : Stage {
 
   // Enough join at a few routers to use up their own addresses, and to load the links.
   void throng(Duration t) {
-    const Routers gates =
-        routers_around(scenario_, any_router(), 1 + random_.below(scenario_.routers.size()));
+    const Routers gates = some_routers();
     const uint32_t room = Pool{scenario_.pool}.size() * 3 / 4;
     const Duration span = between(200ms, 4s);
     for (uint64_t phones = std::min<uint64_t>(room, 30 + random_.below(170)); phones > 0; --phones)
@@ -299,6 +300,15 @@ class Storyteller : Stage {
     }
   }
 
+  // Daemons restart cleanly, together or in turn, as a phone joins.
+  void upgrade(Duration t) {
+    const Duration gap = brief(2s);
+    for (const RouterIndex router : some_routers()) {
+      if (random_.chance(0.2)) newcomer(t + brief(300ms), router);
+      add({.t = (t += gap) + 50ms, .verb = Verb::restart, .routers = {router}});
+    }
+  }
+
   void power_cut(Duration t) {
     const size_t all = scenario_.routers.size();
     const Routers dark =
@@ -373,6 +383,14 @@ class Storyteller : Stage {
       change(t, Verb::cut, {link});
       change(t += brief(3s), Verb::mend, {link});
       t += brief(3s);
+    }
+  }
+
+  void fades(Duration t) {
+    for (uint64_t count = 1 + random_.below(20); count > 0; --count) {
+      const LinkIndex link = random_.below(scenario_.links.size());
+      change(t += brief(1s), Verb::cut, {link});
+      change(t + between(20ms, kLongestFade), Verb::mend, {link});
     }
   }
 
