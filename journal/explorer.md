@@ -66,7 +66,7 @@ costs no more. Of 870,000 such seeds, a third of them from the full mix, the fir
 Half of the failures were the router's. [leases-and-conflicts.md](leases-and-conflicts.md) has them. The rest were the checks', of two kinds:
 
 - **The check misread the record.** Events name a record only by its stamp, and stamps repeat after a power cut. A revocation read from a disk passed for a new verdict.
-- **The check asked what no router could know**, such as the claim of a phone that had sent nothing. [docs/promises.md](../docs/promises.md#what-no-router-can-know) lists those cases.
+- **The check asked what no router could know**, such as the claim of a phone that had sent nothing. [strict-checks.md](strict-checks.md) says where that led.
 
 A shrunk scenario is a race of milliseconds, and one more byte in a message can move it. Each fix was switched off in turn, with every scenario run against it. Of 26, eight were caught by none.
 Five scenarios got a seed that meets the race again, and one fix got a unit test. One rule proved needless and went. Two fixes have scenarios that failed when they were found, and
@@ -74,7 +74,7 @@ no longer meet their race in 500 seeds: `found-lapsed-record-from-a-disk` and `f
 
 ## Where it stands
 
-[docs/promises.md](../docs/promises.md#known-failures) has the runs on the final code, and what still fails. `--conflicts` went from 7 failures in 160,000 to none in 40,000.
+This is 0.2.0; [strict-checks.md](strict-checks.md) goes on from there. `--conflicts` went from 7 failures in 160,000 to none in 40,000.
 The full mix fails about as often as before, 3 seeds in 200,000, though no longer in who holds an address. It has clones, bad links and larger districts, which the denser mix reached less.
 
 Earlier runs, each on fresh seeds:
