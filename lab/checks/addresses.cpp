@@ -25,7 +25,9 @@ const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
 // A DISCOVER names no address. A router that need not know the lease, or that knows another of the phone's
 // own, cannot tell which it had.
 bool discovered_anew(const Inquiry& inquiry, const Hold& hold, const Sight& ack) {
-  return !knows(inquiry, ack.router, hold, ack.asked) || !knows(inquiry, ack.router, hold, ack.t - 1us) ||
+  const Stay* first = inquiry.ledger.stay_at(hold.phone, ack.asked);
+  return !knows(inquiry, first != nullptr ? first->router : ack.router, hold, ack.asked) ||
+         !knows(inquiry, ack.router, hold, ack.t - 1us) ||
          !standing_bids(inquiry, hold.phone, ack.address, ack.router, ack.asked - 1us).empty();
 }
 
@@ -130,7 +132,8 @@ void check_addresses(Inquiry& inquiry) {
     revoked != nullptr ? check_revocation(inquiry, *hold, *revoked) : check_ending(inquiry, *hold);
   }
   for (const Series& series : inquiry.record.series) {
-    if (!series.upstream) check_deliveries(inquiry, series);
+    // An IPv6 address is formed from the MAC address, so no other station takes a packet for it.
+    if (!series.upstream && !series.ipv6) check_deliveries(inquiry, series);
   }
 }
 

@@ -89,7 +89,8 @@ void Ledger::take_lease(Phone& phone, const Sight& sight) {
 
 // An ACK answers all that the phone has sent in this exchange since it came to that router.
 void Ledger::take_bid(Phone& phone, const Sight& sight) {
-  if (sight.saw != Saw::request && sight.saw != Saw::ack) return;
+  const bool has_lease = !phone.holds.empty() && phone.holds.back().covers(sight.t);
+  if (sight.saw == Saw::solicited ? has_lease : sight.saw != Saw::request && sight.saw != Saw::ack) return;
   const auto answered = [&](const Bid& bid) {
     return sight.saw == Saw::ack && !bid.heard() && bid.sight->asked == sight.asked &&
            (phone.stays.empty() || bid.t >= phone.stays.back().begin);

@@ -38,7 +38,7 @@ struct Hold {
 
 // A request that reached a router, which may have saved a claim for it. Nothing else can make a claim.
 struct Bid {
-  const Sight* sight = nullptr;   // its `ack`, or the `request` if the phone heard none
+  const Sight* sight = nullptr;   // its `ack`, or the `request` or `solicited` if the phone heard none
   Duration t{};                   // when that router was first asked
   const Sight* ending = nullptr;  // the release or NAK that ended the hold of that `ack`
 
@@ -56,7 +56,7 @@ class Ledger {
   std::span<const Use> uses(PhoneIndex phone) const { return phones_[phone].uses; }
   std::span<const Hold> holds(PhoneIndex phone) const { return phones_[phone].holds; }
   std::span<const Sight* const> sights(PhoneIndex phone) const { return phones_[phone].sights; }
-  // Those of an unanswered DISCOVER have no address.
+  // Those of an unanswered DISCOVER or a solicitation have no address.
   std::span<const Bid> bids(PhoneIndex phone) const { return phones_[phone].bids; }
   // These three are null if there is none.
   const Stay* stay_at(PhoneIndex phone, Duration t) const;

@@ -113,6 +113,7 @@ void check_location(Inquiry& inquiry, const Hold& hold) {
     const Entry entry = entry_of(inquiry.said.leases(table.router, hold.address));
     if (entry.location != RouterId{} && router_of(entry.location) == stay->router) continue;
     if (!inquiry.timeline.bound(stay->router, table.router, inquiry.end)) continue;
+    if (entry.claims.empty()) continue;  // which is for lease_known to judge
     if (inquiry.timeline.path_hit(std::array{stay->router, table.router},
                                   inquiry.end - inquiry.timeline.reach_limit(), inquiry.end))
       continue;

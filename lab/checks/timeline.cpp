@@ -89,6 +89,7 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
   for (const Step& step : scenario_.steps) {
     const bool begins = step.verb == Verb::start || step.verb == Verb::resume;
     const Duration allowance = begins ? 5s + slack_ + 250us * static_cast<int64_t>(leases_at(step.t)) : 0s;
+    if (step.verb == Verb::kill && step.clean) clean_stops_.push_back(step.t);
     if (step.verb == Verb::start) starts_.push_back(step.t);
     for (const RouterIndex index : step.routers) {
       auto& [spells, kills, disks] = routers_[index];
@@ -236,6 +237,9 @@ bool Timeline::disk_works(RouterIndex router, Duration from, Duration to) const 
 }
 
 size_t Timeline::largest_size(RouterIndex router, Duration from, Duration to) const {
+  // A daemon that is told to stop goes on working until the next is about to start.
+  for (const Duration stop : between(clean_stops_, from - kRestartGap, from, std::identity()))
+    from = std::min(from, stop - 1us);
   uint32_t largest = 0;
   for (const Era& era : eras_in(running_, from, to)) {
     if (era.fragment[router] != kNone) largest = std::max(largest, era.size[era.fragment[router]]);

@@ -130,6 +130,7 @@ class Timeline {
   Duration slack_;
   Duration merge_limit_;
   std::vector<Duration> starts_;
+  std::vector<Duration> clean_stops_;
   std::vector<Router> routers_;
   std::vector<std::vector<Duration>> toggles_;  // by link: it becomes usable at the even ones
   std::vector<Fault> faults_;

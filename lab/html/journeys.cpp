@@ -82,6 +82,7 @@ std::string describe(const Scenario& scenario, const Sight& sight) {
     case Saw::assumed:
       return "began to use " + address + " with no answer from DHCP";
     case Saw::request:
+    case Saw::solicited:
       break;
   }
   return {};
@@ -111,7 +112,7 @@ nlohmann::json journeys(const Scenario& scenario, const Record& record, const Ve
   std::map<PhoneIndex, std::vector<Sight>> sights;
   for (const Choice& choice : choices) sights[choice.phone] = {};
   for (const Sight& sight : record.sights) {
-    if (sight.saw == Saw::request) continue;
+    if (sight.saw == Saw::request || sight.saw == Saw::solicited) continue;
     if (const auto chosen = sights.find(sight.phone); chosen != sights.end()) chosen->second.push_back(sight);
   }
   auto all = nlohmann::json::array();

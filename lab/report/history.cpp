@@ -14,7 +14,7 @@ namespace {
 
 constexpr auto kWords =
     std::to_array<std::string_view>({"associated", "left", "ack", "nak", "deauth", "released", "expired",
-                                     "reached", "discover", "declined", "request", "assumed"});
+                                     "reached", "discover", "declined", "request", "solicited", "assumed"});
 constexpr double kLatest = 1e9;
 
 using Indices = std::map<uint64_t, uint32_t>;

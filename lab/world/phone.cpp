@@ -206,9 +206,8 @@ void Phone::on_tcp(const Packet& packet) {
 void Phone::on_sight(const Sight& sight) {
   note(sight);
   if (sight.saw == Saw::ack) last_address_ = sight.address;
-  if (sight.saw == Saw::discover || sight.saw == Saw::request ||
-      (sight.saw == Saw::ack && sight.asking == Asking::renew))
-    return;
+  const bool asks = sight.saw == Saw::discover || sight.saw == Saw::request || sight.saw == Saw::solicited;
+  if (asks || (sight.saw == Saw::ack && sight.asking == Asking::renew)) return;
   site_->broadcast(letters::Address{index_, stack_.address()});
   prober_.on_address_changed();
   if (!stack_.dhcp().configured() || std::exchange(served_, true) || site_->shard().origin()) return;

@@ -16,9 +16,10 @@ enum class Saw : uint8_t {
   // clang-format off
   associated, left, ack, nak, deauth, released, expired, reached,  // history.jsonl has these
   // clang-format on
-  discover,  // the first DISCOVER of an exchange, which may never be answered
-  declined,  // follows that address's `ack`
-  request,   // it sent a DISCOVER or a REQUEST, for the first time or again
+  discover,   // the first DISCOVER of an exchange, which may never be answered
+  declined,   // follows that address's `ack`
+  request,    // it sent a DISCOVER or a REQUEST, for the first time or again
+  solicited,  // it sent a router solicitation, which asks for a lease if it has none
   assumed,  // it began to use an address with no ACK: a static one, or its old one since the gateway answered
 };
 

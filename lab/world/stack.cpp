@@ -261,6 +261,7 @@ void Stack::on_advertisement(Mac router, Reader in) {
 }
 
 void Stack::solicit() {
+  listener_.on_sight({.saw = Saw::solicited});
   solicit_at_ = listener_.now() + Seconds(1 << std::min(solicitations_++, 6U));
   Writer out;
   out.u8(kRouterSolicitation).zeros(7).u8(kSourceAddress).u8(1).put(mac_.bytes);

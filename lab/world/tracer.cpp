@@ -8,8 +8,9 @@
 namespace tidemesh::lab {
 namespace {
 
-constexpr std::array kSights{"associated", "left",    "ack",      "nak",      "deauth",  "released",
-                             "expired",    "reached", "discover", "declined", "request", "assumed"};
+constexpr std::array kSights{"associated", "left",      "ack",     "nak",      "deauth",
+                             "released",   "expired",   "reached", "discover", "declined",
+                             "request",    "solicited", "assumed"};
 constexpr std::array kEvents{"ready",    "lease", "released",     "revoked",        "expired", "location",
                              "conflict", "clone", "neighbour up", "neighbour down", "problem"};
 

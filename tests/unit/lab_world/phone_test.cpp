@@ -27,7 +27,8 @@ std::string district(const std::string& header, const std::string& events) {
 std::vector<Sight> sights_of(const Record& record, PhoneIndex phone) {
   std::vector<Sight> sights;
   std::ranges::copy_if(record.sights, std::back_inserter(sights), [&](const Sight& sight) {
-    return sight.phone == phone && sight.t >= 0s && sight.saw != reached && sight.saw != request;
+    return sight.phone == phone && sight.t >= 0s && sight.saw != reached && sight.saw != request &&
+           sight.saw != solicited;
   });
   return sights;
 }
