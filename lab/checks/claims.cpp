@@ -58,20 +58,26 @@ bool may_stand(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Durat
          !timeline.bound(ending->router, router, t) || ending_of(inquiry, bid) == nullptr;
 }
 
+// Only routers can say what a DISCOVER was given that its phone never heard of. It may have been given
+// another address after all, if the first turned out to be taken.
+bool may_be_for(const Inquiry& inquiry, const Bid& bid, Ipv4 address) {
+  const Sight& sight = *bid.sight;
+  if (sight.address == address) return true;
+  if (sight.address != Ipv4{} && (!bid.heard() || sight.asking != Asking::discover)) return false;
+  const PhoneIndex self = inquiry.ledger.identity(sight.phone);
+  if (!std::ranges::binary_search(inquiry.said.phones(address), self)) return false;
+  const auto meanwhile = [&](const TableEvent* event) {
+    return event->kind == EventKind::lease && event->phone == self && bid.t <= event->t &&
+           event->t <= sight.t;
+  };
+  return !bid.heard() || std::ranges::any_of(inquiry.said.about(address, sight.router), meanwhile);
+}
+
 std::vector<const Bid*> standing_bids(const Inquiry& inquiry, PhoneIndex phone, Ipv4 address,
                                       RouterIndex router, Duration t) {
-  // Only routers can say which address an unanswered DISCOVER was given.
-  const auto names_it = [&](const TableEvent* event) {
-    const PhoneIndex self = inquiry.ledger.identity(phone);
-    return event->t <= t + inquiry.timeline.merge_limit() && (event->phone == self || event->other == self);
-  };
-  std::optional<bool> named;
   std::vector<const Bid*> found;
   for (const Bid& bid : inquiry.ledger.bids(phone)) {
-    const bool blind = bid.sight->address == Ipv4{};
-    if (blind && !named) named = std::ranges::any_of(inquiry.said.about(address), names_it);
-    if ((blind ? named == true : bid.sight->address == address) && may_stand(inquiry, bid, router, t))
-      found.push_back(&bid);
+    if (may_be_for(inquiry, bid, address) && may_stand(inquiry, bid, router, t)) found.push_back(&bid);
   }
   return found;
 }

@@ -12,6 +12,8 @@ enum class Strength : uint8_t { none, tentative, firm };
 // The router may hold a live claim from that bid at `t`.
 bool may_stand(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Duration t);
 
+bool may_be_for(const Inquiry& inquiry, const Bid& bid, Ipv4 address);
+
 // The phone's bids, made by `t`, that may stand there and may be for that address.
 std::vector<const Bid*> standing_bids(const Inquiry& inquiry, PhoneIndex phone, Ipv4 address,
                                       RouterIndex router, Duration t);

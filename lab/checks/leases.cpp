@@ -24,9 +24,7 @@ void check_origins(Inquiry& inquiry, Ipv4 address) {
     });
     // A run that starts from an earlier one's disks has not seen the requests behind those.
     if (first == nullptr || ledger.cloned(phone, first->t) || inquiry.record.survival.leases > 0) continue;
-    const auto asks = [&](const Bid& bid) {
-      return bid.t <= first->t && (bid.sight->address == address || bid.sight->address == Ipv4{});
-    };
+    const auto asks = [&](const Bid& bid) { return bid.t <= first->t && may_be_for(inquiry, bid, address); };
     if (std::ranges::any_of(ledger.bids(phone), asks)) continue;
     inquiry.violate(Check::lease_saved, first->t, "{} wrote a claim on {} that {} never asked for",
                     inquiry.router(first->router), to_string(address), inquiry.phone(phone));
