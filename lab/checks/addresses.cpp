@@ -9,6 +9,19 @@ namespace {
 constexpr Duration kTimeToAnswer = 4s;
 constexpr Duration kLookInterval = 500ms;
 
+// A router that does not know the lease may have set its address aside for another phone's DISCOVER.
+bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& request) {
+  const auto open = [&](const Bid& bid) {
+    return bid.sight->address == Ipv4{} && may_stand(inquiry, bid, request.router, request.t) &&
+           inquiry.timeline.together(bid.sight->router, request.router, bid.t, bid.t);
+  };
+  for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
+    if (phone != hold.phone && std::ranges::any_of(inquiry.ledger.bids(phone), open))
+      return !knows(inquiry, request.router, hold, request.t);
+  }
+  return false;
+}
+
 // The first request for the hold's address, since its last ACK, that a router had the time to answer, or
 // null.
 const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
@@ -16,7 +29,7 @@ const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
     if (bid.t < hold.acks.back()->t || bid.heard() || bid.sight->address != hold.address) continue;
     const Duration due = inquiry.answer_due(*bid.sight, kTimeToAnswer + inquiry.timeline.slack());
     if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
-        !may_lose(inquiry, hold, bid.sight->router, due))
+        !may_lose(inquiry, hold, bid.sight->router, due) && !may_be_offered(inquiry, hold, *bid.sight))
       return bid.sight;
   }
   return nullptr;
