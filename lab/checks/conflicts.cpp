@@ -72,15 +72,14 @@ class Conflict {
     return due;
   }
 
-  // News that changes the winner reaches routers at different moments, so they must differ for a while.
+  // News that changes the winner reaches routers at different moments.
   bool differ(RouterIndex a, RouterIndex b, Duration t) const {
-    const Duration later = t + timeline_.known_limit();
-    const auto verdict = [&](const TableEvent* event) {
-      return event->kind != EventKind::lease && event->kind != EventKind::location && t < event->t &&
-             event->t <= later;
+    const auto news = [&](const TableEvent* event) {
+      return event->kind != EventKind::lease && event->kind != EventKind::location &&
+             t - timeline_.known_limit() < event->t && event->t <= t;
     };
-    return inquiry_.winner(a, address_, t) != inquiry_.winner(b, address_, t) && later <= over_ &&
-           timeline_.steady(a, b, t, later) && std::ranges::none_of(inquiry_.said.about(address_), verdict);
+    return inquiry_.winner(a, address_, t) != inquiry_.winner(b, address_, t) && timeline_.bound(a, b, t) &&
+           std::ranges::none_of(inquiry_.said.about(address_), news);
   }
 
   bool agree(const std::vector<RouterIndex>& due, Duration t) {
