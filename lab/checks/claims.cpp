@@ -86,8 +86,11 @@ Strength strength_of(const Inquiry& inquiry, std::span<const Bid* const> bids, D
   const auto firm = [&](const Bid* bid) {
     const Sight& sight = *bid->sight;
     if (bid->heard()) return inquiry.ledger.firm(sight);
-    const Hold* hold = inquiry.ledger.hold_at(sight.phone, bid->t);
-    return (hold != nullptr && inquiry.ledger.firm(hold->ack_at(bid->t))) ||
+    const auto renewed = [&](const Bid& own) {
+      return own.heard() && inquiry.ledger.firm(*own.sight) &&
+             may_be_for(inquiry, *bid, own.sight->address) && may_stand(inquiry, own, sight.router, bid->t);
+    };
+    return std::ranges::any_of(inquiry.ledger.bids(sight.phone), renewed) ||
            inquiry.timeline.largest_size(sight.router, bid->t, t) >= kQuorum;
   };
   if (bids.empty()) return Strength::none;
