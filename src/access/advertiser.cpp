@@ -27,14 +27,17 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool barred = frame.address && authority_.barred(mac, *frame.address);
   const auto held = authority_.hosted(mac);
   const auto known = phones_.find(mac);
-  // Only neighbour discovery stands for DHCP. A phone on credit asks for the address that it came with.
+  // Only neighbour discovery stands for DHCP.
   const bool asks = frame.how != Sighting::traffic;
   if (asks && !held && known != phones_.end() && known->second.wanted_from <= context_.now &&
       context_.now < known->second.wanted_until) {
-    request(known->second, {mac, LeaseRequest::Kind::commit, known->second.on_credit});
+    request(known->second, {mac, LeaseRequest::Kind::commit});
     if (frame.how == Sighting::answer) return;
   }
-  if (!held && frame.how != Sighting::arrival && !barred) return;
+  // A phone does not solicit when its prefix is deprecated, so a loser's answer to a probe stands for that.
+  const bool wants = !held && (solicits || (frame.how == Sighting::answer && known != phones_.end() &&
+                                            known->second.withdrawn && !authority_.lost(mac).empty()));
+  if (!held && frame.how != Sighting::arrival && !barred && !wants) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
 
@@ -43,10 +46,10 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool newly_barred = barred && phone->withdrawn != frame.address;
   // Some router advertised it, so it is withdrawn like one of this router's.
   if (newly_barred) std::tie(phone->advertised, phone->lease_ends) = std::pair(frame.address, kNever);
-  const bool newly_wanted = solicits && !held && context_.now >= phone->wanted_until;
+  const bool newly_wanted = wants && context_.now >= phone->wanted_until;
   if (newly_wanted) phone->wanted_from = context_.now + kDhcpHeadStart;
-  if (solicits && !held) phone->wanted_until = context_.now + kWantLifetime;
-  if (solicits || newly_barred) schedule(mac, *phone, 0s);
+  if (wants) phone->wanted_until = context_.now + kWantLifetime;
+  if (solicits || newly_barred || newly_wanted) schedule(mac, *phone, 0s);
   if (asks && held && needs_renewal(*held))
     request(*phone, {mac, LeaseRequest::Kind::renewing, held->address});
 }
@@ -71,10 +74,9 @@ void Advertiser::on_granted(Mac mac, Ipv4 address, Seconds lease) {
   schedule(mac, *phone, 0s);
 }
 
-void Advertiser::on_hosting(Mac mac, std::optional<Ipv4> address) {
+void Advertiser::on_hosting_changed(Mac mac) {
   Phone* phone = track(mac, kMaxPhones);
   if (!phone) return;
-  phone->on_credit = address && !authority_.holder(*address) ? address : std::nullopt;
   schedule(mac, *phone, 0s);
 }
 
@@ -145,6 +147,7 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   if (lost) withdraw(phone, *last);
   const bool wanted = now < phone.wanted_until;
   if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);
+  if (lost && holder) probe(mac);
 
   if (wanted) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);

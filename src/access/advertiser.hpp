@@ -22,7 +22,7 @@ class Advertiser {
   // It has asked for the gateway's IPv4 address, as it does after a roam.
   void on_greeting(Mac phone);
   void on_granted(Mac phone, Ipv4 address, Seconds lease);
-  void on_hosting(Mac phone, std::optional<Ipv4> address);
+  void on_hosting_changed(Mac phone);
   // The phone's lease, if it was got here by a solicitation.
   std::optional<Ipv4> solicited_lease(Mac phone) const;
   // Asks the phone whether it is here.
@@ -44,7 +44,6 @@ class Advertiser {
     Time wanted_from = kNever;  // it has no lease, and has shown that it wants one
     Time wanted_until = Time::min();
     Time quiet_until = Time::min();  // no request before this
-    std::optional<Ipv4> on_credit;   // routed to it, with no lease that is known here
     bool unheard = false;            // since it was given a new lease here
     bool solicited = false;          // a lease was requested for it
     Timer timer;

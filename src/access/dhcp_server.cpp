@@ -48,8 +48,7 @@ void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> soli
   Kind kind = message.server_id && !message.ciaddr ? Kind::selecting : Kind::init_reboot;
   if (address == message.ciaddr) kind = Kind::renewing;
   // After a NAK it is offered the lease that it has.
-  const bool second_lease =
-      solicited && kind != Kind::renewing && authority_.holder(*address) != message.chaddr;
+  const bool second_lease = solicited && kind != Kind::renewing && !authority_.holder(*address);
   if (!if_leasable(address) || second_lease) {
     exchanges_.erase(message.chaddr);
     context_.count(second_lease ? "dhcp_second_leases" : "dhcp_wrong_network");

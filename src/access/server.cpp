@@ -61,8 +61,8 @@ class Server::Parts {
   void offer(Mac phone, Ipv4 address) { dhcp_.offer(phone, address); }
   void refuse(Mac phone) { dhcp_.refuse(phone); }
 
-  void on_hosting(Mac phone, std::optional<Ipv4> address) {
-    if (advertiser_) advertiser_->on_hosting(phone, address);
+  void on_hosting_changed(Mac phone) {
+    if (advertiser_) advertiser_->on_hosting_changed(phone);
   }
 
  private:
@@ -110,6 +110,6 @@ void Server::offer(Mac phone, Ipv4 address) { parts_->offer(phone, address); }
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }
 void Server::refuse(Mac phone) { parts_->refuse(phone); }
 void Server::ask(Mac phone, Ipv4 address) { parts_->ask(phone, address); }
-void Server::on_hosting(Mac phone, std::optional<Ipv4> address) { parts_->on_hosting(phone, address); }
+void Server::on_hosting_changed(Mac phone) { parts_->on_hosting_changed(phone); }
 
 }  // namespace tidemesh::access

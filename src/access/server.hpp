@@ -63,8 +63,8 @@ class Server {
 
   // Asks the phone whether it is here.
   void ask(Mac phone, Ipv4 address);
-  // This router has begun to host the phone at that address, or has stopped hosting it.
-  void on_hosting(Mac phone, std::optional<Ipv4> address);
+  // This router has begun or ceased to host the phone, or hosts it at another address.
+  void on_hosting_changed(Mac phone);
 
  private:
   class Parts;

@@ -79,18 +79,21 @@ bool Granter::make_room(Environment& env, Mac phone) {
 bool Granter::on_request(Environment& env, const LeaseRequest& request) {
   Exchange* exchange = find(env, request.phone);
   const auto continues = [&](const LeaseRequest& last) {
-    return last == request || (last.kind == Kind::discover && request.kind == Kind::selecting &&
-                               last.transaction == request.transaction);
+    LeaseRequest again = request;
+    if (request.takes_any()) again.address = last.address;
+    return last == again || (last.kind == Kind::discover && request.kind == Kind::selecting &&
+                             last.transaction == request.transaction);
   };
   if (exchange == nullptr || !continues(exchange->request)) {
     abandon(env, request.phone);
     if (exchanges_.size() >= kMaxExchanges && !make_room(env, request.phone)) return false;
     exchange = &exchanges_[request.phone];
+    exchange->request = request;
     exchange->ticket = ++next_ticket_;
     exchange->began = env.now();
     env.wake(request.phone, kExchangeLife);
   }
-  exchange->request = request;
+  if (!request.takes_any()) exchange->request = request;
   advance(env, *exchange);
   return true;
 }

@@ -258,7 +258,7 @@ void Presence::welcome(Mac phone, Station& station) {
     probe_once(phone, *address);
     review_within(phone, station, kMerge);
   } else if (std::exchange(station.welcomed, news) != news) {
-    helpers_.server.on_hosting(phone, address);
+    helpers_.server.on_hosting_changed(phone);
   }
 }
 

@@ -90,8 +90,11 @@ class Router::Parts final : babel::Speaker::Listener,
     presence.on_sighting(phone, address, how, arrived);
   }
   void request(const access::LeaseRequest& request) override {
+    access::LeaseRequest wish = request;
+    // A phone that is on credit keeps its address if it can.
+    if (!wish.address) wish.address = presence.address_hosted(request.phone);
     presence.on_request(request);
-    leases.request(request);
+    leases.request(wish);
   }
   void release(Mac phone, Ipv4 address) override {
     presence.on_given_up(phone, address);

@@ -82,10 +82,6 @@ def test_only_the_loser_of_a_conflict_is_deauthenticated(net: Network) -> None:
     points = [AccessPoint(router) for router in routers]
     phones = [quiet_phone(net, f"at-{point.router.name}", point) for point in points]
     assert phones[0].address == phones[1].address
-    # A lone router acknowledges late, and such a lease ranks last until its phone has used it.
-    for phone, router in zip(phones, routers):
-        phone.wait_to_ping(GATEWAY)
-        wait_for("the lease to count in full", lambda: not router.ctl("find", phone.mac)[0]["recalled"])
 
     net.links[0].mend()
     loser = wait_for("a conflict", lambda: list(routers[0].ctl("conflicts")))[0]["loser"]

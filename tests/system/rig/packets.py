@@ -96,3 +96,10 @@ def udp_packet(source: str, destination: str, payload: bytes, port: int = 9,
         return IPV6, struct.pack("!IHBB", 6 << 28, length, 17, ttl) + addresses + udp
     start = struct.pack("!BBHIBB", 0x45, 0, 20 + length, 0, ttl, 17)
     return IPV4, start + _checksum(start + addresses) + addresses + udp
+
+
+def init_reboot(mac: str, address: str) -> tuple[int, bytes]:
+    """The Ethernet type and the packet of a DHCPREQUEST that names the address."""
+    message = struct.pack("!BBBBI20x16s192xI", 1, 1, 6, 0, 1, octets(mac), 0x63825363)
+    options = bytes([53, 1, 3, 50, 4]) + socket.inet_aton(address) + bytes([255])
+    return udp_packet("0.0.0.0", "255.255.255.255", message + options, port=67)

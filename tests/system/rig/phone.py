@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from .node import Node
-from .packets import Capture, arp_request, octets, udp_packet
+from .packets import Capture, arp_request, init_reboot, octets, udp_packet
 from .router import GATEWAY, GATEWAY_MAC, Router
 from .waiting import wait_for
 
@@ -49,10 +49,10 @@ class Phone(Node):
             link.sendto(request, ("wlan0", kind, 0, 0, octets(GATEWAY_MAC)))
 
     def claim(self, address: str, router: Router) -> None:
-        """Gets a chosen address as a phone from across a split does: by using it."""
+        """Gets a chosen address as a phone from across a split does: by naming it."""
         self.address = address
-        self.ask_for_gateway()
-        wait_for(f"{router.name} to adopt {address}", lambda: (address, self.mac) in [
+        Capture(self).send(GATEWAY_MAC, self.mac, *init_reboot(self.mac, address))
+        wait_for(f"{router.name} to grant {address}", lambda: (address, self.mac) in [
             (held["address"], held["phone"]) for held in router.ctl("leases")])
 
     def lease(self, renew: bool = False, wish: str = "") -> str:

@@ -94,7 +94,7 @@ TEST_F(ArpTest, TheStartOfAnyOtherFrameIsTraffic) {
 
 TEST_F(ArpTest, IsSilentOnIpv6WithoutAPoolForIt) {
   lease(phone(1), address(9));
-  server.on_hosting(phone(1), address(9));
+  server.on_hosting_changed(phone(1));
   EXPECT_THAT(hear(solicit_router(phone(1))), IsEmpty());
   EXPECT_THAT(seen, ElementsAre(Seen{phone(1), std::nullopt, Sighting::arrival}));
   EXPECT_EQ(context.timers.next(), kNever);

@@ -145,7 +145,7 @@ TEST_F(GuardTest, TablesStopAtTheirBounds) {
   constexpr size_t kPhones = Advertiser::kMaxPhones + 1;
   for (size_t number = 2; number < 2 + kPhones; ++number) {
     lease(phone(number), address(number));
-    server.on_hosting(phone(number), address(9));
+    server.on_hosting_changed(phone(number));
     hear(Dhcp{.type = DhcpType::discover, .from = phone(number)}.frame());
   }
   EXPECT_EQ(context.counters["dhcp_offers"], DhcpServer::kMaxExchanges);

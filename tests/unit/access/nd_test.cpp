@@ -36,12 +36,12 @@ class NdTest : public Bench {
 
   std::vector<Buffer> host(uint32_t index, Seconds length = 1h) {
     lease(phone(1), address(index), length);
-    server.on_hosting(phone(1), address(index));
+    server.on_hosting_changed(phone(1));
     return wait(0s);
   }
   std::vector<Buffer> stop_hosting() {
     hosting.clear();
-    server.on_hosting(phone(1), std::nullopt);
+    server.on_hosting_changed(phone(1));
     return wait(0s);
   }
   // Answers every probe for that long.
@@ -135,6 +135,18 @@ TEST_F(NdTest, SaysNothingWhenALeaseSeemsToRunOut) {
   EXPECT_THAT(wait(1h), IsEmpty());
 }
 
+TEST_F(NdTest, RenumbersAnIdleLoserIfItAnswers) {
+  host(9);
+  holders[address(9)] = phone(2);
+  bars.emplace(phone(1), address(9));
+  EXPECT_EQ(type_of(stop_hosting().at(1)), Icmpv6Type::echo_request);
+  wait(5s);
+  EXPECT_THAT(requests, IsEmpty());
+  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
+  answer_for(1s);
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
+}
+
 TEST_F(NdTest, OnlyDeprecatesAPrefixThatWasReleased) {
   host(9);
   holders.clear();
@@ -145,7 +157,7 @@ TEST_F(NdTest, OnlyDeprecatesAPrefixThatWasReleased) {
 
 TEST_F(NdTest, RenumbersAPhoneWithALostPrefixOnceItSolicits) {
   bars.emplace(phone(1), address(9));
-  EXPECT_THAT(prefixes_in(only(hear(ping6(phone(1), address6(9))))), ElementsAre(Advertised{9, 0, 0}));
+  EXPECT_THAT(prefixes_in(hear(ping6(phone(1), address6(9))).at(0)), ElementsAre(Advertised{9, 0, 0}));
   EXPECT_THAT(hear(ping6(phone(1), address6(9))), IsEmpty());
   EXPECT_THAT(requests, IsEmpty()) << "a data frame must make no claim";
   hear(solicit_router(phone(1)));
@@ -266,13 +278,6 @@ TEST_F(NdTest, DropsAndCountsInvalidSolicitations) {
   hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::neighbour_advertisement, solicited, kAllNodes));
   EXPECT_THAT(seen, IsEmpty());
   EXPECT_EQ(context.counters, (Counters{{"access_bad_nd", 7}}));
-}
-
-TEST_F(NdTest, APhoneOnCreditSolicitsTheAddressThatItCameWith) {
-  server.on_hosting(phone(1), address(9));
-  hear(solicit_router(phone(1)));
-  answer_for(1s);
-  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit, address(9))));
 }
 
 }  // namespace

@@ -103,7 +103,7 @@ class Bench : Engine {
       }
       const Ipv4 address = address_for(request.phone);
       server_.grant(request.phone, address, context_.settings.lease);
-      server_.on_hosting(request.phone, address);
+      server_.on_hosting_changed(request.phone);
     }
     void release(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }

@@ -151,7 +151,7 @@ TEST(Flood, ALeaseThatWaitsOutAnOutageGetsNoLonger) {
   net.link(0, 2);
   net.run(5s);
   net.cut(0, 1);
-  const table::Claim claim = net[0].table.new_claim({{2}}, net.address(0), table::Claim::State::firm, 1h);
+  const table::Claim claim = grant(net[0].table, net.context(0).now, {{2}}, net.address(0));
   net[0].table.publish(claim);
   net.run(30s);
   net.mend(0, 1);
