@@ -19,6 +19,8 @@ MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
 MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, PrefixKey, __u8);
 MAP(own_addresses, BPF_MAP_TYPE_HASH, 0, kOwnAddresses, Address, __u8);
 MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
+// MAC addresses, in the form of Tables::phones.
+MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
 // To places in Tables::hops and Tables::outlets.
 MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
 }
@@ -34,12 +36,20 @@ INLINE int drop(Drop why) {
   return TC_ACT_SHOT;
 }
 
+INLINE __u64 subnet_of(const Address& address) {
+  return __u64{swapped(address.words[0])} << 32 | swapped(address.words[1]);
+}
+
+INLINE bool to_management(const Packet& packet) {
+  return packet.v6 && tables.management != 0 && subnet_of(packet.destination) == tables.management;
+}
+
+INLINE bool is_banned(__u64 mac) { return tables.bans != 0 && lookup<__u8>(&bans, &mac) != nullptr; }
+
 // The address's place in the pool.
 INLINE __u32 index_of(const Packet& packet, const Address& address) {
   if (packet.v6 && tables.pool6 == 0) return kOutside;
-  const __u64 index =
-      packet.v6 ? (__u64{swapped(address.words[0])} << 32 | swapped(address.words[1])) - tables.pool6
-                : swapped(address.words[3]) - tables.pool;
+  const __u64 index = packet.v6 ? subnet_of(address) - tables.pool6 : swapped(address.words[3]) - tables.pool;
   return index < tables.size ? index : kOutside;
 }
 
@@ -100,6 +110,7 @@ INLINE int guard_way_out(__sk_buff* frame, const Packet& packet) {
 
 // For a packet from a phone. Of the router itself, it may reach only the gateway's ping and the open ports.
 INLINE int guard_destination(__sk_buff* frame, const Packet& packet) {
+  if (to_management(packet)) return drop(management);
   const __u32 index = index_of(packet, packet.destination);
   if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr)
     return guard_way_out(frame, packet);
@@ -139,6 +150,7 @@ INLINE bool afford(__u64& paid, __u64 per_second, __u64 burst) {
 extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
   if (frame->vlan_present != 0) return 0;
   const __u64 sender = mac_at(frame, ETH_ALEN);
+  if (is_banned(sender)) return 0;
   const __u32 station = spread(spread(sender) + (sender >> 32)) % kStations;
   Packet packet;
   if (frame->protocol != swapped<__u16>(ETH_P_ARP)) {
@@ -157,6 +169,7 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (frame->vlan_present != 0) return drop(not_ip);
   // WPA's handshake. With many drivers, hostapd reads it from a packet socket behind this filter.
   if (frame->protocol == swapped<__u16>(ETH_P_PAE)) return kPass;
+  if (is_banned(mac_at(frame, ETH_ALEN))) return drop(banned);
   if (frame->protocol == swapped<__u16>(ETH_P_ARP)) return drop(left_to_daemon);
   Packet packet;
   if (!packet.read(frame, ETH_HLEN)) return drop(not_ip);
@@ -165,6 +178,8 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   __builtin_memcpy(&gateway, tables.gateway_mac, ETH_ALEN);
   if (mac_at(frame, 0) != gateway || stays_on_link(packet)) return drop(not_for_phones);
   if (!sent_by_holder(frame, packet)) return drop(wrong_source);
+  const __u32 peer = index_of(packet, packet.destination);
+  if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);
   if (!packet.v6) {
     // Options could route it by source. Port 68 is another phone's DHCP client.
     if (packet.payload > ETH_HLEN + sizeof(iphdr)) return drop(not_for_phones);
@@ -243,7 +258,8 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   // under 32 are left for traceroute. The kernel has already taken one off.
   const __u32 from = frame->ingress_ifindex;
   if (packet.ttl < 31 || (from != 0 && mesh_interface(from) != nullptr)) return kPass;
-  if ((from != 0 && from == tables.access) || to_phone) packet.set_ttl(frame, offset, 254);
+  if ((from != 0 && from == tables.access) || to_phone || to_management(packet))
+    packet.set_ttl(frame, offset, 254);
   return kPass;
 }
 

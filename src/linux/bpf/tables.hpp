@@ -14,6 +14,7 @@ inline constexpr __u32 kStations = 512;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 256;
 inline constexpr __u32 kNetworks = 256;
+inline constexpr __u32 kBans = 2048;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
 
@@ -80,13 +81,18 @@ enum Drop : __u32 {
   private_network,
   wrong_way_out,
   over_rate,
+  banned,
+  isolated,
   drop_kinds
 };
 
 struct Tables {
   __u32 pool;  // host byte order, as is the next
   __u32 size;
-  __u64 pool6;  // the first /64, or 0
+  __u64 pool6;       // the first /64, or 0
+  __u64 management;  // the routers' /64, or 0
+  __u32 bans;        // how many MAC addresses are banned
+  __u32 isolate_phones;
   // Interfaces, or 0.
   __u32 access;
   __u32 hub;

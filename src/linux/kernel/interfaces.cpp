@@ -69,6 +69,12 @@ void Interfaces::remove_hub(Netlink& netlink) {
   netlink.attempt(Request(RTM_DELLINK, 0, ifinfomsg{}).text(IFLA_IFNAME, kHubName));
 }
 
+void Interfaces::set_management(const Ipv6& address) {
+  kernel_.programs.tables().management = Reader(address.bytes).u64();
+  management_ = Prefix::of(address, 128);
+  due_ = {};
+}
+
 const Link* Interfaces::find(const std::string& name) const {
   const auto found = std::ranges::find(links_, name, &Link::name);
   return found == links_.end() ? nullptr : &*found;
@@ -127,7 +133,10 @@ void Interfaces::reconcile() {
       errors += fmt::format("{}{}: {}", errors.empty() ? "" : "; ", name, error.what());
     }
   };
-  attempt(kHubName, [&] { set_up_hub(); });
+  attempt(kHubName, [&] {
+    set_up_hub();
+    if (management_) ensure_address(*find(kHubName), *management_, 128);
+  });
   attempt("guard", [&] { guard_own_addresses(); });
   attempt(roles_.access, [&] { set_up_access(); });
   attempt(roles_.uplink, [&] { set_up_uplink(); });

@@ -33,6 +33,9 @@ class Interfaces {
   // The listener hears nothing before the first call.
   Time poll(Time now);
 
+  // Gives the hub this address, and keeps phones from its whole /64.
+  void set_management(const Ipv6& address);
+
   const Link* find(const std::string& name) const;
   // The access interface, once it is guarded, or 0.
   int access() const { return access_; }
@@ -64,6 +67,7 @@ class Interfaces {
   std::vector<LinkAddress> addresses_;
   std::set<int> went_down_;  // since the last look
   std::vector<std::optional<MeshLink>> mesh_;
+  std::optional<Prefix> management_;
   int hub_ = 0;
   int access_ = 0;
   std::set<int> ports_;   // of the access bridge, once guarded

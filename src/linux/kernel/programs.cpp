@@ -137,6 +137,7 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
   own_addresses_ = map("own_addresses");
   networks_ = map("networks");
   places_ = map("places");
+  bans_ = map("bans");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);
   const auto program = [&](const char* name) {
@@ -195,7 +196,8 @@ std::map<std::string_view, uint64_t> Programs::counters() {
   constexpr std::array kNames{"kernel_no_route",       "kernel_not_routable", "kernel_over_pace",
                               "kernel_left_to_daemon", "guard_not_ip",        "guard_wrong_source",
                               "guard_not_for_phones",  "guard_management",    "guard_private_network",
-                              "guard_wrong_way_out",   "guard_over_rate"};
+                              "guard_wrong_way_out",   "guard_over_rate",     "guard_banned",
+                              "guard_isolated"};
   static_assert(kNames.size() == bpf::drop_kinds);
   std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()}};
   for (size_t kind = 0; kind < kNames.size(); ++kind) counters[kNames[kind]] = tables().drops[kind];
@@ -209,6 +211,13 @@ void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
 
 void Programs::set_place(const bpf::HopKey& key, std::optional<uint8_t> place) {
   set_entry(places_, &key, place, "cannot add a neighbour");
+}
+
+void Programs::set_banned(Mac phone, bool banned) {
+  std::array<uint8_t, sizeof(uint64_t)> key{};
+  std::ranges::copy(phone.bytes, key.begin());
+  set_entry(bans_, key.data(), banned ? std::optional<uint8_t>(1) : std::nullopt, "cannot ban a phone");
+  publish(tables().bans, tables().bans + (banned ? 1 : -1));
 }
 
 // New entries come first, so that what is open both before and after never closes.

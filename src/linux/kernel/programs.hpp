@@ -36,6 +36,8 @@ class Programs {
   // Names the place in Tables::outlets for frames to that neighbour, or forgets it.
   void set_place(const bpf::HopKey& key, std::optional<uint8_t> place);
   void set_own_addresses(const std::set<Prefix>& addresses);
+  // Only for a change.
+  void set_banned(Mac phone, bool banned);
   void set_networks(const Networks& networks);
   // Packets that have come in by the uplink, from the internet, for phones. Only a change has meaning.
   uint64_t uplink_replies() { return tables().uplink_replies; }
@@ -55,6 +57,7 @@ class Programs {
   Fd own_addresses_;
   Fd networks_;
   Fd places_;
+  Fd bans_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
   Fd copy_access_;
