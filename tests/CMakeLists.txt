@@ -36,9 +36,11 @@ foreach(bench babel_links detour)
 endforeach()
 
 if(TIDEMESH_LAB)
-  add_executable(bench_mesh bench/mesh.cpp)
-  target_include_directories(bench_mesh PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(bench_mesh PRIVATE tidemesh_lab)
+  foreach(bench mesh survey)
+    add_executable(bench_${bench} bench/${bench}.cpp)
+    target_include_directories(bench_${bench} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+    target_link_libraries(bench_${bench} PRIVATE tidemesh_lab)
+  endforeach()
 endif()
 
 # A fixed batch of the explorer, in parts that run side by side.

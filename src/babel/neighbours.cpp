@@ -284,6 +284,7 @@ void Neighbours::publish(Neighbour& neighbour) {
   if (neighbour.up() != was_up) {
     context_.count(was_up ? "neighbour_downs" : "neighbour_ups");
     context_.host.report({.kind = was_up ? EventKind::neighbour_down : EventKind::neighbour_up,
+                          .router = link.id(),
                           .detail = to_string(neighbour.at.address)});
     if (was_up) neighbour.queue.clear();
   }

@@ -15,8 +15,8 @@ enum class EventKind : uint8_t {
   location,        // address, router, version
   conflict,        // address, phone (the winner), other (the loser)
   clone,           // one MAC address is present here and at `router`: address, phone
-  neighbour_up,    // detail
-  neighbour_down,  // detail
+  neighbour_up,    // detail, router (zero for a stock Babel router)
+  neighbour_down,  // the same
   problem,         // detail, for the operator: a full pool, a failing disk, a neighbour with another key
 };
 

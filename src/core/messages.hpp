@@ -26,6 +26,7 @@ inline void put(Writer& out, Ipv4 address) { out.u32(address.value); }
 inline void put(Writer& out, Mac mac) { out.put(mac.bytes); }
 inline void put(Writer& out, RouterId id) { out.u64(id.value); }
 inline void put(Writer& out, Bytes bytes) { out.varint(bytes.size()).put(bytes); }
+inline void put(Writer& out, const std::string& text) { put(out, Bytes(Buffer(text.begin(), text.end()))); }
 // Whole milliseconds, rounded up, to at most 49 days.
 inline void put(Writer& out, Duration span) {
   out.varint(std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(span).count(), 0, UINT32_MAX));
@@ -35,6 +36,10 @@ inline void get(Reader& in, Ipv4& address) { address = {in.u32()}; }
 inline void get(Reader& in, Mac& mac) { mac = {in.array<6>()}; }
 inline void get(Reader& in, RouterId& id) { id = {in.u64()}; }
 inline void get(Reader& in, Bytes& bytes) { bytes = in.take(in.varint()); }  // a view into the message
+inline void get(Reader& in, std::string& text) {
+  const Bytes bytes = in.take(in.varint());
+  text.assign(bytes.begin(), bytes.end());
+}
 inline void get(Reader& in, Duration& span) { span = 1ms * in.varint(); }
 template <std::unsigned_integral Number>
 void get(Reader& in, Number& number) {

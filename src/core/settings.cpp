@@ -1,5 +1,7 @@
 #include "core/settings.hpp"
 
+#include <cmath>
+
 #include "base/bytes.hpp"
 
 namespace tidemesh {
@@ -14,6 +16,11 @@ std::optional<Ipv4> Pool::address_of(const Ipv6& address) const {
   const uint64_t subnet = Reader(address.bytes).u64() - Reader(ipv6->bytes).u64();
   if (subnet >= size() || !leasable(at(subnet))) return std::nullopt;
   return at(subnet);
+}
+
+Position Position::at(double latitude, double longitude) {
+  return {static_cast<uint32_t>(std::lround((latitude + 90) * 1e6)),
+          static_cast<uint32_t>(std::lround((longitude + 180) * 1e6))};
 }
 
 std::optional<Prefix> reserved_overlap(const Prefix& prefix) {

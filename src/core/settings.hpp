@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/address.hpp"
@@ -47,6 +48,20 @@ enum class MacAlgorithm : uint8_t { blake2s128, hmac_sha256 };
 
 using Key = std::array<uint8_t, 32>;
 
+inline constexpr size_t kLongestName = 63;
+
+// In millionths of a degree, counted from the south pole and from the date line.
+struct Position {
+  uint32_t north = 0;
+  uint32_t east = 0;
+
+  static Position at(double latitude, double longitude);
+  double latitude() const { return (north - 90e6) / 1e6; }
+  double longitude() const { return (east - 180e6) / 1e6; }
+  auto fields() { return std::tie(north, east); }
+  bool operator==(const Position&) const = default;
+};
+
 struct Settings {
   Pool pool;
   RouteMode routes = RouteMode::anchored;
@@ -57,6 +72,10 @@ struct Settings {
   std::vector<Ipv6> dns6;
   std::string portal;         // RFC 8910 captive portal URI, or empty
   uint32_t link_kbps = 2000;  // control traffic is paced to a share of this
+  std::string name;
+  std::optional<Position> position;
+  std::optional<Prefix> management;          // an IPv6 /64 for the routers' own addresses
+  std::optional<uint8_t> uplink_preference;  // of a border that may stand by for another
 
   Seconds tentative_lease() const { return std::min<Seconds>(120s, lease / 2); }
 };

@@ -39,6 +39,16 @@ enum class Topic : uint8_t {
   welcome,
   ask_hosting,
   hosting,
+  // The operator's; docs/admin.md lists their formats.
+  parcel = 96,
+  receipt,
+  introduction,
+  question,
+  answer,
+  probe,
+  report,
+  notice_digest,
+  notices,
 };
 
 inline Writer message(Topic topic) {

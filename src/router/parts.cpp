@@ -27,6 +27,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
     : context(std::move(settings), host, new_id(boot), seed_of(boot), now),
       speaker(context, *this, boot.entropy),
       mesh(context, speaker, *this),
+      admin(context, speaker, mesh),
       server(context, *this),
       table(
           context, [this](Anchor anchor) { return mesh.id_of(anchor); }, *this),
@@ -61,14 +62,7 @@ Router::Parts& Router::Parts::at(Time now) {
 // Answers come back by the uplink that a phone's packets left by, so it must have its host routes first.
 void Router::Parts::on_uplink(Upstream state) {
   upstream_ = state;
-  for (const bool v4 : {true, false}) {
-    if (!v4 && !context.settings.pool.ipv6) continue;
-    if (state == Upstream::down) {
-      speaker.retract({.v4 = v4});
-    } else if (readiness.caught_up()) {
-      speaker.announce({.v4 = v4}, state == Upstream::doubtful);
-    }
-  }
+  if (state == Upstream::down || readiness.caught_up()) admin.border.on_upstream(state);
 }
 
 void Router::Parts::advance_readiness() {
@@ -101,10 +95,12 @@ Time Router::Parts::poll() {
 void Router::Parts::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   witness.on_neighbour_up();
   mesh.on_neighbour_up(neighbour, id);
+  admin.on_neighbour_up(neighbour, id);
 }
 
 void Router::Parts::on_neighbour_down(NeighbourId neighbour) {
   witness.on_neighbour_down();
+  admin.on_neighbour_down(neighbour);
   mesh.on_neighbour_down(neighbour);
 }
 
@@ -121,6 +117,7 @@ void Router::Parts::on_next_hop_changed(Anchor anchor) {
   routes.on_next_hop_changed(anchor);
   flood.on_next_hop_changed(anchor);
   leases.on_next_hop_changed(anchor);
+  admin.on_next_hop_changed(anchor);
   presence.on_next_hop_changed(anchor);
 }
 
@@ -130,6 +127,7 @@ void Router::Parts::on_forgotten(Anchor anchor) {
 }
 
 void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
+  if (admin.on_direct(neighbour, in)) return;
   const auto topic = static_cast<Topic>(in.u8());
   if (dispatch(catch_up, neighbour, topic, in) || dispatch(audit, neighbour, topic, in)) return;
   if (!in.ok()) return context.count("malformed_messages");
@@ -144,6 +142,7 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
 }
 
 void Router::Parts::on_routed(RouterId from, Reader& in) {
+  if (admin.on_routed(in)) return;
   const auto topic = static_cast<Topic>(in.u8());
   if (topic == Topic::handed_over) return handover.on_handed_over(in);
   if (topic == Topic::outdated) return handover.on_outdated(in);

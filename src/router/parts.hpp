@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/admin.hpp"
 #include "leasing/leasing.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
@@ -22,6 +23,7 @@ class Router::Parts final : babel::Speaker::Listener,
   Context context;
   babel::Speaker speaker;
   mesh::Mesh mesh;
+  admin::Admin admin;
   access::Server server;
 
   table::Table table;

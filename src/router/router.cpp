@@ -8,7 +8,9 @@
 namespace tidemesh {
 
 Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
-    : parts_(std::make_unique<Parts>(std::move(settings), host, boot, now)) {}
+    : parts_(std::make_unique<Parts>(std::move(settings), host, boot, now)) {
+  parts_->admin.views = {[this] { return status(); }, [this](Ipv4 address) { return leases(address, 1); }};
+}
 
 Router::~Router() = default;
 
@@ -51,6 +53,10 @@ void Router::drain(Time now) {
 }
 
 Time Router::poll(Time now) { return parts_->at(now).poll(); }
+
+admin::Admin& Router::admin(Time now) { return parts_->at(now).admin; }
+
+const admin::Admin& Router::admin() const { return parts_->admin; }
 
 StatusView Router::status() const {
   const Parts& parts = *parts_;

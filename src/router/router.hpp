@@ -6,6 +6,10 @@
 
 namespace tidemesh {
 
+namespace admin {
+class Admin;
+}
+
 // What a router is given when it starts.
 struct Boot {
   Mac hardware;                       // of its first mesh interface; only names the router
@@ -38,6 +42,10 @@ class Router {
 
   // Does what is due, sends what the inputs caused, and says when to call again.
   Time poll(Time now);
+
+  // For an operator's questions and orders, which are inputs like the others.
+  admin::Admin& admin(Time now);
+  const admin::Admin& admin() const;
 
   StatusView status() const;
   std::vector<NeighbourView> neighbours() const;

@@ -123,10 +123,10 @@ class Network {
   void mend(size_t a, size_t b) { wire(a, b).up = wire(b, a).up = true; }
 
   // Starts or restarts a router, with a new RouterId and interface 0 up.
-  void start(size_t i, const Settings& settings = default_settings()) {
+  void start(size_t i, const Settings& settings = default_settings(), std::optional<uint64_t> hardware = {}) {
     Key entropy{};
     for (uint8_t& byte : entropy) byte = random_.next();
-    const RouterId id{uint64_t{i + 1} << 40 | random_.below(uint64_t{1} << 40)};
+    const RouterId id{hardware.value_or(i + 1) << 40 | random_.below(uint64_t{1} << 40)};
     routers_[i].life = std::make_unique<Life>(settings, id, random_.next(), now_, entropy);
     (*this)[i].speaker.on_interface(0, address_of(i));
   }

@@ -1,0 +1,50 @@
+# Running a district from one desk
+
+## The problem
+
+A district built from the docs came up, and then could not be run. Lampposts could not be reached, had no names, and vanished from the one list when they died.
+The cure must work from any router, with no server, and must cost nothing while nobody asks.
+
+## One view
+
+The aim was every router's row within 5 s and 1% of any link, which at 2 Mbit/s is 12.5 kB: ten bytes a router.
+
+| Option | Cost on the busiest link at 1,200 routers | |
+|---|---|---|
+| Flood each router's row, as the table is flooded | Every change of every row, all day; and 40 kB more in each catch-up | Not built |
+| Flood the question, and each router answers by routed message | About 60 kB of letters, and as much again in frame headers (reckoned) | Not built |
+| **Echo: answers gather up the tree that the question made, and are compressed together** | 15 kB for `routers`, 45 kB for `topology`, in 0.9 to 1.7 s (`bench_survey 1200`) | Chosen |
+
+So one survey misses the aim over its own 5 s: 1.2% and 3.6%. An id alone takes 4 bytes, a link 6. Coding each row against the last by hand was reckoned at
+the same 12 to 15 bytes that zlib gives, and would have tied every relay to the row's format. What holds is the long run: a result is used again until it has been paid for at 1%.
+
+The tree is that of first arrival, not the routing tree, so that no router needs to know who its children are.
+
+## Who remembers the dead
+
+With nothing flooded, a router that died before anybody asked would have no name. Its neighbours are the natural witnesses, and the log needed neighbours' names anyway. So two
+routers exchange names once in their lives, about 30 bytes each way. That is the one cost that nobody asked for. The asker's own disk covers a whole fragment that is cut off.
+
+## Management addresses
+
+Announcing 1,200 prefixes in Babel would add about 36 kB to every link that comes up. The mesh has a route to every router already, so an address is made from the router's id, and each
+router installs its own routes. That costs a netlink call for each change of next hop, and so it is on only when `management` is set. A BPF map from id to anchor would make
+even that free, but the netlink back end would need a second way.
+
+## The standby border
+
+A metric for the standby, as for a doubted uplink, gives failover but cannot stop the flap back, and two active borders never see each other's default routes. So borders post their standing as notices.
+
+The first version let a relieved border wait 1.5 s before standing by, as two that meet after a split do. The system test caught it: the main uplink came back within that time, announced again,
+won on preference, and reset the connections a second time. Now the border that takes over says so, and the other stands by at once.
+
+After a split, preference alone would hand the district to a preferred border that had been cut off by itself. The count of routers served is the lesser of two samples 4 s apart, so that it is from before the merge.
+
+## Counters from zero
+
+Counters are made at their first use, by name, in ten folders. A hand-kept list would fall behind, and a self-registering name needs a global, which the core may not have. The build lists the names from the sources.
+
+## History
+
+One file a day, beginning with every holder, costs 2.7 MB a day for that opening at 60,000 phones (reckoned). In return one file answers any question, and retention is a matter of removing files. The file
+says up to when it is whole, because "nobody had it" must never be the answer for a time when the router was off.

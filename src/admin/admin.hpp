@@ -1,0 +1,60 @@
+#pragma once
+
+#include "admin/border.hpp"
+#include "admin/management.hpp"
+#include "admin/survey.hpp"
+#include "admin/tracer.hpp"
+
+namespace tidemesh::admin {
+
+// What lets an operator run the district from any one router. docs/admin.md describes its messages.
+class Admin final : Channels::Listener {
+ public:
+  // How to ask the rest of the router, which happens only when an operator asks.
+  struct Views {
+    std::function<StatusView()> status;
+    std::function<std::vector<LeaseView>(Ipv4)> leases;
+  };
+  // What only the shell knows.
+  struct Installation {
+    std::string version;
+    bool has_uplink = false;
+    std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
+    std::function<std::string()> staged = [] { return std::string(); };
+  };
+
+  Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh);
+
+  void on_neighbour_up(NeighbourId neighbour, RouterId id);
+  void on_neighbour_down(NeighbourId neighbour);
+  void on_next_hop_changed(Anchor anchor);
+  // These two say whether the message was theirs.
+  bool on_direct(NeighbourId from, Reader in);
+  bool on_routed(Reader in);
+
+  Health health() const;
+  // The router at the far end of a link, if it is a tidemesh neighbour that is up.
+  std::optional<RouterId> router_at(const NextHop& hop) const;
+
+  Views views;
+  Installation installation;
+
+ private:
+  void on_parcel(NeighbourId from, Bytes message) override;
+  void on_idle(NeighbourId neighbour) override;
+  std::optional<LocationView> locate(Ipv4 address) const;
+
+  Context& context_;
+  const babel::Speaker& speaker_;
+  Channels channels_;
+  Management management_;
+
+ public:
+  Acquaintances acquaintances;
+  Survey survey;
+  Tracer tracer;
+  Notices notices;
+  Border border;
+};
+
+}  // namespace tidemesh::admin

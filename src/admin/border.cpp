@@ -1,0 +1,134 @@
+#include "admin/border.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace tidemesh::admin {
+namespace {
+
+constexpr std::string_view kKeyStart = "B";
+// Routes change by the hundred.
+constexpr Duration kDecideAfter = 100ms;
+constexpr Duration kCountEvery = 4s;
+
+}  // namespace
+
+void Border::on_upstream(Upstream state) {
+  own_.upstream = state;
+  if (!context_.settings.uplink_preference) own_.active = true;
+  announce();
+  on_news();
+}
+
+void Border::announce() {
+  for (const bool v4 : {true, false}) {
+    if (!v4 && !context_.settings.pool.ipv6) continue;
+    if (own_.active && own_.upstream != Upstream::down) {
+      speaker_.announce({.v4 = v4}, own_.upstream == Upstream::doubtful);
+    } else {
+      speaker_.retract({.v4 = v4});
+    }
+  }
+}
+
+void Border::on_news() {
+  if (context_.settings.uplink_preference && deciding_.due() == kNever)
+    context_.after(deciding_, kDecideAfter, [this] { decide(); });
+}
+
+std::vector<Border::Standing> Border::others() const {
+  std::vector<Standing> all;
+  for (const Notices::Record& record : notices_.starting_with(kKeyStart)) {
+    const Buffer bytes(record.value.begin(), record.value.end());
+    Reader in(bytes);
+    Standing other;
+    wire::get(in, other);
+    if (in.ok() && other.id.hardware() != context_.id.hardware()) all.push_back(other);
+  }
+  return all;
+}
+
+bool Border::reaches(RouterId id) const {
+  const std::optional<Anchor> anchor = mesh_.find(id);
+  return anchor && mesh_.next_hop(*anchor);
+}
+
+void Border::decide() {
+  own_.id = context_.id;
+  own_.preference = *context_.settings.uplink_preference;
+  bool best = true;
+  bool preferred = true;
+  bool relieved = false;
+  contested_ = false;
+  for (const Standing& other : others()) {
+    preferred &= other.preference <= own_.preference;
+    if (!reaches(other.id)) continue;
+    contested_ |= other.active;
+    relieved |= other.insists;
+    best &= other.rank() < own_.rank();
+  }
+  has_stood_by_ |= contested_;
+  own_.insists &= contested_;
+  // A border gives way only to one that is already serving, so that there is never none.
+  const bool wanted = own_.active ? best || !contested_ : best && own_.upstream != Upstream::down;
+  if (wanted == own_.active) {
+    changing_.cancel();
+  } else if (wanted ? preferred && !has_stood_by_ : relieved) {
+    return set_active(wanted);
+  } else if (changing_.due() == kNever) {
+    context_.after(changing_, wanted ? kTakeOverAfter : kYieldAfter, [this, wanted] { set_active(wanted); });
+  }
+  publish();
+}
+
+bool Border::take_over() {
+  if (!context_.settings.uplink_preference || own_.upstream != Upstream::working) return false;
+  set_active(true);
+  return true;
+}
+
+void Border::set_active(bool active) {
+  changing_.cancel();
+  own_.active = active;
+  own_.insists = active;
+  own_.served = last_count_ = mesh_.reachable();
+  announce();
+  active ? count_served() : counting_.cancel();
+  decide();
+}
+
+// After a split, the border with the larger side stays, which breaks the fewest connections. The lesser of
+// two counts is one from before the merge.
+void Border::count_served() {
+  const size_t count = std::min(std::exchange(last_count_, mesh_.reachable()), mesh_.reachable());
+  if (!contested_ && (8 * count < 7 * own_.served || 7 * count > 8 * own_.served)) {
+    own_.served = count;
+    on_news();
+  }
+  context_.after(counting_, kCountEvery, [this] { count_served(); });
+}
+
+void Border::publish() {
+  Writer out;
+  wire::put(out, own_);
+  const std::string key = fmt::format("{}{:06x}", kKeyStart, context_.id.hardware());
+  std::string value(out.bytes().begin(), out.bytes().end());
+  const std::vector<Notices::Record> posted = notices_.starting_with(key);
+  if (posted.empty() || posted.front().value != value) notices_.post(key, std::move(value));
+}
+
+UplinkRole Border::role() const {
+  if (own_.upstream == Upstream::down) return UplinkRole::down;
+  if (own_.upstream == Upstream::doubtful) return UplinkRole::doubtful;
+  return own_.active ? UplinkRole::working : UplinkRole::standby;
+}
+
+Upstream Border::way_out() const {
+  const std::vector<RouteView> routes = speaker_.routes();
+  const auto route = std::ranges::find(routes, Prefix{}, &RouteView::prefix);
+  if (route == routes.end() || route->metric == babel::kInfinity) return Upstream::down;
+  return route->metric >= babel::kLastResort ? Upstream::doubtful : Upstream::working;
+}
+
+}  // namespace tidemesh::admin

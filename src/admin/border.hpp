@@ -1,0 +1,66 @@
+#pragma once
+
+#include "admin/notices.hpp"
+#include "admin/rows.hpp"
+
+namespace tidemesh::admin {
+
+// Decides whether this router announces its uplink. One with no preference always does. Of those with a
+// preference only one in a fragment does, since each has NAT state of its own.
+class Border {
+ public:
+  // A change of border resets every connection, so it waits out a restart or a reroute.
+  static constexpr Duration kTakeOverAfter = 5s;
+  // Two that meet after a split first hear each other's latest word.
+  static constexpr Duration kYieldAfter = 1500ms;
+
+  Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices)
+      : context_(context), speaker_(speaker), mesh_(mesh), notices_(notices) {}
+
+  void on_upstream(Upstream state);
+  // A notice, or a route to some router, has changed.
+  void on_news();
+  // The operator moves the district's traffic here. False unless this is a border whose uplink works.
+  bool take_over();
+
+  bool active() const { return own_.active; }
+  UplinkRole role() const;
+  // Of the default route that phones here would take.
+  Upstream way_out() const;
+
+ private:
+  // What each border tells the others.
+  struct Standing {
+    RouterId id;
+    Upstream upstream = Upstream::down;
+    uint8_t preference = 0;
+    bool active = false;
+    bool insists = false;  // it has just relieved a rival, which must give way even if it recovers
+    uint32_t served = 0;   // the routers in its fragment, before it met a rival
+
+    auto fields() { return std::tie(id, upstream, preference, active, insists, served); }
+    auto rank() const { return std::tuple(upstream, active, insists, active ? served : 0, preference, id); }
+  };
+
+  std::vector<Standing> others() const;
+  bool reaches(RouterId id) const;
+  void decide();
+  void set_active(bool active);
+  void count_served();
+  void announce();
+  void publish();
+
+  Context& context_;
+  babel::Speaker& speaker_;
+  const mesh::Mesh& mesh_;
+  Notices& notices_;
+  Standing own_;
+  bool has_stood_by_ = false;
+  bool contested_ = false;
+  size_t last_count_ = 0;
+  Timer deciding_;
+  Timer changing_;
+  Timer counting_;
+};
+
+}  // namespace tidemesh::admin

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/messages.hpp"
+#include "core/settings.hpp"
+
+// What a survey brings back about each router.
+namespace tidemesh::admin {
+
+enum class UplinkRole : uint8_t { none, down, doubtful, working, standby };
+
+// What only a router that is up can say of itself.
+struct Health {
+  std::string version;
+  std::vector<uint32_t> keys;  // fingerprints
+  std::string staged;          // the label of the change that it is ready to switch to
+  bool ready = false;
+  bool disk_failing = false;
+  UplinkRole uplink{};
+  uint32_t phones = 0;
+  auto fields() { return std::tie(version, keys, staged, ready, disk_failing, uplink, phones); }
+};
+
+// Reported by the end with the lower id. Both shares are 0 for a link that has failed lately.
+struct Link {
+  uint32_t peer = 0;
+  uint8_t percent_in = 0;  // of frames that arrive at the first attempt
+  uint8_t percent_out = 0;
+  auto fields() { return std::tie(peer, percent_in, percent_out); }
+};
+
+struct Row {
+  uint32_t hardware = 0;  // as RouterId::hardware
+  std::string name;
+  std::optional<Position> position;
+  std::optional<Health> health;  // none if a neighbour speaks for a router that it has lost
+  uint32_t seconds = 0;          // since it started, or was lost
+  std::vector<Link> links;
+  auto fields() { return std::tie(hardware, name, position, health, seconds, links); }
+};
+
+// Rows travel encoded, so a router passes on fields that only a later release knows.
+Buffer encode_row(const Row& row);
+std::optional<Row> decode_row(Bytes bytes);
+
+// Takes from the back of `rows` as many as fit in `room` bytes when compressed, and at least one.
+Buffer pack_rows(std::vector<Buffer>& rows, size_t room);
+// Gives none if the page is damaged.
+std::vector<Buffer> unpack_rows(Bytes page);
+
+}  // namespace tidemesh::admin

@@ -1,0 +1,128 @@
+#include "admin/survey.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "babel/link_cost.hpp"
+
+namespace tidemesh::admin {
+namespace {
+
+constexpr Duration kFailedLinkShown = 1h;
+
+uint8_t percent_of(uint16_t rxcost) { return std::max(1L, std::lround(100 * babel::delivery_of(rxcost))); }
+
+}  // namespace
+
+Survey::Survey(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,
+               const Acquaintances& acquaintances, std::function<Health()> health)
+    : echo(context, channels, [this](bool links) { return own_rows(links); }),
+      context_(context),
+      speaker_(speaker),
+      mesh_(mesh),
+      channels_(channels),
+      acquaintances_(acquaintances),
+      health_(std::move(health)) {}
+
+bool Survey::refresh(Time since, bool links) {
+  const auto answered = [&] {
+    return (view_.links || !links) && since <= std::max(stale_at_, view_.finished);
+  };
+  if (!answered() && !coming_) {
+    coming_ = DistrictView{.asked = context_.now, .links = links};
+    spent_ = 0;
+    repeated_ = false;
+    context_.count("admin.surveys");
+    echo.ask(links, kLimit,
+             [this](std::vector<Buffer> rows, size_t bytes) { on_rows(std::move(rows), bytes); });
+  }
+  return answered();
+}
+
+void Survey::on_rows(std::vector<Buffer> rows, size_t bytes) {
+  DistrictView& view = *coming_;
+  spent_ += bytes;
+  view.routed = routed();
+  // Two routers may share the id, and must then both be seen.
+  std::set<std::pair<uint32_t, std::string>> earlier;
+  for (const Row& row : view.rows) {
+    if (row.health) earlier.emplace(row.hardware, row.name);
+  }
+  for (const Buffer& encoded : rows) {
+    std::optional<Row> row = decode_row(encoded);
+    if (row && !earlier.contains({row->hardware, row->name})) view.rows.push_back(std::move(*row));
+  }
+  std::set<uint32_t> silent = view.routed;
+  for (const Row& row : view.rows) {
+    if (row.health) silent.erase(row.hardware);
+  }
+  // A link that fails during a wave takes the rows behind it.
+  const Duration left = view.asked + kLimit - context_.now;
+  if (!silent.empty() && left > kLimit / 2 && !std::exchange(repeated_, true)) {
+    return echo.ask(view.links, left,
+                    [this](std::vector<Buffer> more, size_t size) { on_rows(std::move(more), size); });
+  }
+  view.finished = context_.now;
+  const double bytes_per_second = kLinkShare * context_.settings.link_kbps * 125;
+  stale_at_ = view.asked + std::chrono::ceil<Duration>(spent_ / bytes_per_second * 1s);
+  view_ = *std::exchange(coming_, std::nullopt);
+}
+
+std::set<uint32_t> Survey::routed() const {
+  std::set<uint32_t> all{context_.id.hardware()};
+  for (const RouterId id : mesh_.known()) {
+    if (id != context_.id && mesh_.next_hop(*mesh_.find(id))) all.insert(id.hardware());
+  }
+  return all;
+}
+
+std::vector<Buffer> Survey::own_rows(bool links) const {
+  const Settings& settings = context_.settings;
+  const auto seconds_since = [&](Time then) { return static_cast<uint32_t>((context_.now - then) / 1s); };
+  Row own{context_.id.hardware(), settings.name, std::nullopt, health_(), seconds_since(context_.started)};
+  if (links) {
+    own.position = settings.position;
+    own.links = own_links();
+  }
+  std::vector<Buffer> rows{encode_row(own)};
+  std::set<uint32_t> reached;
+  for (const auto& [hardware, known] : acquaintances_.all()) {
+    if (known.lost == kNever || context_.now - known.lost > Acquaintances::kRemembered) continue;
+    if (reached.empty()) reached = routed();
+    if (reached.contains(hardware)) continue;
+    Row lost{hardware, known.name, known.position, std::nullopt, seconds_since(known.lost)};
+    if (links) lost.links.push_back({own.hardware});
+    rows.push_back(encode_row(lost));
+  }
+  return rows;
+}
+
+std::vector<Link> Survey::own_links() const {
+  std::vector<Link> links;
+  const uint32_t self = context_.id.hardware();
+  const std::vector<NeighbourView> views = speaker_.neighbours();
+  for (const NeighbourId neighbour : channels_.neighbours()) {
+    const uint32_t peer = channels_.id_of(neighbour).hardware();
+    const auto view = std::ranges::find(views, speaker_.next_hop(neighbour), &NeighbourView::at);
+    if (self < peer && view != views.end())
+      links.push_back({peer, percent_of(view->rxcost), percent_of(view->txcost)});
+  }
+  for (const auto& [peer, known] : acquaintances_.all()) {
+    const bool failed = known.lost != kNever && context_.now - known.lost < kFailedLinkShown;
+    if (self < peer && failed && links.size() < babel::kMaxNeighbours) links.push_back({peer});
+  }
+  return links;
+}
+
+void Survey::on_next_hop_changed(Anchor anchor) {
+  const bool routed = mesh_.next_hop(anchor).has_value();
+  if (routed && lost_.empty()) return;
+  const uint32_t hardware = mesh_.id_of(anchor).hardware();
+  if (routed) {
+    lost_.erase(hardware);
+  } else if (lost_.size() < kMaxAnchors) {
+    lost_[hardware] = context_.now;
+  }
+}
+
+}  // namespace tidemesh::admin

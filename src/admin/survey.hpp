@@ -1,0 +1,60 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <set>
+
+#include "admin/acquaintances.hpp"
+#include "admin/echo.hpp"
+
+namespace tidemesh::admin {
+
+// The whole fragment, as it was when it was last asked.
+struct DistrictView {
+  Time asked = Time::min();
+  Time finished = Time::min();
+  bool links = false;         // whether the rows have links and positions
+  std::vector<Row> rows;      // a router that is down has one from each neighbour that remembers it
+  std::set<uint32_t> routed;  // with a route from here, whether or not they answered
+};
+
+// Asks every router about itself, when the operator wants to know.
+class Survey {
+ public:
+  static constexpr Duration kLimit = 4500ms;
+  // A view is used again until its bytes come to this share of a link's time since it was asked for.
+  static constexpr double kLinkShare = 0.01;
+
+  Survey(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,
+         const Acquaintances& acquaintances, std::function<Health()> health);
+
+  // Starts a survey if one is needed. False until view() has the answer to a request made at `since`.
+  bool refresh(Time since, bool links);
+  const DistrictView& view() const { return view_; }
+  // When this router lost its route to each of these. One may have come back with a new id.
+  const boost::container::flat_map<uint32_t, Time>& lost() const { return lost_; }
+  std::set<uint32_t> routed() const;
+
+  void on_next_hop_changed(Anchor anchor);
+
+  Echo echo;
+
+ private:
+  std::vector<Buffer> own_rows(bool links) const;
+  std::vector<Link> own_links() const;
+  void on_rows(std::vector<Buffer> rows, size_t bytes);
+
+  Context& context_;
+  const babel::Speaker& speaker_;
+  const mesh::Mesh& mesh_;
+  const Channels& channels_;
+  const Acquaintances& acquaintances_;
+  const std::function<Health()> health_;
+  boost::container::flat_map<uint32_t, Time> lost_;  // at most kMaxAnchors
+  DistrictView view_;
+  Time stale_at_ = Time::min();
+  std::optional<DistrictView> coming_;
+  size_t spent_ = 0;  // on the coming view
+  bool repeated_ = false;
+};
+
+}  // namespace tidemesh::admin

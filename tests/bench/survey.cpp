@@ -1,0 +1,75 @@
+// Measures `tidemeshctl routers` and `topology` on the links of a generated district, in virtual time.
+// Usage: bench_survey ROUTERS [SEED]
+
+#include <fmt/format.h>
+
+#include "scenario/generate.hpp"
+#include "support/admin_node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+using LinkBytes = std::map<std::pair<size_t, size_t>, int64_t>;
+
+// Whole frames, not counting the radio's own retries. A survey sends only unicasts.
+LinkBytes unicast_bytes_during(AdminNet& net, const std::function<void()>& work) {
+  LinkBytes bytes;
+  net.tap = [&](const Packet& packet) {
+    if (packet.to != babel::kAllRouters)
+      bytes[{packet.sender, router_at(packet.to)}] += 62 + packet.bytes.size();
+  };
+  work();
+  net.tap = nullptr;
+  return bytes;
+}
+
+void measure(AdminNet& net, size_t asker, bool links) {
+  net.run(30s);
+  const Time start = net.now();
+  LinkBytes bytes = unicast_bytes_during(net, [&] { survey_from(net, asker, links); });
+  const Duration took = net.now() - start;
+  for (const auto& [link, idle] : unicast_bytes_during(net, [&] { net.run(took); })) bytes[link] -= idle;
+  std::vector<int64_t> sorted;
+  for (const auto& [link, count] : bytes) sorted.push_back(count);
+  std::ranges::sort(sorted);
+  const admin::DistrictView& view = net[asker].admin.survey.view();
+  const size_t rows = view.rows.size();
+  const Time asked = view.asked;
+  while (net[asker].admin.survey.refresh(net.now(), links)) net.run(100ms);
+  fmt::print(
+      "{:<8} from {:<5} {} rows in {:.2f} s; bytes on the median link {}, on the busiest {} ({:.2f}% of 5 "
+      "s); not repeated for {:.1f} s\n",
+      links ? "topology" : "routers", asker, rows, took / 1.0s, sorted[sorted.size() / 2], sorted.back(),
+      sorted.back() * 100.0 / (5 * 250'000), (net.now() - asked) / 1.0s);
+}
+
+void run(uint32_t routers, uint64_t seed) {
+  const lab::Scenario scenario =
+      lab::generate({.workload = "day", .routers = routers, .phones = 1, .seed = seed});
+  AdminNet net(routers, seed);
+  Random random(seed);
+  for (size_t i = 0; i < routers; ++i) {
+    Settings settings = named_settings(i);
+    settings.position =
+        Position::at(53.5 + scenario.routers[i].y / 111'000, 9.9 + scenario.routers[i].x / 66'000);
+    net.start(i, settings, random.below(1 << 24));
+    net[i].phones = random.below(100);
+  }
+  for (const lab::LinkSpec& link : scenario.links) {
+    net.link(link.ends[0], link.ends[1], {.delay = link.delay, .jitter = link.jitter});
+    for (const int end : {0, 1}) net.wire(link.ends[end], link.ends[1 - end]).loss = link.loss[end];
+  }
+  net.lazy = true;
+  const auto westmost = std::ranges::min_element(scenario.routers, {}, &lab::RouterSpec::x);
+  for (const size_t asker : {size_t{westmost->id}, size_t{random.below(routers)}}) {
+    for (const bool links : {false, true}) measure(net, asker, links);
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::test
+
+int main(int argc, char** argv) {
+  if (argc < 2) return std::fputs("Usage: bench_survey ROUTERS [SEED]\n", stderr), 2;
+  tidemesh::test::run(std::stoi(argv[1]), argc > 2 ? std::stoi(argv[2]) : 1);
+}

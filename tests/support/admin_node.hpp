@@ -1,0 +1,94 @@
+#pragma once
+
+#include "admin/admin.hpp"
+#include "support/network.hpp"
+
+namespace tidemesh::test {
+
+// A router with routes and an operator's desk, but no table and no phones.
+class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
+  using NeighbourId = babel::NeighbourId;
+
+ public:
+  AdminNode(Context& context, const Key& entropy)
+      : speaker(context, *this, entropy),
+        mesh(context, speaker, *this),
+        admin(context, speaker, mesh),
+        context_(context) {
+    admin.installation.version = "0.3.0";
+    admin.views = {[this] { return StatusView{.ready = true, .phones = phones}; },
+                   [this](Ipv4) { return leases(); }};
+  }
+
+  Time poll() {
+    speaker.poll();
+    context_.timers.run(context_.now);
+    return std::min({mesh.poll(), speaker.flush(), context_.timers.next()});
+  }
+
+  babel::Speaker speaker;
+  mesh::Mesh mesh;
+  admin::Admin admin;
+  size_t phones = 0;
+  std::optional<RouterId> phone_at;  // where this router believes every address to be
+
+ private:
+  std::vector<LeaseView> leases() const {
+    if (!phone_at) return {};
+    LocationView location{.router = *phone_at, .here = *phone_at == context_.id};
+    const std::optional<Anchor> anchor = mesh.find(*phone_at);
+    if (const auto next = anchor ? mesh.next_hop(*anchor) : std::nullopt)
+      location.via = speaker.next_hop(*next);
+    return {{.location = location}};
+  }
+
+  void on_neighbour_up(NeighbourId neighbour, RouterId id) override {
+    mesh.on_neighbour_up(neighbour, id);
+    admin.on_neighbour_up(neighbour, id);
+  }
+  void on_neighbour_down(NeighbourId neighbour) override {
+    admin.on_neighbour_down(neighbour);
+    mesh.on_neighbour_down(neighbour);
+  }
+  void on_cost_changed(NeighbourId neighbour) override { mesh.on_cost_changed(neighbour); }
+  void on_message(NeighbourId neighbour, Bytes message, bool multicast) override {
+    mesh.on_message(neighbour, message, multicast);
+  }
+  void on_next_hop_changed(Anchor anchor) override { admin.on_next_hop_changed(anchor); }
+  void on_direct(NeighbourId neighbour, Reader& in) override { admin.on_direct(neighbour, in); }
+  void on_routed(RouterId, Reader& in) override { admin.on_routed(in); }
+
+  void on_rival_origin(const Prefix&, RouterId) override {}
+  void on_session_opened(NeighbourId) override {}
+  void on_session_synced(NeighbourId) override {}
+  void on_session_closed(NeighbourId) override {}
+  void on_session_paused(NeighbourId) override {}
+  void on_session_resumed(NeighbourId) override {}
+  void write_row(Anchor, Writer&) override {}
+  void read_row(NeighbourId, Anchor, Reader&) override {}
+  News news() const override { return {}; }
+  void write_batch(Writer&, size_t) override {}
+  void read_batch(NeighbourId, Reader&, Duration) override {}
+  bool up_to_date(NeighbourId, Anchor) const override { return true; }
+  void on_needed(NeighbourId, Anchor) override {}
+  bool in_use(Anchor) const override { return false; }
+  void on_forgotten(Anchor) override {}
+
+  Context& context_;
+};
+
+using AdminNet = Network<AdminNode>;
+
+inline Settings named_settings(size_t router) {
+  Settings settings = default_settings();
+  settings.name = "lamp-" + std::to_string(router);
+  return settings;
+}
+
+// Runs until the survey is finished.
+inline const admin::DistrictView& survey_from(AdminNet& net, size_t router, bool links) {
+  for (const Time since = net.now(); !net[router].admin.survey.refresh(since, links);) net.run(10ms);
+  return net[router].admin.survey.view();
+}
+
+}  // namespace tidemesh::test

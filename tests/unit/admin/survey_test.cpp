@@ -1,0 +1,135 @@
+#include "unit/admin/town.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+using admin::Hop;
+using admin::Row;
+
+std::multiset<std::string> names(const admin::DistrictView& view, bool up) {
+  std::multiset<std::string> found;
+  for (const Row& row : view.rows) {
+    if (row.health.has_value() == up) found.insert(row.name);
+  }
+  return found;
+}
+
+TEST(Survey, HearsEveryRouterOnceAndEveryLink) {
+  AdminNet net = town(150, 3);
+  const admin::DistrictView& view = survey_from(net, 40, true);
+  std::multiset<std::string> all;
+  for (size_t i = 0; i < net.size(); ++i) all.insert(named_settings(i).name);
+  EXPECT_EQ(names(view, true), all);
+  EXPECT_LT(view.finished - view.asked, 2s);
+  size_t links = 0;
+  for (const Row& row : view.rows) links += row.links.size();
+  EXPECT_EQ(links, 3 * 150 - 6);
+}
+
+TEST(Survey, CostsNothingUntilItIsAskedForEvenWhileLinksComeAndGo) {
+  AdminNet net = town(10, 2);
+  const uint64_t introductions = admin_bytes(net);
+  net.cut(3, 4);
+  net.run(20s);
+  net.mend(3, 4);
+  net.run(40s);
+  EXPECT_EQ(admin_bytes(net), introductions);
+  survey_from(net, 0, false);
+  EXPECT_GT(admin_bytes(net), introductions);
+}
+
+TEST(Survey, AskedWithoutPauseItTakesAHundredthOfALink) {
+  AdminNet net = town(60, 1);
+  const uint64_t before = net.context(1).counters["admin.bytes"];
+  for (const Time end = net.now() + 60s; net.now() < end; net.run(10ms)) survey_from(net, 0, true);
+  EXPECT_GT(net.context(0).counters["admin.surveys"], 10);
+  EXPECT_LT(net.context(1).counters["admin.bytes"] - before, 60 * 2500);
+}
+
+TEST(Survey, NeighboursSpeakForADeadRouterUntilItReturns) {
+  AdminNet net = town(10, 2);
+  net.kill(7);
+  net.run(100s);
+  const admin::DistrictView& view = survey_from(net, 0, false);
+  EXPECT_THAT(names(view, false), testing::AllOf(testing::SizeIs(4), testing::Each("lamp-7")));
+  for (const Row& row : view.rows) EXPECT_NEAR(row.seconds, row.health ? 108 : 99, 2);
+  net.start(7, named_settings(7));
+  net.run(5s);
+  EXPECT_THAT(names(survey_from(net, 0, false), false), testing::IsEmpty());
+}
+
+TEST(Survey, ARouterThatDiesDuringItHidesNoOther) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    AdminNet net = town(40, 3, seed);
+    net[0].admin.survey.refresh(net.now(), false);
+    net.run(10ms * seed);
+    net.kill(3 + seed % 3 * 3);
+    const admin::DistrictView& view = survey_from(net, 0, false);
+    EXPECT_GE(names(view, true).size(), 39) << seed;
+    EXPECT_LE(view.finished - view.asked, 4500ms);
+  }
+}
+
+TEST(Rows, PagesFitAndADamagedOneGivesNothing) {
+  Random random(1);
+  std::vector<Buffer> rows(300);
+  for (Buffer& row : rows)
+    std::generate_n(std::back_inserter(row), 1 + random.below(600), [&] { return random.next(); });
+  std::vector<Buffer> unpacked;
+  for (std::vector<Buffer> left = rows; !left.empty();) {
+    const Buffer page = admin::pack_rows(left, 1080);
+    ASSERT_LE(page.size(), 1080);
+    std::ranges::move(admin::unpack_rows(page), std::back_inserter(unpacked));
+    EXPECT_THAT(admin::unpack_rows(Bytes(page).first(page.size() / 2)), testing::IsEmpty());
+  }
+  EXPECT_THAT(unpacked, testing::UnorderedElementsAreArray(rows));
+}
+
+admin::Trace trace_from(AdminNet& net, size_t router) {
+  const auto trace = net[router].admin.tracer.start({});
+  EXPECT_TRUE(net.run_until([&] { return trace->finished; }, 4100ms));
+  return *trace;
+}
+
+TEST(Trace, ShowsThePathAndEachWayThatItCanFail) {
+  AdminNet net = town(70, 1);
+  for (size_t i = 0; i < net.size(); ++i) net[i].phone_at = net.context(69).id;
+  admin::Trace trace = trace_from(net, 0);
+  ASSERT_EQ(trace.hops.size(), 70);
+  EXPECT_EQ(trace.hops[30].name, "lamp-30");
+  EXPECT_EQ(trace.hops[69].outcome, Hop::Outcome::delivers);
+
+  net[5].phone_at = net.context(0).id;
+  EXPECT_TRUE(trace_from(net, 0).loops);
+  net[3].phone_at.reset();
+  EXPECT_EQ(trace_from(net, 0).hops.rbegin()->second.outcome, Hop::Outcome::unknown_phone);
+  net.kill(69);
+  net.run(5s);
+  trace = trace_from(net, 10);
+  EXPECT_EQ(trace.hops.at(0).outcome, Hop::Outcome::no_route);
+  EXPECT_EQ(trace.hops.at(0).next, hardware_of(69));
+}
+
+TEST(Management, AnAddressFollowsItsRouterThroughARestartAndGoesWithIt) {
+  const Prefix prefix = *parse_prefix("fd00::/64");
+  const auto manage = [&](size_t, Settings& settings) { settings.management = prefix; };
+  AdminNet net = town(8, 2, 1, manage);
+  const Prefix address = Prefix::of(admin::management_address(prefix, hardware_of(7)), 128);
+  const auto end_of_path = [&] {
+    size_t at = 0;
+    for (int hop = 0; hop < 9 && net.host(at).prefixes.contains(address); ++hop)
+      at = router_at(net.host(at).prefixes[address]->address);
+    return at;
+  };
+  EXPECT_EQ(end_of_path(), 7);
+  net.start(7, net.context(7).settings);
+  net.run(5s);
+  EXPECT_EQ(end_of_path(), 7);
+  net.kill(7);
+  net.run(5s);
+  EXPECT_EQ(end_of_path(), 0);
+  EXPECT_EQ(net.host(0).prefixes.at(prefix), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
