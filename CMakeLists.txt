@@ -58,6 +58,8 @@ else()
   target_compile_definitions(tidemesh_core PUBLIC "FMT_STATIC_THOUSANDS_SEPARATOR=','")
 endif()
 
+include(web/embed_page.cmake)
+
 if(TIDEMESH_DAEMON)
   add_subdirectory(src)
 endif()

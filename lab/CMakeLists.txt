@@ -21,21 +21,9 @@ set(CLOCKS_LIBRARY ${CMAKE_CURRENT_BINARY_DIR}/libclocks.so)
 set_source_files_properties(procs/clocks.cpp PROPERTIES
   OBJECT_DEPENDS ${CLOCKS_LIBRARY} COMPILE_DEFINITIONS CLOCKS_LIBRARY="${CLOCKS_LIBRARY}")
 
-# The report's page is compiled in, so that the installed program needs no other file.
-function(read_assets variable)
-  foreach(name ${ARGN})
-    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS html/assets/${name})
-    file(READ html/assets/${name} text)
-    string(APPEND all "${text}")
-  endforeach()
-  set(${variable} "${all}" PARENT_SCOPE)
-endfunction()
-read_assets(STYLE page.css)
-read_assets(SCRIPT common.js map.js charts.js page.js)
-read_assets(PAGE page.html)
-set(RUN "@RUN@")
-string(CONFIGURE "${PAGE}" PAGE @ONLY)
-file(CONFIGURE OUTPUT generated/page.inc CONTENT "R\"page(@PAGE@)page\"\n" @ONLY)
+set(RUN "@RUN@") # filled in when a report is written
+embed_page(page html/assets/page.html STYLE ../web/page.css
+  SCRIPT ../web/common.js ../web/map.js html/assets/run.js html/assets/charts.js html/assets/page.js)
 target_include_directories(tidemesh_lab PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 add_executable(tidemesh-lab main.cpp)

@@ -23,17 +23,27 @@ add_custom_command(OUTPUT ${bpf_object} DEPENDS ${bpf_source} DEPFILE ${bpf_obje
 set_source_files_properties(linux/kernel/programs.cpp PROPERTIES
   OBJECT_DEPENDS ${bpf_object} COMPILE_DEFINITIONS TIDEMESH_BPF_OBJECT="${bpf_object}")
 
+set(counters ${CMAKE_CURRENT_BINARY_DIR}/generated/counters.inc)
+string(REGEX REPLACE "/[^/;]+\\.cpp" "/*.[ch]pp" core_folders "${CORE_SOURCES}")
+list(REMOVE_DUPLICATES core_folders)
+file(GLOB core_files CONFIGURE_DEPENDS ${core_folders})
+add_custom_command(OUTPUT ${counters} DEPENDS list_counters.cmake ${core_files} VERBATIM
+  COMMAND ${CMAKE_COMMAND} "-DSOURCES=${core_files}" -DOUTPUT=${counters} -P ${CMAKE_CURRENT_SOURCE_DIR}/list_counters.cmake)
+
+embed_page(live_map ../web/live_map.html STYLE ../web/page.css SCRIPT ../web/common.js ../web/map.js ../web/live_map.js)
+
 # The daemon but for main(), so that tests can link it.
 file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
-add_library(tidemesh_shell STATIC ${SHELL_SOURCES})
+add_library(tidemesh_shell STATIC ${SHELL_SOURCES} ${counters})
+target_include_directories(tidemesh_shell PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_include_directories(tidemesh_shell SYSTEM PUBLIC ${JSON_INCLUDE} PRIVATE ${TOML_INCLUDE})
 target_include_directories(tidemesh_shell SYSTEM PUBLIC ${KERNEL_INCLUDE_DIRS})
 target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
-  daemon/daemon.cpp PROPERTIES COMPILE_OPTIONS -Os)
+  daemon/daemon.cpp daemon/desk.cpp daemon/live_map.cpp daemon/roster.cpp PROPERTIES COMPILE_OPTIONS -Os)
 
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)

@@ -104,6 +104,7 @@ void list(Event& event, auto&& field) {
   field("kind", event.kind);
   const EventKind kind = event.kind;
   if (kind == ready) return;
+  if (kind == neighbour_up || kind == neighbour_down) field("router", event.router);
   if (kind == neighbour_up || kind == neighbour_down || kind == problem) return field("detail", event.detail);
   field("address", event.address);
   if (kind != location) field("phone", event.phone);
@@ -197,9 +198,12 @@ void from_json(const Json& json, T& value) {
 inline std::string describe_event(const Json& event) {
   std::string line = event.at("kind");
   for (const auto& field : event.items()) {
-    if (field.key() == "kind" || field.key() == "t") continue;
-    line += field.key() == "detail" ? ": " : " " + field.key() + "=";
-    line += field.value().is_string() ? field.value().get<std::string>() : field.value().dump();
+    const std::string& key = field.key();
+    if (key == "kind" || key == "t" || key == "time" || key == "router_name") continue;
+    const bool named = key == "router" && !event.value("router_name", Json()).is_null();
+    const Json& value = named ? event.at("router_name") : field.value();
+    line += key == "detail" ? ": " : " " + key + "=";
+    line += value.is_string() ? value.get<std::string>() : value.dump();
   }
   return line;
 }

@@ -1,5 +1,4 @@
 #include <CLI/CLI.hpp>
-#include <ctime>
 
 #include "ctl/tables.hpp"
 #include "linux/io/system.hpp"
@@ -17,7 +16,7 @@ struct Options {
 // Calls `each` with every line before the end. Throws std::invalid_argument if the request is refused.
 void ask(const Options& options, const std::function<void(Json)>& each) {
   const os::Fd socket(os::check(::socket(AF_UNIX, SOCK_STREAM, 0), "cannot open a socket"));
-  const timeval patience{.tv_sec = 10};
+  const timeval patience{.tv_sec = 15};
   os::set_option(socket, SOL_SOCKET, SO_SNDTIMEO, patience);
   if (options.request["command"] != "monitor") os::set_option(socket, SOL_SOCKET, SO_RCVTIMEO, patience);
   os::check(os::connect_to(socket, os::unix_address(options.socket)),
@@ -44,39 +43,76 @@ void ask(const Options& options, const std::function<void(Json)>& each) {
 void print_event(const Json& line) {
   if (line.contains("dropped")) fmt::print("({} events were dropped)\n", line["dropped"].dump());
   if (!line.contains("kind")) return;
-  const std::chrono::duration<double> age =
-      os::now().time_since_epoch() - std::chrono::duration<double>(line["t"].get<double>());
-  const auto wall = std::chrono::floor<std::chrono::milliseconds>(
-      std::chrono::system_clock::now().time_since_epoch() - age);
-  const std::time_t second = wall / 1s;
-  const std::tm& local = *std::localtime(&second);
-  fmt::print("{:02}:{:02}:{:02}.{:03} {}\n", local.tm_hour, local.tm_min, local.tm_sec, wall.count() % 1000,
-             describe_event(line));
+  fmt::print("{} {}\n", line.at("time").get<std::string>(), describe_event(line));
 }
 
-int run(const Options& options) {
+// Returns the exit status.
+int print_answer(const Options& options, const std::vector<Json>& lines) {
   const std::string command = options.request["command"];
+  const bool single = command == "status" || command == "metrics" || command == "history";
+  if (command == "topology") {
+    fmt::print("{}\n", ctl::network_graph(lines).dump(options.json ? -1 : 2));
+  } else if (options.json) {
+    fmt::print("{}\n", (single ? lines.at(0) : Json(lines)).dump());
+  } else {
+    fmt::print("{}", ctl::format_answer(command, lines));
+  }
+  if ((command == "find" || command == "trace") && lines.empty())
+    throw std::runtime_error("no lease is known for " + options.request["what"].get<std::string>());
+  const bool failed = (command == "trace" && lines.back().at("outcome") != "delivers") ||
+                      (command == "history" && lines.at(0).at("phone").is_null());
+  return failed ? 1 : 0;
+}
+
+int run(Options options) {
+  const std::string command = options.request["command"];
+  // Names may have to be gathered, which a script that reads ids does not need.
+  if (!options.json && (command == "routes" || command == "leases" || command == "find"))
+    options.request["names"] = true;
   std::vector<Json> lines;
   ask(options, [&](Json line) {
     if (command != "monitor") return lines.push_back(std::move(line));
     options.json ? fmt::print("{}\n", line.dump()) : print_event(line);
     std::fflush(stdout);
   });
-  if (options.json) {
-    fmt::print("{}\n", (command == "status" || command == "metrics" ? lines.at(0) : Json(lines)).dump());
-  } else if (command == "status") {
-    fmt::print("{}", ctl::format_status(lines.at(0)));
-  } else if (command == "metrics") {
-    fmt::print("{}", lines.at(0).at("text").get<std::string>());
-  } else if (command == "find") {
-    for (const Json& lease : lines)
-      fmt::print("{}{}", &lease == lines.data() ? "" : "\n", ctl::format_found(lease));
-  } else {
-    fmt::print("{}", ctl::format_list(command, lines));
-  }
-  if (command == "find" && lines.empty())
-    throw std::runtime_error("no lease is known for " + options.request["what"].get<std::string>());
-  return 0;
+  return print_answer(options, lines);
+}
+
+void declare_commands(CLI::App& app, Json& request) {
+  const auto text = [&](CLI::App* command, const char* key, const char* help) {
+    return command->add_option_function<std::string>(
+        key, [&request, key](const std::string& value) { request[key] = value; }, help);
+  };
+  app.add_subcommand("status", "This router's state and counters");
+  app.add_subcommand("neighbours", "Routers in range, and the cost of each link")->alias("neighbors");
+  app.add_subcommand("routes", "Routes to routers and prefixes");
+  app.add_subcommand("leases", "Every lease in the district, and where its phone is");
+  app.add_subcommand("conflicts", "Duplicate addresses and cloned MACs");
+  app.add_subcommand("metrics", "Metrics in Prometheus's format");
+  app.add_subcommand("routers", "Every router in the district, up or down");
+  app.add_subcommand("topology", "Routers and links, as a NetJSON NetworkGraph");
+  text(app.add_subcommand("find", "Where a phone is, since when, and by which next hop"), "what",
+       "An IP or MAC address")
+      ->required();
+  text(app.add_subcommand("trace", "The path to a phone, and where it fails"), "what", "An IP or MAC address")
+      ->required();
+  CLI::App* ban = app.add_subcommand("ban", "Shut a phone out of the whole district");
+  text(ban, "what", "A MAC address")->required();
+  text(ban, "note", "Why, for the list of bans");
+  text(app.add_subcommand("unban", "Lift a ban"), "what", "A MAC address")->required();
+  app.add_subcommand("bans", "The phones that are banned");
+  CLI::App* history = app.add_subcommand("history", "Who had an address at some time");
+  text(history, "what", "An IP address")->required();
+  text(history, "time", "Such as 2027-01-05T14:03:00Z; the default is now");
+  app.add_subcommand("takeover", "Make this standby border the active one");
+  CLI::App* monitor = app.add_subcommand("monitor", "Print events as they happen");
+  monitor
+      ->add_option_function<std::vector<std::string>>(
+          "--kinds", [&](const auto& kinds) { request["kinds"] = kinds; },
+          "Only these, such as lease,conflict")
+      ->delimiter(',');
+  monitor->add_option_function<uint32_t>(
+      "--sample", [&](uint32_t sample) { request["sample"] = sample; }, "Follow one address in N");
 }
 
 }  // namespace
@@ -88,24 +124,7 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", "tidemeshctl " TIDEMESH_VERSION);
   app.add_option("-s,--socket", options.socket, "The daemon's control socket")->capture_default_str();
   app.add_flag("--json", options.json, "Print JSON");
-  app.add_subcommand("status", "This router's state and counters");
-  app.add_subcommand("neighbours", "Routers in range, and the cost of each link")->alias("neighbors");
-  app.add_subcommand("routes", "Routes to routers and prefixes");
-  app.add_subcommand("leases", "Every lease in the district, and where its phone is");
-  app.add_subcommand("conflicts", "Duplicate addresses and cloned MACs");
-  app.add_subcommand("metrics", "Metrics in Prometheus's format");
-  app.add_subcommand("find", "Where a phone is, since when, and by which next hop")
-      ->add_option_function<std::string>(
-          "what", [&](const std::string& what) { options.request["what"] = what; }, "An IP or MAC address")
-      ->required();
-  CLI::App* monitor = app.add_subcommand("monitor", "Print events as they happen");
-  monitor
-      ->add_option_function<std::vector<std::string>>(
-          "--kinds", [&](const auto& kinds) { options.request["kinds"] = kinds; },
-          "Only these, such as lease,conflict")
-      ->delimiter(',');
-  monitor->add_option_function<uint32_t>(
-      "--sample", [&](uint32_t sample) { options.request["sample"] = sample; }, "Follow one address in N");
+  declare_commands(app, options.request);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

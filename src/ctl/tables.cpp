@@ -25,7 +25,17 @@ std::string cell(const Json& value) {
   if (value.is_null()) return "-";
   if (value.is_boolean()) return value ? "yes" : "no";
   if (value.is_object()) return cell(value.at("address")) + "%" + cell(value.at("name"));  // a next hop
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  if (!value.is_string()) return value.dump();
+  // Names and notes come from other routers, and must not drive the terminal.
+  std::string text = value;
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < ' '; }, '?');
+  return text;
+}
+
+// The name under the first key, or failing that the id under the second.
+std::string name_or_id(const Json& line, const char* name, const char* id) {
+  return cell(line.at(line.at(name).is_null() ? id : name));
 }
 
 std::string span(double seconds) {
@@ -42,21 +52,23 @@ std::string state_of(const Json& lease) {
 }
 
 Row neighbour_row(const Json& line) {
-  return {cell(line.at("at")),       cell(line.at("up")),     line.at("tidemesh") ? "tidemesh" : "babel",
-          cell(line.at("cost")),     cell(line.at("rxcost")), cell(line.at("txcost")),
-          span(line.at("silent_s")), cell(line.at("note"))};
+  return {cell(line.at("at")),     cell(line.at("router_name")),
+          cell(line.at("up")),     line.at("tidemesh") ? "tidemesh" : "babel",
+          cell(line.at("cost")),   cell(line.at("rxcost")),
+          cell(line.at("txcost")), span(line.at("silent_s")),
+          cell(line.at("note"))};
 }
 
 Row route_row(const Json& line) {
-  return {cell(line.at("prefix")), cell(line.at("router")), cell(line.at("seqno")), cell(line.at("metric")),
-          cell(line.at("via"))};
+  return {cell(line.at("prefix")), cell(line.at("router")), cell(line.at("router_name")),
+          cell(line.at("seqno")),  cell(line.at("metric")), cell(line.at("via"))};
 }
 
 Row lease_row(const Json& line) {
   Row row{cell(line.at("address")), cell(line.at("phone")), state_of(line), span(line.at("remaining_s"))};
   const Json& location = line.at("location");
   if (location.is_null() || !line.at("holder")) return row;
-  row.insert(row.end(), {cell(location.at("router")), span(location.at("age_s")),
+  row.insert(row.end(), {name_or_id(location, "router_name", "router"), span(location.at("age_s")),
                          location.at("here") ? "here" : cell(location.at("via"))});
   return row;
 }
@@ -66,18 +78,68 @@ Row conflict_row(const Json& line) {
           cell(line.at("loser")), cell(line.at("settled")), span(line.at("age_s"))};
 }
 
-}  // namespace
+Row router_row(const Json& line) {
+  std::string keys;
+  for (const Json& key : line.at("keys")) keys += (keys.empty() ? "" : ",") + cell(key);
+  std::string note = line.at("shares_id") ? "another router has this id" : "";
+  if (line.at("state") == "up" && line.at("ready") != true)
+    note = line.at("ready").is_null() ? "did not answer" : "catching up";
+  const bool only_seen = line.at("state") == "down" && line.at("since").is_null();
+  return {
+      cell(line.at("name")),    cell(line.at("id")),
+      cell(line.at("state")),   only_seen ? "after " + cell(line.at("last_seen")) : cell(line.at("since")),
+      cell(line.at("version")), keys.empty() ? "-" : keys,
+      cell(line.at("phones")),  cell(line.at("disk")),
+      cell(line.at("uplink")),  cell(line.at("staged")),
+      cell(line.at("address")), note};
+}
+
+Row hop_row(const Json& line) {
+  const std::map<std::string, std::string> outcomes{
+      {"forwards", "forwards to {next}"},
+      {"delivers", "delivers to {address} ({phone})"},
+      {"banned", "FAILS: {phone} is here, but banned"},
+      {"no_route", "FAILS: no route to {next}, where the phone was last"},
+      {"unknown_phone", "FAILS: does not know where {address} is"},
+      {"loop", "FAILS: a loop, on to {next} again"},
+      {"no_answer", "FAILS: does not answer"},
+      {"stock_neighbour", "forwards to a stock Babel router, which cannot be asked"}};
+  const auto outcome = outcomes.find(line.at("outcome"));
+  return {
+      cell(line.at("hop")), name_or_id(line, "name", "id"), cell(line.at("cost")),
+      fmt::format(fmt::runtime(outcome != outcomes.end() ? outcome->second : "?"),
+                  fmt::arg("next", name_or_id(line, "next_name", "next")),
+                  fmt::arg("address", cell(line.at("address"))), fmt::arg("phone", cell(line.at("phone"))))};
+}
+
+Row ban_row(const Json& line) { return {cell(line.at("phone")), cell(line.at("note"))}; }
+
+std::string format_history(const Json& line) {
+  const std::string at = fmt::format("{} at {}", cell(line.at("address")), cell(line.at("time")));
+  if (!line.at("recorded")) return fmt::format("This router has no record of {}.\n", at);
+  if (line.at("phone").is_null()) return fmt::format("Nobody had {}.\n", at);
+  return fmt::format("{} had {}: from {} or earlier{}.\n", cell(line.at("phone")), at, cell(line.at("from")),
+                     line.at("until").is_null() ? "" : ", until " + cell(line.at("until")));
+}
 
 std::string format_status(const Json& status) {
-  std::vector<Row> rows{{"router", cell(status.at("id"))}, {"uptime", span(status.at("uptime_s"))}};
+  std::vector<Row> rows{{"name", cell(status.at("name"))},
+                        {"router", cell(status.at("id"))},
+                        {"uptime", span(status.at("uptime_s"))}};
   for (const char* key : {"version", "pool", "routes", "forwarding", "ready", "routers", "neighbours",
                           "leases", "phones", "conflicts", "behind"}) {
     rows.push_back({key, cell(status.at(key))});
   }
   const std::string disk_error = status.at("disk_error");
   rows.push_back({"disk", disk_error.empty() ? "ok" : disk_error});
-  if (!status.at("uplink").is_null())
-    rows.push_back({"upstream", status.at("uplink") ? "working" : "failed"});
+  const std::map<Json, std::string> ways_out{{"working", "yes"},
+                                             {"doubtful", "DOUBTFUL: no uplink's provider answers"},
+                                             {"none", "NONE: phones here cannot reach the internet"}};
+  rows.push_back({"way out", ways_out.at(status.at("way_out"))});
+  if (!status.at("uplink_state").is_null()) rows.push_back({"upstream", cell(status.at("uplink_state"))});
+  if (!status.at("address").is_null()) rows.push_back({"management", cell(status.at("address"))});
+  if (const Json& error = status.at("history_error"); !error.is_null())
+    rows.push_back({"history", error.get<std::string>().empty() ? "ok" : cell(error)});
   for (const Json& each : status.at("interfaces")) {
     rows.push_back({cell(each.at("role")), cell(each.at("name")) + (each.at("up") ? " (up)" : " (down)")});
   }
@@ -99,10 +161,18 @@ std::string format_list(const std::string& command, const std::vector<Json>& lin
     Row (*row)(const Json&);
   };
   const std::map<std::string, Table> tables{
-      {"neighbours", {{"NEIGHBOUR", "UP", "SPEAKS", "COST", "RX", "TX", "SILENT", "NOTE"}, neighbour_row}},
-      {"routes", {{"PREFIX", "ROUTER", "SEQNO", "METRIC", "VIA"}, route_row}},
+      {"neighbours",
+       {{"NEIGHBOUR", "NAME", "UP", "SPEAKS", "COST", "RX", "TX", "SILENT", "NOTE"}, neighbour_row}},
+      {"routes", {{"PREFIX", "ROUTER", "NAME", "SEQNO", "METRIC", "VIA"}, route_row}},
       {"leases", {{"ADDRESS", "PHONE", "STATE", "LEFT", "ROUTER", "SINCE", "VIA"}, lease_row}},
+      {"routers",
+       {{"NAME", "ID", "STATE", "SINCE", "VERSION", "KEYS", "PHONES", "DISK", "UPLINK", "STAGED", "ADDRESS",
+         "NOTE"},
+        router_row}},
+      {"trace", {{"HOP", "ROUTER", "COST", "WHAT IT DOES"}, hop_row}},
+      {"bans", {{"PHONE", "NOTE"}, ban_row}},
       {"conflicts", {{"KIND", "ADDRESS", "WINNER", "LOSER", "SETTLED", "AGE"}, conflict_row}}};
+  if (!tables.contains(command)) return {};
   const Table& table = tables.at(command);
   std::vector<Row> rows{table.heading};
   std::ranges::transform(lines, std::back_inserter(rows), table.row);
@@ -120,13 +190,37 @@ std::string format_found(const Json& lease) {
     rows.push_back({"router", "unknown"});
     return aligned(rows);
   }
-  rows.push_back({"router", cell(location.at("router")) + (location.at("here") ? " (this one)" : "")});
+  rows.push_back(
+      {"router", name_or_id(location, "router_name", "router") + (location.at("here") ? " (this one)" : "")});
+  rows.push_back({"id", cell(location.at("router"))});
   rows.push_back({"since", fmt::format("{} ago, at version {}", span(location.at("age_s")),
                                        cell(location.at("version")))});
   if (!location.at("here"))
     rows.push_back({"next hop", location.at("via").is_null() ? "none: that router cannot be reached"
                                                              : cell(location.at("via"))});
   return aligned(rows);
+}
+
+}  // namespace
+
+std::string format_answer(const std::string& command, const std::vector<Json>& lines) {
+  if (command == "status") return format_status(lines.at(0));
+  if (command == "metrics") return lines.at(0).at("text");
+  if (command == "history") return format_history(lines.at(0));
+  if (command != "find") return format_list(command, lines);
+  std::string text;
+  for (const Json& lease : lines) text += (text.empty() ? "" : "\n") + format_found(lease);
+  return text;
+}
+
+Json network_graph(const std::vector<Json>& lines) {
+  Json graph = lines.at(0).at("graph");
+  graph["nodes"] = graph["links"] = Json::array();
+  for (const Json& line : lines) {
+    if (line.contains("node")) graph["nodes"].push_back(line["node"]);
+    if (line.contains("link")) graph["links"].push_back(line["link"]);
+  }
+  return graph;
 }
 
 }  // namespace tidemesh::ctl

@@ -5,9 +5,8 @@
 // The daemon's answers, for people.
 namespace tidemesh::ctl {
 
-std::string format_status(const Json& status);
-// `command` is neighbours, routes, leases or conflicts.
-std::string format_list(const std::string& command, const std::vector<Json>& lines);
-std::string format_found(const Json& lease);
+std::string format_answer(const std::string& command, const std::vector<Json>& lines);
+// Joins the lines of `topology` into one NetJSON object.
+Json network_graph(const std::vector<Json>& lines);
 
 }  // namespace tidemesh::ctl

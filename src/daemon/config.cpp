@@ -11,7 +11,10 @@
 namespace tidemesh::shell {
 namespace {
 
-constexpr auto kKeys = std::to_array<std::string_view>({"pool",
+constexpr auto kKeys = std::to_array<std::string_view>({"name",
+                                                        "position",
+                                                        "management",
+                                                        "pool",
                                                         "ipv6",
                                                         "mesh",
                                                         "access",
@@ -28,11 +31,15 @@ constexpr auto kKeys = std::to_array<std::string_view>({"pool",
                                                         "link_kbps",
                                                         "hostapd",
                                                         "uplink",
+                                                        "uplink_preference",
                                                         "uplink_check",
                                                         "uplink_interval_ms",
                                                         "state_dir",
                                                         "control_socket",
                                                         "metrics_listen",
+                                                        "map_listen",
+                                                        "isolate_phones",
+                                                        "history_days",
                                                         "log_movements",
                                                         "drain_ms"});
 
@@ -147,9 +154,40 @@ Prefix resolver_in(const Value& value, const Pool& pool) {
   return resolver;
 }
 
+std::string host_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return std::string(name.data()).substr(0, kLongestName);
+}
+
+void read_identity(const ConfigFile& file, Settings& settings) {
+  settings.name = host_name();
+  if (const auto value = file.find("name")) {
+    settings.name = value->text();
+    if (settings.name.size() > kLongestName)
+      value->refuse(fmt::format("is longer than {} bytes", kLongestName));
+  }
+  if (const auto value = file.find("position")) {
+    const std::vector<Value> degrees = value->list(2);
+    if (degrees.size() != 2) value->refuse("must be a latitude and a longitude, such as [53.54, 9.98]");
+    settings.position = Position::at(degrees[0].decimal(-90, 90), degrees[1].decimal(-180, 180));
+  }
+  if (const auto value = file.find("management")) {
+    settings.management = prefix_in(*value, false);
+    if (settings.management->length != 64) value->refuse(R"(must be a /64, such as "fd5e:7a1d:e000::/64")");
+    if (settings.pool.ipv6 && settings.pool.ipv6->contains(*settings.management))
+      value->refuse("is inside the phones' ipv6 prefix");
+  }
+  if (const auto value = file.find("uplink_preference")) {
+    if (!file.find("uplink")) value->refuse("is only for a router with an uplink");
+    settings.uplink_preference = value->number(1, 255);
+  }
+}
+
 Settings read_settings(const ConfigFile& file) {
   Settings settings{.pool = read_pool(file)};
   read_authentication(file, settings);
+  read_identity(file, settings);
   if (const auto value = file.find("routes")) {
     settings.routes = value->one_of({"plain", "anchored"}) == 0 ? RouteMode::plain : RouteMode::anchored;
   }
@@ -240,7 +278,7 @@ std::string socket_path_in(const Value& value, size_t longest) {
   return path;
 }
 
-Endpoint endpoint_in(const Value& value) {
+Endpoint endpoint_in(const Value& value, const Settings& settings) {
   const std::string text = value.text();
   const size_t colon = std::min(text.rfind(':'), text.size() - 1);
   std::string host = text.substr(0, colon);
@@ -248,11 +286,14 @@ Endpoint endpoint_in(const Value& value) {
   if (bracketed) host = host.substr(1, host.size() - 2);
   const std::optional<Prefix> address = parse_address(host);
   uint16_t port = 0;
-  if (text[colon] != ':' || !address || address->v4 == bracketed ||
+  const bool management = host == "management";
+  if (management && !settings.management) value.refuse("needs the key management");
+  if (text[colon] != ':' || !(management || (address && address->v4 != bracketed)) ||
       !parse_number(text.substr(colon + 1), port, 10) || port == 0) {
-    value.refuse(R"(must be an address and a port, such as "127.0.0.1:9641" or "[::1]:9641")");
+    value.refuse(
+        R"(must be an address and a port, such as "127.0.0.1:9641", "[::1]:9641" or "management:9641")");
   }
-  return {*address, port};
+  return {address, port};
 }
 
 }  // namespace
@@ -275,7 +316,12 @@ Config read_config(const std::string& path) {
   }
   if (const auto value = file.find("state_dir")) config.state_dir = value->path();
   if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
-  if (const auto value = file.find("metrics_listen")) config.metrics_listen = endpoint_in(*value);
+  if (const auto value = file.find("metrics_listen"))
+    config.metrics_listen = endpoint_in(*value, config.settings);
+  if (const auto value = file.find("map_listen")) config.map_listen = endpoint_in(*value, config.settings);
+  if (const auto value = file.find("isolate_phones")) config.isolate_phones = value->flag();
+  if (const auto value = file.find("history_days"))
+    config.history = std::chrono::days(value->number(0, 3660));
   if (const auto value = file.find("log_movements")) config.log_movements = value->flag();
   if (const auto value = file.find("drain_ms"))
     config.drain = std::chrono::milliseconds(value->number(0, 60'000));
@@ -294,6 +340,9 @@ std::vector<std::string> warnings_about(const Config& config) {
 }
 
 std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh) {
+  if (old.settings.name != fresh.settings.name) return "name";
+  if (old.settings.management != fresh.settings.management) return "management";
+  if (old.settings.uplink_preference != fresh.settings.uplink_preference) return "uplink_preference";
   if (old.settings.pool.ipv4 != fresh.settings.pool.ipv4) return "pool";
   if (old.settings.pool.ipv6 != fresh.settings.pool.ipv6) return "ipv6";
   if (old.settings.routes != fresh.settings.routes) return "routes";
@@ -304,6 +353,8 @@ std::optional<std::string_view> needs_restart(const Config& old, const Config& f
   if (old.state_dir != fresh.state_dir) return "state_dir";
   if (old.control_socket != fresh.control_socket) return "control_socket";
   if (old.metrics_listen != fresh.metrics_listen) return "metrics_listen";
+  if (old.map_listen != fresh.map_listen) return "map_listen";
+  if (old.history != fresh.history) return "history_days";
   return std::nullopt;
 }
 

@@ -11,7 +11,7 @@ namespace tidemesh::shell {
 enum class BackEnd : uint8_t { bpf, netlink };
 
 struct Endpoint {
-  Prefix address;
+  std::optional<Prefix> address;  // none for the management address
   uint16_t port = 0;
   bool operator==(const Endpoint&) const = default;
 };
@@ -28,6 +28,9 @@ struct Config {
   std::string state_dir = "/var/lib/tidemesh";
   std::string control_socket = "/run/tidemesh/control";
   std::optional<Endpoint> metrics_listen;
+  std::optional<Endpoint> map_listen;
+  bool isolate_phones = false;
+  std::chrono::days history{};  // none by default
   bool log_movements = false;
   Duration drain = kUsualDrain;
 };

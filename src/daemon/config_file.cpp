@@ -63,6 +63,13 @@ int64_t Value::number(int64_t least, int64_t most) const {
   return *value;
 }
 
+double Value::decimal(double least, double most) const {
+  const std::optional<double> value = node_->value<double>();
+  if (!value || !(*value >= least && *value <= most))
+    refuse(fmt::format("must be a number from {} to {}", least, most));
+  return *value;
+}
+
 std::string Value::text() const {
   if (!node_->is_string()) refuse("must be text, in quotes");
   const std::string_view value = os::trim(node_->as_string()->get());

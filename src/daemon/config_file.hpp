@@ -18,6 +18,7 @@ class Value {
   std::vector<Value> list(size_t most) const;
   bool flag() const;
   int64_t number(int64_t least, int64_t most) const;
+  double decimal(double least, double most) const;
   std::string text() const;
   // From the folder of the configuration file.
   std::string path() const;

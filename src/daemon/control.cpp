@@ -1,33 +1,19 @@
 #include "daemon/control.hpp"
 
+#include "daemon/http.hpp"
+#include "daemon/live_map.hpp"
 #include "daemon/metrics.hpp"
 
 namespace tidemesh::shell {
 namespace {
 
-// A page takes about a millisecond to make, which a handover may have to wait.
-constexpr size_t kPageLines = 128;
 constexpr uint32_t kPageAddresses = 4096;
 constexpr size_t kMaxUnsent = 256 << 10;
 // Events are sent when the daemon is awake anyway, or else at the later of these.
 constexpr Duration kEventsWait = 50ms;
 constexpr Duration kEventsLimit = 90ms;
-constexpr std::string_view kEnd = "{\"end\":true}\n";
-
-std::string line_of(const Json& object) {
-  return object.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
-}
 
 double seconds(Time time) { return std::chrono::duration<double>(time.time_since_epoch()).count(); }
-
-os::StreamServer::Reply once(std::string text) {
-  return {[text = std::move(text)](std::string& out) {
-    out += text;
-    return false;
-  }};
-}
-
-os::StreamServer::Reply one_object(const Json& object) { return once(line_of(object).append(kEnd)); }
 
 uint32_t sample_in(const Json& request) {
   const Json sample = request.value("sample", Json(1U));
@@ -41,58 +27,72 @@ uint32_t bit_of(EventKind kind) { return 1U << static_cast<int>(kind); }
 
 }  // namespace
 
-Control::Control(os::EventLoop& loop, const Config& config)
+Control::Control(os::EventLoop& loop, const Config& config, uint32_t hardware)
     : config_(config),
       socket_(loop, os::listen_at_path(config.control_socket), "\n",
               [this](std::string_view line) { return on_request(line); }) {
-  if (!config.metrics_listen) return;
-  http_.emplace(loop, os::listen_at_port(config.metrics_listen->address, config.metrics_listen->port),
-                "\r\n\r\n", [this](std::string_view request) { return on_http(request); });
+  const auto serve_http = [&](const Endpoint& at, os::StreamServer::Handler handler) {
+    const Prefix address =
+        at.address ? *at.address
+                   : Prefix::of(admin::management_address(*config.settings.management, hardware), 128);
+    http_.emplace_back(loop, os::listen_at_port(address, at.port), "\r\n\r\n", std::move(handler));
+  };
+  if (config.metrics_listen)
+    serve_http(*config.metrics_listen, [this](std::string_view request) { return on_scrape(request); });
+  if (config.map_listen) {
+    serve_http(*config.map_listen, [this](std::string_view request) {
+      return serve_map(request, [this](const Json& asked) { return on_request(line_of(asked)); });
+    });
+  }
 }
 
 Control::~Control() { unlink(config_.control_socket.c_str()); }
 
-Control::Reply Control::on_request(std::string_view line) {
+Reply Control::on_request(std::string_view line) {
   try {
     // The depth is limited because copying a value recurses.
     const Json request = Json::parse(
         line, [](int depth, Json::parse_event_t, Json&) { return depth < 4; }, false);
     if (!request.is_object())
       throw std::invalid_argument(R"(a request is one line such as {"command":"status"})");
-    return dispatch(request);
+    const Reply reply = dispatch(request);
+    return request.value("names", false) ? source_.desk->with_names(reply) : reply;
   } catch (const std::invalid_argument& error) {
-    return once(line_of({{"error", error.what()}}));
+    return {once(line_of({{"error", error.what()}}))};
   } catch (const Json::exception& error) {
-    return once(line_of({{"error", error.what()}}));
+    return {once(line_of({{"error", error.what()}}))};
   }
 }
 
-Control::Reply Control::dispatch(const Json& request) {
+Reply Control::dispatch(const Json& request) {
   const std::string command = request.value("command", "");
   const Router& router = *source_.router;
-  if (command == "status") return one_object(source_.status());
+  if (command == "status") return {one_object(source_.status())};
   if (command == "neighbours") return list(router.neighbours());
   if (command == "routes") return list(router.routes());
   if (command == "leases") return all_leases(sample_in(request));
-  if (command == "find") return list(find(request.value("what", "")));
+  if (command == "find") return list(source_.desk->find(request.value("what", "")));
   if (command == "conflicts") return list(router.conflicts());
-  if (command == "metrics") return one_object({{"text", metrics()}});
+  if (command == "metrics") return {one_object({{"text", metrics()}})};
   if (command == "monitor") return monitor(request);
+  if (std::optional<Reply> reply = source_.desk->on_request(command, request)) return *std::move(reply);
   throw std::invalid_argument(fmt::format(R"(unknown command "{}")", command));
 }
 
-Control::Reply Control::on_http(std::string_view request) {
-  const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
-  const std::string body = found ? metrics() : "There is only GET /metrics.\n";
-  return once(
-      fmt::format("HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\nContent-Length: "
-                  "{}\r\nConnection: close\r\n\r\n{}",
-                  found ? "200 OK" : "404 Not Found", body.size(), body));
+Reply Control::on_scrape(std::string_view request) {
+  if (parse_get(request).path != "/metrics") return {not_found("There is only GET /metrics.")};
+  return {http_answer("text/plain; version=0.0.4", metrics())};
 }
 
-// The core knows interfaces only by number.
+// The core knows interfaces and routers only by number.
 Json Control::named(Json view) const {
   if (view.contains("location")) view["location"] = named(std::move(view["location"]));
+  if (view.contains("at")) {
+    const std::optional<RouterId> id = source_.router->admin().router_at(view["at"]);
+    view["router"] = id ? Json(*id) : Json();
+  }
+  if (view.contains("router"))
+    view["router_name"] = view["router"].is_null() ? Json() : source_.desk->name_of(view["router"]);
   for (const char* key : {"at", "via"}) {
     const auto hop = view.find(key);
     if (hop != view.end() && hop->is_object())
@@ -102,16 +102,13 @@ Json Control::named(Json view) const {
 }
 
 template <typename View>
-Control::Reply Control::list(std::vector<View> views) {
-  return {[this, views = std::move(views), next = size_t{0}](std::string& out) mutable {
-    for (const size_t end = std::min(next + kPageLines, views.size()); next < end; ++next)
-      out += line_of(named(views[next]));
-    if (next == views.size()) out += kEnd;
-    return next < views.size();
-  }};
+Reply Control::list(std::vector<View> views) {
+  const size_t count = views.size();
+  return {
+      paged(count, [this, views = std::move(views)](size_t index) { return line_of(named(views[index])); })};
 }
 
-Control::Reply Control::all_leases(uint32_t sample) {
+Reply Control::all_leases(uint32_t sample) {
   const Pool& pool = config_.settings.pool;
   const uint64_t first = (sample - pool.at(0).value % sample) % sample;
   return {[this, &pool, sample, next = first](std::string& out) mutable {
@@ -128,26 +125,13 @@ Control::Reply Control::all_leases(uint32_t sample) {
   }};
 }
 
-std::vector<LeaseView> Control::find(const std::string& what) const {
-  if (const std::optional<Mac> phone = parse_mac(what)) return source_.router->leases(*phone);
-  const Pool& pool = config_.settings.pool;
-  std::optional<Ipv4> address = parse_ipv4(what);
-  if (!address) {
-    const std::optional<Ipv6> ipv6 = parse_ipv6(what);
-    if (!ipv6) throw std::invalid_argument(fmt::format(R"("{}" is not an IP or MAC address)", what));
-    if (pool.ipv6) address = pool.address_of(*ipv6);
-  }
-  if (!address || !pool.leasable(*address)) return {};
-  return source_.router->leases(*address, 1);
-}
-
 std::string Control::metrics() const {
   Json neighbours = Json::array();
   for (const NeighbourView& neighbour : source_.router->neighbours()) neighbours.push_back(named(neighbour));
   return format_metrics(source_.status(), neighbours);
 }
 
-Control::Reply Control::monitor(const Json& request) {
+Reply Control::monitor(const Json& request) {
   const auto monitor = std::make_shared<Monitor>(Monitor{.sample = sample_in(request)});
   if (request.contains("kinds")) {
     monitor->kinds = 0;
@@ -184,8 +168,9 @@ void Control::publish(const Event& event) {
       ++monitor->dropped;
       continue;
     }
-    Json line = event;
+    Json line = named(event);
     line["t"] = seconds(now);
+    line["time"] = to_text(wall_now());
     monitor->lines += line_of(line);
     crowded |= monitor->lines.size() > kMaxUnsent / 16;
   }
@@ -198,8 +183,9 @@ Time Control::poll(Time now) {
     oldest_unsent_ = kNever;
     socket_.wake();
   }
-  return std::min({oldest_unsent_ == kNever ? kNever : oldest_unsent_ + kEventsLimit, socket_.poll(now),
-                   http_ ? http_->poll(now) : kNever});
+  Time due = std::min(oldest_unsent_ == kNever ? kNever : oldest_unsent_ + kEventsLimit, socket_.poll(now));
+  for (os::StreamServer& server : http_) due = std::min(due, server.poll(now));
+  return due;
 }
 
 }  // namespace tidemesh::shell

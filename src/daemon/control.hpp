@@ -1,30 +1,29 @@
 #pragma once
 
-#include "ctl/json.hpp"
-#include "daemon/config.hpp"
-#include "linux/io/stream_server.hpp"
-#include "router/router.hpp"
+#include "daemon/desk.hpp"
 
 namespace tidemesh::shell {
 
-// The control socket, and metrics over HTTP. docs/control.md has the requests.
+// The control socket, and metrics and the map over HTTP. docs/control.md has the requests.
 class Control {
  public:
   struct Source {
     const Router* router = nullptr;
+    Desk* desk = nullptr;
     std::function<Json()> status;
   };
 
-  Control(os::EventLoop& loop, const Config& config);
+  Control(os::EventLoop& loop, const Config& config, uint32_t hardware);
   ~Control();
 
   // Must come before the loop next waits.
   void serve(Source source) { source_ = std::move(source); }
   void publish(const Event& event);
   Time poll(Time now);
+  // Adds the names of the interfaces and routers in it.
+  Json named(Json view) const;
 
  private:
-  using Reply = os::StreamServer::Reply;
   struct Monitor {
     uint32_t kinds = ~0U;  // a bit for each
     uint32_t sample = 1;
@@ -34,21 +33,19 @@ class Control {
 
   Reply on_request(std::string_view line);
   Reply dispatch(const Json& request);
-  Reply on_http(std::string_view request);
+  Reply on_scrape(std::string_view request);
   Reply all_leases(uint32_t sample);
   Reply monitor(const Json& request);
-  std::vector<LeaseView> find(const std::string& what) const;
   std::string metrics() const;
   template <typename View>
   Reply list(std::vector<View> views);
-  Json named(Json view) const;
 
   const Config& config_;
   Source source_;
   std::vector<std::weak_ptr<Monitor>> monitors_;
   Time oldest_unsent_ = kNever;
   os::StreamServer socket_;
-  std::optional<os::StreamServer> http_;
+  std::list<os::StreamServer> http_;
 };
 
 }  // namespace tidemesh::shell

@@ -8,10 +8,14 @@
 
 #include <csignal>
 
+#include "daemon/identity.hpp"
+
 namespace tidemesh::shell {
 namespace {
 
 std::string undo_path(const Config& config) { return config.control_socket + ".undo"; }
+
+uint32_t hardware_of(Mac identity) { return RouterId{identity.number() << 40}.hardware(); }
 
 os::Fd take_signals() {
   std::signal(SIGPIPE, SIG_IGN);
@@ -48,7 +52,8 @@ Daemon::Daemon(std::string config_path, Config config)
       babel_port_(os::bind_babel_port()),
       store_(loop_, config_.state_dir,
              [this](std::string_view error) { router_.on_saved(os::now(), error); }),
-      control_(loop_, config_),
+      identity_(lasting_identity(config_)),
+      control_(loop_, config_, hardware_of(identity_)),
       kernel_(config_.settings.pool, undo_path(config_),
               config_.forwarding == BackEnd::bpf ? os::make_bpf_forwarding : os::make_netlink_forwarding),
       interfaces_(config_.interfaces, loop_, kernel_, *this),
@@ -56,11 +61,13 @@ Daemon::Daemon(std::string config_path, Config config)
             [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
               router_.on_mesh_packet(os::now(), arrived, from.interface, from.address, to, packet);
             }),
-      access_points_(loop_, config_.control_socket + ".h",
-                     [this](Time arrived, Mac phone, StationEvent event) {
-                       router_.on_station(os::now(), arrived, phone, event);
-                     }),
-      router_(config_.settings, *this, boot(), os::now()) {
+      access_points_(
+          loop_, config_.control_socket + ".h",
+          [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }),
+      router_(config_.settings, *this, boot(), os::now()),
+      desk_(config_, router_, [this](Mac phone, bool banned) { enforce_ban(phone, banned); }) {
+  if (const auto& prefix = config_.settings.management)
+    interfaces_.set_management(admin::management_address(*prefix, hardware_of(identity_)));
   if (!config_.interfaces.access.empty()) {
     access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {
       router_.on_access_frame(os::now(), frame.arrived, frame.bytes);
@@ -68,27 +75,21 @@ Daemon::Daemon(std::string config_path, Config config)
   }
   if (!config_.interfaces.uplink.empty())
     uplink_.emplace(loop_, kernel_.netlink, [this](Upstream state) { on_uplink(state); });
-  control_.serve({&router_, [this] { return status(); }});
+  control_.serve({&router_, &desk_, [this] { return status(); }});
   loop_.watch(signals_, [this] { on_signal(); });
   apply_config();
   drop_capabilities();
 }
 
 Boot Daemon::boot() {
-  Boot boot{.disk = store_.read()};
+  Boot boot{.hardware = identity_, .disk = store_.read()};
   os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
-  os::check(getrandom(boot.hardware.bytes.data(), boot.hardware.bytes.size(), 0), "cannot get random bytes");
-  for (const std::string& name : config_.interfaces.mesh) {
-    if (const os::Link* link = interfaces_.find(name); link != nullptr && link->mac) {
-      boot.hardware = *link->mac;
-      break;
-    }
-  }
   return boot;
 }
 
 void Daemon::run() {
-  os::log("tidemeshd {} started as router {}", TIDEMESH_VERSION, to_string(router_.status().id));
+  os::log("tidemeshd {} started as {}, router {}", TIDEMESH_VERSION, config_.settings.name,
+          to_string(router_.status().id));
   if (config_.settings.keys.empty()) os::log("authentication is off: anyone in range can join the mesh");
   for (const std::string& name : config_.interfaces.mesh) {
     if (const os::Link* link = interfaces_.find(name); link == nullptr || !link->up)
@@ -110,6 +111,7 @@ Time Daemon::poll() {
   due = std::min(due, router_.poll(os::now()));
   kernel_.netlink.flush();
   supervisor_.poll(now);
+  desk_.poll();
   return std::min(due, control_.poll(now));
 }
 
@@ -124,13 +126,24 @@ void Daemon::send_access(Bytes frame) {
 
 void Daemon::deauthenticate(Mac phone) { access_points_.deauthenticate(phone); }
 
+void Daemon::on_station(Time arrived, Mac phone, StationEvent event) {
+  if (event != StationEvent::disconnected && desk_.banned(phone)) return deauthenticate(phone);
+  router_.on_station(os::now(), arrived, phone, event);
+}
+
+void Daemon::enforce_ban(Mac phone, bool banned) {
+  kernel_.programs.set_banned(phone, banned);
+  if (banned) deauthenticate(phone);
+}
+
 void Daemon::report(const Event& event) {
   control_.publish(event);
+  desk_.on_event(event);
   const bool about_phone = event.kind >= EventKind::lease && event.kind <= EventKind::clone;
   if (event.kind == EventKind::problem) {
     os::log("{}", event.detail);
   } else if (!about_phone || config_.log_movements) {
-    os::log_line(describe_event(event));
+    os::log_line(describe_event(control_.named(event)));
   } else if (event.kind == EventKind::conflict) {
     os::log("conflict over {}", to_string(event.address));
   }
@@ -199,6 +212,7 @@ void Daemon::reload() {
 void Daemon::apply_config() {
   if (uplink_) uplink_->configure(config_.uplink_check);
   kernel_.programs.set_networks(os::networks_behind_border(config_.settings, config_.open_prefixes));
+  kernel_.programs.tables().isolate_phones = config_.isolate_phones ? 1 : 0;
   const std::span ports(kernel_.programs.tables().open_ports);
   std::fill(std::ranges::copy(config_.open_ports, ports.begin()).out, ports.end(), 0);
 }
@@ -220,6 +234,8 @@ Json Daemon::status() {
   Json status = view;
   status["version"] = TIDEMESH_VERSION;
   status["pool"] = config_.settings.pool.ipv4;
+  status["pool_size"] = config_.settings.pool.size() - 3;
+  desk_.add_to_status(status);
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
   status["forwarding"] = config_.forwarding == BackEnd::bpf ? "bpf" : "netlink";
   status["uplink"] = uplink_ ? Json(uplink_->state() == Upstream::working) : Json();

@@ -31,6 +31,8 @@ class Daemon final : Host, os::Interfaces::Listener {
   Boot boot();
   Time poll();
   void on_signal();
+  void on_station(Time arrived, Mac phone, StationEvent event);
+  void enforce_ban(Mac phone, bool banned);
   void on_uplink(Upstream state);
   void reload();
   void apply_config();
@@ -41,9 +43,11 @@ class Daemon final : Host, os::Interfaces::Listener {
   Config config_;
   os::EventLoop loop_;
   os::Fd signals_;
-  // These three shut out a second daemon, so they come before anything changes the kernel.
+  // The port, the store and the socket shut out a second daemon, so they come before anything changes the
+  // kernel.
   os::DatagramSocket babel_port_;
   os::StoreFile store_;
+  const Mac identity_;
   Control control_;
 
   os::Kernel kernel_;
@@ -58,6 +62,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   Supervisor supervisor_;
   Time stop_at_ = kNever;
   Router router_;
+  Desk desk_;
 };
 
 // Undoes what a daemon with this configuration set up.

@@ -5,6 +5,11 @@
 namespace tidemesh::shell {
 namespace {
 
+// Prometheus's increase() misses the first rise of a series, so each must be there from the start.
+constexpr auto kCoreCounters = std::to_array<const char*>({
+#include "generated/counters.inc"
+});
+
 class Exposition {
  public:
   void family(std::string_view name, std::string_view type, std::string_view help) {
@@ -48,6 +53,7 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   Exposition out;
   out.family("info", "gauge", "The router's identity.");
   out.sample(1, {{"id", status["id"]},
+                 {"name", status["name"]},
                  {"version", status["version"]},
                  {"routes", status["routes"]},
                  {"forwarding", status["forwarding"]}});
@@ -56,13 +62,25 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   out.gauge("routers", "Routers with a route, this one included.", status["routers"]);
   out.gauge("neighbours", "Neighbours that are up.", status["neighbours"]);
   out.gauge("leases", "Addresses with a live lease.", status["leases"]);
+  out.gauge("pool_addresses", "Addresses that phones can be given.", status["pool_size"]);
+  out.gauge("default_route", "1 while phones here have a route to the internet.",
+            status["way_out"] != "none");
+  out.gauge("default_route_doubtful", "1 while that route ends at an uplink that does not answer.",
+            status["way_out"] == "doubtful");
+  out.gauge("bans", "MAC addresses that are banned.", status["bans"]);
   out.gauge("phones", "Phones hosted here.", status["phones"]);
   out.gauge("conflicts", "Conflicts not yet settled.", status["conflicts"]);
   out.gauge("logs_behind", "Logs that a neighbour has more of.", status["behind"]);
   out.gauge("disk_failing", "1 while leases cannot be saved.",
             !status["disk_error"].get<std::string>().empty());
-  if (!status["uplink"].is_null())
+  if (!status["uplink"].is_null()) {
     out.gauge("uplink_working", "1 while the upstream passes its check.", status["uplink"]);
+    out.gauge("uplink_standby", "1 while another border is the active one.",
+              status["uplink_state"] == "standby");
+  }
+  if (!status["history_error"].is_null())
+    out.gauge("history_failing", "1 while history cannot be written.",
+              !status["history_error"].get<std::string>().empty());
 
   out.family("interface_up", "gauge", "1 while the interface has a carrier.");
   for (const Json& each : status["interfaces"])
@@ -73,8 +91,9 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   for (const Json& each : neighbours)
     out.sample(each["cost"], {{"interface", each["at"]["name"]}, {"address", each["at"]["address"]}});
   out.family("events_total", "counter", "What has happened since the daemon started.");
-  for (const auto& counter : status["counters"].items())
-    out.sample(counter.value(), {{"name", counter.key()}});
+  Json counters = status["counters"];
+  for (const char* name : kCoreCounters) counters.emplace(name, 0);
+  for (const auto& counter : counters.items()) out.sample(counter.value(), {{"name", counter.key()}});
   return out.take();
 }
 

@@ -8,7 +8,7 @@ import socket
 
 import pytest
 
-from rig import GATEWAY, SOURCE, Capture, Network, Node, Phone, Router, Transfer, holds_for, wait_for
+from rig import BUILD, GATEWAY, SOURCE, Capture, Network, Node, Phone, Router, Transfer, holds_for, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 PUBLIC = "198.51.100.1"
@@ -125,3 +125,44 @@ def test_the_last_way_out_is_kept_when_it_answers_no_pings_and_replies_prove_it(
     with Transfer(server, SERVER, phone) as download:
         download.wait_for_progress("the doubt")
         wait_for("the replies to count", lambda: trusts(border))
+
+
+def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Network) -> None:
+    west, middle, east = district = net.line(3)
+    server = add_internet(net)
+    main = add_border(net, server, "main", 1, uplink_preference=200)
+    spare = add_border(net, server, "spare", 3, uplink_preference=100)
+    net.link(main, west)
+    net.link(spare, east)
+    net.start(main, spare, *district)
+
+    def wait_for_roles(*wanted: str) -> None:
+        wait_for(f"the borders to be {wanted}",
+                 lambda: tuple(border.ctl("status")["uplink_state"] for border in [main, spare]) == wanted)
+
+    wait_for_roles("working", "standby")
+    phone = net.phone("phone", west)
+    phone.lease(renew=True)
+    phone.wait_to_ping(SERVER)
+    with Transfer(server, SERVER, phone) as download:
+        assert download.client_seen_as == PUBLIC
+        phone.roam(east)
+        download.wait_for_progress("a walk to the standby's door")
+
+    main.run("ip link set wan0 down")
+    wait_for_roles("down", "working")
+    main.daemon.wait_for_output("now stands by")
+    phone.wait_to_ping(SERVER)
+    with Transfer(server, SERVER, phone) as download:
+        assert download.client_seen_as == "198.51.100.3"
+        main.run("ip link set wan0 up")
+        main.run(f"ip route add default via {SERVER}")
+        phone.roam(west)
+        wait_for_roles("standby", "working")
+        holds_for("the first border stands by", lambda: main.ctl("status")["uplink_state"] == "standby", 7)
+        download.wait_for_progress("the first border's return")
+    assert [row["uplink"] for row in middle.ctl("routers") if row["uplink"]] == ["standby", "working"]
+
+    assert middle.attempt(BUILD / "tidemeshctl", "takeover").returncode == 2
+    main.ctl("takeover")
+    wait_for_roles("working", "standby")

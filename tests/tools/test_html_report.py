@@ -1,20 +1,18 @@
 """report.html in headless Chromium, from runs in the simulator."""
 
 import json
-import os
-import shutil
 import subprocess
 from pathlib import Path
 from typing import Any, Iterator, Mapping
 
 import pytest
-from selenium.webdriver import Chrome, ChromeOptions, Keys
-from selenium.webdriver.chrome.service import Service
+from selenium.webdriver import Chrome, Keys
 from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webelement import WebElement
 from selenium.webdriver.support.select import Select
 
 from rig import BUILD
+from rig.browser import COUNT_PIXELS, chromium
 
 Line = Mapping[str, object]
 
@@ -30,15 +28,6 @@ SPLIT: list[Line] = [
     *({"t": 8, "do": "join", "phone": phone, "at": 10 + 3 * (phone % 2)} for phone in range(20)),
     {"t": 15, "do": "mend", "links": [[11, 12]]},
 ]
-
-COUNT_PIXELS = r"""
-const [canvas, name] = arguments;
-const wanted = colour(name).match(/\w\w/g).map((part) => parseInt(part, 16));
-const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
-let count = 0;
-for (let at = 0; at < data.length; at += 4) count += wanted.every((v, i) => Math.abs(v - data[at + i]) < 4);
-return count;
-"""
 
 
 class Page:
@@ -69,18 +58,8 @@ class Page:
 
 @pytest.fixture
 def page(tmp_path: Path) -> Iterator[Page]:
-    options = ChromeOptions()
-    options.binary_location = shutil.which("chromium") or "chromium"
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    for flag in ["--headless", "--disable-gpu", "--window-size=1300,1200", "--disable-background-networking",
-                 "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage"]:
-        options.add_argument(flag)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options) as browser:
+    with chromium() as browser:
         yield Page(browser, tmp_path)
-        # Script errors land here, and so does any request that the page's own policy refused.
-        assert browser.get_log("browser") == []
 
 
 def test_the_verdict_is_that_of_report_json(page: Page) -> None:

@@ -144,7 +144,12 @@ function mostTellingFrame() {
   return weights.indexOf(Math.max(...weights));
 }
 
-const map = new DistrictMap(byId("map"), byId("tip"));
+const map = new DistrictMap(byId("map"), byId("tip"), (index, frame) => {
+  const { id, uplink } = run.routers[index];
+  const state = frame.routers[index] === DOWN ? ", not running" : "";
+  return `${uplink ? "uplink" : "router"} ${id}: ${counted(frame.crowds[index], "phone")}${state}`;
+});
+map.place(run.routers, run.links, Math.max(...run.frames.map((frame) => Math.max(...frame.crowds))));
 const charts = [gapChart(byId("gaps"), seek), shareChart(byId("shares"), seek)];
 showVerdict();
 showFigures();

@@ -64,22 +64,32 @@ bool StreamServer::read(Connection& connection) {
 }
 
 bool StreamServer::write(Connection& connection) {
+  Reply& reply = *connection.reply;
+  if (!reply.answer) reply.answer = reply.awaited();
+  if (!reply.answer) {
+    if (connection.events != 0) connection.deadline = now() + kPartTime;
+    watch(connection, 0);
+    return true;
+  }
   std::string& out = connection.buffer;
-  if (out.empty() && connection.more) connection.more = connection.reply->answer(out);
+  if (out.empty() && connection.more) connection.more = reply.answer(out);
   if (!out.empty()) {
     const ssize_t count = send(connection.socket.get(), out.data(), out.size(), MSG_NOSIGNAL);
     if (count < 0 && errno != EAGAIN) return false;
     out.erase(0, std::max<ssize_t>(count, 0));
   }
   if (out.empty() && !connection.more) return false;
-  const bool endless = connection.reply->endless;
+  const bool endless = reply.endless;
   connection.deadline = endless ? kNever : now() + kPartTime;
   // An endless answer that was held up may have more waiting, so it is asked once more.
   const bool held_up = connection.blocked;
   connection.blocked = !out.empty();
-  const uint32_t events = !endless || connection.blocked || held_up ? uint32_t{EPOLLOUT} : 0;
-  if (std::exchange(connection.events, events) != events) loop_.set_events(connection.socket, events);
+  watch(connection, !endless || connection.blocked || held_up ? uint32_t{EPOLLOUT} : 0);
   return true;
+}
+
+void StreamServer::watch(Connection& connection, uint32_t events) {
+  if (std::exchange(connection.events, events) != events) loop_.set_events(connection.socket, events);
 }
 
 void StreamServer::wake() {
@@ -93,7 +103,8 @@ Time StreamServer::poll(Time now) {
   Time due = kNever;
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
-    if (now >= connection->deadline) {
+    const bool awaiting = connection->reply && !connection->reply->answer;
+    if (now >= connection->deadline || (awaiting && !write(*connection))) {
       close(connection);
     } else {
       due = std::min(due, connection->deadline);

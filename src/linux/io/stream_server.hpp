@@ -17,6 +17,8 @@ class StreamServer {
   struct Reply {
     Answer answer;
     bool endless = false;  // asked for more only after wake()
+    // In place of `answer`, for one that takes time. It is asked at every poll until it gives one.
+    std::function<Answer()> awaited;
   };
   using Handler = std::function<Reply(std::string_view request)>;
 
@@ -42,6 +44,7 @@ class StreamServer {
   void serve(Place connection, bool woken);
   bool read(Connection& connection);
   bool write(Connection& connection);
+  void watch(Connection& connection, uint32_t events);
   void close(Place connection);
 
   EventLoop& loop_;

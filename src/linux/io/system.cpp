@@ -39,6 +39,13 @@ std::string read_text(const std::string& path) {
   return {bytes.begin(), bytes.end()};
 }
 
+std::string read_text_if_there(const std::string& path, size_t limit) try {
+  const Buffer bytes = read_file(path, limit);
+  return {bytes.begin(), bytes.end()};
+} catch (const std::system_error&) {
+  return {};
+}
+
 void make_folders(const std::string& path, mode_t mode) {
   if (path.empty() || access(path.c_str(), F_OK) == 0) return;
   if (const size_t slash = path.rfind('/'); slash != std::string::npos)
@@ -48,6 +55,16 @@ void make_folders(const std::string& path, mode_t mode) {
 
 void write_all(const Fd& file, Bytes bytes, std::string_view doing) {
   while (!bytes.empty()) bytes = bytes.subspan(check(write(file.get(), bytes.data(), bytes.size()), doing));
+}
+
+void try_to_save(const std::string& path, Bytes bytes) try {
+  const std::string doing = "cannot write " + path;
+  const std::string fresh = path + ".new";
+  write_all(Fd(check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), doing)), bytes,
+            doing);
+  check(rename(fresh.c_str(), path.c_str()), doing);
+} catch (const std::system_error& error) {
+  log_line(error.what());
 }
 
 Time now() {

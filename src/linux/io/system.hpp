@@ -68,8 +68,12 @@ sockaddr_un unix_address(const std::string& path);
 // Refuses a file of more than `limit` bytes.
 Buffer read_file(const std::string& path, size_t limit);
 std::string read_text(const std::string& path);
+// Empty if it cannot be read.
+std::string read_text_if_there(const std::string& path, size_t limit = 1 << 20);
 // Its parents too, which anyone may enter.
 void make_folders(const std::string& path, mode_t mode);
+// Replaces the file all at once, but with no sync: it is for what can be learnt again. A failure is logged.
+void try_to_save(const std::string& path, Bytes bytes);
 void write_all(const Fd& file, Bytes bytes, std::string_view doing);
 
 inline Bytes bytes_of(std::string_view text) {

@@ -27,6 +27,7 @@ for folder in etc var; do
   mount -t overlay overlay -o lowerdir=/$folder,upperdir=$scratch/upper,workdir=$scratch/work /$folder
 done
 ip link set lo up
+echo "$0" > /proc/sys/kernel/hostname
 echo ready
 exec env --ignore-signal=CHLD cat
 """
@@ -75,7 +76,7 @@ class Node:
         self._processes: list[Process] = []
         folder.mkdir()
         self._holder = subprocess.Popen(
-            ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child", "sh", "-ec", INIT],
+            ["unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-child", "sh", "-ec", INIT, name],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
         assert self._holder.stdout and self._holder.stdout.readline() == b"ready\n", "no namespace"
         self.pid = self._holder.pid  # names the node to `ip link ... netns`

@@ -70,6 +70,11 @@ class Router(Node):
         """The answer of `tidemeshctl --json`. The default socket serves, since /run is the node's own."""
         return json.loads(self.run(BUILD / "tidemeshctl", "--json", *words))
 
+    def number(self, name: str) -> int:
+        """A figure of `status`, or else a counter."""
+        status = self.ctl("status")
+        return int(status.get(name, status["counters"].get(name, 0)))
+
     def hosts(self, address: str) -> bool:
         """Whether this router believes that the phone is here."""
         return any(lease["address"] == address and lease["location"] and lease["location"]["here"]

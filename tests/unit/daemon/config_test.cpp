@@ -37,7 +37,8 @@ TEST_F(ConfigTest, TheSmallestFileHasSafeDefaults) {
   EXPECT_THAT(config.settings.keys[0], testing::Each(0xaa));
   EXPECT_EQ(config.settings.routes, Settings().routes);
   EXPECT_FALSE(config.log_movements);
-  EXPECT_FALSE(config.metrics_listen);
+  EXPECT_FALSE(config.metrics_listen || config.map_listen);
+  EXPECT_EQ(config.history.count(), 0);
   EXPECT_TRUE(config.open_ports.empty());
 }
 
@@ -115,6 +116,14 @@ TEST_F(ConfigTest, ABadLineIsNamedWithItsCause) {
       {"metrics_listen = '::1:9641'", "an address and a port"},
       {"metrics_listen = '127.0.0.1:70000'", "an address and a port"},
       {"control_socket = '/" + std::string(96, 'x') + "'", "longer than"},
+      {"name = '" + std::string(64, 'x') + "'", "longer than"},
+      {"position = [53.5]", "a latitude and a longitude"},
+      {"position = [91, 0]", "from -90 to 90"},
+      {"position = [nan, 0]", "from -90 to 90"},
+      {"management = 'fd00::/48'", "must be a /64"},
+      {"map_listen = 'management:80'", "needs the key management"},
+      {"uplink_preference = 1", "with an uplink"},
+      {"history_days = -1", "from 0 to"},
       {"log_movements = 'no'", "true or false"}};
   for (const auto& [line, cause] : cases) {
     EXPECT_THAT(error_in(kSmallest + line), testing::AllOf(StartsWith("c.toml:4: "), HasSubstr(cause)))

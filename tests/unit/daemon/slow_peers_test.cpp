@@ -70,7 +70,7 @@ TEST_F(SlowPeers, AMonitorThatFallsBehindIsToldHowMuchItMissed) {
                       .control_socket = folder_ + "control"};
   IdleHost host;
   const Router router(config.settings, host, {}, os::now());
-  Control control(loop_, config);
+  Control control(loop_, config, 0);
   control.serve({.router = &router});
   const os::Fd client = os::open_socket(AF_UNIX, SOCK_STREAM);
   ASSERT_EQ(os::connect_to(client, os::unix_address(config.control_socket)), 0);

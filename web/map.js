@@ -13,24 +13,25 @@ function loadColour(linkLevel) {
 }
 
 // A scenario need not give positions. Routers that all stand on one spot are set in a ring.
-function positions() {
-  const given = run.routers.map((router) => [router.x, router.y]);
+function positions(routers) {
+  const given = routers.map((router) => [router.x, router.y]);
   if (given.some(([x, y]) => x !== given[0][0] || y !== given[0][1])) return given;
   return given.map((_, index) => [Math.cos, Math.sin].map((axis) => axis((2 * Math.PI * index) / given.length)));
 }
 
 class DistrictMap {
-  constructor(canvas, tip) {
-    this.canvas = canvas;
-    this.tip = tip;
-    this.positions = positions();
-    this.low = [0, 1].map((axis) => Math.min(...this.positions.map((point) => point[axis])));
-    this.span = [0, 1].map((axis) => Math.max(...this.positions.map((point) => point[axis])) - this.low[axis]);
-    this.zoom = 1;
-    this.pan = [0, 0];
-    this.mostPhones = Math.max(1, ...run.frames.map((frame) => Math.max(...frame.crowds)));
+  // `describe` gives the text for the router under the pointer.
+  constructor(canvas, tip, describe) {
+    Object.assign(this, { canvas, tip, describe, zoom: 1, pan: [0, 0], points: [] });
     canvas.addEventListener("pointermove", (event) => this.pointerMoved(event));
     canvas.addEventListener("pointerleave", () => (tip.hidden = true));
+  }
+
+  // Routers have x, y and uplink. A link is a pair of places in that list.
+  place(routers, links, mostPhones) {
+    Object.assign(this, { routers, links, positions: positions(routers), mostPhones: Math.max(1, mostPhones) });
+    this.low = [0, 1].map((axis) => Math.min(...this.positions.map((point) => point[axis])));
+    this.span = [0, 1].map((axis) => Math.max(...this.positions.map((point) => point[axis])) - this.low[axis]);
   }
 
   zoomBy(factor) {
@@ -49,9 +50,7 @@ class DistrictMap {
     const nearest = distances.indexOf(Math.min(...distances));
     this.tip.hidden = !(distances[nearest] < 14);
     if (this.tip.hidden) return;
-    const { id, uplink } = run.routers[nearest];
-    const state = this.frame.routers[nearest] === DOWN ? ", not running" : "";
-    this.tip.textContent = `${uplink ? "uplink" : "router"} ${id}: ${counted(this.frame.crowds[nearest], "phone")}${state}`;
+    this.tip.textContent = this.describe(nearest, this.frame);
     this.tip.style.left = `${Math.min(event.offsetX + 12, this.canvas.clientWidth - this.tip.offsetWidth)}px`;
     this.tip.style.top = `${event.offsetY - 32}px`;
   }
@@ -76,10 +75,11 @@ class DistrictMap {
   }
 
   draw() {
+    if (!this.frame) return;
     this.project();
     const pen = freshPen(this.canvas);
     this.drawLinks(pen);
-    run.routers.forEach((_, index) => this.drawRouter(pen, index));
+    this.routers.forEach((_, index) => this.drawRouter(pen, index));
     Object.assign(pen, { strokeStyle: colour("conflict"), lineWidth: 2 });
     for (const router of this.frame.conflicts) {
       circle(pen, this.points[router], this.radius + 4);
@@ -93,7 +93,7 @@ class DistrictMap {
     const levels = this.frame[this.layer];
     const lines = Array.from({ length: LEVELS + 1 }, () => []);
     const down = [];
-    run.links.forEach(([a, b], index) => {
+    this.links.forEach(([a, b], index) => {
       (levels[index] === DOWN ? down : lines[level(levels, index)]).push([this.points[a], this.points[b]]);
     });
     lines.forEach((group, at) => {
@@ -114,7 +114,7 @@ class DistrictMap {
     pen.fillStyle = FRAGMENT_COLOURS[Math.min(level(this.frame.routers, index), FRAGMENT_COLOURS.length - 1)];
     circle(pen, [x, y], radius);
     pen.fill();
-    if (run.routers[index].uplink) {
+    if (this.routers[index].uplink) {
       Object.assign(pen, { strokeStyle: "#fff", lineWidth: 1.2 });
       pen.strokeRect(x - radius - 2, y - radius - 2, 2 * radius + 4, 2 * radius + 4);
     }

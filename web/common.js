@@ -1,11 +1,10 @@
-// What every part of the page uses. Text reaches the page only as text nodes, never as markup.
+// What the lab's report and the live map both use. Text reaches a page only as text nodes, never as markup.
 
 const byId = (id) => document.getElementById(id);
-const run = JSON.parse(byId("run").textContent);
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
 
-// A frame has one character for each link and each router; see frames.hpp.
+// A frame has one character for each link and each router; see lab/html/frames.hpp.
 const FIRST_LEVEL = 40;
 const LEVELS = 50;
 const DOWN = "#";

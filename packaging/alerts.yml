@@ -1,0 +1,61 @@
+# Prometheus's alert rules for a tidemesh district. Scrape the routers under the job name "tidemesh".
+groups:
+  - name: tidemesh
+    rules:
+      - alert: TidemeshRouterDown
+        expr: up{job="tidemesh"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot be reached."}
+
+      - alert: TidemeshNoWayOut
+        expr: count(tidemesh_default_route == 0) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Phones at {{ $value }} routers have no route to the internet."}
+
+      - alert: TidemeshProviderSilent
+        expr: count(tidemesh_default_route_doubtful == 1) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No uplink gets answers, so phones at {{ $value }} routers are most likely offline."}
+
+      - alert: TidemeshUplinkFailed
+        expr: tidemesh_uplink_working == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The uplink of {{ $labels.instance }} is down, or gets no answers."}
+
+      - alert: TidemeshSplit
+        expr: max(tidemesh_routers) < 0.9 * max(max_over_time(tidemesh_routers[1d]))
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Only {{ $value }} routers are connected, over a tenth fewer than in the last day."}
+
+      - alert: TidemeshPoolNearlyFull
+        expr: max(tidemesh_leases / tidemesh_pool_addresses) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the pool is leased."}
+
+      - alert: TidemeshPhonesRefused
+        expr: sum(increase(tidemesh_events_total{name="pool_full"}[10m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Phones got no address, because the pool was full."}
+
+      - alert: TidemeshLinksFlapping
+        expr: increase(tidemesh_events_total{name="neighbour_downs"}[30m]) > 30
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} loses a neighbour more than once a minute."}
+
+      - alert: TidemeshDiskFailing
+        expr: tidemesh_disk_failing == 1 or tidemesh_history_failing == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its disk."}
+
+      - alert: TidemeshAccessDown
+        expr: max by (instance) (tidemesh_interface_up{role="access"}) == 0 or min by (instance) (tidemesh_hostapd_attached) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The phones' radio at {{ $labels.instance }} is down, or its hostapd does not answer."}

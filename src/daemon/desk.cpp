@@ -1,0 +1,242 @@
+#include "daemon/desk.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+// With its links, a router takes several lines.
+constexpr size_t kPageRouters = 16;
+
+std::string notices_path(const Config& config) { return config.state_dir + "/notices"; }
+
+Mac mac_in(const Json& request) {
+  const std::string what = request.value("what", "");
+  const std::optional<Mac> phone = parse_mac(what);
+  if (!phone) throw std::invalid_argument(fmt::format(R"("{}" is not a MAC address)", what));
+  return *phone;
+}
+
+const char* word_for(admin::Hop::Outcome outcome) {
+  constexpr std::array kWords{"forwards",      "delivers",        "no_route",
+                              "unknown_phone", "stock_neighbour", "unknown"};
+  return kWords[std::min(static_cast<size_t>(outcome), kWords.size() - 1)];
+}
+
+}  // namespace
+
+Desk::Desk(const Config& config, Router& router, std::function<void(Mac, bool)> enforce_ban)
+    : config_(config),
+      router_(router),
+      id_(router.status().id),
+      roster_(config.state_dir + "/routers", std::as_const(router).admin()),
+      bans_(std::move(enforce_ban)) {
+  admin::Admin::Installation& installation = admin().installation;
+  installation.version = TIDEMESH_VERSION;
+  installation.has_uplink = !config.interfaces.uplink.empty();
+  installation.on_met = [](const admin::Acquaintances::Entry& met) {
+    os::log("neighbour {} is {}", to_string(met.id), met.name);
+  };
+  admin().notices.load(os::bytes_of(os::read_text_if_there(notices_path(config))));
+  notices_seen_ = admin().notices.revision();
+  bans_.on_notices(admin().notices);
+  if (config.history == std::chrono::days(0)) return;
+  history_.emplace(config.state_dir + "/history", config.history, config.settings.pool,
+                   [this](Ipv4 first, uint32_t count) {
+                     std::vector<std::pair<Ipv4, Mac>> holders;
+                     for (const LeaseView& lease : router_.leases(first, count)) {
+                       if (lease.holder) holders.emplace_back(lease.address, lease.phone);
+                     }
+                     return holders;
+                   });
+}
+
+Desk::~Desk() {
+  if (history_) history_->flush(wall_now());
+}
+
+void Desk::on_event(const Event& event) {
+  ready_ |= event.kind == EventKind::ready;
+  if (history_ && ready_ && event.kind != EventKind::location &&
+      config_.settings.pool.leasable(event.address))
+    history_->touch(event.address);
+}
+
+void Desk::poll() {
+  const admin::Admin& state = std::as_const(router_).admin();
+  if (history_ && ready_) history_->poll(wall_now());
+  if (config_.settings.uplink_preference &&
+      std::exchange(active_, state.border.active()) != state.border.active())
+    os::log_line(active_ ? "this border is now the active one" : "this border now stands by");
+  if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision()) return;
+  bans_.on_notices(state.notices);
+  os::try_to_save(notices_path(config_), state.notices.save());
+}
+
+void Desk::add_to_status(Json& status) const {
+  const admin::Admin& state = std::as_const(router_).admin();
+  const std::optional<Prefix>& management = config_.settings.management;
+  constexpr std::array kWaysOut{"none", "doubtful", "working"};
+  status["name"] = config_.settings.name;
+  status["address"] = management ? Json(admin::management_address(*management, id_.hardware())) : Json();
+  status["way_out"] = kWaysOut.at(static_cast<size_t>(state.border.way_out()));
+  status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
+  status["bans"] = bans_.all().size();
+  status["history_error"] = history_ ? Json(history_->error()) : Json();
+}
+
+Json Desk::name_of(RouterId id) {
+  return id.hardware() == id_.hardware() ? Json(config_.settings.name) : roster_.name_of(id.hardware());
+}
+
+std::optional<Reply> Desk::on_request(const std::string& command, const Json& request) {
+  if (command == "routers") return surveyed(false, [this] { return routers(); });
+  if (command == "topology") return surveyed(true, [this] { return topology(); });
+  if (command == "trace") return trace(request.value("what", ""));
+  if (command == "history") return Reply{history(request)};
+  if (command == "takeover") return Reply{take_over()};
+  if (command == "bans") return Reply{list_bans()};
+  if (command == "ban") {
+    bans_.ban(admin().notices, mac_in(request), request.value("note", ""));
+  } else if (command == "unban") {
+    bans_.lift(admin().notices, mac_in(request));
+  } else {
+    return std::nullopt;
+  }
+  poll();
+  return Reply{once(std::string(kEnd))};
+}
+
+Reply Desk::surveyed(bool links, std::function<Answer()> make) {
+  return when([this, links, since = os::now()] { return admin().survey.refresh(since, links); },
+              std::move(make));
+}
+
+Reply Desk::with_names(const Reply& reply) {
+  if (!reply.answer || reply.endless || roster_.names_all_in_reach()) return reply;
+  return surveyed(false, [answer = reply.answer] { return answer; });
+}
+
+Answer Desk::routers() {
+  const std::shared_ptr<const Roster::List> list = roster_.list();
+  return paged(
+      list->entries.size(),
+      [this, list](size_t index) {
+        return line_of(router_line(list->entries[index], config_.settings.management));
+      },
+      4 * kPageRouters);
+}
+
+Answer Desk::topology() {
+  const std::shared_ptr<const Roster::List> list = roster_.list();
+  const Json graph{
+      {"type", "NetworkGraph"},
+      {"protocol", "tidemesh"},
+      {"version", TIDEMESH_VERSION},
+      {"metric", "ETX"},
+      {"router_id", short_id(id_.hardware())},
+      {"label", fmt::format("tidemesh, seen from {} at {}", config_.settings.name, to_text(list->asked))}};
+  const auto lines_of = [this, list, graph](size_t index) {
+    std::string text = index == 0 ? line_of({{"graph", graph}}) : "";
+    for (const Json& line : topology_lines(list->entries[index], *list, config_.settings.management))
+      text += line_of(line);
+    return text;
+  };
+  return paged(list->entries.size(), lines_of, kPageRouters);
+}
+
+std::optional<Ipv4> Desk::address_in(const std::string& what) const {
+  const Pool& pool = config_.settings.pool;
+  std::optional<Ipv4> address = parse_ipv4(what);
+  if (!address) {
+    const std::optional<Ipv6> ipv6 = parse_ipv6(what);
+    if (!ipv6) throw std::invalid_argument(fmt::format(R"("{}" is not an IP or MAC address)", what));
+    if (pool.ipv6) address = pool.address_of(*ipv6);
+  }
+  return address && pool.leasable(*address) ? address : std::nullopt;
+}
+
+std::vector<LeaseView> Desk::find(const std::string& what) const {
+  if (const std::optional<Mac> phone = parse_mac(what)) return router_.leases(*phone);
+  const std::optional<Ipv4> address = address_in(what);
+  return address ? router_.leases(*address, 1) : std::vector<LeaseView>();
+}
+
+Reply Desk::trace(const std::string& what) {
+  const std::vector<LeaseView> leases = find(what);
+  const auto lease = std::ranges::find(leases, true, &LeaseView::holder);
+  if (lease == leases.end()) return {once(std::string(kEnd))};
+  const std::shared_ptr<const admin::Trace> running = admin().tracer.start(lease->address);
+  return when([running] { return running->finished; },
+              [this, running, held = *lease] { return hops_of(*running, held); });
+}
+
+Answer Desk::hops_of(const admin::Trace& trace, const LeaseView& lease) {
+  std::vector<Json> lines;
+  const auto name = [&](uint32_t hardware) { return name_of({uint64_t{hardware} << 40}); };
+  const auto add = [&](size_t distance, uint32_t hardware, Json named, const char* outcome) -> Json& {
+    return lines.emplace_back(Json{{"hop", distance},
+                                   {"id", short_id(hardware)},
+                                   {"name", std::move(named)},
+                                   {"outcome", outcome},
+                                   {"address", lease.address},
+                                   {"phone", lease.phone},
+                                   {"next", nullptr},
+                                   {"next_name", nullptr},
+                                   {"cost", nullptr}});
+  };
+  for (const auto& [distance, hop] : trace.hops) {
+    using enum admin::Hop::Outcome;
+    Json& line = add(distance, hop.hardware, hop.name,
+                     hop.outcome == delivers && banned(lease.phone) ? "banned" : word_for(hop.outcome));
+    if (hop.outcome != forwards && hop.outcome != no_route) continue;
+    const auto after = trace.hops.find(distance + 1);
+    line["next"] = short_id(hop.next);
+    line["next_name"] = after != trace.hops.end() ? Json(after->second.name) : name(hop.next);
+    if (hop.outcome == no_route) continue;
+    line["cost"] = hop.cost;
+    if (after != trace.hops.end()) continue;
+    if (trace.loops) {
+      line["outcome"] = "loop";
+    } else {
+      add(distance + 1, hop.next, name(hop.next), "no_answer");
+    }
+  }
+  return paged(lines.size(), [lines](size_t index) { return line_of(lines[index]); });
+}
+
+Answer Desk::list_bans() const {
+  const std::vector<std::pair<Mac, std::string>> bans(bans_.all().begin(), bans_.all().end());
+  return paged(bans.size(), [bans](size_t index) {
+    return line_of({{"phone", bans[index].first}, {"note", bans[index].second}});
+  });
+}
+
+Answer Desk::history(const Json& request) {
+  if (!history_)
+    throw std::invalid_argument("this router keeps no history; set history_days on one that should");
+  const std::string what = request.value("what", "");
+  const std::optional<Ipv4> address = parse_mac(what) ? std::nullopt : address_in(what);
+  if (!address) throw std::invalid_argument(fmt::format(R"("{}" is not a phone's IP address)", what));
+  const WallTime now = wall_now();
+  const std::optional<WallTime> time =
+      request.contains("time") ? parse_wall_time(request.value("time", "")) : now;
+  if (!time) throw std::invalid_argument("a time looks like 2027-01-05T14:03:00Z or 2027-01-05 15:03+01:00");
+  const auto search = std::make_shared<History::Search>(history_->search(*address, *time, now));
+  return [search, address = *address, time = *time](std::string& out) {
+    if (search->step()) return true;
+    const bool held = search->recorded && search->phone;
+    return one_object({{"address", address},
+                       {"time", to_text(time)},
+                       {"recorded", search->recorded},
+                       {"phone", held ? Json(*search->phone) : Json()},
+                       {"from", held ? Json(to_text(search->from)) : Json()},
+                       {"until", held && search->until ? Json(to_text(*search->until)) : Json()}})(out);
+  };
+}
+
+Answer Desk::take_over() {
+  if (!admin().border.take_over())
+    throw std::invalid_argument("only a router with uplink_preference, whose uplink works, can take over");
+  return once(std::string(kEnd));
+}
+
+}  // namespace tidemesh::shell

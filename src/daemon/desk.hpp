@@ -1,0 +1,54 @@
+#pragma once
+
+#include "daemon/bans.hpp"
+#include "daemon/config.hpp"
+#include "daemon/history.hpp"
+#include "daemon/replies.hpp"
+#include "daemon/roster.hpp"
+#include "router/router.hpp"
+
+namespace tidemesh::shell {
+
+// The operator's requests that concern the whole district, and what this router keeps on disk for them.
+class Desk {
+ public:
+  Desk(const Config& config, Router& router, std::function<void(Mac phone, bool banned)> enforce_ban);
+  ~Desk();
+
+  // Nothing if the command is not the desk's. A bad request throws std::invalid_argument.
+  std::optional<Reply> on_request(const std::string& command, const Json& request);
+  // Holds a reply back until the routers that it may mention have names.
+  Reply with_names(const Reply& reply);
+  void on_event(const Event& event);
+  void poll();
+
+  // For an IPv4 address, IPv6 address or MAC address.
+  std::vector<LeaseView> find(const std::string& what) const;
+  Json name_of(RouterId id);
+  bool banned(Mac phone) const { return bans_.all().contains(phone); }
+  void add_to_status(Json& status) const;
+
+ private:
+  admin::Admin& admin() { return router_.admin(os::now()); }
+  std::optional<Ipv4> address_in(const std::string& what) const;
+  Reply surveyed(bool links, std::function<Answer()> make);
+  Answer routers();
+  Answer topology();
+  Reply trace(const std::string& what);
+  Answer hops_of(const admin::Trace& trace, const LeaseView& lease);
+  Answer list_bans() const;
+  Answer history(const Json& request);
+  Answer take_over();
+
+  const Config& config_;
+  Router& router_;
+  const RouterId id_;
+  Roster roster_;
+  Bans bans_;
+  std::optional<History> history_;
+  bool ready_ = false;
+  bool active_ = false;  // as a border, when last logged
+  uint64_t notices_seen_ = 0;
+};
+
+}  // namespace tidemesh::shell

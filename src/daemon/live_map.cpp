@@ -1,0 +1,37 @@
+#include "daemon/live_map.hpp"
+
+#include "daemon/http.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+constexpr std::string_view kPage =
+#include "generated/live_map.inc"
+    ;
+
+Answer with_head(Answer body) {
+  return [body = std::move(body), begun = false](std::string& out) mutable {
+    if (!std::exchange(begun, true)) out = http_head("application/x-ndjson", std::nullopt);
+    return body(out);
+  };
+}
+
+Reply over_http(const Reply& reply) {
+  if (reply.answer) return {with_head(reply.answer)};
+  return {.awaited = [awaited = reply.awaited] {
+    Answer answer = awaited();
+    return answer ? with_head(std::move(answer)) : nullptr;
+  }};
+}
+
+}  // namespace
+
+Reply serve_map(std::string_view request, const std::function<Reply(const Json&)>& ask) {
+  const Get get = parse_get(request);
+  if (get.path == "/") return {http_answer("text/html", kPage)};
+  if (get.path == "/topology") return over_http(ask({{"command", "topology"}}));
+  if (get.path == "/trace") return over_http(ask({{"command", "trace"}, {"what", get.query}}));
+  return {not_found("The map is at /.")};
+}
+
+}  // namespace tidemesh::shell

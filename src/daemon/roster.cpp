@@ -1,0 +1,210 @@
+#include "daemon/roster.hpp"
+
+#include <cmath>
+
+#include "linux/io/system.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+using admin::Row;
+
+// OLSR's cost for a link that is down, which other readers of NetJSON know.
+constexpr double kDeadEtx = 4096;
+
+WallTime in_seconds(WallTime time) { return std::chrono::floor<Seconds>(time); }
+
+// A router as the file has it. Times are minutes since 1970, or 0.
+struct Saved {
+  uint32_t hardware = 0;
+  std::string name;
+  std::optional<Position> position;
+  uint32_t last_seen = 0;
+  uint32_t down_since = 0;
+  auto fields() { return std::tie(hardware, name, position, last_seen, down_since); }
+};
+
+uint32_t to_minutes(const std::optional<WallTime>& time) {
+  return time ? time->time_since_epoch() / 1min : 0;
+}
+
+std::optional<WallTime> from_minutes(uint32_t minutes) {
+  return minutes == 0 ? std::nullopt : std::optional(WallTime(1min * minutes));
+}
+
+Json text_or_null(const std::optional<WallTime>& time) { return time ? Json(to_text(*time)) : Json(); }
+
+}  // namespace
+
+std::string short_id(uint32_t hardware) { return fmt::format("{:06x}", hardware); }
+
+void Roster::load() {
+  if (std::exchange(loaded_, true)) return;
+  const std::string bytes = os::read_text_if_there(path_, 4 << 20);
+  saved_ = std::hash<std::string>()(bytes);
+  for (Reader in(os::bytes_of(bytes)); !in.empty();) {
+    Saved saved;
+    wire::get(in, saved);
+    if (in.ok())
+      memory_[saved.hardware] = {saved.name, saved.position, from_minutes(saved.last_seen),
+                                 from_minutes(saved.down_since)};
+  }
+}
+
+// Only the day of a sighting is kept, so that a map that is left open does not wear out the flash.
+void Roster::save() {
+  Writer out;
+  for (const auto& [hardware, known] : memory_) {
+    wire::put(out, Saved{hardware, known.name, known.position, to_minutes(known.last_seen) / 1440 * 1440,
+                         to_minutes(known.down_since)});
+  }
+  const size_t hash = std::hash<std::string>()({out.bytes().begin(), out.bytes().end()});
+  if (std::exchange(saved_, hash) != hash) os::try_to_save(path_, out.bytes());
+}
+
+void Roster::absorb(const admin::DistrictView& view) {
+  load();
+  if (std::exchange(absorbed_, view.finished) == view.finished) return;
+  const WallTime asked = in_seconds(wall_time_of(view.asked));
+  std::set<uint32_t> up = view.routed;
+  for (const Row& row : view.rows) {
+    if (!row.health) continue;
+    up.insert(row.hardware);
+    memory_[row.hardware].name = row.name;
+    if (view.links) memory_[row.hardware].position = row.position;
+  }
+  for (const uint32_t hardware : up) {
+    memory_[hardware].last_seen = asked;
+    memory_[hardware].down_since.reset();
+  }
+  note_losses(view, up);
+  std::erase_if(memory_, [&](const auto& each) {
+    const std::optional<WallTime> last = std::max(each.second.last_seen, each.second.down_since);
+    return !last || asked - *last > admin::Acquaintances::kRemembered ||
+           (memory_.size() > kMaxAnchors && !up.contains(each.first));
+  });
+  save();
+}
+
+// A neighbour knows best when a router fell silent, and this router next best, by when it lost the route.
+void Roster::note_losses(const admin::DistrictView& view, const std::set<uint32_t>& up) {
+  std::map<uint32_t, Time> losses;
+  for (const Row& row : view.rows) {
+    if (up.contains(row.hardware)) continue;
+    Time& lost = losses.try_emplace(row.hardware, Time::min()).first->second;
+    lost = std::max(lost, view.asked - Seconds(row.seconds));
+    memory_[row.hardware].name = row.name;
+    memory_[row.hardware].position = row.position;
+  }
+  for (const auto& [hardware, lost] : admin_.survey.lost()) {
+    if (!up.contains(hardware)) losses.try_emplace(hardware, lost);
+  }
+  for (const auto& [hardware, lost] : losses) {
+    std::optional<WallTime>& since = memory_[hardware].down_since;
+    const WallTime reported = in_seconds(wall_time_of(lost));
+    // Reports are rounded, and the time must not jump about from one survey to the next.
+    if (!since || reported - *since > 1min) since = reported;
+  }
+}
+
+std::shared_ptr<const Roster::List> Roster::list() {
+  const admin::DistrictView& view = admin_.survey.view();
+  absorb(view);
+  auto list = std::make_shared<List>(List{.asked = in_seconds(wall_time_of(view.asked))});
+  std::map<uint32_t, size_t> answers;
+  std::map<uint32_t, std::vector<admin::Link>> last_links;
+  for (const Row& row : view.rows) {
+    if (row.health) ++answers[row.hardware];
+    if (!row.health) std::ranges::copy(row.links, std::back_inserter(last_links[row.hardware]));
+  }
+  for (const Row& row : view.rows) {
+    if (row.health)
+      list->entries.push_back(
+          {row, true, list->asked - Seconds(row.seconds), list->asked, answers[row.hardware] > 1});
+  }
+  for (const auto& [hardware, known] : memory_) {
+    list->ids.insert(hardware);
+    if (answers.contains(hardware)) continue;
+    const Row row{
+        .hardware = hardware, .name = known.name, .position = known.position, .links = last_links[hardware]};
+    list->entries.push_back({row, view.routed.contains(hardware), known.down_since, known.last_seen});
+  }
+  for (const Entry& entry : list->entries) {
+    if (entry.up) list->up.insert(entry.row.hardware);
+  }
+  std::ranges::sort(list->entries, {},
+                    [](const Entry& entry) { return std::tie(entry.row.name, entry.row.hardware); });
+  return list;
+}
+
+Json Roster::name_of(uint32_t hardware) {
+  const auto met = admin_.acquaintances.all().find(hardware);
+  if (met != admin_.acquaintances.all().end()) return met->second.name;
+  absorb(admin_.survey.view());
+  const auto known = memory_.find(hardware);
+  return known == memory_.end() || known->second.name.empty() ? Json() : Json(known->second.name);
+}
+
+bool Roster::names_all_in_reach() {
+  return std::ranges::none_of(admin_.survey.routed(),
+                              [&](uint32_t hardware) { return name_of(hardware).is_null(); });
+}
+
+Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management) {
+  const Row& row = entry.row;
+  Json line{{"id", short_id(row.hardware)},
+            {"name", row.name.empty() ? Json() : Json(row.name)},
+            {"state", entry.up ? "up" : "down"},
+            {"since", text_or_null(entry.since)},
+            {"last_seen", text_or_null(entry.last_seen)},
+            {"address", management ? Json(admin::management_address(*management, row.hardware)) : Json()},
+            {"shares_id", entry.shares_id}};
+  for (const char* key : {"version", "keys", "staged", "ready", "phones", "disk", "uplink"})
+    line[key] = nullptr;
+  if (!row.health) return line;
+  const admin::Health& health = *row.health;
+  line["version"] = health.version;
+  line["keys"] = Json::array();
+  for (const uint32_t key : health.keys) line["keys"].push_back(short_id(key));
+  if (!health.staged.empty()) line["staged"] = health.staged;
+  line["ready"] = health.ready;
+  line["phones"] = health.phones;
+  line["disk"] = health.disk_failing ? "failing" : "ok";
+  line["uplink"] = uplink_word(health.uplink);
+  return line;
+}
+
+Json uplink_word(admin::UplinkRole role) {
+  constexpr std::array kWords{"", "down", "doubtful", "working", "standby"};
+  const auto index = static_cast<size_t>(role);
+  return index == 0 || index >= kWords.size() ? Json() : Json(kWords[index]);
+}
+
+std::vector<Json> topology_lines(const Roster::Entry& entry, const Roster::List& list,
+                                 const std::optional<Prefix>& management) {
+  const Row& row = entry.row;
+  const std::string id = short_id(row.hardware);
+  Json properties = router_line(entry, management);
+  properties.erase("id");
+  properties["uplink_state"] = std::exchange(properties["uplink"], !properties["uplink"].is_null());
+  if (row.position)
+    properties["location"] = {{"lat", row.position->latitude()}, {"lng", row.position->longitude()}};
+  Json node{{"id", id}, {"label", row.name.empty() ? id : row.name}, {"properties", properties}};
+  if (management) node["local_addresses"] = Json::array({properties["address"]});
+  std::vector<Json> lines;
+  lines.push_back({{"node", node}});
+  for (const admin::Link& link : row.links) {
+    const bool works = link.percent_in != 0 && link.percent_out != 0;
+    // A router that is down lists its last links itself.
+    if (!list.ids.contains(link.peer) || (!works && entry.up && !list.up.contains(link.peer))) continue;
+    const double etx = works ? std::round(1e6 / (link.percent_in * link.percent_out)) / 100 : kDeadEtx;
+    const Json quality{{"link_quality", link.percent_in / 100.0},
+                       {"neighbor_link_quality", link.percent_out / 100.0}};
+    lines.push_back(
+        {{"link",
+          {{"source", id}, {"target", short_id(link.peer)}, {"cost", etx}, {"properties", quality}}}});
+  }
+  return lines;
+}
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.hpp"
+
+// The time of day, which is only ever shown to people. No protocol depends on it.
+namespace tidemesh::shell {
+
+using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
+WallTime wall_now();
+WallTime wall_time_of(Time time);
+// RFC 3339, in UTC: 2027-01-05T14:03:07.250Z, or without the milliseconds if there are none.
+std::string to_text(WallTime time);
+// RFC 3339 with any offset. The seconds may be left out, and with no offset it is the router's local time.
+std::optional<WallTime> parse_wall_time(std::string_view text);
+
+}  // namespace tidemesh::shell

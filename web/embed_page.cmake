@@ -1,0 +1,17 @@
+# Joins a page, its STYLE files and its SCRIPT files into a C++ string in generated/NAME.inc, so that the installed
+# program needs no other file.
+function(embed_page name html)
+  cmake_parse_arguments(FILES "" "" "STYLE;SCRIPT" ${ARGN})
+  set(FILES_PAGE ${html})
+  foreach(part STYLE SCRIPT PAGE)
+    set(${part} "")
+    foreach(file ${FILES_${part}})
+      cmake_path(ABSOLUTE_PATH file NORMALIZE)
+      set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+      file(READ ${file} text)
+      string(APPEND ${part} "${text}")
+    endforeach()
+  endforeach()
+  string(CONFIGURE "${PAGE}" PAGE @ONLY)
+  file(CONFIGURE OUTPUT generated/${name}.inc CONTENT "R\"page(@PAGE@)page\"\n" @ONLY)
+endfunction()

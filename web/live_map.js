@@ -1,0 +1,173 @@
+// The live map. It asks its router for the topology, and for the path to a phone, only while it is on screen.
+
+const REFRESH_MS = 5000;
+const DEAD_ETX = 4096;
+const BAD_LOSS = 0.25;
+const LISTED = 10;
+
+let nodes = [];
+let frame = null;
+let trail = [];
+
+// The answer is that of the control socket: one object a line, and then an end.
+async function ask(path) {
+  const text = await (await fetch(path)).text();
+  const lines = text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  if (lines[0]?.error) throw new Error(lines[0].error);
+  if (!lines.pop()?.end) throw new Error("the answer was cut short");
+  return lines;
+}
+
+const lossOf = (link) => (link.cost >= DEAD_ETX ? 1 : 1 - 1 / Math.sqrt(link.cost));
+const isDown = (node) => node.properties.state === "down";
+const phonesAt = (node) => node.properties.phones ?? 0;
+const mark = (value) => String.fromCharCode(FIRST_LEVEL + value);
+
+function troubleOf({ properties: { state, since, ready, disk, uplink_state: uplink, shares_id: sharesId } }) {
+  if (state === "down") return since ? `down since ${new Date(since).toLocaleString()}` : "down";
+  if (ready === null) return "did not answer";
+  if (disk !== "ok") return "cannot save leases";
+  if (uplink === "down" || uplink === "doubtful") return `uplink is ${uplink}`;
+  if (sharesId) return "has another router's id";
+  return ready ? "" : "catching up";
+}
+
+// Each router in turn, outward from the first ones, with the neighbour that it was reached from.
+function* spread(first, around) {
+  const seen = new Set(first);
+  for (const at of seen) {
+    for (const next of around[at].filter((other) => !seen.has(other))) {
+      seen.add(next);
+      yield [next, at];
+    }
+  }
+}
+
+// With no positions at all, routers stand in columns by their hops from one end.
+function inColumns(around) {
+  const farthest = [...spread([around.findIndex((others) => others.length)].filter((at) => at >= 0), around)].at(-1)?.[0] ?? 0;
+  const hops = new Map([[farthest, 0]]);
+  for (const [next, from] of spread([farthest], around)) hops.set(next, hops.get(from) + 1);
+  const columns = new Map();
+  for (const index of new Set([...hops.keys(), ...around.keys()])) {
+    const x = hops.get(index) ?? -2;
+    columns.set(x, [...(columns.get(x) ?? []), index]);
+  }
+  const points = [];
+  columns.forEach((column, x) => column.forEach((index, row) => (points[index] = [x, (row - (column.length - 1) / 2) / 3])));
+  return points;
+}
+
+// In metres. A router with no position stands beside a neighbour that has one, or else below the rest.
+function layOut(pairs) {
+  const around = nodes.map(() => []);
+  for (const [a, b] of pairs) {
+    around[a].push(b);
+    around[b].push(a);
+  }
+  const placed = [...nodes.keys()].filter((index) => nodes[index].properties.location);
+  if (!placed.length) return inColumns(around);
+  const narrowing = Math.cos((nodes[placed[0]].properties.location.lat * Math.PI) / 180);
+  const points = nodes.map(({ properties: { location } }) => location && [location.lng * 111320 * narrowing, location.lat * 111320]);
+  for (const [next, from] of spread(placed, around)) {
+    points[next] = [points[from][0] + 30 * Math.cos(next), points[from][1] + 30 * Math.sin(next)];
+  }
+  let [x, y] = [0, 1].map((axis) => Math.min(...placed.map((index) => points[index][axis])));
+  return points.map((point) => point ?? [(x += 15), y - 60]);
+}
+
+function list(id, texts) {
+  byId(id).replaceChildren(...(texts.length ? texts : ["None"]).map((text) => element("li", "", text)));
+}
+
+function draw() {
+  if (!frame) return;
+  const places = trail.map((id) => nodes.findIndex((node) => node.id === id));
+  map.show(frame, "loss", places.filter((place) => place >= 0));
+  byId("stretch").textContent = map.stretch > 1.05 ? `height drawn \u00d7${number(map.stretch, 1)}` : "";
+}
+
+function showVerdict(tone, text) {
+  Object.assign(byId("verdict"), { className: tone, textContent: text });
+}
+
+function show(lines) {
+  nodes = lines.flatMap((line) => line.node ?? []);
+  const links = lines.flatMap((line) => line.link ?? []);
+  const places = new Map(nodes.map((node, index) => [node.id, index]));
+  const pairs = links.map((link) => [places.get(link.source), places.get(link.target)]);
+  const crowds = nodes.map(phonesAt);
+  map.place(layOut(pairs).map(([x, y], index) => ({ x, y, uplink: nodes[index].properties.uplink })), pairs, Math.max(...crowds));
+  frame = {
+    crowds,
+    routers: nodes.map((node) => (isDown(node) ? DOWN : mark(0))).join(""),
+    loss: links.map((link) => (lossOf(link) === 1 ? DOWN : mark(Math.min(Math.round(lossOf(link) * LEVELS * Math.SQRT2), LEVELS)))).join(""),
+    conflicts: [...nodes.keys()].filter((index) => !isDown(nodes[index]) && troubleOf(nodes[index])),
+  };
+  draw();
+
+  const down = nodes.filter(isDown).length;
+  const joinsLiving = (index) => !pairs[index].some((end) => isDown(nodes[end]));
+  const bad = links.filter((link, index) => joinsLiving(index) && lossOf(link) >= BAD_LOSS)
+    .sort((a, b) => b.cost - a.cost);
+  const label = (id) => nodes[places.get(id)].label;
+  byId("facts").textContent = lines[0].graph.label;
+  byId("moment").textContent = [
+    `${counted(nodes.length - down, "router")} in this fragment`, `${number(down)} out of reach`,
+    counted(crowds.reduce((sum, crowd) => sum + crowd, 0), "phone"), counted(bad.length, "bad link"),
+  ].join(" \u00b7 ");
+  const troubled = nodes.filter(troubleOf).sort((a, b) => isDown(a) - isDown(b));
+  list("troubled", troubled.map((node) => `${node.label}: ${troubleOf(node)}`));
+  list("bad-links", bad.slice(0, 5 * LISTED).map((link) =>
+    `${label(link.source)} \u2013 ${label(link.target)}: ${lossOf(link) === 1 ? "down" : `${percent(lossOf(link))} lost`}`));
+  list("crowds", nodes.filter(phonesAt).sort((a, b) => phonesAt(b) - phonesAt(a)).slice(0, LISTED)
+    .map((node) => `${node.label}: ${counted(phonesAt(node), "phone")}`));
+
+  if (!nodes.some((node) => ["working", "doubtful"].includes(node.properties.uplink_state))) {
+    showVerdict("broken", "No way out to the internet");
+  } else if (troubled.length) {
+    showVerdict("void", `${counted(troubled.length, "router")} in trouble`);
+  } else {
+    showVerdict("held", "Every router is well");
+  }
+}
+
+async function follow() {
+  try {
+    if (!document.hidden) show(await ask("topology"));
+  } catch (error) {
+    showVerdict("broken", `This map is out of date: ${error.message}`);
+  }
+  setTimeout(follow, document.hidden ? 500 : REFRESH_MS);
+}
+
+// Gives the routers to mark, and what to say.
+async function search(what) {
+  const router = nodes.find((node) => [node.label.toLowerCase(), node.id].includes(what.toLowerCase()));
+  if (router) return [[router.id], describe(nodes.indexOf(router))];
+  if (!/^[0-9a-f:.-]+$/i.test(what)) return [[], `No router is called ${what}.`];
+  const hops = await ask(`trace?${what}`);
+  const last = hops.at(-1);
+  if (!last) return [[], `No lease is known for ${what}.`];
+  const [phone, place] = [`${last.address} (${last.phone})`, last.name ?? last.id];
+  const text = last.outcome === "delivers" ? `${phone} is at ${place}, ${counted(last.hop, "hop")} from here.`
+    : `The path to ${phone} ends at ${place}: ${last.outcome.replace("_", " ")}.`;
+  return [hops.map((hop) => hop.id), text];
+}
+
+function describe(index) {
+  const node = nodes[index];
+  return `${node.label}: ${[isDown(node) ? "" : counted(phonesAt(node), "phone"), troubleOf(node)].filter(Boolean).join(", ")}`;
+}
+
+const map = new DistrictMap(byId("map"), byId("tip"), describe);
+byId("search").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const what = byId("what").value.trim();
+  [trail, byId("found").textContent] = what ? await search(what).catch((error) => [[], error.message]) : [[], ""];
+  draw();
+});
+addEventListener("resize", draw);
+byId("zoom-in").addEventListener("click", () => map.zoomBy(2));
+byId("zoom-out").addEventListener("click", () => map.zoomBy(0.5));
+follow();
