@@ -50,7 +50,9 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
     inquiry.violate(Check::small_fragment, ack.t, "{} renewed the firm lease of {} as tentative",
                     inquiry.router(ack.router), inquiry.lease(hold));
   } else if (ack.t >= 0s && inquiry.has_quorum(ack.router, ack.asked, ack.t)) {
-    const bool fresh = ack.asking == Asking::discover && other_bids(inquiry, ack).empty();
+    // A REQUEST that has to be repeated, since the disk failed, names its address as any other phone's does.
+    const bool fresh = ack.asking == Asking::discover && other_bids(inquiry, ack).empty() &&
+                       inquiry.timeline.disk_works(ack.router, ack.asked, ack.t);
     if (!fresh && !all_in_reach(inquiry, ack)) return;
     inquiry.violate(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
                     inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",

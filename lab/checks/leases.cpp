@@ -56,8 +56,10 @@ void check_grant(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Hol
                     to_seconds(expiry_of(last)), inquiry.router(last.router), to_seconds(last.t), how);
   };
   if (knows(inquiry, ack.router, rival, ack.requested)) {
+    // Its claim may be from this very exchange, if the rival's came only after that began.
+    const Duration claimed = knows(inquiry, ack.router, rival, asked) ? asked : ack.t;
     const bool wins =
-        may_lose(inquiry, rival, ack.router, asked, hold.phone) &&
+        may_lose(inquiry, rival, ack.router, claimed, hold.phone) &&
         (!inquiry.said.given() || inquiry.winner(ack.router, hold.address, ack.t) != rival.phone);
     if (!wins) fail("as it must know");
   } else if (backed(inquiry, ack) && backed(inquiry, last) && in_one_fragment(inquiry, last, ack) &&

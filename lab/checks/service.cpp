@@ -45,12 +45,15 @@ bool disputed(const Inquiry& inquiry, const Sight& request, Duration t) {
           std::ranges::any_of(inquiry.said.phones(request.address), another));
 }
 
-void explain(Inquiry& inquiry, const Sight& request, Duration due) {
+// Returns false if it is too soon to tell.
+bool explain(Inquiry& inquiry, const Sight& request, Duration due) {
   if (!may_be_full(inquiry, request, due)) {
     inquiry.violate(Check::small_fragment, due, "{} has asked {} for an address since t={:.3f}, in vain",
                     inquiry.phone(request.phone), inquiry.router(request.router), to_seconds(request.t));
-    return;
+    return true;
   }
+  // The last addresses may be with any router, so none can call the pool full while others come and go.
+  if (!inquiry.timeline.faults(request.t - kKnownLimit, due).empty()) return false;
   inquiry.saw("pool_full");
   const auto explains = [&](const Notice* notice) {
     return notice->kind == EventKind::problem && notice->detail.find("is full") != std::string::npos &&
@@ -60,6 +63,7 @@ void explain(Inquiry& inquiry, const Sight& request, Duration due) {
     inquiry.violate(Check::small_fragment, due, "{} made {} no offer, and did not report a full pool",
                     inquiry.router(request.router), inquiry.phone(request.phone));
   }
+  return true;
 }
 
 // These are all that a phone sent between one ACK and the next, which came at `answered`.
@@ -78,7 +82,7 @@ void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Du
     };
     // A phone whose request for its own address goes unanswered may carry on with it.
     if (due >= answered || std::ranges::count_if(requests, in_time) < kTries) continue;
-    if (inquiry.ledger.use_at(phone, due) == nullptr) return explain(inquiry, *request, due);
+    if (inquiry.ledger.use_at(phone, due) == nullptr && explain(inquiry, *request, due)) return;
   }
 }
 
