@@ -7,6 +7,8 @@ namespace {
 
 // A phone waits for at least 5 s before it gives up asking for its old address.
 constexpr Duration kTimeToAnswer = 4s;
+// A renewal may be on its way when a lease runs out, so its address rests before it goes to another phone.
+constexpr Duration kRest = 10s;
 constexpr Duration kLookInterval = 500ms;
 
 // A router that does not know the lease may have set its address aside for another phone's DISCOVER.
@@ -29,7 +31,9 @@ const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
     if (bid.t < hold.acks.back()->t || bid.heard() || bid.sight->address != hold.address) continue;
     const Duration due = inquiry.answer_due(*bid.sight, kTimeToAnswer + inquiry.timeline.slack());
     if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
-        !may_lose(inquiry, hold, bid.sight->router, due) && !may_be_offered(inquiry, hold, *bid.sight))
+        !may_lose(inquiry, hold, bid.sight->router, due) &&
+        !may_lose(inquiry, hold, bid.sight->router, bid.t - kRest) &&
+        !may_be_offered(inquiry, hold, *bid.sight))
       return bid.sight;
   }
   return nullptr;

@@ -55,7 +55,7 @@ void DhcpClient::connect(Time now, By by) {
 void DhcpClient::on_gateway(Time now, bool answered) {
   checking_until_ = now;
   if (state_ == State::selecting && tries_ == 0) send_at_ = std::min(send_at_, now);
-  if (!answered && configured() && !assumed_ && !is_static()) return enter(State::rebooting, now);
+  if (!answered && configured() && !is_static()) return enter(State::rebooting, now);
   if (answered && state_ == State::rebooting && habits_.races && !std::exchange(assumed_, true))
     listener_.on_dhcp({.saw = Saw::assumed, .address = lease_->address});
 }
