@@ -46,7 +46,7 @@ class Storyteller : Stage {
  private:
   void vary_phones() {
     for (PhoneSpec& phone : scenario_.phones)
-      phone.make = pick(std::array{Make::plain, Make::plain, Make::android, Make::apple}, random_);
+      phone.make = pick(std::array{Make::plain, Make::stock_linux, Make::android, Make::apple}, random_);
     for (Step& step : scenario_.steps) {
       if (step.verb == Verb::join && step.address_of == kNone && random_.chance(0.3)) step.by = By::discover;
     }
