@@ -48,3 +48,18 @@ Counters are made at their first use, by name, in ten folders. A hand-kept list 
 
 One file a day, beginning with every holder, costs 2.7 MB a day for that opening at 60,000 phones (reckoned). In return one file answers any question, and retention is a matter of removing files. The file
 says up to when it is whole, because "nobody had it" must never be the answer for a time when the router was off.
+
+## The switch
+
+Growing the pool router by router cut phones off for 38 to 51 s among 12 routers, since each new router stays apart from the old.
+
+| Option | |
+|---|---|
+| Install in place, and only restart together | Any lamppost that reboots meanwhile jumps early, and is cut off until the switch. |
+| Stage the new files beside the old, and have the daemon move them in | The daemon may write only its state folder, and the package manager would be wrong about what is installed. |
+| Flood the new configuration as a notice | Whoever has the mesh key could then reconfigure the district, and programs are too large. |
+| **Hold a copy of the old, install the new in place, and switch by removing the copy** | Chosen. A reboot is harmless, and afterwards the router is in no special state. |
+
+The daemon exits rather than running the new program itself, because it has dropped the capabilities that a start needs. The kernel forwards meanwhile, so the service manager's second costs nothing.
+
+A router that missed the order could guess from hearing a neighbour with another pool. But one new lamppost with the new configuration would then set off a district that was only staged. So the order itself crosses, in a TLV of its own.

@@ -22,8 +22,13 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
                     [this](const Acquaintances::Entry& met) { installation.on_met(met); }),
       survey(context, speaker, mesh, channels_, acquaintances, [this] { return health(); }),
       tracer(context, speaker, mesh, channels_, [this](Ipv4 address) { return locate(address); }),
-      notices(channels_, [this] { border.on_news(); }),
-      border(context, speaker, mesh, notices) {}
+      notices(channels_,
+              [this] {
+                border.on_news();
+                switchover.on_notices();
+              }),
+      border(context, speaker, mesh, notices),
+      switchover(context, notices, [this] { return installation.staged(); }) {}
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   channels_.open(neighbour, id);

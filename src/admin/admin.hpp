@@ -3,6 +3,7 @@
 #include "admin/border.hpp"
 #include "admin/management.hpp"
 #include "admin/survey.hpp"
+#include "admin/switchover.hpp"
 #include "admin/tracer.hpp"
 
 namespace tidemesh::admin {
@@ -55,6 +56,7 @@ class Admin final : Channels::Listener {
   Tracer tracer;
   Notices notices;
   Border border;
+  Switchover switchover;
 };
 
 }  // namespace tidemesh::admin

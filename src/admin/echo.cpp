@@ -90,8 +90,8 @@ void Echo::advance(uint32_t number) {
 void Echo::end(uint32_t number) {
   const auto ended = waves_.extract(number);
   ended_.push_back(number);
-  Wave& wave = ended.mapped();
-  if (wave.done) wave.done(std::move(wave.rows), wave.bytes);
+  const Wave& wave = ended.mapped();
+  if (wave.done) wave.done(wave.rows, wave.bytes);
 }
 
 std::vector<uint32_t> Echo::numbers() const {

@@ -32,7 +32,7 @@ class Echo {
 
   using OwnRows = std::function<std::vector<Buffer>(bool links)>;
   // `bytes` is what the answers took of this router's links, headers included.
-  using Done = std::function<void(std::vector<Buffer> rows, size_t bytes)>;
+  using Done = std::function<void(const std::vector<Buffer>& rows, size_t bytes)>;
 
   Echo(Context& context, Channels& channels, OwnRows own_rows)
       : context_(context), channels_(channels), own_rows_(std::move(own_rows)) {}

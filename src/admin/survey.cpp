@@ -33,13 +33,12 @@ bool Survey::refresh(Time since, bool links) {
     spent_ = 0;
     repeated_ = false;
     context_.count("admin.surveys");
-    echo.ask(links, kLimit,
-             [this](std::vector<Buffer> rows, size_t bytes) { on_rows(std::move(rows), bytes); });
+    echo.ask(links, kLimit, [this](const std::vector<Buffer>& rows, size_t bytes) { on_rows(rows, bytes); });
   }
   return answered();
 }
 
-void Survey::on_rows(std::vector<Buffer> rows, size_t bytes) {
+void Survey::on_rows(const std::vector<Buffer>& rows, size_t bytes) {
   DistrictView& view = *coming_;
   spent_ += bytes;
   view.routed = routed();
@@ -60,7 +59,7 @@ void Survey::on_rows(std::vector<Buffer> rows, size_t bytes) {
   const Duration left = view.asked + kLimit - context_.now;
   if (!silent.empty() && left > kLimit / 2 && !std::exchange(repeated_, true)) {
     return echo.ask(view.links, left,
-                    [this](std::vector<Buffer> more, size_t size) { on_rows(std::move(more), size); });
+                    [this](const std::vector<Buffer>& more, size_t size) { on_rows(more, size); });
   }
   view.finished = context_.now;
   const double bytes_per_second = kLinkShare * context_.settings.link_kbps * 125;

@@ -41,7 +41,7 @@ class Survey {
  private:
   std::vector<Buffer> own_rows(bool links) const;
   std::vector<Link> own_links() const;
-  void on_rows(std::vector<Buffer> rows, size_t bytes);
+  void on_rows(const std::vector<Buffer>& rows, size_t bytes);
 
   Context& context_;
   const babel::Speaker& speaker_;

@@ -28,6 +28,7 @@ enum Type : uint8_t {
   kProbe = 225,
   kMessagePart = 226,
   kMessageEnd = 227,
+  kSwitched = 228,
 };
 
 enum Encoding : uint8_t { kWildcard, kIpv4, kIpv6, kLinkLocal, kIpv4ViaIpv6, kEncodings };

@@ -232,6 +232,7 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
   const Time now = context_.now;
   Link& link = neighbour.link;
   if (const auto* identity = babel::find<Identity>(tlvs)) read_identity(neighbour, arrived, *identity);
+  if (const auto* switched = babel::find<Switched>(tlvs)) context_.switch_heard = switched->change;
   link.on_heard(arrived);
   if (const auto* probe = babel::find<Probe>(tlvs)) link.on_probe(now, arrived, *probe);
   publish(neighbour);
@@ -429,6 +430,11 @@ void Neighbours::flush_multicast(Interface& interface) {
   Writer chunk;
   write_ihus(chunk, interface);
   if (now < retracting_until_) write(chunk, Update{.interval = kNoRefresh});
+  const auto left_behind = [&](const Neighbour& other) {
+    return !other.foreign.empty() && now < other.last_packet + 5s;
+  };
+  if (context_.switch_ordered != 0 && std::ranges::any_of(table_, left_behind))
+    write(chunk, Switched{context_.switch_ordered});
   // An IHU never travels without the identity, so no tidemesh router takes this one for a stock router.
   if (!chunk.empty()) {
     write(chunk, identity(interface));

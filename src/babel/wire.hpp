@@ -96,12 +96,18 @@ struct Probe {
   uint16_t your_stamp = 0;
 };
 
+// Tells a router that must stay apart that the district has been ordered to switch to a staged change. Every
+// later wire format must keep this as it is.
+struct Switched {
+  uint32_t change = 0;
+};
+
 struct Message {
   Buffer bytes;
 };
 
 using Tlv = std::variant<AckRequest, Ack, Hello, Ihu, Update, RouteRequest, SeqnoRequest, PacketCounter,
-                         ChallengeRequest, ChallengeReply, Identity, Probe, Message>;
+                         ChallengeRequest, ChallengeReply, Identity, Probe, Switched, Message>;
 
 // A packet's parts, found without reading its body. They point into the packet.
 struct Envelope {
@@ -141,5 +147,6 @@ void write(Writer& out, const ChallengeRequest& request);
 void write(Writer& out, const ChallengeReply& reply);
 void write(Writer& out, const Identity& identity);
 void write(Writer& out, const Probe& probe);
+void write(Writer& out, const Switched& switched);
 
 }  // namespace tidemesh::babel

@@ -110,6 +110,9 @@ class Parser {
         return read_identity(in);
       case kProbe:
         return read_probe(in);
+      case kSwitched:
+        tlvs_.emplace_back(Switched{in.u32()});
+        return;
       case kMessagePart:
       case kMessageEnd:
         return read_message(in.rest(), type == kMessageEnd);

@@ -104,4 +104,6 @@ void write(Writer& out, const Probe& probe) {
   tlv->u32(probe.session).u32(probe.your_session).u16(probe.rxcost).u16(probe.stamp).u16(probe.your_stamp);
 }
 
+void write(Writer& out, const Switched& switched) { Open(out, kSwitched)->u32(switched.change); }
+
 }  // namespace tidemesh::babel

@@ -41,6 +41,10 @@ struct Context {
   const Time started;
   Time now;
   Counters counters;
+  // Hashes of a staged change's label, or 0: the last that was ordered, and the last that a neighbour spoke
+  // of.
+  uint32_t switch_ordered = 0;
+  uint32_t switch_heard = 0;
   Timers timers;
 
  private:

@@ -49,7 +49,8 @@ void print_event(const Json& line) {
 // Returns the exit status.
 int print_answer(const Options& options, const std::vector<Json>& lines) {
   const std::string command = options.request["command"];
-  const bool single = command == "status" || command == "metrics" || command == "history";
+  const bool single =
+      command == "status" || command == "metrics" || command == "history" || command == "switch";
   if (command == "topology") {
     fmt::print("{}\n", ctl::network_graph(lines).dump(options.json ? -1 : 2));
   } else if (options.json) {
@@ -105,6 +106,10 @@ void declare_commands(CLI::App& app, Json& request) {
   text(history, "what", "An IP address")->required();
   text(history, "time", "Such as 2027-01-05T14:03:00Z; the default is now");
   app.add_subcommand("takeover", "Make this standby border the active one");
+  CLI::App* order = app.add_subcommand("switch", "Have every router switch to the change that it has staged");
+  text(order, "what", "The label that was given to tidemeshd --stage")->required();
+  order->add_flag_callback(
+      "--force", [&] { request["force"] = true; }, "Even if some routers are not ready");
   CLI::App* monitor = app.add_subcommand("monitor", "Print events as they happen");
   monitor
       ->add_option_function<std::vector<std::string>>(

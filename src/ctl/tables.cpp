@@ -137,6 +137,9 @@ std::string format_status(const Json& status) {
                                              {"none", "NONE: phones here cannot reach the internet"}};
   rows.push_back({"way out", ways_out.at(status.at("way_out"))});
   if (!status.at("uplink_state").is_null()) rows.push_back({"upstream", cell(status.at("uplink_state"))});
+  if (status.at("held"))
+    rows.push_back({"held", status.at("staged").is_null() ? "yes, with nothing staged"
+                                                          : "yes, ready for " + cell(status.at("staged"))});
   if (!status.at("address").is_null()) rows.push_back({"management", cell(status.at("address"))});
   if (const Json& error = status.at("history_error"); !error.is_null())
     rows.push_back({"history", error.get<std::string>().empty() ? "ok" : cell(error)});
@@ -207,6 +210,12 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
   if (command == "status") return format_status(lines.at(0));
   if (command == "metrics") return lines.at(0).at("text");
   if (command == "history") return format_history(lines.at(0));
+  if (command == "switch") {
+    return fmt::format(
+        "Switching now: {}. Left behind: {}. Down, and following on their return if they have staged it: "
+        "{}.\n",
+        cell(lines.at(0).at("switching")), cell(lines.at(0).at("left_behind")), cell(lines.at(0).at("down")));
+  }
   if (command != "find") return format_list(command, lines);
   std::string text;
   for (const Json& lease : lines) text += (text.empty() ? "" : "\n") + format_found(lease);

@@ -298,8 +298,8 @@ Endpoint endpoint_in(const Value& value, const Settings& settings) {
 
 }  // namespace
 
-Config read_config(const std::string& path) {
-  const ConfigFile file(path, kKeys);
+Config read_config(const std::string& path, const std::string& original) {
+  const ConfigFile file(path, original.empty() ? path : original, kKeys);
   Config config{.settings = read_settings(file),
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};

@@ -40,7 +40,8 @@ struct ConfigError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-Config read_config(const std::string& path);
+// If the file is a copy, its relative paths start from beside the `original`.
+Config read_config(const std::string& path, const std::string& original = {});
 
 // What is allowed but is most likely a mistake, on this machine as it is now.
 std::vector<std::string> warnings_about(const Config& config);

@@ -40,7 +40,7 @@ std::string read_saved_text(const std::string& path) {
 }
 
 void Value::refuse(std::string_view cause) const {
-  refuse_at(*file_, node_->source(), fmt::format("{}: {}", key_, cause));
+  refuse_at(file_->path, node_->source(), fmt::format("{}: {}", key_, cause));
 }
 
 std::vector<Value> Value::list(size_t most) const {
@@ -81,7 +81,7 @@ std::string Value::text() const {
 
 std::string Value::path() const {
   const std::string value = text();
-  return value.starts_with('/') ? value : file_->substr(0, file_->rfind('/') + 1) + value;
+  return value.starts_with('/') ? value : file_->folder + value;
 }
 
 size_t Value::one_of(std::initializer_list<std::string_view> words) const {
@@ -94,17 +94,19 @@ size_t Value::one_of(std::initializer_list<std::string_view> words) const {
   return found - words.begin();
 }
 
-ConfigFile::ConfigFile(std::string path, std::span<const std::string_view> keys) : path_(std::move(path)) {
+ConfigFile::ConfigFile(const std::string& path, const std::string& original,
+                       std::span<const std::string_view> keys)
+    : source_{path, original.substr(0, original.rfind('/') + 1)} {
   try {
-    table_ = toml::parse(with_few_dots(read_saved_text(path_), path_));
+    table_ = toml::parse(with_few_dots(read_saved_text(path), path));
   } catch (const toml::parse_error& error) {
-    refuse_at(path_, error.source(), error.description());
+    refuse_at(path, error.source(), error.description());
   } catch (const std::system_error& error) {
     throw ConfigError(error.what());
   }
   for (const auto& [key, value] : table_) {
     if (std::ranges::count(keys, key.str()) != 0) continue;
-    refuse_at(path_, key.source(),
+    refuse_at(path, key.source(),
               fmt::format(R"(unknown key "{}"; the keys are {})", key.str(), fmt::join(keys, ", ")));
   }
 }
@@ -112,14 +114,14 @@ ConfigFile::ConfigFile(std::string path, std::span<const std::string_view> keys)
 std::optional<Value> ConfigFile::find(std::string_view key) const {
   const toml::node* node = table_.get(key);
   if (node == nullptr) return std::nullopt;
-  return Value(path_, key, *node);
+  return Value(source_, key, *node);
 }
 
 Value ConfigFile::require(std::string_view key, std::string_view example) const {
   const std::optional<Value> value = find(key);
   if (!value)
     throw ConfigError(
-        fmt::format("{}:1: {} is missing; add a line such as {} = {}", path_, key, key, example));
+        fmt::format("{}:1: {} is missing; add a line such as {} = {}", source_.path, key, key, example));
   return *value;
 }
 

@@ -6,10 +6,15 @@
 
 namespace tidemesh::shell {
 
+struct Source {
+  std::string path;
+  std::string folder;  // where relative paths start, with its last slash
+};
+
 // A value in the file. Its methods throw a ConfigError that says where it is, and why it will not do.
 class Value {
  public:
-  Value(const std::string& file, std::string_view key, const toml::node& node)
+  Value(const Source& file, std::string_view key, const toml::node& node)
       : file_(&file), key_(key), node_(&node) {}
 
   [[noreturn]] void refuse(std::string_view cause) const;
@@ -26,7 +31,7 @@ class Value {
   size_t one_of(std::initializer_list<std::string_view> words) const;
 
  private:
-  const std::string* file_;
+  const Source* file_;
   std::string_view key_;
   const toml::node* node_;
 };
@@ -34,13 +39,13 @@ class Value {
 class ConfigFile {
  public:
   // Refuses any key that is not in `keys`.
-  ConfigFile(std::string path, std::span<const std::string_view> keys);
+  ConfigFile(const std::string& path, const std::string& original, std::span<const std::string_view> keys);
 
   std::optional<Value> find(std::string_view key) const;
   Value require(std::string_view key, std::string_view example) const;
 
  private:
-  std::string path_;
+  Source source_;
   toml::table table_;
 };
 

@@ -55,8 +55,8 @@ Reply Control::on_request(std::string_view line) {
         line, [](int depth, Json::parse_event_t, Json&) { return depth < 4; }, false);
     if (!request.is_object())
       throw std::invalid_argument(R"(a request is one line such as {"command":"status"})");
-    const Reply reply = dispatch(request);
-    return request.value("names", false) ? source_.desk->with_names(reply) : reply;
+    if (request.value("names", false)) return source_.desk->with_names(dispatch(request));
+    return dispatch(request);
   } catch (const std::invalid_argument& error) {
     return {once(line_of({{"error", error.what()}}))};
   } catch (const Json::exception& error) {
@@ -91,7 +91,7 @@ Json Control::named(Json view) const {
     const std::optional<RouterId> id = source_.router->admin().router_at(view["at"]);
     view["router"] = id ? Json(*id) : Json();
   }
-  if (view.contains("router"))
+  if (view.contains("router") && source_.desk != nullptr)
     view["router_name"] = view["router"].is_null() ? Json() : source_.desk->name_of(view["router"]);
   for (const char* key : {"at", "via"}) {
     const auto hop = view.find(key);
@@ -146,16 +146,17 @@ Reply Control::monitor(const Json& request) {
       line_of({{"monitoring", true}, {"t", seconds(os::now())}, {"id", status.id}, {"ready", status.ready}});
   std::erase_if(monitors_, [](const std::weak_ptr<Monitor>& old) { return old.expired(); });
   monitors_.push_back(monitor);
-  return {.answer =
-              [monitor](std::string& out) {
-                out = std::exchange(monitor->lines, {});
-                if (monitor->dropped != 0) out += line_of({{"dropped", std::exchange(monitor->dropped, 0)}});
-                return true;
-              },
-          .endless = true};
+  return {[monitor](std::string& out) {
+            out = std::exchange(monitor->lines, {});
+            if (monitor->dropped != 0) out += line_of({{"dropped", std::exchange(monitor->dropped, 0)}});
+            return true;
+          },
+          true};
 }
 
 void Control::publish(const Event& event) {
+  // A router reports some things while it is being made, before there is a desk.
+  if (source_.desk != nullptr) source_.desk->on_event(event);
   const bool sampled = event.kind >= EventKind::lease && event.kind <= EventKind::location;
   bool crowded = false;
   for (const std::weak_ptr<Monitor>& each : monitors_) {

@@ -18,6 +18,7 @@ class Control {
 
   // Must come before the loop next waits.
   void serve(Source source) { source_ = std::move(source); }
+  // To the desk and to each monitor.
   void publish(const Event& event);
   Time poll(Time now);
   // Adds the names of the interfaces and routers in it.

@@ -47,6 +47,7 @@ void drop_capabilities() {
 
 Daemon::Daemon(std::string config_path, Config config)
     : config_path_(std::move(config_path)),
+      hold_(config_path_),
       config_(std::move(config)),
       signals_(take_signals()),
       babel_port_(os::bind_babel_port()),
@@ -65,7 +66,7 @@ Daemon::Daemon(std::string config_path, Config config)
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }),
       router_(config_.settings, *this, boot(), os::now()),
-      desk_(config_, router_, [this](Mac phone, bool banned) { enforce_ban(phone, banned); }) {
+      desk_(config_, hold_, router_, [this](Mac phone, bool banned) { enforce_ban(phone, banned); }) {
   if (const auto& prefix = config_.settings.management)
     interfaces_.set_management(admin::management_address(*prefix, hardware_of(identity_)));
   if (!config_.interfaces.access.empty()) {
@@ -87,7 +88,7 @@ Boot Daemon::boot() {
   return boot;
 }
 
-void Daemon::run() {
+bool Daemon::run() {
   os::log("tidemeshd {} started as {}, router {}", TIDEMESH_VERSION, config_.settings.name,
           to_string(router_.status().id));
   if (config_.settings.keys.empty()) os::log("authentication is off: anyone in range can join the mesh");
@@ -95,12 +96,19 @@ void Daemon::run() {
     if (const os::Link* link = interfaces_.find(name); link == nullptr || !link->up)
       os::log("waiting for {}", name);
   }
+  if (hold_.held()) os::log("this router is held: it runs a copy of its program and settings");
+  const admin::Switchover& switchover = std::as_const(router_).admin().switchover;
   do {
     loop_.wait(poll());
     mesh_.read_routine();
     loop_.run_handlers();
-  } while (os::now() < stop_at_);
+  } while (os::now() < stop_at_ && !switchover.due());
   kernel_.netlink.flush();
+  if (!switchover.due()) return false;
+  // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
+  os::log("switching to {}", hold_.staged());
+  hold_.switch_over(config_);
+  return stop_at_ == kNever;
 }
 
 Time Daemon::poll() {
@@ -138,7 +146,6 @@ void Daemon::enforce_ban(Mac phone, bool banned) {
 
 void Daemon::report(const Event& event) {
   control_.publish(event);
-  desk_.on_event(event);
   const bool about_phone = event.kind >= EventKind::lease && event.kind <= EventKind::clone;
   if (event.kind == EventKind::problem) {
     os::log("{}", event.detail);
@@ -195,7 +202,7 @@ void Daemon::on_signal() {
 
 void Daemon::reload() {
   try {
-    Config fresh = read_config(config_path_);
+    Config fresh = hold_.read_config();
     if (const auto key = needs_restart(config_, fresh)) {
       throw ConfigError(fmt::format("{}: a change of {} needs a restart", config_path_, *key));
     }
@@ -206,6 +213,7 @@ void Daemon::reload() {
   router_.reconfigure(os::now(), config_.settings);
   apply_config();
   update_hostapd();
+  router_.admin(os::now()).switchover.review();
   os::log("reloaded {}", config_path_);
 }
 

@@ -14,8 +14,8 @@ class Daemon final : Host, os::Interfaces::Listener {
  public:
   Daemon(std::string config_path, Config config);
 
-  // Until it is told to stop.
-  void run();
+  // Until it is told to stop. True if that is for a switch, so that it must be started again.
+  bool run();
 
  private:
   Forwarding& forwarding() override { return *kernel_.forwarding; }
@@ -40,6 +40,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   Json status();
 
   const std::string config_path_;
+  const Hold hold_;
   Config config_;
   os::EventLoop loop_;
   os::Fd signals_;

@@ -1,5 +1,7 @@
 #include "daemon/desk.hpp"
 
+#include <fmt/ranges.h>
+
 namespace tidemesh::shell {
 namespace {
 
@@ -23,8 +25,9 @@ const char* word_for(admin::Hop::Outcome outcome) {
 
 }  // namespace
 
-Desk::Desk(const Config& config, Router& router, std::function<void(Mac, bool)> enforce_ban)
+Desk::Desk(const Config& config, const Hold& hold, Router& router, std::function<void(Mac, bool)> enforce_ban)
     : config_(config),
+      hold_(hold),
       router_(router),
       id_(router.status().id),
       roster_(config.state_dir + "/routers", std::as_const(router).admin()),
@@ -32,6 +35,7 @@ Desk::Desk(const Config& config, Router& router, std::function<void(Mac, bool)> 
   admin::Admin::Installation& installation = admin().installation;
   installation.version = TIDEMESH_VERSION;
   installation.has_uplink = !config.interfaces.uplink.empty();
+  installation.staged = [&hold] { return hold.staged(); };
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
@@ -79,6 +83,9 @@ void Desk::add_to_status(Json& status) const {
   status["address"] = management ? Json(admin::management_address(*management, id_.hardware())) : Json();
   status["way_out"] = kWaysOut.at(static_cast<size_t>(state.border.way_out()));
   status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
+  status["held"] = hold_.held();
+  const std::string staged = hold_.staged();
+  status["staged"] = staged.empty() ? Json() : Json(staged);
   status["bans"] = bans_.all().size();
   status["history_error"] = history_ ? Json(history_->error()) : Json();
 }
@@ -93,6 +100,7 @@ std::optional<Reply> Desk::on_request(const std::string& command, const Json& re
   if (command == "trace") return trace(request.value("what", ""));
   if (command == "history") return Reply{history(request)};
   if (command == "takeover") return Reply{take_over()};
+  if (command == "switch") return order_switch(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") {
     bans_.ban(admin().notices, mac_in(request), request.value("note", ""));
@@ -237,6 +245,35 @@ Answer Desk::take_over() {
   if (!admin().border.take_over())
     throw std::invalid_argument("only a router with uplink_preference, whose uplink works, can take over");
   return once(std::string(kEnd));
+}
+
+Reply Desk::order_switch(const Json& request) {
+  const std::string label = request.value("what", "");
+  check_label(label);
+  return surveyed(false, [this, label, force = request.value("force", false)] {
+    size_t ready = 0;
+    size_t down = 0;
+    std::vector<std::string> unready;
+    const std::shared_ptr<const Roster::List> list = roster_.list();
+    for (const Roster::Entry& entry : list->entries) {
+      if (!entry.up) {
+        ++down;
+      } else if (entry.row.health && entry.row.health->staged == label) {
+        ++ready;
+      } else {
+        unready.push_back(entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name);
+      }
+    }
+    if (ready == 0 || (!unready.empty() && !force)) {
+      const std::span named(unready.data(), std::min<size_t>(unready.size(), 10));
+      return once(line_of(
+          {{"error", fmt::format("{} of {} routers have not staged {}, such as: {}. Stage it there, or add "
+                                 "--force to leave them behind",
+                                 unready.size(), ready + unready.size(), label, fmt::join(named, ", "))}}));
+    }
+    admin().switchover.order(label);
+    return one_object({{"switching", ready}, {"left_behind", unready.size()}, {"down", down}});
+  });
 }
 
 }  // namespace tidemesh::shell

@@ -3,6 +3,7 @@
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
 #include "daemon/history.hpp"
+#include "daemon/hold.hpp"
 #include "daemon/replies.hpp"
 #include "daemon/roster.hpp"
 #include "router/router.hpp"
@@ -12,7 +13,8 @@ namespace tidemesh::shell {
 // The operator's requests that concern the whole district, and what this router keeps on disk for them.
 class Desk {
  public:
-  Desk(const Config& config, Router& router, std::function<void(Mac phone, bool banned)> enforce_ban);
+  Desk(const Config& config, const Hold& hold, Router& router,
+       std::function<void(Mac phone, bool banned)> enforce_ban);
   ~Desk();
 
   // Nothing if the command is not the desk's. A bad request throws std::invalid_argument.
@@ -39,8 +41,10 @@ class Desk {
   Answer list_bans() const;
   Answer history(const Json& request);
   Answer take_over();
+  Reply order_switch(const Json& request);
 
   const Config& config_;
+  const Hold& hold_;
   Router& router_;
   const RouterId id_;
   Roster roster_;

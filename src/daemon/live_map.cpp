@@ -18,10 +18,10 @@ Answer with_head(Answer body) {
 
 Reply over_http(const Reply& reply) {
   if (reply.answer) return {with_head(reply.answer)};
-  return {.awaited = [awaited = reply.awaited] {
+  return Reply::later([awaited = reply.awaited] {
     Answer answer = awaited();
     return answer ? with_head(std::move(answer)) : nullptr;
-  }};
+  });
 }
 
 }  // namespace

@@ -9,30 +9,54 @@ namespace {
 
 using namespace tidemesh;
 
-constexpr const char* kUsage = R"(Usage: tidemeshd [--config FILE] [--check | --clean]
+constexpr const char* kUsage =
+    R"(Usage: tidemeshd [--config FILE] [--check | --clean | --hold | --stage LABEL | --release]
 
 A mesh router that lets phones keep their address while they roam.
 
   -c, --config FILE  the settings (default /etc/tidemesh/tidemesh.toml)
       --check        read the settings and keys, and change nothing
       --clean        remove the routes, addresses and sysctls that a stopped daemon left
+      --hold         keep running this program and these settings while new ones are installed
+      --stage LABEL  check the new ones, and be ready for `tidemeshctl switch LABEL`
+      --release      end the hold, so that the next start uses what is installed
       --version
   -h, --help
 
 SIGHUP reloads the settings. SIGTERM stops the daemon once its neighbours have routed round it.
 )";
 
-int run(const std::string& path, bool check, bool clean) {
-  shell::Config config = shell::read_config(path);
-  if (!clean) {
-    for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", path, warning);
-  }
-  if (check) {
-    std::printf("%s is valid\n", path.c_str());
-  } else if (clean) {
-    shell::clean(config);
-  } else {
-    shell::Daemon(path, std::move(config)).run();
+// Asks the service manager for a new start, as EX_TEMPFAIL does.
+constexpr int kStartAgain = 75;
+
+enum Action : uint8_t { serve, check, clean, hold, stage, release };
+
+shell::Config warned(shell::Config config, const std::string& path) {
+  for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", path, warning);
+  return config;
+}
+
+int run(Action action, const std::string& path, const std::string& label, char** argv) {
+  const shell::Hold held(path);
+  switch (action) {
+    case serve:
+      held.enter(argv);
+      return shell::Daemon(path, warned(held.read_config(), path)).run() ? kStartAgain : 0;
+    case check:
+      warned(shell::read_config(path), path);
+      fmt::print("{} is valid{}\n", path, held.held() ? ", but is not used while this router is held" : "");
+      break;
+    case clean:
+      shell::clean(held.read_config());
+      break;
+    case hold:
+      held.begin(shell::read_config(path));
+      break;
+    case stage:
+      held.stage(warned(shell::read_config(path), path), label);
+      break;
+    case release:
+      held.release();
   }
   return 0;
 }
@@ -46,14 +70,17 @@ int main(int argc, char** argv) try {
   mallopt(M_MMAP_THRESHOLD, 64 << 10);
 #endif
 
-  const std::array<option, 6> options{{{"config", required_argument, nullptr, 'c'},
-                                       {"check", no_argument, nullptr, 'k'},
-                                       {"clean", no_argument, nullptr, 'x'},
+  const std::array<option, 9> options{{{"config", required_argument, nullptr, 'c'},
+                                       {"check", no_argument, nullptr, check},
+                                       {"clean", no_argument, nullptr, clean},
+                                       {"hold", no_argument, nullptr, hold},
+                                       {"stage", required_argument, nullptr, stage},
+                                       {"release", no_argument, nullptr, release},
                                        {"version", no_argument, nullptr, 'v'},
                                        {"help", no_argument, nullptr, 'h'}}};
   std::string path = "/etc/tidemesh/tidemesh.toml";
-  bool check = false;
-  bool clean = false;
+  std::string label;
+  Action action = serve;
   bool understood = true;
   for (int letter = 0; (letter = getopt_long(argc, argv, "c:h", options.data(), nullptr)) != -1;) {
     if (letter == 'h' || letter == 'v') {
@@ -61,14 +88,17 @@ int main(int argc, char** argv) try {
       return 0;
     }
     if (letter == 'c') path = optarg;
-    check |= letter == 'k';
-    clean |= letter == 'x';
+    if (letter == stage) label = optarg;
+    if (letter <= release) understood &= std::exchange(action, static_cast<Action>(letter)) == serve;
     understood &= letter != '?';
   }
-  if (understood && optind == argc && !(check && clean)) return run(path, check, clean);
+  if (understood && optind == argc) return run(action, path, label, argv);
   std::fputs(kUsage, stderr);
   return 2;
 } catch (const shell::ConfigError& error) {
+  os::log_line(error.what());
+  return 2;
+} catch (const std::invalid_argument& error) {
   os::log_line(error.what());
   return 2;
 } catch (const std::exception& error) {

@@ -37,8 +37,8 @@ inline Answer paged(size_t count, std::function<std::string(size_t)> lines_of, s
 
 // Runs `make` once `ready` says so.
 inline Reply when(std::function<bool()> ready, std::function<Answer()> make) {
-  return {
-      .awaited = [ready = std::move(ready), make = std::move(make)] { return ready() ? make() : nullptr; }};
+  return Reply::later(
+      [ready = std::move(ready), make = std::move(make)] { return ready() ? make() : nullptr; });
 }
 
 }  // namespace tidemesh::shell

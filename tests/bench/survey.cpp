@@ -69,7 +69,10 @@ void run(uint32_t routers, uint64_t seed) {
 }  // namespace
 }  // namespace tidemesh::test
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   if (argc < 2) return std::fputs("Usage: bench_survey ROUTERS [SEED]\n", stderr), 2;
   tidemesh::test::run(std::stoi(argv[1]), argc > 2 ? std::stoi(argv[2]) : 1);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "bench_survey: %s\n", error.what());
+  return 1;
 }

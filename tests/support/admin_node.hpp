@@ -22,6 +22,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
 
   Time poll() {
     speaker.poll();
+    admin.switchover.poll();
     context_.timers.run(context_.now);
     return std::min({mesh.poll(), speaker.flush(), context_.timers.next()});
   }

@@ -15,9 +15,16 @@ class StreamServer {
   // called only once the last part has been sent.
   using Answer = std::function<bool(std::string& out)>;
   struct Reply {
+    Reply(Answer ready, bool no_end = false) : answer(std::move(ready)), endless(no_end) {}
+    // For an answer that takes time. `ask` is called at every poll until it gives one.
+    static Reply later(std::function<Answer()> ask) {
+      Reply reply(nullptr);
+      reply.awaited = std::move(ask);
+      return reply;
+    }
+
     Answer answer;
-    bool endless = false;  // asked for more only after wake()
-    // In place of `answer`, for one that takes time. It is asked at every poll until it gives one.
+    bool endless;  // asked for more only after wake()
     std::function<Answer()> awaited;
   };
   using Handler = std::function<Reply(std::string_view request)>;

@@ -46,7 +46,10 @@ class Router(Node):
 
     def start(self, **settings: object) -> None:
         """Returns at once; see wait_ready."""
-        self._daemon = self.spawn("tidemeshd", *self.program, "--config", self.configure(**settings))
+        self.launch(self.configure(**settings))
+
+    def launch(self, config: Path) -> None:
+        self._daemon = self.spawn("tidemeshd", *self.program, "--config", config)
 
     def wait_ready(self) -> None:
         def ready() -> bool:

@@ -1,0 +1,143 @@
+"""Changing the pool and the program on every router together. The test plays the service manager."""
+
+import os
+import re
+import shutil
+import signal
+import time
+
+import pytest
+
+from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
+
+SMALL, WIDE = "100.64.0.0/22", "100.64.0.0/14"
+START_AGAIN = 75
+
+
+def install(router: Router) -> None:
+    """A fresh file in the program's place, as a package manager leaves it."""
+    router.program = [router.folder / "tidemeshd"]
+    shutil.copy(BUILD / "tidemeshd", router.folder / "fresh")
+    os.rename(router.folder / "fresh", router.folder / "tidemeshd")
+
+
+def tidemeshd(router: Router, *options: str) -> str:
+    """Returns the refusal, if there is one."""
+    done = router.attempt(*router.program, "--config", router.folder / "tidemesh.toml", *options)
+    return done.stderr if done.returncode != 0 else ""
+
+
+def start_as_it_is(router: Router) -> None:
+    router.launch(router.folder / "tidemesh.toml")
+
+
+def stage_a_wider_pool(router: Router) -> None:
+    assert tidemeshd(router, "--hold") == ""
+    install(router)
+    router.configure(pool=WIDE)
+    assert tidemeshd(router, "--stage", "wider") == ""
+
+
+def restart_after_switch(*routers: Router) -> None:
+    assert [router.daemon.wait() for router in routers] == [START_AGAIN] * len(routers)
+    time.sleep(1)  # RestartSec
+    for router in routers:
+        start_as_it_is(router)
+
+
+def running(router: Router) -> tuple[str, str]:
+    """Its pool and its program."""
+    router.wait_ready()
+    program = os.path.relpath(os.readlink(f"/proc/{router.daemon.pid}/exe"), router.folder)
+    return router.ctl("status")["pool"], program
+
+
+@pytest.mark.long
+def test_all_switch_together_and_those_that_were_off_follow(net: Network) -> None:
+    district = net.ring(12, pool=SMALL)
+    pier = [net.router(f"pier{number}", pool=SMALL) for number in range(2)]
+    net.link(district[3], pier[0])
+    net.link(pier[0], pier[1])
+    desk, everyone = district[0], [*district, *pier]
+    for router in everyone:
+        install(router)
+    net.start(*everyone)
+    near, far, islander = [net.phone(f"at-{at.name}", at) for at in [district[1], district[7], pier[1]]]
+    held = {phone.lease(): phone.mac for phone in [near, far, islander]}
+    near.wait_to_ping(far.address)
+
+    for router in everyone[1:]:
+        stage_a_wider_pool(router)
+    refusal = desk.attempt(BUILD / "tidemeshctl", "switch", "wider")
+    assert refusal.returncode == 2 and "1 of 14 routers have not staged wider, such as: r0" in refusal.stderr
+    stage_a_wider_pool(desk)
+    wait_for("all to be ready", lambda: [row["staged"] for row in desk.ctl("routers")] == ["wider"] * 14)
+
+    district[10].kill()
+    start_as_it_is(district[10])
+    assert running(district[10]) == (SMALL, "state/held/tidemeshd")
+    pier[0].kill()
+    wait_for("the pier to be out of reach",
+             lambda: [row["state"] for row in desk.ctl("routers")] == ["down"] * 2 + ["up"] * 12)
+
+    with Transfer(near, near.address, far) as download:
+        pings = near.spawn("ping", "ping", "-nD", "-i0.05", far.address)
+        pings.wait_for_output("bytes from")
+        assert desk.ctl("switch", "wider") == {"switching": 12, "left_behind": 0, "down": 2}
+        restart_after_switch(*district)
+        net.settle(*district)
+        download.wait_for_progress("the switch")
+        answered = pings.output().count("bytes from")
+        wait_for("another answer", lambda: pings.output().count("bytes from") > answered)
+        pings.stop(signal.SIGINT)
+    times = [float(stamp) for stamp in re.findall(r"\[([\d.]+)\] \d+ bytes from", pings.output())]
+    outage = max(after - before for before, after in zip(times, times[1:]))
+    print(f"The longest silence was {outage:.2f} s.")
+    assert outage < 5
+
+    start_as_it_is(pier[0])
+    restart_after_switch(*pier)
+    net.settle(*everyone)
+    assert {running(router) for router in everyone} == {(WIDE, "tidemeshd")}
+    near.wait_to_ping(islander.address)
+    assert {lease["address"]: lease["phone"] for lease in desk.ctl("leases") if lease["holder"]} == held
+
+
+def test_a_neighbour_with_the_new_pool_sets_nobody_off(net: Network) -> None:
+    staged, newcomer = net.line(2, pool=SMALL)
+    install(staged)
+    net.start(staged)
+    stage_a_wider_pool(staged)
+    newcomer.start(pool=WIDE)
+    staged.daemon.wait_for_output("different pool")
+    holds_for("it waits for the order", staged.daemon.running, 4)
+
+
+def test_only_a_change_that_is_checked_and_loses_no_address_is_staged(net: Network) -> None:
+    router, _ = net.line(2, pool=SMALL)
+    install(router)
+    net.start(router)
+    assert "not held" in tidemeshd(router, "--stage", "a")
+    assert tidemeshd(router, "--hold") == "" and "held already" in tidemeshd(router, "--hold")
+    for pool in ["100.64.0.0/23", "100.0.0.0/8", "10.0.0.0/16"]:
+        router.configure(pool=pool)
+        assert "would lose their addresses" in tidemeshd(router, "--stage", "a")
+    router.configure(pool=WIDE)
+    assert "a label is" in tidemeshd(router, "--stage", "a b")
+    assert tidemeshd(router, "--stage", "a") == "" and router.ctl("status")["staged"] == "a"
+
+    # A slip of the editor afterwards neither counts as ready nor stops the router.
+    router.write("tidemesh.toml", "pool = ")
+    assert router.ctl("status")["staged"] is None
+    assert router.attempt(BUILD / "tidemeshctl", "switch", "a", "--force").returncode == 2
+    router.kill()
+    start_as_it_is(router)
+    assert running(router) == (SMALL, "state/held/tidemeshd")
+
+    router.configure()
+    assert tidemeshd(router, "--stage", "a") == ""
+    router.ctl("switch", "a")
+    restart_after_switch(router)
+    assert running(router) == (WIDE, "tidemeshd")
+    assert tidemeshd(router, "--hold") == "" and "choose a new label" in tidemeshd(router, "--stage", "a")
+    assert tidemeshd(router, "--release") == "" and not router.ctl("status")["held"]
