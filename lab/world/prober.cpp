@@ -12,7 +12,10 @@ using End = Series::End;
 // Probes must be arriving by the time the phone leaves, or their own journey would count as a gap.
 constexpr Duration kLeadFromAfar = 450ms;
 constexpr Duration kLeadFromUplink = 50ms;
+// Shared air cannot spare the probes of a longer lead than their journey needs.
+constexpr Duration kLeadPerHop = 8ms;
 constexpr Duration kLongestLead = 600ms;  // before the association
+constexpr Duration kCloseWatch = 100ms;   // after it
 constexpr Duration kSilence = 200ms;
 constexpr Duration kSteady = 1050ms;
 constexpr Duration kArrivalDelay = 300ms;
@@ -79,9 +82,13 @@ void Prober::start_handover(uint32_t step) {
       !phone_.random().chance(0.2);
   // The ticks must not keep step with the association, or gaps would all be rounded alike.
   const Time roam = phone_.site().shard().when(plan_.scenario.steps[step].t);
-  const Time first = by_uplink ? std::max(now(), roam - kLeadFromUplink) : now();
-  add(Kind::handover, by_uplink ? End::internet : End::place, false, step,
-      first + phone_.random().between(0ms, 10ms));
+  Task& task = add(Kind::handover, by_uplink ? End::internet : End::place, false, step, now());
+  Duration lead = by_uplink ? kLeadFromUplink : kLeadFromAfar;
+  if (plan_.scenario.channel_kbps && !by_uplink && source_for(task) != kNone) {
+    const uint32_t hops = phone_.site().shard().truth().hops(task.place, plan_.scenario.steps[step].to);
+    lead = std::min(lead, kLeadFromUplink + kLeadPerHop * hops);
+  }
+  task.next = std::max(now(), roam - lead) + phone_.random().between(0ms, 10ms);
 }
 
 void Prober::start_arrival() {
@@ -147,7 +154,7 @@ void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
   if (task->series.kind == Kind::handover) {
     if (task->last_arrival == kNever || now() - task->last_arrival > kSilence) task->steady_since = now();
     task->last_arrival = now();
-    task->next = std::min(task->next, now() + 50ms);
+    task->next = std::min(task->next, now() + light_interval());
     if (now() - task->steady_since < kSteady) return;
   }
   tasks_.erase(task);
@@ -173,6 +180,9 @@ void Prober::run() {
   std::erase_if(tasks_, [](const Task& task) { return task.next >= task.until; });
 }
 
+// After one loss, the next probe must still come within kSilence.
+Duration Prober::light_interval() const { return plan_.scenario.channel_kbps ? 80ms : 50ms; }
+
 Duration Prober::interval(const Task& task) const {
   const Series& series = task.series;
   if (series.kind == Kind::flow) return from_seconds(1 / plan_.scenario.steps[series.step].pps);
@@ -180,9 +190,14 @@ Duration Prober::interval(const Task& task) const {
   if (series.kind == Kind::restart) return 10ms;
   Duration waited = now() - task.since;
   if (series.kind == Kind::handover) {
+    const bool light = std::ranges::binary_search(plan_.lightly_probed, series.step);
+    // On shared air, probing a slow roam closely would make the roams around it slow too.
+    if (light && plan_.scenario.channel_kbps && task.since != kNever && waited > kCloseWatch &&
+        waited < kPromise)
+      return light_interval();
     // Two lost in a row may be the start of a silence, whose end must be timed closely.
     if (task.last_arrival != kNever && now() - task.last_arrival < 120ms)
-      return std::ranges::binary_search(plan_.lightly_probed, series.step) ? 50ms : 10ms;
+      return light ? light_interval() : 10ms;
     const Step& roam = plan_.scenario.steps[series.step];
     if (task.since == kNever) waited = phone_.site().shard().elapsed() - roam.t - roam.dark;
     // Probes for a phone that stays off the air would only fill the links.

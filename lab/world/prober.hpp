@@ -51,6 +51,7 @@ class Prober {
   void start_arrival();
   void start_stay();
   void plan_stay(Time earliest);
+  Duration light_interval() const;
   Duration interval(const Task& task) const;
 
   void send_downstream(Task& task);
