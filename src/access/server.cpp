@@ -37,9 +37,13 @@ class Server::Parts {
     // Whoever uses another network's address is not using this MAC address's lease.
     if (!frame.foreign || frame.how != Sighting::traffic)
       authority_.on_sighting(frame.phone, frame.address, frame.how, arrived);
-    if (context_.now - arrived > kMaxFrameAge) return context_.count("access_stale");
+    const auto* dhcp = std::get_if<DhcpMessage>(&frame.message);
+    // A renewal does no harm however late it is, and an iPhone's next try is a minute away.
+    const bool renews = dhcp != nullptr && dhcp->type == DhcpType::request && dhcp->ciaddr &&
+                        authority_.holder(*dhcp->ciaddr) == frame.phone;
+    if (context_.now - arrived > kMaxFrameAge && !renews) return context_.count("access_stale");
 
-    if (const auto* dhcp = std::get_if<DhcpMessage>(&frame.message)) {
+    if (dhcp != nullptr) {
       dhcp_.on_message(*dhcp, advertiser_ ? advertiser_->solicited_lease(frame.phone) : std::nullopt);
     }
     if (const auto* arp = std::get_if<ArpMessage>(&frame.message)) on_arp(frame, *arp);

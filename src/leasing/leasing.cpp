@@ -88,9 +88,7 @@ void Leasing::send(RouterId to, const Message& message) {
 Duration Leasing::timeout(RouterId to, unsigned attempt) const {
   const auto anchor = to == context_.id ? std::nullopt : mesh_.find(to);
   const Duration first = (anchor ? mesh_.timeout(*anchor, 0) : 0s) + helpers_.store.sync_time();
-  // A steward that is starting, or has just gone, is tried again soon enough for the phone.
-  return std::min(RoundTrip::backed_off(first, attempt),
-                  std::max(2 * first, ownership::Ring::kAbsentAfter / 4));
+  return RoundTrip::backed_off(first, attempt);
 }
 
 void Leasing::wake(std::optional<Mac> phone, Duration delay) {
@@ -105,7 +103,11 @@ void Leasing::confirm(Mac phone, Ticket ticket) {
       [=, this](bool by_ten) { ownership_.granter.on_confirmed(*this, phone, ticket, by_ten); });
 }
 
+// The endings that freed the address go with it, since the disks that have those claims may have missed them.
 void Leasing::save(const Claim& record, Ticket ticket) {
+  for (const Claim& earlier : claims_at(record.address)) {
+    if (earlier.ended() && earlier.phone != record.phone) helpers_.store.note(earlier);
+  }
   helpers_.store.save(record,
                       [=, this](bool saved) { ownership_.granter.on_saved(*this, record, ticket, saved); });
 }

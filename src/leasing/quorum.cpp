@@ -12,6 +12,8 @@ constexpr size_t kAskedMore = 7;
 constexpr size_t kMostAsked = 32;
 constexpr size_t kMaxWaiting = 2048;
 constexpr size_t kMaxBallots = 64;
+// Answers that come within this time count as given at one moment.
+constexpr Duration kPrompt = 150ms;
 // After this many ballots, and this long, a phone is better off with a tentative lease than with none.
 constexpr uint32_t kLeastBallots = 4;
 constexpr Duration kLeastWait = 4s;
@@ -68,8 +70,10 @@ bool Quorum::proved(uint32_t first) const {
   std::map<RouterId, std::pair<uint32_t, uint32_t>> spans;
   for (const Ballot& ballot : ballots_) {
     if (ballot.number < first) continue;
-    for (const RouterId id : ballot.answered)
-      spans.try_emplace(id, ballot.number, ballot.number).first->second.second = ballot.number;
+    for (const auto& [router, from] : ballot.answers) {
+      auto& span = spans.try_emplace(router, from, 0).first->second;
+      span = {std::min(span.first, from), ballot.number};
+    }
   }
   return std::ranges::any_of(ballots_, [&](const Ballot& ballot) {
     const auto covers = [&](const auto& entry) {
@@ -82,9 +86,11 @@ bool Quorum::proved(uint32_t first) const {
 void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
   const auto ballot = std::ranges::find(ballots_, confirmed.ballot, &Ballot::number);
   const auto anchor = mesh_.find(from);
-  if (ballot == ballots_.end() || !anchor || ballot->answered.size() == kMostAsked) return;
-  mesh_.on_round_trip(*anchor, context_.now - ballot->sent);
-  ballot->answered.push_back(from);
+  if (ballot == ballots_.end() || !anchor || ballot->answers.size() == kMostAsked) return;
+  const Duration trip = context_.now - ballot->sent;
+  // A late answer may have waited at a paused router, so it shows nothing about the time of its ballot.
+  ballot->answers.push_back({from, trip <= kPrompt ? ballot->number : next_ballot_});
+  mesh_.on_round_trip(*anchor, trip);
   while (!waiting_.empty() && proved(waiting_.front().first_ballot)) finish_first(true);
 }
 

@@ -45,10 +45,16 @@ class Quorum {
     uint32_t first_ballot = 0;  // an earlier one says nothing about its exchange
     Done done;
   };
+  // The router was in reach at some time before ballot `from`, and at some time after the one that it
+  // answers.
+  struct Answer {
+    RouterId router;
+    uint32_t from = 0;
+  };
   struct Ballot {
     uint32_t number = 0;
     Time sent;
-    std::vector<RouterId> answered;
+    std::vector<Answer> answers;
   };
 
   void call_ballot();

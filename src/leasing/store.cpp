@@ -113,6 +113,8 @@ void Store::note(const Claim& record) {
   if (keeps(record) && copies(kept_.at(record.name()), record)) return;
   keep(record);
   write_lazily(record);
+  // Before the address can go to another phone, or a power cut would bring this lease back against that one.
+  if (record.ended()) write_within(table::kRest / 2);
 }
 
 bool Store::erase_loan(const Claim& loan) {

@@ -40,8 +40,6 @@ void Witness::ask(uint32_t number) {
     const Anchor witness = nearest[search.tries % nearest.size()];
     mesh_.send_routed(witness, encode(Keep{number, search.record, search.record.until - context_.now}));
     wait = mesh_.timeout(witness, search.tries++ / nearest.size()) + store_.sync_time();
-    // A route that is dying must not use up the phone's patience.
-    wait = std::min(wait, std::max(kLinkWait / 2, mesh_.timeout(witness, 0)));
   }
   context_.after(search.retry, wait, [=, this] { ask(number); });
 }

@@ -11,6 +11,9 @@ constexpr uint32_t kRoomy = 24;
 constexpr size_t kLenders = 4;
 // When many routers have just restarted, asking them all would keep the phone waiting.
 constexpr size_t kMostRefusals = 6;
+// For a steward that has answered, or that there is none of yet. A silent one is asked again by its round
+// trip.
+constexpr Duration kAskAgain = 250ms;
 
 uint32_t vacancies(const Environment& env, RouterId router, Mac phone, Grade grade) {
   const Ring::Arc arc = arc_of(env, router, grade);
@@ -34,12 +37,12 @@ void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
   }
   waiting_ = true;
   env.send(to, borrow_);
-  env.wake(borrow_.phone, timeout(env));
+  env.wake(borrow_.phone, env.timeout(to, attempts_));
 }
 
 void Borrower::ask_steward(Environment& env, const Borrow& wanted) {
   if (const auto steward = env.ring().steward(*wanted.address, env.now())) return send(env, *steward, wanted);
-  env.wake(wanted.phone, timeout(env));
+  env.wake(wanted.phone, kAskAgain);
 }
 
 std::optional<RouterId> Borrower::choose(Environment& env, Mac phone,
@@ -65,7 +68,7 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
     waiting_ = true;
     passed_.clear();
     empty_.clear();
-    env.wake(wanted.phone, timeout(env));
+    env.wake(wanted.phone, kAskAgain);
     return !full;
   };
   if (lender_ && !borrow_.address && !among(passed_, *lender_) && !among(empty_, *lender_))
@@ -87,17 +90,18 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
   return wait(env.ring().settled(env.now()));
 }
 
-void Borrower::on_loan(const Environment& env, const Loan& loan) {
+void Borrower::on_loan(Environment& env, const Loan& loan) {
   if (loan.verdict == Loan::Verdict::backed || loan.verdict == Loan::Verdict::lent) {
     if (borrow_.address.value_or(loan.address) == loan.address && env.ring().contains(loan.address) &&
         table::plausible(loan.stamp))
       loan_ = loan;
     return;
   }
+  attempts_ = 0;
   // The ticket stays open, since a copy of the question that is still on its way may yet be granted.
   if (borrow_.address) {
     refused_ = loan.verdict == Loan::Verdict::refused;
-    return;
+    return env.wake(borrow_.phone, kAskAgain);
   }
   std::vector<RouterId>& list = loan.verdict == Loan::Verdict::refused ? empty_ : passed_;
   if (!among(list, *lender_)) list.push_back(*lender_);
@@ -107,7 +111,7 @@ void Borrower::on_loan(const Environment& env, const Loan& loan) {
 void Borrower::on_timeout(const Environment& env) {
   if (loan_) return;
   waiting_ = refused_ = false;
-  if (attempts_ < UINT8_MAX) ++attempts_;
+  if (lender_ && attempts_ < UINT8_MAX) ++attempts_;
   if (lender_ && borrow_.address && !env.keeps(Safeguard::no_consent))
     loan_ = Loan{borrow_.ticket, Loan::Verdict::backed, *borrow_.address, env.stamp()};
   // One lost packet is no reason to tie up a second address.

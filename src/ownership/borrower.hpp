@@ -23,11 +23,8 @@ class Borrower {
   // False if the table shows that no router in reach has an address.
   bool ask_anyone(Environment& env, const Borrow& wanted);
 
-  void on_loan(const Environment& env, const Loan& loan);
+  void on_loan(Environment& env, const Loan& loan);
   void on_timeout(const Environment& env);
-  Duration timeout(const Environment& env) const {
-    return env.timeout(lender_.value_or(env.self()), attempts_);
-  }
 
   void give_back(Environment& env);
   // The loan is in a claim now, and must not be given back.

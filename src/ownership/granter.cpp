@@ -84,7 +84,9 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     return last == again || (last.kind == Kind::discover && request.kind == Kind::selecting &&
                              last.transaction == request.transaction);
   };
-  if (exchange == nullptr || !continues(exchange->request)) {
+  // One that is about to be dropped would swallow the request, and the phone waits long before the next.
+  if (exchange == nullptr || !continues(exchange->request) ||
+      env.now() > exchange->began + kExchangeLife / 2) {
     abandon(env, request.phone);
     if (exchanges_.size() >= kMaxExchanges && !make_room(env, request.phone)) return false;
     exchange = &exchanges_[request.phone];

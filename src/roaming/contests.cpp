@@ -59,8 +59,8 @@ void Contests::pursue(Key key) {
   stations_.probe_once(phone, address);
   ask(phone, address, contest.clone);
   contest.asked = context_.now;
-  const Duration timeout = answerable ? mesh_.timeout(location.anchor, contest.attempts++) : 0s;
-  context_.after(contest.timer, std::max(kInterval, timeout), [=, this] { pursue(key); });
+  const Duration timeout = answerable ? mesh_.timeout(location.anchor, contest.attempts++) : kInterval;
+  context_.after(contest.timer, timeout, [=, this] { pursue(key); });
 }
 
 void Contests::on_message(RouterId from, const AskHosting& ask) {
@@ -95,14 +95,15 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   const bool won =
       !hosting.silence ? !hosting.shared : *here > there && (!contest.yielding || contest.ignored == 2);
   // A clone that is only asleep would take the route again when it woke, so it is not given up.
-  const bool lost = !won && !contest.clone && (!contest.yielding || *here < context_.now - kQuiet);
+  const bool lost = !won && !contest.clone && (!contest.yielding || *here < contest.asked - kQuiet);
   if (won || lost) {
     contests_.erase(found);
     return won ? stations_.on_contest_won(hosting.phone, hosting.address, false)
                : stations_.on_contest_lost(hosting.phone);
   }
+  context_.after(contest.timer, kInterval, [this, key = found->first] { pursue(key); });
   // Heard in both places, with no arrival here: one phone cannot do that.
-  if (std::min(*here, there) > std::max(contest.opened, context_.now - kQuiet)) {
+  if (std::min(*here, there) > (contest.clone ? contest.asked - kQuiet : contest.opened)) {
     contest.clone = true;
     report_clone(hosting.phone, hosting.address, from);
   }

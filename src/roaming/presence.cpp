@@ -61,6 +61,7 @@ void Presence::forget(Mac phone) {
 
 void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) const {
   if (std::exchange(station.address, address) != address) station.address_since = context_.now;
+  if (address) station.unconfigured = false;
   station.used_lease = address && (station.used_lease || table_.standing(phone, *address).wins());
 }
 
@@ -94,6 +95,8 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::connected) {
     station.address_since = context_.now;
     station.used_lease = false;
+    // Its first frames may have outrun the report.
+    if (station.where.heard < arrived - kFresh) station.unconfigured = false;
     station.where.state = State::here;
     on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
   } else if (event == StationEvent::listed) {
@@ -110,6 +113,7 @@ void Presence::on_request(const access::LeaseRequest& request) {
   Station& station = this->station(request.phone);
   if (request.kind != access::LeaseRequest::Kind::renewing) evictions_.on_asking(request.phone);
   if (request.has_no_lease()) use(request.phone, station, std::nullopt);
+  station.unconfigured = request.has_no_lease();
   review_within(request.phone, station, 0s);
 }
 
@@ -160,7 +164,8 @@ void Presence::probe_again(Mac phone, Duration interval) {
   if (in_use && !in_doubt && std::ranges::count(addresses, *in_use) == 0) addresses.push_back(*in_use);
   for (const Ipv4 address : addresses) probe_once(phone, address);
   if (context_.now + interval <= station.probe_until)
-    context_.after(station.probe, interval, [=, this] { probe_again(phone, 2 * interval); });
+    context_.after(station.probe, interval,
+                   [=, this] { probe_again(phone, std::min(2 * interval, kAnswerWait)); });
 }
 
 // Those renewed last come first.
@@ -242,9 +247,10 @@ void Presence::review(Mac phone, Station& station) {
   for (const Ipv4 address : routed(phone)) {
     if (std::ranges::count(entitled, address) == 0) withdraw(address);
   }
-  if (!where.may_be_here()) contests_.close(phone);
+  const bool seeks = where.may_be_here() && !station.unconfigured;
+  if (!seeks) contests_.close(phone);
   for (const Ipv4 address : entitled) {
-    if (where.may_be_here() && !routed_.contains({phone, address})) seek(phone, station, address);
+    if (seeks && !routed_.contains({phone, address})) seek(phone, station, address);
   }
   if (context_.settings.pool.ipv6) welcome(phone, station);
 }
@@ -354,7 +360,8 @@ void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
 void Presence::on_contest_lost(Mac phone) {
   Station& station = stations_.at(phone);
   station.where.state = State::elsewhere;
-  review_within(phone, station, 0s);
+  // An access point reports nothing when a station that it lists comes back, and this one may have, asleep.
+  probe(phone, station.where.listed ? 2 * kRepeatUnclaimed : 0s);
 }
 
 void Presence::announce(Mac phone, Station& station, Ipv4 address) {

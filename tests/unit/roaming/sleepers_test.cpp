@@ -281,5 +281,12 @@ TEST_F(TenRouters, AFirmLeaseKnownOnlyFromItsWitnessStaysFirmAmongNine) {
   EXPECT_EQ(lease(1, guest).state, LeaseView::State::firm);
 }
 
+TEST_F(OnePhone, AfterAPowerCutItHasNoRouteIfItStartsAgain) {
+  cut_power();
+  send(guest, Dhcp{.type = DhcpType::discover}.frame());
+  guest.awake = false;
+  EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest); }));
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test
