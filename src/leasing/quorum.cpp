@@ -12,7 +12,7 @@ constexpr size_t kAskedMore = 7;
 constexpr size_t kMostAsked = 32;
 constexpr size_t kMaxWaiting = 2048;
 constexpr size_t kMaxBallots = 64;
-// Answers that come within this time count as given at one moment.
+// Answers that come in their usual time, and within this, count as given at one moment.
 constexpr Duration kPrompt = 150ms;
 // After this many ballots, and this long, a phone is better off with a tentative lease than with none.
 constexpr uint32_t kLeastBallots = 4;
@@ -89,7 +89,8 @@ void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
   if (ballot == ballots_.end() || !anchor || ballot->answers.size() == kMostAsked) return;
   const Duration trip = context_.now - ballot->sent;
   // A late answer may have waited at a paused router, so it shows nothing about the time of its ballot.
-  ballot->answers.push_back({from, trip <= kPrompt ? ballot->number : next_ballot_});
+  ballot->answers.push_back(
+      {from, trip <= std::min(kPrompt, mesh_.timeout(*anchor, 0)) ? ballot->number : next_ballot_});
   mesh_.on_round_trip(*anchor, trip);
   while (!waiting_.empty() && proved(waiting_.front().first_ballot)) finish_first(true);
 }

@@ -13,6 +13,14 @@ constexpr Duration kLinkWait = 900ms;
 
 }  // namespace
 
+void Witness::on_neighbour_up() {
+  ++neighbours_;
+  for (auto& [number, search] : searches_) {
+    search.tries = 0;
+    context_.after(search.retry, kLinkWait / 8, [this, which = number] { ask(which); });
+  }
+}
+
 void Witness::find(const Claim& record, Done done) {
   if (searches_.size() == kMaxSearches) return;
   const uint32_t number = next_search_++;

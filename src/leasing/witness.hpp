@@ -32,7 +32,7 @@ class Witness {
   Witness(Context& context, table::Audit& audit, Store& store, mesh::Mesh& mesh)
       : context_(context), audit_(audit), store_(store), mesh_(mesh) {}
 
-  void on_neighbour_up() { ++neighbours_; }
+  void on_neighbour_up();
   void on_neighbour_down() { --neighbours_; }
 
   // Calls `done` later, unless too many searches are open: with true when another router has synced the

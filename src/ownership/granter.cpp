@@ -78,15 +78,15 @@ bool Granter::make_room(Environment& env, Mac phone) {
 
 bool Granter::on_request(Environment& env, const LeaseRequest& request) {
   Exchange* exchange = find(env, request.phone);
-  const auto continues = [&](const LeaseRequest& last) {
-    LeaseRequest again = request;
-    if (request.takes_any()) again.address = last.address;
-    return last == again || (last.kind == Kind::discover && request.kind == Kind::selecting &&
-                             last.transaction == request.transaction);
+  // One that is about to be dropped would swallow a repeat, and the phone waits long before the next.
+  const auto continues = [&](const Exchange& open) {
+    const LeaseRequest& last = open.request;
+    if (last.transaction != request.transaction) return false;
+    if (last.kind == Kind::discover && request.kind == Kind::selecting) return true;
+    return last.kind == request.kind && (request.takes_any() || last.address == request.address) &&
+           env.now() < open.began + kExchangeLife / 2;
   };
-  // One that is about to be dropped would swallow the request, and the phone waits long before the next.
-  if (exchange == nullptr || !continues(exchange->request) ||
-      env.now() > exchange->began + kExchangeLife / 2) {
+  if (exchange == nullptr || !continues(*exchange)) {
     abandon(env, request.phone);
     if (exchanges_.size() >= kMaxExchanges && !make_room(env, request.phone)) return false;
     exchange = &exchanges_[request.phone];

@@ -103,9 +103,14 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
   for (const Lent& lent : loans_) {
     if (lent.claim.address == address) stamp = std::max(stamp, lent.claim.renewed + 1);
   }
-  // A stale phone may name an address that the absent owner has given to another.
-  const bool backed =
-      !borrow.address || env.ring().owner(address) == env.self() || !env.keeps(Safeguard::generation_zero);
+  // A stale phone may name an address that the absent owner has given to another. One that was offered it has
+  // not chosen it.
+  const auto offered = [&](const Lent& lent) {
+    return lent.claim.address == address && lent.verdict == Loan::Verdict::backed &&
+           lent.claim.phone == borrow.phone;
+  };
+  const bool backed = !borrow.address || env.ring().owner(address) == env.self() ||
+                      std::ranges::any_of(loans_, offered) || !env.keeps(Safeguard::generation_zero);
   const Lent& lent =
       loans_.emplace_back(Lent{.claim = loan_of(env, {address, borrow.phone, borrow.nonce, stamp}),
                                .borrower = to,

@@ -62,12 +62,12 @@ void Presence::forget(Mac phone) {
 void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) const {
   if (std::exchange(station.address, address) != address) station.address_since = context_.now;
   if (address) station.unconfigured = false;
-  station.used_lease = address && (station.used_lease || table_.standing(phone, *address).wins());
+  station.used_own = address && (station.used_own || !table_.standing(phone, *address).barred());
 }
 
-bool Presence::uses_lease(Mac phone) const {
+bool Presence::has_own_address(Mac phone) const {
   const auto found = stations_.find(phone);
-  return found != stations_.end() && found->second.used_lease && !routed(phone).empty();
+  return found != stations_.end() && found->second.used_own && !routed(phone).empty();
 }
 
 void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
@@ -94,7 +94,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   const bool was_listed = std::exchange(station.where.listed, event != StationEvent::disconnected);
   if (event == StationEvent::connected) {
     station.address_since = context_.now;
-    station.used_lease = false;
+    station.used_own = false;
     // Its first frames may have outrun the report.
     if (station.where.heard < arrived - kFresh) station.unconfigured = false;
     station.where.state = State::here;
@@ -157,7 +157,7 @@ void Presence::probe(Mac phone, Duration how_long) {
 // A phone answers only for the address that it is using.
 void Presence::probe_again(Mac phone, Duration interval) {
   Station& station = stations_.at(phone);
-  Addresses addresses = served(phone);
+  Addresses addresses = in_hand(phone);
   const auto in_use = address_in_use(phone, station);
   // Linux would answer for a stray address as well.
   const bool in_doubt = !addresses.empty() && context_.now < station.address_since + kAnswerWait;
@@ -184,6 +184,14 @@ Presence::Addresses Presence::routed(Mac phone) const {
   Addresses addresses;
   for (auto it = routed_.lower_bound({phone, {}}); it != routed_.end() && it->first == phone; ++it)
     addresses.push_back(it->second);
+  return addresses;
+}
+
+// Those that it wins, and one that is routed to it on credit.
+Presence::Addresses Presence::in_hand(Mac phone) const {
+  Addresses addresses = served(phone);
+  std::ranges::copy_if(routed(phone), std::back_inserter(addresses),
+                       [&](Ipv4 address) { return on_credit(address).has_value(); });
   return addresses;
 }
 
@@ -272,12 +280,14 @@ void Presence::welcome(Mac phone, Station& station) {
 void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled) {
   const table::Standing standing = table_.standing(phone, address);
   const bool routed_here = routed_.contains({phone, address});
-  // One stray packet must not cost a phone its connection. If it answers from its lease, that is its address
-  // again.
+  const Addresses usable = in_hand(phone);
+  // One stray packet must not cost a phone its connection. If it answers a probe, it still uses its own
+  // address.
   const Duration doubt = station.address_since + kAnswerWait - context_.now;
-  const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !entitled.empty());
+  const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !usable.empty());
   if (doubtful) {
-    if (!entitled.empty() && station.probe_until < station.address_since) probe(phone, doubt);
+    entitled = usable;
+    if (!usable.empty() && station.probe_until < station.address_since) probe(phone, doubt);
     return review_within(phone, station, doubt);
   }
   if (standing.barred()) {

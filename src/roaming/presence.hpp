@@ -44,8 +44,8 @@ class Presence : Contests::Stations {
   Contests& contests() { return contests_; }
   const Contests& contests() const { return contests_; }
   size_t hosted() const { return routed_.size(); }
-  // The phone is known to use a lease, so a frame from another address is a stray.
-  bool uses_lease(Mac phone) const;
+  // The phone is known to use an address that is routed to it, so a frame from another address is a stray.
+  bool has_own_address(Mac phone) const;
   // The address that the phone seems to use, if it is routed here.
   std::optional<Ipv4> address_hosted(Mac phone) const;
 
@@ -69,6 +69,7 @@ class Presence : Contests::Stations {
   void review(Mac phone, Station& station);
 
   Addresses served(Mac phone) const;
+  Addresses in_hand(Mac phone) const;
   Addresses routed(Mac phone) const;
   std::optional<Ipv4> address_in_use(Mac phone, const Station& station) const;
   void judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled);

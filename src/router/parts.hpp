@@ -107,7 +107,7 @@ class Router::Parts final : babel::Speaker::Listener,
     leases.decline(phone, address);
   }
   bool barred(Mac phone, Ipv4 address) const override {
-    return table.standing(phone, address).barred() && !presence.uses_lease(phone);
+    return table.standing(phone, address).barred() && !presence.has_own_address(phone);
   }
   std::vector<Ipv4> lost(Mac phone) const override;
   std::optional<Mac> holder(Ipv4 address) const override;
