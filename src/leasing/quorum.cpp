@@ -14,15 +14,19 @@ constexpr size_t kMaxWaiting = 2048;
 constexpr size_t kMaxBallots = 64;
 // Answers that come in their usual time, and within this, count as given at one moment.
 constexpr Duration kPrompt = 150ms;
-// After this many ballots, and this long, a phone is better off with a tentative lease than with none.
-constexpr uint32_t kLeastBallots = 4;
-constexpr Duration kLeastWait = 4s;
+// If nine have not answered by then, a phone is better off with a tentative lease than with none.
+constexpr Duration kPatience = 6s;
+constexpr Duration kLongestRetry = 1s;
 
 }  // namespace
 
 void Quorum::confirm(Done done) {
   if (waiting_.size() == kMaxWaiting) return;
   waiting_.push_back({context_.now, next_ballot_, std::move(done)});
+  call_soon();
+}
+
+void Quorum::call_soon() {
   const Time due = pace_.ready_at(context_.now, 1);
   if (due < timer_.due()) timer_.set(context_.timers, due, [this] { call_ballot(); });
 }
@@ -38,7 +42,7 @@ void Quorum::call_ballot() {
   const std::vector<Anchor> nearest = mesh_.nearest(kMostAsked);
   const auto hopeless = [&](const Waiter& waiter) {
     return !in_reach() || nearest.empty() ||
-           (next_ballot_ - waiter.first_ballot >= kLeastBallots && context_.now >= waiter.since + kLeastWait);
+           (context_.now >= waiter.since + kPatience && spans(waiter.first_ballot).size() < kOthers);
   };
   while (!waiting_.empty() && hopeless(waiting_.front())) finish_first(false);
   if (waiting_.empty()) return;
@@ -51,9 +55,8 @@ void Quorum::call_ballot() {
     mesh_.send_routed(anchor, question);
   if (ballots_.size() == kMaxBallots) ballots_.pop_front();
   ballots_.push_back({next_ballot_, context_.now});
-  // The backoff stops short of the time at which a phone asks again.
   const unsigned attempt = next_ballot_++ - waiting_.back().first_ballot;
-  const Duration retry = std::min(RoundTrip::backed_off(timeout, attempt), std::max(timeout, kLeastWait / 8));
+  const Duration retry = std::min(RoundTrip::backed_off(timeout, attempt), kLongestRetry);
   pace_.spend(context_.now, 1);
   timer_.set(context_.timers, std::max(context_.now + retry, pace_.ready_at(context_.now, 1)),
              [this] { call_ballot(); });
@@ -64,10 +67,8 @@ void Quorum::on_message(RouterId from, const Confirm& confirm) {
   if (readiness_.ready()) mesh_.send_routed(from, encode(Confirmed{confirm.ballot}));
 }
 
-// Answers may come from before a cut and after a mend. So for some ballot, nine routers must have answered
-// it, or else both an earlier and a later one.
-bool Quorum::proved(uint32_t first) const {
-  std::map<RouterId, std::pair<uint32_t, uint32_t>> spans;
+Quorum::Spans Quorum::spans(uint32_t first) const {
+  Spans spans;
   for (const Ballot& ballot : ballots_) {
     if (ballot.number < first) continue;
     for (const auto& [router, from] : ballot.answers) {
@@ -75,11 +76,18 @@ bool Quorum::proved(uint32_t first) const {
       span = {std::min(span.first, from), ballot.number};
     }
   }
+  return spans;
+}
+
+// Answers may come from before a cut and after a mend. So for some ballot, nine routers must have answered it
+// promptly, or else both an earlier and a later one.
+bool Quorum::proved(uint32_t first) const {
+  const Spans all = spans(first);
   return std::ranges::any_of(ballots_, [&](const Ballot& ballot) {
     const auto covers = [&](const auto& entry) {
       return entry.second.first <= ballot.number && ballot.number <= entry.second.second;
     };
-    return ballot.number >= first && std::cmp_greater_equal(std::ranges::count_if(spans, covers), kOthers);
+    return ballot.number >= first && std::cmp_greater_equal(std::ranges::count_if(all, covers), kOthers);
   });
 }
 
@@ -93,6 +101,10 @@ void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
       {from, trip <= std::min(kPrompt, mesh_.timeout(*anchor, 0)) ? ballot->number : next_ballot_});
   mesh_.on_round_trip(*anchor, trip);
   while (!waiting_.empty() && proved(waiting_.front().first_ballot)) finish_first(true);
+  // Nine have answered, but late. Nothing is gained by waiting to ask again.
+  if (!waiting_.empty() && ballot->answers.size() == kOthers &&
+      ballot->number >= waiting_.front().first_ballot)
+    call_soon();
 }
 
 }  // namespace tidemesh::leasing

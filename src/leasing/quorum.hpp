@@ -57,7 +57,13 @@ class Quorum {
     std::vector<Answer> answers;
   };
 
+  // For each router that has answered since a ballot, the first and last at which it is known to have been in
+  // reach.
+  using Spans = std::map<RouterId, std::pair<uint32_t, uint32_t>>;
+
+  void call_soon();
   void call_ballot();
+  Spans spans(uint32_t first) const;
   bool proved(uint32_t first) const;
   void finish_first(bool by_ten);
 

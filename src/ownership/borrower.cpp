@@ -1,5 +1,7 @@
 #include "ownership/borrower.hpp"
 
+#include <bit>
+
 #include "ownership/vacancy.hpp"
 
 namespace tidemesh::ownership {
@@ -114,8 +116,11 @@ void Borrower::on_timeout(const Environment& env) {
   if (lender_ && attempts_ < UINT8_MAX) ++attempts_;
   if (lender_ && borrow_.address && !env.keeps(Safeguard::no_consent))
     loan_ = Loan{borrow_.ticket, Loan::Verdict::backed, *borrow_.address, env.stamp()};
-  // One lost packet is no reason to tie up a second address.
-  if (lender_ && attempts_ % 2 == 0 && !among(passed_, *lender_)) passed_.push_back(*lender_);
+  // Each lender is given twice as many tries as the last, since one lost packet or a slow path is no reason
+  // to tie up a second address.
+  const bool gone = lender_ && !env.ring().in_reach(*lender_);
+  if (lender_ && (gone || (attempts_ > 1 && std::has_single_bit(attempts_))) && !among(passed_, *lender_))
+    passed_.push_back(*lender_);
 }
 
 void Borrower::give_back(Environment& env) {

@@ -158,7 +158,7 @@ void Steward::introduce(Environment& env, bool again) {
 
 void Steward::on_message(Environment& env, RouterId from, const Introduce& introduce) {
   const Ring& ring = env.ring();
-  if (!env.caught_up() || ring.predecessors(from, 1).empty()) return;
+  if (!env.caught_up() || !ring.in_reach(from)) return;
   Ring::Arc arc = ring.owned_by(from);
   arc.size += ring.stood_in_for_by(from, env.now()).size;
   Welcome welcome{.offset = introduce.offset, .successor = ring.successor(from)};
