@@ -11,6 +11,7 @@ from .waiting import wait_for
 
 EVERYONE = "ff:ff:ff:ff:ff:ff"
 DISCOVER, OFFER, REQUEST, ACK, NAK = 1, 2, 3, 5, 6
+END = 255
 BOOTP = 42  # where it begins in a frame
 
 
@@ -18,6 +19,14 @@ BOOTP = 42  # where it begins in a frame
 class Reply:
     kind: int
     address: str
+    lease_s: int
+
+
+def _decode(message: bytes) -> Reply:
+    options, rest = {}, message[240:]
+    while rest[0] != END:
+        options[rest[0]], rest = rest[2:2 + rest[1]], rest[2 + rest[1]:]
+    return Reply(options[53][0], socket.inet_ntoa(message[16:20]), int.from_bytes(options.get(51, b""), "big"))
 
 
 class Station:
@@ -34,22 +43,20 @@ class Station:
         message = struct.pack("!BBBxI20x6s202xI", 1, 1, 6, self._transaction, octets(self.mac), 0x63825363)
         message += bytes([53, 1, kind]) + (bytes([80, 0]) if kind == DISCOVER else b"")
         message += bytes([50, 4]) + socket.inet_aton(address) if address else b""
-        self._wire.send(EVERYONE, self.mac, *udp_packet("0.0.0.0", "255.255.255.255", message + b"\xff", 67))
+        message += bytes([END])
+        self._wire.send(EVERYONE, self.mac, *udp_packet("0.0.0.0", "255.255.255.255", message, 67))
 
-    def reply(self) -> Reply | None:
-        """To the latest transaction, if one has come."""
-        for frame in self._wire.received(octets(self.mac)):
-            message = frame.data[BOOTP:]
-            if frame.kind == IPV4 and message[:1] == b"\2" and message[28:34] == octets(self.mac) and (
-                    int.from_bytes(message[4:8], "big") == self._transaction):
-                assert message[240:242] == bytes([53, 1]), "the message type is not the first option"
-                return Reply(message[242], socket.inet_ntoa(message[16:20]))
-        return None
+    def replies(self, latest: bool = True) -> list[Reply]:
+        """To the latest transaction, or to all."""
+        messages = [frame.data[BOOTP:] for frame in self._wire.received() if frame.kind == IPV4]
+        return [_decode(message) for message in messages if message[:1] == b"\2"
+                and message[28:34] == octets(self.mac)
+                and (not latest or int.from_bytes(message[4:8], "big") == self._transaction)]
 
     def ask(self, kind: int, address: str = "") -> Reply:
         """Asks once, so the router must be ready."""
         self.send_dhcp(kind, address)
-        return wait_for(f"a DHCP reply to {self.mac}", lambda: list(filter(None, [self.reply()])))[0]
+        return wait_for(f"a DHCP reply to {self.mac}", self.replies)[0]
 
     def ask_for_gateway(self, sender: str) -> None:
         self._wire.send(GATEWAY_MAC, self.mac, *arp_request(self.mac, sender, GATEWAY))

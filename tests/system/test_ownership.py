@@ -1,0 +1,210 @@
+"""A firm lease is its phone's, whatever the routers go through. The verdicts rest on what phones see."""
+
+import shutil
+import signal
+import time
+from typing import Callable, Iterator
+
+from rig import GATEWAY, Capture, Network, Phone, Router, wait_for
+from rig.station import ACK, DISCOVER, NAK, REQUEST, Station
+
+QUORUM = 10
+# For r0 of a ring: nothing that it sends to the mesh after a DHCP reply arrives.
+MUTE_AFTER_DHCP = f"""
+table netdev mute {{
+  set replied {{ typeof meta mark; flags dynamic; }}
+  chain phones {{
+    type filter hook egress device "wlan0" priority 0
+    udp dport 68 add @replied {{ meta mark }}
+  }}
+  chain mesh {{
+    type filter hook egress devices = {{ "to-r1", "to-r{QUORUM}" }} priority 0
+    meta mark @replied drop
+  }}
+}}
+"""
+
+
+class Owner:
+    """A phone that is asleep but for its DHCP: it answers no ARP request."""
+
+    def __init__(self, net: Network, at: Router, name: str = "owner") -> None:
+        self.phone = net.phone(name, at)
+        self.phone.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
+        self.station = Station(self.phone, self.phone.mac)
+        self.address = ""
+        self._lease_s = at.settings.get("lease_s", 3600)
+
+    def try_for_firm_lease(self, wish: str = "", meanwhile: Callable[[], None] = lambda: None) -> bool:
+        """As a new phone. A district that is forming, or that stalls, may rightly give a tentative one."""
+        self.station.mac = f"{self.station.mac[:-5]}{int(self.station.mac[-5:-3], 16) + 1:02x}:ff"
+        self.station.send_dhcp(DISCOVER, wish)
+        meanwhile()
+        reply = wait_for("the owner's lease", self.station.replies)[0]
+        self.address = reply.address
+        return reply.kind == ACK and reply.lease_s == self._lease_s
+
+    def renews(self) -> bool:
+        reply = self.station.ask(REQUEST, self.address)
+        return (reply.kind, reply.address, reply.lease_s) == (ACK, self.address, self._lease_s)
+
+
+def rounds() -> Iterator[None]:
+    """Two a second, which is all the DHCP that a station is allowed, for longer than a conflict takes."""
+    for _ in range(16):
+        yield
+        time.sleep(0.5)
+
+
+def use_without_asking(phone: Phone, address: str) -> None:
+    phone.address = address
+    phone.run("ip -batch -", stdin=f"address add {address}/14 dev wlan0\nroute add default via {GATEWAY}\n")
+
+
+def besiege(net: Network, owner: Owner, at: Router, peer: Phone, each_round: Callable[[], object] = int,
+            former: Phone | None = None) -> None:
+    """One station uses the owner's address, and another asks for it as its own. Neither may get anything."""
+    squatter = former or net.phone("squatter", at)
+    use_without_asking(squatter, owner.address)
+    asker = net.phone("asker", at)
+    stale, stolen = Station(asker, asker.mac), Capture(squatter)
+    for _ in rounds():
+        squatter.ask_for_gateway()
+        stale.send_dhcp(REQUEST, owner.address)
+        peer.send_udp(peer.address, owner.address, b"for the owner")
+        each_round()
+    assert not stolen.received(b"for the owner")
+    assert {reply.kind for reply in stale.replies(latest=False)} == {NAK}
+
+
+def assert_still_served(owner: Owner, at: Router, peer: Phone) -> None:
+    owner.phone.associate(at)
+    assert owner.renews()
+    view = Capture(owner.phone)
+
+    def reached() -> bool:
+        peer.send_udp(peer.address, owner.address, b"welcome back")
+        return bool(view.received(b"welcome back"))
+
+    wait_for("a packet for the owner", reached)
+
+
+def knows(router: Router, address: str) -> bool:
+    return any(lease["address"] == address for lease in router.ctl("leases"))
+
+
+def district(net: Network) -> tuple[list[Router], Phone]:
+    """A ring that has a quorum without any one router, and a phone halfway round it."""
+    routers = net.ring(QUORUM + 1)
+    net.start(*routers)
+    peer = net.phone("peer", routers[5])
+    peer.lease()
+    return routers, peer
+
+
+def test_a_lease_outlives_a_granter_that_dies_with_its_disk_before_it_has_told_the_others(net: Network) -> None:
+    routers, peer = district(net)
+    granter = routers[0]
+    owner = Owner(net, granter)
+
+    def granted_unheard() -> bool:
+        granter.nft(MUTE_AFTER_DHCP)
+        firm = owner.try_for_firm_lease()
+        granter.kill()
+        granter.nft("delete table netdev mute")
+        shutil.rmtree(granter.folder / "state")
+        wait_for("the granter to be missed", lambda: int(routers[1].ctl("status")["neighbours"]) == 1)
+        granter.start()
+        net.settle(*routers)
+        return firm
+
+    wait_for("a firm lease", granted_unheard, timeout=120)
+    besiege(net, owner, routers[7], peer)
+    assert_still_served(owner, routers[2], peer)
+
+
+def test_a_lease_whose_ack_was_slow_counts_like_any_other(net: Network) -> None:
+    routers, peer = district(net)
+    owner = Owner(net, routers[0])
+    neighbours = [routers[1].daemon, routers[-1].daemon]
+
+    def resume_soon() -> None:
+        time.sleep(0.3)
+        for daemon in neighbours:
+            daemon.send(signal.SIGCONT)
+
+    def granted_slowly() -> bool:
+        for daemon in neighbours:
+            daemon.send(signal.SIGSTOP)
+        return owner.try_for_firm_lease(meanwhile=resume_soon)
+
+    wait_for("a firm lease", granted_slowly)
+    besiege(net, owner, routers[7], peer)
+    assert_still_served(owner, routers[0], peer)
+
+
+def test_a_sleeping_phone_keeps_its_lease_when_every_router_is_killed(net: Network) -> None:
+    routers, peer = district(net)
+    owner = Owner(net, routers[0])
+    wait_for("a firm lease", owner.try_for_firm_lease)
+    for router in routers:
+        router.daemon.send(signal.SIGKILL)
+    for router in routers:
+        router.daemon.wait()
+    net.start(*routers)
+    wait_for("the lease to come back from a disk", lambda: knows(routers[7], owner.address))
+    besiege(net, owner, routers[7], peer)
+    assert_still_served(owner, routers[0], peer)
+
+
+def test_a_phone_in_use_loses_nothing_when_the_side_that_granted_its_lease_restarts_apart(net: Network) -> None:
+    routers = net.line(2 + QUORUM)
+    near, far, bridge = routers[:2], routers[2:], net.links[1]
+    net.start(*routers)
+    owner, peer = Owner(net, far[1]), net.phone("peer", near[1])
+    peer.lease()
+    wait_for("a firm lease", owner.try_for_firm_lease)
+    assert_still_served(owner, near[0], peer)
+
+    bridge.cut()
+    for router in far:
+        router.kill()
+    net.start(*far)
+    squatter = net.phone("squatter", far[2])
+    use_without_asking(squatter, owner.address)
+    for _ in rounds():
+        squatter.ask_for_gateway()
+    squatter.leave()
+
+    bridge.mend()
+    net.settle(*routers)
+    for _ in rounds():
+        assert owner.renews()
+    assert_still_served(owner, near[0], peer)
+
+
+def test_a_lease_that_ran_out_does_not_come_back_from_a_disk_and_win(net: Network) -> None:
+    lease_s = 16
+    routers = net.ring(QUORUM + 1, lease_s=lease_s)
+    spur = net.router("spur", lease_s=lease_s)
+    net.link(spur, routers[0])
+    net.start(spur, *routers)
+    first = Owner(net, spur, "first")
+    wait_for("a firm lease", first.try_for_firm_lease)
+    wait_for("the lease to be known", lambda: knows(routers[5], first.address))
+    first.phone.leave()
+    spur.kill()
+    wait_for("the lease to run out", lambda: not knows(routers[5], first.address), timeout=60)
+
+    owner, peer = Owner(net, routers[5]), net.phone("peer", routers[3])
+    wait_for("the address to be free", lambda: owner.try_for_firm_lease(first.address))
+    assert owner.address == first.address
+    spur.start()
+    for _ in rounds():
+        assert owner.renews()
+    peer.lease()
+    first.phone.run(f"ip link set wlan0 address {first.station.mac}")
+    first.phone.mac = first.station.mac
+    first.phone.associate(routers[8])
+    besiege(net, owner, routers[8], peer, owner.renews, former=first.phone)
+    assert_still_served(owner, routers[5], peer)
