@@ -39,10 +39,17 @@ lost, and the next comes a second later. The router cannot hear that request, bu
 
 The same 12 roams now take 3 to 19 ms. With only the replies taken out, the test fails with 0.5 to 1.0 s.
 
-**Another phone's address is not mended.** The mask makes the whole pool look local, so the phone has an entry for each
-peer too, and it stalled for a second in 8 roams of 12. The new router does not know who those peers are. DHCP's option
-121 could send them all through the gateway's entry, but Android does not ask for it. A /32 mask would too, but what
-iPhones make of one is unknown. The old router could send the addresses that it was asked for, at the cost of another message in such a roam.
+**Another phone's address needed more.** The mask makes the whole pool look local, so the phone has an entry for each
+peer too. With only the gateway's reply, a phone that another phone was pinging still stalled for a second in 8 roams of 12.
+
+| Option | Why not, or why |
+|---|---|
+| DHCP's option 121, with routes that send the pool through the gateway | Android does not ask for it. |
+| A /32 mask | What iPhones make of one is unknown. |
+| Watch which phones' packets are delivered just after a roam | It puts the daemon on the data path, and misses a phone that only sends. |
+| The old router sends the addresses that it was asked for | Chosen. One small message, and only for phones that talk to other phones. Six roams took 2 to 19 ms. |
+
+The message is not repeated. Losing it costs the second that every such roam cost before.
 
 ## The stale entry
 

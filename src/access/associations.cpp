@@ -8,6 +8,8 @@ namespace {
 // The wait before each announcement. An access point may report a connection 10 ms before the phone has its
 // key, and a frame sent then can stall an 802.11n radio for a second. A slow phone is later still.
 constexpr std::array<Duration, 4> kAnnouncementGaps{20ms, 25ms, 45ms, 130ms};
+// A phone that keeps up a TCP connection need not ask for its peer again.
+constexpr Duration kPeersKept = 30min;
 
 // An older sighting has come across a split, or is a presumption about a phone that is asleep.
 constexpr Duration kRecent = 3s;
@@ -29,7 +31,7 @@ void Associations::on_station(Mac phone, StationEvent event, Time arrived) {
   Station& station = stations_[phone];
   if (event == StationEvent::listed) return;
   on_heard(phone, arrived);
-  context_.after(station.announce, kAnnouncementGaps[0], [=, this] { announce_gateway(phone, 0); });
+  announce_after(phone, station, 0);
 }
 
 void Associations::on_heard(Mac phone, Time arrived) {
@@ -39,31 +41,61 @@ void Associations::on_heard(Mac phone, Time arrived) {
   found->second.clear.cancel();
 }
 
-// Linux empties its ARP cache at a roam. What it asks while its radio is between access points is lost,
-// and it asks again only a second later. So the gateway answers unasked.
-void Associations::announce_gateway(Mac phone, size_t sent) {
+void Associations::on_asked_for(Mac phone, Ipv4 peer, Duration ago) {
+  const auto found = stations_.find(phone);
+  if (found == stations_.end()) return;
+  Station& station = found->second;
+  std::erase(station.peers, peer);
+  if (station.peers.size() == kMaxPeers) station.peers.erase(station.peers.begin());
+  station.peers.push_back(peer);
+  station.asked_for_peer = std::max(station.asked_for_peer, context_.now - ago);
+}
+
+void Associations::on_peers(const Peers& peers) {
+  const auto found = stations_.find(peers.phone);
+  if (found == stations_.end()) return;
+  for (const Ipv4 peer : peers.addresses) on_asked_for(peers.phone, peer, peers.ago);
+  if (found->second.announce.due() > context_.now + kAnnouncementGaps[0])
+    announce_after(peers.phone, found->second, 0);
+}
+
+void Associations::announce_after(Mac phone, Station& station, size_t sent) {
+  context_.after(station.announce, kAnnouncementGaps.at(sent), [=, this, &station] {
+    announce(phone, station);
+    if (sent + 1 < kAnnouncementGaps.size()) announce_after(phone, station, sent + 1);
+  });
+}
+
+// Linux empties its ARP cache at a roam. What it asks while its radio is between access points is lost, and
+// it asks again only a second later. So the gateway answers what it is likely to have asked.
+void Associations::announce(Mac phone, const Station& station) {
   // An answer alone makes an iPhone resume its old address, so that must be one that it holds.
-  if (const auto held = authority_.hosted(phone); held && authority_.holder(held->address) == phone) {
-    const Ipv4 gateway = context_.settings.pool.gateway();
-    context_.host.send_access(arp_reply({.sender_mac = phone, .sender = held->address, .target = gateway}));
-  }
-  if (++sent == kAnnouncementGaps.size()) return;
-  context_.after(stations_.at(phone).announce, kAnnouncementGaps.at(sent),
-                 [=, this] { announce_gateway(phone, sent); });
+  const auto held = authority_.hosted(phone);
+  if (!held || authority_.holder(held->address) != phone) return;
+  const auto answer = [&](Ipv4 target) {
+    const ArpMessage request{.request = true, .sender_mac = phone, .sender = held->address, .target = target};
+    if (gateway_answers(request, false, context_.settings.pool, authority_))
+      context_.host.send_access(arp_reply(request));
+  };
+  answer(context_.settings.pool.gateway());
+  std::ranges::for_each(station.peers, answer);
 }
 
 // An access point lists a phone that has roamed away for five minutes more. If it returns meanwhile there may
 // be no event, and WPA3 makes it wait a second. The deauthentication is sent on the air, where a phone that
 // has gone ignores it, so that a mistake costs a reconnection and does not leave the phone cut off unawares.
-void Associations::on_seen_elsewhere(Mac phone, Duration ago) {
+std::optional<Peers> Associations::on_seen_elsewhere(Mac phone, Duration ago) {
   const auto found = stations_.find(phone);
-  if (found == stations_.end() || ago > kRecent) return;
-  const bool may_be_back = found->second.heard > context_.now - ago - kClockSkew;
-  context_.after(found->second.clear, may_be_back ? kTimeToSettle : kTimeToAnswer, [=, this] {
+  if (found == stations_.end() || ago > kRecent) return std::nullopt;
+  Station& station = found->second;
+  const bool may_be_back = station.heard > context_.now - ago - kClockSkew;
+  context_.after(station.clear, may_be_back ? kTimeToSettle : kTimeToAnswer, [=, this] {
     if (authority_.hosted(phone)) return;
     context_.count("stations_cleared");
     context_.host.deauthenticate(phone);
   });
+  if (station.asked_for_peer < context_.now - kPeersKept) return std::nullopt;
+  return Peers{phone, station.peers, context_.now - station.asked_for_peer};
 }
 
 }  // namespace tidemesh::access

@@ -10,6 +10,7 @@ namespace tidemesh::access {
 class Associations {
  public:
   static constexpr size_t kMaxStations = 8192;
+  static constexpr size_t kMaxPeers = 4;
 
   Associations(Context& context, const Server::Authority& authority);
 
@@ -18,16 +19,21 @@ class Associations {
 
   void on_station(Mac phone, StationEvent event, Time arrived);
   void on_heard(Mac phone, Time arrived);
-  void on_seen_elsewhere(Mac phone, Duration ago);
+  void on_asked_for(Mac phone, Ipv4 peer, Duration ago);
+  std::optional<Peers> on_seen_elsewhere(Mac phone, Duration ago);
+  void on_peers(const Peers& peers);
 
  private:
   struct Station {
     Time heard = Time::min();
+    std::vector<Ipv4> peers;  // the latest last
+    Time asked_for_peer = Time::min();
     Timer announce;
     Timer clear;
   };
 
-  void announce_gateway(Mac phone, size_t sent);
+  void announce_after(Mac phone, Station& station, size_t sent);
+  void announce(Mac phone, const Station& station);
 
   Context& context_;
   const Server::Authority& authority_;

@@ -76,6 +76,7 @@ class Server::Parts {
     if (gateway_answers(message, frame.unicast, pool(), authority_) &&
         guard_.admit_answer(frame.phone, frame.address)) {
       context_.host.send_access(arp_reply(message));
+      if (message.target != pool().gateway()) associations_.on_asked_for(frame.phone, message.target, 0s);
       if (advertiser_ && frame.how == Sighting::arrival) advertiser_->on_greeting(frame.phone);
     }
   }
@@ -106,9 +107,10 @@ void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, fra
 void Server::on_station(Mac phone, StationEvent event, Time arrived) {
   parts_->associations().on_station(phone, event, arrived);
 }
-void Server::on_seen_elsewhere(Mac phone, Duration ago) {
-  parts_->associations().on_seen_elsewhere(phone, ago);
+std::optional<Peers> Server::on_seen_elsewhere(Mac phone, Duration ago) {
+  return parts_->associations().on_seen_elsewhere(phone, ago);
 }
+void Server::on_message(RouterId /*from*/, const Peers& peers) { parts_->associations().on_peers(peers); }
 
 void Server::offer(Mac phone, Ipv4 address) { parts_->offer(phone, address); }
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }

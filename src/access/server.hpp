@@ -4,6 +4,7 @@
 
 #include "access/lease_request.hpp"
 #include "core/context.hpp"
+#include "core/messages.hpp"
 
 namespace tidemesh::access {
 
@@ -12,6 +13,15 @@ enum class Sighting : uint8_t {
   arrival,  // what phones do on arriving: association, DHCP, ARP for the gateway, a solicitation
   answer,   // a reply to Server::ask
   traffic,  // any other frame
+};
+
+// From a phone's old router to its new one: the other phones that it has lately asked for by ARP.
+struct Peers {
+  static constexpr Topic kTopic = Topic::peers;
+  Mac phone;
+  std::vector<Ipv4> addresses;
+  Duration ago{};  // since it last asked for one
+  auto fields() { return std::tie(phone, addresses, ago); }
 };
 
 // The access side's protocols: DHCP, ARP and neighbour discovery. It decides nothing about leases.
@@ -54,8 +64,11 @@ class Server {
 
   void on_frame(Time arrived, Bytes frame);
   void on_station(Mac phone, StationEvent event, Time arrived);
-  // Another router has taken over from this one as the phone's host, having seen it that long ago.
-  void on_seen_elsewhere(Mac phone, Duration ago);
+  // Another router has taken over from this one as the phone's host, having seen it that long ago. Gives what
+  // that router should be sent.
+  std::optional<Peers> on_seen_elsewhere(Mac phone, Duration ago);
+  using Message = std::variant<Peers>;
+  void on_message(RouterId from, const Peers& peers);
 
   void offer(Mac phone, Ipv4 address);
   void grant(Mac phone, Ipv4 address, Seconds lease);

@@ -39,6 +39,7 @@ enum class Topic : uint8_t {
   welcome,
   ask_hosting,
   hosting,
+  peers = 64,
   // The operator's; docs/admin.md lists their formats.
   parcel = 96,
   receipt,

@@ -148,7 +148,7 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
   if (topic == Topic::handed_over) return handover.on_handed_over(in);
   if (topic == Topic::outdated) return handover.on_outdated(in);
   const auto takes = [&](auto&... parts) { return (dispatch(parts, from, topic, in) || ...); };
-  if (!takes(quorum, witness, leases, presence.contests()))
+  if (!takes(quorum, witness, leases, presence.contests(), server))
     context.count(in.ok() ? "unknown_messages" : "malformed_messages");
 }
 
@@ -181,8 +181,10 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
   if (!after.known()) return;
   if (before.known() && before.anchor == kSelf && !ours) {
     // With a rival, the location may be another phone's.
-    if (const auto phone = holder(address); phone && !table.standing(*phone, address).rival)
-      server.on_seen_elsewhere(*phone, table.clock().since(after.version));
+    if (const auto phone = holder(address); phone && !table.standing(*phone, address).rival) {
+      if (const auto peers = server.on_seen_elsewhere(*phone, table.clock().since(after.version)))
+        mesh.send_routed(after.anchor, encode(*peers));
+    }
   }
   // Packets for the old router end here, so the phone is cut off until the routers round this one have heard.
   if (before.known() && before.anchor != kSelf && !mesh.next_hop(before.anchor) &&

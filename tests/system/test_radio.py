@@ -88,6 +88,21 @@ def test_a_phone_keeps_its_download_and_answers_at_once_after_each_roam(net: Net
     assert not phone.times_of("CTRL-EVENT-DISCONNECTED")
 
 
+def test_a_phone_answers_another_phone_at_once_after_each_roam(net: Network) -> None:
+    town = Town(net, 3)
+    town.start()
+    peer, phone = town.phone("peer", town.routers[0]), town.phone("phone", town.routers[2])
+    peer.lease()
+    pings = Pings(peer, phone.lease())
+    waits = []
+    for number in [1, 2, 0, 1, 0, 2]:
+        time.sleep(1)
+        phone.roam(town.routers[number])
+        waits.append(round(pings.after_connection(phone), 3))
+    print("from connection to answer:", waits)
+    assert max(waits) < 0.1
+
+
 @pytest.mark.parametrize("security", ["wpa3", "802.11r"])
 def test_a_quiet_phone_is_found_at_once_when_it_goes_back(net: Network, security: str) -> None:
     town = Town(net, 3, security)

@@ -50,6 +50,37 @@ TEST_F(AssociationsTest, APhoneIsNotToldAtAnAddressThatItDoesNotHold) {
   EXPECT_THAT(wait(1s), IsEmpty());
 }
 
+TEST_F(AssociationsTest, ThePeersThatAPhoneAskedForLatelyGoToItsNextRouter) {
+  lease(phone(1), address(9));
+  report_station(phone(1), StationEvent::connected);
+  hear(arp(1, phone(1), address(9), kGateway));
+  EXPECT_FALSE(server.on_seen_elsewhere(phone(1), 0s));
+  for (const uint16_t peer : {20, 21, 22, 23, 21, 24}) {
+    holders[address(peer)] = phone(peer);
+    hear(arp(1, phone(1), address(9), address(peer)));
+  }
+  wait(1min);
+  const Peers peers = server.on_seen_elsewhere(phone(1), 0s).value_or(Peers{});
+  EXPECT_THAT(peers.addresses, ElementsAre(address(22), address(23), address(21), address(24)));
+  EXPECT_EQ(peers.ago, 1min);
+  wait(1h);
+  EXPECT_FALSE(server.on_seen_elsewhere(phone(1), 0s));
+}
+
+TEST_F(AssociationsTest, PeersFromTheLastRouterAreAnsweredForAndPassedOn) {
+  lease(phone(1), address(9));
+  holders[address(20)] = phone(20);
+  report_station(phone(1), StationEvent::connected);
+  wait(1s);
+  // Not for its own address, a free one, or one outside the pool.
+  server.on_message({2}, {phone(1), {address(9), address(20), address(21), {0x0808'0808}}, 1min});
+  const auto reply_for = [](Ipv4 target) {
+    return arp_reply({.sender_mac = phone(1), .sender = address(9), .target = target});
+  };
+  EXPECT_THAT(wait(20ms), ElementsAre(reply_for(kGateway), reply_for(address(20))));
+  EXPECT_EQ(server.on_seen_elsewhere(phone(1), 0s).value_or(Peers{}).ago, 1min + 20ms);
+}
+
 TEST_F(AssociationsTest, AListingIsNoArrival) {
   lease(phone(1), address(9));
   report_station(phone(1), StationEvent::listed);
