@@ -35,7 +35,9 @@ lost, and the next comes a second later. The router cannot hear that request, bu
 - **An ARP reply, unasked,** is what was built. It completes the phone's waiting entry, and draws no answer. A request from the
   gateway would do as well, but each would draw an answer, and answers are evidence about where a phone is and what it uses.
 - **It goes only to a phone that holds its address.** An answer from the gateway makes an iPhone resume its old address, even one that it has lost.
-- **The same for IPv6** was built first and removed. 0.2.0 answered IPv6 pings within 15 ms in 12 roams of 12, so there was nothing to mend. The test still times IPv6.
+- **The same for IPv6** is a neighbour advertisement. It was built, removed and put back. 0.2.0 answered IPv6 pings within 15 ms in
+  12 roams of 12, which seemed to show that there was nothing to mend. But a counted clock repeats itself, and those pings had
+  only missed the moment in which a request is lost. After an unrelated change they met it, and 3 roams of 6 took 0.3 s.
 
 The same 12 roams now take 3 to 19 ms. With only the replies taken out, the test fails with 0.5 to 1.0 s.
 

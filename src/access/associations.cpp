@@ -1,6 +1,7 @@
 #include "access/associations.hpp"
 
 #include "access/arp.hpp"
+#include "access/nd_message.hpp"
 
 namespace tidemesh::access {
 namespace {
@@ -66,8 +67,8 @@ void Associations::announce_after(Mac phone, Station& station, size_t sent) {
   });
 }
 
-// Linux empties its ARP cache at a roam. What it asks while its radio is between access points is lost, and
-// it asks again only a second later. So the gateway answers what it is likely to have asked.
+// Linux empties its neighbour caches at a roam. What it asks while its radio is between access points is
+// lost, and it asks again only a second later. So the gateway answers what it is likely to have asked.
 void Associations::announce(Mac phone, const Station& station) {
   // An answer alone makes an iPhone resume its old address, so that must be one that it holds.
   const auto held = authority_.hosted(phone);
@@ -79,6 +80,7 @@ void Associations::announce(Mac phone, const Station& station) {
   };
   answer(context_.settings.pool.gateway());
   std::ranges::for_each(station.peers, answer);
+  if (context_.settings.pool.ipv6) context_.host.send_access(neighbour_advertisement(phone, {}));
 }
 
 // An access point lists a phone that has roamed away for five minutes more. If it returns meanwhile there may

@@ -33,11 +33,12 @@ class Owner:
         self.phone.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
         self.station = Station(self.phone, self.phone.mac)
         self.address = ""
+        self._names = (f"06:00:00:00:{number:02x}:{self.phone.mac[-2:]}" for number in range(256))
         self._lease_s = at.settings.get("lease_s", 3600)
 
     def try_for_firm_lease(self, wish: str = "", meanwhile: Callable[[], None] = lambda: None) -> bool:
         """As a new phone. A district that is forming, or that stalls, may rightly give a tentative one."""
-        self.station.mac = f"{self.station.mac[:-5]}{int(self.station.mac[-5:-3], 16) + 1:02x}:ff"
+        self.station.mac = next(self._names)
         self.station.send_dhcp(DISCOVER, wish)
         meanwhile()
         reply = wait_for("the owner's lease", self.station.replies)[0]
@@ -189,16 +190,18 @@ def test_a_lease_that_ran_out_does_not_come_back_from_a_disk_and_win(net: Networ
     spur = net.router("spur", lease_s=lease_s)
     net.link(spur, routers[0])
     net.start(spur, *routers)
-    first = Owner(net, spur, "first")
+    first = Owner(net, routers[1], "first")
     wait_for("a firm lease", first.try_for_firm_lease)
+    first.phone.associate(spur)
+    assert first.renews()
     wait_for("the lease to be known", lambda: knows(routers[5], first.address))
     first.phone.leave()
     spur.kill()
     wait_for("the lease to run out", lambda: not knows(routers[5], first.address), timeout=60)
 
     owner, peer = Owner(net, routers[5]), net.phone("peer", routers[3])
-    wait_for("the address to be free", lambda: owner.try_for_firm_lease(first.address))
-    assert owner.address == first.address
+    wait_for("the address to end its rest", lambda: any(
+        owner.try_for_firm_lease(first.address) and owner.address == first.address for _ in rounds()), 60)
     spur.start()
     for _ in rounds():
         assert owner.renews()

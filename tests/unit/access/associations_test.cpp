@@ -42,6 +42,17 @@ TEST_F(AssociationsTest, APhoneThatConnectsIsToldTheGatewaysAddressSoonAndAgain)
   EXPECT_THAT(wait(1h), IsEmpty());
 }
 
+class DualStackAssociationsTest : public Bench {
+ public:
+  DualStackAssociationsTest() : Bench(true) {}
+};
+
+TEST_F(DualStackAssociationsTest, APhoneThatConnectsIsToldItsIpv6RoutersAddressToo) {
+  lease(phone(1), address(9));
+  server.on_station(phone(1), StationEvent::connected, context.now);
+  EXPECT_THAT(wait(25ms), Contains(neighbour_advertisement(phone(1), {})));
+}
+
 TEST_F(AssociationsTest, APhoneIsNotToldAtAnAddressThatItDoesNotHold) {
   lease(phone(1), address(9));
   holders[address(9)] = phone(2);
