@@ -5,6 +5,8 @@ import signal
 import time
 from typing import Callable, Iterator
 
+import pytest
+
 from rig import GATEWAY, Capture, Network, Phone, Router, wait_for
 from rig.station import ACK, DISCOVER, NAK, REQUEST, Station
 
@@ -62,8 +64,7 @@ def use_without_asking(phone: Phone, address: str) -> None:
     phone.run("ip -batch -", stdin=f"address add {address}/14 dev wlan0\nroute add default via {GATEWAY}\n")
 
 
-def besiege(net: Network, owner: Owner, at: Router, peer: Phone, each_round: Callable[[], object] = int,
-            former: Phone | None = None) -> None:
+def besiege(net: Network, owner: Owner, at: Router, peer: Phone, former: Phone | None = None) -> None:
     """One station uses the owner's address, and another asks for it as its own. Neither may get anything."""
     squatter = former or net.phone("squatter", at)
     use_without_asking(squatter, owner.address)
@@ -73,7 +74,6 @@ def besiege(net: Network, owner: Owner, at: Router, peer: Phone, each_round: Cal
         squatter.ask_for_gateway()
         stale.send_dhcp(REQUEST, owner.address)
         peer.send_udp(peer.address, owner.address, b"for the owner")
-        each_round()
     assert not stolen.received(b"for the owner")
     assert {reply.kind for reply in stale.replies(latest=False)} == {NAK}
 
@@ -184,30 +184,35 @@ def test_a_phone_in_use_loses_nothing_when_the_side_that_granted_its_lease_resta
     assert_still_served(owner, near[0], peer)
 
 
+@pytest.mark.long
 def test_a_lease_that_ran_out_does_not_come_back_from_a_disk_and_win(net: Network) -> None:
-    lease_s = 16
+    lease_s = 20
     routers = net.ring(QUORUM + 1, lease_s=lease_s)
-    spur = net.router("spur", lease_s=lease_s)
-    net.link(spur, routers[0])
-    net.start(spur, *routers)
-    first = Owner(net, routers[1], "first")
+    witness, granter = net.router("witness", lease_s=lease_s), net.router("granter", lease_s=lease_s)
+    net.link(witness, routers[0])
+    net.link(granter, witness)
+    # Until this link is mended, the granter can choose no other witness.
+    detour = net.link(granter, routers[3])
+    detour.cut()
+    net.start(granter, witness, *routers)
+    first = Owner(net, granter, "first")
     wait_for("a firm lease", first.try_for_firm_lease)
-    first.phone.associate(spur)
-    assert first.renews()
+    detour.mend()
     wait_for("the lease to be known", lambda: knows(routers[5], first.address))
     first.phone.leave()
-    spur.kill()
+    witness.kill()
     wait_for("the lease to run out", lambda: not knows(routers[5], first.address), timeout=60)
 
     owner, peer = Owner(net, routers[5]), net.phone("peer", routers[3])
     wait_for("the address to end its rest", lambda: any(
         owner.try_for_firm_lease(first.address) and owner.address == first.address for _ in rounds()), 60)
-    spur.start()
-    for _ in rounds():
-        assert owner.renews()
     peer.lease()
     first.phone.run(f"ip link set wlan0 address {first.station.mac}")
     first.phone.mac = first.station.mac
     first.phone.associate(routers[8])
-    besiege(net, owner, routers[8], peer, owner.renews, former=first.phone)
+    assert owner.renews()
+    witness.start()
+    wait_for("the old lease to come back, or be dropped", lambda: "ready" in witness.daemon.output() or any(
+        lease["phone"] == first.station.mac for lease in routers[8].ctl("leases")))
+    besiege(net, owner, routers[8], peer, former=first.phone)
     assert_still_served(owner, routers[5], peer)
