@@ -9,8 +9,8 @@ from typing import Any
 import pytest
 
 from rig import BUILD, GATEWAY, Network, Phone, Router, holds_for, wait_for
+from rig.access_point import AccessPoint
 from rig.border import POOL6
-from test_hostapd import AccessPoint
 
 GATEWAY6 = "2001:db8:0:1::1"
 ONLY = "100.64.0.2"

@@ -3,7 +3,7 @@
 import itertools
 import signal
 
-from rig import BUILD, GATEWAY, Network, Phone, holds_for, wait_for
+from rig import BUILD, Network, Phone, holds_for, wait_for
 from rig.access_point import AccessPoint
 from rig.station import ACK, DISCOVER, Station
 
