@@ -8,9 +8,15 @@ namespace {
 // When the claim runs out, if its routers run all the while.
 Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
   const Sight& sight = *bid.sight;
-  if (bid.heard()) return sight.t + Seconds(sight.lease_s);
-  return inquiry.timeline.running_from(sight.router, bid.t) + inquiry.timeline.serve_limit() +
-         inquiry.scenario.lease;
+  const Duration asked = inquiry.timeline.running_from(sight.router, bid.t) + inquiry.timeline.serve_limit();
+  Duration lapse = bid.heard() ? sight.t + Seconds(sight.lease_s) : asked + inquiry.scenario.lease;
+  if (!inquiry.scenario.ipv6) return lapse;
+  // IPv6 has no renewal, so neighbour discovery stands for one, whenever the phone is there to answer it.
+  for (const Use& use : inquiry.ledger.uses(sight.phone)) {
+    if (bid.t < use.end && use.begin < lapse && (sight.address == Ipv4{} || sight.address == use.address))
+      lapse = std::max(lapse, std::min(use.end, inquiry.end) + inquiry.scenario.lease);
+  }
+  return lapse;
 }
 
 // The release or NAK that ended the claim at a router which knew it, or null.

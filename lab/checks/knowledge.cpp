@@ -91,7 +91,7 @@ Duration Uptake::at(RouterIndex router, Duration t) const {
   const Spell* spell = inquiry_.timeline.spell_at(router, t);
   if (spell == nullptr) return kLost;
   for (const TableEvent* event : inquiry_.said.about(ack_.address, router)) {
-    if (event->kind != EventKind::lease || event->phone != phone_ || event->t < spell->booted) continue;
+    if (event->kind != EventKind::lease || event->phone != phone_ || event->t < spell->earliest) continue;
     const bool as_new = event->t >= ack_.asked || (grant_ != nullptr && event->version >= grant_->version);
     if (as_new && (event->firm || !inquiry_.ledger.firm(ack_)))
       return event->t < inquiry_.timeline.next_kill(router, t) ? event->t : kLost;
@@ -104,7 +104,7 @@ bool Uptake::said_by(RouterIndex router, Duration t) const {
   if (spell == nullptr || grant_ == nullptr) return false;
   bool said = false;
   for (const TableEvent* event : inquiry_.said.about(ack_.address, router)) {
-    if (event->phone != phone_ || event->t < std::max(spell->booted, grant_->t) || event->t > t) continue;
+    if (event->phone != phone_ || event->t < std::max(spell->latest, grant_->t) || event->t > t) continue;
     if (event->kind == EventKind::lease) {
       said = said || (event->version == grant_->version && event->firm == grant_->firm);
     } else if (event->kind != EventKind::conflict && event->kind != EventKind::location) {

@@ -65,7 +65,7 @@ void Ledger::take_place(Phone& phone, const Sight& sight) const {
   if (moves && !phone.stays.empty()) phone.stays.back().end = std::min(phone.stays.back().end, sight.t);
   if (sight.saw == Saw::associated) {
     const bool roamed = sight.step != kNone && scenario_.steps[sight.step].verb == Verb::roam;
-    phone.stays.push_back({sight.router, sight.t, kLost, roamed});
+    phone.stays.push_back({sight.router, sight.t, kLost, roamed, sight.unreported});
   }
   const auto in_use = [&] { return !phone.uses.empty() && phone.uses.back().end == kLost; };
   if (in_use() && (moves || sight.waiting)) phone.uses.back().end = sight.t;

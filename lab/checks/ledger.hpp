@@ -13,6 +13,7 @@ struct Stay {
   Duration begin{};
   Duration end = kLost;
   bool roamed = false;  // it came by a roam
+  bool unreported = false;
 };
 
 // A part of a stay for which the phone used one address, and was not waiting for DHCP.

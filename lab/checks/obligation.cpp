@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "checks/claims.hpp"
-#include "world/access_point.hpp"
 
 namespace tidemesh::lab {
 namespace {
 
 // Routers share no clock, so they cannot order two associations that are closer together than this.
 constexpr Duration kTooClose = 1s;
+// After a roam Linux loses its first request for the gateway, and repeats it after this long.
+constexpr Duration kLinuxSilence = 1s;
 
 // The phone walked across a split that has just healed, so the far side brings a rival location.
 bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
@@ -42,22 +43,37 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
 // Its association does not show where it is: the access point still listed it, and so reported nothing, or
 // another had just reported it too.
 bool association_misleads(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay) {
-  return std::ranges::any_of(inquiry.ledger.stays(phone), [&](const Stay& earlier) {
-    return earlier.begin < stay.begin &&
-           (earlier.router == stay.router
-                ? earlier.end + AccessPoint::kInactivity > stay.begin
-                : earlier.begin + kTooClose + inquiry.timeline.slack() > stay.begin);
-  });
+  return stay.unreported || std::ranges::any_of(inquiry.ledger.stays(phone), [&](const Stay& earlier) {
+           return earlier.begin < stay.begin &&
+                  earlier.begin + kTooClose + inquiry.timeline.slack() > stay.begin;
+         });
 }
 
-// It has slept since before its router could hear it. Only its association shows it, and that names an
+// When the phone first sends anything from `t` on. Most greet the gateway once they are awake, but Linux
+// waits until it has a packet to send.
+Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
+  const Duration awake = inquiry.ledger.awake_from(phone, t);
+  if (inquiry.scenario.phones[phone].make != Make::stock_linux ||
+      inquiry.ledger.use_at(phone, t) == nullptr || inquiry.ledger.use_at(phone, t)->begin > stay.begin)
+    return awake;
+  const auto& all = inquiry.record.series;
+  Duration first = -kLongAgo;
+  for (auto series = std::ranges::lower_bound(all, phone, {}, &Series::phone);
+       series != all.end() && series->phone == phone; ++series) {
+    const auto probe = std::ranges::lower_bound(series->probes, stay.begin + kLinuxSilence, {}, &Probe::sent);
+    if (series->upstream && probe != series->probes.end()) first = std::min(first, probe->sent);
+  }
+  return std::max(awake, first);
+}
+
+// It has sent nothing since its router could hear it. Only its association shows it, and that names an
 // address only to a router that knows its lease.
 bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   const Duration since = t - timeline.reach_limit();
   const Duration first = timeline.running_from(stay.router, findable_from(inquiry.ledger, hold, t));
-  const Duration awake = inquiry.ledger.awake_from(hold.phone, first);
-  return first < awake && since < awake &&
+  const Duration word = first_word(inquiry, hold.phone, stay, first);
+  return first < word && since < word &&
          (association_misleads(inquiry, hold.phone, stay) || !knows(inquiry, stay.router, hold, since));
 }
 

@@ -11,6 +11,10 @@ namespace {
 // A phone asks for its old address for this long at most, and then sends DISCOVER.
 constexpr Duration kPatience = 10s;
 constexpr ptrdiff_t kTries = 3;
+// An exchange that takes longer may have left an address with a router whose answer was lost. Silence is no
+// consent, so that router keeps it aside for minutes.
+constexpr Duration kPrompt = 1s;
+constexpr Duration kLoan = 4min;
 
 // Other phones may have claims or offers on every address.
 bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
@@ -22,7 +26,13 @@ bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
     const Sight* last = nullptr;
     for (const Bid& bid : inquiry.ledger.bids(phone)) {
       const Sight& sight = *bid.sight;
-      if (bid.t > due || !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t))) continue;
+      const bool dragged =
+          bid.heard() ? sight.t - sight.asked > kPrompt : sight.address == Ipv4{} && last == nullptr;
+      const bool lent =
+          dragged && sight.asking == Asking::discover && bid.t < request.t && request.t < bid.t + kLoan;
+      unnamed += lent && bid.heard();
+      if (bid.t > due || (!lent && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t))))
+        continue;
       if (sight.address != Ipv4{}) {
         named.insert(sight.address);
       } else if (phone != request.phone && (last == nullptr || last->router != sight.router)) {

@@ -13,6 +13,7 @@ namespace {
 
 // The merge limit is stated for the table of the full split workload, and grows with a larger one.
 constexpr size_t kStatedLeases = 80'000;
+constexpr Duration kLongestExit = 1s;
 
 template <typename Items, typename Key>
 auto between(const Items& items, Duration after, Duration until, Key key) {
@@ -96,10 +97,13 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
       if (step.verb == Verb::start || step.verb == Verb::disk) disks.emplace_back(step.t, step.disk);
       if (step.verb == Verb::kill) kills.push_back(step.t);
       if (begins) {
-        Spell spell{step.t, kForever, step.t + allowance, step.t, step.t + allowance};
+        Spell spell{step.t, kForever, step.t + allowance, step.t, step.t, step.t, step.t + allowance};
+        if (step.clean)
+          std::tie(spell.earliest, spell.latest) = std::pair(step.t - kRestartGap, step.t + kLongestExit);
         if (step.verb == Verb::resume && !spells.empty()) {
           const Spell& last = spells.back();
-          spell.booted = last.booted;
+          std::tie(spell.booted, spell.earliest, spell.latest) =
+              std::tie(last.booted, last.earliest, last.latest);
           if (step.t - last.end < kLongPause) {
             spell.caught_up = last.caught_up + (last.caught_up > last.end ? step.t - last.end : 0s);
             spell.settled = std::max(spell.caught_up, step.t + 1s + slack_);

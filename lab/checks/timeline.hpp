@@ -39,8 +39,11 @@ struct Merge {
 struct Spell {
   Duration begin = kLongAgo;
   Duration end = kForever;
-  Duration settled = kLongAgo;    // its allowance to catch up is over
-  Duration booted = kLongAgo;     // its start, which a resume does not change
+  Duration settled = kLongAgo;  // its allowance to catch up is over
+  Duration booted = kLongAgo;   // its start, which a resume does not change
+  // After a clean restart, what the router says between these two may be the old daemon's or the new one's.
+  Duration earliest = kLongAgo;
+  Duration latest = kLongAgo;
   Duration caught_up = kLongAgo;  // as `settled`, but a short pause does not move it
 };
 

@@ -16,9 +16,11 @@ std::vector<Mac> AccessPoint::stations() const {
   return macs;
 }
 
-void AccessPoint::associate(Phone& phone) {
+bool AccessPoint::associate(Phone& phone) {
   associated_.emplace(phone.mac(), &phone);
-  if (listed_.insert_or_assign(phone.mac(), kNever).second) report(phone.mac(), true);
+  const bool news = listed_.insert_or_assign(phone.mac(), kNever).second;
+  if (news) report(phone.mac(), true);
+  return news;
 }
 
 void AccessPoint::leave(Phone& phone, Duration noticed) {

@@ -21,7 +21,8 @@ class AccessPoint {
 
   std::vector<Mac> stations() const;
 
-  void associate(Phone& phone);
+  // False if it still listed the station, and so reports nothing.
+  bool associate(Phone& phone);
   // The station stays listed until `noticed` has passed.
   void leave(Phone& phone, Duration noticed);
   void deauthenticate(Mac mac);

@@ -129,9 +129,9 @@ void Phone::associate() {
   associate_at_ = kNever;
   if (!site_->powered()) return;
   const uint32_t step = std::exchange(arriving_by_, kNone);
-  if (!std::exchange(associated_, true)) site_->access_point().associate(*this);
+  const bool reported = !std::exchange(associated_, true) && site_->access_point().associate(*this);
   reached_ = false;
-  note(Saw::associated, step);
+  note({.saw = Saw::associated, .address = stack_.address(), .step = step, .unreported = !reported});
   greet_ = true;
   greet();
   if (std::exchange(reconnect_, false)) stack_.dhcp().connect(now(), std::exchange(by_, By::reboot));

@@ -34,13 +34,14 @@ struct Sight {
   PhoneIndex phone = 0;
   RouterIndex router = kNone;  // where it stands, or last stood
   Saw saw{};
-  Asking asking{};        // ack, nak, request
-  Ipv4 address;           // what it holds, gets, or was refused; zero if nothing
-  uint32_t lease_s = 0;   // ack
-  uint32_t step = kNone;  // associated, left: the join, roam or leave in Scenario::steps that caused it
-  Duration asked{};       // ack, nak, request: the exchange's first DISCOVER or REQUEST
-  Duration requested{};   // ack, nak: its latest message
-  bool waiting = false;   // after this it has no address in use
+  Asking asking{};          // ack, nak, request
+  Ipv4 address;             // what it holds, gets, or was refused; zero if nothing
+  uint32_t lease_s = 0;     // ack
+  uint32_t step = kNone;    // associated, left: the join, roam or leave in Scenario::steps that caused it
+  Duration asked{};         // ack, nak, request: the exchange's first DISCOVER or REQUEST
+  Duration requested{};     // ack, nak: its latest message
+  bool waiting = false;     // after this it has no address in use
+  bool unreported = false;  // associated: the access point still listed it, and told the router nothing
 };
 
 inline constexpr Duration kLost = Duration::max();
