@@ -40,11 +40,13 @@ bool superseded(const Inquiry& inquiry, const Bid& bid, const Hold& hold) {
          standing_bids(inquiry, hold.phone, hold.address, grant.router, grant.asked - 1us).empty();
 }
 
-// Its router knew the hold, so it had no right to save a claim for a phone that had none.
-bool forbidden(const Inquiry& inquiry, const Bid& bid, const Hold& hold) {
+// Its router knew the hold for as long as it had the request, so it had no right to save a claim for a phone
+// that had none.
+bool forbidden(const Inquiry& inquiry, const Bid& bid, const Hold& hold, Duration t) {
+  const Duration last = std::min(t, bid.t + inquiry.timeline.serve_limit());
   const Hold* own = inquiry.ledger.hold_at(bid.sight->phone, bid.t);
   return !bid.heard() && (own == nullptr || own->address != hold.address) &&
-         knows(inquiry, bid.sight->router, hold, bid.t);
+         knows(inquiry, bid.sight->router, hold, bid.t) && knows(inquiry, bid.sight->router, hold, last);
 }
 
 }  // namespace
@@ -111,7 +113,7 @@ Strength rival_strength(const Inquiry& inquiry, const Hold& hold, RouterIndex ro
   const auto add = [&](PhoneIndex phone) {
     if (ledger.identity(phone) == ledger.identity(hold.phone) || (rival != kNone && phone != rival)) return;
     for (const Bid* bid : standing_bids(inquiry, phone, hold.address, router, t)) {
-      if (!superseded(inquiry, *bid, hold) && !forbidden(inquiry, *bid, hold)) bids.push_back(bid);
+      if (!superseded(inquiry, *bid, hold) && !forbidden(inquiry, *bid, hold, t)) bids.push_back(bid);
     }
   };
   std::ranges::for_each(ledger.users_of(hold.address), add);
