@@ -24,6 +24,16 @@ bool all_in_reach(const Inquiry& inquiry, const Sight& ack) {
   return inquiry.timeline.faults(ack.asked - inquiry.timeline.reach_limit(), ack.t).empty();
 }
 
+// The phone did not name the address, and had not had it before. One that repeats its REQUEST, since the disk
+// failed, does name it.
+bool chosen_by_router(const Inquiry& inquiry, const Hold& hold, const Sight& ack) {
+  const auto earlier = [&](const Bid& bid) {
+    return bid.sight != &ack && bid.t <= ack.t && may_be_for(inquiry, bid, hold.address);
+  };
+  return ack.asking == Asking::discover && std::ranges::none_of(inquiry.ledger.bids(hold.phone), earlier) &&
+         inquiry.timeline.disk_works(ack.router, ack.asked, ack.t);
+}
+
 void count_ack(Inquiry& inquiry, bool small, bool firm, const Sight* before) {
   const bool firm_before = before != nullptr && inquiry.ledger.firm(*before);
   inquiry.saw(before == nullptr ? "new_leases" : "renewals");
@@ -50,9 +60,7 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
     inquiry.violate(Check::small_fragment, ack.t, "{} renewed the firm lease of {} as tentative",
                     inquiry.router(ack.router), inquiry.lease(hold));
   } else if (ack.t >= 0s && inquiry.has_quorum(ack.router, ack.asked, ack.t)) {
-    // A REQUEST that has to be repeated, since the disk failed, names its address as any other phone's does.
-    const bool fresh = ack.asking == Asking::discover && other_bids(inquiry, ack).empty() &&
-                       inquiry.timeline.disk_works(ack.router, ack.asked, ack.t);
+    const bool fresh = chosen_by_router(inquiry, hold, ack);
     if (!fresh && !all_in_reach(inquiry, ack)) return;
     inquiry.violate(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
                     inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",

@@ -81,6 +81,18 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
   });
 }
 
+// A phone may have two claims, of which a table shows the better until that runs out. Routers see that a few
+// seconds apart.
+bool turning(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
+  const auto ends_now = [&](const Sight* ack) {
+    return std::chrono::abs(expiry_of(*ack) - inquiry.end) < kAboutToExpire;
+  };
+  return std::ranges::equal(first.claims, second.claims, {}, &Claim::phone, &Claim::phone) &&
+         first.location == second.location && first.version == second.version &&
+         std::ranges::any_of(inquiry.ledger.holds_of(address),
+                             [&](const Hold* hold) { return std::ranges::any_of(hold->acks, ends_now); });
+}
+
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
   inquiry.checked(Check::tables_equal);
   for (const TableDump* table : {&one, &other}) {
@@ -92,7 +104,7 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
                          first.version == second.version;
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
-      if (in_flux(inquiry, lease.address)) continue;
+      if (in_flux(inquiry, lease.address) || turning(inquiry, lease.address, first, second)) continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
                       inquiry.router(other.router), describe(inquiry, second));

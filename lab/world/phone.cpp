@@ -140,7 +140,8 @@ void Phone::associate() {
 
 // A phone that arrives asleep asks for its gateway when it wakes.
 void Phone::greet() {
-  if (can_send() && std::exchange(greet_, false)) stack_.greet_gateway();
+  const bool says_nothing = plan_.scenario.phones[index_].make == Make::stock_linux;
+  if ((can_send() || says_nothing) && std::exchange(greet_, false)) stack_.greet_gateway();
 }
 
 void Phone::walk_off(uint32_t step, Duration noticed) {
