@@ -25,6 +25,11 @@ The tree is that of first arrival, not the routing tree, so that no router needs
 With nothing flooded, a router that died before anybody asked would have no name. Its neighbours are the natural witnesses, and the log needed neighbours' names anyway. So two
 routers exchange names once in their lives, about 30 bytes each way. That is the one cost that nobody asked for. The asker's own disk covers a whole fragment that is cut off.
 
+## Traces
+
+Reports first went back as routed messages, which nothing repeats but the radio. On 80 real daemons in a strip, with 2% loss and no retries, a trace of 59 hops ran out its 4 s with holes in it, and a hole
+reads as a router that fails. They now go back through the same acknowledged parcels as the probe.
+
 ## Management addresses
 
 Announcing 1,200 prefixes in Babel would add about 36 kB to every link that comes up. The mesh has a route to every router already, so an address is made from the router's id, and each
@@ -63,3 +68,5 @@ Growing the pool router by router cut phones off for 38 to 51 s among 12 routers
 The daemon exits rather than running the new program itself, because it has dropped the capabilities that a start needs. The kernel forwards meanwhile, so the service manager's second costs nothing.
 
 A router that missed the order could guess from hearing a neighbour with another pool. But one new lamppost with the new configuration would then set off a district that was only staged. So the order itself crosses, in a TLV of its own.
+
+Between two phones at opposite ends, the longest silence at a switch was 1.6 s on a ring of 12 real daemons, and 3.3 s on a strip of 80 (59 hops, 2% loss, a busy machine). Each is one run.

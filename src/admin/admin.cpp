@@ -55,13 +55,6 @@ bool Admin::on_direct(NeighbourId from, Reader in) {
   return dispatch(channels_, from, topic, in);
 }
 
-bool Admin::on_routed(Reader in) {
-  const auto topic = static_cast<Topic>(in.u8());
-  const auto report = decode<std::variant<Tracer::Report>>(topic, in);
-  if (report) tracer.on_report(std::get<0>(*report));
-  return report.has_value();
-}
-
 void Admin::on_parcel(NeighbourId from, Bytes message) {
   Reader in(message);
   const auto topic = static_cast<Topic>(in.u8());

@@ -29,9 +29,8 @@ class Admin final : Channels::Listener {
   void on_neighbour_up(NeighbourId neighbour, RouterId id);
   void on_neighbour_down(NeighbourId neighbour);
   void on_next_hop_changed(Anchor anchor);
-  // These two say whether the message was theirs.
+  // Says whether the message was the operator's.
   bool on_direct(NeighbourId from, Reader in);
-  bool on_routed(Reader in);
 
   Health health() const;
   // The router at the far end of a link, if it is a tidemesh neighbour that is up.

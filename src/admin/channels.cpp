@@ -21,8 +21,10 @@ std::vector<NeighbourId> Channels::neighbours() const {
 
 void Channels::send(NeighbourId to, Buffer message) {
   assert(message.size() <= kMaxMessage);
-  Channel& channel = channels_.at(to);
-  if (channel.queue.size() == kMaxQueued) return context_.count("admin.dropped");
+  const auto found = channels_.find(to);
+  if (found == channels_.end() || found->second.queue.size() == kMaxQueued)
+    return context_.count("admin.dropped");
+  Channel& channel = found->second;
   channel.queue.push_back(std::move(message));
   if (channel.queue.size() == 1) transmit(to);
 }

@@ -5,8 +5,8 @@
 namespace tidemesh::admin {
 namespace {
 
-// A probe crosses the longest district in about this time.
-constexpr Duration kFirstRetry = 700ms;
+// A probe crosses the longest district and is answered in about this time.
+constexpr Duration kFirstRetry = 1200ms;
 
 }  // namespace
 
@@ -30,7 +30,7 @@ void Tracer::send(uint32_t number) {
   }
   context_.after(running.timer, std::min(left, RoundTrip::backed_off(kFirstRetry, running.attempt++)),
                  [this, number] { send(number); });
-  on_report({number, 0, follow({context_.id, number, running.trace->address})});
+  on_report({context_.id, number, 0, follow({context_.id, number, running.trace->address})});
 }
 
 Hop Tracer::follow(Probe probe) {
@@ -51,10 +51,16 @@ Hop Tracer::follow(Probe probe) {
   return hop;
 }
 
-void Tracer::on_message(NeighbourId /*from*/, const Probe& probe) {
-  const Report report{probe.trace, probe.distance, follow(probe)};
-  if (probe.origin == context_.id) return on_report(report);
-  mesh_.send_routed(probe.origin, encode(report));
+void Tracer::on_message(NeighbourId from, const Probe& probe) {
+  on_message(from, Report{probe.origin, probe.trace, probe.distance, follow(probe)});
+}
+
+// A trace is wanted when links are bad, so reports go back by the channels, which repeat what is lost.
+void Tracer::on_message(NeighbourId /*from*/, Report report) {
+  if (report.origin == context_.id) return on_report(report);
+  const std::optional<Anchor> origin = mesh_.find(report.origin);
+  const std::optional<NeighbourId> next = origin ? mesh_.next_hop(*origin) : std::nullopt;
+  if (next && report.hops_left-- != 0) channels_.send(*next, encode(report));
 }
 
 void Tracer::on_report(const Report& report) {

@@ -39,22 +39,25 @@ class Tracer {
   };
   struct Report {
     static constexpr Topic kTopic = Topic::report;
+    RouterId origin;
     uint32_t trace = 0;
     uint8_t distance = 0;
     Hop hop;
-    auto fields() { return std::tie(trace, distance, hop); }
+    uint8_t hops_left = 255;
+    auto fields() { return std::tie(origin, trace, distance, hop, hops_left); }
   };
-  using Message = std::variant<Probe>;
+  using Message = std::variant<Probe, Report>;
   using Locate = std::function<std::optional<LocationView>(Ipv4)>;
 
-  Tracer(Context& context, const babel::Speaker& speaker, mesh::Mesh& mesh, Channels& channels, Locate locate)
+  Tracer(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,
+         Locate locate)
       : context_(context), speaker_(speaker), mesh_(mesh), channels_(channels), locate_(std::move(locate)) {}
 
   // The result fills in as reports come. It is finished at once if too many traces are running.
   std::shared_ptr<const Trace> start(Ipv4 address);
 
   void on_message(NeighbourId from, const Probe& probe);
-  void on_report(const Report& report);
+  void on_message(NeighbourId from, Report report);
 
  private:
   struct Running {
@@ -65,12 +68,13 @@ class Tracer {
   };
 
   void send(uint32_t number);
+  void on_report(const Report& report);
   // Passes the probe on, if packets would go on.
   Hop follow(Probe probe);
 
   Context& context_;
   const babel::Speaker& speaker_;
-  mesh::Mesh& mesh_;
+  const mesh::Mesh& mesh_;
   Channels& channels_;
   const Locate locate_;
   std::map<uint32_t, Running> running_;

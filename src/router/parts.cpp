@@ -143,7 +143,6 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
 }
 
 void Router::Parts::on_routed(RouterId from, Reader& in) {
-  if (admin.on_routed(in)) return;
   const auto topic = static_cast<Topic>(in.u8());
   if (topic == Topic::handed_over) return handover.on_handed_over(in);
   if (topic == Topic::outdated) return handover.on_outdated(in);

@@ -57,8 +57,8 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
   }
   void on_next_hop_changed(Anchor anchor) override { admin.on_next_hop_changed(anchor); }
   void on_direct(NeighbourId neighbour, Reader& in) override { admin.on_direct(neighbour, in); }
-  void on_routed(RouterId, Reader& in) override { admin.on_routed(in); }
 
+  void on_routed(RouterId, Reader&) override {}
   void on_rival_origin(const Prefix&, RouterId) override {}
   void on_session_opened(NeighbourId) override {}
   void on_session_synced(NeighbourId) override {}

@@ -110,6 +110,16 @@ TEST(Trace, ShowsThePathAndEachWayThatItCanFail) {
   EXPECT_EQ(trace.hops.at(0).next, hardware_of(69));
 }
 
+TEST(Trace, IsWholeOverALongPathWhoseLinksDoNotRetry) {
+  AdminNet net = town(50, 1);
+  for (size_t i = 0; i < net.size(); ++i) {
+    net[i].phone_at = net.context(49).id;
+    if (i > 0) net.link(i - 1, i, {.loss = 0.04, .retries = 0});
+  }
+  const admin::Trace trace = trace_from(net, 0);
+  EXPECT_EQ(trace.hops.size(), 50);
+}
+
 TEST(Management, AnAddressFollowsItsRouterThroughARestartAndGoesWithIt) {
   const Prefix prefix = *parse_prefix("fd00::/64");
   const auto manage = [&](size_t, Settings& settings) { settings.management = prefix; };
