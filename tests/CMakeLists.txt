@@ -20,6 +20,10 @@ foreach(suite ${SUITES})
   elseif(suite STREQUAL daemon)
     target_link_libraries(test_${suite} PRIVATE tidemesh_shell)
   endif()
+  if(suite STREQUAL mesh)
+    # For the simulator's model of the kernel's queues, which is only a header.
+    target_include_directories(test_mesh PRIVATE ${PROJECT_SOURCE_DIR}/lab)
+  endif()
   gtest_discover_tests(test_${suite} TEST_PREFIX unit.${suite}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     NO_PRETTY_VALUES)
 endforeach()

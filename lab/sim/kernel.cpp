@@ -87,19 +87,20 @@ void Kernel::on_prefix_changed(const Prefix& prefix, std::string_view change) {
 }
 
 void Kernel::pace(const NextHop& to, uint32_t ns_per_byte) {
-  outlets_[radio_mac(router_of(to.address))].ns_per_byte = ns_per_byte;
+  const Mac neighbour = radio_mac(router_of(to.address));
+  outlets_[neighbour].ns_per_byte = shapers_[neighbour].ns_per_byte = ns_per_byte;
 }
 
 Traffic Kernel::traffic(const NextHop& to) {
   const bpf::Outlet& outlet = outlets_[radio_mac(router_of(to.address))];
-  return {outlet.passed, outlet.dropped, 1us * outlet.queue_us};
+  return {outlet.passed, outlet.queued, outlet.dropped};
 }
 
-bool Kernel::sends(Time now, Mac neighbour, const Packet& packet, size_t bytes) {
+bpf::Lane Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t bytes) {
   auto phone = in_pool(packet.v6, packet.source, packet.source6);
   if (!phone) phone = in_pool(packet.v6, packet.destination, packet.destination6);
-  const Udp udp = parse_udp(packet).value_or(Udp{});
-  const uint32_t ports = uint32_t{udp.source_port} << 16 | udp.destination_port;
+  const bool has_ports = packet.protocol == Protocol::udp || packet.protocol == Protocol::tcp;
+  const uint32_t ports = has_ports ? Reader(packet.payload).u32() : 0;
   return outlets_[neighbour].admit(now.time_since_epoch() / 1ns, bytes, neighbour.bytes.back(),
                                    phone.value_or(Ipv4{}).value, ports, usage_);
 }

@@ -7,7 +7,7 @@
 
 #include "core/host.hpp"
 #include "core/settings.hpp"
-#include "linux/bpf/fair_drop.hpp"
+#include "sim/shaper.hpp"
 #include "world/engine.hpp"
 #include "world/tracer.hpp"
 #include "world/wire.hpp"
@@ -41,8 +41,9 @@ class Kernel : public Forwarding {
   std::optional<Exit> look_up(const Packet& packet) const;
   // The packet's source address is one that is delivered to its sender.
   bool admits(const Packet& packet) const;
-  // False if the packet is dropped to keep to that neighbour's pace.
-  bool sends(Time now, Mac neighbour, const Packet& packet, size_t bytes);
+  bpf::Lane classify(Time now, Mac neighbour, const Packet& packet, size_t bytes);
+  // One for each neighbour. Unlike the tables, they pass from one daemon to the next.
+  boost::container::flat_map<Mac, Shaper>& shapers() { return shapers_; }
 
   // The addresses in the watch's sample that have ever had a host route here.
   const std::vector<Ipv4>& watched() const { return watched_; }
@@ -69,6 +70,7 @@ class Kernel : public Forwarding {
   std::map<Prefix, RouterIndex> prefixes_;     // kNone is unreachable
   std::set<uint8_t, std::greater<>> lengths_;  // that a prefix has had
   boost::container::flat_map<Mac, bpf::Outlet> outlets_;
+  boost::container::flat_map<Mac, Shaper> shapers_;
   bpf::Usage usage_{};
 };
 

@@ -58,6 +58,7 @@ void Machine::arm() {
 
 void Machine::wake(Time now) {
   now_ = now;
+  if (dequeue_at_ <= now) dequeue();
   if (disk_.write_due(now)) {
     const std::string_view error = disk_.finish_write();
     if (now <= scenario_end_) pages_at_end_ = disk_.synced_pages();
@@ -106,6 +107,7 @@ void Machine::apply(Time now, const Step& step) {
       stop();
       powered_ = !step.power;
       if (step.power) kernel_.flush();
+      if (step.power) kernel_.shapers().clear();
       return;
     case Verb::pause:
       paused_ = true;
@@ -225,12 +227,27 @@ void Machine::receive(Time now, Port port, Bytes frame) {
 void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   const auto exit = kernel_.look_up(packet);
   if (!exit || packet.ttl <= 1) return;
-  if (exit->port == Port::radio && !kernel_.sends(now_, exit->to, packet, frame.size())) return;
   const bool entering = port != Port::radio && exit->port == Port::radio;
   Buffer copy(frame.begin(), frame.end());
   set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
+  if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
   world_.transmit(now_, index_, exit->port, copy);
+}
+
+void Machine::enqueue(Mac neighbour, const Packet& packet, Buffer frame) {
+  const bpf::Lane lane = kernel_.classify(now_, neighbour, packet, frame.size());
+  kernel_.shapers()[neighbour].push(lane, std::move(frame));
+  dequeue();
+}
+
+void Machine::dequeue() {
+  Time due = kNever;
+  for (auto& [neighbour, shaper] : kernel_.shapers()) {
+    while (const auto frame = shaper.pop(now_)) world_.transmit(now_, index_, Port::radio, *frame);
+    due = std::min(due, shaper.due());
+  }
+  if (std::exchange(dequeue_at_, due) != due && due != kNever) world_.wake_at(due, index_, 0);
 }
 
 void Machine::listen(Port port, Bytes frame) {

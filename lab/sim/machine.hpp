@@ -63,6 +63,8 @@ class Machine : Host {
   void run(const Inputs& inputs);
   void arm();
   void forward(Port port, const Packet& packet, Bytes frame);
+  void enqueue(Mac neighbour, const Packet& packet, Buffer frame);
+  void dequeue();
 
   World& world_;
   const RouterIndex index_;
@@ -88,6 +90,7 @@ class Machine : Host {
   Time last_run_;
   Time poll_at_ = kNever;
   Time armed_ = kNever;
+  Time dequeue_at_ = kNever;
   Time began_;
   Time scenario_end_ = kNever;
   std::optional<double> busy_share_;

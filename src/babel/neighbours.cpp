@@ -102,6 +102,7 @@ Interface* Neighbours::find_interface(InterfaceId id) {
 }
 
 void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
+  context_.arrived = arrived;
   notice_stall();
   Interface* interface = find_interface(from.interface);
   if (!interface || from.address == interface->address()) return;

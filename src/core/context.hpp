@@ -40,6 +40,7 @@ struct Context {
   Random random;
   const Time started;
   Time now;
+  Time arrived;  // when the mesh packet in hand reached the machine
   Counters counters;
   // Hashes of a staged change's label, or 0: the last that was ordered, and the last that a neighbour spoke
   // of.

@@ -26,11 +26,11 @@ struct NextHop {
 // What is known of the way to the internet. `doubtful` has a link and a route, but does not answer.
 enum class Upstream : uint8_t { down, doubtful, working };
 
-// Bytes of phones' packets for one neighbour. Both counts wrap.
+// Bytes of phones' packets for one neighbour. The counts wrap.
 struct Traffic {
   uint32_t passed = 0;
+  uint32_t queued = 0;  // those of `passed` that had to wait for the pace
   uint32_t dropped = 0;
-  Duration queue{};  // that they should have made, at the pace given
 };
 
 // The forwarding tables. Changes must take effect in the order given, and before any packet that is
@@ -53,7 +53,7 @@ class Forwarding {
   virtual void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
   virtual void forget_prefix(const Prefix& prefix) = 0;
 
-  // Phones' packets to that neighbour are dropped, fairly, if they come faster than this. 0 is no limit.
+  // Phones' packets to that neighbour wait, or are dropped, if they come faster than this, which is not 0.
   virtual void pace(const NextHop& to, uint32_t ns_per_byte) = 0;
   virtual Traffic traffic(const NextHop& to) = 0;
 };

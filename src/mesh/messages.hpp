@@ -94,14 +94,18 @@ struct Letters {
   auto fields() { return std::tie(letters); }
 };
 
-template <Topic kWhich>
-struct Timed {
-  static constexpr Topic kTopic = kWhich;
-  uint32_t stamp = 0;  // the asker's clock, in microseconds
-  Duration queue{};    // as the asker reckons it
-  auto fields() { return std::tie(stamp, queue); }
+// Times are in microseconds, and wrap.
+struct Echo {
+  static constexpr Topic kTopic = Topic::echo;
+  uint32_t sent = 0;  // by the asker's clock
+  auto fields() { return std::tie(sent); }
 };
-using Echo = Timed<Topic::echo>;
-using Echoed = Timed<Topic::echoed>;
+
+struct Echoed {
+  static constexpr Topic kTopic = Topic::echoed;
+  uint32_t sent = 0;
+  uint32_t arrived = 0;  // by the clock of the router that answers
+  auto fields() { return std::tie(sent, arrived); }
+};
 
 }  // namespace tidemesh::mesh

@@ -7,26 +7,30 @@ namespace tidemesh::mesh {
 namespace {
 
 constexpr Duration kInterval = 50ms;
-// Retries are random, so a link that is kept quite full still builds a queue.
-constexpr double kFullest = 0.95;
 
-// A link with less to carry is timed only now and then, to know its round trip with no queue.
+// A link with less to carry is timed only now and then, to know its delay with no queue.
 constexpr Duration kQuietInterval = 250ms;
 constexpr uint32_t kBytesPerEcho = 4000;
+// With less than this share going to phones there is no pace to find, and echoes would only fill the air.
+constexpr double kIdle = 0.001;
+// Two crystals differ by less than one part in this many.
+constexpr int kClockDrift = 5000;
 
-constexpr Duration kShortQueue = 8ms;
-constexpr Duration kLongQueue = 20ms;
-// Jitter or a late daemon can look like a long queue. Only a full one is believed against the configuration.
-constexpr Duration kFullQueue = 50ms;
+// About one full frame at 2 Mbit/s.
+constexpr Duration kTarget = 5ms;
+// Jitter looks like a queue. Only a longer wait takes the pace below this share of the configured rate.
 constexpr double kLeastOnDoubt = 0.85;
+constexpr Duration kLongQueue = 20ms;
+constexpr Duration kFullQueue = 50ms;
 constexpr double kLeast = 1.0 / 8;
 constexpr double kMost = 1e5;
 
-// With less than this share going to phones there is no pace to find, and echoes would only fill the air.
-constexpr double kIdle = 0.001;
-
-constexpr double kLeastRise = 1.02;
-constexpr Duration kHold = 2s;
+constexpr double kGain = 0.005;
+// So many echoes in a row seldom find a full link free.
+constexpr int kSurelyFaster = 4;
+// Each change of pace is a system call. A link that is not busy needs no exact one.
+constexpr double kFineStep = 0.01;
+constexpr double kCoarseStep = 0.1;
 
 // A clean hop costs 32. The toll rises fast and falls slowly, in each second, or routes would swing.
 constexpr double kMostToll = 207;
@@ -42,7 +46,7 @@ uint32_t stamp_of(Time time) { return time.time_since_epoch() / 1us; }
 void Pacer::add(NeighbourId neighbour) {
   const NextHop hop = speaker_.next_hop(neighbour);
   Pace& pace = paces_[neighbour] = {.hop = hop, .seen = context_.host.forwarding().traffic(hop)};
-  pace.seen_at = pace.dropped_at = pace.cut_at = pace.held_until = pace.echoed_at = context_.now;
+  pace.seen_at = pace.cut_at = pace.echoed_at = context_.now;
   apply(neighbour, pace);
 }
 
@@ -52,14 +56,15 @@ double Pacer::bytes_per_second(NeighbourId neighbour) const {
 }
 
 void Pacer::apply(NeighbourId neighbour, Pace& pace) {
-  double share = std::max(pace.capacity * kFullest - pace.control, pace.capacity / 4);
-  // A queue that overflows drops the echoes too, so silence calls for a brake until one gets through.
-  const int missing = pace.unanswered - pace.round_trip / kInterval - 2;
-  if (missing > 0) {
-    share = std::max(std::ldexp(std::min(share, pace.phones), -2 * missing), kLeast);
-    pace.held_until = context_.now + kHold;
-  }
-  context_.host.forwarding().pace(pace.hop, 1e9 / (share * bytes_per_second(neighbour)));
+  double share = std::max(pace.capacity - pace.control, pace.capacity / 4);
+  // A queue that overflows drops the echoes too. But silence after a short wait is only a late daemon.
+  if (pace.wait > kFullQueue && pace.unanswered > 3)
+    share = std::max(std::ldexp(share, 3 - pace.unanswered), kLeast);
+  const double wanted = std::max(1e9 / (share * bytes_per_second(neighbour)), 1.0);
+  const double step = pace.limited_at > context_.now - kQuietInterval ? kFineStep : kCoarseStep;
+  if (std::abs(wanted - pace.ns_per_byte) < step * wanted) return;
+  pace.ns_per_byte = wanted;
+  context_.host.forwarding().pace(pace.hop, std::lround(wanted));
 }
 
 void Pacer::look(NeighbourId neighbour, Pace& pace) {
@@ -81,67 +86,72 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   const bool overloaded = traffic.dropped - before.dropped > passed / 20 && pace.bulk < kCatchingUp;
   pace.toll = std::clamp(pace.toll + seconds * (overloaded ? kTollRise : -kTollFall), 0.0, kMostToll);
   speaker_.set_toll(neighbour, 2 * toll(neighbour));  // Babel's costs are twice the mesh's
-  if (traffic.dropped != before.dropped) {
-    pace.dropped_at = now;
+  if (traffic.dropped != before.dropped)
     context_.count("mesh.paced_bytes_dropped", traffic.dropped - before.dropped);
-  }
+  const bool loaded = std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2;
+  // Any burst waits a little. Only a pace that is nearly all used holds phones back.
+  if (traffic.queued != before.queued && std::max(pace.phones, latest) + pace.control > 0.8 * pace.capacity)
+    pace.limited_at = now;
   apply(neighbour, pace);
 
-  const bool busy = pace.dropped_at == now ||
-                    std::max(pace.phones, latest) > std::min(pace.capacity, 1.0) / 2 ||
-                    (pace.unanswered > 0 && pace.phones > kIdle);
+  const bool busy =
+      loaded || traffic.dropped != before.dropped || (pace.unanswered > 0 && pace.phones > kIdle);
   busy_ = busy_ || busy;
   pace.unechoed += passed;
-  const bool enough = pace.unechoed >= kBytesPerEcho || (pace.round_trip == 0us && pace.unechoed > 0);
+  const bool enough = pace.unechoed >= kBytesPerEcho || (!pace.base_delay && pace.unechoed > 0);
   if (!busy && (!enough || now < pace.echoed_at + kQuietInterval)) return;
   pace.echoed_at = now;
   pace.unechoed = 0;
   ++pace.unanswered;
-  links_.send(neighbour, encode(Echo{stamp_of(now), traffic.queue}));
+  links_.send(neighbour, encode(Echo{stamp_of(now)}));
 }
 
 void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
-  links_.send(neighbour, encode(Echoed{echo.stamp, echo.queue}));
+  links_.send(neighbour, encode(Echoed{echo.sent, stamp_of(context_.arrived)}));
 }
 
 void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
-  const Duration round_trip = 1us * (stamp_of(context_.now) - echoed.stamp);
+  const Time sent = context_.now - 1us * (stamp_of(context_.now) - echoed.sent);
   Pace& pace = paces_.at(neighbour);
-  pace.round_trip = std::max(round_trip, 1us);
-  adjust(pace, context_.now - round_trip, echoed.queue);
-  pace.unanswered = (pace.echoed_at - context_.now + round_trip) / kInterval;
+  adjust(pace, sent, wait_of(pace, echoed));
+  pace.unanswered = std::max<int64_t>((pace.echoed_at - sent) / kInterval, 0);
   apply(neighbour, pace);
 }
 
-void Pacer::adjust(Pace& pace, Time sent, Duration reckoned) {
-  const Time now = context_.now;
-  pace.empty_trip = std::min(pace.empty_trip, pace.round_trip);
-  const Duration wait = pace.round_trip - pace.empty_trip;
-  const double carried = std::min(pace.capacity, (pace.phones + pace.control) / kFullest);
-  // With so little going out, a delay is the link's own, or is on the way back.
-  const bool idle = carried <= kLeast;
-  if (idle) pace.empty_trip += wait / 4;
-  // At the right pace, the real queue is the one that the kernel reckons.
-  const Duration latest = wait - reckoned;
-  const Duration before = std::exchange(pace.excess, latest);
-  const Duration queue = std::min(latest, before);
-  if (queue > kLongQueue) {
-    const bool draining = latest + kShortQueue < before;
-    const double cut =
-        queue > kFullQueue ? std::max(carried * 0.7, kLeast) : std::max(carried * 0.9, kLeastOnDoubt);
-    if (sent < pace.cut_at || draining || idle || cut >= pace.capacity) return;
-    if (now > pace.held_until) pace.ceiling = pace.capacity;
-    pace.capacity = std::max(cut, pace.capacity / 2);
-    pace.cut_at = now;
-    pace.held_until = now + kHold;
-    context_.count("mesh.pace_cuts");
-  } else if (now > pace.held_until &&
-             (pace.capacity < kLeastOnDoubt ||
-              (wait < std::max(kShortQueue, reckoned / 2) && pace.dropped_at >= sent))) {
-    // Well past the ceiling, the link is far faster than was thought.
-    const double rise = std::clamp(pace.capacity / pace.ceiling - 0.5, kLeastRise, 2.0);
-    pace.capacity = std::min(pace.capacity * rise, kMost);
+// The neighbour's kernel dates the arrival, so neither a late daemon nor a queue on the way back counts.
+Duration Pacer::wait_of(Pace& pace, const Echoed& echoed) const {
+  const uint32_t delay = echoed.arrived - echoed.sent;
+  const Duration drift = (context_.now - std::exchange(pace.answered_at, context_.now)) / kClockDrift;
+  const Duration over = 1us * static_cast<int32_t>(delay - pace.base_delay.value_or(delay));
+  Duration wait = std::max(over - drift, 0us);
+  // With so little going out, a delay is the link's own.
+  if (pace.phones + pace.control <= kLeast || pace.capacity <= kLeast) wait -= wait / 4;
+  pace.base_delay = delay - wait / 1us;
+  return wait;
+}
+
+void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
+  const Duration before = std::exchange(pace.wait, wait);
+  const double carried = std::min(pace.capacity, pace.phones + pace.control);
+  if (std::min(wait, before) > kFullQueue) {
+    const bool draining = wait + kLongQueue / 2 < before;
+    if (sent < pace.cut_at || draining || carried <= kLeast) return;
+    pace.capacity = std::max({carried * 0.7, pace.capacity / 2, kLeast});
+    pace.cut_at = context_.now;
+    pace.prompt_echoes = 0;
+    return context_.count("mesh.pace_cuts");
   }
+  // A pace that holds nothing back has not been put to the test.
+  if (pace.limited_at < sent - kInterval && wait < kLongQueue) return;
+  const bool low = pace.capacity < kLeastOnDoubt;
+  double error = 1 - 1.0 * wait / (low ? kLongQueue : kTarget);
+  pace.prompt_echoes = error > 0.7 ? pace.prompt_echoes + 1 : 0;
+  // Only a full queue justifies so low a pace, so the way back is quick.
+  if (low && error > 0) error = pace.prompt_echoes > kSurelyFaster ? 2 : 4;
+  const double gain = std::ldexp(kGain, std::clamp(pace.prompt_echoes - kSurelyFaster, 0, 7));
+  // A link that was found to be fast has no configured rate to fall back on.
+  const double most_fall = pace.capacity > 2 ? 20 : 4;
+  pace.capacity = std::clamp(pace.capacity * (1 + gain * std::max(error, -most_fall)), kLeast, kMost);
 }
 
 uint16_t Pacer::toll(NeighbourId neighbour) const {

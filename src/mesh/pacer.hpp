@@ -6,10 +6,11 @@
 namespace tidemesh::mesh {
 
 // Tells the kernel how fast phones' packets may go to each neighbour. A radio has one queue, and if phones
-// filled it, Hellos and handovers would wait in it and be dropped with them.
+// filled it, Hellos and handovers would wait in it. At the right pace the queue forms in the router instead,
+// where they pass it.
 //
-// It starts from the configured rate, less retries and control traffic. While a link is busy it times echoes
-// across it: the rate falls if they queue, and rises if packets are dropped while they do not.
+// The pace starts from the configured rate, less retries and control traffic. While a link is busy, echoes
+// measure its one-way delay, and the pace is steered so that they wait for about one frame.
 class Pacer {
  public:
   Pacer(Context& context, babel::Speaker& speaker, Links& links)
@@ -31,26 +32,28 @@ class Pacer {
     double control_seen = 0;
     double bulk_seen = 0;
     // Shares of the configured rate.
-    double capacity = 1;
-    double ceiling = 1;  // the last that proved too much
+    double capacity = 0.95;
     double control = 0;
     double bulk = 0;  // a part of `control`
     double phones = 0;
     double toll = 0;
+    double ns_per_byte = 0;  // as the kernel has it
 
-    Time dropped_at;
+    Time limited_at;  // when packets last had to wait for the pace
     Time cut_at;
-    Time held_until;  // it does not rise before then
     Time echoed_at;
     uint32_t unechoed = 0;  // bytes
     int unanswered = 0;
-    Duration excess{};  // of the last echo's wait over the reckoned queue
-    Duration round_trip{};
-    Duration empty_trip = Duration::max();  // with no queue
+    int prompt_echoes = 0;  // in a row
+    Duration wait{};        // of the last echo
+    // The one-way delay with no queue, plus the difference between the two clocks.
+    std::optional<uint32_t> base_delay;
+    Time answered_at;
   };
 
   void look(NeighbourId neighbour, Pace& pace);
-  void adjust(Pace& pace, Time sent, Duration reckoned);
+  Duration wait_of(Pace& pace, const Echoed& echoed) const;
+  void adjust(Pace& pace, Time sent, Duration wait);
   double bytes_per_second(NeighbourId neighbour) const;
   void apply(NeighbourId neighbour, Pace& pace);
 

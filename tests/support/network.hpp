@@ -6,7 +6,7 @@
 
 #include "babel/speaker.hpp"
 #include "babel/wire.hpp"
-#include "linux/bpf/fair_drop.hpp"
+#include "linux/bpf/outlet.hpp"
 
 // Routers joined by lossy, delayed links, in virtual time.
 namespace tidemesh::test {
@@ -83,7 +83,7 @@ class RecordingHost : public Host, public Forwarding {
   }
   Traffic traffic(const NextHop& to) override {
     const bpf::Outlet& outlet = outlets[router_at(to.address)];
-    return {outlet.passed, outlet.dropped, 1us * outlet.queue_us};
+    return {outlet.passed, outlet.queued, outlet.dropped};
   }
 
   std::vector<Packet> outbox;

@@ -1,15 +1,22 @@
 """Phones' traffic is held to what a link can carry, by the real kernel."""
 
+import json
+import signal
 import socket
 import time
+from typing import Any
 
 from rig import Network, Phone, Router, Transfer, wait_for
 
 CALL = 80  # datagrams
 
 
-def street(net: Network) -> tuple[Router, Phone, Phone, Phone]:
-    a, b = net.line(2)
+def street(net: Network, kbps: int | None = None) -> tuple[Router, Phone, Phone, Phone]:
+    a, b = net.router("a"), net.router("b")
+    net.radio(a, b)
+    if kbps:
+        # The queue is beyond the router, as a radio's is.
+        net.air.run(f"tc qdisc add dev ch-b root tbf rate {kbps}kbit burst 8k latency 100ms")
     net.start(a, b)
     phones = net.phone("sender", a), net.phone("caller", a), net.phone("far", b)
     for phone in phones:
@@ -24,8 +31,7 @@ def counter(router: Router, name: str) -> int:
 
 
 def test_a_flood_starves_neither_another_phone_nor_the_mesh(net: Network) -> None:
-    router, sender, caller, far = street(net)
-    net.set_rate(2000)
+    router, sender, caller, far = street(net, 2000)
     with far.socket(kind=socket.SOCK_DGRAM) as listener, sender.socket(kind=socket.SOCK_DGRAM) as flood, \
             caller.socket(kind=socket.SOCK_DGRAM) as call:
         listener.bind((far.address, 5000))
@@ -48,3 +54,35 @@ def test_a_link_far_faster_than_configured_is_used(net: Network) -> None:
     with Transfer(sender, sender.address, far) as download:
         # At the configured 2 Mbit/s this would take over three minutes.
         wait_for("50 MB", lambda: download.received > 50_000_000, timeout=60)
+
+
+def root_queue(router: Router) -> dict[str, Any]:
+    return dict(json.loads(router.run("tc -json qdisc show dev mesh0 root"))[0])
+
+
+def test_a_call_overtakes_the_packets_that_wait_in_the_router(net: Network) -> None:
+    router, sender, caller, far = street(net)
+    # A paused daemon leaves its pace in force, and cannot raise it on finding that this link is fast.
+    router.daemon.send(signal.SIGSTOP)
+    with far.socket(kind=socket.SOCK_DGRAM) as listener, sender.socket(kind=socket.SOCK_DGRAM) as bulk, \
+            caller.socket(kind=socket.SOCK_DGRAM) as call:
+        listener.bind((far.address, 5000))
+        listener.settimeout(5)
+        for _ in range(60):
+            bulk.sendto(bytes(1400), (far.address, 5000))
+        call.sendto(bytes(160), (far.address, 5000))
+        while len(listener.recv(1400)) != 160:
+            pass
+        assert len(listener.recv(1400)) == 1400
+
+
+def test_clean_removes_the_queues_but_not_an_operators_own(net: Network) -> None:
+    a, b = net.router("a"), net.router("b")
+    net.radio(a, b)
+    b.run("tc qdisc add dev mesh0 root handle 1: pfifo")
+    net.start(a, b)
+    assert [root_queue(router)["kind"] for router in (a, b)] == ["htb", "pfifo"]
+    for router in (a, b):
+        router.stop()
+        router.run(*router.program, "--config", router.configure(), "--clean")
+    assert [root_queue(router)["kind"] for router in (a, b)] == ["noqueue", "pfifo"]

@@ -220,7 +220,8 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   return kPass;
 }
 
-INLINE bool within_pace(__sk_buff* frame, const Packet& packet, __u32 header) {
+// Names the shaper's class for the packet. False if the packet is to be dropped.
+INLINE bool classify(__sk_buff* frame, const Packet& packet, __u32 header) {
   HopKey key{.interface = frame->ifindex};
   if (header != 0) helper<BPF_FUNC_skb_load_bytes>(frame, __u64{0}, key.mac, ETH_ALEN);
   const __u8* place = lookup<__u8>(&places, &key);
@@ -228,7 +229,10 @@ INLINE bool within_pace(__sk_buff* frame, const Packet& packet, __u32 header) {
   const __u32 sender = index_of(packet, packet.source);
   const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
-  return tables.outlets[*place].admit(now, frame->len, *place, phone, packet.ports(frame), tables.usage);
+  const Lane lane =
+      tables.outlets[*place].admit(now, frame->len, *place, phone, packet.ports(frame), tables.usage);
+  frame->priority = class_of(*place, lane);
+  return lane != Lane::dropped;
 }
 
 // A radio ranks packets by their DSCP, but sends the mesh's multicasts as best effort. So no packet from or
@@ -252,8 +256,8 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   if (!packet.read(frame, offset) || stays_on_link(packet)) return kPass;
   const bool to_phone = index_of(packet, packet.destination) != kOutside;
   if (to_phone) count_reply(frame, packet);
-  if (!within_pace(frame, packet, offset)) return drop(over_pace);
   if (to_phone || index_of(packet, packet.source) != kOutside) limit_to_best_effort(frame, packet, offset);
+  if (!classify(frame, packet, offset)) return drop(over_pace);
   // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
   // under 32 are left for traceroute. The kernel has already taken one off.
   const __u32 from = frame->ingress_ifindex;

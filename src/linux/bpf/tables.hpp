@@ -1,6 +1,6 @@
 #pragma once
 
-#include "linux/bpf/fair_drop.hpp"
+#include "linux/bpf/outlet.hpp"
 
 // The memory that the daemon shares with its BPF programs. Both compilers read this file.
 namespace tidemesh::bpf {

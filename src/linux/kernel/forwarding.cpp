@@ -43,12 +43,14 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
 
 void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
   publish(parts_.next_hops.outlet(to).ns_per_byte, ns_per_byte);
+  if (const auto& link = parts_.next_hops.link(to.interface))
+    shaper_.set_pace(link->index, parts_.next_hops.place(to), ns_per_byte);
 }
 
 Traffic KernelForwarding::traffic(const NextHop& to) {
   bpf::Outlet& outlet = parts_.next_hops.outlet(to);
-  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.dropped).load(),
-          1us * std::atomic_ref(outlet.queue_us).load()};
+  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
+          std::atomic_ref(outlet.dropped).load()};
 }
 
 }  // namespace tidemesh::os

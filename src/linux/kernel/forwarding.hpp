@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/kernel/routes.hpp"
+#include "linux/kernel/shaper.hpp"
 #include "linux/kernel/undo.hpp"
 
 namespace tidemesh::os {
@@ -43,6 +44,7 @@ class KernelForwarding : public Forwarding {
   void set_host(Ipv4 address, uint16_t entry);
 
   uint16_t* hosts_;
+  Shaper shaper_{parts_.netlink};
   uint32_t last_phone_ = 0;
   bool overflowed_ = false;
 };

@@ -30,7 +30,8 @@ class NextHops {
   void prepare(const NextHop& to) { find_or_add(to); }
   // Does that too, and gives its place in bpf::Tables::hops. No next hop gives the place that drops.
   uint8_t route_through(const std::optional<NextHop>& via);
-  bpf::Outlet& outlet(const NextHop& to) { return tables_.outlets[place_of(find_or_add(to))]; }
+  uint8_t place(const NextHop& to) { return place_of(find_or_add(to)); }
+  bpf::Outlet& outlet(const NextHop& to) { return tables_.outlets[place(to)]; }
 
  private:
   struct Entry {

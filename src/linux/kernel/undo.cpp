@@ -4,6 +4,7 @@
 
 #include "linux/io/text.hpp"
 #include "linux/kernel/programs.hpp"
+#include "linux/kernel/shaper.hpp"
 
 namespace tidemesh::os {
 namespace {
@@ -78,7 +79,10 @@ void Undo::add_address(const Link& link, const LinkAddress& address) {
 void Undo::note_programs(const Link& link) { note({"programs", link.name, "0"}); }
 
 void Undo::restore(const Entry& entry, const Link& link) {
-  if (entry.kind == "programs") Programs::detach(link.index);
+  if (entry.kind == "programs") {
+    Programs::detach(link.index);
+    Shaper::remove(netlink_, link.index);
+  }
   if (entry.kind == "isolated") netlink_.queue(isolate_port(link.index, false));
   if (const auto mac = parse_mac(entry.value); mac && entry.kind == "mac") {
     netlink_.queue(change_link(link.index).bytes(IFLA_ADDRESS, mac->bytes));

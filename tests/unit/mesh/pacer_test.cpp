@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "sim/shaper.hpp"
 #include "unit/mesh/node.hpp"
 
 namespace tidemesh::test {
@@ -13,6 +14,7 @@ struct Flow {
   Time next;
   size_t sent = 0;
   size_t carried = 0;
+  size_t lost = 0;
 };
 
 constexpr Flow flood(uint32_t kbps) { return {Duration(1500 * 8000 / kbps), 1500}; }
@@ -35,6 +37,7 @@ class Pacer : public testing::Test {
       for (uint32_t index = 0; index < flows.size(); ++index) {
         for (; flows[index].next <= net.now(); flows[index].next += flows[index].interval) send(index, wire);
       }
+      dequeue(wire);
       if (news_steps > 0 && t % 10ms == 0us) net[0].step(news_steps);
       total_queue += std::max(0us, wire.free_at - net.now());
       net.run(kStep);
@@ -47,8 +50,20 @@ class Pacer : public testing::Test {
     Flow& flow = flows[index];
     ++flow.sent;
     const uint64_t now = net.now().time_since_epoch() / 1ns;
-    if (!net.host(0).outlets[1].admit(now, flow.bytes, 1, flow.phone.value_or(index), index, usage)) return;
-    flow.carried += wire.carry(net.now(), flow.bytes, 1 + wire.retries, random).has_value();
+    bpf::Outlet& outlet = net.host(0).outlets[1];
+    Buffer frame = Writer().u32(index).zeros(flow.bytes - 4).take();
+    shaper.ns_per_byte = outlet.ns_per_byte;
+    const bpf::Lane lane = outlet.admit(now, flow.bytes, 1, flow.phone.value_or(index), index, usage);
+    flow.lost += lane == bpf::Lane::dropped;
+    shaper.push(lane, std::move(frame));
+    dequeue(wire);
+  }
+
+  void dequeue(Wire& wire) {
+    while (const auto frame = shaper.pop(net.now())) {
+      Flow& flow = flows.at(Reader(*frame).u32());
+      ++(wire.carry(net.now(), frame->size(), 1 + wire.retries, random) ? flow.carried : flow.lost);
+    }
   }
 
   static constexpr Duration kStep = 250us;
@@ -67,6 +82,7 @@ class Pacer : public testing::Test {
   MeshNetwork net{3};
   Random random{1};
   bpf::Usage usage{};
+  lab::Shaper shaper;
   std::vector<Flow> flows;
   uint32_t news_steps = 0;  // of router 0's counter, every 10 ms
   Duration mean_queue{};
@@ -110,7 +126,7 @@ TEST(FairDrop, APhonesTrafficOnOneLinkCostsItNothingOnAnother) {
     idle.admit(now, 1500, 1, 7, 0, usage);
     for (uint32_t other = 0; other < 10; ++other)
       full.admit(now, 60, 0, 100 + ms % 10 * 10 + other, 0, usage);
-    passed += ms % 200 == 0 && full.admit(now, 60, 0, 7, 1, usage);
+    passed += ms % 200 == 0 && full.admit(now, 60, 0, 7, 1, usage) != bpf::Lane::dropped;
   }
   EXPECT_GT(full.dropped, full.passed);
   EXPECT_EQ(passed, 10U);
@@ -181,7 +197,7 @@ TEST_F(Pacer, LetsABurstThrough) {
   flows = {flood(100'000)};
   offer(1250us);
   EXPECT_GE(flows[0].sent, 8U);
-  EXPECT_EQ(flows[0].carried, flows[0].sent);
+  EXPECT_EQ(flows[0].lost, 0U);
 }
 
 TEST_F(Pacer, FindsALinkFasterThanConfigured) {
@@ -189,7 +205,7 @@ TEST_F(Pacer, FindsALinkFasterThanConfigured) {
   flows = {flood(50'000)};
   offer(2s);
   offer(3s);
-  EXPECT_EQ(flows[0].carried, flows[0].sent);
+  EXPECT_EQ(flows[0].lost, 0U);
 }
 
 TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
@@ -207,7 +223,7 @@ TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
   net.wire(0, 1).kbps = 2000;
   offer(6s);
   offer(2s);
-  EXPECT_EQ(flows[1].carried, flows[1].sent);
+  EXPECT_EQ(flows[1].lost, 0U);
 }
 
 TEST_F(Pacer, IsNotFooledByJitterOrALongerDelay) {
@@ -219,7 +235,7 @@ TEST_F(Pacer, IsNotFooledByJitterOrALongerDelay) {
   net.wire(0, 1).delay = net.wire(1, 0).delay = 50ms;
   offer(10s);
   offer(5s);
-  EXPECT_EQ(flows[0].carried, flows[0].sent);
+  EXPECT_EQ(flows[0].lost, 0U);
 }
 
 }  // namespace

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <linux/types.h>
+
+// Sorts phones' packets for one neighbour into the two queues of os::Shaper, and drops from heavy flows to
+// keep the second short. The BPF program and the simulator's kernel both compile this file. Times are in
+// nanoseconds.
+namespace tidemesh::bpf {
+
+// A sparse flow has sent no more than this lately (see Usage), which is about 100 kbit/s.
+inline constexpr __u32 kSparseBytes = 1200;
+// Sparse flows pass at once, so their bursts wait in the radio's own queue.
+inline constexpr __u64 kSparseBurst = 16'000'000;
+// Drops begin at this queue, which is enough for one TCP connection to keep the link full. They reach every
+// packet of an average flow when it is kDropRange longer.
+inline constexpr __u64 kTargetQueue = 50'000'000;
+inline constexpr __u64 kDropRange = 1 << 28;
+inline constexpr __u64 kLongestQueue = 400'000'000;
+// The shaper makes up for a timer that is this late.
+inline constexpr __u64 kShaperBurst = 2'000'000;
+
+enum class Lane : __u8 { dropped, sparse, bulk };
+
+// The shaper's handle, and its classes. Class 0 of a neighbour is the parent of its lanes.
+inline constexpr __u32 kShaper = 0x116 << 16;
+inline constexpr __u32 class_of(__u32 place, Lane lane = {}) {
+  return kShaper | place << 4 | static_cast<__u32>(lane);
+}
+
+inline __u64 scattered(__u64 value) { return value * 0x9e3779b97f4a7c15; }
+
+// What each phone and each of its flows has sent by each link lately. That fades in 67 ms, so none is shut
+// out for long. The lightest are forgotten first, which loses little.
+class Usage {
+ public:
+  __attribute__((always_inline)) __u32& of(__u64 now, __u32 link, __u32 phone, __u32 ports) {
+    const __u64 hash = scattered(__u64{ports} << 32 | (phone ^ link << 22));
+    const auto tag = static_cast<__u16>(hash >> 40);
+    const auto tick = static_cast<__u16>(now >> 20);
+    auto& set = sets_[hash >> 56];
+    Entry* lightest = set;
+    for (Entry& entry : set) {
+      const __u16 passed = tick - entry.tick;
+      entry.bytes = passed < kTicks ? __u64{entry.bytes} * (kTicks - passed) / kTicks : 0;
+      entry.tick = tick;
+      if (entry.tag == tag) return entry.bytes;
+      if (entry.bytes < lightest->bytes) lightest = &entry;
+    }
+    *lightest = {.tag = tag, .tick = tick};
+    return lightest->bytes;
+  }
+
+ private:
+  static constexpr __u32 kTicks = 64;  // of about a millisecond
+
+  struct Entry {
+    __u32 bytes;
+    __u16 tag;
+    __u16 tick;
+  };
+
+  Entry sets_[256][4];
+};
+
+// The way out to one neighbour. A program cannot see the shaper's queue, so the outlet reckons it.
+struct Outlet {
+  __u64 empty_at;
+  __u64 sparse_empty_at;
+  __u32 usual;        // what the flow of an average bulk packet has sent lately
+  __u32 ns_per_byte;  // 0 lets everything pass
+  __u32 reckoned_at;  // the same, as of `empty_at`
+  // In bytes. They wrap.
+  __u32 passed;
+  __u32 queued;  // a part of `passed`
+  __u32 dropped;
+
+  // A flow is a phone and a pair of ports. `link` tells this outlet from the others that share `usage`.
+  __attribute__((always_inline)) Lane admit(__u64 now, __u32 bytes, __u32 link, __u32 phone, __u32 ports,
+                                            Usage& usage) {
+    const __u32 pace = ns_per_byte;
+    __u64 queue = empty_at > now ? empty_at - now : 0;
+    if (reckoned_at != pace && reckoned_at != 0) queue = queue * pace / reckoned_at;
+    reckoned_at = pace;
+    empty_at = now + queue;
+    const __u64 airtime = __u64{bytes} * pace;
+
+    __u32& flow = usage.of(now, link, phone, ports);
+    __u32& all_sparse = usage.of(now, link, phone, ~1U);
+    __u32& all = usage.of(now, link, phone, ~0U);
+    const bool small = flow + bytes <= kSparseBytes && all_sparse <= 4 * kSparseBytes;
+    const bool sparse = small && sparse_has_room(now, flow, bytes);
+    if (sparse) {
+      // That leaves a ninth of the link to bulk flows.
+      sparse_empty_at = (sparse_empty_at > now ? sparse_empty_at : now) + airtime + airtime / 8;
+      all_sparse += bytes;
+    } else if (small ? queue > 3 * kTargetQueue : must_drop(now, queue, flow, all, bytes)) {
+      dropped += bytes;
+      return Lane::dropped;
+    } else if (queue > kShaperBurst) {
+      queued += bytes;
+    }
+    // Reckoning a little slow keeps the real queue from creeping past this one.
+    empty_at += airtime + airtime / 256;
+    // A sparse flow that missed its turn keeps its claim to the next.
+    if (sparse == small) flow += bytes;
+    all += bytes;
+    passed += bytes;
+    return sparse ? Lane::sparse : Lane::bulk;
+  }
+
+ private:
+  // From 0 to 1,023. A fixed limit would shut out whichever steady flow keeps coming just after another.
+  __attribute__((always_inline)) __u64 draw(__u64 now) const {
+    const __u64 once = scattered(now + passed + dropped);
+    return scattered(once ^ once >> 32) >> 54;
+  }
+
+  // When sparse flows alone fill the link, the lightest go first, and the rest join the bulk lane while it
+  // has room.
+  __attribute__((always_inline)) bool sparse_has_room(__u64 now, __u32 flow, __u32 bytes) const {
+    const __u64 weight = flow < 2 * bytes ? flow * 192 / bytes : 384;
+    return sparse_empty_at + (kSparseBurst * draw(now) * weight >> 19) <= now + kSparseBurst;
+  }
+
+  __attribute__((always_inline)) bool must_drop(__u64 now, __u64 queue, __u32 flow, __u32 all, __u32 bytes) {
+    // Many flows get a phone eight shares at most.
+    const __u32 own = (flow > all / 8 ? flow : all / 8) + bytes / 4;
+    usual = (__u64{usual} * 7 + own) / 8;
+    if (queue <= kTargetQueue) return false;
+    // In 1,024ths. The square keeps drops rare while a few connections share the link.
+    const __u64 excess = (queue - kTargetQueue) / (kDropRange >> 10);
+    const __u64 chance = excess * excess / 1024 + excess / 16;
+    return queue > kLongestQueue || draw(now) * usual < chance * own;
+  }
+};
+
+}  // namespace tidemesh::bpf

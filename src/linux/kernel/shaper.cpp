@@ -1,0 +1,70 @@
+#include "linux/kernel/shaper.hpp"
+
+#include <linux/pkt_sched.h>
+
+#include "linux/bpf/outlet.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+using bpf::Lane;
+
+// In bytes a second.
+constexpr uint32_t kNoRate = 1;
+constexpr uint32_t kAnyRate = UINT32_MAX;
+constexpr uint32_t kNanosecondsPerTick = 64;
+constexpr uint32_t kQuantum = 1514;
+
+tcmsg root_of(int link) { return {.tcm_ifindex = link, .tcm_handle = bpf::kShaper, .tcm_parent = TC_H_ROOT}; }
+
+Request set_class(int link, uint8_t place, Lane lane, uint32_t rate, uint16_t flags) {
+  const bool parent = lane == Lane{};
+  const tcmsg header{.tcm_ifindex = link,
+                     .tcm_handle = bpf::class_of(place, lane),
+                     .tcm_parent = parent ? bpf::kShaper : bpf::class_of(place)};
+  const tc_htb_opt limits{.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = rate},
+                          .ceil = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = parent ? rate : kAnyRate},
+                          .buffer = bpf::kShaperBurst / kNanosecondsPerTick,
+                          .cbuffer = bpf::kShaperBurst / kNanosecondsPerTick,
+                          .quantum = kQuantum};
+  return Request(RTM_NEWTCLASS, flags, header).text(TCA_KIND, "htb").nest(TCA_OPTIONS, [&](Request& options) {
+    options.number(TCA_HTB_PARMS, limits);
+  });
+}
+
+Request set_parent(int link, uint8_t place, uint32_t ns_per_byte, uint16_t flags) {
+  return set_class(link, place, {}, 1'000'000'000 / ns_per_byte, flags);
+}
+
+}  // namespace
+
+void Shaper::set_pace(int link, uint8_t place, uint32_t ns_per_byte) {
+  if (netlink_.attempt(set_parent(link, place, ns_per_byte, 0)) == 0) return;
+  const int error = build(link, place, ns_per_byte);
+  if (error == 0) refused_.erase(link);
+  if (error == 0 || error == ENODEV || !refused_.insert(link).second) return;
+  log("cannot queue phones' packets on interface {} (is sch_htb missing, or another root queue there?): {}",
+      link, std::generic_category().message(error));
+}
+
+// A root that is there already stays: it is an earlier daemon's, or the operator's own.
+int Shaper::build(int link, uint8_t place, uint32_t ns_per_byte) {
+  const tc_htb_glob shaper{.version = TC_HTB_PROTOVER, .rate2quantum = 1};
+  int error = netlink_.attempt(
+      Request(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, root_of(link))
+          .text(TCA_KIND, "htb")
+          .nest(TCA_OPTIONS, [&](Request& options) { options.number(TCA_HTB_INIT, shaper); }));
+  if (error != 0 && error != EEXIST) return error;
+  for (const Request& request : {set_parent(link, place, ns_per_byte, NLM_F_CREATE),
+                                 set_class(link, place, Lane::sparse, kAnyRate, NLM_F_CREATE),
+                                 set_class(link, place, Lane::bulk, kNoRate, NLM_F_CREATE)}) {
+    error = netlink_.attempt(request);
+    if (error != 0) break;
+  }
+  return error;
+}
+
+// The kernel refuses if the root has another handle.
+void Shaper::remove(Netlink& netlink, int link) { netlink.attempt(Request(RTM_DELQDISC, 0, root_of(link))); }
+
+}  // namespace tidemesh::os
