@@ -9,13 +9,8 @@ constexpr Duration kExchangeLifetime = 10s;
 
 }  // namespace
 
-DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard,
-                       const Associations& associations)
-    : context_(context),
-      authority_(authority),
-      guard_(guard),
-      associations_(associations),
-      next_sweep_(context.now) {}
+DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)
+    : context_(context), authority_(authority), guard_(guard), next_sweep_(context.now) {}
 
 void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> solicited) {
   const Mac phone = message.chaddr;
@@ -60,8 +55,7 @@ void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> soli
 void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ipv4> address) {
   const Mac phone = message.chaddr;
   if (kind != Kind::discover && (!guard_.admit_claim(phone, address) || !guard_.admit_renewal(phone))) return;
-  const LeaseRequest request{phone, kind, address, message.xid,
-                             !associations_.empty() && !associations_.lists(phone)};
+  const LeaseRequest request{phone, kind, address, message.xid};
   if (remember(message, request)) authority_.request(request);
 }
 

@@ -15,7 +15,7 @@ class DhcpServer {
   // A station with no lease can keep its exchange open for ever, so the rest are saved for renewals.
   static constexpr size_t kMaxWithStrangers = 5000;
 
-  DhcpServer(Context& context, Server::Authority& authority, Guard& guard, const Associations& associations);
+  DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
 
   // `solicited`: the lease that the phone has already got through IPv6, without knowing its IPv4 address.
   void on_message(const DhcpMessage& message, std::optional<Ipv4> solicited);
@@ -46,7 +46,6 @@ class DhcpServer {
   Context& context_;
   Server::Authority& authority_;
   Guard& guard_;
-  const Associations& associations_;
   std::map<Mac, Exchange> exchanges_;
   Time next_sweep_;
 };

@@ -87,7 +87,7 @@ class Decoder {
     auto message = parse_dhcp(in_.take(std::max<size_t>(length, 8) - 8));
     if (!message) return kBadDhcp;
     if (message->chaddr != frame_.phone) return kBadSource;
-    frame_.how = Sighting::arrival;
+    if (!message->ciaddr) frame_.how = Sighting::arrival;
     frame_.message = std::move(*message);
     return std::nullopt;
   }

@@ -21,11 +21,10 @@ struct LeaseRequest {
   Kind kind{};
   std::optional<Ipv4> address;  // the first two kinds need none, and it is only a wish
   uint32_t transaction = 0;
-  bool unlisted = false;  // the access point lists other stations, but not this one
 
   bool takes_any() const { return kind <= Kind::commit; }
   bool has_no_lease() const { return kind <= Kind::selecting; }
-  auto fields() { return std::tie(phone, kind, address, transaction, unlisted); }
+  auto fields() { return std::tie(phone, kind, address, transaction); }
   bool operator==(const LeaseRequest&) const = default;
 };
 

@@ -23,7 +23,7 @@ class Server::Parts {
         authority_(authority),
         associations_(context, authority),
         guard_(context, authority, associations_),
-        dhcp_(context, authority, guard_, associations_) {
+        dhcp_(context, authority, guard_) {
     if (pool().ipv6) advertiser_.emplace(context, authority, guard_, dhcp_);
   }
 
@@ -111,6 +111,10 @@ std::optional<Peers> Server::on_seen_elsewhere(Mac phone, Duration ago) {
   return parts_->associations().on_seen_elsewhere(phone, ago);
 }
 void Server::on_message(RouterId /*from*/, const Peers& peers) { parts_->associations().on_peers(peers); }
+
+bool Server::unlisted(Mac phone) const {
+  return !parts_->associations().empty() && !parts_->associations().lists(phone);
+}
 
 void Server::offer(Mac phone, Ipv4 address) { parts_->offer(phone, address); }
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }

@@ -70,6 +70,9 @@ class Server {
   using Message = std::variant<Peers>;
   void on_message(RouterId from, const Peers& peers);
 
+  // The access point lists other stations, but not this one.
+  bool unlisted(Mac phone) const;
+
   void offer(Mac phone, Ipv4 address);
   void grant(Mac phone, Ipv4 address, Seconds lease);
   void refuse(Mac phone);

@@ -52,6 +52,7 @@ class Leasing final : ownership::Environment {
   size_t records() const override { return table_.claims().size(); }
   bool located(Ipv4 address) const override { return table_.location(address).known(); }
   std::vector<RouterId> nearest_first() const override;
+  bool unlisted(Mac phone) const override { return helpers_.server.unlisted(phone); }
   bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }
   uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
 

@@ -36,6 +36,7 @@ void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
     give_back(env);
     lender_ = to;
     borrow_ = wanted;
+    asked_ = env.now();
   }
   waiting_ = true;
   env.send(to, borrow_);

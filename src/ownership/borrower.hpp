@@ -26,12 +26,16 @@ class Borrower {
   void on_loan(Environment& env, const Loan& loan);
   void on_timeout(const Environment& env);
 
+  // Gives back a loan long before its steward would stop keeping it.
+  void expire(Environment& env) {
+    if (lender_ && env.now() > asked_ + kLongestTransit / 3) give_back(env);
+  }
   void give_back(Environment& env);
   // The loan is in a claim now, and must not be given back.
   void spend() { *this = {}; }
 
   auto fields() {
-    return std::tie(lender_, borrow_, loan_, attempts_, waiting_, refused_, grade_, empty_, passed_);
+    return std::tie(lender_, borrow_, asked_, loan_, attempts_, waiting_, refused_, grade_, empty_, passed_);
   }
 
  private:
@@ -40,6 +44,7 @@ class Borrower {
 
   std::optional<RouterId> lender_;  // was asked last
   Borrow borrow_;
+  Time asked_;
   std::optional<Loan> loan_;
   uint8_t attempts_ = 0;
   bool waiting_ = false;  // for an answer or a timeout

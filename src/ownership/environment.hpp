@@ -42,6 +42,7 @@ class Environment {
   virtual size_t records() const = 0;
   virtual bool located(Ipv4 address) const = 0;
   virtual std::vector<RouterId> nearest_first() const = 0;  // the other routers in reach
+  virtual bool unlisted(Mac phone) const = 0;               // by an access point that lists others
   virtual bool quorum_in_reach() const = 0;
   virtual uint32_t random(uint32_t bound) = 0;
 

@@ -34,6 +34,13 @@ bool may_claim_another(const Environment& env, Mac phone) {
          env.records() < kMaxRecords;
 }
 
+// The steward may not have heard of it yet.
+bool declined(const Environment& env, Ipv4 address) {
+  return std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
+    return record.state == Claim::State::declined && record.until > env.now();
+  });
+}
+
 // A claim outlasts its lease a little, and a phone that starts from DISCOVER in that time is a new one.
 bool renews_firm(const Environment& env, const LeaseRequest& request, const Standing& standing) {
   return standing.own && standing.own->firm() &&
@@ -52,7 +59,7 @@ Granter::Exchange* Granter::find(Environment& env, Mac phone, std::optional<Tick
   const auto found = exchanges_.find(phone);
   if (found == exchanges_.end() || found->second.ticket != ticket.value_or(found->second.ticket))
     return nullptr;
-  if (env.now() < found->second.began + kExchangeLife) return &found->second;
+  if (env.now() < found->second.asked + kExchangeLife) return &found->second;
   abandon(env, phone);
   return nullptr;
 }
@@ -68,7 +75,8 @@ void Granter::abandon(Environment& env, Mac phone) {
 bool Granter::make_room(Environment& env, Mac phone) {
   const auto worth = [&](const auto& entry) {
     const LeaseRequest& request = entry.second.request;
-    return std::tuple(request.kind != Kind::discover, !request.unlisted, request.kind, entry.second.began);
+    return std::tuple(request.kind != Kind::discover, !env.unlisted(request.phone), request.kind,
+                      entry.second.asked);
   };
   const auto least = std::ranges::min_element(exchanges_, {}, worth);
   if (least->second.request.kind != Kind::discover && env.claims_of(phone).empty()) return false;
@@ -78,13 +86,11 @@ bool Granter::make_room(Environment& env, Mac phone) {
 
 bool Granter::on_request(Environment& env, const LeaseRequest& request) {
   Exchange* exchange = find(env, request.phone);
-  // One that is about to be dropped would swallow a repeat, and the phone waits long before the next.
   const auto continues = [&](const Exchange& open) {
     const LeaseRequest& last = open.request;
     if (last.transaction != request.transaction) return false;
     if (last.kind == Kind::discover && request.kind == Kind::selecting) return true;
-    return last.kind == request.kind && (request.takes_any() || last.address == request.address) &&
-           env.now() < open.began + kExchangeLife / 2;
+    return last.kind == request.kind && (request.takes_any() || last.address == request.address);
   };
   if (exchange == nullptr || !continues(*exchange)) {
     abandon(env, request.phone);
@@ -92,9 +98,9 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     exchange = &exchanges_[request.phone];
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
-    exchange->began = env.now();
     env.wake(request.phone, kExchangeLife);
   }
+  exchange->asked = env.now();
   if (!request.takes_any()) exchange->request = request;
   advance(env, *exchange);
   return true;
@@ -109,7 +115,7 @@ void Granter::on_ready(Environment& env) {
 void Granter::on_timeout(Environment& env, Mac phone) {
   Exchange* exchange = find(env, phone);
   if (exchange == nullptr) return;
-  env.wake(phone, exchange->began + kExchangeLife - env.now());
+  env.wake(phone, exchange->asked + kExchangeLife - env.now());
   exchange->borrower.on_timeout(env);
   advance(env, *exchange);
 }
@@ -152,7 +158,7 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
     if (env.standing(request.phone, record.address).wins()) return record.address;
   }
   if (const auto& loan = exchange.borrower.loan();
-      loan && !env.standing(request.phone, loan->address).barred())
+      loan && !env.standing(request.phone, loan->address).barred() && !declined(env, loan->address))
     return loan->address;
   if (request.address && usable(*request.address)) return request.address;
   // That is only a courtesy, and not worth a lease that no owner backs.
@@ -176,6 +182,7 @@ bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const
 void Granter::advance(Environment& env, Exchange& exchange) {
   if (!env.ready() || exchange.saving) return;
   const LeaseRequest& request = exchange.request;
+  exchange.borrower.expire(env);
   const auto address = address_for(env, exchange);
   if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
     exchange.borrower.give_back(env);
@@ -238,7 +245,7 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
     if (known.phone == request.phone) record.renewed = std::max(record.renewed, known.renewed + 1);
   }
   // A made-up MAC address never renews, so a tight pool gets its address back soon.
-  const bool unproven = request.unlisted && request.has_no_lease() && tight(env);
+  const bool unproven = request.has_no_lease() && tight(env) && env.unlisted(request.phone);
   const bool firm = renews_firm(env, request, standing) ||
                     (exchange.quorum == Quorum::ten && record.generation != 0 && !unproven);
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
@@ -258,7 +265,6 @@ void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, boo
 void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept) {
   Exchange* exchange = find(env, record.phone, ticket);
   if (exchange == nullptr) return;
-  if (!kept) return abandon(env, record.phone);
   const table::ClaimList records = env.claims_at(record.address);
   const Standing standing(records, record.phone, env.now());
   const Seconds lease = length(env, record.firm());
@@ -267,7 +273,7 @@ void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket,
                       std::ranges::any_of(records, [&](const Claim& known) {
                         return known.same_claim(record) && known.live(env.now());
                       });
-  if (env.ready() && covered && (stands || !env.keeps(Safeguard::last_look)))
+  if (kept && env.ready() && covered && (stands || !env.keeps(Safeguard::last_look)))
     return acknowledge(env, *exchange, record);
   exchange->saving = false;
   exchange->overran = exchange->overran || !covered;

@@ -15,7 +15,7 @@ using access::LeaseRequest;
 class Granter {
  public:
   static constexpr size_t kMaxExchanges = 1024;
-  // No loan is used later than this after it was asked for.
+  // From the phone's last request.
   static constexpr Duration kExchangeLife = 16s;
 
   // False if too many exchanges are open.
@@ -41,14 +41,14 @@ class Granter {
   struct Exchange {
     LeaseRequest request;
     Ticket ticket = 0;
-    Time began;
+    Time asked;  // most recently
     Borrower borrower;
     Quorum quorum = Quorum::unasked;
     bool wish_refused = false;
     bool saving = false;
     bool overran = false;  // saving once took so long that the claim no longer covered the lease
     auto fields() {
-      return std::tie(request, ticket, began, borrower, quorum, wish_refused, saving, overran);
+      return std::tie(request, ticket, asked, borrower, quorum, wish_refused, saving, overran);
     }
   };
 

@@ -95,13 +95,17 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   const bool won =
       !hosting.silence ? !hosting.shared : *here > there && (!contest.yielding || contest.ignored == 2);
   // A clone that is only asleep would take the route again when it woke, so it is not given up.
-  const bool lost = !won && !contest.clone && (!contest.yielding || *here < contest.asked - kQuiet);
+  // Two routers that only list it wait for one access point to drop it.
+  const bool unheard = hosting.silence >= kLongestLease;
+  const bool lost =
+      !won && !unheard && !contest.clone && (!contest.yielding || *here < contest.asked - kQuiet);
   if (won || lost) {
     contests_.erase(found);
     return won ? stations_.on_contest_won(hosting.phone, hosting.address, false)
                : stations_.on_contest_lost(hosting.phone);
   }
-  context_.after(contest.timer, kInterval, [this, key = found->first] { pursue(key); });
+  context_.after(contest.timer, unheard ? 2 * kQuiet : kInterval,
+                 [this, key = found->first] { pursue(key); });
   // Heard in both places, with no arrival here: one phone cannot do that.
   if (std::min(*here, there) > (contest.clone ? contest.asked - kQuiet : contest.opened)) {
     contest.clone = true;

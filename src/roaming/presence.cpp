@@ -294,7 +294,7 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     if (!station.where.may_be_here()) return;
     helpers_.on_barred(phone, address);
     // The gateway has answered it, so it may be using the address even while it asks.
-    if (routed_here) evictions_.forget(phone);
+    if (std::exchange(station.used_own, false)) evictions_.forget(phone);
     evictions_.evict(phone, station.where.heard);
     return review_within(phone, station, kAnswerWait);
   }

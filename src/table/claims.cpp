@@ -80,9 +80,24 @@ void Claims::erase_extras(uint32_t index, Unwanted unwanted) {
   if (records->empty()) extras_.erase(index);
 }
 
+// Only one copy of a record is kept, and it lasts as long as the longest: a phone may have been told of that.
+Claim Claims::share_life(uint32_t index, Claim record) {
+  if (const auto packed = packed_.at(index); packed && copies(packed->claim, record)) {
+    if (packed->claim.until < record.until) packed_.prolong(index, record.until);
+    record.until = std::max(record.until, packed->claim.until);
+  }
+  if (auto* extras = extras_.find(index)) {
+    for (Logged& extra : *extras) {
+      if (copies(extra.claim, record))
+        record.until = extra.claim.until = std::max(record.until, extra.claim.until);
+    }
+  }
+  return record;
+}
+
 bool Claims::merge(const Claim& record, LogId log, Mark seq) {
-  const Logged fresh{.claim = record, .log = log, .seq = seq};
   const uint32_t index = pool_.index(record.address);
+  const Logged fresh{.claim = share_life(index, record), .log = log, .seq = seq};
   bool superseded = false;
   const auto gives_way = [&](const Logged& held) {
     if (!replaces(held, fresh)) return replaces(fresh, held);
@@ -103,7 +118,7 @@ bool Claims::merge(const Claim& record, LogId log, Mark seq) {
   }
   ++size_;
   Time& first_spent = first_spent_[index / Extras::kGroupSize / kGroupsPerBlock];
-  first_spent = std::min(first_spent, record.until);
+  first_spent = std::min(first_spent, fresh.claim.until);
   return true;
 }
 

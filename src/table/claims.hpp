@@ -59,6 +59,7 @@ class Claims {
     });
   }
   std::span<const Logged> extras_at(uint32_t index) const;
+  Claim share_life(uint32_t index, Claim record);
   bool replaces(const Logged& a, const Logged& b) const;
   template <typename Unwanted>
   void erase_extras(uint32_t index, Unwanted unwanted);

@@ -106,6 +106,10 @@ void PackedClaims::unchain(uint32_t index, const Slot& slot) {
   earlier->next = slot.next;
 }
 
+void PackedClaims::prolong(uint32_t index, Time until) {
+  slots_.find(index)->until = milliseconds(std::min<Time>(until, earliest_ + 1ms * ((1 << kTimeBits) - 1)));
+}
+
 void PackedClaims::erase(uint32_t index) {
   unchain(index, *slots_.find(index));
   slots_.erase(index);

@@ -38,6 +38,7 @@ class Turn final : public ownership::Environment {
   size_t records() const override { return router_->table.size(); }
   bool located(Ipv4 /*address*/) const override { return false; }
   std::vector<RouterId> nearest_first() const override { return ring().predecessors(self(), 2 * kRouters); }
+  bool unlisted(Mac /*phone*/) const override { return false; }
   bool quorum_in_reach() const override { return !nearest_first().empty(); }
   uint32_t random(uint32_t bound) override;
 

@@ -34,7 +34,6 @@ std::vector<Sourced> any_records() {
   const auto pick = [](int count) { return *rc::gen::resize(100, rc::gen::inRange(0, count)); };
   std::vector<Sourced> records(pick(12) + 1);
   Mark seq = 0;
-  const uint64_t lifetimes = mix(pick(1000));
   for (Sourced& each : records) {
     const Stamp generation = 1 + pick(2);
     each = {claim(pick(2), static_cast<Claim::State>(pick(5)), generation, generation + pick(3)),
@@ -42,12 +41,8 @@ std::vector<Sourced> any_records() {
             ++seq};
     each.record.address.value += pick(2);
     each.record.nonce = pick(2);
-    // Copies of a record last equally long, and an ending as long as the records that it ends.
-    const Claim& c = each.record;
-    const uint64_t name =
-        c.phone.number() << 16 | c.generation << 8 | c.renewed << 4 | c.nonce << 1 | c.firm();
-    each.record.until =
-        until_for(kNow, c.ended() ? 30min : 10min * static_cast<int>(1 + mix(lifetimes + name) % 3));
+    // An ending lasts as long as the records that it ends.
+    each.record.until = until_for(kNow, each.record.ended() ? 30min : 10min * (1 + pick(3)));
   }
   return records;
 }
@@ -94,7 +89,8 @@ TEST(Merge, SurvivorsOfAnyPartStandForThatPart) {
         part.merge(each.record, each.log, each.seq);
       std::vector<Sourced> rest(middle, records.end());
       for (const Sourced& each : std::span(records.begin(), middle)) {
-        if (part.find(each.record.address, each.log, each.seq)) rest.push_back(each);
+        if (const auto kept = part.find(each.record.address, each.log, each.seq))
+          rest.push_back({*kept, each.log, each.seq});
       }
       RC_ASSERT(answers(merged(records)) == answers(merged(rest)));
     }
@@ -215,6 +211,16 @@ TEST(Merge, APhoneThatReconnectsLeavesOneRecord) {
   Claim later = claim(1, firm, 10, 300, 61min);
   later.nonce = 5;
   EXPECT_EQ(merged({{claim(1, firm, 10), {1}, 1}, {later, {2}, 1}}).at(kAddress), ClaimList{later});
+}
+
+TEST(Merge, ACopyLastsAsLongAsTheLongest) {
+  const Claim longer = claim(1, firm, 10, 20, 60min);
+  const Claim shorter = claim(1, firm, 10, 20, 10min);
+  for (const Anchor first : {1, 2}) {
+    const Anchor second = 3 - first;
+    EXPECT_EQ(merged({{longer, {first}, 1}, {shorter, {second}, 1}}).at(kAddress), ClaimList{longer});
+    EXPECT_EQ(merged({{shorter, {first}, 1}, {longer, {second}, 1}}).at(kAddress), ClaimList{longer});
+  }
 }
 
 }  // namespace
