@@ -9,8 +9,6 @@ namespace {
 
 // Routers that start together then cost one write.
 constexpr Duration kRingSettles = 1s;
-// A phone is waiting, and repeats its own request as often. A late answer to an earlier try still counts.
-constexpr Duration kLongestRetry = 1s;
 
 }  // namespace
 
@@ -90,7 +88,7 @@ void Leasing::send(RouterId to, const Message& message) {
 Duration Leasing::timeout(RouterId to, unsigned attempt) const {
   const auto anchor = to == context_.id ? std::nullopt : mesh_.find(to);
   const Duration first = (anchor ? mesh_.timeout(*anchor, 0) : 0s) + helpers_.store.sync_time();
-  return std::min(RoundTrip::backed_off(first, attempt), kLongestRetry);
+  return RoundTrip::backed_off(first, attempt);
 }
 
 void Leasing::wake(std::optional<Mac> phone, Duration delay) {

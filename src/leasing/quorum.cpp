@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "ownership/environment.hpp"
+
 namespace tidemesh::leasing {
 namespace {
 
@@ -16,7 +18,6 @@ constexpr size_t kMaxBallots = 64;
 constexpr Duration kPrompt = 150ms;
 // If nine have not answered by then, a phone is better off with a tentative lease than with none.
 constexpr Duration kPatience = 6s;
-constexpr Duration kLongestRetry = 1s;
 
 }  // namespace
 
@@ -56,7 +57,7 @@ void Quorum::call_ballot() {
   if (ballots_.size() == kMaxBallots) ballots_.pop_front();
   ballots_.push_back({next_ballot_, context_.now});
   const unsigned attempt = next_ballot_++ - waiting_.back().first_ballot;
-  const Duration retry = std::min(RoundTrip::backed_off(timeout, attempt), kLongestRetry);
+  const Duration retry = std::min(RoundTrip::backed_off(timeout, attempt), ownership::kLongestRetry);
   pace_.spend(context_.now, 1);
   timer_.set(context_.timers, std::max(context_.now + retry, pace_.ready_at(context_.now, 1)),
              [this] { call_ballot(); });

@@ -1,7 +1,5 @@
 #include "ownership/borrower.hpp"
 
-#include <bit>
-
 #include "ownership/vacancy.hpp"
 
 namespace tidemesh::ownership {
@@ -37,10 +35,11 @@ void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
     lender_ = to;
     borrow_ = wanted;
     asked_ = env.now();
+    attempts_ = 0;
   }
   waiting_ = true;
   env.send(to, borrow_);
-  env.wake(borrow_.phone, env.timeout(to, attempts_));
+  env.wake(borrow_.phone, std::min(env.timeout(to, attempts_), kLongestRetry));
 }
 
 void Borrower::ask_steward(Environment& env, const Borrow& wanted) {
@@ -117,11 +116,12 @@ void Borrower::on_timeout(const Environment& env) {
   if (lender_ && attempts_ < UINT8_MAX) ++attempts_;
   if (lender_ && borrow_.address && !env.keeps(Safeguard::no_consent))
     loan_ = Loan{borrow_.ticket, Loan::Verdict::backed, *borrow_.address, env.stamp()};
-  // Each lender is given twice as many tries as the last, since one lost packet or a slow path is no reason
-  // to tie up a second address.
-  const bool gone = lender_ && !env.ring().in_reach(*lender_);
-  if (lender_ && (gone || (attempts_ > 1 && std::has_single_bit(attempts_))) && !among(passed_, *lender_))
-    passed_.push_back(*lender_);
+  if (!lender_ || among(passed_, *lender_)) return;
+  // Each silent lender is given twice as long as the last, since a lost packet or a slow path is no reason to
+  // tie up a second address.
+  if (env.now() - asked_ < env.timeout(*lender_, silences_ + 1) && env.ring().in_reach(*lender_)) return;
+  passed_.push_back(*lender_);
+  if (silences_ < UINT8_MAX) ++silences_;
 }
 
 void Borrower::give_back(Environment& env) {

@@ -35,7 +35,8 @@ class Borrower {
   void spend() { *this = {}; }
 
   auto fields() {
-    return std::tie(lender_, borrow_, asked_, loan_, attempts_, waiting_, refused_, grade_, empty_, passed_);
+    return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, refused_, grade_, empty_,
+                    passed_);
   }
 
  private:
@@ -46,7 +47,8 @@ class Borrower {
   Borrow borrow_;
   Time asked_;
   std::optional<Loan> loan_;
-  uint8_t attempts_ = 0;
+  uint8_t attempts_ = 0;  // at this lender
+  uint8_t silences_ = 0;  // lenders that have been given up
   bool waiting_ = false;  // for an answer or a timeout
   bool refused_ = false;
   Grade grade_ = Grade::unused;

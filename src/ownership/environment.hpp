@@ -8,6 +8,9 @@ namespace tidemesh::ownership {
 // The longest that news may take to cross a fragment and come back. Safety rests on no shorter time.
 inline constexpr Duration kLongestTransit = 3min;
 
+// A phone is waiting, and repeats its own request as often. A late answer to an earlier try still counts.
+inline constexpr Duration kLongestRetry = 1s;
+
 // Each rule that safety needs. The model's tests take them away one at a time, and must then find a fault.
 enum class Safeguard : uint8_t {
   reservation,      // a steward lends an address to one phone at a time

@@ -140,7 +140,7 @@ void Steward::on_timeout(Environment& env) { introduce(env, true); }
 // The predecessors are worked out afresh each time, so one that dies is not waited for.
 void Steward::introduce(Environment& env, bool again) {
   if (open_) return;
-  Duration wait{};
+  std::optional<Duration> wait;
   for (const RouterId to :
        env.ring().predecessors(env.self(), env.keeps(Safeguard::introduction) ? kPredecessors : 0)) {
     const auto known = std::ranges::find(introductions_, to, &Introduction::to);
@@ -148,10 +148,10 @@ void Steward::introduce(Environment& env, bool again) {
     const auto offset = (first ? introductions_.emplace_back(Introduction{to}) : *known).offset;
     if (!offset) continue;
     if (first || again) env.send(to, Introduce{*offset});
-    wait = std::max(wait, env.timeout(to, attempts_));
+    wait = std::max(wait.value_or(0s), env.timeout(to, attempts_));
   }
   if (again && attempts_ < UINT8_MAX) ++attempts_;
-  if (wait > 0s) return env.wake(std::nullopt, wait);
+  if (wait) return env.wake(std::nullopt, std::min(*wait, kLongestRetry));
   open_ = env.ready();
   if (open_) introductions_ = {};
 }

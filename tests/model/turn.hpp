@@ -43,7 +43,7 @@ class Turn final : public ownership::Environment {
   uint32_t random(uint32_t bound) override;
 
   void send(RouterId to, const ownership::Message& message) override;
-  Duration timeout(RouterId /*to*/, unsigned /*attempt*/) const override { return 1ms; }
+  Duration timeout(RouterId /*to*/, unsigned /*attempt*/) const override { return 0s; }
   void wake(std::optional<Mac> /*phone*/, Duration /*delay*/) override {}
   void confirm(Mac phone, Ticket ticket) override;
   void save(const Claim& record, Ticket ticket) override;
