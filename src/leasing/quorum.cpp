@@ -72,10 +72,9 @@ Quorum::Spans Quorum::spans(uint32_t first) const {
   Spans spans;
   for (const Ballot& ballot : ballots_) {
     if (ballot.number < first) continue;
-    for (const auto& [router, from] : ballot.answers) {
-      auto& span = spans.try_emplace(router, from, 0).first->second;
-      span = {std::min(span.first, from), ballot.number};
-    }
+    // The first answer alone sets the start: a router that was paused answers all its ballots at once.
+    for (const auto& [router, from] : ballot.answers)
+      spans.try_emplace(router, from, 0).first->second.second = ballot.number;
   }
   return spans;
 }

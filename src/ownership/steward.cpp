@@ -148,10 +148,10 @@ void Steward::introduce(Environment& env, bool again) {
     const auto offset = (first ? introductions_.emplace_back(Introduction{to}) : *known).offset;
     if (!offset) continue;
     if (first || again) env.send(to, Introduce{*offset});
-    wait = std::max(wait.value_or(0s), env.timeout(to, attempts_));
+    wait = std::max(wait.value_or(0s), env.timeout(to, repeated_ ? 1 : 0));
   }
-  if (again && attempts_ < UINT8_MAX) ++attempts_;
-  if (wait) return env.wake(std::nullopt, std::min(*wait, kLongestRetry));
+  repeated_ = repeated_ || again;
+  if (wait) return env.wake(std::nullopt, *wait);
   open_ = env.ready();
   if (open_) introductions_ = {};
 }
@@ -191,7 +191,6 @@ void Steward::on_message(Environment& env, RouterId from, const Welcome& welcome
   }
   env.remember_router(welcome.successor);
   asked->offset = welcome.next;
-  attempts_ = 0;
   if (welcome.next) env.send(from, Introduce{*welcome.next});
   introduce(env, false);
 }

@@ -27,7 +27,7 @@ class Steward {
   void on_saved(Environment& env, const Claim& loan);
   void on_claim_merged(Environment& env, const Claim& record);
 
-  auto fields() { return std::tie(loans_, introductions_, attempts_, open_, wary_until_); }
+  auto fields() { return std::tie(loans_, introductions_, repeated_, open_, wary_until_); }
 
  private:
   struct Lent {
@@ -54,7 +54,7 @@ class Steward {
 
   std::vector<Lent> loans_;                  // at most kMaxLoans
   std::vector<Introduction> introductions_;  // until it is open; at most one for each router
-  uint8_t attempts_ = 0;
+  bool repeated_ = false;  // the wait doubles only once, since this router hands out nothing meanwhile
   bool open_ = false;
   Time wary_until_ = Time::min();
 };
