@@ -7,6 +7,7 @@
 
 #include "core/host.hpp"
 #include "core/settings.hpp"
+#include "linux/bpf/watch.hpp"
 #include "sim/shaper.hpp"
 #include "world/engine.hpp"
 #include "world/tracer.hpp"
@@ -44,6 +45,7 @@ class Kernel : public Forwarding {
   bpf::Lane classify(Time now, Mac neighbour, const Packet& packet, size_t bytes);
   // One for each neighbour. Unlike the tables, they pass from one daemon to the next.
   boost::container::flat_map<Mac, Shaper>& shapers() { return shapers_; }
+  bpf::Watch& watch(Mac neighbour) { return watches_[neighbour]; }
 
   // The addresses in the watch's sample that have ever had a host route here.
   const std::vector<Ipv4>& watched() const { return watched_; }
@@ -71,6 +73,7 @@ class Kernel : public Forwarding {
   std::set<uint8_t, std::greater<>> lengths_;  // that a prefix has had
   boost::container::flat_map<Mac, bpf::Outlet> outlets_;
   boost::container::flat_map<Mac, Shaper> shapers_;
+  boost::container::flat_map<Mac, bpf::Watch> watches_;
   bpf::Usage usage_{};
 };
 

@@ -214,6 +214,8 @@ void Machine::tell(Input input) {
 void Machine::receive(Time now, Port port, Bytes frame) {
   now_ = now;
   const auto packet = parse_packet(frame);
+  if (port == Port::radio)
+    kernel_.watch(packet->from).on_heard(now.time_since_epoch() / 1ns, !packet->link_scoped());
   if (port == Port::access) {
     if (!packet || for_daemon(*packet)) return listen(port, frame);
     if (!kernel_.admits(*packet)) return listen(port, frame.first(std::min(frame.size(), kSnapLength)));
@@ -233,6 +235,15 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
   if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
   world_.transmit(now_, index_, exit->port, copy);
+  if (exit->port == Port::radio) watch_sent(exit->to);
+}
+
+void Machine::watch_sent(Mac neighbour) {
+  const bpf::Alarm alarm = kernel_.watch(neighbour).on_sent(now_.time_since_epoch() / 1ns);
+  if (alarm == bpf::Alarm::none) return;
+  tell([=, this] {
+    daemon_->on_unanswered(clock(), {kRadio, link_local(neighbour)}, alarm == bpf::Alarm::stopped);
+  });
 }
 
 void Machine::enqueue(Mac neighbour, const Packet& packet, Buffer frame) {

@@ -57,6 +57,7 @@ class Machine : Host {
   void stop();
   std::vector<LeaseView> sampled_leases() const;
   void tell(Input input);
+  void watch_sent(Mac neighbour);
   void listen(Port port, Bytes frame);
   void hear(Time arrived, Port port, Bytes frame);
   template <class Inputs>

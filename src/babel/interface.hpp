@@ -23,6 +23,7 @@ class Interface {
   Chunks multicast;
   Urgency multicast_urgency = Urgency::routine;
   Time hello_due;
+  Time eager_until;  // Hellos go twice as often, so that the neighbours measure their links sooner
   Timing timing;
   Airtime airtime;
 

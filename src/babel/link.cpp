@@ -64,13 +64,15 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
   if (open_ && probe.session != their_session_) fail(now);
   their_session_ = probe.session;
   echoing_ = true;
-  txcost_ = probe.rxcost;
+  const bool hears_us = probe.rxcost != kInfinity;
+  if (hears_us) txcost_ = probe.rxcost;
   if (probe.asks) stamp_to_answer_ = probe.stamp;
   if (probe.your_session != session_) return;
 
   if (!open_) begin(now, arrived);
   const auto trip = probe.answers ? sample(arrived, probe.your_stamp) : std::nullopt;
   if (trip) liveness_.on_heard_back(arrived - *trip, arrived + kIhusPerAdvertised * timing_.ihu);
+  if (!hears_us && !overtaken_) liveness_.give_up(now);
   follow_liveness(now);
 }
 
@@ -112,8 +114,8 @@ void Link::on_stock_restart(Time now) {
   kind_ = Kind::stock;
 }
 
-void Link::doubt(Time now) {
-  if (open_ && kind_ == Kind::tidemesh) liveness_.doubt(now);
+void Link::doubt(Time now, bool strongly) {
+  if (open_ && kind_ == Kind::tidemesh) liveness_.doubt(now, strongly);
 }
 
 void Link::on_stall(Time now, bool long_one) {
@@ -192,7 +194,7 @@ Probe Link::take_probe(Time now) {
                     .answers = stamp_to_answer_.has_value(),
                     .session = session_,
                     .your_session = echoing_ ? their_session_ : 0,
-                    .rxcost = history_.rxcost(),
+                    .rxcost = open_ ? rxcost(now) : history_.rxcost(),
                     .stamp = stamp_of(now),
                     .your_stamp = stamp_to_answer_.value_or(0)};
   stamp_to_answer_.reset();

@@ -31,7 +31,8 @@ class Link {
   void on_heard(Time arrived);
   void on_stock_restart(Time now);
 
-  void doubt(Time now);
+  void doubt(Time now, bool strongly = false);
+  void on_used() { liveness_.on_used(); }
   // After a long stall the link is down until the neighbour answers.
   void on_stall(Time now, bool long_one);
   void close(Time now);

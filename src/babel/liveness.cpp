@@ -60,6 +60,8 @@ Duration Lateness::grace(Time now) const { return std::max(grace_ - (now - at_) 
 
 Duration Liveness::silence() const { return their_hello_ * timing_.missed_hellos + kHelloSlack; }
 
+Time Liveness::silent_at() const { return heard_ + silence() - (used_ ? their_hello_ : 0s); }
+
 void Liveness::start(Time arrived) {
   state_ = State::working;
   heard_ = arrived;
@@ -70,6 +72,7 @@ void Liveness::start(Time arrived) {
 void Liveness::on_heard(Time arrived) {
   const bool returned = !hearing(arrived);
   heard_ = std::max(heard_, arrived);
+  used_ = false;
   if (returned) {
     check_.reset();
     begin(arrived, true);
@@ -80,7 +83,7 @@ void Liveness::on_heard(Time arrived) {
 
 void Liveness::on_heard_back(Time since, Time until) {
   lapses_ = std::max(lapses_, until);
-  near_misses_ *= 0.97;
+  near_misses_ *= 0.99;
   if (check_ && since >= std::chrono::floor<std::chrono::milliseconds>(check_->began)) recover();
 }
 
@@ -89,7 +92,7 @@ void Liveness::on_round_trip(Duration trip) {
   round_trip_.sample(round_trip_.measured() ? std::min(trip, round_trip_.timeout(1)) : trip);
 }
 
-void Liveness::doubt(Time now) { begin(now, false); }
+void Liveness::doubt(Time now, bool strongly) { begin(now, false).strong |= strongly; }
 
 void Liveness::on_stall(Time now) {
   check_.reset();
@@ -104,9 +107,10 @@ void Liveness::give_up(Time now) {
   check_ = {.began = began, .both_ways = true, .next_probe = now + timing_.probe};
 }
 
-void Liveness::begin(Time now, bool both_ways) {
+Liveness::Check& Liveness::begin(Time now, bool both_ways) {
   if (!check_) check_ = {.began = now, .next_probe = now};
   check_->both_ways |= both_ways;
+  return *check_;
 }
 
 void Liveness::recover() {
@@ -149,7 +153,8 @@ void Liveness::on_probe_sent(Time now) {
   const Duration mean_gap = std::max(timing_.probe, timeout / 4);
   const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(timeout, gap) : gap);
-  if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {
+  if (check.probes + (check.strong ? 1 : 0) >= kSuspectProbes + extra_probes() / 2 &&
+      state_ == State::working) {
     check.suspect_at = std::min(check.suspect_at, now + timeout + grace);
   }
   if (check.probes >= patience() && now >= check.first_probe + kLongestFade) {
@@ -160,7 +165,7 @@ void Liveness::on_probe_sent(Time now) {
 
 void Liveness::poll(Time now) {
   if (state_ == State::down) return;
-  if (now >= heard_ + silence()) begin(now, false);
+  if (now >= silent_at()) begin(now, false);
   if (now >= lapses_) begin(now, true);
   if (!check_) return;
   if (now >= check_->suspect_at) {
@@ -179,7 +184,7 @@ void Liveness::poll(Time now) {
 // Timers of seconds need no wake-up of their own, since a Hello is always due sooner.
 Time Liveness::due() const {
   if (state_ == State::down) return kNever;
-  return check_ ? std::min(check_->suspect_at, check_->down_at) : heard_ + silence();
+  return check_ ? std::min(check_->suspect_at, check_->down_at) : silent_at();
 }
 
 Time Liveness::probe_due() const { return check_ ? check_->next_probe : kNever; }

@@ -6,7 +6,7 @@
 
 namespace tidemesh::babel {
 
-inline constexpr Duration kHelloInterval = 100ms;
+inline constexpr Duration kHelloInterval = 200ms;
 
 struct Timing {
   Duration hello = kHelloInterval;  // the longest gap between multicast packets
@@ -48,8 +48,10 @@ class Liveness {
   void on_heard_back(Time since, Time until);
   void on_hello_interval(Duration interval) { their_hello_ = interval; }
   void on_round_trip(Duration trip);
-  // Something went unanswered.
-  void doubt(Time now);
+  // Something went unanswered. A strong doubt counts as a probe that has failed.
+  void doubt(Time now, bool strongly);
+  // A message has gone to the neighbour, so one missing Hello is now worth a probe.
+  void on_used() { used_ = true; }
   // This process slept, perhaps through answers. From now on only a new one will do.
   void on_stall(Time now);
   void give_up(Time now);
@@ -72,6 +74,7 @@ class Liveness {
   struct Check {
     Time began;
     bool both_ways = false;  // hearing the neighbour does not end it
+    bool strong = false;
     int probes = 0;
     Time first_probe;
     Time next_probe;
@@ -79,7 +82,8 @@ class Liveness {
     Time down_at = kNever;
   };
 
-  void begin(Time now, bool both_ways);
+  Time silent_at() const;
+  Check& begin(Time now, bool both_ways);
   void recover();
   int extra_probes() const;
   int patience() const;
@@ -87,6 +91,7 @@ class Liveness {
   const Timing& timing_;
   State state_ = State::working;
   Time heard_;
+  bool used_ = false;  // since then
   Duration their_hello_ = kHelloInterval;
   Time lapses_;  // unless the neighbour shows again that it hears us
   std::optional<Check> check_;

@@ -14,12 +14,13 @@ constexpr uint8_t kWireVersion = 3;
 
 // Well under the time for which a router remembers a feasibility distance.
 constexpr Duration kSessionHold = 60s;
+constexpr Duration kFirstMeasuring = 15s;
 constexpr size_t kMaxIhusPerHello = 12;
 constexpr size_t kProbeSize = 40;
 // A link that works at all opens sooner.
 constexpr Duration kLongestMeeting = 4s;
 // Longer than a neighbour takes to give up on this router's last incarnation.
-constexpr Duration kRetractionTime = 600ms;
+constexpr Duration kRetractionTime = 750ms;
 constexpr Duration kHousekeeping = 50ms;
 constexpr Duration kStall = 220ms;
 // A packet that waited this long, or a link that was not watched for this long, proves nothing.
@@ -292,6 +293,7 @@ void Neighbours::publish(Neighbour& neighbour) {
   }
   if (!std::exchange(neighbour.open, link.open())) {
     context_.count("neighbour_sessions");
+    neighbour.interface->eager_until = context_.now + kFirstMeasuring;
     neighbour.tidemesh = link.kind() == Link::Kind::tidemesh;
     observer_.on_opened(neighbour);
   }
@@ -301,6 +303,12 @@ void Neighbours::publish(Neighbour& neighbour) {
 
 void Neighbours::doubt(NeighbourId id) {
   if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.doubt(context_.now);
+}
+
+void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
+  context_.count("neighbour_alarms");
+  const auto found = std::ranges::find(table_, to, &Neighbour::at);
+  if (found != table_.end()) found->link.doubt(context_.now, stopped);
 }
 
 bool Neighbours::meeting() const {
@@ -328,7 +336,12 @@ void Neighbours::poll() {
 }
 
 void Neighbours::send(NeighbourId id, Buffer chunk) {
-  if (Neighbour* neighbour = by_id_.at(id)) enqueue(neighbour->queue, std::move(chunk));
+  Neighbour* neighbour = by_id_.at(id);
+  if (!neighbour) return;
+  // Bulk is paced by the link's loss.
+  Time& eager_until = neighbour->interface->eager_until;
+  if (chunk.size() > kMaxMessage / 2) eager_until = std::max(eager_until, context_.now + 1s);
+  enqueue(neighbour->queue, std::move(chunk));
 }
 
 void Neighbours::multicast(const Buffer& chunk, Urgency urgency) {
@@ -405,6 +418,7 @@ void Neighbours::flush_unicast(Neighbour& neighbour) {
     neighbour.queue.insert(neighbour.queue.begin(), std::exchange(neighbour.challenges, {}).take());
   }
   if (neighbour.queue.empty()) return;
+  neighbour.link.on_used();
   neighbour.interface->send(neighbour.at.address, neighbour.queue, Urgency::urgent);
   neighbour.queue.clear();
 }
@@ -444,7 +458,8 @@ void Neighbours::flush_multicast(Interface& interface) {
   interface.send(kAllRouters, interface.multicast,
                  std::exchange(interface.multicast_urgency, Urgency::routine));
   interface.multicast.clear();
-  const Duration hello = interface.timing.hello;
+  const bool eager = now < interface.eager_until && interface.timing.hello == kHelloInterval;
+  const Duration hello = interface.timing.hello / (eager ? 2 : 1);
   interface.hello_due = now + context_.random.between(hello * 9 / 10, hello);
 }
 

@@ -246,8 +246,10 @@ void PrefixRoutes::select(Index index) {
 }
 
 uint32_t PrefixRoutes::metric_of(const Destination& destination, const Route& route) const {
-  const uint16_t toll = destination.prefix.length == 0 ? tolls_.at(route.neighbour) : 0;
-  return uint32_t{route.distance.metric} + neighbours_.find(route.neighbour)->cost + toll;
+  const Neighbour& neighbour = *neighbours_.find(route.neighbour);
+  // Host routes are too many to move for a busy link or a fade.
+  const uint32_t toll = tolls_.at(route.neighbour) + (neighbour.suspect ? kLastResort : 0);
+  return uint32_t{route.distance.metric} + neighbour.cost + (destination.prefix.length == 0 ? toll : 0);
 }
 
 const Route* PrefixRoutes::choose(Destination& destination) const {

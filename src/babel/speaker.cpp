@@ -60,6 +60,10 @@ void Speaker::on_packet(Time arrived, InterfaceId interface, const Ipv6& from, c
   parts_->neighbours.on_packet(arrived, {interface, from}, to, packet);
 }
 
+void Speaker::on_unanswered(const NextHop& to, bool stopped) {
+  parts_->neighbours.on_unanswered(to, stopped);
+}
+
 void Speaker::on_settings_changed() { parts_->neighbours.on_settings_changed(); }
 
 void Speaker::drain() { parts_->routes.drain(); }
@@ -110,6 +114,11 @@ NextHop Speaker::next_hop(NeighbourId neighbour) const {
 uint16_t Speaker::cost(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);
   return found ? found->cost : kInfinity;
+}
+
+bool Speaker::suspect(NeighbourId neighbour) const {
+  const Neighbour* found = parts_->neighbours.find(neighbour);
+  return found && found->suspect;
 }
 
 double Speaker::delivery(NeighbourId neighbour) const {

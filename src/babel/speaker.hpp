@@ -31,6 +31,7 @@ class Speaker {
     // A neighbour that restarts goes down, and comes up with another id.
     virtual void on_neighbour_up(NeighbourId neighbour, RouterId id) = 0;
     virtual void on_neighbour_down(NeighbourId neighbour) = 0;
+    // Or whether its link is suspect.
     virtual void on_cost_changed(NeighbourId neighbour) = 0;
     virtual void on_message(NeighbourId neighbour, Bytes message, bool multicast) = 0;
     // Another router has begun to announce a prefix that this one announces.
@@ -42,6 +43,8 @@ class Speaker {
 
   void on_interface(InterfaceId interface, const std::optional<Ipv6>& address);
   void on_packet(Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to, Bytes packet);
+  // See Router::on_unanswered.
+  void on_unanswered(const NextHop& to, bool stopped);
   void on_settings_changed();
   void drain();
 
@@ -72,6 +75,8 @@ class Speaker {
 
   NextHop next_hop(NeighbourId neighbour) const;
   uint16_t cost(NeighbourId neighbour) const;
+  // Its link is up, but has not answered for a round trip or two. It may be fading, or dead.
+  bool suspect(NeighbourId neighbour) const;
   // The chance that one attempt from here reaches the neighbour.
   double delivery(NeighbourId neighbour) const;
   RoundTrip round_trip(NeighbourId neighbour) const;

@@ -61,7 +61,7 @@ class Forwarding {
 // Waking for every neighbour's every multicast would be most of a router's work. So the shell that receives
 // a routine packet may leave it unread until it wakes for something else, or for this long.
 enum class Urgency : uint8_t { routine, urgent };
-inline constexpr Duration kRoutineWait = 25ms;
+inline constexpr Duration kRoutineWait = 50ms;
 // Marks a routine multicast on the wire: DSCP 51, for local use, with the precedence of network control.
 inline constexpr int kRoutineTrafficClass = 0xcc;
 

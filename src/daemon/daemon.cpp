@@ -62,6 +62,8 @@ Daemon::Daemon(std::string config_path, Config config)
             [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
               router_.on_mesh_packet(os::now(), arrived, from.interface, from.address, to, packet);
             }),
+      alerts_(loop_, kernel_.programs, kernel_.next_hops,
+              [this](const NextHop& to, bool stopped) { router_.on_unanswered(os::now(), to, stopped); }),
       access_points_(
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }),

@@ -4,6 +4,7 @@
 #include "daemon/supervisor.hpp"
 #include "linux/access_points.hpp"
 #include "linux/access_socket.hpp"
+#include "linux/kernel/alerts.hpp"
 #include "linux/mesh_socket.hpp"
 #include "linux/store_file.hpp"
 
@@ -54,6 +55,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::Kernel kernel_;
   os::Interfaces interfaces_;
   os::MeshSocket mesh_;
+  os::Alerts alerts_;
   std::optional<os::AccessSocket> access_;
   std::optional<os::Uplink> uplink_;
   os::AccessPoints access_points_;

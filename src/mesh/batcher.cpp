@@ -29,7 +29,7 @@ Time Batcher::due() {
   if (publisher_.has_routine()) routine_at_ = std::min(routine_at_, now + kRoutineDelay);
   const bool urgent = routes_urgent() || (news.items > 0 && news.urgent);
   const size_t items = news.items + publisher_.live() + (urgent || publisher_.live() > 0 ? kUrgentWeight : 0);
-  Time at = std::min(routine_at_, tempo_.due(now, items));
+  Time at = std::min(routine_at_, tempo_.due(now, items, news.lazy && !urgent && publisher_.live() == 0));
   if (routes_urgent()) at = std::min(at, urgent_at(urgent_routes_, kRepairGap));
   if (news.items > 0 && news.urgent) at = std::min(at, urgent_at(urgent_news_, kUrgentGap));
   if (left_over_ && (news.items + publisher_.live() > 0 || routes_urgent())) at = now;
@@ -70,7 +70,7 @@ void Batcher::send() {
 }
 
 Time Batcher::poll() {
-  // On a very fast link the budget is slow to stop it, so one call does a bounded amount.
+  // A router with no neighbour has no budget to stop it, so one call does a bounded amount.
   for (int sent = 0; sent < 16; ++sent) {
     const Time at = due();
     if (at > context_.now) return at;

@@ -1,6 +1,7 @@
 #include "mesh/links.hpp"
 
 #include <boost/container/small_vector.hpp>
+#include <utility>
 
 namespace tidemesh::mesh {
 namespace {
@@ -25,6 +26,9 @@ constexpr size_t kMaxCopiesOnFullAir = 6;
 // News has 2 s to cross the district. The longer that is, the more paths it takes to outrun a lost multicast.
 constexpr int kShortSpan = 1200;
 constexpr int kMetricPerCopy = 350;
+
+// In bytes that take as much air as two frames' own costs.
+constexpr double kRepairCost = 700;
 
 constexpr double kMaxSlowdown = 16;
 // A very lossy link loses repairs too, and with too few of them its neighbour falls behind for good.
@@ -100,23 +104,32 @@ bool Links::repair(NeighbourId neighbour, Bytes batch) {
   return false;
 }
 
-void Links::multicast(Bytes message, Urgency urgency, Use use) {
+void Links::multicast(Bytes message, Urgency urgency, Use use, bool own_frame) {
+  const double share = own_frame ? 1 : 1.0 * message.size() / (message.size() + kFrameOverhead);
   boost::container::small_vector<babel::Airtime*, 4> radios;
   for (auto& [neighbour, budget] : budgets_) {
-    charge(budget, frame_time(message));
+    charge(budget, share * frame_time(message));
     babel::Airtime* radio = &speaker_.airtime(neighbour);
     if (std::ranges::count(radios, radio) > 0) continue;
     radios.push_back(radio);
-    radio->spend(context_.now, use, message.size());
+    radio->spend(context_.now, use, message.size(), share);
   }
   speaker_.multicast(message, urgency);
 }
 
+// A lost batch is missed only when the next one comes, and then costs a request and a repair.
+bool Links::worth_repeating(Bytes batch) const {
+  double losses = 0;
+  for (const auto& [neighbour, budget] : budgets_) losses += 1 - speaker_.delivery(neighbour);
+  return batch.size() < std::min(losses, 1.0) * kRepairCost;
+}
+
 // The radio retries unicast within a millisecond, where a lost multicast is missed only at the next one.
-void Links::send_batch(Bytes batch, Urgency urgency) {
+void Links::send_batch(Bytes batch, Bytes previous, Urgency urgency) {
   const size_t for_length = std::max(span_ - kShortSpan, 0) / kMetricPerCopy;
   const size_t copies = urgency == Urgency::urgent ? kMaxCopies : std::min(for_length, kMaxCopies);
   const auto in_crowd = [&](const auto& link) { return crowded(link.first); };
+  const bool repeatable = std::exchange(last_was_multicast_, false);
   if (budgets_.size() <= copies && std::ranges::none_of(budgets_, in_crowd)) {
     for (const auto& [neighbour, budget] : budgets_) {
       spend(neighbour, Use::news, batch);
@@ -124,8 +137,12 @@ void Links::send_batch(Bytes batch, Urgency urgency) {
     }
     return;
   }
+  if (repeatable && batch.size() + previous.size() <= babel::kMaxMessage && worth_repeating(previous)) {
+    multicast(previous, urgency, Use::news, false);
+  }
   multicast(batch, urgency, Use::news);
   for (auto& [neighbour, budget] : budgets_) ++budget.batches;
+  last_was_multicast_ = true;
 }
 
 double Links::frame_time(Bytes message) const {
@@ -198,7 +215,7 @@ Time Links::bulk_ready_at(NeighbourId neighbour) const {
 }
 
 Time Links::live_ready_at() const {
-  Time ready = budgets_.empty() ? kNever : context_.now;
+  Time ready = context_.now;
   for (const auto& [neighbour, budget] : budgets_) {
     ready = std::max(ready, budget.live.ready_at(context_.now, kRepairReserve));
     // New batches wait for repairs, or a crowd would lose them faster than it could mend them.

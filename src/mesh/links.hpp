@@ -39,8 +39,9 @@ class Links {
   void set_beacon(Bytes message) { speaker_.set_beacon(message); }
   bool meeting() const { return speaker_.meeting(); }
   void doubt(NeighbourId neighbour) { speaker_.doubt(neighbour); }
-  // Each repair counts as the loss of one of these.
-  void send_batch(Bytes batch, Urgency urgency);
+  // Each repair counts as the loss of one of these. The previous batch goes along, if that is cheaper than
+  // its repairs would be.
+  void send_batch(Bytes batch, Bytes previous, Urgency urgency);
 
   // A unicast to the neighbour is about to leave, so another would share its headers.
   bool frame_going(NeighbourId neighbour) const {
@@ -63,7 +64,7 @@ class Links {
   Time request_ready_at(NeighbourId neighbour) const;
   Time repair_ready_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
-  // For a multicast, which crosses every link. Never, while there is none.
+  // For a multicast, which crosses every link.
   Time live_ready_at() const;
 
  private:
@@ -84,8 +85,9 @@ class Links {
     double slowdown = 1;  // as of `congested`
   };
 
-  void multicast(Bytes message, Urgency urgency, Use use);
+  void multicast(Bytes message, Urgency urgency, Use use, bool own_frame = true);
   void spend(NeighbourId neighbour, Use use, Bytes message);
+  bool worth_repeating(Bytes batch) const;
   double slowdown(const Budget& budget) const;
   double least_slowdown() const;
   double frame_time(Bytes message) const;
@@ -95,6 +97,7 @@ class Links {
   Context& context_;
   babel::Speaker& speaker_;
   ByNeighbour<Budget> budgets_;
+  bool last_was_multicast_ = false;
   uint16_t span_ = 0;  // the metric of the longest route in the district
 };
 

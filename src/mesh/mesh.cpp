@@ -225,7 +225,8 @@ Time Mesh::Parts::poll() {
   due = std::min(due, poll_sessions());
   if (!fetches.empty()) due = std::min(due, serve_fetches());
   due = std::min(due, outbox.poll());
-  due = std::min(due, batcher.poll());
+  // While every link is down, batches would only have to be repaired later.
+  if (links.size() > 0 || sessions.empty()) due = std::min(due, batcher.poll());
   due = std::min(due, pacer.poll());
   return std::min(due, courier.poll());
 }

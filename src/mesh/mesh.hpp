@@ -42,6 +42,7 @@ class Mesh {
     struct News {
       size_t items = 0;  // in any steady unit
       bool urgent = false;
+      bool lazy = false;  // none of it is waited for, so batches may be further apart
     };
     virtual News news() const = 0;
     // Appends at most `room` bytes. If news() then says that more is left, that goes as soon as it can.

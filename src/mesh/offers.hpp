@@ -14,6 +14,7 @@ struct Offers {
   uint16_t cost = 0;
   Time fit_at;
   bool paused = false;  // with its session
+  bool suspect = false;
   bool draining = false;
   bool lagging = false;
   uint16_t toll = 0;
@@ -22,8 +23,8 @@ struct Offers {
   Distance of(Anchor anchor) const { return anchor < distances.size() ? distances[anchor] : Distance{}; }
   uint32_t metric(Anchor anchor) const { return of(anchor).metric + cost; }
   bool reaches(Anchor anchor) const { return metric(anchor) < babel::kInfinity; }
-  // A last resort, for all but the neighbour itself.
-  bool shunned(Anchor anchor) const { return draining && of(anchor).metric != 0; }
+  // A last resort. A neighbour that is stopping is still the way to itself.
+  bool shunned(Anchor anchor) const { return suspect || (draining && of(anchor).metric != 0); }
 };
 
 // A perfect link costs 32 and the worst 250, so 260 hops fit 16 bits and each hop leaves room for discounts.

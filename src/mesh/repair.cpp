@@ -10,7 +10,7 @@ struct Round {
   uint8_t depth;
   Duration wait;
 };
-constexpr std::array kRounds{Round{0, 40ms}, Round{2, 70ms}, Round{8, 140ms}, Round{Entry::kMaxScope, 600ms}};
+constexpr std::array kRounds{Round{0, 25ms}, Round{2, 50ms}, Round{8, 140ms}, Round{Entry::kMaxScope, 600ms}};
 // Each hop of an urgent search wakes all that hear it. A long way round would serve every router along it, so
 // if the last round but one sought only a few, those still missing have died, and the last round is not
 // urgent.
@@ -48,7 +48,12 @@ void Routes::starve(Anchor anchor, bool retracted) {
     if (routes_[anchor].advertised || !hope) searches_.erase(anchor);
     retract(anchor);
   }
-  if (!hope || searches_.contains(anchor)) return;
+  if (const auto search = searches_.find(anchor); search != searches_.end()) {
+    if (search->second.due == kNever)
+      timers_.emplace(search->second.due = context_.now, anchor, Task::search);
+    return;
+  }
+  if (!hope) return;
   const Route& route = routes_[anchor];
   const bool just_retracted = !route.advertised && context_.now < route.since + 2 * kRequestDelay;
   start_search(anchor, just_retracted ? kRequestDelay : 0ms);
@@ -65,6 +70,12 @@ void Routes::continue_search(Anchor anchor) {
   Search& search = found->second;
   const Route& route = routes_[anchor];
   const auto asked = best(anchor, kAnyNeighbour);
+  const bool suspect = route.via && offers_.at(*route.via).suspect;
+  // The last round crosses the district, and a fade is not worth that.
+  if (suspect && search.round + 1U >= kRounds.size()) {
+    search.due = kNever;
+    return;
+  }
   if (asked && route.advertised && search.round < kRounds.size()) {
     context_.count(search.round == 0 ? "mesh.searches" : "mesh.wider_searches");
     const Round round = kRounds[search.round++];
@@ -72,7 +83,7 @@ void Routes::continue_search(Anchor anchor) {
     const bool urgent = search.round < kRounds.size() || search.among_many;
     search.among_many = searches_.size() > kFew;
     publisher_.ask(anchor, Entry::Kind::search, route.distance, round.depth,
-                   urgent ? Pace::urgent : Pace::live, route.via.has_value());
+                   urgent ? Pace::urgent : Pace::live, route.via && !suspect);
     const Duration enough = std::max<Duration>(kAmpleWait, kWaitPerRouter * (urgent ? reachable_ : 0));
     search.due = context_.now + std::min(round.wait, enough);
   } else if (route.via || !asked) {
@@ -115,7 +126,9 @@ void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uin
   from_next_hop_[anchor] = {bound, bound, context_.now, pace, voluntary};
   // A plea that has only just come is this search by another way. An older one is for another failure.
   const auto other = from_others_.find(anchor);
-  if (other != from_others_.end() && context_.now < other->second.at + kEcho) from_others_.erase(other);
+  if (other != from_others_.end() && !other->second.repeated && context_.now < other->second.at + kEcho) {
+    from_others_.erase(other);
+  }
   expire_at_ = std::min(expire_at_, context_.now + kPleaLifetime);
   select(anchor);
   if (depth == 0 || !from_next_hop_.contains(anchor)) return;
@@ -151,7 +164,7 @@ void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
   plea.pace = std::max(plea.pace, pace);
   // One search comes this way many times, a little stricter each time, and any one answer will end it.
   if (!first && now < plea.at + kWishRetry) return;
-  plea = {plea.strictest, plea.strictest, now, pace};
+  plea = {plea.strictest, plea.strictest, now, pace, false, !first};
   expire_at_ = std::min(expire_at_, now + kPleaLifetime);
   advertise(anchor);
   if (from_others_.contains(anchor)) timers_.emplace(now + delay, anchor, Task::wish);

@@ -74,13 +74,22 @@ void Routes::remove(NeighbourId neighbour) {
 void Routes::on_cost_changed(NeighbourId neighbour) {
   Offers& offers = offers_.at(neighbour);
   if (offers.paused) return;
+  const bool suspect = speaker_.suspect(neighbour);
+  if (std::exchange(offers.suspect, suspect) != suspect) suspect ? shun(neighbour) : reconsider(neighbour);
   const uint16_t cost =
       hop_cost(offers.lagging ? babel::kInfinity : speaker_.cost(neighbour) + 2 * offers.toll);
   if (std::abs(cost - offers.cost) < kCostStep) return;
   const bool worse = std::exchange(offers.cost, cost) < cost;
+  reconsider(neighbour);
+  for (Anchor anchor = 1; worse && anchor < end(); ++anchor) {
+    if (routes_[anchor].via == neighbour) seek_shorter(anchor);
+  }
+}
+
+void Routes::reconsider(NeighbourId neighbour) {
+  const Offers& offers = offers_.at(neighbour);
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (!offers.of(anchor).retraction()) select(anchor);
-    if (worse && routes_[anchor].via == neighbour) seek_shorter(anchor);
   }
 }
 
@@ -93,8 +102,12 @@ void Routes::set_toll(NeighbourId neighbour, uint16_t toll) {
 }
 
 void Routes::on_draining(NeighbourId neighbour) {
-  Offers& offers = offers_.at(neighbour);
-  if (std::exchange(offers.draining, true)) return;
+  if (!std::exchange(offers_.at(neighbour).draining, true)) shun(neighbour);
+}
+
+// Its routes move if they can, and otherwise search while they still forward through it.
+void Routes::shun(NeighbourId neighbour) {
+  const Offers& offers = offers_.at(neighbour);
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (routes_[anchor].via != neighbour || !offers.shunned(anchor)) continue;
     select(anchor);
@@ -132,9 +145,10 @@ std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
   };
   if (const auto found = best(anchor, ready)) return found;
   const auto via = routes_[anchor].via;
-  if (via && feasible(offers_.at(*via), anchor)) return via;
+  const bool works = via && feasible(offers_.at(*via), anchor);
+  if (works && !offers_.at(*via).suspect) return via;
   if (const auto found = best(anchor, staying)) return found;
-  return best(anchor, usable);
+  return works ? via : best(anchor, usable);
 }
 
 std::optional<NeighbourId> Routes::improvement(Anchor anchor) const {
@@ -162,6 +176,7 @@ void Routes::select(Anchor anchor, bool retracted) {
   set_next_hop(anchor, via);
   if (!via) return starve(anchor, retracted);
   if (!offers_.at(*via).shunned(anchor)) searches_.erase(anchor);
+  if (offers_.at(*via).suspect && !searches_.contains(anchor)) start_search(anchor, 0ms);
   advertise(anchor);
   consider_review(anchor);
 }
@@ -200,7 +215,7 @@ void Routes::advertise(Anchor anchor) {
       worth_saying(distance.metric, actual.metric, !settled(anchor))) {
     distance = actual;
   }
-  const std::optional<Pace> granted = grant_pleas(anchor, distance);
+  const std::optional<Pace> granted = offers.suspect ? std::nullopt : grant_pleas(anchor, distance);
   if (distance == route.distance && !gained && !granted) return;
   route.distance = distance;
   publisher_.advertise(anchor, distance, granted.value_or(gained ? Pace::live : Pace::routine));

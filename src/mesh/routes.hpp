@@ -82,13 +82,14 @@ class Routes {
     Time at;
     Pace pace = Pace::live;
     bool voluntary = false;  // the asker's route works, so no packet may be dropped for its sake
+    bool repeated = false;   // it had been made before `at`
   };
 
   // This router's own hunt for a feasible route.
   struct Search {
     uint8_t round = 0;
     bool among_many = false;  // in its last round so far
-    Time due;
+    Time due;                 // never, while it waits for the verdict on a suspect link
   };
 
   enum class Task : uint8_t { review, search, wish };
@@ -97,6 +98,8 @@ class Routes {
   Anchor end() const { return routes_.size(); }
 
   // routes.cpp
+  void shun(NeighbourId neighbour);
+  void reconsider(NeighbourId neighbour);
   bool feasible(const Offers& offers, Anchor anchor) const;
   template <typename Filter>
   std::optional<NeighbourId> best(Anchor anchor, Filter allowed) const;

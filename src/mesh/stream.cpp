@@ -16,7 +16,8 @@ constexpr uint8_t kStrugglingAfter = 2;
 void Outbox::send(const Batch& batch, Urgency urgency) {
   for (auto& [neighbour, repairs] : repairs_) repairs.repaired.reset(next_ % kRingSize);
   ring_[next_++ % kRingSize].emplace(batch, context_.now);
-  links_.send_batch(encode(batch), urgency);
+  const KeptBatch* previous = find(batch.number - 1);
+  links_.send_batch(encode(batch), previous ? encode(previous->at(context_.now)) : Buffer(), urgency);
   links_.set_beacon(encode(StreamEnd{next_}));
 }
 

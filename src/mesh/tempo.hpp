@@ -22,24 +22,26 @@ class Tempo {
   // In a crowd, each batch is missed and asked for by several routers, and has few hops to go.
   void set_district(size_t routers, uint32_t span, size_t neighbours = 0) {
     const double excess = std::max(routers / kManyRouters, span / kLongMetric);
-    interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
+    interval_ = base_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
     if (neighbours > kCrowd) interval_ += (neighbours - kCrowd) * kIntervalPerNeighbour;
   }
 
-  // When the next batch is due, given how many items are waiting now.
-  Time due(Time now, size_t waiting) {
+  // When the next batch is due, given how many items are waiting now, and whether all of them are `lazy`.
+  // After one that is not, the pace stays up for a while, or it would never settle.
+  Time due(Time now, size_t waiting, bool lazy = false) {
+    if (waiting > 0 && !lazy) hurried_until_ = now + kHurry;
     waited_ += waiting_ * (now - looked_);
     looked_ = now;
     waiting_ = waiting;
     if (waiting == 0) return kNever;
     const Time enough = now + std::chrono::ceil<Duration>((patience_ - waited_) / waiting_);
-    return std::clamp(enough, last_ + kShortestGap, last_ + std::max(kLongestGap, 3 * interval_));
+    return std::clamp(enough, last_ + kShortestGap, last_ + std::max(kLongestGap, 3 * interval(now) / 2));
   }
 
   // A batch that was urgent, or the rest of a full one, is not `chosen` here.
   void on_batch(Time now, bool chosen) {
     // Rational, since exp() may differ between machines in its last bit.
-    const double gap = std::min<double>(1.0 * (now - last_) / interval_, 2 / kGain);
+    const double gap = std::min<double>(1.0 * (now - last_) / interval(now), 2 / kGain);
     if (chosen)
       patience_ =
           std::clamp<Span>(patience_ * (1 + kGain) / (1 + kGain * gap), kLeastPatience, kMostPatience);
@@ -51,6 +53,12 @@ class Tempo {
  private:
   using Span = std::chrono::duration<double, std::micro>;
 
+  Duration interval(Time now) const {
+    return now < hurried_until_ ? interval_ : std::max(interval_, kLazy * base_);
+  }
+
+  static constexpr int kLazy = 2;
+  static constexpr Duration kHurry = 500ms;
   static constexpr double kManyRouters = 2000;
   static constexpr double kLongMetric = 2000;  // about 55 hops
   static constexpr size_t kCrowd = 16;
@@ -61,7 +69,9 @@ class Tempo {
   static constexpr Duration kMostPatience = 20s;
   static constexpr double kGain = 0.2;
 
-  Duration interval_ = kBatchInterval;
+  Duration base_ = kBatchInterval;
+  Duration interval_ = base_;
+  Time hurried_until_;
   Time last_;
   Time looked_;
   double waiting_ = 0;

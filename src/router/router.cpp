@@ -23,6 +23,10 @@ void Router::on_mesh_packet(Time now, Time arrived, InterfaceId interface, const
   parts_->at(now).speaker.on_packet(arrived, interface, from, to, packet);
 }
 
+void Router::on_unanswered(Time now, const NextHop& to, bool stopped) {
+  parts_->at(now).speaker.on_unanswered(to, stopped);
+}
+
 void Router::on_access_frame(Time now, Time arrived, Bytes frame) {
   parts_->at(now).server.on_frame(arrived, frame);
 }

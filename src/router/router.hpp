@@ -28,6 +28,9 @@ class Router {
   void on_interface(Time now, InterfaceId interface, const std::optional<Ipv6>& address);
   void on_mesh_packet(Time now, Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to,
                       Bytes packet);
+  // Phones' packets are going to that neighbour, and nothing has come from it lately. `stopped` says that
+  // phones' packets were coming until then.
+  void on_unanswered(Time now, const NextHop& to, bool stopped);
   // Every ARP, DHCP and neighbour discovery frame. Of other frames it needs only the first 64 bytes, and
   // only of those whose source has no local host route.
   void on_access_frame(Time now, Time arrived, Bytes frame);

@@ -135,7 +135,8 @@ void Flood::queue(LogId log) {
 mesh::Mesh::Listener::News Flood::news() const {
   size_t logs = 0;
   for (const Queue& queue : queues_) logs += queue.origins.size();
-  return {logs, urgent_};
+  // A new phone has no old router to turn its packets, so only its grant must hurry.
+  return {logs, urgent_, queues_[kGrants].origins.empty()};
 }
 
 // One run: the records that have not been sent, or else a bare mark. False if there was no room.

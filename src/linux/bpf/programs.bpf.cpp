@@ -23,6 +23,11 @@ MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Re
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
 // To places in Tables::hops and Tables::outlets.
 MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
+// Of Alerts. One that finds no room is raised again soon.
+struct AlertsMap {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[4096];
+} alerts SECTION(".maps");
 }
 
 // Passing a packet on lets the operator's own filters run too.
@@ -211,10 +216,25 @@ INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
   __builtin_memcpy(sender.mac, &mac, ETH_ALEN);
 }
 
+// Of the neighbour whose MAC address is at that offset of the frame.
+INLINE const __u8* place_of(__sk_buff* frame, __u32 header, __u64 offset) {
+  HopKey key{.interface = frame->ifindex};
+  if (header != 0) helper<BPF_FUNC_skb_load_bytes>(frame, offset, key.mac, ETH_ALEN);
+  return lookup<__u8>(&places, &key);
+}
+
+INLINE void watch_sent(__u8 place, __u64 now) {
+  const Alert alert{place, tables.watches[place].on_sent(now)};
+  if (alert.alarm != Alarm::none) helper<BPF_FUNC_ringbuf_output>(&alerts, &alert, sizeof alert, __u64{0});
+}
+
 extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   Packet packet;
   const __u32 offset = header_length(frame);
   if (!packet.read(frame, offset)) return kPass;
+  if (const __u8* place = place_of(frame, offset, ETH_ALEN)) {
+    tables.watches[*place].on_heard(helper<BPF_FUNC_ktime_get_ns, __u64>(), !stays_on_link(packet));
+  }
   if (index_of(packet, packet.source) != kOutside) return guard_destination(frame, packet);
   if (packet.v6 && offset != 0 && packet.port(frame) == kBabelPort) note_sender(frame, packet);
   return kPass;
@@ -222,13 +242,12 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
 
 // Names the shaper's class for the packet. False if the packet is to be dropped.
 INLINE bool classify(__sk_buff* frame, const Packet& packet, __u32 header) {
-  HopKey key{.interface = frame->ifindex};
-  if (header != 0) helper<BPF_FUNC_skb_load_bytes>(frame, __u64{0}, key.mac, ETH_ALEN);
-  const __u8* place = lookup<__u8>(&places, &key);
+  const __u8* place = place_of(frame, header, 0);
   if (place == nullptr) return true;
   const __u32 sender = index_of(packet, packet.source);
   const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
+  watch_sent(*place, now);
   const Lane lane =
       tables.outlets[*place].admit(now, frame->len, *place, phone, packet.ports(frame), tables.usage);
   frame->priority = class_of(*place, lane);

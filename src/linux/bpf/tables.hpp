@@ -1,6 +1,7 @@
 #pragma once
 
 #include "linux/bpf/outlet.hpp"
+#include "linux/bpf/watch.hpp"
 
 // The memory that the daemon shares with its BPF programs. Both compilers read this file.
 namespace tidemesh::bpf {
@@ -105,6 +106,7 @@ struct Tables {
   Hop hops[kHops];  // the first stays empty
   Outlet outlets[kHops];
   Usage usage;
+  Watch watches[kHops];
   __u8 anchor_hops[kAnchors];
   Sender senders[kSenders];
   // When each group of stations will have paid for the frames that were copied to the daemon.

@@ -30,6 +30,7 @@ class NextHops {
   void prepare(const NextHop& to) { find_or_add(to); }
   // Does that too, and gives its place in bpf::Tables::hops. No next hop gives the place that drops.
   uint8_t route_through(const std::optional<NextHop>& via);
+  const NextHop& at(uint8_t place) const { return entries_.at(place - 1).hop; }
   uint8_t place(const NextHop& to) { return place_of(find_or_add(to)); }
   bpf::Outlet& outlet(const NextHop& to) { return tables_.outlets[place(to)]; }
 

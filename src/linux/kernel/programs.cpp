@@ -138,6 +138,7 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
   networks_ = map("networks");
   places_ = map("places");
   bans_ = map("bans");
+  alerts_ = map("alerts");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);
   const auto program = [&](const char* name) {

@@ -27,6 +27,7 @@ class Programs {
   void restore(const std::vector<Link>& links);
   static void detach(int link);
   const Fd& access_filter() const { return copy_access_; }
+  const Fd& alerts() const { return alerts_; }
 
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
   // One entry for each address of the pool.
@@ -58,6 +59,7 @@ class Programs {
   Fd networks_;
   Fd places_;
   Fd bans_;
+  Fd alerts_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
   Fd copy_access_;

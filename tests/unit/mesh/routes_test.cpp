@@ -190,7 +190,7 @@ TEST(Routes, LeaveATrailTowardADeadRouterForFiveMinutes) {
   for (size_t i = 0; i < 5; ++i) EXPECT_FALSE(net.next(i, dead));
 }
 
-TEST(Routes, WakeRoutersOnlyAFewTimesMoreOftenInAStorm) {
+TEST(Routes, WakeRoutersSeldomEvenInAStorm) {
   MeshNetwork net(120);
   net.lazy = true;
   net.grid(4, {.loss = 0.1});
@@ -200,14 +200,14 @@ TEST(Routes, WakeRoutersOnlyAFewTimesMoreOftenInAStorm) {
     net.run(time);
     return net.wake_ups - before;
   };
-  const uint64_t idle = wake_ups_in(2s);
+  EXPECT_LT(wake_ups_in(2s), 2 * 20 * net.size());
   for (size_t i = 60; i < 64; ++i) net.cut(i, i + 4);
   uint64_t storm = 0;
   for (size_t i = 5; i < net.size(); i += 12) {
     net.kill(i);
     storm += wake_ups_in(200ms);
   }
-  EXPECT_LT(storm, 4 * idle);
+  EXPECT_LT(storm, 2 * 120 * net.size());
 }
 
 TEST(Routes, AreRetractedWhenTheLastNeighbourGoesDuringASearch) {

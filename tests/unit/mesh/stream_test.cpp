@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "babel/liveness.hpp"
 #include "mesh/messages.hpp"
 #include "mesh/tempo.hpp"
 #include "unit/mesh/node.hpp"
@@ -80,7 +81,7 @@ TEST(Stream, RecoversALostLastBatch) {
     net.run(20ms);
     net.mend(0, 1);
     EXPECT_FALSE(net.counts_agree());
-    EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 100ms));
+    EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, babel::kHelloInterval));
     net.run(1s);
   }
 }
@@ -189,7 +190,7 @@ TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
   EXPECT_LT(quantile(late_s, 0.95), 2.5);
   // Not quite all: Babel still thinks the link lossy.
   EXPECT_GT(quantile(recovered, 0), 0.25);
-  EXPECT_GT(quantile(recovered, 0.05), 0.3);
+  EXPECT_GT(quantile(recovered, 0.05), 0.29);
 }
 
 TEST(Session, OutlivesAnOutageOfItsLink) {

@@ -20,6 +20,19 @@ int batches_in_a_minute(size_t routers, uint32_t span = 0) {
   return batches;
 }
 
+TEST(Tempo, LazyNewsGoesHalfAsOften) {
+  Time now;
+  Tempo tempo(now);
+  int batches = 0;
+  for (size_t waiting = 0; now < Time{} + 1min; now += 1ms) {
+    if (tempo.due(now, ++waiting, true) > now) continue;
+    tempo.on_batch(now, true);
+    waiting = 0;
+    ++batches;
+  }
+  EXPECT_NEAR(batches, 600, 60);
+}
+
 TEST(Tempo, QuickensOnlyInAVeryLargeDistrict) {
   EXPECT_NEAR(batches_in_a_minute(1), 1200, 60);
   EXPECT_EQ(batches_in_a_minute(2000), batches_in_a_minute(1));
