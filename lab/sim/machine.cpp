@@ -235,7 +235,6 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
   if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
   world_.transmit(now_, index_, exit->port, copy);
-  if (exit->port == Port::radio) watch_sent(exit->to);
 }
 
 void Machine::watch_sent(Mac neighbour) {
@@ -250,6 +249,7 @@ void Machine::enqueue(Mac neighbour, const Packet& packet, Buffer frame) {
   const bpf::Lane lane = kernel_.classify(now_, neighbour, packet, frame.size());
   kernel_.shapers()[neighbour].push(lane, std::move(frame));
   dequeue();
+  watch_sent(neighbour);
 }
 
 void Machine::dequeue() {
