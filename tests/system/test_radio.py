@@ -9,6 +9,7 @@ import time
 import pytest
 
 from rig import GATEWAY, Network, Node, Transfer, holds_for, wait_for
+from rig.station import REQUEST, Station
 from rig.wifi import SECURITY, Handset, Lamppost, Monitor, Town
 
 pytestmark = pytest.mark.radio
@@ -175,7 +176,9 @@ def test_the_loser_of_a_conflict_is_thrown_off_its_radio_once(net: Network) -> N
     wait_for("a split", lambda: all(router.ctl("status")["routers"] == 2 for router in town.routers))
     phones = [town.phone("west", a), town.phone("east", c)]
     for phone in phones:
-        assert phone.lease(wish=COVETED) == COVETED
+        # A wish may be turned down in a split. An address that the phone says it has may not.
+        Station(phone, phone.mac).ask(REQUEST, COVETED)
+        assert phone.lease() == COVETED
         phone.wait_to_ping(GATEWAY)
 
     town.cut()
