@@ -63,9 +63,8 @@ void Quorum::call_ballot() {
              [this] { call_ballot(); });
 }
 
-// A router that is catching up does not count, so it does not answer.
 void Quorum::on_message(RouterId from, const Confirm& confirm) {
-  if (readiness_.ready()) mesh_.send_routed(from, encode(Confirmed{confirm.ballot}));
+  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.ready()}));
 }
 
 Quorum::Spans Quorum::spans(uint32_t first) const {
@@ -95,6 +94,12 @@ void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
   const auto ballot = std::ranges::find(ballots_, confirmed.ballot, &Ballot::number);
   const auto anchor = mesh_.find(from);
   if (ballot == ballots_.end() || !anchor || ballot->answers.size() == kMostAsked) return;
+  if (!confirmed.ready) {
+    const bool too_few = mesh_.reachable() < kRouters + ++ballot->unready;
+    while (too_few && !waiting_.empty() && waiting_.front().first_ballot <= confirmed.ballot)
+      finish_first(false);
+    return;
+  }
   const Duration trip = context_.now - ballot->sent;
   // A late answer may have waited at a paused router, so it shows nothing about the time of its ballot.
   ballot->answers.push_back(

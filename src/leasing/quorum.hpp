@@ -18,7 +18,8 @@ struct Confirm {
 struct Confirmed {
   static constexpr Topic kTopic = Topic::confirmed;
   uint32_t ballot = 0;
-  auto fields() { return std::tie(ballot); }
+  bool ready = false;  // a router that is catching up does not count
+  auto fields() { return std::tie(ballot, ready); }
 };
 
 // Proves that this router is in a fragment of ten, by asking nine others just now. A count of routes proves
@@ -55,6 +56,7 @@ class Quorum {
     uint32_t number = 0;
     Time sent;
     std::vector<Answer> answers;
+    size_t unready = 0;
   };
 
   // For each router that has answered since a ballot, the first and last at which it is known to have been in

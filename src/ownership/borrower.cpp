@@ -102,6 +102,7 @@ void Borrower::on_loan(Environment& env, const Loan& loan) {
   attempts_ = 0;
   // The ticket stays open, since a copy of the question that is still on its way may yet be granted.
   if (borrow_.address) {
+    put_off_ = true;
     refused_ = loan.verdict == Loan::Verdict::refused;
     return env.wake(borrow_.phone, kAskAgain);
   }

@@ -12,6 +12,8 @@ class Borrower {
   uint16_t nonce() const { return borrow_.nonce; }
   // The steward of the given address has refused it, since the last timeout.
   bool refused(Ipv4 address) const { return refused_ && borrow_.address == address; }
+  // It has been refused, or told to ask later.
+  bool put_off() const { return put_off_; }
   // That address, or any, has been asked for since the last timeout.
   bool waiting_for(std::optional<Ipv4> address) const { return waiting_ && borrow_.address == address; }
   bool awaits(RouterId from, Ticket ticket) const {
@@ -35,8 +37,8 @@ class Borrower {
   void spend() { *this = {}; }
 
   auto fields() {
-    return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, refused_, grade_, empty_,
-                    passed_);
+    return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, refused_, put_off_,
+                    grade_, empty_, passed_);
   }
 
  private:
@@ -51,6 +53,7 @@ class Borrower {
   uint8_t silences_ = 0;  // lenders that have been given up
   bool waiting_ = false;  // for an answer or a timeout
   bool refused_ = false;
+  bool put_off_ = false;
   Grade grade_ = Grade::unused;
   // At most one entry for each router.
   std::vector<RouterId> empty_;   // they have no address of that grade

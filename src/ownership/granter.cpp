@@ -172,8 +172,8 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
 bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const Standing& standing) {
   if (!standing.own) return true;
   const Claim& own = *standing.own;
-  const bool promotes =
-      own.generation == 0 && env.quorum_in_reach() && env.ring().owner_in_reach(own.address);
+  const bool promotes = own.generation == 0 && exchange.quorum != Quorum::fewer &&
+                        !exchange.borrower.put_off() && env.ring().owner_in_reach(own.address);
   const bool may_have_ended = standing.lapses - env.now() < length(env, own.firm()) / 3 ||
                               (exchange.request.has_no_lease() && tight(env));
   return promotes || (may_have_ended && env.keeps(Safeguard::consultation));
