@@ -9,12 +9,14 @@ namespace {
 constexpr Duration kTimeToAnswer = 4s;
 // A renewal may be on its way when a lease runs out, so its address rests before it goes to another phone.
 constexpr Duration kRest = 10s;
+// A phone may repeat its REQUEST for an offer for this long.
+constexpr Duration kOfferLife = 18s;
 constexpr Duration kLookInterval = 500ms;
 
 // A router that does not know the lease may have set its address aside for another phone's DISCOVER.
 bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& request) {
   const auto open = [&](const Bid& bid) {
-    return bid.sight->address == Ipv4{} && may_stand(inquiry, bid, request.router, request.t) &&
+    return bid.sight->address == Ipv4{} && request.t - kOfferLife < bid.t && bid.t <= request.t &&
            inquiry.timeline.together(bid.sight->router, request.router, bid.t, bid.t);
   };
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
@@ -22,6 +24,13 @@ bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& reque
       return !knows(inquiry, request.router, hold, request.t);
   }
   return false;
+}
+
+// The router may act against the hold: a claim exists that may beat it, and the router has not said that it
+// won.
+bool beaten(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration asked, Duration t) {
+  return (may_lose(inquiry, hold, router, asked) || may_lose(inquiry, hold, router, t - 1us)) &&
+         inquiry.winner(router, hold.address, t) != hold.phone;
 }
 
 // The first request for the hold's address, since its last ACK, that a router had the time to answer, or
@@ -61,9 +70,7 @@ void check_ending(Inquiry& inquiry, const Hold& hold) {
   if (!inquiry.belongs(hold.address, ending.router) || ending.t + kRounding >= expiry_of(*hold.acks.back()))
     return;
   if (ending.saw == Saw::ack && discovered_anew(inquiry, hold, ending)) return;
-  if (may_lose(inquiry, hold, ending.router, ending.asked) ||
-      may_lose(inquiry, hold, ending.router, ending.t - 1us))
-    return;
+  if (beaten(inquiry, hold, ending.router, ending.asked, ending.t)) return;
   inquiry.violate(Check::address_kept, ending.t,
                   "{} was {} by {}, with its lease running until t={:.0f} and no claim that may beat it",
                   inquiry.lease(hold),
@@ -73,10 +80,22 @@ void check_ending(Inquiry& inquiry, const Hold& hold) {
 
 // A phone may be absent, or miss its NAK, so a revocation is judged where it began.
 void check_revocation(Inquiry& inquiry, const Hold& hold, const TableEvent& revoked) {
-  if (may_lose(inquiry, hold, revoked.router, revoked.t - 1us)) return;
+  if (beaten(inquiry, hold, revoked.router, revoked.t - 1us, revoked.t)) return;
   inquiry.violate(Check::address_kept, revoked.t,
                   "{} revoked the lease of {}, with no claim that may beat it",
                   inquiry.router(revoked.router), inquiry.lease(hold));
+}
+
+// Being thrown off ends a stay, and so would hide the outage that it causes.
+void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
+  const Hold* hold = inquiry.ledger.hold_at(sight.phone, sight.t);
+  const Use* use = inquiry.ledger.use_at(sight.phone, sight.t - 1us);
+  const Duration since = sight.t - inquiry.timeline.reach_limit();
+  if (hold == nullptr || use == nullptr || inquiry.ledger.cloned(sight.phone, sight.t)) return;
+  if (!knows(inquiry, sight.router, *hold, since) || !knows(inquiry, sight.router, *hold, sight.t)) return;
+  if (beaten(inquiry, *hold, sight.router, since, sight.t)) return;
+  inquiry.violate(Check::address_kept, sight.t, "{} deauthenticated {}, with no claim that may beat it",
+                  inquiry.router(sight.router), inquiry.lease(*hold));
 }
 
 // A packet for the address was delivered to `taker`, at that router.
@@ -141,6 +160,7 @@ void check_addresses(Inquiry& inquiry) {
   inquiry.saw("strays", std::ranges::count(inquiry.scenario.steps, Verb::stray, &Step::verb));
   for (const Sight& sight : inquiry.record.sights) {
     if (sight.t >= 0s) count(inquiry, sight);
+    if (sight.saw == Saw::deauth && inquiry.said.given()) check_deauthentication(inquiry, sight);
   }
   for (const Hold* hold : inquiry.ledger.all_holds()) {
     if (hold->ending == nullptr && hold->end <= inquiry.end) inquiry.saw("expiries");

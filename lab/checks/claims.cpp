@@ -19,6 +19,25 @@ Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
   return lapse;
 }
 
+// No router has a clock that runs while it is off, so a disk that was in use while a claim ran may bring it
+// back for its whole length. Returns how long the starts up to `t` may have made it last.
+Duration revived_until(const Inquiry& inquiry, const Bid& bid, Duration t) {
+  const Timeline& timeline = inquiry.timeline;
+  const Duration length =
+      bid.heard() && !inquiry.scenario.ipv6 ? Seconds(bid.sight->lease_s) : inquiry.scenario.lease;
+  Duration until = kLongAgo;
+  for (const Step* start : timeline.starts(bid.t, t)) {
+    if (start->disk == Disk::empty || (start->disk == Disk::old && bid.t >= 0s)) continue;
+    const auto ran = [&](RouterIndex router) {
+      return timeline.running_from(router, bid.t) <
+             std::min(start->t, std::max(until, lapse_of(inquiry, bid)));
+    };
+    if (std::ranges::any_of(start->routers, ran) || start->disk == Disk::old)
+      until = start->t + length + timeline.merge_limit();
+  }
+  return until;
+}
+
 // The release or NAK that ended the claim at a router which knew it, or null.
 const Sight* ending_of(const Inquiry& inquiry, const Bid& bid) {
   const Sight* ending = bid.ending;
@@ -54,11 +73,7 @@ bool forbidden(const Inquiry& inquiry, const Bid& bid, const Hold& hold, Duratio
 bool may_stand(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   if (bid.t > t) return false;
-  // No router has a clock that runs while it is off, so a disk brings a claim back for up to its whole
-  // length.
-  const Duration started = timeline.last_start(t);
-  const Duration length = bid.heard() ? Seconds(bid.sight->lease_s) : inquiry.scenario.lease;
-  if (started > bid.t && t < started + length + timeline.merge_limit()) return true;
+  if (t < revived_until(inquiry, bid, t)) return true;
   if (t >= lapse_of(inquiry, bid) + timeline.known_limit()) return false;
   const Sight* ending = bid.ending;
   if (ending == nullptr || t < ending->t + timeline.known_limit()) return true;

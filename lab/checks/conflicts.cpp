@@ -72,11 +72,17 @@ class Conflict {
     return due;
   }
 
-  // News that changes the winner reaches routers at different moments.
+  // A new claim, a promotion or an ending may change the winner, and reaches routers at different moments.
   bool differ(RouterIndex a, RouterIndex b, Duration t) const {
     const auto news = [&](const TableEvent* event) {
-      return event->kind != EventKind::lease && event->kind != EventKind::location &&
-             t - timeline_.known_limit() < event->t && event->t <= t;
+      if (event->kind == EventKind::conflict || event->kind == EventKind::location) return false;
+      const auto repeats = [&](const TableEvent* old) {
+        return old->t < event->t && old->kind == event->kind && old->phone == event->phone &&
+               old->firm == event->firm;
+      };
+      return t - timeline_.known_limit() < event->t && event->t <= t &&
+             (event->kind != EventKind::lease ||
+              std::ranges::none_of(inquiry_.said.about(address_, event->router), repeats));
     };
     return inquiry_.winner(a, address_, t) != inquiry_.winner(b, address_, t) && timeline_.bound(a, b, t) &&
            std::ranges::none_of(inquiry_.said.about(address_), news);

@@ -13,17 +13,6 @@ std::vector<const Bid*> other_bids(const Inquiry& inquiry, const Sight& ack) {
   return bids;
 }
 
-// The lab does not know which router hands an address out, so any that is out of reach may be the one.
-bool all_in_reach(const Inquiry& inquiry, const Sight& ack) {
-  for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router) {
-    const auto spells = inquiry.timeline.spells(router);
-    if (!spells.empty() && spells.front().begin <= ack.t &&
-        !inquiry.timeline.steady(ack.router, router, ack.asked, ack.t))
-      return false;
-  }
-  return inquiry.timeline.faults(ack.asked - inquiry.timeline.reach_limit(), ack.t).empty();
-}
-
 // The phone did not name the address, and had not had it before. One that repeats its REQUEST, since the disk
 // failed, does name it.
 bool chosen_by_router(const Inquiry& inquiry, const Hold& hold, const Sight& ack) {
@@ -61,7 +50,7 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
                     inquiry.router(ack.router), inquiry.lease(hold));
   } else if (ack.t >= 0s && inquiry.has_quorum(ack.router, ack.asked, ack.t)) {
     const bool fresh = chosen_by_router(inquiry, hold, ack);
-    if (!fresh && !all_in_reach(inquiry, ack)) return;
+    if (!fresh && !inquiry.all_in_reach(ack)) return;
     inquiry.violate(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
                     inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",
                     inquiry.lease(hold), size, to_seconds(ack.asked));

@@ -37,6 +37,8 @@ struct Inquiry {
   Duration answer_due(const Sight& request, Duration limit) const;
   // For all of that time it was one of ten settled routers, with no fault among them.
   bool has_quorum(RouterIndex index, Duration from, Duration to) const;
+  // The lab does not know which router hands an address out, so any that is out of reach may be the one.
+  bool all_in_reach(const Sight& ack) const;
   // The router's pool has the address.
   bool belongs(Ipv4 address, RouterIndex index) const;
 

@@ -31,9 +31,10 @@ void check_origins(Inquiry& inquiry, Ipv4 address) {
   }
 }
 
-// The fragment stands behind it. A phone that only names an address gets it tentatively, on its own word.
+// The fragment stands behind it. A phone that names an address gets it tentatively, on its own word, if its
+// owner is out of reach.
 bool backed(const Inquiry& inquiry, const Sight& ack) {
-  return inquiry.ledger.firm(ack) || ack.asking == Asking::discover;
+  return inquiry.ledger.firm(ack) || ack.asking == Asking::discover || inquiry.all_in_reach(ack);
 }
 
 bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& second) {
@@ -55,7 +56,7 @@ void check_grant(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Hol
                     inquiry.router(ack.router), inquiry.lease(hold), inquiry.phone(rival.phone),
                     to_seconds(expiry_of(last)), inquiry.router(last.router), to_seconds(last.t), how);
   };
-  if (knows(inquiry, ack.router, rival, ack.requested)) {
+  if (knows(inquiry, ack.router, rival, ack.requested) && knows(inquiry, ack.router, rival, ack.t)) {
     // Its claim may be from this very exchange, if the rival's came only after that began.
     const Duration claimed = knows(inquiry, ack.router, rival, asked) ? asked : ack.t;
     const bool wins =

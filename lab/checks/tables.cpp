@@ -15,6 +15,7 @@ struct Claim {
   LeaseView::State state;
   bool holder;
   uint32_t granted;
+  uint32_t renewed;
   bool operator==(const Claim&) const = default;
 };
 
@@ -30,7 +31,7 @@ Entry entry_of(std::span<const LeaseView> leases) {
   Entry entry;
   for (const LeaseView& lease : leases) {
     if (!live(lease)) continue;
-    entry.claims.push_back({lease.phone, lease.state, lease.holder, lease.granted});
+    entry.claims.push_back({lease.phone, lease.state, lease.holder, lease.granted, lease.renewed});
     entry.expiring = entry.expiring || lease.remaining < kAboutToExpire;
     if (lease.location)
       std::tie(entry.location, entry.version) = std::tie(lease.location->router, lease.location->version);
@@ -41,9 +42,9 @@ Entry entry_of(std::span<const LeaseView> leases) {
 std::string describe(const Inquiry& inquiry, const Entry& entry) {
   std::string text;
   for (const Claim& claim : entry.claims) {
-    text += fmt::format("{} {}{}, generation {}; ", inquiry.phone(number_of(claim.phone)),
+    text += fmt::format("{} {}{}, generation {}, renewed {}; ", inquiry.phone(number_of(claim.phone)),
                         claim.state == LeaseView::State::firm ? "firm" : "tentative",
-                        claim.holder ? "" : " (beaten)", claim.granted);
+                        claim.holder ? "" : " (beaten)", claim.granted, claim.renewed);
   }
   if (text.empty()) return "no live lease";
   return text + (entry.location == RouterId{}
@@ -60,13 +61,6 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
     if (event->t < since) old.emplace(event->kind, event->phone, event->version);
   }
   const auto holds = inquiry.ledger.holds_of(address);
-  // Real routers are asked for their tables just after the record has closed, and phones go on renewing.
-  const auto promotion_due = [&](const Hold* hold) {
-    const Sight& ack = *hold->acks.back();
-    return !inquiry.ledger.firm(ack) &&
-           std::chrono::abs(ack.t + Seconds(ack.lease_s) / 2 - inquiry.end) < kKnownLimit;
-  };
-  if (inquiry.record.engine == "procs" && std::ranges::any_of(holds, promotion_due)) return true;
   const auto woke = [&](PhoneIndex phone) {
     const Duration awake = inquiry.ledger.awake_from(phone, since);
     return since < awake && awake <= inquiry.end;
@@ -93,6 +87,16 @@ bool turning(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Ent
                              [&](const Hold* hold) { return std::ranges::any_of(hold->acks, ends_now); });
 }
 
+// Real routers are asked for their tables just after the record of their events has closed, and phones go on
+// renewing.
+bool renewed_after_end(const Inquiry& inquiry, Ipv4 address, const Entry& entry) {
+  return inquiry.record.engine == "procs" && std::ranges::any_of(entry.claims, [&](const Claim& claim) {
+           return inquiry.said.first(address, [&](const TableEvent& event) {
+             return event.kind == EventKind::lease && event.version >= claim.renewed;
+           }) == nullptr;
+         });
+}
+
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
   inquiry.checked(Check::tables_equal);
   for (const TableDump* table : {&one, &other}) {
@@ -105,6 +109,9 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
       if (in_flux(inquiry, lease.address) || turning(inquiry, lease.address, first, second)) continue;
+      if (renewed_after_end(inquiry, lease.address, first) ||
+          renewed_after_end(inquiry, lease.address, second))
+        continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
                       inquiry.router(other.router), describe(inquiry, second));

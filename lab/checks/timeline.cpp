@@ -91,7 +91,7 @@ void Timeline::follow_routers(const std::function<size_t(Duration)>& leases_at) 
     const bool begins = step.verb == Verb::start || step.verb == Verb::resume;
     const Duration allowance = begins ? 5s + slack_ + 250us * static_cast<int64_t>(leases_at(step.t)) : 0s;
     if (step.verb == Verb::kill && step.clean) clean_stops_.push_back(step.t);
-    if (step.verb == Verb::start) starts_.push_back(step.t);
+    if (step.verb == Verb::start) starts_.push_back(&step);
     for (const RouterIndex index : step.routers) {
       auto& [spells, kills, disks] = routers_[index];
       if (step.verb == Verb::start || step.verb == Verb::disk) disks.emplace_back(step.t, step.disk);
@@ -213,9 +213,8 @@ Duration Timeline::running_from(RouterIndex router, Duration t) const {
   return spell == all.end() ? t : std::max(t, spell->begin);
 }
 
-Duration Timeline::last_start(Duration t) const {
-  const auto later = std::ranges::upper_bound(starts_, t);
-  return later == starts_.begin() ? kLongAgo : *std::prev(later);
+std::span<const Step* const> Timeline::starts(Duration after, Duration until) const {
+  return between(starts_, after, until, &Step::t);
 }
 
 Duration Timeline::next_kill(RouterIndex router, Duration t) const {

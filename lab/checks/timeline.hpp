@@ -68,8 +68,7 @@ class Timeline {
   Duration has_run(RouterIndex router, Duration from, Duration length) const;
   // The first moment, from `t` on, at which it runs; `t` if it never does.
   Duration running_from(RouterIndex router, Duration t) const;
-  // Of any router, by `t`, or kLongAgo.
-  Duration last_start(Duration t) const;
+  std::span<const Step* const> starts(Duration after, Duration until) const;
   Duration next_kill(RouterIndex router, Duration t) const;
   // What it had synced at `from` was still there at `to`.
   bool disk_kept(RouterIndex router, Duration from, Duration to) const;
@@ -132,7 +131,7 @@ class Timeline {
   Truth graph_;
   Duration slack_;
   Duration merge_limit_;
-  std::vector<Duration> starts_;
+  std::vector<const Step*> starts_;
   std::vector<Duration> clean_stops_;
   std::vector<Router> routers_;
   std::vector<std::vector<Duration>> toggles_;  // by link: it becomes usable at the even ones

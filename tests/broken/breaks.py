@@ -35,7 +35,7 @@ BREAKS = [
           "leasing/witness.cpp", "if (searches_.size() == kMaxSearches)", "if (BROKEN) return done(true); OLD"),
     Break("ack_before_saving", "lease_saved", "lacks", "power-cut", "leasing/store.cpp",
           "void Store::save(const Claim& record, Done done) {", "OLD if (BROKEN) return done(true);"),
-    Break("lend_an_address_twice", "lease_saved", "in one fragment", "crowd-over-slow-hops.sim",
+    Break("lend_an_address_twice", "lease_saved", "in one fragment", "crowd-over-thin-links.sim",
           "ownership/steward.cpp", "env.keeps(Safeguard::reservation) &&", "!BROKEN && OLD"),
     Break("renew_a_loser", "lease_saved", "as it must know", "firm-clash-in-small-fragment",
           "table/claim.cpp", "if (!record.live(now)) continue;",
@@ -68,6 +68,14 @@ BREAKS = [
     Break("ignore_a_returning_phone", "roam_reached", "lost every", "there-and-back", "roaming/presence.cpp",
           "void Presence::announce(Mac phone, Station& station, Ipv4 address) {",
           "OLD if (BROKEN && station.where.beaten != 0) return;"),
+    Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
+          "if (event == StationEvent::disconnected && !stations_.contains(phone)) return;",
+          "OLD if (BROKEN && event == StationEvent::disconnected)"
+          " for (const Ipv4 address : served(phone)) helpers_.routes.stop_delivering(address);"),
+    Break("throw_off_the_winner", "address_kept", "deauthenticated", "duplicate-after-merge",
+          "roaming/presence.cpp", "void Presence::on_claims_changed(const Claim& record) {",
+          "OLD if (const auto both = table_.standing(record.phone, record.address); BROKEN && record.ended()"
+          " && both.rival) context_.host.deauthenticate(both.rival->phone);"),
     Break("leave_a_firm_loser_unserved", "roam_reached", "lost every", "firm-loser-gets-a-second-address.sim",
           "roaming/evictions.cpp", 'context_.count("deauthentications");', "if (BROKEN) return; OLD"),
     Break("no_feasibility_test", "no_long_loop", "looped", "ring-cut", "mesh/routes.cpp",

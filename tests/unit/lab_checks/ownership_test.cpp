@@ -23,7 +23,7 @@ TEST(LeaseSaved, ForbidsASecondGrantInOneFragmentHoweverSoon) {
 
 TEST(LeaseSaved, ForbidsATentativeAckOfANamedAddressOnceTheRouterShouldKnowIt) {
   expect_deadline(25050ms, [](Duration second) {
-    Trial trial(12);
+    Trial trial(13, R"({"t": 1, "do": "kill", "routers": [12]})");
     trial.acks(20s, 0, 0);
     trial.acks(second, 1, 11, kTentative).asking = Asking::reboot;
     return trial.violations(Check::lease_saved);
