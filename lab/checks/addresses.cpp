@@ -92,6 +92,9 @@ void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   const Use* use = inquiry.ledger.use_at(sight.phone, sight.t - 1us);
   const Duration since = sight.t - inquiry.timeline.reach_limit();
   if (hold == nullptr || use == nullptr || inquiry.ledger.cloned(sight.phone, sight.t)) return;
+  // An access point that still lists a phone reports nothing of its return, unless it is made to associate
+  // again.
+  if (inquiry.ledger.stay_at(sight.phone, sight.t - 1us)->unreported) return;
   if (!knows(inquiry, sight.router, *hold, since) || !knows(inquiry, sight.router, *hold, sight.t)) return;
   if (beaten(inquiry, *hold, sight.router, since, sight.t)) return;
   inquiry.violate(Check::address_kept, sight.t, "{} deauthenticated {}, with no claim that may beat it",

@@ -108,7 +108,8 @@ std::vector<const Bid*> standing_bids(const Inquiry& inquiry, PhoneIndex phone, 
 Strength strength_of(const Inquiry& inquiry, std::span<const Bid* const> bids, Duration t) {
   const auto firm = [&](const Bid* bid) {
     const Sight& sight = *bid->sight;
-    if (bid->heard()) return inquiry.ledger.firm(sight);
+    if (bid->heard() && inquiry.ledger.firm(sight)) return true;
+    if (bid->heard() && !inquiry.scenario.ipv6) return false;
     const auto renewed = [&](const Bid& own) {
       return own.heard() && inquiry.ledger.firm(*own.sight) &&
              may_be_for(inquiry, *bid, own.sight->address) && may_stand(inquiry, own, sight.router, bid->t);

@@ -240,9 +240,8 @@ bool Timeline::disk_works(RouterIndex router, Duration from, Duration to) const 
 }
 
 size_t Timeline::largest_size(RouterIndex router, Duration from, Duration to) const {
-  // A daemon that is told to stop goes on working until the next is about to start.
-  for (const Duration stop : between(clean_stops_, from - kRestartGap, from, std::identity()))
-    from = std::min(from, stop - 1us);
+  // A daemon that is told to stop goes on working for a while, so the fragment may be larger than it seems.
+  if (!between(clean_stops_, from - kRestartGap, to, std::identity()).empty()) return routers_.size();
   uint32_t largest = 0;
   for (const Era& era : eras_in(running_, from, to)) {
     if (era.fragment[router] != kNone) largest = std::max(largest, era.size[era.fragment[router]]);
