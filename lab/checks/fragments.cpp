@@ -57,13 +57,16 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
   }
 }
 
-// The router may know the phone's claim only as the tentative one that it once was.
+// The router knows the phone's claim only as a tentative one, which it had before or has asked for since.
 bool may_seem_tentative(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t) {
-  const auto tentative = [&](const Bid* bid) {
-    return bid->heard() ? !inquiry.ledger.firm(*bid->sight) : bid->t < hold.begin();
+  const auto was = [&](const Sight* ack) { return !inquiry.ledger.firm(*ack); };
+  const auto said = [&](const TableEvent* event) {
+    return event->kind == EventKind::lease && event->phone == hold.phone && !event->firm && event->t <= t;
   };
   return !knows(inquiry, router, hold, t, true) &&
-         std::ranges::any_of(standing_bids(inquiry, hold.phone, hold.address, router, t), tentative);
+         (inquiry.said.covers(hold.address)
+              ? std::ranges::any_of(inquiry.said.about(hold.address, router), said)
+              : std::ranges::any_of(hold.acks, was));
 }
 
 // A revocation is judged where it began. A NAK that follows one only passes it on.
