@@ -459,6 +459,8 @@ void Presence::on_caught_up() {
     }
   }
   for (auto& [phone, station] : stations_) {
+    // Until now the gateway has answered everyone, so a phone may be using its address even while it asks.
+    if (!readiness_.ready()) evictions_.forget(phone);
     review(phone, station);
     if (routed(phone).empty()) probe(phone, kAnswerWait);
   }
