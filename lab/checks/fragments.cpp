@@ -13,14 +13,15 @@ std::vector<const Bid*> other_bids(const Inquiry& inquiry, const Sight& ack) {
   return bids;
 }
 
-// The phone did not name the address, and had not had it before. One that repeats its REQUEST, since the disk
-// failed, does name it.
+// The phone did not name the address, and had not had it before. A REQUEST that comes long after its offer,
+// since the disk failed or the phone slept, does name it.
 bool chosen_by_router(const Inquiry& inquiry, const Hold& hold, const Sight& ack) {
   const auto earlier = [&](const Bid& bid) {
     return bid.sight != &ack && bid.t <= ack.t && may_be_for(inquiry, bid, hold.address);
   };
   return ack.asking == Asking::discover && std::ranges::none_of(inquiry.ledger.bids(hold.phone), earlier) &&
-         inquiry.timeline.disk_works(ack.router, ack.asked, ack.t);
+         inquiry.timeline.disk_works(ack.router, ack.asked, ack.t) &&
+         !inquiry.ledger.slept(hold.phone, ack.asked, ack.t);
 }
 
 void count_ack(Inquiry& inquiry, bool small, bool firm, const Sight* before) {
