@@ -8,6 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .batch import BROKEN, HELD, VOID, run_seeds
 from .checks import judge
 from .history import read_lab_run
 from .record import Record
@@ -20,7 +21,9 @@ MAX_STALLS = 3  # A daemon that kept blocking on its own disk would look the sam
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/audit/run", description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=1, help="odd ones have a tight pool, and even a roomy one")
+    parser.add_argument("--seeds", type=int, default=1, help="run this many from --seed, with a line for each")
+    parser.add_argument("--jobs", type=int, default=4, help="runs side by side, each of about two cores")
     parser.add_argument("--routes", choices=["anchored", "plain"], default="anchored")
     parser.add_argument("--forwarding", choices=["bpf", "netlink"], help="by default, the daemon's own choice")
     parser.add_argument("--load", type=int, choices=[1, 2, 4, 8], default=1,
@@ -41,8 +44,11 @@ def main() -> int:
         record = Record.load(options.record)
     else:
         folder = options.out or Path(tempfile.mkdtemp(prefix="tidemesh-audit-", dir="/tmp"))
-        os.nice(-10)  # ahead of other tests
         folder.mkdir(exist_ok=True)
+        if options.seeds > 1:
+            return run_seeds(range(options.seed, options.seed + options.seeds), options.jobs, folder,
+                             sys.argv[1:])
+        os.nice(-10)  # ahead of other tests
         acts = options.acts or random.Random(options.seed).sample(list(ACTS), len(ACTS))
         print(f"{' '.join(acts)}; the record will be {folder / 'record.json'}", flush=True)
         record = perform(folder.resolve(), options.routers, options.load, options.seed, acts,
@@ -54,11 +60,11 @@ def main() -> int:
     verdict = judge(record)
     print(verdict.summary())
     stalls = sum(fault.what == "pause" and not fault.ordered for fault in record.faults)
-    print(f"The machine delayed phones by {record.lag_s:.2f} s at most, and paused a daemon {stalls} times.")
-    if record.lag_s > MAX_LAG_S or stalls > MAX_STALLS:
-        print("void")
-        return 3
-    return 1 if verdict.broken else 0
+    void = record.lag_s > MAX_LAG_S or stalls > MAX_STALLS
+    findings = "".join(f"{check} ({len(found)}); " for check, found in sorted(verdict.broken.items()))
+    print(f"{'void' if void else 'broken' if findings else 'held'}: {findings}the machine delayed phones by "
+          f"{record.lag_s:.2f} s at most, and paused a daemon {stalls} times")
+    return VOID if void else BROKEN if findings else HELD
 
 
 if __name__ == "__main__":

@@ -6,13 +6,13 @@ import random
 import socket
 from typing import Callable, TypeVar
 
-from rig import Network
+from rig import GATEWAY, Network
 from rig.packets import ARP
 
 from . import frames
 from .calls import Calls
 from .district import District
-from .kinds import TWIN_S, Cloned, Decliner, DualStack, Ipv6Only, Rogue, Sleeper
+from .kinds import TWIN_S, Cloned, Decliner, DualStack, Glutton, Ipv6Only, Leaky, Rogue, Sleeper, Squatter
 from .loop import EventLoop
 from .phones import Air, Phone
 from .prober import Prober
@@ -20,7 +20,11 @@ from .record import INTERNET
 
 ROUND_S = 0.2
 WATCH_S = 0.03
-KINDS: dict[type[Phone], int] = {Phone: 55, DualStack: 25, Ipv6Only: 8, Sleeper: 11, Decliner: 1}  # per cent
+KINDS: dict[type[Phone], int] = {  # per cent
+    Phone: 50, DualStack: 25, Ipv6Only: 8, Sleeper: 11, Leaky: 5, Decliner: 1}
+SQUAT_S = 8
+FLOOD_S = 0.004  # between a glutton's packets, which makes 2.5 Mbit/s
+OUTSIDE = "100.99.9.9"
 MOST_CALLS = 20
 
 P = TypeVar("P", bound=Phone)
@@ -82,12 +86,20 @@ class Crowd:
         return self.random.randrange(self.record.routers)
 
     def _online(self) -> list[Phone]:
-        return [phone for phone in self._phones if phone.bound and phone.router >= 0]
+        return [phone for phone in self._phones if phone.bound and phone.router >= 0 and phone.probed]
 
-    def _arrive(self, kind: type[P], router: int, wish: str = "") -> P:
+    def _holders(self) -> list[Phone]:
+        """Those that are away count too."""
+        return [phone for phone in self._walkers if phone.address]
+
+    def _make(self, kind: type[P]) -> P:
         phone = kind(self.air, len(self._phones))
         self._phones.append(phone)
         self.record.kinds.append(kind.__name__)
+        return phone
+
+    def _arrive(self, kind: type[P], router: int, wish: str = "") -> P:
+        phone = self._make(kind)
         phone.connect(router, wish)
         return phone
 
@@ -96,20 +108,52 @@ class Crowd:
         self._walkers.append(self._arrive(kind, router, wish))
         self._live(self._walkers[-1], resident)
 
+    def _bring(self, router: int, address: str) -> None:
+        """A visitor asks for this address by INIT-REBOOT, though it has no lease."""
+        self._walkers.append(self._make(Phone))
+        self._walkers[-1].connect_with(router, address)
+        self._live(self._walkers[-1], False)
+
     def populate(self, residents: int) -> None:
         for _ in range(residents):
             self.loop.after(self.random.uniform(0, 3), lambda: self._walk_in(self._anywhere(), True))
         self._round()
         self._clone()
         self._misbehave()
+        self.loop.after(4, self._intrude)
+        self.loop.after(4, self._leak)
 
     def rush(self, sides: list[range], count: int) -> None:
-        """Visitors come to each side. Half wish for the same addresses, and the rest fill the pool."""
+        """Visitors come to each side at once. A sixth name the same free addresses, and a sixth wish for others
+        alike. A third name an address that is in use beyond that side, and the rest take any."""
         taken = {phone.address for phone in self._phones}
         free = [address for address in self._pool if address not in taken]
+        free = self.random.sample(free, min(len(free), count // 3))
         for side in sides:
-            for wish in free[:count // 2] + [""] * (count // 2):
+            beyond = [phone.address for phone in self._holders() if phone.router not in side]
+            for address in free[::2] + self.random.sample(beyond, min(len(beyond), count // 3)):
+                self._bring(self.random.choice(side), address)
+            for wish in free[1::2] + [""] * (count // 3):
                 self._walk_in(self.random.choice(side), False, wish)
+
+    def queue(self, routers: list[int], seconds: float) -> None:
+        """A new phone comes to each of these routers, and stays there."""
+        for router in routers:
+            self.loop.after(seconds, functools.partial(self._depart, self._arrive(Phone, router)))
+
+    def jam(self, routers: list[int], seconds: float) -> None:
+        def pour(glutton: Phone, uplink: int, due: float) -> None:
+            if glutton.bound:
+                self._prober.flood(glutton, uplink)
+            if due < until:
+                self.loop.after(due - self.loop.now(), lambda: pour(glutton, uplink, due + FLOOD_S))
+            else:
+                self._depart(glutton)
+
+        until = self.loop.now() + seconds
+        self.record.jams.append((self.loop.now(), until))
+        for turn, router in enumerate(routers):
+            pour(self._arrive(Glutton, router), self.record.uplinks[turn % 2], self.loop.now())
 
     def gather(self, terminal: list[int], within: float) -> None:
         def go(phone: Phone) -> None:
@@ -171,10 +215,8 @@ class Crowd:
         """A phone sends what it must not from its own address, then gives that up and uses another's."""
         def begin() -> None:
             online = self._online()
-            # Its router need not know a younger lease, and could rightly take the address for free.
-            known = [phone for phone in online if phone.leased < self.loop.now() - 6]
-            if rogue in online and known:
-                victim = self.random.choice(known)
+            if rogue in online and len(online) > 1:
+                victim = self.random.choice([phone for phone in online if phone is not rogue])
                 impersonate = functools.partial(self._prober.impersonate, rogue, victim.address)
                 self._prober.misbehave(rogue, victim)
                 rogue.release()
@@ -185,3 +227,38 @@ class Crowd:
         self.loop.after(1, begin)
         self.loop.after(3.5, lambda: self._depart(rogue))
         self.loop.after(4, self._misbehave)
+
+    def covet(self, number: int) -> None:
+        """One station sets that phone's address by hand, and another asks for it."""
+        def chatter() -> None:
+            if self.loop.now() > until:
+                return self._depart(squatter)
+            self.loop.after(0.3, chatter)
+            if squatter.router >= 0:
+                self._prober.impersonate(squatter, address)
+            if victim.address == address:
+                self._prober.send(None, victim, False)
+
+        victim, until = self._phones[number], self.loop.now() + SQUAT_S
+        if address := victim.address:
+            squatter = self._arrive(Squatter, self._anywhere(), address)
+            chatter()
+            self.loop.after(self.random.uniform(0, 4), lambda: self._bring(self._anywhere(), address))
+
+    def _intrude(self) -> None:
+        self.loop.after(5, self._intrude)
+        if holders := self._holders():
+            self.covet(self.random.choice([self.air.last_ack.phone, self.random.choice(holders).number]))
+
+    def _leak(self) -> None:
+        """Linux asks for the gateway from the stray address too, and answers for it."""
+        self.loop.after(2, self._leak)
+        if leaky := [phone for phone in self._online() if isinstance(phone, Leaky)]:
+            phone = self.random.choice(leaky)
+            second = self.random.choice([OUTSIDE, self.random.choice(self._pool),
+                                         self.random.choice(self._holders()).address])
+            if second != phone.address:
+                phone.second = second
+                phone.send(frames.arp(phone.number, 1, second, GATEWAY))
+                self._prober.impersonate(phone, second)
+                self.loop.after(3, lambda: setattr(phone, "second", ""))

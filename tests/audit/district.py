@@ -1,21 +1,24 @@
 """Real daemons on a grid of lossy veth links, the faults done to them, and the questions asked of them."""
 
 import contextlib
-import json
 import random
 import shutil
 import signal
 import subprocess
+import sys
+from pathlib import Path
+from typing import Iterator
 
-from rig import BUILD, Network
+from rig import Network
 
 from .internet import Upstream
-from .logs import Logs, phone
+from .logs import Logs
 from .radio import Radio
-from .record import Clock, Conflict, Fault, Lease, Record, Table
+from .record import Clock, Fault, Record
 from .stalls import Stalls, progress
 
 ROWS = 3
+LINK_KBPS = 2000
 
 
 def grid(routers: int) -> list[tuple[int, int]]:
@@ -24,21 +27,11 @@ def grid(routers: int) -> list[tuple[int, int]]:
             if b < routers and (b == a + ROWS or b % ROWS)]
 
 
-def table(began: float, ended: float, router: int, leases: bytes, conflicts: bytes) -> Table:
-    found = json.loads(conflicts)
-    return Table(
-        began, ended, router,
-        [Lease(row["address"], phone(row["phone"]), row["state"], row["holder"], row["remaining_s"],
-               bool(row["location"] and row["location"]["here"])) for row in json.loads(leases)],
-        [Conflict(row["address"], phone(row["winner"]), phone(row["loser"])) for row in found
-         if row["kind"] == "address"],
-        [phone(row["winner"]) for row in found if row["kind"] == "clone"])
-
-
 class District:
     def __init__(self, network: Network, record: Record, now: Clock, seed: int, **settings: object) -> None:
         self.record = record
         self.now = now
+        self._network = network
         self.routers = [network.router(f"r{number}", False, **settings) for number in range(record.routers)]
         self.radios = [Radio(router) for router in self.routers]
         self.upstreams = {number: Upstream(self.routers[number]) for number in record.uplinks}
@@ -47,7 +40,6 @@ class District:
         self._loss: dict[tuple[int, int], float] = {}
         self._logs = Logs(record, now)
         self._stalls = Stalls()
-        self._answers: list[tuple[float, float, int, bytes, bytes]] = []  # parsed later, to spare the phones
         self._cut: set[tuple[int, int]] = set()
         for a, b in record.links:
             network.link(self.routers[a], self.routers[b])
@@ -140,6 +132,23 @@ class District:
         self._note("resume", number)
         self.answering.add(number)
 
+    @contextlib.contextmanager
+    def slowed(self, numbers: list[int]) -> Iterator[None]:
+        """No fault is noted, so a slow router is excused nothing."""
+        pids = [str(self.routers[number].daemon.pid) for number in numbers]
+        with subprocess.Popen([sys.executable, Path(__file__).with_name("brake.py"), *pids],
+                              stdin=subprocess.PIPE):
+            yield
+
+    @contextlib.contextmanager
+    def narrowed(self) -> Iterator[None]:
+        """Every link has a radio's rate, and a queue of 100 ms."""
+        self._network.set_rate(LINK_KBPS)
+        yield
+        for a, b in self.record.links:
+            for near, far in [(a, b), (b, a)]:
+                self.routers[near].run(f"tc qdisc delete dev to-r{far} root")
+
     def note_crashes(self) -> None:
         self.record.crashes += [f"router {number} ended: {self.routers[number].daemon.output()[-300:]}"
                                 for number in self.answering if not self.routers[number].daemon.running()]
@@ -151,16 +160,4 @@ class District:
 
     def finish(self) -> None:
         self._logs.read()
-        self.record.tables = [table(*answer) for answer in self._answers]
         self.record.faults = sorted(self.record.faults + self._stalls.faults, key=lambda fault: fault.t)
-
-    def read_table(self, number: int) -> None:
-        def ask(question: str) -> bytes:
-            return subprocess.check_output(
-                [BUILD / "tidemeshctl", "--socket", self.routers[number].folder / "control",
-                 "--json", question], stderr=subprocess.DEVNULL, timeout=2)
-
-        began = self.now()
-        with contextlib.suppress(subprocess.SubprocessError):  # check_answers misses one that should answer
-            answers = ask("leases"), ask("conflicts")
-            self._answers.append((began, self.now(), number, *answers))

@@ -68,11 +68,6 @@ class Holds:
         for phone, sights in self.sights.items():
             self._follow_leases(sights, record.kinds[phone] if record.kinds else "Phone")
             self._follow_stays(sights)
-        self.unheard = [sight for sight in record.sights if sight.saw in MISSED and not any(
-            # Any that the phone was told of anyway is left out.
-            hold.address == sight.address and hold.start - 1 < sight.t < hold.end
-            and sight.t + sight.lease_s < hold.acks[-1].t + hold.acks[-1].lease_s + 3
-            for hold in self.of[sight.phone])]
         self.on: dict[str, list[Hold]] = defaultdict(list)  # by address
         for hold in sorted(self.all, key=lambda hold: hold.start):
             self.on[hold.address].append(hold)

@@ -142,3 +142,32 @@ class Cloned(Phone):
 
 class Rogue(Phone):
     """Gets a lease, and sends what the guards must drop."""
+
+
+class Leaky(Phone):
+    """Has a second interface, and now and then a packet from its address strays onto Wi-Fi."""
+
+    second = ""
+
+    def _uses(self, address: str) -> bool:
+        return address == self.second or super()._uses(address)
+
+
+class Squatter(Phone):
+    """Has another phone's address set by hand. It sends no DHCP, and comes back if it is thrown off."""
+
+    probed = False
+
+    def connect(self, router: int, wish: str = "") -> None:
+        self.address, self.bound = wish or self.address, True
+        self._associate(router)
+        self._greet()
+
+    def release(self) -> None:
+        """A squatter has nothing to release."""
+
+
+class Glutton(Phone):
+    """Stands still, and gets and sends more than a link can carry."""
+
+    probed = False

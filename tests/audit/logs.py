@@ -1,5 +1,6 @@
 """The daemons' logs have no times, so they are read as they grow."""
 
+import functools
 import os
 from pathlib import Path
 from typing import Iterator
@@ -12,6 +13,7 @@ from .record import Clock, Conflict, Logged, Record
 MOST_BYTES = 100_000  # of one log at a time
 
 
+@functools.cache
 def phone(mac: str) -> int:
     return phone_of(octets(mac))
 
@@ -47,9 +49,3 @@ def conflicts(record: Record) -> Iterator[tuple[Logged, Conflict]]:
     for line in lines(record, "conflict"):
         said = _fields(line)
         yield line, Conflict(said["address"], phone(said["phone"]), phone(said["other"]))
-
-
-def revocations(record: Record) -> Iterator[tuple[float, str, int]]:
-    for line in lines(record, "revoked"):
-        said = _fields(line)
-        yield line.t, said["address"], phone(said["phone"])

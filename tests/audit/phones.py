@@ -16,22 +16,24 @@ from .radio import Radio
 from .record import Arp, Record, Sight, Spell
 
 RETRY_S = 1.0
+REBOOT_S = 5  # Android then gives up an unanswered INIT-REBOOT, and sends DISCOVER.
 
 
 @dataclass
 class Air:
-    """What phones share. Only `granted` and `last_granter` may be used from other threads."""
+    """What phones share. Only `granted` and `last_ack` may be used from other threads."""
 
     record: Record
     loop: EventLoop
     radios: list[Radio]
     random: random.Random
     granted: threading.Event = field(default_factory=threading.Event)
-    last_granter: int = 0
+    last_ack: Sight = Sight(0, 0, "ack", 0)
 
 
 class Phone:
     ipv4, ipv6 = True, False
+    probed = True
     stays_s = (3, 30)
 
     def __init__(self, air: Air, number: int) -> None:
@@ -39,7 +41,7 @@ class Phone:
         self.number = number
         self.talks = number % 4 != 0  # the others send only DHCP, and answers to ARP
         self.router = -1
-        self.arrived = self.leased = 0.0  # when it last associated, and got a new address
+        self.arrived = 0.0  # when it last associated
         self.address = ""  # kept while it is away
         self.bound = False  # whether it uses the address, which it does not between a reconnection and the ACK
         self._moves = 0
@@ -47,12 +49,13 @@ class Phone:
         self._xid = 0  # of the open exchange
         self._asked_t = 0.0
         self._afresh = False
+        self._named = ""
         self._asking = b""
         self._offered = ""
 
     def _note(self, saw: str, lease_s: int = 0) -> None:
         self.air.record.sights.append(Sight(self.air.loop.now(), self.number, saw, self.router, self.address,
-                                            lease_s, self._asked_t, self._afresh, self.bound))
+                                            lease_s, self._asked_t, self._afresh, self._named, self.bound))
 
     def _note_other(self, saw: str, router: int, address: str, lease_s: int) -> None:
         self.air.record.sights.append(Sight(self.air.loop.now(), self.number, saw, router, address, lease_s))
@@ -99,9 +102,20 @@ class Phone:
         self.bound = False
         self._associate(router)
         if self.address and self.air.random.random() < 0.6:
-            self._begin(frames.REQUEST, wish=self.address)
+            self._reboot()
         else:
             self._discover(wish)
+
+    def connect_with(self, router: int, address: str) -> None:
+        """As with a lease file that is long out of date."""
+        self.address = address
+        self._associate(router)
+        self._reboot()
+
+    def _reboot(self) -> None:
+        self._begin(frames.REQUEST, wish=self.address)
+        xid = self._xid
+        self.air.loop.after(REBOOT_S, lambda: self._discover() if self.ipv4 and xid == self._xid else None)
 
     def disconnect(self) -> None:
         self.leave()
@@ -129,6 +143,7 @@ class Phone:
 
     def _begin(self, kind: int, own: str = frames.NOWHERE, wish: str = "", options: bytes = b"") -> None:
         self._asked_t, self._offered, self._afresh = self.air.loop.now(), "", kind == frames.DISCOVER
+        self._named = (wish if own == frames.NOWHERE else own) if self.ipv4 else ""
         self._xid = self.air.random.randrange(2, 1 << 32)
         self._ask(self._question(kind, own, wish, options))
 
@@ -163,13 +178,11 @@ class Phone:
             fresh = reply.address != self.address
             self._bind("ack", reply.address, reply.terms.lease_s)
             self.air.loop.after(reply.terms.lease_s / 2, functools.partial(self._renew, self._acks))
-            self.air.last_granter = self.router
+            self.air.last_ack = self.air.record.sights[-1]
             self.air.granted.set()
             self._acknowledged(fresh)
 
     def _bind(self, saw: str, address: str, lease_s: int) -> None:
-        if address != self.address:
-            self.leased = self.air.loop.now()
         self.address, self.bound, self._xid = address, True, 0
         self._note(saw, lease_s)
         self._acks += 1
@@ -201,8 +214,11 @@ class Phone:
         if not asks:
             self.air.record.arps.append(
                 Arp(self.air.loop.now(), self.number, self.router, sender, frame[22:28].hex(":")))
-        elif self.ipv4 and self.bound and socket.inet_ntoa(frame[38:42]) == self.address:
-            self.send(frames.arp(self.number, 2, self.address, sender))
+        elif self._uses(asked := socket.inet_ntoa(frame[38:42])):
+            self.send(frames.arp(self.number, 2, asked, sender))
+
+    def _uses(self, address: str) -> bool:
+        return self.ipv4 and self.bound and address == self.address
 
     def _on_packet(self, frame: bytes, router: int, protocol: int, payload: bytes) -> None:
         if protocol == socket.IPPROTO_UDP and int.from_bytes(payload[2:4], "big") == frames.CLIENT_PORT:

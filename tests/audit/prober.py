@@ -15,6 +15,7 @@ from .record import INTERNET, Probe
 MOST_TARGETS = 250  # in one round
 STEADY_S = 2
 CLOSED_PORT = 22
+BULK_PORT, BULK = 5001, bytes(1200)
 NO_OPERATION = bytes([1, 1, 1, 0])
 
 
@@ -34,9 +35,12 @@ class Prober:
     def arrive(self, number: int, router: int, receiver: int) -> None:
         probe = self.probes[number]
         if receiver == probe.target or probe.forbidden:
-            self.probes[number] = probe._replace(at=router)
+            if not probe.arrived:  # A second copy may follow a phone that has moved on.
+                self.probes[number] = probe._replace(at=router)
         elif receiver == INTERNET:
             self.probes[number] = probe._replace(leaked=router)
+        else:
+            self.probes[number] = probe._replace(taker=receiver, taken_at=router)
 
     def _packet(self, probe: Probe, source: str, target: str, port: int = frames.PROBE_PORT,
                 options: bytes = b"") -> bytes:
@@ -44,7 +48,7 @@ class Prober:
         return frames.udp(source, target, (frames.PROBE_PORT, port), (len(self.probes) - 1).to_bytes(4, "big"),
                           options)
 
-    def _send(self, source: Phone | None, target: Phone | None, ipv6: bool) -> None:
+    def send(self, source: Phone | None, target: Phone | None, ipv6: bool) -> None:
         """None stands for the internet."""
         def address(phone: Phone | None) -> str:
             if not phone:
@@ -69,9 +73,9 @@ class Prober:
         for target in draw.sample(online, min(len(online), MOST_TARGETS)):
             ipv6 = target.ipv6 and (not target.ipv4 or draw.random() < 0.5)
             source = draw.choice(talkers[ipv6]) if talkers[ipv6] and draw.random() < 0.8 else None
-            self._send(source, target, ipv6)
+            self.send(source, target, ipv6)
             if target.talks and draw.random() < 0.2:
-                self._send(target, None, ipv6)
+                self.send(target, None, ipv6)
 
     def misbehave(self, rogue: Phone, target: Phone) -> None:
         own, other, port = rogue.address, target.address, frames.PROBE_PORT
@@ -91,5 +95,10 @@ class Prober:
     def impersonate(self, rogue: Phone, alias: str) -> None:
         for source, to in [(alias, SERVER), (ipv6_of(alias), SERVER6)]:
             probe = Probe(self.air.loop.now(), rogue.number, INTERNET, rogue.router, INTERNET, ipv6=":" in to,
-                          forbidden="from another phone's address", alias=alias)
+                          forbidden="from an address that is not its own", alias=alias)
             rogue.forward(self._packet(probe, source, to))
+
+    def flood(self, glutton: Phone, uplink: int) -> None:
+        """One large packet each way."""
+        self.upstreams[uplink].send(frames.udp(SERVER, glutton.address, (BULK_PORT, BULK_PORT), BULK))
+        glutton.forward(frames.udp(glutton.address, SERVER, (BULK_PORT, BULK_PORT), BULK))

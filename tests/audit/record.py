@@ -22,6 +22,7 @@ class Sight(NamedTuple):
     lease_s: int = 0
     asked_t: float = 0
     afresh: bool = False  # whether that exchange began with DISCOVER
+    named: str = ""  # the address that the phone brought to that exchange
     bound: bool = True  # whether it was using the address; after a reconnection it waits for the ACK
 
 
@@ -44,8 +45,10 @@ class Probe(NamedTuple):
     path: tuple[int, ...] = ()  # the routers that it was sent to
     ipv6: bool = False
     forbidden: str = ""  # why the guards must drop it
-    alias: str = ""  # the other phone's address that it came from
+    alias: str = ""  # the address that it came from, if the sender has no lease on that
     leaked: int = -1  # the uplink that sent it to the internet, though it was for a phone
+    taker: int = -1  # another station that was handed it
+    taken_at: int = -1
 
     @property
     def arrived(self) -> bool:
@@ -118,7 +121,7 @@ class Lease(NamedTuple):
     state: str
     holder: bool
     remaining_s: float
-    here: bool
+    place: int  # the router at which the table puts the address, or -1
 
 
 class Conflict(NamedTuple):
@@ -169,6 +172,7 @@ class Record:
     twins: list[Spell] = field(default_factory=list)  # on a second phone
     stale: list[Spell] = field(default_factory=list)  # in its list of stations
     calls: list[Call] = field(default_factory=list)
+    jams: list[tuple[float, float]] = field(default_factory=list)  # from and until when links were full
 
     @property
     def pool_size(self) -> int:

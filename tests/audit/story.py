@@ -14,9 +14,10 @@ from .crowd import Crowd
 from .discovery import prefix_for
 from .district import District, grid
 from .record import Clock, Record
+from .tables import Tables
 from .tracer import Tracer
 
-RESIDENTS, VISITORS = 170, 24  # for each 256 addresses
+RESIDENTS, VISITORS = 170, 24  # at a load of 1
 LEASE_S = 40
 CALM_S = 14  # longer than any deadline, so that each is tried
 
@@ -38,14 +39,17 @@ class Story:
         self.crowd.loop.after(0, lambda: self.crowd.rush(sides, VISITORS * self.load))
 
     def crash(self) -> None:
-        """Three times, the router that has just sent an ACK dies. One comes back with each kind of disk."""
+        """Three times, the router that has just sent an ACK dies. One comes back with each kind of disk.
+        Other stations then want the address in that ACK."""
         for disk in self.random.sample(["kept", "old", "empty"], 3):
             self.crowd.air.granted.clear()
             self.crowd.air.granted.wait(5)
-            victim = self.crowd.air.last_granter
+            ack = self.crowd.air.last_ack
+            victim = ack.router
             self.district.kill(victim)
             if self.random.random() < 0.5:
                 self.district.forget(victim)
+            self.crowd.loop.after(self.random.uniform(0, 10), partial(self.crowd.covet, ack.phone))
             self._wait(0, 7)
             self.district.start(victim, disk)
             self._wait(0, 3)
@@ -58,9 +62,41 @@ class Story:
             self._wait(0.3, 5)
             self.district.resume(victim)
 
+    def stall(self) -> None:
+        """Three routers stop for 0.8 s in every 3 s, and new phones come to them."""
+        victims = self.random.sample(self.everyone, 3)
+        self.crowd.loop.after(2, lambda: self.crowd.queue(victims * 2, 22))
+        for victim in victims * 8:
+            self.district.pause(victim)
+            time.sleep(0.8)
+            self.district.resume(victim)
+            time.sleep(0.2)
+
+    def crawl(self) -> None:
+        """Every router runs for a sixth of the time, while visitors at both ends want the same addresses."""
+        with self.district.slowed(list(self.everyone)):
+            for _ in range(2):
+                self._wait(1, 3)
+                self._rush(10)
+                self._wait(7, 9)
+
+    def jam(self) -> None:
+        """Floods fill the links from each uplink to two far routers and back. Visitors come, and a split."""
+        with self.district.narrowed():
+            far = [self.random.choice(side) for side in [self.everyone[12:-1], self.everyone[1:9]] * 2]
+            self.crowd.loop.after(0, lambda: self.crowd.jam(far, 36))
+            time.sleep(4)
+            self._rush(10)
+            time.sleep(10)
+            self.district.cut_only(self.district.across(10))
+            time.sleep(8)
+            self.district.cut_only(set())
+            time.sleep(15)
+
     def _power_cut(self, *waves: range) -> None:
-        self.district.kill(*self.everyone)
-        for router in self.everyone:
+        dark = [router for wave in waves for router in wave]
+        self.district.kill(*dark)
+        for router in dark:
             self.district.forget(router)
         for wave in waves:
             if wave is not waves[0]:
@@ -98,10 +134,37 @@ class Story:
         self.district.cut_only(set())
 
     def clash(self) -> None:
-        """Both sides can grant firm leases, which then meet in a fragment of eight."""
-        self._split_at(10)
+        """The split outlasts a lease, so both sides give firm ones on one address. They meet among eight."""
+        self.district.cut_only(self.district.across(10))
+        time.sleep(LEASE_S)
+        self._rush(10)
+        self._wait(4, 7)
         self.district.cut_only(self.district.across(6, 14))
+        time.sleep(2 * CALM_S)
+        self.district.cut_only(set())
+
+    def rift(self) -> None:
+        """One side of a split loses power, and has visitors once it is back."""
+        border = self.random.choice([6, 9, 10, 12])
+        self._split_at(border)
+        self._power_cut(self.random.choice([self.everyone[:border], self.everyone[border:]]))
+        self._wait(4, 7)
+        self._rush(border)
+        self._wait(6, 12)
+        self.district.cut_only(set())
+
+    def relics(self) -> None:
+        """Four routers come back with old or empty disks. Then one does so with an old disk, and alone."""
+        victims = self.random.sample(self.everyone, 4)
+        self.district.kill(*victims)
+        for victim, disk in zip(victims, ["old", "empty"] * 2):
+            self._wait(0, 1)
+            self.district.start(victim, disk)
         time.sleep(CALM_S)
+        self.district.cut_only(self.district.across(1))
+        self.district.kill(0)
+        self.district.start(0, "old")
+        self._wait(8, 14)
         self.district.cut_only(set())
 
     def mayhem(self) -> None:
@@ -182,11 +245,13 @@ class Story:
 ACTS: dict[str, Callable[[Story], None]] = {
     act.__name__: act
     for act in [Story.crash, Story.pause, Story.blackout, Story.flap, Story.split, Story.clash, Story.mayhem,
-                Story.gale, Story.dawn, Story.restart, Story.rekey, Story.upstream, Story.ferry]}
+                Story.gale, Story.dawn, Story.restart, Story.rekey, Story.upstream, Story.ferry, Story.stall,
+                Story.crawl, Story.jam, Story.rift, Story.relics]}
 
 
 def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], **settings: object) -> Record:
-    pool = f"100.64.0.0/{25 - load.bit_length()}"
+    # A tight pool reuses addresses. In a roomy one, no side of a split has cause to touch the other's.
+    pool = f"100.64.0.0/{(25 if seed % 2 else 22) - load.bit_length()}"
     record = Record(routers, grid(routers), LEASE_S, pool, uplinks=[0, routers - 1])
     network, now = Network(folder), Clock()
     with contextlib.closing(network), contextlib.ExitStack() as tracing:
@@ -194,20 +259,15 @@ def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], *
                             log_movements=True, **settings)
         tracer = tracing.enter_context(contextlib.closing(Tracer(district.routers, now)))
         crowd = Crowd(network, district, seed)
-        with ThreadPoolExecutor() as threads:
+        tables = Tables(district)
+        with ThreadPoolExecutor(routers + 1) as threads:
             told = threads.submit(Story(district, crowd, seed, load).tell, acts)
-
-            def keep_asking() -> None:
-                while not told.done():
-                    for router in range(routers):
-                        time.sleep(0.03)
-                        if router in district.answering:
-                            district.read_table(router)
-
-            asking = threads.submit(keep_asking)
+            readers = [threads.submit(tables.follow, router, lambda: not told.done())
+                       for router in range(routers)]
             crowd.run_while(lambda: not told.done())
-            told.result()
-            asking.result()
+            for task in [told, *readers]:
+                task.result()
         district.finish()
         tracer.finish(record)
+    record.tables = tables.parse()
     return record

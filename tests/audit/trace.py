@@ -36,7 +36,7 @@ def _lines(record: Record, address: str) -> Iterator[tuple[float, str]]:
             known.append(next((end for end in known if abs(end - table.t - row.remaining_s) < 2),
                               table.t + row.remaining_s))
             words.append(f"{row.phone} {row.state}" + f" until {known[-1]:.0f}" * (row.remaining_s > 0)
-                         + " beaten" * (not row.holder) + " here" * row.here)
+                         + " beaten" * (not row.holder) + f" at {row.place}" * (row.place >= 0))
         words += [f"{found.winner} beats {found.loser}" for found in table.conflicts
                   if found.address == address]
         if (said := ", ".join(words) or "nothing") != last.get(table.router):

@@ -1,12 +1,13 @@
 """The promises, each as a function of the record. ../promises.md lists which check covers what."""
 
 from ..record import Record
-from . import access, conflicts, leases, reach
+from . import access, conflicts, leases, reach, tables
 from .inquiry import Inquiry, Verdict
 
-CHECKS = [leases.check_answers, leases.check_tables, leases.check_grants, leases.check_declines,
-          leases.check_endings, leases.check_kinds, leases.check_service,
-          reach.check_reach, reach.check_calls, reach.check_loops,
+CHECKS = [tables.check_answers, tables.check_claims, tables.check_tables,
+          leases.check_grants, leases.check_declines, leases.check_endings, leases.check_naks,
+          leases.check_kinds, leases.check_service,
+          reach.check_reach, reach.check_takers, reach.check_calls, reach.check_loops,
           conflicts.check_duplicates, conflicts.check_events, conflicts.check_clones,
           access.check_terms, access.check_arp, access.check_adverts, access.check_prefixes,
           access.check_guards]

@@ -5,8 +5,8 @@ from collections import defaultdict
 from typing import Iterator
 
 from ..holds import Hold
-from ..record import INTERNET, Advert, Arp
-from .inquiry import FLIGHT_S, Inquiry, has_rival
+from ..record import INTERNET, Advert, Arp, Probe
+from .inquiry import FLIGHT_S, Inquiry
 
 GATEWAY_MAC = "02:74:69:64:65:01"
 ADVERT_FORM = "unicast from fe80::1 for 3600 s, 255 hops, MO=00 LA=01 /64"
@@ -30,7 +30,7 @@ def served(case: Inquiry, phone: int, t: float) -> Hold | None:
     hold = case.holds.hold(phone, t)
     stay = hold and case.standing(hold, t, t + ANSWER_S)
     due = hold and stay and t + ANSWER_S < case.record.end and case.known(stay.router, hold, t) \
-        and case.truth.healthy(stay.router, t, t + ANSWER_S) and not has_rival(case, hold, stay.router)
+        and case.truth.healthy(stay.router, t, t + ANSWER_S) and not case.betters(hold, stay.router, t)
     return hold if due else None
 
 
@@ -84,13 +84,21 @@ def check_prefixes(case: Inquiry) -> None:
                 case.require("ipv6.advertised", any(lifetimes(hold, t, t + ANSWER_S)), t,
                              f"{hold} solicited in vain")
         for old, new in zip(holds, holds[1:]):
-            if old.refused and old.ending and old.ending.saw == "nak" and case.lost(old) \
+            if old.refused and old.ending and old.ending.saw == "nak" and case.named_loser(old) \
                     and case.holds.stay(phone, old.end) is case.holds.stay(phone, new.start) \
                     and case.truth.healthy(old.ending.router, old.end, new.start) \
                     and served(case, phone, new.start):
                 case.require("ipv6.deprecated",
                              not any(lifetimes(old, old.start, new.start + ANSWER_S)[-1:]), new.start,
                              f"{old} was renumbered, and its old prefix was not withdrawn")
+
+
+def known_taken(case: Inquiry, probe: Probe) -> bool:
+    """The router had to know that the address was another phone's, and the sender has no claim on it."""
+    t = probe.t
+    return not case.claims.had_one(probe.alias, probe.source, t + FLIGHT_S) and any(
+        t < hold.end - 1 and case.known(probe.start, hold, t - FLIGHT_S)
+        and case.known(probe.start, hold, t + FLIGHT_S) for hold in case.holds.on[probe.alias])
 
 
 def check_guards(case: Inquiry) -> None:
@@ -103,7 +111,7 @@ def check_guards(case: Inquiry) -> None:
         if probe.target != INTERNET and not probe.forbidden:
             case.require("guards.pool_stays_inside", probe.leaked < 0 or not guarded(probe.leaked, probe.t),
                          probe.t, f"router {probe.leaked} sent a packet for phone {probe.target} upstream")
-        if probe.forbidden and (not probe.alias or case.known_taken(probe)) \
+        if probe.forbidden and (not probe.alias or known_taken(case, probe)) \
                 and all(guarded(router, probe.t) for router in {probe.start, probe.at}):
             case.require("guards.own_address" if probe.alias else "guards.dropped", probe.at < 0, probe.t,
                          f"phone {probe.source} at router {probe.start} sent a packet {probe.forbidden}, "

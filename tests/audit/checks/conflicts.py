@@ -1,18 +1,21 @@
 """Two phones with one address, and two with one MAC address."""
 
 import math
-from collections import defaultdict
 
 from ..holds import Hold
-from ..record import Sight, Table, Spell
-from ..truth import KNOWN_S, MERGE_S
-from .inquiry import FLIGHT_S, QUORUM, ROAM_S, Inquiry
+from ..record import Spell, Table
+from ..truth import MERGE_S
+from .inquiry import FLIGHT_S, ROAM_S, Inquiry
 from .reach import may_send
+
+TOLD_S = 3  # for a loser that comes back, or whose router has come to another verdict
 
 
 def check_duplicates(case: Inquiry) -> None:
     for a, b in case.holds.duplicates:
-        check_duplicate(case, a, b)
+        check_verdicts(case, a, b)
+        check_told(case, a, b)
+        check_told(case, b, a)
 
 
 def check_events(case: Inquiry) -> None:
@@ -23,99 +26,49 @@ def check_events(case: Inquiry) -> None:
                          f"router {table.router} lists {found}, and did not log it")
 
 
-def check_duplicate(case: Inquiry, a: Hold, b: Hold) -> None:
-    def due(router: int, t: float) -> bool:
-        return bool(b.start + MERGE_S <= t < min(a.end, b.end) - 1
-                    and case.known(router, a, t) and case.known(router, b, t))
+def holder(table: Table, address: str) -> int | None:
+    return next((row.phone for row in table.leases if row.holder and row.address == address), None)
 
-    def winners(table: Table) -> set[int]:
-        return {found.winner for found in table.conflicts
-                if found.address == a.address and {found.winner, found.loser} == {a.phone, b.phone}}
 
-    def both_lose(table: Table) -> bool:
-        return {a.phone, b.phone} <= {found.loser for found in table.conflicts if found.address == a.address}
-
-    def lost_to_third(hold: Hold) -> bool:
-        by = b.start + KNOWN_S
-        return case.revoked.get((a.address, hold.phone), math.inf) < by and any(
-            line.t < by and (found.address, found.loser) == (a.address, hold.phone)
-            and found.winner not in (a.phone, b.phone) for line, found in case.logged)
-
-    if case.lost(a, b.start) or lost_to_third(a) or lost_to_third(b):
-        return  # That was before the two leases had to meet, and it only has not heard.
+def check_verdicts(case: Inquiry, a: Hold, b: Hold) -> None:
     name = f"{a} and {b}"
-    reported = any(winners(table) for table in case.record.tables)
-    # A winner that gives the address up leaves it to the other, and routers may then say so.
-    released = min((one.end for one in (a, b) if one.ending and one.ending.saw == "released"), default=math.inf)
-    named: dict[tuple[int, frozenset[int], bool], set[int]] = defaultdict(set)
-    for table in case.tables:
-        epoch = case.truth.at(table.t)
-        if due(table.router, table.t):
-            # A router that starts after the revocation has no conflict left to report.
-            case.require("conflict_settled.reported", reported if epoch.woke[table.router] > b.start
-                         else winners(table) or both_lose(table), table.t, f"{name} are not reported")
-        # A link is noted as mended just after it has begun to work.
-        merged = case.truth.at(table.until + FLIGHT_S).merged[table.router]
-        if winners(table) and max(b.start, merged) + MERGE_S <= table.t < max(a.end, b.end) \
-                and not (released < table.until and table.t < released + KNOWN_S):
-            seen = named[case.truth.index(table.t), epoch.fragment[table.router], released < table.t]
-            seen |= winners(table)
-            case.require("conflict_settled.same_winner", len(seen) == 1, table.t, f"{name} both win")
-    for t in range(int(max(b.start, turned(case, a, b)) + MERGE_S) + 1, int(min(a.end, b.end))):
-        # A router that has served both phones knows of both, but that takes nothing from a merge's 10 s.
-        here, there = (one.acks_before(t - MERGE_S)[-1].router for one in (a, b))
-        if t < case.truth.joined(here, there, case.truth.index(t)) < math.inf:
+    verdicts: dict[tuple[int, frozenset[int]], list[tuple[float, int | None]]] = {}
+    for router in range(case.record.routers):
+        for table in case.readings(router, b.start + MERGE_S, min(a.end, b.end) - 1):
+            if not (case.known(router, a, table.t) and case.known(router, b, table.t)
+                    and case.known(router, a, table.until + 1) and case.known(router, b, table.until + 1)):
+                continue
+            listed = [found for found in table.conflicts if found.address == a.address]
+            case.require("conflict_settled.reported",
+                         {a.phone, b.phone} <= {phone for found in listed for phone in found[1:]}, table.t,
+                         f"router {router} does not report {name}", name)
+            # A link is noted as mended just after it has begun to work.
+            if case.truth.at(table.until + FLIGHT_S).merged[router] + MERGE_S <= table.t:
+                key = case.truth.index(table.t), case.truth.at(table.t).fragment[router]
+                verdicts.setdefault(key, []).append((table.t, holder(table, a.address)))
+    for said in verdicts.values():
+        said.sort(key=lambda verdict: verdict[0])
+        first_t = {winner: t for t, winner in reversed(said)}
+        for t, winner in said:  # A claim's end may change the winner, but on every router at once.
+            case.require("conflict_settled.same_winner",
+                         not any(first_t[winner] < since < t - ROAM_S for since in first_t.values()), t,
+                         f"{name} both win")
+
+
+def check_told(case: Inquiry, hold: Hold, rival: Hold) -> None:
+    """The phone does not go on using the address at a router whose table gives it to the other."""
+    for t in range(int(max(hold.start, rival.start) + MERGE_S) + 1, int(min(hold.end, rival.end))):
+        stay = case.standing(hold, t - TOLD_S, t)
+        if not stay or not case.known(stay.router, rival, t) \
+                or not case.truth.healthy(stay.router, t - TOLD_S, t):
             continue
-        for hold, rival in [(a, b), (b, a)]:
-            stay, other = (case.standing(one, t - 3, t) for one in (hold, rival))
-            if not stay or not due(stay.router, t) or not case.truth.healthy(stay.router, t - 3, t):
-                continue
-            both_firm = all(case.firm(one.acks_before(t)[-1]) or not one.by_dhcp for one in (a, b))
-            if both_firm and any(len(epoch.fragment[stay.router]) < QUORUM
-                                 for epoch in case.truth.during(t - MERGE_S, t)):
-                continue
-            loses = case.lost(hold) and not case.lost(rival)
-            case.require("conflict_settled.loser_told", not (loses or other and due(other.router, t)), t,
-                         f"{hold} is still in use, though phone {rival.phone} has it too")
-    for loser, winner in [(a, b), (b, a)]:
-        if loser.refused and len(loser.rivals) == 1 and loser.ending:
-            check_refusal(case, loser, winner, loser.ending)
-
-
-def turned(case: Inquiry, a: Hold, b: Hold) -> float:
-    """When a phone came back and won, which had lost only because its lease was known from a disk alone."""
-    return max((stay.start for one, other in [(a, b), (b, a)] for stay in case.holds.stays[one.phone]
-                if one.start < stay.start and case.lost(one, stay.start) and not case.lost(other, stay.start)
-                and case.lost(other, stay.start + ROAM_S)
-                and case.truth.went_dark(one.acks_before(stay.start)[-1].t, stay.start)), default=-math.inf)
-
-
-def has_crossed(case: Inquiry, hold: Hold, rival: Hold) -> bool:
-    """The phone took its address to a router that need not know its lease. There it is only a new claim."""
-    return any(not case.known(stay.router, hold, max(stay.start, hold.start + KNOWN_S + FLIGHT_S))
-               for stay in case.visits(hold.phone)
-               if stay.end > max(hold.start, rival.start) and stay.start <= hold.end)
-
-
-def check_refusal(case: Inquiry, loser: Hold, winner: Hold, refusal: Sight) -> None:
-    lost_before = any(own.address == loser.address and own.refused and own.end < loser.start
-                      for own in case.holds.of[loser.phone])
-    # A phone that asks afresh with DISCOVER has not been refused its address.
-    if lost_before or has_crossed(case, loser, winner) or refusal.saw != "nak":
-        return
-    # A third phone may have been granted the address too, and have left before the ACK.
-    thirds = [claim for claim in case.unseen_on[loser.address] if claim.phone not in (loser.phone, winner.phone)
-              and claim.t < refusal.t < claim.t + claim.lease_s]
-    if winner.end > refusal.t and not has_crossed(case, winner, loser) and not thirds:
-        case.require("conflict_settled.one_keeps_it", not winner.refused or len(winner.rivals) > 1, refusal.t,
-                     f"{loser} and phone {winner.phone} were both refused")
-    if loser.by_dhcp and winner.by_dhcp and case.firm(loser.acks[-1]):
-        case.require("conflict_settled.firm_wins", any(map(case.firm, winner.acks + thirds)), refusal.t,
-                     f"{loser} was firm, and lost to phone {winner.phone}, which was not")
-        case.require("small_fragment.firm_not_revoked",
-                     any(case.truth.largest_meeting(loser.acks[0], rival, refusal.t + FLIGHT_S) >= QUORUM
-                         for rival in [winner.acks[0], *thirds]),
-                     refusal.t, f"{loser} was firm, and was refused before ten routers could know of its rival")
+        # The duplicate arises here at a merge, or when the phone brings a lease that is unknown.
+        arose = case.truth.at(t + FLIGHT_S).merged[stay.router]
+        if t < (arose if case.known(stay.router, hold, t) else max(arose, stay.start)) + MERGE_S:
+            continue
+        said = {holder(table, hold.address) for table in case.readings(stay.router, t - TOLD_S, t)}
+        case.require("conflict_settled.loser_told", said != {rival.phone}, t,
+                     f"{hold} is still in use, though phone {rival.phone} has won")
 
 
 def check_clones(case: Inquiry) -> None:

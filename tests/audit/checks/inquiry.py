@@ -1,22 +1,19 @@
 """What every check needs: the deadlines, the verdict, and the questions that several ask of the record."""
 
-import functools
+import bisect
 import math
 from collections import Counter, defaultdict
 
 from .. import logs
+from ..claims import Claim, Claims
 from ..holds import Hold, Holds, Stay
-from ..record import Logged, Probe, Record, Sight
-from ..truth import ENDS, MERGE_S, UPSTREAM, Truth
+from ..record import Probe, Record, Sight, Table
+from ..truth import MERGE_S, UPSTREAM, Truth
 from ..ways import Ways
 
 SHOWN = 40  # findings of each check
 QUORUM = 10
 ROAM_S = 2
-SERVED_S = 6  # the manual gives a confirmation 4 s, and a witness 0.9 s more
-REST_S = 10  # before an ended lease's address is used again
-ADOPTION_S = 3  # after which a phone that uses a free address has a lease on it
-OFFERS = 3  # addresses that may be set aside, which no table shows
 ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
 
@@ -49,50 +46,36 @@ class Inquiry:
         self.tentative_s = min(120, record.lease_s // 2)
         self.truth = Truth(record)
         self.holds = Holds(record)
+        self.claims = Claims(record, self.tentative_s, self.truth.starts)
         self.ways = Ways(record)
         self.verdict = Verdict()
         self.require = self.verdict.require
         self.tables = [table for table in record.tables
                        if self.truth.healthy(table.router, table.t, table.until)]
+        self._tables_of: dict[int, list[Table]] = defaultdict(list)
+        for table in record.tables:
+            self._tables_of[table.router].append(table)
         self.logged = list(logs.conflicts(record))
-        # A conflict may be found and settled between the last reading of a table and its router's death.
-        named = [(line.t, found) for line, found in self.logged if self._last_words(line)]
+        named = [(line.t, found) for line, found in self.logged]
         named += [(table.t, found) for table in record.tables for found in table.conflicts]
-        # A verdict may be carried out between two readings too: when each such loser was first revoked.
-        losers = {(found.address, found.loser) for _, found in self.logged}
-        self.revoked = {(address, phone): t for t, address, phone in reversed([*logs.revocations(record)])
-                        if (address, phone) in losers}
         self._named_loser = {(found.address, found.loser): t for t, found in sorted(named, reverse=True)}
         self.upstream_faults = [fault for fault in record.faults if fault.what in UPSTREAM]
         self.sent: dict[int, list[float]] = defaultdict(list)  # when each phone sent a probe
+        self._borrowed: dict[str, list[Probe]] = defaultdict(list)  # the packets that others sent from it
         for probe in record.probes:
-            self.sent[probe.source].append(probe.t)
+            if probe.alias:
+                self._borrowed[probe.alias].append(probe)
+            else:
+                self.sent[probe.source].append(probe.t)
         self._twins = {twin.phone: twin for twin in record.twins}
-        # Leases that no phone counts on, by address. A router adopts one that it does not know to be another's.
-        self.unseen_on: dict[str, list[Sight]] = defaultdict(list)
-        for claim in self.holds.unheard + [
-                Sight(probe.t, probe.source, "unheard", probe.start, probe.alias, record.lease_s)
-                for probe in record.probes if probe.alias and not self.known_taken(probe)]:
-            self.unseen_on[claim.address].append(claim)
+        self._others = {hold: [claim for claim in self.claims.on[hold.address] if claim.phone != hold.phone]
+                        for hold in self.holds.all}
 
-    def _last_words(self, line: Logged) -> bool:
-        return any(fault.what in ENDS and fault.router == line.router
-                   and -FLIGHT_S < fault.t - line.t < ASKING_S for fault in self.record.faults)
-
-    def known_taken(self, probe: Probe) -> bool:
-        """Whether the router had to know that the alias was another's, until it had dealt with the sender."""
-        return any(self._defends(probe.start, hold, probe.t) for hold in self.holds.on[probe.alias])
-
-    def _defends(self, router: int, hold: Hold, t: float) -> bool:
-        later = t + ADOPTION_S
-        ack = self.known(router, hold, later) and self.known(router, hold, t - FLIGHT_S)
-        if not ack or hold.rivals or self.lost(hold, t - ADOPTION_S) \
-                or hold.end < (t if hold.refused else later):
-            return False
-        # A lease known only from a disk yields to any phone that uses the address, until its own is seen.
-        stay = self.standing(hold, t - ROAM_S, t)
-        seen = stay and hold.kind != "Sleeper" and self.settled(stay.router, router, t - ROAM_S)
-        return self.truth.healthy(router, t, later) and bool(seen or self.truth.at(t).woke[router] < ack.t)
+    def readings(self, router: int, start: float, end: float) -> list[Table]:
+        """The router's tables that were read wholly within that time."""
+        tables = self._tables_of[router]
+        first, last = (bisect.bisect_left(tables, at, key=lambda table: table.t) for at in (start, end))
+        return [table for table in tables[first:last] if table.until <= end]
 
     def cloned(self, phone: int, t: float) -> bool:
         twin = self._twins.get(phone)
@@ -104,38 +87,41 @@ class Inquiry:
         return self.holds.stays[phone] + ([Stay(twin.router, twin.t, twin.until)] if twin else [])
 
     def hidden(self, hold: Hold, stay: Stay, t: float) -> bool:
-        """Only the phone could say where it is, and it has slept since the routers lost track."""
+        """Two access points list a sleeper, and only the phone could say which is right."""
         if hold.kind != "Sleeper":
             return False
-        acked = hold.acks_before(t - ROAM_S)[-1].t
-        seen, woke = max(stay.start, acked), self.truth.at(t).woke[stay.router]
-        fragment = self.truth.at(seen).fragment[stay.router]
-        listings = [old for old in self.record.stale if old.phone == hold.phone and old.router != stay.router]
-        # Its router has started while another still listed it.
-        tied = seen < woke + FLIGHT_S and any(old.t < woke + FLIGHT_S and woke < old.until for old in listings)
+        seen = max(stay.start, hold.acks_before(t - ROAM_S)[-1].t)
+        woke, fragment = self.truth.at(t).woke[stay.router], self.truth.at(seen).fragment[stay.router]
+        listings = [old for old in self.record.stale if old.phone == hold.phone and old.router != stay.router
+                    and old.t <= seen and t < old.until + MERGE_S]
+        # Its router has started since, and so has no sighting to show.
+        tied = seen < woke + FLIGHT_S and any(woke < old.until for old in listings)
         # It was heard on both sides of a split within a second, which their logical clocks cannot order.
-        close = any(old.router not in fragment and old.t <= seen and t < old.until + MERGE_S
-                    and any(seen - 1 < sight.t <= old.t and sight.saw != "left"
-                            for sight in self.holds.sights[hold.phone]) for old in listings)
-        return not fragment or tied or close
+        close = any(old.router not in fragment and any(seen - 1 < sight.t <= old.t and sight.saw != "left"
+                                                       for sight in self.holds.sights[hold.phone])
+                    for old in listings)
+        return tied or close
 
     def firm(self, ack: Sight) -> bool:
         return ack.lease_s == self.record.lease_s
-
-    def lost(self, hold: Hold, by: float = math.inf) -> bool:
-        return self._named_loser.get((hold.address, hold.phone), math.inf) < by
 
     def known(self, router: int, hold: Hold, t: float) -> Sight | None:
         """The latest of the hold's ACKs that the router must know of."""
         return next((ack for ack in reversed(hold.acks) if self.truth.must_know(router, ack, t)), None)
 
+    def known_firm(self, router: int, hold: Hold, t: float) -> bool:
+        return any(ack.lease_s > self.tentative_s + 2 and self.truth.must_know(router, ack, t)
+                   for ack in reversed(hold.acks))
+
     def small(self, router: int, start: float, end: float) -> bool:
         return all(len(epoch.fragment[router]) < QUORUM for epoch in self.truth.during(start - FLIGHT_S, end))
 
-    def settled(self, a: int, b: int, t: float) -> bool:
+    def joined(self, a: int, b: int, t: float) -> bool:
         return (self.truth.joined(a, b, self.truth.index(t)) <= t
-                and self.truth.healthy(a, t, t + FLIGHT_S) and self.truth.healthy(b, t, t + FLIGHT_S)
-                and self.truth.at(t + FLIGHT_S).shaken[a] <= t - ROAM_S)
+                and self.truth.healthy(a, t, t + FLIGHT_S) and self.truth.healthy(b, t, t + FLIGHT_S))
+
+    def settled(self, a: int, b: int, t: float) -> bool:
+        return self.joined(a, b, t) and self.truth.at(t + FLIGHT_S).shaken[a] <= t - ROAM_S
 
     def standing(self, hold: Hold, start: float, end: float) -> Stay | None:
         """Where the phone used its address for all that time."""
@@ -143,37 +129,34 @@ class Inquiry:
         whole = stay and max(stay.online, hold.start) <= start and end < min(stay.end, hold.end)
         return stay if whole else None
 
+    def rivals(self, hold: Hold, judge: int, t: float) -> list[Claim]:
+        """Other phones' claims on the address that this router may rightly have weighed against the hold.
 
-def has_lost(case: Inquiry, hold: Hold, router: int, t: float) -> bool:
-    return case.lost(hold, t) and met_rival(case, hold, router, t)
+        One that ended before the hold began is none, unless the router need not know of the hold.
+        """
+        return [claim for claim in self._others[hold]
+                if claim.t < t + ASKING_S and t < self.claims.lasts_until(claim, t) + MERGE_S
+                and (hold.start < claim.end + FLIGHT_S or not self.known(judge, hold, t - FLIGHT_S)
+                     and not self._seen_to_end(claim, judge, t))]
 
+    def _seen_to_end(self, claim: Claim, judge: int, t: float) -> bool:
+        """No router has restarted since the claim was made, and it has run out or its release is known."""
+        release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
+        return self.truth.starts[max(0, bisect.bisect(self.truth.starts, t) - 1)] < claim.t and (
+            claim.until + ROAM_S < t or bool(release and self.truth.must_know(judge, release, t)))
 
-def met_rival(case: Inquiry, hold: Hold, router: int, t: float) -> bool:
-    """At this router, or at one to which it took its address."""
-    visited = (stay.router for stay in case.visits(hold.phone) if hold.start < stay.end and stay.start < t)
-    return any(has_rival(case, hold, judge) for judge in (router, *visited))
+    def betters(self, hold: Hold, judge: int, t: float) -> list[Claim]:
+        """The rivals that may win. Where a firm lease is known, only another firm one does."""
+        return [claim for claim in self.rivals(hold, judge, t)
+                if claim.may_be_firm or not self.known_firm(judge, hold, t - FLIGHT_S)]
 
+    def named_loser(self, hold: Hold, by: float = math.inf) -> bool:
+        return self._named_loser.get((hold.address, hold.phone), math.inf) < by
 
-@functools.cache
-def has_rival(case: Inquiry, hold: Hold, judge: int) -> bool:
-    """Whether another phone had the address, as far as the router that refused this one could know."""
-    def overlaps(ack: Sight) -> bool:
-        return ack.t < hold.end and hold.start < ack.t + ack.lease_s
+    def has_lost(self, hold: Hold, judge: int, t: float) -> bool:
+        return self.named_loser(hold, t + ASKING_S) and bool(self.betters(hold, judge, t))
 
-    if hold.rivals or any(claim.phone != hold.phone and overlaps(claim)
-                          for claim in case.unseen_on[hold.address]):
-        return True
-    for other in case.holds.on[hold.address]:
-        if other is hold or not other.ending or not overlaps(other.acks[-1]):
-            continue
-        # Its own earlier loss counts too, since a revocation is final.
-        if other.phone != hold.phone or (other.refused and other.start < hold.start
-                                         and has_rival(case, other, other.ending.router)):
-            # Its ending leaves what the far side of a split granted it.
-            apart = (ack.router for ack in other.acks
-                     if overlaps(ack) and not case.truth.must_know(other.ending.router, ack, other.ending.t)
-                     and other.ending.t < ack.t + ack.lease_s)
-            if not all(case.settled(other.ending.router, router, other.ending.t)
-                       for router in (judge, other.acks[-1].router, *apart)):
-                return True
-    return False
+    def shares_credit(self, hold: Hold, router: int, t: float) -> bool:
+        """Its lease is unknown at the router, and another station has just sent from its address too."""
+        return any(t - MERGE_S < probe.t < t + FLIGHT_S for probe in self._borrowed[hold.address]) \
+            and not self.known(router, hold, t - ROAM_S)

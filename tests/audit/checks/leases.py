@@ -1,61 +1,71 @@
-"""Leases: that they are saved, known, kept, served, and firm when they should be."""
+"""Leases: that each address is granted once, and that they are kept, served, and firm when they should be."""
 
 import itertools
-import math
 
 from ..holds import Hold
 from ..record import Sight
-from ..truth import ENDS, MERGE_S
-from .inquiry import ASKING_S, FLIGHT_S, OFFERS, QUORUM, REST_S, SERVED_S, Inquiry, has_lost, met_rival
+from ..truth import MERGE_S
+from .inquiry import ASKING_S, FLIGHT_S, QUORUM, Inquiry
 
 DECLINED_S = 600
-PROMPT_S = 0.25  # A phone may have walked on before a later ACK.
-TICK_S = 0.25  # in which routers count a lease's time
+SERVED_S = 6  # of the router's healthy time
+REST_S = 10  # before an ended lease's address is used again
+OFFERS = 3  # addresses that may be set aside, which no table shows
+ROOMY = 5  # addresses for each row of a table
+SIDE = 6  # routers, whose share of a roomy pool is ample
 
 
-def check_answers(case: Inquiry) -> None:
-    """Without tables, the checks that read them would pass unseen."""
-    case.require("routers_ran.no_crash", not case.record.crashes, 0, " ".join(case.record.crashes))
-    for router in range(case.record.routers) if case.record.tables else []:
-        times = [0, *(table.t for table in case.record.tables if table.router == router), case.record.end]
-        for before, after in itertools.pairwise(times):
-            case.require("routers_ran.answer",
-                         after - before < 5 or not case.truth.healthy(router, after - 5, after),
-                         after, f"router {router} did not answer tidemeshctl")
+def is_new(case: Inquiry, ack: Sight) -> bool:
+    """The phone had no claim on the address, as far as any router could tell."""
+    return not case.claims.had_one(ack.address, ack.phone, ack.asked_t if ack.saw == "ack" else ack.t)
 
 
-def check_tables(case: Inquiry) -> None:
-    for table in case.tables:
-        rows = {(row.address, row.phone): row for row in table.leases if row.state in ("firm", "tentative")}
-        for hold in case.holds.all:
-            if not hold.start < table.t < table.until < hold.end - 1:
-                continue
-            if has_lost(case, hold, table.router, table.until + ASKING_S):
-                continue
-            ack, row = case.known(table.router, hold, table.t), rows.get((hold.address, hold.phone))
-            if ack and table.until < ack.t + ack.lease_s - 1:
-                died = any(epoch.fault.what in ENDS and epoch.fault.router == ack.router
-                           for epoch in case.truth.during(ack.t, table.t))
-                case.require("lease_saved.outlives_granter" if died else "lease_known.in_table",
-                             row and row.remaining_s >= ack.t + ack.lease_s - table.until - 2, table.t,
-                             f"{hold}, acknowledged at t={ack.t:.2f} by router {ack.router}, is "
-                             f"{'cut short' if row else 'missing'}")
-            stay = case.standing(hold, table.t - MERGE_S, table.until)
-            if row and row.holder and stay and case.settled(table.router, stay.router, table.t) \
-                    and case.truth.at(table.t).merged[table.router] <= table.t - MERGE_S \
-                    and not case.hidden(hold, stay, table.t) \
-                    and not (case.cloned(hold.phone, table.t) or case.cloned(hold.phone, table.until)):
-                case.require("conflict_settled.location", row.here == (table.router == stay.router), table.t,
-                             f"{hold} is at router {stay.router}; router {table.router} says here={row.here}")
+def brought(ack: Sight) -> bool:
+    return ack.named == ack.address
+
+
+def on_trust(case: Inquiry, ack: Sight) -> bool:
+    """The phone named the address and got it tentatively, while the router that hands it out may be away."""
+    return (brought(ack) or ack.saw != "ack") and not case.firm(ack) \
+        and not case.truth.whole(ack.asked_t - FLIGHT_S, ack.t + FLIGHT_S)
+
+
+def handed_out(case: Inquiry, ack: Sight) -> bool:
+    """The router chose the address, and its fragment had too many free to need those of absent routers."""
+    if ack.saw != "ack" or brought(ack) or not is_new(case, ack):
+        return False
+    most = max((len(table.leases) for table in case.readings(ack.router, ack.t - MERGE_S, ack.t)), default=0)
+    return 0 < most * ROOMY <= case.record.pool_size and all(
+        len(epoch.fragment[ack.router]) >= SIDE for epoch in case.truth.during(ack.asked_t, ack.t))
 
 
 def check_grants(case: Inquiry) -> None:
     for hold in case.holds.all:
-        ack = hold.acks[0]
-        taken = [rival for rival in hold.rivals if rival.start < ack.t and case.known(ack.router, rival, ack.t)
-                 and not case.lost(rival, ack.t + ASKING_S)]
-        case.require("lease_saved.no_second_grant", not taken, ack.t,
-                     f"router {ack.router} granted {hold} the address of {[rival.phone for rival in taken]}")
+        for ack in hold.acks:
+            taken = [rival for rival in hold.rivals
+                     if rival.start < ack.t < rival.end and case.known(ack.router, rival, ack.t)]
+            may_win = not is_new(case, ack) and (
+                any(own.may_be_firm for own in case.claims.of(hold.address, hold.phone, ack.t))
+                or not any(case.known_firm(ack.router, rival, ack.t) for rival in taken))
+            case.require("lease_saved.no_second_grant", not taken or may_win, ack.t,
+                         f"router {ack.router} gave {hold} the address of {[rival.phone for rival in taken]}")
+    case.verdict.checked.update({"lease_saved.granted_once": len(case.holds.all),
+                                 "lease_saved.own_share": sum(handed_out(case, hold.acks[0])
+                                                              for hold in case.holds.all)})
+    for first, second in case.holds.duplicates:
+        check_double(case, first, second)
+
+
+def check_double(case: Inquiry, first: Hold, second: Hold) -> None:
+    one, two = first.acks[0], second.acks[0]
+    if not is_new(case, two):
+        return
+    what = f"router {one.router} gave out {first}, and router {two.router} gave it to phone {two.phone}"
+    case.require("lease_saved.granted_once", not any(
+        case.truth.one_fragment(ack, two) and not on_trust(case, ack) and not on_trust(case, two)
+        for ack in first.acks_before(two.t)), two.t, what)
+    if two.t < one.t + one.lease_s and handed_out(case, one) and handed_out(case, two):
+        case.require("lease_saved.own_share", False, two.t, f"{what}, though both had addresses of their own")
 
 
 def check_declines(case: Inquiry) -> None:
@@ -77,113 +87,112 @@ def check_declines(case: Inquiry) -> None:
 def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
     """A DISCOVER or a solicitation names no address. So the phone can only be given another where its lease is
     unknown, or where all that routers know is that it last asked for that other one."""
-    # After a power cut, a claim from a disk that beats its own may or may not have run out.
-    if case.truth.went_dark(hold.acks[-1].t, grant.t) and case.lost(hold, grant.t):
-        return False
+    ack = case.known(grant.router, hold, hold.end)
     # A phone that is told of its earlier prefix again, while that is valid, has both.
-    if grant.saw == "advertised" and any(
-            own.address == grant.address and own.start < hold.start
-            and grant.t < own.acks[-1].t + own.acks[-1].lease_s for own in case.holds.of[hold.phone]):
-        return False
-    return bool(case.known(grant.router, hold, hold.end)) and not any(
-        (late.saw, late.phone, late.address) == ("unheard", hold.phone, grant.address)
-        and hold.acks[-1].t < min(late.t, grant.asked_t) and late.t < grant.t for late in case.holds.unheard)
-
-
-def lost_another(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
-    """It may be thrown off as another of its claims is revoked. So it may for an address that it lost before,
-    by a router that was cut off, or that is starting and has had the revocation from a disk."""
-    t = deauth.t
-    since = t - case.record.lease_s if case.truth.healthy(deauth.router, t, t) else -math.inf
-    return any(phone == hold.phone and address != hold.address and abs(t - revoked) < ASKING_S
-               for (address, phone), revoked in case.revoked.items()) or any(
-        own.refused and since < own.end <= hold.start for own in case.holds.of[hold.phone])
-
-
-def only_woken(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
-    """A silent phone with a rival is thrown off to make it ask, if its router cannot be sure of its lease."""
-    ack = case.known(refusal.router, hold, refusal.t)
-    return refusal.saw == "deauth" and (not ack or hold.kind == "Sleeper" and (
-        case.truth.went_dark(ack.t, refusal.t) or ack.t > ack.asked_t + PROMPT_S))
+    return ack is not None and not any(grant.t < claim.until if grant.saw == "advertised" else ack.t < claim.t
+                                       for claim in case.claims.of(grant.address, hold.phone, grant.t))
 
 
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
         refusals = [sight for sight in case.holds.sights[hold.phone] if sight.saw == "deauth"
-                    and hold.start < sight.t < hold.end and not lost_another(case, hold, sight)]
+                    and hold.start < sight.t < hold.end and not case.shares_credit(hold, sight.router, sight.t)]
         if hold.ending and hold.refused and (hold.ending.saw == "nak" or recognisable(case, hold, hold.ending)):
             refusals.append(hold.ending)
-        case.require("address_kept.not_refused",
-                     not refusals or met_rival(case, hold, refusals[0].router, refusals[0].t),
-                     refusals[0].t if refusals else 0, f"{hold} was turned away with no rival")
-        lost = case.lost(hold) or case.revoked.get((hold.address, hold.phone), math.inf) < hold.end + FLIGHT_S
-        if case.record.tables and not all(only_woken(case, hold, refusal) for refusal in refusals):
-            case.require("conflict_settled.not_silent", lost, refusals[0].t,
-                         f"{hold} was turned away, and no router named it a loser")
-        if hold.ending and not has_lost(case, hold, hold.acks[-1].router, hold.end + ASKING_S):
+        case.verdict.checked["address_kept.not_refused"] += not refusals
+        for refusal in refusals:
+            check_refusal(case, hold, refusal)
+        if hold.ending and not case.has_lost(hold, hold.acks[-1].router, hold.end):
             half = hold.end - hold.acks[-1].lease_s / 2
             stay = case.standing(hold, half, hold.end - FLIGHT_S)
-            served = stay and case.truth.healthy(stay.router, half, hold.end)
+            served = stay and case.truth.healthy_s(stay.router, half, hold.end) >= SERVED_S
             case.require("address_kept.renewed", not (served and hold.ending.saw == "expired"), hold.end,
                          f"{hold} lapsed at a healthy router")
 
 
-def still_firm(case: Inquiry, hold: Hold, ack: Sight) -> bool:
-    """What was firm in this fragment still is, whatever the phone has been told across a split."""
-    def stands(own: Hold) -> bool:
-        revoked = own.ending and own.ending.saw == "nak" and case.truth.must_know(
-            ack.router, own.ending._replace(lease_s=case.record.lease_s), ack.t)
-        return own is hold or own.refused and not revoked
+def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
+    t, judge = refusal.t, refusal.router
+    what = f"router {judge} turned {hold} away ({refusal.saw})"
+    rivals = case.rivals(hold, judge, t)
+    case.require("address_kept.not_refused", rivals, t, f"{what} with no rival", hold)
+    if rivals:
+        case.require("conflict_settled.firm_wins", case.betters(hold, judge, t), t,
+                     f"{what}, though its lease was firm and no rival's was", hold)
+    if case.record.tables:
+        case.require("conflict_settled.not_silent", case.named_loser(hold, t + MERGE_S), t,
+                     f"{what}, and no router named it a loser", hold)
+        before, after = case.readings(judge, t - 2, t)[-1:], case.readings(judge, t, t + 2)[:1]
+        wins = [table for table in before + after
+                if any(row.holder and row[:2] == (hold.address, hold.phone) for row in table.leases)]
+        case.require("conflict_settled.one_keeps_it", len(wins) < 2, t, f"{what}, though it wins there", hold)
 
-    told = [old for own in case.holds.of[hold.phone] if stands(own) for old in own.acks]
-    firm = [old for old in told + case.holds.unheard if old.lease_s > case.tentative_s
-            and (old.phone, old.address) == (hold.phone, hold.address) and old.t < ack.t < old.t + old.lease_s]
-    # A lease may have come sooner than it had to.
-    last = [table.leases for table in case.record.tables if table.router == ack.router
-            and ack.t - 2 * ASKING_S < table.until < ack.t][-1:]
-    listed = any(row[:3] == (hold.address, hold.phone, "firm") for leases in last for row in leases)
-    return any(listed or case.truth.must_know(router, old, ack.t)
-               for old in firm for router in case.truth.at(ack.t).fragment[ack.router])
+
+def check_naks(case: Inquiry) -> None:
+    """A small fragment refuses no lease that may be firm. Only a claim that it holds as tentative cannot be."""
+    for nak in (sight for sight in case.record.sights if sight.saw == "nak"):
+        hold = next((hold for hold in case.holds.of[nak.phone] if hold.ending is nak), None)
+        if not (hold.by_dhcp if hold else brought(nak)) or not case.small(nak.router, nak.asked_t, nak.t):
+            continue
+        tentative = any(not own.may_be_firm and nak.t < case.claims.lasts_until(own, nak.t) + ASKING_S
+                        for own in case.claims.of(nak.address, nak.phone, nak.t))
+        case.require("small_fragment.firm_not_revoked",
+                     tentative and not (hold and case.known_firm(nak.router, hold, nak.t)), nak.t,
+                     f"router {nak.router} sent phone {nak.phone} a NAK for {nak.address} among fewer than ten")
 
 
-def may_have_ended(case: Inquiry, old: Sight, ack: Sight) -> bool:
-    """A DISCOVER does not show that the old lease still runs. If it does not, the new one may not be firm."""
-    return ack.afresh and (case.truth.went_dark(old.t, ack.t) or old.t + old.lease_s < ack.t + TICK_S)
+def still_firm(case: Inquiry, ack: Sight) -> bool:
+    """A firm claim is a lease for as long as it runs, whatever the phone has heard since."""
+    return any(own.may_be_firm and ack.t < case.claims.lasts_until(own, ack.t) + ASKING_S
+               for own in case.claims.of(ack.address, ack.phone, ack.t))
 
 
 def check_kinds(case: Inquiry) -> None:
     for hold in (hold for hold in case.holds.all if hold.by_dhcp):
-        for before, ack in itertools.pairwise([None, *hold.acks]):
-            assert ack
-            what = f"router {ack.router} gave {hold} {ack.lease_s} s"
+        for ack in hold.acks:
+            what, began = f"router {ack.router} gave {hold} {ack.lease_s} s", ack.asked_t
             case.require("small_fragment.length", ack.lease_s in (case.record.lease_s, case.tentative_s), ack.t,
                          what)
-            began = ack.asked_t
-            if case.small(ack.router, began, ack.t + FLIGHT_S):
-                if not (before and case.firm(before)):
-                    case.require("small_fragment.no_new_firm",
-                                 not case.firm(ack) or still_firm(case, hold, ack), ack.t, what)
-                elif any(case.firm(old) and case.truth.must_know(ack.router, old, ack.t) for old in hold.acks
-                         if old.t < ack.t and not may_have_ended(case, old, ack)):
-                    case.require("small_fragment.renews_firm", case.firm(ack), ack.t, what)
-            elif sum(case.settled(ack.router, other, began) and case.settled(ack.router, other, ack.t)
-                     for other in case.truth.at(began).fragment[ack.router]) >= QUORUM:
+            if any(case.firm(old) and old.t < ack.t and case.truth.must_know(ack.router, old, ack.t)
+                   for old in hold.acks):
+                case.require("small_fragment.renews_firm", case.firm(ack), ack.t, what)
+            elif case.small(ack.router, began, ack.t + FLIGHT_S):
+                case.require("small_fragment.no_new_firm", not case.firm(ack) or still_firm(case, ack), ack.t,
+                             what)
+            elif owed_firm(case, ack):
                 case.require("small_fragment.large_is_firm", case.firm(ack), ack.t, what)
 
 
+def owed_firm(case: Inquiry, ack: Sight) -> bool:
+    """The fragment is settled, has ten routers, and must include the one that hands out the address."""
+    began, router = ack.asked_t, ack.router
+    return sum(case.settled(router, other, began) and case.settled(router, other, ack.t)
+               for other in case.truth.at(began).fragment[router]) >= QUORUM and (
+        case.truth.whole(began, ack.t + FLIGHT_S) or handed_out(case, ack))
+
+
+def may_be_barred(case: Inquiry, ask: Sight) -> bool:
+    """A small fragment does not answer a request for a taken address. The phone goes on to DISCOVER."""
+    return bool(ask.named) and not ask.afresh and not case.truth.whole(ask.t - MERGE_S, ask.t) and any(
+        claim.phone != ask.phone and claim.t < ask.t + ASKING_S < case.claims.lasts_until(claim, ask.t) + REST_S
+        for claim in case.claims.on[ask.named])
+
+
 def check_service(case: Inquiry) -> None:
-    """A phone that keeps asking one healthy router is answered, unless that router's pool may be full."""
+    """A phone that keeps asking one router is answered, unless that router's pool may be full."""
+    def waiting(sight: Sight) -> bool:
+        return sight.saw == "asked" and sight.router >= 0 and not may_be_barred(case, sight)
+
     for phone, sights in case.holds.sights.items():
-        for asking, run in itertools.groupby(sights, lambda sight: sight.saw == "asked"):
-            asks = list(run)
-            first = next((ask for ask in asks if ask.t >= asks[-1].t - SERVED_S - FLIGHT_S), asks[0])
-            last = asks[-1]
-            if not asking or last.router < 0 or not case.truth.healthy(last.router, first.t, last.t):
-                continue
-            hold = case.holds.hold(phone, last.t)
-            has_one = hold and case.known(last.router, hold, first.t) and not case.lost(hold, last.t)
-            full = not has_one and last.t - first.t >= SERVED_S and case.record.pool_size - OFFERS <= len(
-                {row.address for table in case.record.tables if table.router == last.router
-                 and first.t - REST_S <= table.t <= last.t for row in table.leases})
-            case.require("small_fragment.served", last.t - first.t < SERVED_S or full, first.t,
+        for asks in ([*run] for asking, run in itertools.groupby(sights, waiting) if asking):
+            first, last = asks[0], asks[-1]
+            served = case.truth.healthy_s(last.router, first.t, last.t) < SERVED_S
+            case.require("small_fragment.served", served or may_be_full(case, first, last), first.t,
                          f"phone {phone} ({last.address}) asked router {last.router} until t={last.t:.2f}")
+
+
+def may_be_full(case: Inquiry, first: Sight, last: Sight) -> bool:
+    hold = case.holds.hold(last.phone, last.t)
+    if hold and case.known(last.router, hold, first.t) and not case.has_lost(hold, last.router, last.t):
+        return False
+    tables = case.readings(last.router, first.t - REST_S, last.t)
+    return case.record.pool_size - OFFERS <= len({row.address for table in tables for row in table.leases})

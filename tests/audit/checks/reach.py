@@ -2,14 +2,16 @@
 
 import bisect
 import itertools
+from collections import Counter
 
 from ..holds import Hold, Stay
 from ..record import INTERNET, Fault, Probe
 from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM
 from ..ways import lies_on
-from .inquiry import ADOPTION_S, ASKING_S, FLIGHT_S, ROAM_S, Inquiry, has_lost
+from .inquiry import FLIGHT_S, ROAM_S, Inquiry
 
 CROSSING_S = 0.1  # Kernels forward a probe at once, and it counts where it comes out however late it is read.
+JAMMED_OUTAGE = 3  # probes in a row. A full link must drop some.
 UPSTREAM_S = 8 * 0.15  # the answers that restore a default route
 
 
@@ -20,16 +22,21 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     if not hold or not stay or case.cloned(phone, t) or nameless(case, hold, stay, t) \
             or case.hidden(hold, stay, t):
         return False
-    if merging(case, stay.router, t) and placed_across(case, hold, stay, t) \
-            or has_lost(case, hold, stay.router, t + ASKING_S):
+    if case.has_lost(hold, stay.router, t) or case.shares_credit(hold, stay.router, t):
         return False
-    # Where its lease is unknown, routers cannot tell it from another station that sends from its address.
-    if any(claim.phone != phone and claim.t < t < claim.t + ADOPTION_S
-           and not case.known(stay.router, hold, claim.t) for claim in case.unseen_on[hold.address]):
+    # A link is noted as mended just after it has begun to work.
+    merging = t < case.truth.at(t + CROSSING_S).merged[stay.router] + MERGE_S
+    return not (merging and placed_across(case, hold, stay, t) or in_dispute(case, hold, stay, t))
+
+
+def in_dispute(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
+    """A conflict that the phone may lose has 10 s to be settled, from when it arose at the phone's router."""
+    if not (betters := case.betters(hold, stay.router, t)):
         return False
-    # A duplicate also arises when a phone takes its address to where its lease is unknown.
-    arose = hold.start if not hold.rivals or case.known(stay.router, hold, t) else max(hold.start, stay.start)
-    return not any(rival.start - FLIGHT_S < t < max(rival.start, arose) + MERGE_S for rival in hold.rivals)
+    epoch = case.truth.at(t + CROSSING_S)
+    arose = max(hold.start, epoch.merged[stay.router], epoch.woke[stay.router],
+                *(min(claim.t for claim in betters if claim.phone == rival.phone) for rival in betters))
+    return t < (arose if case.known(stay.router, hold, t) else max(arose, stay.start)) + MERGE_S
 
 
 def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
@@ -43,16 +50,8 @@ def nameless(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
         and not any(awake <= sent <= t - ROAM_S for sent in case.sent[hold.phone])
 
 
-def merging(case: Inquiry, router: int, t: float) -> bool:
-    """News of a merge also comes over a link that has only just been cut, until its ends have noticed."""
-    merged = case.truth.at(t + CROSSING_S).merged  # A link is noted as mended just after it has begun to work.
-    return t < merged[router] + MERGE_S or any(
-        t < when + ROAM_S and other in case.truth.at(when - FLIGHT_S).fragment[router]
-        for other, when in enumerate(merged))
-
-
 def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
-    """Lately the address was in use across a split from here, by this phone or another.
+    """Lately the phone was across a split from here, so there is a conflict over where it is.
 
     A roam in the 2 s before the split counts, since the old router is still asking after the phone.
     """
@@ -60,20 +59,11 @@ def placed_across(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     places = {old.router for old in case.visits(hold.phone) if since < old.end <= t
               and any(old.router not in epoch.fragment[stay.router]
                       for epoch in case.truth.during(old.end, old.end + ROAM_S))}
-    places |= {claim.router for claim in case.unseen_on[hold.address] if since < claim.t < t}
-    places |= {visit.router for other in case.holds.on[hold.address] if other.phone != hold.phone
-               for visit in case.visits(other.phone) if max(since, other.start) < min(visit.end, other.end)
-               and visit.start < min(t, other.end)}
     return any(t < case.truth.joined(stay.router, place, case.truth.index(t)) for place in places)
 
 
 def may_send(case: Inquiry, probe: Probe) -> bool:
     return probe.source == INTERNET or owed(case, probe.source, probe.t)
-
-
-def joined(case: Inquiry, a: int, b: int, t: float) -> bool:
-    return (case.truth.joined(a, b, case.truth.index(t)) <= t
-            and case.truth.healthy(a, t, t + FLIGHT_S) and case.truth.healthy(b, t, t + FLIGHT_S))
 
 
 def exits(case: Inquiry, router: int, t: float) -> list[int]:
@@ -82,7 +72,7 @@ def exits(case: Inquiry, router: int, t: float) -> list[int]:
         changes = [fault for fault in case.upstream_faults if fault.router == uplink and fault.t < t + FLIGHT_S]
         return not changes or changes[-1].what == "plug" and changes[-1].t + UPSTREAM_S + ROAM_S <= t
 
-    return [uplink for uplink in case.record.uplinks if plugged(uplink) and joined(case, router, uplink, t)]
+    return [uplink for uplink in case.record.uplinks if plugged(uplink) and case.joined(router, uplink, t)]
 
 
 def blows(case: Inquiry, start: int, goal: int, t: float, taken: tuple[int, ...] = ()) -> list[Fault]:
@@ -97,20 +87,42 @@ def blows(case: Inquiry, start: int, goal: int, t: float, taken: tuple[int, ...]
                  or any(case.ways.hit(router, goal, fault) for router in (start, *taken[-1:])))]
 
 
+def jammed(case: Inquiry, t: float) -> bool:
+    return any(start < t < end + ROAM_S for start, end in case.record.jams)
+
+
 def check_reach(case: Inquiry) -> None:
+    missed: Counter[tuple[int, int]] = Counter()  # in a row, by each phone at one router or on its way out
     for probe in case.record.probes:
         t, start, goal = probe.t, probe.start, probe.goal
         if probe.forbidden or t > case.record.end - FLIGHT_S or not may_send(case, probe):
             continue
         if not (exits(case, start, t) if goal == INTERNET
-                else owed(case, probe.target, t) and joined(case, start, goal, t)):
+                else owed(case, probe.target, t) and case.joined(start, goal, t)):
             continue
         hits = blows(case, start, goal, t, probe.path)
-        if all(fault.what == "stop" for fault in hits):
+        if not hits and jammed(case, t):
+            phone = probe.source if goal == INTERNET else probe.target
+            missed[phone, goal] = 0 if probe.at >= 0 else missed[phone, goal] + 1
+            case.require("roam_reached.full_links", missed[phone, goal] < JAMMED_OUTAGE, t,
+                         "" if probe.arrived else describe(case, probe), (phone, goal))
+        elif all(fault.what == "stop" for fault in hits):
             check = ("restart.drained" if hits else "roam_reached.internet" if goal == INTERNET
                      else "roam_reached.probe")
             case.require(check, probe.arrived, t, "" if probe.arrived else describe(case, probe),
                          (probe.target, goal))
+
+
+def check_takers(case: Inquiry) -> None:
+    """No other station is handed a phone's packet by a router that knows its lease, unless it may have won."""
+    case.verdict.checked["address_kept.packets"] += len(case.record.probes)
+    for probe in (probe for probe in case.record.probes if probe.taker >= 0):
+        hold, router, t = case.holds.hold(probe.target, probe.t), probe.taken_at, probe.t
+        if hold and t < hold.end - 1 and case.known(router, hold, t - FLIGHT_S) \
+                and case.known(router, hold, t + FLIGHT_S):
+            case.require("address_kept.packets",
+                         any(claim.phone == probe.taker for claim in case.betters(hold, router, t)), t,
+                         f"router {router} handed a packet for {hold} to phone {probe.taker}")
 
 
 def describe(case: Inquiry, probe: Probe) -> str:

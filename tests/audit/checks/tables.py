@@ -1,0 +1,69 @@
+"""What every router's table says: each lease, who asked for it, and where its phone is."""
+
+import itertools
+
+from ..claims import LIVE
+from ..holds import Hold
+from ..record import Lease, Table
+from ..truth import ENDS, MERGE_S
+from .inquiry import Inquiry
+
+MUTE_S = 5
+
+
+def check_answers(case: Inquiry) -> None:
+    """Without tables, the checks that read them would pass unseen."""
+    case.require("routers_ran.no_crash", not case.record.crashes, 0, " ".join(case.record.crashes))
+    for router in range(case.record.routers) if case.record.tables else []:
+        times = [0, *(table.t for table in case.record.tables if table.router == router), case.record.end]
+        for before, after in itertools.pairwise(times):
+            case.require("routers_ran.answer", case.truth.healthy_s(router, before, after) < MUTE_S, after,
+                         f"router {router} did not answer on its control socket")
+
+
+def check_claims(case: Inquiry) -> None:
+    case.verdict.checked["lease_saved.only_by_request"] += sum(map(len, case.claims.on.values()))
+    for table, address, phone in case.claims.unasked:
+        case.require("lease_saved.only_by_request", False, table.t,
+                     f"router {table.router} gives {address} to phone {phone} for longer than it asked",
+                     (address, phone))
+
+
+def check_tables(case: Inquiry) -> None:
+    for table in case.tables:
+        rows: dict[str, list[Lease]] = {}
+        for row in (row for row in table.leases if row.state in LIVE):
+            rows.setdefault(row.address, []).append(row)
+        for hold in case.holds.all:
+            if hold.start < table.t < table.until < hold.end - 1 \
+                    and not case.has_lost(hold, table.router, table.until):
+                check_lease(case, table, hold, rows.get(hold.address, []))
+                check_place(case, table, hold, rows.get(hold.address, []))
+
+
+def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
+    ack = case.known(table.router, hold, table.t)
+    if not ack or table.until >= ack.t + ack.lease_s - 1:
+        return
+    left = max((row.remaining_s for row in rows if row.phone == hold.phone), default=None)
+    died = any(epoch.fault.what in ENDS and epoch.fault.router == ack.router
+               for epoch in case.truth.during(ack.t, table.t))
+    case.require("lease_saved.outlives_granter" if died else "lease_known.in_table",
+                 left is not None and left >= ack.t + ack.lease_s - table.until - 2, table.t,
+                 f"{hold}, acknowledged at t={ack.t:.2f} by router {ack.router}, is "
+                 f"{'missing' if left is None else 'cut short'}")
+    others = [row.phone for row in rows if row.holder and row.phone != hold.phone]
+    case.require("address_kept.holder", not others or case.betters(hold, table.router, table.until), table.t,
+                 f"a table gives the address of {hold} to phone {others}, whose claim cannot beat its own")
+
+
+def check_place(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
+    row = next((row for row in rows if row.holder and row.phone == hold.phone), None)
+    stay = row and case.standing(hold, table.t - MERGE_S, table.until)
+    if row and stay and case.joined(table.router, stay.router, table.t) \
+            and case.truth.at(table.until).merged[table.router] <= table.t - MERGE_S \
+            and not case.hidden(hold, stay, table.t) \
+            and not (case.cloned(hold.phone, table.t) or case.cloned(hold.phone, table.until)):
+        case.require("conflict_settled.location", row.place == stay.router, table.t,
+                     f"{hold} is at router {stay.router}; router {table.router} says {row.place}",
+                     (hold, stay.start))

@@ -1,0 +1,101 @@
+"""The claims that routers can have saved. Only a request makes one, and it counts even if no ACK is heard."""
+
+import bisect
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+from .holds import GRANTS, MISSED
+from .record import Record, Sight, Table
+
+LIVE = ("firm", "tentative")
+SOLICITORS = ("DualStack", "Ipv6Only")
+HELD_S = 10  # for which a router may work on a request
+ROUNDING_S = 3  # by which a table may lengthen a lease
+
+
+class Claim(NamedTuple):
+    t: float
+    until: float  # when it runs out, if no router restarts
+    phone: int
+    router: int
+    may_be_firm: bool
+    ending: Sight | None  # the RELEASE or DECLINE that cut it short
+
+    @property
+    def end(self) -> float:
+        return self.ending.t if self.ending else self.until
+
+
+def _open_requests(record: Record) -> dict[int, list[Sight]]:
+    """Each phone's requests that their router did not answer, or may have taken as a wish for a prefix."""
+    waiting: dict[tuple[int, float, int], Sight] = {}
+    for sight in record.sights:
+        exchange = sight.phone, sight.asked_t, sight.router
+        if sight.saw == "asked":
+            waiting[exchange] = sight
+        elif sight.saw in ("ack", "nak"):
+            waiting.pop(exchange, None)
+        if sight.saw in ("associated", "ack") and record.kinds and record.kinds[sight.phone] in SOLICITORS:
+            waiting[sight.phone, -sight.t, sight.router] = sight._replace(afresh=True)
+    requests = defaultdict(list)
+    for sight in sorted(waiting.values()):
+        requests[sight.phone].append(sight)
+    return requests
+
+
+class Claims:
+    def __init__(self, record: Record, tentative_s: int, starts: list[float]) -> None:
+        self.on: dict[str, list[Claim]] = defaultdict(list)  # by address
+        self.unasked: list[tuple[Table, str, int]] = []  # rows of tables that no request explains
+        self._record = record
+        self._starts = starts
+        self._endings: dict[tuple[str, int], list[Sight]] = defaultdict(list)
+        for sight in record.sights:
+            if sight.saw in ("released", "declined"):
+                self._endings[sight.address, sight.phone].append(sight)
+        for sight in (sight for sight in record.sights if sight.saw in (*GRANTS, *MISSED)):
+            by_dhcp = sight.saw != "unused" and (not record.kinds or record.kinds[sight.phone] != "Ipv6Only")
+            self._add(sight.address, sight, sight.t + sight.lease_s, not by_dhcp or sight.lease_s > tentative_s)
+        self._read_tables(_open_requests(record))
+
+    def _add(self, address: str, sight: Sight, until: float, may_be_firm: bool) -> None:
+        ending = next((end for end in self._endings[address, sight.phone] if sight.t <= end.t < until), None)
+        self.on[address].append(Claim(sight.t, until, sight.phone, sight.router, may_be_firm, ending))
+
+    def _read_tables(self, requests: dict[int, list[Sight]]) -> None:
+        """A table shows what became of a request that had no answer."""
+        explained: dict[tuple[str, int, bool], float] = {}
+        for table in self._record.tables:
+            for row in (row for row in table.leases if row.state in LIVE):
+                key = row.address, row.phone, row.state == "firm"
+                end = table.t + row.remaining_s - ROUNDING_S
+                if end <= explained.get(key, -math.inf):
+                    continue
+                explained[key] = self._latest_end(*key, table.until)
+                if end <= explained[key]:
+                    continue
+                asks = [ask for ask in requests[row.phone]
+                        if ask.t < table.until and (ask.afresh or ask.named == row.address)]
+                for ask in asks[-1:]:
+                    self._add(row.address, ask, min(end + ROUNDING_S, ask.t + HELD_S + self._record.lease_s),
+                              key[2])
+                explained[key] = self._latest_end(*key, table.until)
+                if end > explained[key]:
+                    self.unasked.append((table, row.address, row.phone))
+                    explained[key] = end + ROUNDING_S
+
+    def _latest_end(self, address: str, phone: int, firm: bool, t: float) -> float:
+        return max((self.lasts_until(claim, t) for claim in self.of(address, phone, t + 1)
+                    if claim.may_be_firm or not firm), default=-math.inf)
+
+    def of(self, address: str, phone: int, before: float) -> list[Claim]:
+        return [claim for claim in self.on[address] if claim.phone == phone and claim.t < before]
+
+    def lasts_until(self, claim: Claim, t: float) -> float:
+        """No router has a clock that runs while it is off, so a disk can bring a claim back whole."""
+        start = self._starts[max(0, bisect.bisect(self._starts, t) - 1)]
+        return max(claim.until, start + self._record.lease_s + ROUNDING_S) if start > claim.t else claim.until
+
+    def had_one(self, address: str, phone: int, t: float) -> bool:
+        return any(t < self.lasts_until(claim, t) + ROUNDING_S for claim in self.of(address, phone, t))

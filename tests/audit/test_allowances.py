@@ -1,0 +1,227 @@
+"""Each allowance from both sides of its edge, and cases that must have none."""
+
+import itertools
+
+import pytest
+
+from .checks import judge
+from .record import INTERNET, Call, Fault, Probe, Record, Sight, Spell
+from .samples import A, B, C, D, E, FIRM, TENTATIVE, ack, correct, firm_row, nak, probe, promenade, said, seen
+
+
+def fails(check: str, record: Record) -> bool:
+    record.faults.sort(key=lambda fault: fault.t)
+    return check in judge(record).broken
+
+
+def after_a_power_cut() -> Record:
+    record = correct()
+    record.faults += [Fault(t, what, router) for t, what in [(18, "kill"), (19, "start")]
+                      for router in range(12)]
+    return record
+
+
+@pytest.mark.parametrize("check, sight", [
+    ("small_fragment.renews_firm", ack(43, 1, 11, B, TENTATIVE)._replace(afresh=True)),
+    ("address_kept.not_refused", ack(65, 0, 1, D, FIRM)._replace(afresh=True)),
+    ("address_kept.not_refused", Sight(65, 0, "deauth", 1, A))])
+def test_neither_a_power_cut_nor_a_squatter_excuses_anything(check: str, sight: Sight) -> None:
+    record = after_a_power_cut()
+    record.probes = [Probe(64.9, 4, INTERNET, 5, INTERNET, forbidden="as another", alias=A)]
+    seen(sight)(record)
+    assert fails(check, record)
+
+
+@pytest.mark.parametrize("released, excused", [(11.9, False), (12.1, True)])
+def test_a_lease_that_ended_before_a_grant_is_no_rival(released: float, excused: bool) -> None:
+    record = after_a_power_cut()
+    seen(ack(6, 4, 5, A, FIRM), Sight(released - 0.5, 4, "released", 5, A), nak(65, 0, 1, A))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_disk_may_bring_a_claim_back_whole(restarted: bool) -> None:
+    record = correct()
+    record.faults += [Fault(39, "kill", 3), Fault(40, "start", 3)] * restarted
+    said(65, 7, firm_row(65, A, 0, 40, 1))(record)
+    assert fails("lease_saved.only_by_request", record) != restarted
+
+
+@pytest.mark.parametrize("named", [D, E])
+def test_a_request_with_no_answer_may_leave_a_claim_on_its_address(named: str) -> None:
+    record = correct()
+    seen(Sight(64, 4, "asked", 7, named, named=named))(record)
+    said(65, 7, firm_row(65, D, 4, 64, 7))(record)
+    assert fails("lease_saved.only_by_request", record) == (named == E)
+
+
+@pytest.mark.parametrize("t, named, lease_s, excused", [
+    (45, D, TENTATIVE, True), (45, "", TENTATIVE, False), (45, D, FIRM, False), (65, D, TENTATIVE, False)])
+def test_a_named_address_may_be_taken_on_trust_only_while_a_router_is_away(t: float, named: str, lease_s: int,
+                                                                           excused: bool) -> None:
+    record = correct()
+    seen(ack(t, 4, 2, D, FIRM), ack(t + 0.1, 5, 8, D, lease_s)._replace(named=named))(record)
+    assert fails("lease_saved.granted_once", record) != excused
+
+
+@pytest.mark.parametrize("t, named, excused", [(45, D, True), (45, "", False), (65, D, False)])
+def test_only_such_an_address_may_be_tentative_among_ten(t: float, named: str, excused: bool) -> None:
+    record = correct()
+    seen(ack(t, 4, 2, D, TENTATIVE)._replace(named=named))(record)
+    assert fails("small_fragment.large_is_firm", record) != excused
+
+
+@pytest.mark.parametrize("phone, address, excused", [(3, C, True), (4, B, False)])
+def test_a_small_fragment_refuses_only_a_claim_that_it_knows_as_tentative(phone: int, address: str,
+                                                                          excused: bool) -> None:
+    record = correct()
+    seen(nak(44, phone, 10, address))(record)
+    assert fails("small_fragment.firm_not_revoked", record) != excused
+
+
+@pytest.mark.parametrize("named, afresh, excused", [(B, False, True), (B, True, False), (D, False, False)])
+def test_a_small_fragment_may_ignore_a_request_for_a_taken_address(named: str, afresh: bool,
+                                                                   excused: bool) -> None:
+    record = correct()
+    seen(*(Sight(t, 4, "asked", 11, afresh=afresh, named=named) for t in range(33, 41)))(record)
+    assert fails("small_fragment.served", record) != excused
+
+
+@pytest.mark.parametrize("missed", [FIRM, TENTATIVE])
+def test_a_firm_claim_whose_ack_was_missed_renews_as_firm(missed: int) -> None:
+    record = correct()
+    seen(Sight(29, 4, "unheard", 5, D, missed), ack(35, 4, 11, D, FIRM))(record)
+    assert fails("small_fragment.no_new_firm", record) == (missed == TENTATIVE)
+
+
+@pytest.mark.parametrize("phone, address, excused", [(2, C, True), (1, B, False)])
+def test_a_squatter_may_take_packets_only_where_the_lease_is_unknown(phone: int, address: str,
+                                                                     excused: bool) -> None:
+    record = correct()
+    seen(Sight(43, 2, "left", 5), Sight(43.1, 2, "associated", 11), without=41)(record)
+    record.probes = [Probe(48.9, 4, INTERNET, 10, INTERNET, forbidden="as another", alias=address),
+                     probe(49, INTERNET, phone, 10, 11, False)]
+    assert fails("roam_reached.probe", record) != excused
+
+
+@pytest.mark.parametrize("rival_s", [FIRM, TENTATIVE])
+def test_only_a_firm_rival_may_take_a_firm_lease_s_packets_in_a_merge(rival_s: int) -> None:
+    record = correct()
+    seen(ack(41, 3, 10, C, rival_s), without=41)(record)
+    record.probes = [probe(t, 0, 2, 1, 5, t != 50.5) for t in (49, 50.5, 51)]
+    assert fails("roam_reached.probe", record) == (rival_s == TENTATIVE)
+
+
+@pytest.mark.parametrize("pause_s", [0.8, 5])
+def test_a_short_pause_earns_one_second(pause_s: float) -> None:
+    record = correct()
+    record.faults += [Fault(65 - pause_s, "pause", 0), Fault(65, "resume", 0)]
+    said(67, 0, firm_row(67, A, 0, 0, 1))(record)
+    assert fails("lease_saved.outlives_granter", record) == (pause_s < 5)
+
+
+def test_a_router_that_keeps_stalling_must_still_serve() -> None:
+    record = correct()
+    record.faults += [Fault(t + delay, what, 0) for t in range(55, 79, 3)
+                      for delay, what in [(0, "pause"), (0.8, "resume")]]
+    seen(*(Sight(t, 4, "asked", 0) for t in range(56, 78)))(record)
+    assert fails("small_fragment.served", record)
+
+
+@pytest.mark.parametrize("cut", [(2, 4), (3, 4)])
+def test_only_a_fault_on_its_path_gives_a_lease_more_time(cut: tuple[int, int]) -> None:
+    record = correct()
+    record.links.append((2, 4))
+    record.faults.append(Fault(66, "cut", *cut))
+    record.tables = [table for table in record.tables if table.t <= 70]
+    seen(ack(64.5, 4, 1, D, FIRM))(record)
+    record.tables = [table for table in record.tables if table.router == 7]
+    assert fails("lease_known.in_table", record) == (cut == (3, 4))
+
+
+@pytest.mark.parametrize("listed_s, excused", [(20, True), (3, False)])
+def test_a_sleeper_may_be_missed_while_two_list_it_after_a_restart(listed_s: int, excused: bool) -> None:
+    record = correct()
+    record.kinds = ["Sleeper", "Phone", "Phone", "Phone"]
+    record.stale = [Spell(10, 10 + listed_s, 0, 2)]
+    record.probes = [probe(25, INTERNET, 0, 0, 1, False)]
+    assert fails("roam_reached.probe", record) != excused
+
+
+@pytest.mark.parametrize("jammed, lost", itertools.product([False, True], [2, 3]))
+def test_full_links_may_drop_two_probes_in_a_row(jammed: bool, lost: int) -> None:
+    record = correct()
+    record.jams = [(58, 70)] * jammed
+    record.probes = [probe(62 + turn / 5, 0, 1, 1, 11, False) for turn in range(lost)]
+    assert bool(judge(record).broken) != (jammed and lost == 2)
+
+
+@pytest.mark.parametrize("shown", [False, True])
+def test_a_cut_beside_a_router_excuses_it_until_a_packet_shows_its_way(shown: bool) -> None:
+    record = promenade()
+    record.links.append((2, 4))
+    record.faults.insert(-1, Fault(57.1, "cut", 2, 4))
+    record.probes = [probe(t, INTERNET, 1, 0, 3) for t in (56, 57.2 if shown else 56.5, 58)]
+    record.probes.insert(2, Probe(57.5, INTERNET, 1, 0, 3, path=(0, 1, 2)))
+    assert fails("roam_reached.probe", record) == shown
+
+
+@pytest.mark.parametrize("echoes", [1, 2])
+def test_a_connection_may_wait_on_after_one_echo_but_not_once_it_flows(echoes: int) -> None:
+    record = promenade()
+    record.faults[14:14] = [Fault(20, "cut", 0, 1), Fault(25, "mend", 0, 1)]
+    record.calls = [Call(13, 80, 0, [*range(14, 20), *range(36, 36 + echoes), *range(45, 80)])]
+    assert fails("connections.resume", record) == (echoes == 2)
+
+
+@pytest.mark.parametrize("twin_at, excused", [(10, True), (8, False)])
+def test_a_twin_that_was_across_a_split_has_the_time_of_a_merge(twin_at: int, excused: bool) -> None:
+    record = correct()
+    record.twins = [Spell(32, 40, 0, twin_at)]
+    record.probes = [probe(t, INTERNET, 0, 0, 1, t != 50.5) for t in (49, 50.5, 51)]
+    assert fails("roam_reached.probe", record) != excused
+
+
+@pytest.mark.parametrize("tried", [False, True])
+def test_a_cut_is_on_the_way_once_a_packet_has_been_lost_over_it(tried: bool) -> None:
+    record = promenade()
+    record.links.append((2, 4))
+    record.faults.insert(-1, Fault(57.1, "cut", 2, 4))
+    record.probes = [probe(56, INTERNET, 1, 0, 3), *[Probe(57.2, INTERNET, 1, 0, 3, path=(0, 1, 2, 4))] * tried,
+                     probe(57.5, INTERNET, 1, 0, 3, False), probe(58, INTERNET, 1, 0, 3)]
+    assert fails("roam_reached.probe", record) != tried
+
+
+@pytest.mark.parametrize("roamed, excused", [(28.1, True), (27.9, False)])
+def test_a_roam_just_before_a_split_has_the_time_of_a_merge(roamed: float, excused: bool) -> None:
+    record = correct()
+    seen(Sight(20, 0, "left", 1), Sight(20.1, 0, "associated", 10), Sight(roamed, 0, "left", 10),
+         Sight(roamed + 0.1, 0, "associated", 1))(record)
+    record.probes = [probe(t, INTERNET, 0, 0, 1, t != 50.5) for t in (49, 50.5, 51)]
+    assert fails("roam_reached.probe", record) != excused
+
+
+@pytest.mark.parametrize("lost, excused", [(42.4, True), (42.6, False)])
+def test_a_silent_phone_whose_lease_was_unknown_is_owed_packets_once_it_renews(lost: float,
+                                                                               excused: bool) -> None:
+    record = correct()
+    record.faults[-1:-1] = [Fault(t, what, router, disk=disk) for t, what, disk in
+                            [(31, "kill", "kept"), (32, "start", "empty")] for router in (10, 11)]
+    record.probes = [probe(lost, INTERNET, 1, 11, 11, False)]
+    assert fails("roam_reached.probe", record) != excused
+
+
+@pytest.mark.parametrize("valid_s", [20, 10])
+def test_a_phone_may_be_told_of_an_earlier_prefix_only_while_it_is_valid(valid_s: int) -> None:
+    record, first = correct(), "100.64.0.9"
+    seen(Sight(28, 4, "advertised", 5, first, valid_s), Sight(32, 4, "advertised", 11, "100.64.0.10", 20),
+         Sight(40, 4, "advertised", 11, first, 8))(record)
+    assert fails("address_kept.not_refused", record) == (valid_s == 10)
+
+
+@pytest.mark.parametrize("told", [59, 62])
+def test_a_loser_has_the_time_of_a_merge_even_where_the_winner_renews(told: int) -> None:
+    record = correct()
+    seen(Sight(46, 3, "associated", 10), Sight(51, 2, "left", 5), Sight(51.1, 2, "associated", 10),
+         ack(51.2, 2, 10, C, FIRM), nak(told, 3, 10, C), without=71)(record)
+    assert fails("conflict_settled.loser_told", record) == (told == 62)
