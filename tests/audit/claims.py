@@ -1,17 +1,17 @@
 """The claims that routers can have saved. Only a request makes one, and it counts even if no ACK is heard."""
 
-import bisect
 import math
 from collections import defaultdict
 from typing import NamedTuple
 
 from .holds import GRANTS, MISSED
 from .record import Record, Sight, Table
+from .truth import NOTICE_S, Truth
 
 LIVE = ("firm", "tentative")
 SOLICITORS = ("DualStack", "Ipv6Only")
 HELD_S = 10  # for which a router may work on a request
-ROUNDING_S = 3  # by which a table may lengthen a lease
+ROUNDING_S = 5  # by which a table may lengthen a lease
 
 
 class Claim(NamedTuple):
@@ -45,11 +45,11 @@ def _open_requests(record: Record) -> dict[int, list[Sight]]:
 
 
 class Claims:
-    def __init__(self, record: Record, tentative_s: int, starts: list[float]) -> None:
+    def __init__(self, record: Record, tentative_s: int, truth: Truth) -> None:
         self.on: dict[str, list[Claim]] = defaultdict(list)  # by address
         self.unasked: list[tuple[Table, str, int]] = []  # rows of tables that no request explains
         self._record = record
-        self._starts = starts
+        self._truth = truth
         self._endings: dict[tuple[str, int], list[Sight]] = defaultdict(list)
         for sight in record.sights:
             if sight.saw in ("released", "declined"):
@@ -60,7 +60,11 @@ class Claims:
         self._read_tables(_open_requests(record))
 
     def _add(self, address: str, sight: Sight, until: float, may_be_firm: bool) -> None:
-        ending = next((end for end in self._endings[address, sight.phone] if sight.t <= end.t < until), None)
+        """A release ends only what its router can have heard of, and only if that router hears it."""
+        ending = next((end for end in self._endings[address, sight.phone] if sight.t <= end.t < until
+                       and self._truth.healthy(end.router, end.t, end.t + NOTICE_S)
+                       and (end.router in self._truth.at(sight.t).fragment[sight.router]
+                            or self._truth.must_know(end.router, sight, end.t))), None)
         self.on[address].append(Claim(sight.t, until, sight.phone, sight.router, may_be_firm, ending))
 
     def _read_tables(self, requests: dict[int, list[Sight]]) -> None:
@@ -94,7 +98,7 @@ class Claims:
 
     def lasts_until(self, claim: Claim, t: float) -> float:
         """No router has a clock that runs while it is off, so a disk can bring a claim back whole."""
-        start = self._starts[max(0, bisect.bisect(self._starts, t) - 1)]
+        start = self._truth.last_start(t)
         return max(claim.until, start + self._record.lease_s + ROUNDING_S) if start > claim.t else claim.until
 
     def had_one(self, address: str, phone: int, t: float) -> bool:

@@ -151,7 +151,6 @@ class Crowd:
                 self._depart(glutton)
 
         until = self.loop.now() + seconds
-        self.record.jams.append((self.loop.now(), until))
         for turn, router in enumerate(routers):
             pour(self._arrive(Glutton, router), self.record.uplinks[turn % 2], self.loop.now())
 

@@ -143,11 +143,13 @@ class District:
     @contextlib.contextmanager
     def narrowed(self) -> Iterator[None]:
         """Every link has a radio's rate, and a queue of 100 ms."""
+        began = self.now()
         self._network.set_rate(LINK_KBPS)
         yield
         for a, b in self.record.links:
             for near, far in [(a, b), (b, a)]:
                 self.routers[near].run(f"tc qdisc delete dev to-r{far} root")
+        self.record.jams.append((began, self.now()))
 
     def note_crashes(self) -> None:
         self.record.crashes += [f"router {number} ended: {self.routers[number].daemon.output()[-300:]}"

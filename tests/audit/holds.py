@@ -5,6 +5,7 @@ import itertools
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from .record import Record, Sight
 
@@ -22,11 +23,11 @@ class Hold:
     ending: Sight | None = None
     rivals: list["Hold"] = field(default_factory=list)
 
-    @property
+    @cached_property
     def start(self) -> float:
         return self.acks[0].t
 
-    @property
+    @cached_property
     def end(self) -> float:
         return min(self.acks[-1].t + self.acks[-1].lease_s, self.ending.t if self.ending else math.inf)
 

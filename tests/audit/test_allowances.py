@@ -39,6 +39,14 @@ def test_a_lease_that_ended_before_a_grant_is_no_rival(released: float, excused:
     assert fails("address_kept.not_refused", record) != excused
 
 
+@pytest.mark.parametrize("renewed_at, excused", [(11, True), (5, False)])
+def test_a_release_does_not_end_a_renewal_from_across_a_split(renewed_at: int, excused: bool) -> None:
+    record = correct()
+    seen(ack(25, 4, 5, D, FIRM), ack(35, 4, renewed_at, D, FIRM), Sight(37, 4, "released", 5, D),
+         ack(42, 5, 5, D, FIRM), nak(51, 5, 5, D))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_disk_may_bring_a_claim_back_whole(restarted: bool) -> None:
     record = correct()

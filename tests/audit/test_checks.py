@@ -56,7 +56,7 @@ DOCTORS: dict[str, Doctor] = {
     "conflict_settled.logged": lambda record: record.logs.pop(),
     "conflict_settled.loser_told": seen(without=71),
     "conflict_settled.not_silent": seen(Sight(65, 2, "deauth", 5, C)),
-    "conflict_settled.one_keeps_it": seen(nak(53, 2, 5, C)),
+    "conflict_settled.one_keeps_it": seen(nak(56, 2, 5, C)),
     "conflict_settled.reported": said(61, 2, conflicts=[]),
     "conflict_settled.same_winner": disagree,
     "lease_known.in_table": said(61, 2, [*firm_row(61, A, 0, 12, 1), *firm_row(61, B, 1, 12, 11)]),

@@ -78,9 +78,10 @@ class Truth:
                 neighbours[b].add(a)
             self.epochs.append(self._after(fault, neighbours, _fragments(neighbours, awake)))
         self._times = [epoch.t for epoch in self.epochs]
-        self.starts = [fault.t for fault in record.faults if fault.what == "start"]
+        self._starts = [-math.inf, *(fault.t for fault in record.faults if fault.what == "start")]
         self.joined = functools.cache(self._joined)
         self.duties = functools.cache(self._duties)
+        self.death = functools.cache(self._death)
         self._hops = functools.cache(self._count_hops)
 
     def _after(self, fault: Fault, neighbours: list[set[int]], fragment: list[frozenset[int]]) -> Epoch:
@@ -114,6 +115,13 @@ class Truth:
         return sum(max(0, until - max(start, epoch.t, epoch.ready[router]))
                    for epoch, until in zip(epochs, [*(epoch.t for epoch in epochs[1:]), end])
                    if epoch.fragment[router])
+
+    def last_start(self, t: float) -> float:
+        return self._starts[bisect.bisect(self._starts, t) - 1]
+
+    def _death(self, router: int, after: float) -> float:
+        return next((epoch.t for epoch in self.during(after, math.inf)[1:]
+                     if epoch.fault.what in ENDS and epoch.fault.router == router), math.inf)
 
     def whole(self, start: float, end: float) -> bool:
         """Every router was in reach of every other, and past its allowance."""
@@ -189,8 +197,9 @@ class Truth:
     def must_know(self, router: int, ack: Sight, t: float) -> bool:
         if not ack.t <= t < ack.t + ack.lease_s:
             return False
-        due = self.duties(ack)[self.index(t) - self.index(ack.t)]
-        return due.get(router, math.inf) <= t and self.healthy(router, t, t)
+        index = self.index(t)
+        epoch, due = self.epochs[index], self.duties(ack)[index - self.index(ack.t)]
+        return due.get(router, math.inf) <= t and epoch.ready[router] <= t and bool(epoch.fragment[router])
 
     def one_fragment(self, first: Sight, second: Sight) -> bool:
         """The second router was never cut off from the first one's lease, even if it had no time to hear."""

@@ -1,6 +1,7 @@
 """What every check needs: the deadlines, the verdict, and the questions that several ask of the record."""
 
 import bisect
+import functools
 import math
 from collections import Counter, defaultdict
 
@@ -46,10 +47,11 @@ class Inquiry:
         self.tentative_s = min(120, record.lease_s // 2)
         self.truth = Truth(record)
         self.holds = Holds(record)
-        self.claims = Claims(record, self.tentative_s, self.truth.starts)
+        self.claims = Claims(record, self.tentative_s, self.truth)
         self.ways = Ways(record)
         self.verdict = Verdict()
         self.require = self.verdict.require
+        self.joined = functools.lru_cache(self._joined)
         self.tables = [table for table in record.tables
                        if self.truth.healthy(table.router, table.t, table.until)]
         self._tables_of: dict[int, list[Table]] = defaultdict(list)
@@ -116,7 +118,7 @@ class Inquiry:
     def small(self, router: int, start: float, end: float) -> bool:
         return all(len(epoch.fragment[router]) < QUORUM for epoch in self.truth.during(start - FLIGHT_S, end))
 
-    def joined(self, a: int, b: int, t: float) -> bool:
+    def _joined(self, a: int, b: int, t: float) -> bool:
         return (self.truth.joined(a, b, self.truth.index(t)) <= t
                 and self.truth.healthy(a, t, t + FLIGHT_S) and self.truth.healthy(b, t, t + FLIGHT_S))
 
@@ -142,7 +144,7 @@ class Inquiry:
     def _seen_to_end(self, claim: Claim, judge: int, t: float) -> bool:
         """No router has restarted since the claim was made, and it has run out or its release is known."""
         release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
-        return self.truth.starts[max(0, bisect.bisect(self.truth.starts, t) - 1)] < claim.t and (
+        return self.truth.last_start(t) < claim.t and (
             claim.until + ROAM_S < t or bool(release and self.truth.must_know(judge, release, t)))
 
     def betters(self, hold: Hold, judge: int, t: float) -> list[Claim]:

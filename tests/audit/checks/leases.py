@@ -124,7 +124,11 @@ def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
         before, after = case.readings(judge, t - 2, t)[-1:], case.readings(judge, t, t + 2)[:1]
         wins = [table for table in before + after
                 if any(row.holder and row[:2] == (hold.address, hold.phone) for row in table.leases)]
-        case.require("conflict_settled.one_keeps_it", len(wins) < 2, t, f"{what}, though it wins there", hold)
+        # A rival may come and go between two readings.
+        beaten = any(abs(line.t - t) < ASKING_S and (line.router, found.loser) == (judge, hold.phone)
+                     for line, found in case.logged)
+        case.require("conflict_settled.one_keeps_it", len(wins) < 2 or beaten, t,
+                     f"{what}, though it wins there", hold)
 
 
 def check_naks(case: Inquiry) -> None:

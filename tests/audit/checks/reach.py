@@ -88,7 +88,7 @@ def blows(case: Inquiry, start: int, goal: int, t: float, taken: tuple[int, ...]
 
 
 def jammed(case: Inquiry, t: float) -> bool:
-    return any(start < t < end + ROAM_S for start, end in case.record.jams)
+    return any(start - CROSSING_S < t < end + CROSSING_S for start, end in case.record.jams)
 
 
 def check_reach(case: Inquiry) -> None:

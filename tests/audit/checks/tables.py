@@ -1,11 +1,12 @@
 """What every router's table says: each lease, who asked for it, and where its phone is."""
 
 import itertools
+from collections import defaultdict
 
 from ..claims import LIVE
 from ..holds import Hold
 from ..record import Lease, Table
-from ..truth import ENDS, MERGE_S
+from ..truth import MERGE_S
 from .inquiry import Inquiry
 
 MUTE_S = 5
@@ -30,11 +31,15 @@ def check_claims(case: Inquiry) -> None:
 
 
 def check_tables(case: Inquiry) -> None:
+    running: dict[int, list[Hold]] = defaultdict(list)  # in each second
+    for hold in case.holds.all if case.tables else []:
+        for second in range(int(hold.start), int(hold.end) + 1):
+            running[second].append(hold)
     for table in case.tables:
         rows: dict[str, list[Lease]] = {}
         for row in (row for row in table.leases if row.state in LIVE):
             rows.setdefault(row.address, []).append(row)
-        for hold in case.holds.all:
+        for hold in running[int(table.t)]:
             if hold.start < table.t < table.until < hold.end - 1 \
                     and not case.has_lost(hold, table.router, table.until):
                 check_lease(case, table, hold, rows.get(hold.address, []))
@@ -46,15 +51,14 @@ def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> N
     if not ack or table.until >= ack.t + ack.lease_s - 1:
         return
     left = max((row.remaining_s for row in rows if row.phone == hold.phone), default=None)
-    died = any(epoch.fault.what in ENDS and epoch.fault.router == ack.router
-               for epoch in case.truth.during(ack.t, table.t))
-    case.require("lease_saved.outlives_granter" if died else "lease_known.in_table",
-                 left is not None and left >= ack.t + ack.lease_s - table.until - 2, table.t,
-                 f"{hold}, acknowledged at t={ack.t:.2f} by router {ack.router}, is "
-                 f"{'missing' if left is None else 'cut short'}")
+    whole = left is not None and left >= ack.t + ack.lease_s - table.until - 2
+    died = case.truth.death(ack.router, ack.t) <= table.t
+    case.require("lease_saved.outlives_granter" if died else "lease_known.in_table", whole, table.t,
+                 "" if whole else f"{hold}, acknowledged at t={ack.t:.2f} by router {ack.router}, is "
+                 f"{'missing' if left is None else 'cut short'} at router {table.router}", ack)
     others = [row.phone for row in rows if row.holder and row.phone != hold.phone]
     case.require("address_kept.holder", not others or case.betters(hold, table.router, table.until), table.t,
-                 f"a table gives the address of {hold} to phone {others}, whose claim cannot beat its own")
+                 f"router {table.router} gives {hold} to phone {others}, who cannot win" if others else "", hold)
 
 
 def check_place(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
