@@ -2,15 +2,16 @@
 
 import math
 from collections import defaultdict
-from typing import NamedTuple
+from typing import Iterator, NamedTuple
 
 from .holds import GRANTS, MISSED
 from .record import Record, Sight, Table
-from .truth import NOTICE_S, Truth
+from .truth import ENDS, NOTICE_S, Truth
 
 LIVE = ("firm", "tentative")
 SOLICITORS = ("DualStack", "Ipv6Only")
 HELD_S = 10  # for which a router may work on a request
+UNWRITTEN_S = 30  # A lease file counts time only up to its latest entry.
 ROUNDING_S = 5  # by which a table may lengthen a lease
 
 
@@ -21,10 +22,15 @@ class Claim(NamedTuple):
     router: int
     may_be_firm: bool
     ending: Sight | None  # the RELEASE or DECLINE that cut it short
+    revivals: list[tuple[float, float]]  # each start of a router whose disk may have it, and its new end
 
     @property
     def end(self) -> float:
         return self.ending.t if self.ending else self.until
+
+    def lasts_until(self, t: float) -> float:
+        """As far as any table can have it at that time."""
+        return max([self.until, *(end for start, end in self.revivals if start <= t)])
 
 
 def _open_requests(record: Record) -> dict[int, list[Sight]]:
@@ -44,12 +50,23 @@ def _open_requests(record: Record) -> dict[int, list[Sight]]:
     return requests
 
 
+def _boots(record: Record) -> Iterator[tuple[float, float, str]]:
+    """Each start with a disk, and when that disk was last in use."""
+    died: dict[int, float] = {}
+    for fault in record.faults:
+        if fault.what in ENDS:
+            died[fault.router] = fault.t
+        elif fault.what == "start" and fault.router in died and fault.disk != "empty":
+            yield fault.t, record.backed_up if fault.disk == "old" else died[fault.router], fault.disk
+
+
 class Claims:
     def __init__(self, record: Record, tentative_s: int, truth: Truth) -> None:
         self.on: dict[str, list[Claim]] = defaultdict(list)  # by address
         self.unasked: list[tuple[Table, str, int]] = []  # rows of tables that no request explains
         self._record = record
         self._truth = truth
+        self._boots = list(_boots(record))
         self._endings: dict[tuple[str, int], list[Sight]] = defaultdict(list)
         for sight in record.sights:
             if sight.saw in ("released", "declined"):
@@ -65,7 +82,17 @@ class Claims:
                        and self._truth.healthy(end.router, end.t, end.t + NOTICE_S)
                        and (end.router in self._truth.at(sight.t).fragment[sight.router]
                             or self._truth.must_know(end.router, sight, end.t))), None)
-        self.on[address].append(Claim(sight.t, until, sight.phone, sight.router, may_be_firm, ending))
+        self.on[address].append(Claim(sight.t, until, sight.phone, sight.router, may_be_firm, ending,
+                                      self._revivals(sight.t, until)))
+
+    def _revivals(self, made: float, until: float) -> list[tuple[float, float]]:
+        """No router has a clock that runs while it is off, so a disk can bring a claim back whole."""
+        found = []
+        for start, written, disk in self._boots:
+            if made < written + NOTICE_S and (disk == "old" or written < until + UNWRITTEN_S):
+                until = start + self._record.lease_s + ROUNDING_S
+                found.append((start, until))
+        return found
 
     def _read_tables(self, requests: dict[int, list[Sight]]) -> None:
         """A table shows what became of a request that had no answer."""
@@ -90,16 +117,11 @@ class Claims:
                     explained[key] = end + ROUNDING_S
 
     def _latest_end(self, address: str, phone: int, firm: bool, t: float) -> float:
-        return max((self.lasts_until(claim, t) for claim in self.of(address, phone, t + 1)
+        return max((claim.lasts_until(t) for claim in self.of(address, phone, t + 1)
                     if claim.may_be_firm or not firm), default=-math.inf)
 
     def of(self, address: str, phone: int, before: float) -> list[Claim]:
         return [claim for claim in self.on[address] if claim.phone == phone and claim.t < before]
 
-    def lasts_until(self, claim: Claim, t: float) -> float:
-        """No router has a clock that runs while it is off, so a disk can bring a claim back whole."""
-        start = self._truth.last_start(t)
-        return max(claim.until, start + self._record.lease_s + ROUNDING_S) if start > claim.t else claim.until
-
     def had_one(self, address: str, phone: int, t: float) -> bool:
-        return any(t < self.lasts_until(claim, t) + ROUNDING_S for claim in self.of(address, phone, t))
+        return any(t < claim.lasts_until(t) + ROUNDING_S for claim in self.of(address, phone, t))

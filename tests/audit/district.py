@@ -92,6 +92,7 @@ class District:
         for router in self.routers:
             shutil.copytree(router.folder / "state", router.folder / "backup",
                             ignore=shutil.ignore_patterns("*.*"))
+        self.record.backed_up = self.now()
 
     def kill(self, *numbers: int) -> None:
         self.note_crashes()

@@ -46,6 +46,10 @@ class Hold:
     def acks_before(self, t: float) -> list[Sight]:
         return [ack for ack in self.acks if ack.t <= t]
 
+    def running(self, t: float) -> list[Sight]:
+        """The ACKs whose time has not run out, the latest first."""
+        return [ack for ack in reversed(self.acks) if ack.t <= t < ack.t + ack.lease_s]
+
     def __str__(self) -> str:
         return f"{self.kind} {self.phone} ({self.address})"
 

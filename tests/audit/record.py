@@ -2,6 +2,7 @@
 
 import ipaddress
 import json
+import math
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -157,6 +158,7 @@ class Record:
     pool: str
     end: float = 0
     lag_s: float = 0  # the longest that the phones were kept waiting by this machine
+    backed_up: float = math.inf  # when the old disks were copied
     uplinks: list[int] = field(default_factory=list)
     kinds: list[str] = field(default_factory=list)  # of each phone
     logs: list[Logged] = field(default_factory=list)

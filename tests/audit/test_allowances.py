@@ -47,12 +47,14 @@ def test_a_release_does_not_end_a_renewal_from_across_a_split(renewed_at: int, e
     assert fails("address_kept.not_refused", record) != excused
 
 
-@pytest.mark.parametrize("restarted", [False, True])
-def test_a_disk_may_bring_a_claim_back_whole(restarted: bool) -> None:
+@pytest.mark.parametrize("died, disk, excused", [
+    (39, "kept", True), (39, "empty", False), (11, "kept", False), (39, "old", False)])
+def test_a_disk_may_bring_a_claim_back_whole(died: int, disk: str, excused: bool) -> None:
     record = correct()
-    record.faults += [Fault(39, "kill", 3), Fault(40, "start", 3)] * restarted
+    record.backed_up = 11
+    record.faults += [Fault(died, "kill", 3), Fault(40, "start", 3, disk=disk)]
     said(65, 7, firm_row(65, A, 0, 40, 1))(record)
-    assert fails("lease_saved.only_by_request", record) != restarted
+    assert fails("lease_saved.only_by_request", record) != excused
 
 
 @pytest.mark.parametrize("named", [D, E])

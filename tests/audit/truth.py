@@ -78,7 +78,6 @@ class Truth:
                 neighbours[b].add(a)
             self.epochs.append(self._after(fault, neighbours, _fragments(neighbours, awake)))
         self._times = [epoch.t for epoch in self.epochs]
-        self._starts = [-math.inf, *(fault.t for fault in record.faults if fault.what == "start")]
         self.joined = functools.cache(self._joined)
         self.duties = functools.cache(self._duties)
         self.death = functools.cache(self._death)
@@ -115,9 +114,6 @@ class Truth:
         return sum(max(0, until - max(start, epoch.t, epoch.ready[router]))
                    for epoch, until in zip(epochs, [*(epoch.t for epoch in epochs[1:]), end])
                    if epoch.fragment[router])
-
-    def last_start(self, t: float) -> float:
-        return self._starts[bisect.bisect(self._starts, t) - 1]
 
     def _death(self, router: int, after: float) -> float:
         return next((epoch.t for epoch in self.during(after, math.inf)[1:]

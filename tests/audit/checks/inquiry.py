@@ -1,14 +1,13 @@
 """What every check needs: the deadlines, the verdict, and the questions that several ask of the record."""
 
 import bisect
-import functools
 import math
 from collections import Counter, defaultdict
 
 from .. import logs
-from ..claims import Claim, Claims
+from ..claims import ROUNDING_S, Claim, Claims
 from ..holds import Hold, Holds, Stay
-from ..record import Probe, Record, Sight, Table
+from ..record import Probe, Record, Sight, Spell, Table
 from ..truth import MERGE_S, UPSTREAM, Truth
 from ..ways import Ways
 
@@ -51,7 +50,6 @@ class Inquiry:
         self.ways = Ways(record)
         self.verdict = Verdict()
         self.require = self.verdict.require
-        self.joined = functools.lru_cache(self._joined)
         self.tables = [table for table in record.tables
                        if self.truth.healthy(table.router, table.t, table.until)]
         self._tables_of: dict[int, list[Table]] = defaultdict(list)
@@ -69,8 +67,13 @@ class Inquiry:
                 self._borrowed[probe.alias].append(probe)
             else:
                 self.sent[probe.source].append(probe.t)
+        self._stale: dict[int, list[Spell]] = defaultdict(list)
+        for listing in record.stale:
+            self._stale[listing.phone].append(listing)
         self._twins = {twin.phone: twin for twin in record.twins}
-        self._others = {hold: [claim for claim in self.claims.on[hold.address] if claim.phone != hold.phone]
+        self._others = {hold: [claim for claim in self.claims.on[hold.address] if claim.phone != hold.phone
+                               and claim.t < hold.end + MERGE_S
+                               and hold.start < claim.lasts_until(math.inf) + MERGE_S]
                         for hold in self.holds.all}
 
     def readings(self, router: int, start: float, end: float) -> list[Table]:
@@ -94,7 +97,7 @@ class Inquiry:
             return False
         seen = max(stay.start, hold.acks_before(t - ROAM_S)[-1].t)
         woke, fragment = self.truth.at(t).woke[stay.router], self.truth.at(seen).fragment[stay.router]
-        listings = [old for old in self.record.stale if old.phone == hold.phone and old.router != stay.router
+        listings = [old for old in self._stale[hold.phone] if old.router != stay.router
                     and old.t <= seen and t < old.until + MERGE_S]
         # Its router has started since, and so has no sighting to show.
         tied = seen < woke + FLIGHT_S and any(woke < old.until for old in listings)
@@ -109,16 +112,19 @@ class Inquiry:
 
     def known(self, router: int, hold: Hold, t: float) -> Sight | None:
         """The latest of the hold's ACKs that the router must know of."""
-        return next((ack for ack in reversed(hold.acks) if self.truth.must_know(router, ack, t)), None)
+        for ack in hold.running(t):
+            if self.truth.must_know(router, ack, t):
+                return ack
+        return None
 
     def known_firm(self, router: int, hold: Hold, t: float) -> bool:
         return any(ack.lease_s > self.tentative_s + 2 and self.truth.must_know(router, ack, t)
-                   for ack in reversed(hold.acks))
+                   for ack in hold.running(t))
 
     def small(self, router: int, start: float, end: float) -> bool:
         return all(len(epoch.fragment[router]) < QUORUM for epoch in self.truth.during(start - FLIGHT_S, end))
 
-    def _joined(self, a: int, b: int, t: float) -> bool:
+    def joined(self, a: int, b: int, t: float) -> bool:
         return (self.truth.joined(a, b, self.truth.index(t)) <= t
                 and self.truth.healthy(a, t, t + FLIGHT_S) and self.truth.healthy(b, t, t + FLIGHT_S))
 
@@ -136,21 +142,23 @@ class Inquiry:
 
         One that ended before the hold began is none, unless the router need not know of the hold.
         """
-        return [claim for claim in self._others[hold]
-                if claim.t < t + ASKING_S and t < self.claims.lasts_until(claim, t) + MERGE_S
-                and (hold.start < claim.end + FLIGHT_S or not self.known(judge, hold, t - FLIGHT_S)
-                     and not self._seen_to_end(claim, judge, t))]
+        claims = [claim for claim in self._others[hold]
+                  if claim.t < t + ASKING_S and t < claim.lasts_until(t) + MERGE_S]
+        known = claims and self.known(judge, hold, t - FLIGHT_S)
+        return [claim for claim in claims
+                if hold.start < claim.end + FLIGHT_S or not (known or self._seen_to_end(claim, judge, t))]
 
     def _seen_to_end(self, claim: Claim, judge: int, t: float) -> bool:
-        """No router has restarted since the claim was made, and it has run out or its release is known."""
+        """No disk can have brought the claim back, and it has run out or its release is known."""
         release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
-        return self.truth.last_start(t) < claim.t and (
-            claim.until + ROAM_S < t or bool(release and self.truth.must_know(judge, release, t)))
+        return claim.lasts_until(t) == claim.until and (
+            claim.until + ROUNDING_S < t or bool(release and self.truth.must_know(judge, release, t)))
 
     def betters(self, hold: Hold, judge: int, t: float) -> list[Claim]:
         """The rivals that may win. Where a firm lease is known, only another firm one does."""
-        return [claim for claim in self.rivals(hold, judge, t)
-                if claim.may_be_firm or not self.known_firm(judge, hold, t - FLIGHT_S)]
+        claims = self.rivals(hold, judge, t)
+        firm = claims and self.known_firm(judge, hold, t - FLIGHT_S)
+        return [claim for claim in claims if claim.may_be_firm or not firm]
 
     def named_loser(self, hold: Hold, by: float = math.inf) -> bool:
         return self._named_loser.get((hold.address, hold.phone), math.inf) < by

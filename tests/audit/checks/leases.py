@@ -137,7 +137,7 @@ def check_naks(case: Inquiry) -> None:
         hold = next((hold for hold in case.holds.of[nak.phone] if hold.ending is nak), None)
         if not (hold.by_dhcp if hold else brought(nak)) or not case.small(nak.router, nak.asked_t, nak.t):
             continue
-        tentative = any(not own.may_be_firm and nak.t < case.claims.lasts_until(own, nak.t) + ASKING_S
+        tentative = any(not own.may_be_firm and nak.t < own.lasts_until(nak.t) + ASKING_S
                         for own in case.claims.of(nak.address, nak.phone, nak.t))
         case.require("small_fragment.firm_not_revoked",
                      tentative and not (hold and case.known_firm(nak.router, hold, nak.t)), nak.t,
@@ -146,7 +146,7 @@ def check_naks(case: Inquiry) -> None:
 
 def still_firm(case: Inquiry, ack: Sight) -> bool:
     """A firm claim is a lease for as long as it runs, whatever the phone has heard since."""
-    return any(own.may_be_firm and ack.t < case.claims.lasts_until(own, ack.t) + ASKING_S
+    return any(own.may_be_firm and ack.t < own.lasts_until(ack.t) + ASKING_S
                for own in case.claims.of(ack.address, ack.phone, ack.t))
 
 
@@ -177,7 +177,7 @@ def owed_firm(case: Inquiry, ack: Sight) -> bool:
 def may_be_barred(case: Inquiry, ask: Sight) -> bool:
     """A small fragment does not answer a request for a taken address. The phone goes on to DISCOVER."""
     return bool(ask.named) and not ask.afresh and not case.truth.whole(ask.t - MERGE_S, ask.t) and any(
-        claim.phone != ask.phone and claim.t < ask.t + ASKING_S < case.claims.lasts_until(claim, ask.t) + REST_S
+        claim.phone != ask.phone and claim.t < ask.t + ASKING_S < claim.lasts_until(ask.t) + REST_S
         for claim in case.claims.on[ask.named])
 
 

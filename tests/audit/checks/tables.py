@@ -39,11 +39,14 @@ def check_tables(case: Inquiry) -> None:
         rows: dict[str, list[Lease]] = {}
         for row in (row for row in table.leases if row.state in LIVE):
             rows.setdefault(row.address, []).append(row)
+        merging = table.t < case.truth.at(table.until).merged[table.router] + MERGE_S
+        in_reach = {router for router in range(case.record.routers)
+                    if not merging and case.joined(table.router, router, table.t)}
         for hold in running[int(table.t)]:
             if hold.start < table.t < table.until < hold.end - 1 \
                     and not case.has_lost(hold, table.router, table.until):
                 check_lease(case, table, hold, rows.get(hold.address, []))
-                check_place(case, table, hold, rows.get(hold.address, []))
+                check_place(case, table, hold, rows.get(hold.address, []), in_reach)
 
 
 def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
@@ -61,12 +64,10 @@ def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> N
                  f"router {table.router} gives {hold} to phone {others}, who cannot win" if others else "", hold)
 
 
-def check_place(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
+def check_place(case: Inquiry, table: Table, hold: Hold, rows: list[Lease], in_reach: set[int]) -> None:
     row = next((row for row in rows if row.holder and row.phone == hold.phone), None)
     stay = row and case.standing(hold, table.t - MERGE_S, table.until)
-    if row and stay and case.joined(table.router, stay.router, table.t) \
-            and case.truth.at(table.until).merged[table.router] <= table.t - MERGE_S \
-            and not case.hidden(hold, stay, table.t) \
+    if row and stay and stay.router in in_reach and not case.hidden(hold, stay, table.t) \
             and not (case.cloned(hold.phone, table.t) or case.cloned(hold.phone, table.until)):
         case.require("conflict_settled.location", row.place == stay.router, table.t,
                      f"{hold} is at router {stay.router}; router {table.router} says {row.place}",
