@@ -89,7 +89,7 @@ class Claims:
         """No router has a clock that runs while it is off, so a disk can bring a claim back whole."""
         found = []
         for start, written, disk in self._boots:
-            if made < written + NOTICE_S and (disk == "old" or written < until + UNWRITTEN_S):
+            if made < min(start, written + NOTICE_S) and (disk == "old" or written < until + UNWRITTEN_S):
                 until = start + self._record.lease_s + ROUNDING_S
                 found.append((start, until))
         return found
@@ -117,8 +117,10 @@ class Claims:
                     explained[key] = end + ROUNDING_S
 
     def _latest_end(self, address: str, phone: int, firm: bool, t: float) -> float:
-        return max((claim.lasts_until(t) for claim in self.of(address, phone, t + 1)
-                    if claim.may_be_firm or not firm), default=-math.inf)
+        """A table has one row for all of a phone's claims on an address, which is firm if any is."""
+        claims = self.of(address, phone, t + 1)
+        backed = any(claim.may_be_firm or not firm for claim in claims)
+        return max(claim.lasts_until(t) for claim in claims) if backed else -math.inf
 
     def of(self, address: str, phone: int, before: float) -> list[Claim]:
         return [claim for claim in self.on[address] if claim.phone == phone and claim.t < before]

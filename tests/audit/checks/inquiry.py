@@ -12,6 +12,7 @@ from ..truth import MERGE_S, UPSTREAM, Truth
 from ..ways import Ways
 
 SHOWN = 40  # findings of each check
+COUNTED = 20  # What is plainly right needs no excuse, so only one in so many is weighed, to show a count.
 QUORUM = 10
 ROAM_S = 2
 ASKING_S = 1  # to ask every router once

@@ -8,7 +8,7 @@ from ..holds import Hold, Stay
 from ..record import INTERNET, Fault, Probe
 from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM
 from ..ways import lies_on
-from .inquiry import FLIGHT_S, ROAM_S, Inquiry
+from .inquiry import COUNTED, FLIGHT_S, ROAM_S, Inquiry
 
 CROSSING_S = 0.1  # Kernels forward a probe at once, and it counts where it comes out however late it is read.
 JAMMED_OUTAGE = 3  # probes in a row. A full link must drop some.
@@ -93,8 +93,10 @@ def jammed(case: Inquiry, t: float) -> bool:
 
 def check_reach(case: Inquiry) -> None:
     missed: Counter[tuple[int, int]] = Counter()  # in a row, by each phone at one router or on its way out
-    for probe in case.record.probes:
+    for number, probe in enumerate(case.record.probes):
         t, start, goal = probe.t, probe.start, probe.goal
+        if number % COUNTED and probe.arrived and not jammed(case, t):
+            continue
         if probe.forbidden or t > case.record.end - FLIGHT_S or not may_send(case, probe):
             continue
         if not (exits(case, start, t) if goal == INTERNET

@@ -7,7 +7,7 @@ from ..claims import LIVE
 from ..holds import Hold
 from ..record import Lease, Table
 from ..truth import MERGE_S
-from .inquiry import Inquiry
+from .inquiry import COUNTED, Inquiry
 
 MUTE_S = 5
 
@@ -35,7 +35,7 @@ def check_tables(case: Inquiry) -> None:
     for hold in case.holds.all if case.tables else []:
         for second in range(int(hold.start), int(hold.end) + 1):
             running[second].append(hold)
-    for table in case.tables:
+    for number, table in enumerate(case.tables):
         rows: dict[str, list[Lease]] = {}
         for row in (row for row in table.leases if row.state in LIVE):
             rows.setdefault(row.address, []).append(row)
@@ -43,10 +43,18 @@ def check_tables(case: Inquiry) -> None:
         in_reach = {router for router in range(case.record.routers)
                     if not merging and case.joined(table.router, router, table.t)}
         for hold in running[int(table.t)]:
+            if number % COUNTED and plainly_right(case, table, hold, rows.get(hold.address, [])):
+                continue
             if hold.start < table.t < table.until < hold.end - 1 \
                     and not case.has_lost(hold, table.router, table.until):
                 check_lease(case, table, hold, rows.get(hold.address, []))
                 check_place(case, table, hold, rows.get(hold.address, []), in_reach)
+
+
+def plainly_right(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> bool:
+    stay = case.holds.stay(hold.phone, table.t)
+    return len(rows) == 1 and rows[0].phone == hold.phone and (not stay or rows[0].place == stay.router) \
+        and all(ack.t + ack.lease_s <= table.until + rows[0].remaining_s for ack in hold.running(table.t))
 
 
 def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> None:
@@ -61,7 +69,7 @@ def check_lease(case: Inquiry, table: Table, hold: Hold, rows: list[Lease]) -> N
                  f"{'missing' if left is None else 'cut short'} at router {table.router}", ack)
     others = [row.phone for row in rows if row.holder and row.phone != hold.phone]
     case.require("address_kept.holder", not others or case.betters(hold, table.router, table.until), table.t,
-                 f"router {table.router} gives {hold} to phone {others}, who cannot win" if others else "", hold)
+                 f"router {table.router} gives {hold} to phone {others}" if others else "", hold)
 
 
 def check_place(case: Inquiry, table: Table, hold: Hold, rows: list[Lease], in_reach: set[int]) -> None:
