@@ -42,6 +42,7 @@ class Ways:
                                for offset in (-SEEN_S, 0, SEEN_S))
         paths = {path for _, path in seen[first:last]}
         # Any router on the way may turn onto a link that is cut, before its ends have noticed.
-        paths |= {path[-2:] for router in set().union(*paths) for t, path in self._lost[router, goal]
-                  if fault.what == "cut" and fault.t < t < fault.t + SEEN_S}
+        if fault.what == "cut":
+            paths |= {path[-2:] for router in set().union(*paths) for t, path in self._lost[router, goal]
+                      if fault.t < t < fault.t + SEEN_S}
         return not first < middle < last or any(lies_on(path, fault) for path in paths)

@@ -1,14 +1,18 @@
 """Two phones with one address, and two with one MAC address."""
 
+import bisect
 import math
+from typing import TypeVar
 
 from ..holds import Hold
-from ..record import Spell, Table
+from ..record import Probe, Spell, Table
 from ..truth import MERGE_S
 from .inquiry import FLIGHT_S, ROAM_S, Inquiry
 from .reach import may_send
 
 TOLD_S = 3  # for a loser that comes back, or whose router has come to another verdict
+
+T = TypeVar("T", Table, Probe)
 
 
 def check_duplicates(case: Inquiry) -> None:
@@ -20,10 +24,10 @@ def check_duplicates(case: Inquiry) -> None:
 
 def check_events(case: Inquiry) -> None:
     logged = {(line.router, found) for line, found in case.logged}
-    for table in case.tables if case.record.logs else []:
-        for found in table.conflicts:
-            case.require("conflict_settled.logged", (table.router, found) in logged, table.t,
-                         f"router {table.router} lists {found}, and did not log it")
+    listed = {(table.router, found): table.t for table in reversed(case.tables) for found in table.conflicts}
+    for (router, found), t in listed.items() if case.record.logs else []:
+        case.require("conflict_settled.logged", (router, found) in logged, t,
+                     f"router {router} lists {found}, and did not log it")
 
 
 def holder(table: Table, address: str) -> int | None:
@@ -73,10 +77,15 @@ def check_told(case: Inquiry, hold: Hold, rival: Hold) -> None:
 
 def check_clones(case: Inquiry) -> None:
     for twin in case.record.twins:
-        check_clone(case, twin)
+        check_clone(case, twin, during(case.record.tables, twin), during(case.record.probes, twin))
 
 
-def check_clone(case: Inquiry, twin: Spell) -> None:
+def during(timed: list[T], spell: Spell) -> list[T]:
+    first, last = (bisect.bisect(timed, at, key=lambda one: one.t) for at in (spell.t, spell.until))
+    return timed[first:last]
+
+
+def check_clone(case: Inquiry, twin: Spell, tables: list[Table], probes: list[Probe]) -> None:
     def due(t: float) -> int | None:
         """The first phone's router, if both phones have been in one calm fragment for long enough."""
         hold = case.holds.hold(twin.phone, t)
@@ -86,15 +95,15 @@ def check_clone(case: Inquiry, twin: Spell) -> None:
         return stay.router if stay and calm and case.settled(stay.router, twin.router, t) else None
 
     name = f"phone {twin.phone} and its twin at router {twin.router}"
-    reported = min((table.t for table in case.record.tables if twin.phone in table.clones), default=math.inf)
+    reported = min((table.t for table in tables if twin.phone in table.clones), default=math.inf)
     asked: set[int] = set()
-    for table in case.tables:
+    for table in tables:
         if (router := due(table.t)) is not None and table.router in (router, twin.router):
             asked.add(table.router)
             if len(asked) == 2:
                 case.require("clones.reported", reported <= table.t, table.t, f"{name} are not reported")
     chosen: dict[int, int] = {}  # in each epoch
-    for probe in (probe for probe in case.record.probes if probe.target == twin.phone and not probe.forbidden):
+    for probe in (probe for probe in probes if probe.target == twin.phone and not probe.forbidden):
         if due(probe.t) is not None and case.settled(probe.start, probe.goal, probe.t) \
                 and may_send(case, probe):
             first = chosen.setdefault(case.truth.index(probe.t), probe.at)
