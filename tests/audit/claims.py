@@ -10,7 +10,7 @@ from .truth import ENDS, NOTICE_S, Truth
 
 LIVE = ("firm", "tentative")
 SOLICITORS = ("DualStack", "Ipv6Only")
-HELD_S = 10  # for which a router may work on a request
+HELD_S = 16  # for which a router may work on a request
 UNWRITTEN_S = 30  # A lease file counts time only up to its latest entry.
 ROUNDING_S = 5  # by which a table may lengthen a lease
 
@@ -74,6 +74,12 @@ class Claims:
         for sight in (sight for sight in record.sights if sight.saw in (*GRANTS, *MISSED)):
             by_dhcp = sight.saw != "unused" and (not record.kinds or record.kinds[sight.phone] != "Ipv6Only")
             self._add(sight.address, sight, sight.t + sight.lease_s, not by_dhcp or sight.lease_s > tentative_s)
+        for advert in record.adverts:  # A dual-stack phone that answers a router's probe is renewed too.
+            if advert.valid_s >= tentative_s - 1 and record.kinds[advert.phone] == "DualStack" and not any(
+                    advert.t + advert.valid_s < claim.lasts_until(advert.t) + ROUNDING_S
+                    for claim in self.of(advert.address, advert.phone, advert.t + 1)):
+                self._add(advert.address, Sight(advert.t, advert.phone, "advertised", advert.router),
+                          advert.t + advert.valid_s, advert.valid_s > tentative_s + ROUNDING_S)
         self._read_tables(_open_requests(record))
 
     def _add(self, address: str, sight: Sight, until: float, may_be_firm: bool) -> None:

@@ -114,12 +114,20 @@ def test_a_squatter_may_take_packets_only_where_the_lease_is_unknown(phone: int,
     assert fails("roam_reached.probe", record) != excused
 
 
-@pytest.mark.parametrize("rival_s", [FIRM, TENTATIVE])
-def test_only_a_firm_rival_may_take_a_firm_lease_s_packets_in_a_merge(rival_s: int) -> None:
+@pytest.mark.parametrize("rival_s, lost", itertools.product([FIRM, TENTATIVE], [51.9, 52.1]))
+def test_only_a_firm_rival_may_keep_a_firm_lease_from_its_packets(rival_s: int, lost: float) -> None:
     record = correct()
     seen(ack(41, 3, 10, C, rival_s), without=41)(record)
-    record.probes = [probe(t, 0, 2, 1, 5, t != 50.5) for t in (49, 50.5, 51)]
-    assert fails("roam_reached.probe", record) == (rival_s == TENTATIVE)
+    record.probes = [probe(t, 0, 2, 1, 5, t != lost) for t in (49, 50.5, lost)]
+    assert fails("roam_reached.probe", record) == (rival_s == TENTATIVE and lost > 52)
+
+
+@pytest.mark.parametrize("thrown_off", [61.01, 61.1])
+def test_a_phone_may_be_cleared_from_a_list_just_as_it_returns(thrown_off: float) -> None:
+    record = correct()
+    seen(Sight(60, 0, "left", 1), Sight(60.1, 0, "associated", 2), Sight(60.9, 0, "left", 2),
+         Sight(61, 0, "associated", 1), Sight(thrown_off, 0, "deauth", 1, A))(record)
+    assert fails("address_kept.not_refused", record) == (thrown_off == 61.1)
 
 
 @pytest.mark.parametrize("pause_s", [0.8, 5])

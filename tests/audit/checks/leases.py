@@ -7,6 +7,7 @@ from ..record import Sight
 from ..truth import MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, QUORUM, Inquiry
 
+CLEARING_S = 0.05  # for a command to reach the access point
 DECLINED_S = 600
 SERVED_S = 6  # of the router's healthy time
 REST_S = 10  # before an ended lease's address is used again
@@ -93,10 +94,18 @@ def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
                                        for claim in case.claims.of(grant.address, hold.phone, grant.t))
 
 
+def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
+    """A router clears a phone that has roamed away from its access point's list, and may cross its return."""
+    t, router = deauth.t, deauth.router
+    stays = [stay for stay in case.holds.stays[hold.phone] if stay.router == router and stay.start <= t]
+    crossed = len(stays) > 1 and t < stays[-1].start + CLEARING_S and t < stays[-2].end + MERGE_S
+    return crossed or case.cloned(hold.phone, t) or case.shares_credit(hold, router, t)
+
+
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
         refusals = [sight for sight in case.holds.sights[hold.phone] if sight.saw == "deauth"
-                    and hold.start < sight.t < hold.end and not case.shares_credit(hold, sight.router, sight.t)]
+                    and hold.start < sight.t < hold.end and not may_be_thrown_off(case, hold, sight)]
         if hold.ending and hold.refused and (hold.ending.saw == "nak" or recognisable(case, hold, hold.ending)):
             refusals.append(hold.ending)
         case.verdict.checked["address_kept.not_refused"] += not refusals
@@ -125,7 +134,7 @@ def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
         wins = [table for table in before + after
                 if any(row.holder and row[:2] == (hold.address, hold.phone) for row in table.leases)]
         # A rival may come and go between two readings.
-        beaten = any(abs(line.t - t) < ASKING_S and (line.router, found.loser) == (judge, hold.phone)
+        beaten = any(abs(line.t - t) < ASKING_S and found[::2] == (hold.address, hold.phone)
                      for line, found in case.logged)
         case.require("conflict_settled.one_keeps_it", len(wins) < 2 or beaten, t,
                      f"{what}, though it wins there", hold)

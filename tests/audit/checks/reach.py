@@ -31,9 +31,10 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
 
 def in_dispute(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     """A conflict that the phone may lose has 10 s to be settled, from when it arose at the phone's router."""
-    if not (betters := case.betters(hold, stay.router, t)):
-        return False
     epoch = case.truth.at(t + CROSSING_S)
+    if not (betters := case.betters(hold, stay.router, t)):
+        # A merge still brings a second location for the address.
+        return t < epoch.merged[stay.router] + ROAM_S and bool(case.rivals(hold, stay.router, t))
     arose = max(hold.start, epoch.merged[stay.router], epoch.woke[stay.router],
                 *(min(claim.t for claim in betters if claim.phone == rival.phone) for rival in betters))
     return t < (arose if case.known(stay.router, hold, t) else max(arose, stay.start)) + MERGE_S
