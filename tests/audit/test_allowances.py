@@ -114,6 +114,16 @@ def test_a_squatter_may_take_packets_only_where_the_lease_is_unknown(phone: int,
     assert fails("roam_reached.probe", record) != excused
 
 
+@pytest.mark.parametrize("squatted", [False, True])
+def test_a_phone_from_across_a_split_is_made_to_ask_only_beside_a_squatter(squatted: bool) -> None:
+    record = correct()
+    seen(Sight(43, 2, "left", 5), Sight(43.1, 2, "associated", 11), Sight(44, 2, "deauth", 11, C),
+         without=41)(record)
+    record.tables = []
+    record.probes = [Probe(31, 4, INTERNET, 10, INTERNET, forbidden="as another", alias=C)] * squatted
+    assert fails("address_kept.not_refused", record) != squatted
+
+
 @pytest.mark.parametrize("rival_s, lost", itertools.product([FIRM, TENTATIVE], [51.9, 52.1]))
 def test_only_a_firm_rival_may_keep_a_firm_lease_from_its_packets(rival_s: int, lost: float) -> None:
     record = correct()

@@ -167,7 +167,7 @@ class Inquiry:
     def has_lost(self, hold: Hold, judge: int, t: float) -> bool:
         return self.named_loser(hold, t + ASKING_S) and bool(self.betters(hold, judge, t))
 
-    def shares_credit(self, hold: Hold, router: int, t: float) -> bool:
-        """Its lease is unknown at the router, and another station has just sent from its address too."""
-        return any(t - MERGE_S < probe.t < t + FLIGHT_S for probe in self._borrowed[hold.address]) \
+    def shares_credit(self, hold: Hold, router: int, t: float, within: float = MERGE_S) -> bool:
+        """Its lease is unknown at the router, and another station has lately sent from its address too."""
+        return any(t - within < probe.t < t + FLIGHT_S for probe in self._borrowed[hold.address]) \
             and not self.known(router, hold, t - ROAM_S)

@@ -99,7 +99,8 @@ def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     t, router = deauth.t, deauth.router
     stays = [stay for stay in case.holds.stays[hold.phone] if stay.router == router and stay.start <= t]
     crossed = len(stays) > 1 and t < stays[-1].start + CLEARING_S and t < stays[-2].end + MERGE_S
-    return crossed or case.cloned(hold.phone, t) or case.shares_credit(hold, router, t)
+    # A station that has gone silent may only be asleep.
+    return crossed or case.cloned(hold.phone, t) or case.shares_credit(hold, router, t, case.record.lease_s)
 
 
 def check_endings(case: Inquiry) -> None:
