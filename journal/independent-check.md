@@ -9,13 +9,13 @@ unseen. `tests/audit/` is a second opinion, written from the promises and the ma
 
 ## What it does
 
-21 daemons stand on a 3 by 7 grid of veth links, with two uplinks, a /24 pool and 40 s leases. 170 residents, replaced as
-they go, and 48 visitors at each split speak raw DHCP, ARP and neighbour discovery through TAP devices. They roam, reconnect,
-renew, release and vanish. A quarter are dual-stack, 8% speak only IPv6, 11% sleep and 1% decline. Every 15 s one gets a twin,
-every 4 s an impostor uses another's address, and about 20 hold kernel TCP connections.
+21 daemons stand on a 3 by 7 grid of veth links, with two uplinks and 40 s leases. Odd seeds have a tight pool, a /24, and even ones a roomy /21.
+170 residents, replaced as they go, and 48 visitors at each rush speak raw DHCP, ARP and neighbour discovery through TAP devices. They roam, reconnect by
+INIT-REBOOT or DISCOVER, renew, release and vanish. A quarter are dual-stack, 8% speak only IPv6, 11% sleep, 5% leak packets from a second address and 1% decline.
+Every 15 s one gets a twin. Every 5 s one station sets another's address by hand, and one more asks for it from a stale lease file. About 20 hold kernel TCP connections.
 
-Each phone is probed five times a second, every router's leases and conflicts are read about once a second, and the daemons' logs are
-timed as they grow. A full run takes 7 to 10 minutes, and judges about 190,000 probes with 40 checks. The seed fixes the faults and the
+Each phone is probed five times a second, every router's leases, locations and conflicts are read once a second, and the daemons' logs are
+timed as they grow. A full run takes 12 minutes, and 2 more to judge 780,000 probes and 14,000 tables with 46 checks. The seed fixes the faults and the
 draws, not the timing.
 
 | Act | Faults |
@@ -24,7 +24,12 @@ draws, not the timing.
 | `pause`, `flap` | Three routers are stopped for up to 15 s; three links at a time are cut and mended |
 | `blackout`, `dawn` | All are killed, and their kernel state is removed. They return together, or one side first. |
 | `split` | One side has 1 to 9 routers, and one link heals first |
-| `clash` | Sides of 10 and 11 grant the same addresses, which then meet in a fragment of 8 |
+| `clash` | A split into 10 and 11 outlasts a lease, so both sides give firm leases on one address. These meet in a fragment of 8. |
+| `rift` | One side of a split loses power, and has visitors once it is back |
+| `relics` | Four routers return with old or empty disks, and then one with an old disk while it is cut off |
+| `stall` | Three routers stop for 0.8 s in every 3 s, and new phones come to them |
+| `crawl` | Every router runs for 20 ms in each 120, out of phase, while visitors at both ends want the same addresses. Nothing is excused. |
+| `jam` | Links are held to 2 Mbit/s, and four stations each get and send 2.5 Mbit/s, through a rush, a split and a merge |
 | `mayhem`, `gale` | Crashes during a split; faults of every kind overlapping |
 | `restart`, `rekey`, `upstream` | Clean stops; a change of key; an uplink loses the internet |
 | `ferry` | Everyone walks to three routers, and another dies at the peak |
@@ -42,9 +47,47 @@ draws, not the timing.
 - **A daemon that the machine holds up is paused.** On a busy machine one got no CPU for 0.65 s, and its neighbours rightly gave it up.
   One that is runnable or in a kernel wait for 0.2 s now counts as paused. More than three such pauses void the run.
 
+## Made strict, for the new ownership rule
+
+By 0.2.0 the audit had about twenty allowances, and most described the router's guesses about who still used a lease. That hid the thefts that
+the new rule was written to end. The checks were rewritten from the promises, before the new router could be run, around one idea: a *claim* exists only where a phone
+asked for it. A phone may be refused only if another phone's claim overlapped its lease, and only by a firm one where its own is known to be firm.
+[The list](../tests/audit/promises.md#allowances) has the allowances that are left, each with its reason.
+
+| Deleted | What is demanded now |
+|---|---|
+| A station that sends from an address may be adopted; a lease from a disk yields to it | It never gets a claim, a known lease's packets, or its own packets out |
+| After a power cut a DISCOVER may get another address, or a tentative lease; so may one in a lease's last quarter second | The same address, and firm |
+| A sleeper may be thrown off to wake it, or for another of its claims, or for a loss long ago | No deauthentication without a rival |
+| A verdict has 10 s again when a phone returns; a third phone's win, or a router's late start, ends the duty to report | Every router that must hold both leases reports them |
+| Two firm leases may both stay in use among fewer than ten; a NAK there is fine if ten once heard of both | The loser is thrown off in 10 s, and gets no NAK |
+| A revocation is final, so a phone's own earlier loss is a rival | Only another phone's claim is |
+| Any rival, even a tentative one, excuses 10 s of packets | Only one that may win |
+| Any fault in the fragment gives a lease 5 s more to spread, and any pause earns 5 s | Only a fault on a shortest path; a pause under 5 s earns 1 s |
+| A table need only say whether a phone is *here* | Every table names the phone's router |
+
+**The strict audit fails on 0.2.0** (9e51378; seeds 101 and 102, every act), in 20 and 18 checks. In all it found over 1,000 claims that nobody had asked for, 11 leases that a table gave to a
+claim which could not beat them, 9 addresses granted twice in one fragment, 1 taken from the other side of a split, 79 NAKs among fewer than ten, 13 phones left unserved,
+and phones cut off by one stray packet.
+
 ## Runs
 
-Fresh seeds, each run once, six to thirteen at a time on 8-core virtual machines. "Held" is by the checks as they then were, so the rows
+Each seed ran once, four at a time on a machine that other work kept overloaded. None was void.
+
+| Router at | Seeds | Held | What broke |
+|---|---|---|---|
+| 4fde992 | 11, 12, 13 and 15, with three or four acts each | 0 of 4 | Clones; a declined address; tentative leases among ten; a DISCOVER unanswered; a prefix cut short; a sleeper |
+| 4796b68 | 21 and 23 | 0 of 2 | The same; an address granted twice; an expired lease that won; prefixes not withdrawn |
+
+## Old lease files
+
+Twelve daemons of each earlier release, one of them cut off, granted 190 firm and 40 tentative leases, with renewals, releases, declines and five conflicts. They were killed, and each
+disk was opened twice, alone: by its own release, and by the new router (4fde992). For both 9e51378 and acf87a9, all twelve tables were equal in
+addresses, phones, states and time left, and each of the 230 leases was on a disk. The new router renewed one, kept another from a stranger, and lost none when it rewrote the file and restarted.
+
+## Runs up to 0.2.0
+
+From here on, this page is about the first router and the first checks. Fresh seeds, each run once, six to thirteen at a time on 8-core virtual machines. "Held" is by the checks as they then were, so the rows
 do not measure the router alone. A short run is the one in `./test`: `--acts clash crash blackout`.
 
 | Router at | Full runs held | Short | Aimed | What broke |
@@ -235,6 +278,6 @@ These were accepted by reading. Most come with a scenario that needs the allowan
 
 ## What it does not cover
 
-- Scale, link rates, delay and the figures; NAT; rate limits; failing disks; the control socket's events.
+- Scale, link delay (the kernel here has no netem) and the figures; NAT; rate limits; failing disks; the control socket's events.
 - A kill keeps the page cache, so a missing `fsync` would pass. The simulator, and runs on several machines, lose unsynced writes.
-- About four leases in ten have a rival at some time, and such a phone may be refused so long as a router names it the loser.
+- Which of two firm leases should win, and which router hands out an address: neither can be seen from outside.
