@@ -125,6 +125,11 @@ void Borrower::on_timeout(const Environment& env) {
   if (silences_ < UINT8_MAX) ++silences_;
 }
 
+void Borrower::reject(Environment& env) {
+  if (!among(passed_, *lender_)) passed_.push_back(*lender_);
+  give_back(env);
+}
+
 void Borrower::give_back(Environment& env) {
   if (lender_) env.send(*lender_, GiveBack{borrow_.ticket});
   lender_.reset();

@@ -33,6 +33,8 @@ class Borrower {
     if (lender_ && env.now() > asked_ + kLongestTransit / 3) give_back(env);
   }
   void give_back(Environment& env);
+  // The loan is of no use. Its lender would offer the same again until its table has caught up.
+  void reject(Environment& env);
   // The loan is in a claim now, and must not be given back.
   void spend() { *this = {}; }
 

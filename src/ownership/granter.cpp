@@ -184,8 +184,7 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   const LeaseRequest& request = exchange.request;
   exchange.borrower.expire(env);
   const auto address = address_for(env, exchange);
-  if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
-    exchange.borrower.give_back(env);
+  if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address) exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
   if (standing.barred()) return refuse(env, exchange, standing);
   if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
