@@ -43,13 +43,11 @@ void Advertiser::on_frame(const Frame& frame) {
 
   phone->unheard = false;
   if (link_local(*frame.source6)) phone->link_local = frame.source6;
-  const bool newly_barred = barred && phone->withdrawn != frame.address;
-  // Some router advertised it, so it is withdrawn like one of this router's.
-  if (newly_barred) std::tie(phone->advertised, phone->lease_ends) = std::pair(frame.address, kNever);
+  if (barred) on_barred(mac, *frame.address);
   const bool newly_wanted = wants && context_.now >= phone->wanted_until;
   if (newly_wanted) phone->wanted_from = context_.now + kDhcpHeadStart;
   if (wants) phone->wanted_until = context_.now + kWantLifetime;
-  if (solicits || newly_barred || newly_wanted) schedule(mac, *phone, 0s);
+  if (solicits || newly_wanted) schedule(mac, *phone, 0s);
   if (asks && held && needs_renewal(*held))
     request(*phone, {mac, LeaseRequest::Kind::renewing, held->address});
 }
@@ -62,6 +60,14 @@ void Advertiser::on_greeting(Mac mac) {
   phone.unheard = false;
   if (authority_.hosted(mac))
     schedule(mac, phone, std::max(phone.last_advertised + kLeastGap, context_.now) - context_.now);
+}
+
+void Advertiser::on_barred(Mac mac, Ipv4 address) {
+  Phone* phone = track(mac, kMaxWithStrangers);
+  if (!phone || phone->withdrawn == address) return;
+  phone->advertised = address;
+  phone->lease_ends = kNever;
+  schedule(mac, *phone, 0s);
 }
 
 void Advertiser::on_granted(Mac mac, Ipv4 address, Seconds lease) {
@@ -153,7 +159,7 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);
     // It may have walked on, and would never hear of the lease.
     if (now >= phone.wanted_from) probe(mac);
-  } else if (lost) {
+  } else if (phone.withdrawn && now + kAdvertisedLifetime < phone.withdrawn_until + 1min) {
     schedule(mac, phone, 1min);  // time to come back and be renumbered
   } else {
     phones_.erase(mac);

@@ -21,6 +21,8 @@ class Advertiser {
   void on_frame(const Frame& frame);
   // It has asked for the gateway's IPv4 address, as it does after a roam.
   void on_greeting(Mac phone);
+  // Some router may have advertised that address to it.
+  void on_barred(Mac phone, Ipv4 address);
   void on_granted(Mac phone, Ipv4 address, Seconds lease);
   void on_hosting_changed(Mac phone);
   // The phone's lease, if it was got here by a solicitation.

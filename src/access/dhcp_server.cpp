@@ -85,14 +85,16 @@ void DhcpServer::grant(Mac phone, Ipv4 address, Seconds lease) {
   exchanges_.erase(phone);
 }
 
-void DhcpServer::refuse(Mac phone) {
+std::optional<Ipv4> DhcpServer::refuse(Mac phone) {
   const Exchange* exchange = find(phone);
-  if (!exchange || !exchange->request) return;
+  if (!exchange || !exchange->request) return std::nullopt;
+  const LeaseRequest request = *exchange->request;
   // A DISCOVER has no negative answer.
   if (exchange->message.type == DhcpType::request) {
     send(exchange->message, {.type = DhcpType::nak}, "dhcp_naks");
   }
   exchanges_.erase(phone);
+  return request.has_no_lease() ? std::nullopt : request.address;
 }
 
 bool DhcpServer::busy(Mac phone) const { return find(phone) != nullptr; }

@@ -21,7 +21,8 @@ class DhcpServer {
   void on_message(const DhcpMessage& message, std::optional<Ipv4> solicited);
   void offer(Mac phone, Ipv4 address);
   void grant(Mac phone, Ipv4 address, Seconds lease);
-  void refuse(Mac phone);
+  // Gives the address that the phone said it had, if it did.
+  std::optional<Ipv4> refuse(Mac phone);
 
   // The phone is in the middle of getting or renewing a lease.
   bool busy(Mac phone) const;

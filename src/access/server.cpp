@@ -63,7 +63,10 @@ class Server::Parts {
   }
 
   void offer(Mac phone, Ipv4 address) { dhcp_.offer(phone, address); }
-  void refuse(Mac phone) { dhcp_.refuse(phone); }
+  void refuse(Mac phone) {
+    const auto address = dhcp_.refuse(phone);
+    if (address && advertiser_) advertiser_->on_barred(phone, *address);
+  }
 
   void on_hosting_changed(Mac phone) {
     if (advertiser_) advertiser_->on_hosting_changed(phone);

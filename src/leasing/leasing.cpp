@@ -37,7 +37,7 @@ void Leasing::on_caught_up() {
   }
   const std::vector<Claim> disk = helpers_.store.recall();
   for (const Claim& record : disk) table_.clock().observe(record.renewed);
-  ownership_.on_caught_up(*this, disk, restarted);
+  ownership_.on_caught_up(*this, disk, restarted && !std::exchange(has_caught_up_, true));
 }
 
 void Leasing::on_ready() {
@@ -46,6 +46,12 @@ void Leasing::on_ready() {
   });
   save_ring();
   ownership_.on_ready(*this);
+}
+
+void Leasing::on_late(Duration late) {
+  if (late < ownership::Ring::kAbsentAfter * 3 / 4 || !readiness_.caught_up()) return;
+  ownership_.granter.on_paused(*this);
+  ownership_.steward.on_paused(*this);
 }
 
 void Leasing::save_ring() {

@@ -32,6 +32,8 @@ class Leasing final : ownership::Environment {
 
   void on_caught_up();
   void on_ready();
+  // The router has been called this much later than it asked to be.
+  void on_late(Duration late);
   void on_next_hop_changed(Anchor anchor);
   void on_claim_merged(const Claim& record);
   void on_message(RouterId from, const Message& message) { ownership_.on_message(*this, from, message); }
@@ -87,6 +89,7 @@ class Leasing final : ownership::Environment {
   std::vector<Message> to_self_;                // two at most for each open exchange
   Timer to_self_timer_;
   Timer ring_timer_;
+  bool has_caught_up_ = false;  // it does so again after a long pause, which loses nothing
 };
 
 }  // namespace tidemesh::leasing

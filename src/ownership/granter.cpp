@@ -112,6 +112,13 @@ void Granter::on_ready(Environment& env) {
   for (const Mac phone : phones) on_timeout(env, phone);
 }
 
+void Granter::on_paused(Environment& env) {
+  for (auto& [phone, exchange] : exchanges_) {
+    exchange.borrower.give_back(env);
+    env.wake(phone, 0s);
+  }
+}
+
 void Granter::on_timeout(Environment& env, Mac phone) {
   Exchange* exchange = find(env, phone);
   if (exchange == nullptr) return;
@@ -184,7 +191,8 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   const LeaseRequest& request = exchange.request;
   exchange.borrower.expire(env);
   const auto address = address_for(env, exchange);
-  if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address) exchange.borrower.reject(env);
+  if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
+    exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
   if (standing.barred()) return refuse(env, exchange, standing);
   if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
@@ -219,7 +227,12 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
 void Granter::refuse(Environment& env, Exchange& exchange, const Standing& standing) {
   const LeaseRequest request = exchange.request;
   if (!request.has_no_lease()) env.report_barred(request.phone, *request.address);
-  const bool may_be_firm = standing.own ? standing.own->firm() : !request.has_no_lease();
+  // Its first NAK may have been lost.
+  const bool refused = std::ranges::any_of(env.claims_at(*request.address), [&](const Claim& record) {
+    return record.phone == request.phone && record.state == Claim::State::revoked &&
+           env.since(record.ended_at) < table::kRest;
+  });
+  const bool may_be_firm = standing.own ? standing.own->firm() : !request.has_no_lease() && !refused;
   if (may_be_firm) confirm(env, exchange);
   if (may_be_firm && exchange.quorum == Quorum::asked) return;
   const bool allowed = !may_be_firm || exchange.quorum == Quorum::ten;

@@ -23,6 +23,8 @@ class Granter {
   void on_release(Environment& env, Mac phone, Ipv4 address);
   void on_decline(Environment& env, Mac phone, Ipv4 address);
   void on_ready(Environment& env);
+  // A stand-in knows nothing of the loans that were waiting here.
+  void on_paused(Environment& env);
 
   void on_message(Environment& env, RouterId from, const Loan& loan);
   void on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten);

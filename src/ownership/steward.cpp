@@ -58,8 +58,8 @@ bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone) const {
 }
 
 bool Steward::may_lend(const Environment& env, Ipv4 address, Mac phone) const {
-  return !reserved(env, address, phone) &&
-         (env.standing(phone, address).wins() || vacant(env, address, phone));
+  return env.standing(phone, address).wins() ||
+         (!reserved(env, address, phone) && vacant(env, address, phone));
 }
 
 std::optional<Ipv4> Steward::draw(Environment& env, Mac phone, Grade grade) const {
@@ -130,9 +130,16 @@ void Steward::on_saved(Environment& env, const Claim& loan) {
 }
 
 void Steward::on_caught_up(Environment& env, bool restarted) {
-  if (restarted && !open_ && env.keeps(Safeguard::wariness)) wary_until_ = env.now() + kLongestTransit;
+  if (restarted && env.keeps(Safeguard::wariness)) wary_until_ = env.now() + kLongestTransit;
   end_loans(env, [&](const Lent& lent) { return fulfilled(env, lent.claim); });
   introduce(env, false);
+}
+
+// Its routes are stale until its neighbours have been heard again.
+void Steward::on_paused(Environment& env) {
+  open_ = repeated_ = false;
+  introductions_ = {};
+  env.wake(std::nullopt, kLongestRetry);
 }
 
 void Steward::on_timeout(Environment& env) { introduce(env, true); }
@@ -166,7 +173,7 @@ void Steward::on_message(Environment& env, RouterId from, const Introduce& intro
   for (; offset < arc.size && welcome.reserved.size() < kPage; ++offset) {
     const Ipv4 address = ring.at(arc, offset);
     const auto add = [&](const Claim& claim) {
-      if (welcome.reserved.size() < kPage + kPage / 2)
+      if (welcome.reserved.size() < kPage + kPage / 4)
         welcome.reserved.push_back({address, claim.phone, claim.nonce, claim.renewed});
     };
     // An older claim has reached the newcomer by the flood.

@@ -16,6 +16,8 @@ class Steward {
   // `restarted`: others knew an earlier run of this router, whose last loans a lost disk would have
   // forgotten.
   void on_caught_up(Environment& env, bool restarted);
+  // Another router may have stood in for this one, which must take its arc back as after a start.
+  void on_paused(Environment& env);
   // Also for when the router becomes ready.
   void on_timeout(Environment& env);
 

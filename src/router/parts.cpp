@@ -51,10 +51,12 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
 
 Router::Parts& Router::Parts::at(Time now) {
   context.now = now;
-  if (now > due_ + kPause) {
+  if (now <= due_) return *this;
+  const Duration late = now - std::exchange(due_, now);
+  leases.on_late(late);
+  if (late > kPause) {
     context.count("pauses");
     readiness.on_paused();
-    due_ = now;
   }
   return *this;
 }

@@ -76,6 +76,16 @@ TEST_F(Misbehaving, NothingThatItSaysTakesAnothersAddressOrRoute) {
   EXPECT_THAT(ousted, testing::Not(testing::Contains(phone(1))));
 }
 
+TEST_F(Misbehaving, ThePrefixOfAnAddressThatItWasRefusedIsDeprecated) {
+  hear(arp(1, phone(2), kHeld, kGateway));
+  hear(ping6(phone(2), address6(9)));
+  hear(naming(DhcpType::request, phone(2), address(10)).frame());
+  wait(3s);
+  const Buffer deprecated = Writer().zeros(12).put(Prefix::of(address6(9), 64).bytes).take();
+  const Buffer all = sent.take();
+  EXPECT_NE(std::search(all.begin(), all.end(), deprecated.begin(), deprecated.end()), all.end());
+}
+
 TEST_F(Misbehaving, ExchangesThatItKeepsOpenLeaveRoomForARenewal) {
   for (uint16_t stations = 2000; stations <= 7000; stations += 1000) {
     for (uint16_t number = 2; number < stations; ++number) {

@@ -269,6 +269,24 @@ struct TenRouters : Street {
   TenRouters() : Street(10) {}
 };
 
+struct TenDualStackRouters : Street {
+  TenDualStackRouters() : Street(10, true) {}
+};
+
+TEST_F(TenDualStackRouters, ARefusedPrefixIsWithdrawnEvenIfItsWinnerHasGone) {
+  const Phone& winner = join(1, kAddress, 0);
+  run(1s);
+  Phone& loser = stranger(2, kAddress);
+  roam(loser, 2);
+  ask_for_lease(loser);
+  run(1s);
+  send(winner, Dhcp{.type = DhcpType::release, .ciaddr = kAddress}.frame());
+  run(1s);
+  join(2, kOther, 2);
+  run(1s);
+  EXPECT_EQ(loser.prefixes, 2);
+}
+
 TEST_F(TenRouters, AFirmLeaseKnownOnlyFromItsWitnessStaysFirmAmongNine) {
   Phone& guest = join(1, kAddress, 0);
   cut(0);
