@@ -1,5 +1,7 @@
 # Choosing addresses
 
+This is 0.2.0. [one-ownership-rule.md](one-ownership-rule.md) says what replaced much of it, and why.
+
 ## The problem
 
 Two sides of a split grant thousands of leases with no word of each other. Each address that both pick costs a phone

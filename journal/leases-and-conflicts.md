@@ -1,5 +1,7 @@
 # Claims, firm leases and conflicts
 
+This is 0.2.0. [one-ownership-rule.md](one-ownership-rule.md) says what replaced much of it, and why.
+
 ## The problem
 
 Routers grant on both sides of a split, restart with any disk, and have no clock to trust. Yet no acknowledged lease

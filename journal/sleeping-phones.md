@@ -1,5 +1,7 @@
 # Sleeping phones
 
+This is 0.2.0. [one-ownership-rule.md](one-ownership-rule.md) says what replaced much of it, and why.
+
 ## The problem
 
 The phone decides where it is, by answering ARP. A sleeping phone answers nothing. It cannot take back a route that went to another phone

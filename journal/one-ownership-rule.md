@@ -1,0 +1,87 @@
+# One rule for who owns an address
+
+This replaces most of [leases-and-conflicts.md](leases-and-conflicts.md), [addresses.md](addresses.md) and
+[sleeping-phones.md](sleeping-phones.md), which describe 0.2.0 (9e51378).
+
+## How the old design failed
+
+0.2.0 wanted three things: a winner that is a pure function of the claims, revocations that are final, and that a claim known only from a
+disk evict nobody. They cannot all hold. To meet the third, a router had to guess whether a silent phone still used its lease. Each guess needed an
+exception, and it ended with 76 named durations, 18 places that wrote claims, and recalled, stretched, sure and adopted claims.
+
+20,000 explorer seeds passed, because the checks mirrored the guesses. Yet on real daemons a station with a static address took a firm lease after a granter's
+crash, a late ACK or a power cut, nearly every time. On slow hops one fragment granted 6 to 166 addresses twice, since a silent steward counted as a yes.
+With [strict checks](strict-checks.md), the old router fails 19% of the explorer's seeds.
+
+## What replaced it
+
+The last two wishes are dropped. A saved claim is a lease, and a station is served, on credit or barred as the table says. The rest of the design is the
+answer to one question: how can only one router hand out an address, with no timer shorter than minutes?
+
+**Who asks whom.** Three shapes were weighed.
+
+| Option | Outcome |
+|---|---|
+| Offer from the table at once, and ask the steward at the REQUEST | Not built. In `arrivals` about 200 draws are in flight among some 3,000 free addresses nearby, so one offer in 20 would end in a NAK. |
+| Loans of several addresses in advance, as in 0.2.0 | Not built again. An unused address must then be kept for minutes, and a /28 would not fill. |
+| **One loan for one phone, asked for at the DISCOVER, beside the confirmation** | Chosen. New, wished-for and named addresses, promotions and risky renewals all use the same message. |
+
+The guess was that a round trip for each phone would cost DHCP time. It gained: in the simulator's `arrivals` at 300 routers (seed 7), the median went from
+56 to 40 ms and p99 from 157 to 119 ms. A confirmation no longer carries addresses, so it starts at the DISCOVER and one ballot serves everyone. Flash wear in that
+burst rose from 157 to 204 MB a day, since a lender saves each loan.
+
+**Ring changes.** A newcomer's arc was someone else's a moment ago.
+
+| Option | Outcome |
+|---|---|
+| Wait some minutes before using the arc | At a first start every router is new, and nobody could grant. |
+| Ask the predecessor, which answers once it is itself open | A cycle at a cold start. Breaking it takes a founder, and a chain of 1,200 round trips. |
+| A roll call of the fragment | 1.4 million routed messages after a power cut. |
+| **Be heard by the three predecessors, whatever their state** | Chosen. No chain and no founder. It fails only if four neighbours on the ring are all new, and the router before them has heard of none. |
+
+**Releases.** A RELEASE must not end the lease that the phone gets next, from a router that has not heard of it. Stamps cannot order the two, since a side that was blacked out lags.
+Ordering by expiry fails too: travel lengthens a lifetime by up to 250 ms a hop, so routers would disagree. So each DISCOVER draws a nonce. That leaves a record behind at
+each of Android's reconnections, and a rule drops one that a later record outlasts by 30 s.
+
+**Absent owners.** When a fragment has nothing else, a stand-in hands out an absent router's addresses. Tentative leases there would never evict anyone, but
+a dead owner's old disk would then beat the running lease, and a fragment of 600 routers would hand out two-minute leases. So an address that the stand-in draws is firm. One that the
+phone names is not, or any stale lease file could take an address from the far side.
+
+## The model
+
+`tests/model` runs the router's own `Ownership` value. The flood, the disks, routes, the quorum and witnesses are modelled. Taking away each of ten safeguards gives a fault:
+
+| Without | Fault |
+|---|---|
+| One loan at a time; saving a loan first | A running firm lease is beaten |
+| Silence not being consent; the introduction; wariness after a restart | One fragment grants an address twice |
+| Asking the steward before a risky renewal; generation 0 | A running firm lease is beaten |
+| A fresh nonce | An acknowledged lease is gone |
+| The last look before the ACK | An ACK for a phone that does not win |
+| Absent addresses last | Invariant 7 |
+
+One search never ended, and that was a finding: a borrower that could not use a loan asked the same lender again, which offered the same address, with a new ticket each time. On real links that is a
+loop at the round trip's rate until the flood arrives. With the lender passed over, the search has 240,379 states.
+
+Two exceptions are built into invariant 6, because no router can do better: a stand-in's loans, and last-resort loans of an owner that has lost its disk.
+
+## What the model could not see
+
+It has no store, no real timers and no stations. The explorer and the audit found these in the first hour:
+
+| Fault | Cause |
+|---|---|
+| A lease was lost | A router was both steward and witness. The loan and the claim share a name, and the loan's end erased the claim when the file was read. |
+| A released lease came back after a power cut, and evicted the next | Endings waited 30 s for a write, and the address rests for 10. |
+| Granted twice | An owner woke from a 3 s pause, and handed out what its stand-in had just given. It now introduces itself again. |
+| No offer for 12 to 35 s | Probably a loan left over from a split, which blocked even the address's winner. |
+| No address for 38 s on slow hops | Lenders were given up after two tries. Capping the backoff at 0.5 s caused that; with no cap, a dead lender held a phone for 8 s. Retries are now capped, and patience is not. |
+| A firm lease among eight routers | One ballot counted an answer from before a kill and another from after a resume. Two ballots for every retry mended it, but took a join beside a cut from under 220 ms to 664. Letting only a router's first answer count as prompt mended it at no cost. |
+| A prefix outlived its record | Of two copies of a record, the shorter-lived was kept. The property test had shown it, and its generator was wrongly narrowed to hide it until a second reader objected. |
+
+## What it did not achieve
+
+The aim was half the code and 20 durations. The same files went from 3,277 lines to about 3,400, with 25 durations. `Presence` halved, but the ring, the introduction and typed messages are new.
+
+An expired firm lease on a disk that starts out of reach still beats a running tentative one at the merge. Ranking by stamps would mend that, and would let a tentative lease beat a running firm
+one from a side whose clock lags. A flag for records from a disk would mend it too, and is where 0.2.0's trouble began.
