@@ -39,6 +39,7 @@ class Kernel : public Forwarding {
   void flush();
 
   bool uplink() const { return uplink_; }
+  std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
   std::optional<Exit> look_up(const Packet& packet) const;
   // The packet's source address is one that is delivered to its sender.
   bool admits(const Packet& packet) const;
@@ -55,7 +56,6 @@ class Kernel : public Forwarding {
   // What `hosts_` holds besides anchors.
   enum : uint16_t { kUntouched = kMaxAnchors, kDropped, kDelivered };
 
-  std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
   void set_host(Ipv4 address, uint16_t route);
   void on_prefix_changed(const Prefix& prefix, std::string_view change);
   std::optional<Exit> look_up_prefix(const Packet& packet, uint8_t shortest) const;

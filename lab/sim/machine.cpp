@@ -146,6 +146,8 @@ void Machine::start(Disk disk) {
 void Machine::stop() {
   routine_.clear();
   daemon_.reset();
+  copies_ = {};
+  talkers_.clear();
   disk_.interrupt();
   paused_ = false;
   backlog_.clear();
@@ -220,6 +222,7 @@ void Machine::receive(Time now, Port port, Bytes frame) {
     if (!packet || for_daemon(*packet)) return listen(port, frame);
     if (!kernel_.admits(*packet)) return listen(port, frame.first(std::min(frame.size(), kSnapLength)));
     if (packet->to != kGatewayMac) return;
+    talkers_[kernel_.in_pool(packet->v6, packet->source, packet->source6).value().value] = clock();
   } else if (packet->link_scoped()) {
     return listen(port, frame);
   }
@@ -234,6 +237,10 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
   if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
+  if (exit->port == Port::access && daemon_ && !paused_) {
+    copies_.add(clock(), exit->to,
+                kernel_.in_pool(packet.v6, packet.destination, packet.destination6).value(), copy);
+  }
   world_.transmit(now_, index_, exit->port, copy);
 }
 
@@ -243,6 +250,22 @@ void Machine::watch_sent(Mac neighbour) {
   tell([=, this] {
     daemon_->on_unanswered(clock(), {kRadio, link_local(neighbour)}, alarm == bpf::Alarm::stopped);
   });
+}
+
+size_t Machine::replay(const Departure& departure, const NextHop& via) {
+  const auto talker = talkers_.find(departure.address.value);
+  const Mac neighbour = radio_mac(router_of(via.address));
+  copies_.expire(clock());
+  std::vector<Buffer> missed =
+      copies_.take(departure, talker != talkers_.end() ? std::optional(talker->second) : std::nullopt);
+  for (Buffer& frame : missed) {
+    processor_.spend(now_, cost::kFrameSent);
+    const Packet packet = parse_packet(frame).value();
+    if (packet.ttl >= kLeastRaisedTtl) set_ttl(frame, packet.v6, 255);
+    readdress(frame, neighbour, radio_mac(index_));
+    enqueue(neighbour, packet, frame);
+  }
+  return missed.size();
 }
 
 void Machine::enqueue(Mac neighbour, const Packet& packet, Buffer frame) {

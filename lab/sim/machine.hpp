@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "roaming/replay_buffer.hpp"
 #include "router/router.hpp"
 #include "sim/kernel.hpp"
 #include "sim/model_disk.hpp"
@@ -41,6 +42,7 @@ class Machine : Host {
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override { send(Port::access, frame); }
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
+  size_t replay(const Departure& departure, const NextHop& via) override;
   void save(Bytes bytes, bool replace) override;
   void report(const Event& event) override;
 
@@ -76,6 +78,8 @@ class Machine : Host {
   Processor processor_;
   std::unique_ptr<Router> daemon_;
   std::string crash_;
+  roaming::ReplayBuffer copies_;
+  boost::unordered_flat_map<uint32_t, Time> talkers_;  // when each address last sent a packet
 
   Time now_;
   Duration clock_offset_{};

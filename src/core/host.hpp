@@ -33,6 +33,13 @@ struct Traffic {
   uint32_t dropped = 0;
 };
 
+// A phone that was delivered to here has turned up at another router.
+struct Departure {
+  Mac phone;
+  Ipv4 address;
+  Time seen_elsewhere;
+};
+
 // The forwarding tables. Changes must take effect in the order given, and before any packet that is
 // sent after them leaves: loop freedom rests on that.
 //
@@ -80,6 +87,8 @@ class Host {
   // One whole Ethernet frame.
   virtual void send_access(Bytes frame) = 0;
   virtual void deauthenticate(Mac phone) = 0;
+  // Sends on the packets that the phone missed (see roaming::ReplayBuffer), and gives their number.
+  virtual size_t replay(const Departure& departure, const NextHop& via) = 0;
 
   // Appends to the store's one file, or atomically replaces it, and syncs. The shell answers with
   // Router::on_saved, and is asked for no other write before then.

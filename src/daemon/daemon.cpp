@@ -120,6 +120,7 @@ Time Daemon::poll() {
   due = std::min(due, access_points_.poll(now));
   due = std::min(due, router_.poll(os::now()));
   kernel_.netlink.flush();
+  replayer_.poll(now);
   supervisor_.poll(now);
   desk_.poll();
   return std::min(due, control_.poll(now));
@@ -167,6 +168,7 @@ void Daemon::on_mesh_link(InterfaceId interface, const std::optional<os::MeshLin
 void Daemon::on_links() {
   if (access_) {
     access_->set_link(interfaces_.access());
+    replayer_.set_link(interfaces_.access());
     const std::string& name = config_.interfaces.access;
     const os::Link* link = interfaces_.find(name);
     if (const bool up = link != nullptr && link->up; std::exchange(access_up_, up) != up)

@@ -6,6 +6,7 @@
 #include "linux/access_socket.hpp"
 #include "linux/kernel/alerts.hpp"
 #include "linux/mesh_socket.hpp"
+#include "linux/replayer.hpp"
 #include "linux/store_file.hpp"
 
 namespace tidemesh::shell {
@@ -23,6 +24,9 @@ class Daemon final : Host, os::Interfaces::Listener {
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override;
   void deauthenticate(Mac phone) override;
+  size_t replay(const Departure& departure, const NextHop& via) override {
+    return replayer_.replay(departure, via);
+  }
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }
   void report(const Event& event) override;
 
@@ -57,6 +61,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::MeshSocket mesh_;
   os::Alerts alerts_;
   std::optional<os::AccessSocket> access_;
+  os::Replayer replayer_{kernel_};
   std::optional<os::Uplink> uplink_;
   os::AccessPoints access_points_;
   std::optional<bool> access_up_;  // as last logged

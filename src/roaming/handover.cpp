@@ -1,12 +1,16 @@
 #include "roaming/handover.hpp"
 
+#include "core/messages.hpp"
+
 namespace tidemesh::roaming {
 namespace {
 
 constexpr size_t kMaxUnderWay = 512;
 // A neighbour that is further behind than this gets the location by pulling it.
 constexpr table::Mark kMaxCarried = 200;
-constexpr size_t kFieldsSize = 64;  // of a handover, besides its run
+constexpr size_t kFieldsSize = 80;  // of a handover, besides its run
+// The estimate of a round trip lags behind a link that has recovered, and starts from a long guess.
+constexpr Duration kLongestHop = 10ms;
 constexpr Duration kMaxWait = 500ms;
 // The interval doubles. By the time it passes the last, the flood has got there.
 constexpr Duration kFirstRetry = 30ms;
@@ -15,8 +19,13 @@ constexpr Duration kLastRetry = 500ms;
 }  // namespace
 
 Handover::Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
-                   OnBeaten on_beaten)
-    : context_(context), table_(table), flood_(flood), mesh_(mesh), on_beaten_(std::move(on_beaten)) {}
+                   const babel::Speaker& speaker, OnBeaten on_beaten)
+    : context_(context),
+      table_(table),
+      flood_(flood),
+      mesh_(mesh),
+      speaker_(speaker),
+      on_beaten_(std::move(on_beaten)) {}
 
 void Handover::write_move(const table::Codec& codec, Writer& out, const Move& move) const {
   codec.write_address(out, move.address);
@@ -45,7 +54,12 @@ void Handover::send(mesh::NeighbourId neighbour, const Notice& notice, table::Ma
   write_move(codec, out, notice.move);
   table_.read(log, from <= mark && !far_behind ? from : mark, kMaxCarried, run_);
   codec.write_run(out, run_, mesh::kMaxPayload - kFieldsSize);
-  if (notice.old_router) out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
+  if (notice.old_router) {
+    const Duration flight = std::min(mesh_.round_trip(neighbour).smoothed() / 2, kLongestHop);
+    out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
+    wire::put(out, notice.phone);
+    wire::put(out, context_.now - notice.seen + flight);
+  }
   mesh_.send_express(neighbour, out.bytes());
 }
 
@@ -62,7 +76,9 @@ void Handover::tell_origin(Topic topic, const Move& move, table::Stamp version) 
   mesh_.send_routed(move.anchor, out.bytes());
 }
 
-void Handover::begin(const Move& move, Anchor old_router) { repeat({move, old_router}, kFirstRetry); }
+void Handover::begin(const Move& move, Anchor old_router, Mac phone, Time seen) {
+  repeat({move, old_router, phone, seen}, kFirstRetry);
+}
 
 void Handover::repeat(const Notice& notice, Duration interval) {
   const Ipv4 address = notice.move.address;
@@ -75,6 +91,14 @@ void Handover::repeat(const Notice& notice, Duration interval) {
   context_.after(unanswered.retry, interval, [=, this] { repeat(notice, 2 * interval); });
 }
 
+// In plain mode the notice turns no routes, so the packets would come straight back.
+void Handover::replay(const Notice& notice) {
+  const auto next_hop = mesh_.next_hop(notice.move.anchor);
+  if (!next_hop || context_.settings.routes != RouteMode::anchored) return;
+  const Departure departure{notice.phone, notice.move.address, notice.seen};
+  context_.count("packets_replayed", context_.host.replay(departure, speaker_.next_hop(*next_hop)));
+}
+
 // `before` is the location that this router had until the notice came.
 void Handover::pass_on(const Notice& notice, Location before) {
   if (!notice.old_router || notice.hops_left == 0) return;
@@ -85,11 +109,15 @@ void Handover::pass_on(const Notice& notice, Location before) {
       return tell_origin(Topic::outdated, notice.move, std::max(now.version, notice.move.version));
     // The phone has outrun the flood, and been at a third router in between.
     const bool moved_on = before.known() && before.anchor != kSelf && before.anchor != notice.move.anchor;
-    if (!moved_on) return tell_origin(Topic::handed_over, notice.move, notice.move.version);
+    if (!moved_on) {
+      replay(notice);
+      return tell_origin(Topic::handed_over, notice.move, notice.move.version);
+    }
     toward = before.anchor;
   }
   if (const auto next_hop = mesh_.next_hop(toward)) {
-    send(*next_hop, {notice.move, toward, static_cast<uint8_t>(notice.hops_left - 1)});
+    send(*next_hop,
+         {notice.move, toward, notice.phone, notice.seen, static_cast<uint8_t>(notice.hops_left - 1)});
   }
 }
 
@@ -127,6 +155,10 @@ void Handover::on_handover(mesh::NeighbourId neighbour, Reader& in) {
   if (!in.empty()) {
     notice.old_router = mesh_.find({in.u64()});
     notice.hops_left = in.u8();
+    Duration age{};
+    wire::get(in, notice.phone);
+    wire::get(in, age);
+    notice.seen = context_.arrived - age;
   }
   if (!in.ok()) return;
   const Location before = table_.location(move->address);

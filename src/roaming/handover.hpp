@@ -15,15 +15,18 @@ using table::Move;
 //
 // Each router on the way installs it before passing it on, and installs it only on the word of its own
 // next hop toward the new router, asking for that if the notice came by another way. So once the old
-// router has it, so has the whole path that its packets will take.
+// router has it, so has the whole path that its packets will take, and it sends on those that the phone
+// missed.
 class Handover {
  public:
   // Told that a location published here has lost to one of this version, which the flood may never bring.
   using OnBeaten = std::function<void(Ipv4 address, table::Stamp version)>;
 
-  Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh, OnBeaten on_beaten);
+  Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
+           const babel::Speaker& speaker, OnBeaten on_beaten);
 
-  void begin(const Move& move, Anchor old_router);
+  // `seen` is when the phone showed that it is here.
+  void begin(const Move& move, Anchor old_router, Mac phone, Time seen);
   // The table has refused a location.
   void on_outdated(const Move& move, Location winner);
 
@@ -36,6 +39,8 @@ class Handover {
   struct Notice {
     Move move;
     std::optional<Anchor> old_router;  // nothing in an answer to ask_installed
+    Mac phone;
+    Time seen;  // at the new router
     uint8_t hops_left = UINT8_MAX;
   };
   struct Waiting {
@@ -57,12 +62,14 @@ class Handover {
   Waiting* wait_for(const Notice& notice);
   void repeat(const Notice& notice, Duration interval);
   void on_installed(const Notice& notice, Location before);
+  void replay(const Notice& notice);
   void pass_on(const Notice& notice, Location before);
 
   Context& context_;
   table::Table& table_;
   table::Flood& flood_;
   mesh::Mesh& mesh_;
+  const babel::Speaker& speaker_;
   OnBeaten on_beaten_;
   std::map<Move, Waiting> waiting_;        // at most kMaxUnderWay
   std::map<Ipv4, Unanswered> unanswered_;  // at most kMaxUnderWay

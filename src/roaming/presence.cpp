@@ -386,13 +386,13 @@ void Presence::announce(Mac phone, Station& station, Ipv4 address) {
     helpers_.routes.deliver(address, phone);
   }
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
-  const Move move = table_.publish_location(address, where.beaten_at(address),
-                                            context_.now - std::max(where.heard, context_.started));
+  const Time seen = std::max(where.heard, context_.started);
+  const Move move = table_.publish_location(address, where.beaten_at(address), context_.now - seen);
   // Word that a location has lost can come before the winner itself, which the old router knows.
   const bool winner_unheard =
       before.known() && before.anchor == kSelf && where.beaten_at(address) >= before.version;
   if (!winner_unheard) where.came_from = before.known() ? before.anchor : kSelf;
-  if (where.came_from != kSelf) helpers_.handover.begin(move, where.came_from);
+  if (where.came_from != kSelf) helpers_.handover.begin(move, where.came_from, phone, seen);
 }
 
 void Presence::withdraw(Ipv4 address) {

@@ -42,7 +42,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       leases(context, table, readiness, mesh, {store, quorum, witness, conflicts, server},
              [this](Mac phone, Ipv4 address) { presence.on_granted(phone, address); }),
       routes(context, table, flood, mesh, speaker),
-      handover(context, table, flood, mesh,
+      handover(context, table, flood, mesh, speaker,
                [this](Ipv4 address, table::Stamp version) { presence.on_displaced(address, version); }),
       presence(
           context, table, readiness, mesh,

@@ -10,6 +10,7 @@ class IdleHost : public Host, public Forwarding {
   Forwarding& forwarding() override { return *this; }
   void send_mesh(InterfaceId, const Ipv6&, Bytes, Urgency) override {}
   void send_access(Bytes) override {}
+  size_t replay(const Departure&, const NextHop&) override { return 0; }
   void deauthenticate(Mac) override {}
   void save(Bytes, bool) override {}
   void report(const Event&) override {}

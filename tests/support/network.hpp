@@ -64,6 +64,7 @@ class RecordingHost : public Host, public Forwarding {
     outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end()), urgency});
   }
   void send_access(Bytes) override {}
+  size_t replay(const Departure&, const NextHop&) override { return 0; }
   void deauthenticate(Mac) override {}
   void save(Bytes, bool) override {}
   void report(const Event& event) override {

@@ -169,6 +169,24 @@ extern "C" SECTION("socket") int copy_access(__sk_buff* frame) {
   return 0;
 }
 
+// The filter of os::Replayer's socket. The budget bounds the daemon's work behind a fast link.
+extern "C" SECTION("socket") int copy_delivered(__sk_buff* frame) {
+  constexpr __u32 kLongest = 9000;  // what the daemon can read in one piece
+  Packet packet;
+  if (!packet.read(frame, ETH_HLEN)) return 0;
+  if (frame->pkt_type != PACKET_OUTGOING) {
+    if (!sent_by_holder(frame, packet)) return 0;
+    const __u32 index = index_of(packet, packet.source);
+    const auto tick = static_cast<__u32>(helper<BPF_FUNC_ktime_get_ns, __u64>() >> kTickShift);
+    tables.talkers[talker_slot(index)] = {index, tick};
+    return 0;
+  }
+  const bool forwarded = frame->ingress_ifindex != 0 && index_of(packet, packet.destination) != kOutside;
+  if (!forwarded || frame->len > kLongest || !afford(tables.copies_paid, 4000, 256)) return 0;
+  __sync_fetch_and_add(&tables.copied, 1);
+  return frame->len;
+}
+
 // Runs after copy_access, so the daemon sees what the kernel must not answer.
 extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (frame->vlan_present != 0) return drop(not_ip);

@@ -12,6 +12,7 @@ inline constexpr __u32 kAnchors = 16384;
 inline constexpr __u32 kPhones = 8192;
 inline constexpr __u32 kSenders = 128;
 inline constexpr __u32 kStations = 512;
+inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 256;
 inline constexpr __u32 kNetworks = 256;
@@ -59,6 +60,15 @@ struct Sender {
   Address address;
   __u32 interface;
   __u8 mac[6];
+};
+
+// A tick is about a millisecond, and their count wraps.
+inline constexpr int kTickShift = 20;
+
+// When a phone last sent a packet.
+struct Talker {
+  __u32 index;  // in the pool
+  __u32 tick;
 };
 
 // What phones may reach of a network behind a border.
@@ -112,10 +122,16 @@ struct Tables {
   // When each group of stations will have paid for the frames that were copied to the daemon.
   __u64 control_paid[kStations];
   __u64 traffic_paid[kStations];
+  // The same for the copies of delivered frames, and their number, which wraps.
+  __u64 copies_paid;
+  __u32 copied;
+  Talker talkers[kTalkers];
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store
 };
 
 inline __u32 spread(__u32 value) { return value * 0x9e3779b1 >> 16; }
+
+inline __u32 talker_slot(__u32 index) { return spread(index) % kTalkers; }
 
 inline __u32 sender_slot(__u32 interface, const Address& address) {
   return spread(spread(address.words[2] + interface) + address.words[3]) % kSenders;

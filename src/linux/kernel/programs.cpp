@@ -145,6 +145,7 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
     return keep(bpf_program__fd(bpf_object__find_program_by_name(object.get(), name)));
   };
   copy_access_ = program("copy_access");
+  copy_delivered_ = program("copy_delivered");
   access_in_ = program("access_in");
   port_in_ = program("port_in");
   mesh_in_ = program("mesh_in");

@@ -28,6 +28,7 @@ class Programs {
   static void detach(int link);
   const Fd& access_filter() const { return copy_access_; }
   const Fd& alerts() const { return alerts_; }
+  const Fd& delivery_filter() const { return copy_delivered_; }
 
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
   // One entry for each address of the pool.
@@ -63,6 +64,7 @@ class Programs {
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
   Fd copy_access_;
+  Fd copy_delivered_;
   Fd access_in_;
   Fd port_in_;
   Fd mesh_in_;

@@ -80,6 +80,7 @@ class Bench : Engine {
     void send_access(Bytes frame) override {
       bench_.world.transmit(context_.now, index_, Port::access, frame);
     }
+    size_t replay(const Departure&, const NextHop&) override { return 0; }
     void deauthenticate(Mac) override {}
     void save(Bytes, bool) override {}
     void report(const Event&) override {}
