@@ -236,9 +236,11 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
   Buffer copy(frame.begin(), frame.end());
   set_ttl(copy, packet.v6, entering && packet.ttl >= kLeastRaisedTtl ? 255 : packet.ttl - 1);
   readdress(copy, exit->to, exit->port == Port::access ? kGatewayMac : radio_mac(index_));
-  const auto address = kernel_.in_pool(packet.v6, packet.destination, packet.destination6);
-  if (address && daemon_ && !paused_) copies_.add(clock(), {}, *address, frame);
   if (exit->port == Port::radio) return enqueue(exit->to, packet, std::move(copy));
+  if (exit->port == Port::access && daemon_ && !paused_) {
+    copies_.add(clock(), exit->to,
+                kernel_.in_pool(packet.v6, packet.destination, packet.destination6).value(), copy);
+  }
   world_.transmit(now_, index_, exit->port, copy);
 }
 
@@ -250,9 +252,19 @@ void Machine::watch_sent(Mac neighbour) {
   });
 }
 
-size_t Machine::replay(const Departure& departure, const NextHop& /*via*/) {
-  const std::vector<Buffer> missed = copies_.take(departure, std::nullopt);
-  for (const Buffer& frame : missed) forward(Port::radio, parse_packet(frame).value(), frame);
+size_t Machine::replay(const Departure& departure, const NextHop& via) {
+  const auto talker = talkers_.find(departure.address.value);
+  const Mac neighbour = radio_mac(router_of(via.address));
+  copies_.expire(clock());
+  std::vector<Buffer> missed =
+      copies_.take(departure, talker != talkers_.end() ? std::optional(talker->second) : std::nullopt);
+  for (Buffer& frame : missed) {
+    processor_.spend(now_, cost::kFrameSent);
+    const Packet packet = parse_packet(frame).value();
+    if (packet.ttl >= kLeastRaisedTtl) set_ttl(frame, packet.v6, 255);
+    readdress(frame, neighbour, radio_mac(index_));
+    enqueue(neighbour, packet, frame);
+  }
   return missed.size();
 }
 

@@ -56,7 +56,7 @@ void Handover::send(mesh::NeighbourId neighbour, const Notice& notice, table::Ma
   codec.write_run(out, run_, mesh::kMaxPayload - kFieldsSize);
   if (notice.old_router) {
     const Duration flight = std::min(mesh_.round_trip(neighbour).smoothed() / 2, kLongestHop);
-    out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left).u8(notice.replayed ? 1 : 0);
+    out.u64(mesh_.id_of(*notice.old_router).value).u8(notice.hops_left);
     wire::put(out, notice.phone);
     wire::put(out, context_.now - notice.seen + flight);
   }
@@ -92,18 +92,16 @@ void Handover::repeat(const Notice& notice, Duration interval) {
 }
 
 // In plain mode the notice turns no routes, so the packets would come straight back.
-bool Handover::replay(const Notice& notice) {
-  if (context_.settings.routes != RouteMode::anchored) return false;
-  // Packets from here took this long to reach the old router, at a guess.
-  const size_t sent = context_.host.replay({{}, notice.move.address, notice.seen - 15ms}, {});
-  context_.count("packets_replayed", sent);
-  return sent > 0;
+void Handover::replay(const Notice& notice) {
+  const auto next_hop = mesh_.next_hop(notice.move.anchor);
+  if (!next_hop || context_.settings.routes != RouteMode::anchored) return;
+  const Departure departure{notice.phone, notice.move.address, notice.seen};
+  context_.count("packets_replayed", context_.host.replay(departure, speaker_.next_hop(*next_hop)));
 }
 
 // `before` is the location that this router had until the notice came.
 void Handover::pass_on(const Notice& notice, Location before) {
   if (!notice.old_router || notice.hops_left == 0) return;
-  const bool replayed = notice.replayed || replay(notice);
   Anchor toward = *notice.old_router;
   if (toward == kSelf) {
     const Location now = table_.location(notice.move.address);
@@ -112,13 +110,14 @@ void Handover::pass_on(const Notice& notice, Location before) {
     // The phone has outrun the flood, and been at a third router in between.
     const bool moved_on = before.known() && before.anchor != kSelf && before.anchor != notice.move.anchor;
     if (!moved_on) {
+      replay(notice);
       return tell_origin(Topic::handed_over, notice.move, notice.move.version);
     }
     toward = before.anchor;
   }
   if (const auto next_hop = mesh_.next_hop(toward)) {
-    send(*next_hop, {notice.move, toward, notice.phone, notice.seen,
-                     static_cast<uint8_t>(notice.hops_left - 1), replayed});
+    send(*next_hop,
+         {notice.move, toward, notice.phone, notice.seen, static_cast<uint8_t>(notice.hops_left - 1)});
   }
 }
 
@@ -156,7 +155,6 @@ void Handover::on_handover(mesh::NeighbourId neighbour, Reader& in) {
   if (!in.empty()) {
     notice.old_router = mesh_.find({in.u64()});
     notice.hops_left = in.u8();
-    notice.replayed = in.u8() != 0;
     Duration age{};
     wire::get(in, notice.phone);
     wire::get(in, age);

@@ -42,7 +42,6 @@ class Handover {
     Mac phone;
     Time seen;  // at the new router
     uint8_t hops_left = UINT8_MAX;
-    bool replayed = false;  // by a router nearer the new one
   };
   struct Waiting {
     Notice notice;
@@ -63,7 +62,7 @@ class Handover {
   Waiting* wait_for(const Notice& notice);
   void repeat(const Notice& notice, Duration interval);
   void on_installed(const Notice& notice, Location before);
-  bool replay(const Notice& notice);
+  void replay(const Notice& notice);
   void pass_on(const Notice& notice, Location before);
 
   Context& context_;
