@@ -1,0 +1,64 @@
+"""What is sent to a phone while it is off the air reaches it at its new router."""
+
+import json
+import socket
+import struct
+
+import pytest
+
+from rig import Network, Phone, Router
+from rig.border import POOL6
+
+SEGMENTS = 6
+TCP_INFO_TOTAL_RETRANS = 100  # its offset in struct tcp_info
+
+
+def street(net: Network, **settings: object) -> tuple[list[Router], Phone, Phone]:
+    routers = net.line(3, ipv6=POOL6, **settings)
+    net.start(*routers)
+    sender, walker = net.phone("sender", routers[0]), net.phone("walker", routers[1])
+    for phone in (sender, walker):
+        phone.lease()
+    sender.wait_to_ping(walker.address)
+    return routers, sender, walker
+
+
+def leave_checksums_to_hardware(net: Network) -> None:
+    for node in net.nodes:
+        for link in json.loads(node.run("ip -json link show type veth")):
+            node.run(f"ethtool --offload {link['ifname']} tx on tso on gso on")
+
+
+@pytest.mark.parametrize("family, forwarding, offloads", [
+    (socket.AF_INET, "bpf", False), (socket.AF_INET6, "bpf", True), (socket.AF_INET, "netlink", True)])
+def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
+        net: Network, family: int, forwarding: str, offloads: bool) -> None:
+    routers, sender, walker = street(net, forwarding=forwarding)
+    if offloads:
+        leave_checksums_to_hardware(net)
+    address = sender.address if family == socket.AF_INET else sender.address6()
+    if family == socket.AF_INET6:
+        sender.wait_to_ping(walker.address6())
+    # With a round trip of microseconds, a tail loss probe would go before any roam could end.
+    sender.sysctl("net.ipv4.tcp_early_retrans", 0)
+    with sender.socket(family) as listener:
+        listener.bind((address, 0))
+        listener.listen()
+        with walker.inside():
+            receiving = socket.create_connection(listener.getsockname()[:2], timeout=10)
+        sending, _ = listener.accept()
+    with sending, receiving, receiving.makefile("rb") as stream:
+        sending.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for number, place in enumerate([2, 1, 2]):
+            data = bytes([number]) * 1200 * SEGMENTS
+            # No router knows of the move until the phone speaks.
+            walker.associate(routers[place])
+            sending.sendall(data)
+            walker.ask_for_gateway()
+            assert stream.read(len(data)) == data
+            # Nothing is left unacknowledged for the next roam.
+            receiving.sendall(b"!")
+            sending.recv(1)
+        info = sending.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_TOTAL_RETRANS + 4)
+    assert struct.unpack_from("I", info, TCP_INFO_TOTAL_RETRANS) == (0,)
+    assert routers[1].number("packets_replayed") > 0 and routers[2].number("packets_replayed") > 0
