@@ -246,10 +246,12 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
 
 void Machine::watch_sent(Mac neighbour) {
   const bpf::Alarm alarm = kernel_.watch(neighbour).on_sent(now_.time_since_epoch() / 1ns);
-  if (alarm == bpf::Alarm::none) return;
-  tell([=, this] {
+  if (alarm == bpf::Alarm::none || !daemon_) return;
+  // The daemon hears in a turn of its own, since the packet may be one that it is replaying.
+  backlog_.emplace_back([=, this] {
     daemon_->on_unanswered(clock(), {kRadio, link_local(neighbour)}, alarm == bpf::Alarm::stopped);
   });
+  arm();
 }
 
 size_t Machine::replay(const Departure& departure, const NextHop& via) {
