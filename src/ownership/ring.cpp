@@ -14,8 +14,10 @@ uint32_t Ring::point_of(uint32_t hardware) const { return mix(hardware + 1) % si
 
 std::span<const Ring::Seat> Ring::seats_of(uint32_t hardware) const {
   const auto place = [](const Seat& seat) { return std::pair(seat.point, seat.id.hardware()); };
-  const auto found = std::ranges::equal_range(seats_, std::pair(point_of(hardware), hardware), {}, place);
-  return {found.begin(), found.end()};
+  const std::pair wanted(point_of(hardware), hardware);
+  // Clang 14 cannot compile the subrange that equal_range returns.
+  return {std::ranges::lower_bound(seats_, wanted, {}, place),
+          std::ranges::upper_bound(seats_, wanted, {}, place)};
 }
 
 void Ring::insert(const Seat& seat) {
