@@ -43,13 +43,20 @@ Stack::Stack(Listener& listener, Mac mac, uint64_t seed, Make make, bool dual_st
 void Stack::run() {
   const Time now = listener_.now();
   if (check_due() <= now) check_gateway();
+  if (ask_due() <= now && listener_.can_send()) ask(neighbours_.front());
   dhcp_.run(now, listener_.can_send());
   if (solicit_at_ <= now && listener_.can_send()) solicit();
 }
 
 Time Stack::next_due() const {
   const bool can_send = listener_.can_send();
-  return std::min({dhcp_.next_due(can_send), can_send ? solicit_at_ : kNever, check_due()});
+  return std::min(
+      {dhcp_.next_due(can_send), can_send ? std::min(solicit_at_, ask_due()) : kNever, check_due()});
+}
+
+Time Stack::ask_due() const {
+  return !neighbours_.empty() && neighbours_.front().ask_again ? neighbours_.front().asked + kArpInterval
+                                                               : kNever;
 }
 
 void Stack::put(Buffer frame) {
@@ -150,7 +157,8 @@ void Stack::route(Ipv4 to, Buffer frame) {
     return put(std::move(frame));
   }
   next.waiting = std::move(frame);
-  if (listener_.now() - next.asked >= kArpInterval) ask(next);
+  if (listener_.now() - next.asked >= kArpInterval) return ask(next);
+  next.ask_again = habits_.forgets;
 }
 
 Stack::Neighbour& Stack::neighbour(Ipv4 address) {
@@ -164,6 +172,7 @@ Stack::Neighbour& Stack::neighbour(Ipv4 address) {
 void Stack::ask(Neighbour& neighbour) {
   if (!listener_.can_send()) return;
   neighbour.asked = listener_.now();
+  neighbour.ask_again = false;
   put(arp_frame(neighbour.mac.value_or(kBroadcastMac),
                 {.sender_mac = mac_, .sender = address(), .target = neighbour.address}));
 }

@@ -53,7 +53,8 @@ class Stack : DhcpClient::Listener {
     Ipv4 address;
     std::optional<Mac> mac;
     Time asked;
-    Buffer waiting;  // the latest frame for it, until it answers
+    Buffer waiting;          // the latest frame for it, until it answers
+    bool ask_again = false;  // as soon as it may
   };
 
   struct GatewayCheck {
@@ -70,6 +71,8 @@ class Stack : DhcpClient::Listener {
   void route(Ipv4 to, Buffer frame);
   Neighbour& neighbour(Ipv4 address);
   void ask(Neighbour& neighbour);
+  // When a frame that waits for the gateway makes the phone ask again.
+  Time ask_due() const;
   void begin_check();
   Time check_due() const;
   void check_gateway();
