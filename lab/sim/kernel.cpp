@@ -88,7 +88,8 @@ void Kernel::on_prefix_changed(const Prefix& prefix, std::string_view change) {
 
 void Kernel::pace(const NextHop& to, uint32_t ns_per_byte) {
   const Mac neighbour = radio_mac(router_of(to.address));
-  outlets_[neighbour].ns_per_byte = shapers_[neighbour].ns_per_byte = ns_per_byte;
+  outlets_[neighbour].ns_per_byte = ns_per_byte;
+  if (!old_) shapers_[neighbour].ns_per_byte = ns_per_byte;
 }
 
 Traffic Kernel::traffic(const NextHop& to) {
@@ -97,6 +98,7 @@ Traffic Kernel::traffic(const NextHop& to) {
 }
 
 bpf::Lane Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t bytes) {
+  if (old_) return old_->classify(now, neighbour, packet, bytes);
   auto phone = in_pool(packet.v6, packet.source, packet.source6);
   if (!phone) phone = in_pool(packet.v6, packet.destination, packet.destination6);
   const bool has_ports = packet.protocol == Protocol::udp || packet.protocol == Protocol::tcp;
@@ -105,7 +107,33 @@ bpf::Lane Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t
                                    phone.value_or(Ipv4{}).value, ports, usage_);
 }
 
+void Kernel::preserve(Anchor anchor, const Preserved::Source& source) {
+  if (anchor >= preserved_.routers.size()) preserved_.routers.resize(anchor + 1);
+  preserved_.routers[anchor] = source;
+}
+
+std::optional<Preserved> Kernel::restart() {
+  if (!old_ && preserved_.routers.empty()) return std::nullopt;
+  const std::shared_ptr<Kernel> old = old_ ? old_ : std::make_shared<Kernel>(*this);
+  flush();
+  old_ = old;
+  ++old->preserved_.restarts;
+  Preserved found = old->preserved_;
+  for (const auto& [address, phone] : old->phones_) found.delivered[{address}] = phone;
+  return found;
+}
+
+void Kernel::take_over() {
+  if (!std::exchange(old_, nullptr)) return;
+  for (const auto& [neighbour, outlet] : outlets_) shapers_[neighbour].ns_per_byte = outlet.ns_per_byte;
+  for (const Ipv4 address : watched_) watch_.suspect(index_, address);
+  watch_.suspect(index_, kInternetIpv4);
+  if (tracer_.active() && tracer_.wants(index_)) tracer_.print(index_, "the new daemon's routes take effect");
+}
+
 void Kernel::flush() {
+  old_.reset();
+  preserved_ = {};
   outlets_.clear();
   std::ranges::fill(hosts_, kUntouched);
   watched_.clear();
@@ -115,6 +143,7 @@ void Kernel::flush() {
 }
 
 std::optional<Anchor> Kernel::anchor_of(Ipv4 address) const {
+  if (old_) return old_->anchor_of(address);
   const uint16_t route = hosts_[pool_.index(address)];
   return route < kMaxAnchors ? std::optional(route) : std::nullopt;
 }
@@ -125,12 +154,14 @@ std::optional<Ipv4> Kernel::in_pool(bool v6, Ipv4 address, const Ipv6& address6)
 }
 
 bool Kernel::admits(const Packet& packet) const {
+  if (old_) return old_->admits(packet);
   const auto source = in_pool(packet.v6, packet.source, packet.source6);
   const auto phone = source ? phones_.find(source->value) : phones_.end();
   return phone != phones_.end() && phone->second == packet.from;
 }
 
 std::optional<Kernel::Exit> Kernel::look_up(const Packet& packet) const {
+  if (old_) return old_->look_up(packet);
   const auto address = in_pool(packet.v6, packet.destination, packet.destination6);
   if (!address) return uplink_ ? Exit{Port::wire, kInternetMac} : look_up_prefix(packet, 0);
   const uint16_t route = hosts_[pool_.index(*address)];

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "core/host.hpp"
@@ -36,8 +37,16 @@ class Kernel : public Forwarding {
   void forget_prefix(const Prefix& prefix) override;
   void pace(const NextHop& to, uint32_t ns_per_byte) override;
   Traffic traffic(const NextHop& to) override;
+  void preserve(Anchor anchor, const Preserved::Source& source) override;
+  void preserve_default(bool v4, babel::Distance distance) override {
+    preserved_.defaults.at(v4 ? 1 : 0) = distance;
+  }
+  void take_over() override;
   void flush();
+  // For a new daemon, whose tables are empty. The old ones forward until take_over(), if there are any.
+  std::optional<Preserved> restart();
 
+  bool restarting() const { return old_ != nullptr; }
   bool uplink() const { return uplink_; }
   std::optional<Ipv4> in_pool(bool v6, Ipv4 address, const Ipv6& address6) const;
   std::optional<Exit> look_up(const Packet& packet) const;
@@ -49,7 +58,7 @@ class Kernel : public Forwarding {
   bpf::Watch& watch(Mac neighbour) { return watches_[neighbour]; }
 
   // The addresses in the watch's sample that have ever had a host route here.
-  const std::vector<Ipv4>& watched() const { return watched_; }
+  const std::vector<Ipv4>& watched() const { return old_ ? old_->watched_ : watched_; }
   std::optional<Anchor> anchor_of(Ipv4 address) const;
 
  private:
@@ -75,6 +84,8 @@ class Kernel : public Forwarding {
   boost::container::flat_map<Mac, Shaper> shapers_;
   boost::container::flat_map<Mac, bpf::Watch> watches_;
   bpf::Usage usage_{};
+  Preserved preserved_;
+  std::shared_ptr<Kernel> old_;  // while it is the one that forwards
 };
 
 }  // namespace tidemesh::lab

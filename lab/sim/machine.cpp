@@ -129,9 +129,8 @@ void Machine::apply(Time now, const Step& step) {
 void Machine::start(Disk disk) {
   stop();
   if (!std::exchange(powered_, true)) clock_offset_ = Time{} + random_.between(5s, 60s) - now_;
-  // A new daemon numbers its anchors afresh, so it can keep none of the last one's routes.
-  kernel_.flush();
-  Boot boot{.hardware = radio_mac(index_), .disk = disk_.mount(disk)};
+  if (settings_.routes != RouteMode::anchored || now_ - last_run_ > Preserved::kLifetime) kernel_.flush();
+  Boot boot{.hardware = radio_mac(index_), .disk = disk_.mount(disk), .preserved = kernel_.restart()};
   for (uint8_t& byte : boot.entropy) byte = random_.next();
   run([&] {
     processor_.spend(now_, cost::kByteRead * std::ssize(boot.disk));
@@ -220,7 +219,10 @@ void Machine::receive(Time now, Port port, Bytes frame) {
     kernel_.watch(packet->from).on_heard(now.time_since_epoch() / 1ns, !packet->link_scoped());
   if (port == Port::access) {
     if (!packet || for_daemon(*packet)) return listen(port, frame);
-    if (!kernel_.admits(*packet)) return listen(port, frame.first(std::min(frame.size(), kSnapLength)));
+    const bool admitted = kernel_.admits(*packet);
+    // A new daemon's socket filter goes by that daemon's tables, in which no phone is delivered yet.
+    if (!admitted || kernel_.restarting()) listen(port, frame.first(std::min(frame.size(), kSnapLength)));
+    if (!admitted) return;
     if (packet->to != kGatewayMac) return;
     talkers_[kernel_.in_pool(packet->v6, packet->source, packet->source6).value().value] = clock();
   } else if (packet->link_scoped()) {
@@ -245,6 +247,7 @@ void Machine::forward(Port port, const Packet& packet, Bytes frame) {
 }
 
 void Machine::watch_sent(Mac neighbour) {
+  if (kernel_.restarting()) return;  // the last daemon's programs raise their alarms to nobody
   const bpf::Alarm alarm = kernel_.watch(neighbour).on_sent(now_.time_since_epoch() / 1ns);
   if (alarm == bpf::Alarm::none || !daemon_) return;
   // The daemon hears in a turn of its own, since the packet may be one that it is replaying.

@@ -25,6 +25,11 @@ constexpr RouterId kUplinks{0xffffff'0000000000};
 // Seqnos wrap, so they stay ordered only while no uplink falls far behind the others.
 constexpr uint16_t kMaxSeqnoLag = 1024;
 
+// Long enough for a border to restart and catch up. A trail is free of loops only while feasibility distances
+// stand.
+constexpr Duration kTrailLifetime = 60s;
+static_assert(2 * kTrailLifetime < Seconds(kSourceLifetime));
+
 // Link costs are already smoothed, so a margin is all the hysteresis that selection needs.
 bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4 + than / 32 < than; }
 
@@ -64,6 +69,21 @@ void PrefixRoutes::on_changed(const Neighbour& neighbour) {
   table_.for_each([&](Index index) {
     if (table_[index].route_from(neighbour.id)) select(index);
   });
+}
+
+void PrefixRoutes::on_gone(NeighbourId neighbour) {
+  for (const bool v4 : {false, true}) {
+    if (const auto index = table_.find({.v4 = v4}); index && table_[*index].next_hop == neighbour)
+      end_trail(*index);
+  }
+}
+
+void PrefixRoutes::restore(const Preserved& preserved) {
+  for (const bool v4 : {false, true}) {
+    const Distance distance = preserved.defaults.at(v4 ? 1 : 0);
+    if (distance.retraction()) continue;
+    table_[find_or_add({.v4 = v4}).value()].sources.push_back({kUplinks, distance, kSourceLifetime});
+  }
 }
 
 void PrefixRoutes::set_toll(NeighbourId neighbour, uint16_t toll) {
@@ -270,11 +290,31 @@ const Route* PrefixRoutes::choose(Destination& destination) const {
 
 void PrefixRoutes::install(Destination& destination, const Route* route) {
   context_.count("babel_route_changes");
-  destination.installed = route ? Installed::route : Installed::unreachable;
   destination.requests = 0;
+  if (!route && leaves_trail(destination)) {
+    destination.installed = Installed::trail;
+    trail_ends_.at(destination.prefix.v4 ? 1 : 0) = context_.now + kTrailLifetime;
+    return;
+  }
+  destination.installed = route ? Installed::route : Installed::unreachable;
   if (route) destination.next_hop = route->neighbour;
   context_.host.forwarding().route_prefix(
       destination.prefix, route ? std::optional(neighbours_.find(route->neighbour)->at) : std::nullopt);
+}
+
+// The uplinks are one origin, so the feasibility distances along the old path still fall, and it cannot loop.
+// The border may only be restarting. A stock router could forget its distances unnoticed.
+bool PrefixRoutes::leaves_trail(const Destination& destination) const {
+  if (destination.installed != Installed::route || destination.prefix.length != 0 ||
+      destination.origin != kUplinks)
+    return false;
+  return neighbours_.find(destination.next_hop)->tidemesh;
+}
+
+void PrefixRoutes::end_trail(Index index) {
+  if (table_[index].installed != Installed::trail) return;
+  install(table_[index], nullptr);
+  settle(index);
 }
 
 void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed) {
@@ -286,6 +326,9 @@ void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bo
   const bool moved = clearly_less(distance.metric, old.metric) || clearly_less(old.metric, distance.metric);
   if (!news && !moved && !next_hop_changed) return;
   destination.advertise(origin, distance, context_.id, uptime());
+  if (origin == kUplinks && destination.prefix.length == 0)
+    context_.host.forwarding().preserve_default(destination.prefix.v4,
+                                                destination.source_of(origin)->feasibility);
   const bool urgent = news || destination.prefix.length == 0;
   for (auto& [id, advertiser] : advertisers_) advertiser.offer(index, urgent);
 }
@@ -298,7 +341,8 @@ void PrefixRoutes::settle(Index index) {
     destination.installed = Installed::nothing;
     context_.host.forwarding().forget_prefix(destination.prefix);
   }
-  const bool needed = destination.local || destination.request_planned || !destination.routes.empty() ||
+  const bool needed = destination.local || destination.installed == Installed::trail ||
+                      destination.request_planned || !destination.routes.empty() ||
                       !destination.sources.empty() || (destination.urgent | destination.bulk) != 0;
   if (!needed) table_.erase(index);
 }
@@ -353,7 +397,7 @@ void PrefixRoutes::send_request(Index index) {
 
 void PrefixRoutes::poll() {
   const Time now = context_.now;
-  if (!selecting_ && now >= neighbours_.retracting_until()) {
+  if (!selecting_ && !context_.restarting && now >= neighbours_.retracting_until()) {
     selecting_ = true;
     select_all();
   }
@@ -368,6 +412,10 @@ void PrefixRoutes::poll() {
 
 void PrefixRoutes::sweep() {
   sweep_due_ = context_.now + kSweepInterval;
+  for (const bool v4 : {false, true}) {
+    if (const auto index = table_.find({.v4 = v4}); index && context_.now >= trail_ends_.at(v4 ? 1 : 0))
+      end_trail(*index);
+  }
   const auto expired = [now = uptime()](const auto& entry) { return entry.expires < now; };
   table_.for_each([&](Index index) {
     Destination& destination = table_[index];
@@ -379,7 +427,7 @@ void PrefixRoutes::sweep() {
 
 Time PrefixRoutes::flush() {
   Time due = requests_.empty() ? kNever : requests_.top().first;
-  if (!selecting_) due = neighbours_.retracting_until();
+  if (!selecting_ && !context_.restarting) due = neighbours_.retracting_until();
   for (auto& [id, advertiser] : advertisers_) {
     Time next = advertiser.due();
     for (; next <= context_.now; next = advertiser.due()) {

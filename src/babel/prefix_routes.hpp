@@ -14,6 +14,8 @@ class PrefixRoutes {
   void on_opened(const Neighbour& neighbour);
   void on_closed(const Neighbour& neighbour);
   void on_changed(const Neighbour& neighbour);
+  void on_gone(NeighbourId neighbour);
+  void restore(const Preserved& preserved);
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
 
@@ -41,6 +43,8 @@ class PrefixRoutes {
   const Route* choose(Destination& destination) const;
   uint32_t metric_of(const Destination& destination, const Route& route) const;
   void install(Destination& destination, const Route* route);
+  bool leaves_trail(const Destination& destination) const;
+  void end_trail(Index index);
   void advertise(Index index, RouterId origin, Distance distance, bool next_hop_changed);
   void originate(Index index, uint16_t raise);
   void settle(Index index);
@@ -60,6 +64,7 @@ class PrefixRoutes {
   std::array<uint16_t, kMaxNeighbours> tolls_{};
   // Each destination is here once at most.
   std::priority_queue<std::pair<Time, Index>, std::vector<std::pair<Time, Index>>, std::greater<>> requests_;
+  std::array<Time, 2> trail_ends_{};  // of the default routes: IPv6, then IPv4
   Time sweep_due_;
   // False until the neighbours have had time to drop their routes through an earlier incarnation.
   bool selecting_ = false;

@@ -1,11 +1,6 @@
 #include "babel/route_table.hpp"
 
 namespace tidemesh::babel {
-namespace {
-
-constexpr Uptime kSourceLifetime = 180;
-
-}  // namespace
 
 Route* Destination::route_from(NeighbourId neighbour) {
   const auto found = std::ranges::find(routes, neighbour, &Route::neighbour);

@@ -24,6 +24,8 @@ struct Route {
   NeighbourId neighbour = 0;
 };
 
+inline constexpr Uptime kSourceLifetime = 180;
+
 // An entry of the source table (RFC 8966 §3.2.5).
 struct Source {
   RouterId origin;
@@ -33,7 +35,8 @@ struct Source {
 
 // Everything known about one prefix.
 struct Destination {
-  enum class Installed : uint8_t { nothing, route, unreachable };
+  // A trail is a lost route whose packets still go to its last next hop.
+  enum class Installed : uint8_t { nothing, route, trail, unreachable };
   static constexpr size_t kMaxSources = 32;
 
   Route* route_from(NeighbourId neighbour);
@@ -48,7 +51,7 @@ struct Destination {
   bool local = false;        // announced by this router
   bool last_resort = false;  // and only while no neighbour has a better route
   Installed installed = Installed::nothing;
-  NeighbourId next_hop = 0;  // if a route is installed
+  NeighbourId next_hop = 0;  // if a route or trail is installed
   uint8_t requests = 0;      // seqno requests of our own since the last good answer
   bool request_planned = false;
   uint16_t forwarded_seqno = 0;

@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "babel/prefix_routes.hpp"
+#include "babel/restart_watch.hpp"
 
 namespace tidemesh::babel {
 namespace {
@@ -19,12 +20,20 @@ Buffer message_chunk(Bytes message) {
 class Speaker::Parts final : public Neighbours::Observer {
  public:
   Parts(Context& context, Listener& listener, const Key& entropy)
-      : neighbours(context, *this, entropy), routes(context, neighbours, listener), listener_(listener) {}
+      : neighbours(context, *this, entropy),
+        routes(context, neighbours, listener),
+        listener_(listener),
+        restarts_(context, [this](NeighbourId neighbour) {
+          routes.on_gone(neighbour);
+          listener_.on_neighbour_gone(neighbour);
+        }) {}
 
   void on_opened(const Neighbour& neighbour) override { routes.on_opened(neighbour); }
   void on_closed(const Neighbour& neighbour) override { routes.on_closed(neighbour); }
 
   void on_changed(const Neighbour& neighbour, bool was_up) override {
+    if (neighbour.tidemesh && was_up != neighbour.up())
+      was_up ? restarts_.on_down(neighbour.id) : restarts_.on_up(neighbour.id, neighbour.link.id());
     routes.on_changed(neighbour);
     if (!neighbour.tidemesh || (!was_up && !neighbour.up())) return;
     if (!was_up) return listener_.on_neighbour_up(neighbour.id, neighbour.link.id());
@@ -45,6 +54,7 @@ class Speaker::Parts final : public Neighbours::Observer {
 
  private:
   Listener& listener_;
+  RestartWatch restarts_;
 };
 
 Speaker::Speaker(Context& context, Listener& listener, const std::array<uint8_t, 32>& entropy)
@@ -63,6 +73,8 @@ void Speaker::on_packet(Time arrived, InterfaceId interface, const Ipv6& from, c
 void Speaker::on_unanswered(const NextHop& to, bool stopped) {
   parts_->neighbours.on_unanswered(to, stopped);
 }
+
+void Speaker::restore(const Preserved& preserved) { parts_->routes.restore(preserved); }
 
 void Speaker::on_settings_changed() { parts_->neighbours.on_settings_changed(); }
 
@@ -130,6 +142,8 @@ RoundTrip Speaker::round_trip(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);
   return found ? found->link.round_trip() : RoundTrip();
 }
+
+Time Speaker::retracting_until() const { return parts_->neighbours.retracting_until(); }
 
 Duration Speaker::grace() const { return parts_->neighbours.grace(); }
 

@@ -31,6 +31,8 @@ class Speaker {
     // A neighbour that restarts goes down, and comes up with another id.
     virtual void on_neighbour_up(NeighbourId neighbour, RouterId id) = 0;
     virtual void on_neighbour_down(NeighbourId neighbour) = 0;
+    // A neighbour that is down has stayed down, or is about to come up with no memory of what it advertised.
+    virtual void on_neighbour_gone(NeighbourId /*neighbour*/) {}
     // Or whether its link is suspect.
     virtual void on_cost_changed(NeighbourId neighbour) = 0;
     virtual void on_message(NeighbourId neighbour, Bytes message, bool multicast) = 0;
@@ -45,6 +47,7 @@ class Speaker {
   void on_packet(Time arrived, InterfaceId interface, const Ipv6& from, const Ipv6& to, Bytes packet);
   // See Router::on_unanswered.
   void on_unanswered(const NextHop& to, bool stopped);
+  void restore(const Preserved& preserved);
   void on_settings_changed();
   void drain();
 
@@ -82,6 +85,9 @@ class Speaker {
   RoundTrip round_trip(NeighbourId neighbour) const;
   // Several times how late this router has lately run, which is nothing on one that keeps up.
   Duration grace() const;
+  // Until then, a neighbour may not know that this router has started, and still route through the last
+  // daemon.
+  Time retracting_until() const;
 
   std::vector<NeighbourView> neighbours() const;
   std::vector<RouteView> routes() const;

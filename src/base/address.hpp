@@ -49,10 +49,19 @@ struct Prefix {
 // A Babel router-id. tidemesh takes a new one at every start, so it also names the incarnation. Its
 // first three bytes are the last three of the router's MAC address, and stay the same.
 struct RouterId {
+  static constexpr uint64_t kStartMask = (uint64_t{1} << 40) - 1;
+
   uint64_t value = 0;
 
   static constexpr RouterId first_of(uint32_t hardware) { return {uint64_t{hardware} << 40}; }
   uint32_t hardware() const { return value >> 40; }
+  // A daemon that restarts gracefully counts on from the last one's id, so its neighbours can tell.
+  RouterId after_restarts(uint32_t count) const {
+    return {(value & ~kStartMask) | ((value + 2 * uint64_t{count}) & kStartMask)};
+  }
+  bool continues(RouterId earlier) const {
+    return hardware() == earlier.hardware() && ((value - earlier.value) & kStartMask) < (1U << 16);
+  }
   auto operator<=>(const RouterId&) const = default;
 };
 

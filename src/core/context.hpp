@@ -41,6 +41,9 @@ struct Context {
   const Time started;
   Time now;
   Time arrived;  // when the mesh packet in hand reached the machine
+  // The last daemon's tables still forward. This router's own routes are not in effect, so it advertises
+  // none.
+  bool restarting = false;
   Counters counters;
   // Hashes of a staged change's label, or 0: the last that was ordered, and the last that a neighbour spoke
   // of.

@@ -6,6 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 #include "core/event.hpp"
+#include "core/preserved.hpp"
 
 namespace tidemesh {
 
@@ -59,6 +60,14 @@ class Forwarding {
   // Babel's prefix routes. No next hop means unreachable, with no fallback to a covering route.
   virtual void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
   virtual void forget_prefix(const Prefix& prefix) = 0;
+
+  // These two are given each feasibility distance before it is advertised, to become the next daemon's
+  // Preserved.
+  virtual void preserve(Anchor /*anchor*/, const Preserved::Source& /*source*/) {}
+  virtual void preserve_default(bool /*v4*/, babel::Distance /*distance*/) {}
+  // After a start with Boot::preserved, the old daemon's tables go on forwarding, and no change takes effect
+  // until this.
+  virtual void take_over() {}
 
   // Phones' packets to that neighbour wait, or are dropped, if they come faster than this, which is not 0.
   virtual void pace(const NextHop& to, uint32_t ns_per_byte) = 0;

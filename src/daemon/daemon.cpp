@@ -17,6 +17,13 @@ std::string undo_path(const Config& config) { return config.control_socket + ".u
 
 uint32_t hardware_of(Mac identity) { return RouterId{identity.number() << 40}.hardware(); }
 
+std::string restart_path(const Config& config) { return config.control_socket + ".restart"; }
+
+// Only the BPF back end can hold a second set of host routes, and only anchored routes leave trails.
+bool restarts_gracefully(const Config& config) {
+  return config.forwarding == BackEnd::bpf && config.settings.routes == RouteMode::anchored;
+}
+
 os::Fd take_signals() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -56,7 +63,8 @@ Daemon::Daemon(std::string config_path, Config config)
       identity_(lasting_identity(config_)),
       control_(loop_, config_, hardware_of(identity_)),
       kernel_(config_.settings.pool, undo_path(config_),
-              config_.forwarding == BackEnd::bpf ? os::make_bpf_forwarding : os::make_netlink_forwarding),
+              config_.forwarding == BackEnd::bpf ? os::make_bpf_forwarding : os::make_netlink_forwarding,
+              restarts_gracefully(config_) ? restart_path(config_) : ""),
       interfaces_(config_.interfaces, loop_, kernel_, *this),
       mesh_(babel_port_, loop_, kernel_.netlink, kernel_.next_hops,
             [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
@@ -85,7 +93,7 @@ Daemon::Daemon(std::string config_path, Config config)
 }
 
 Boot Daemon::boot() {
-  Boot boot{.hardware = identity_, .disk = store_.read()};
+  Boot boot{.hardware = identity_, .disk = store_.read(), .preserved = kernel_.restart_file.found()};
   os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
   return boot;
 }
@@ -271,6 +279,7 @@ void clean(const Config& config) {
   const os::DatagramSocket no_daemon_runs = os::bind_babel_port();
   os::Netlink netlink;
   os::Undo(undo_path(config), netlink).restore();
+  os::RestartFile::remove(restart_path(config));
   os::Routes::remove_all(netlink);
   os::Interfaces::remove_hub(netlink);
 }

@@ -261,6 +261,8 @@ void Mesh::on_neighbour_down(NeighbourId neighbour) {
   parts_->courier.remove(neighbour);
 }
 
+void Mesh::on_neighbour_gone(NeighbourId neighbour) { parts_->routes.drop_trails_to(neighbour); }
+
 void Mesh::on_cost_changed(NeighbourId neighbour) {
   if (parts_->sessions.contains(neighbour)) parts_->routes.on_cost_changed(neighbour);
 }
@@ -278,6 +280,15 @@ void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) 
   }
   parts_->review(neighbour, session);
 }
+
+void Mesh::restore(const Preserved& preserved) {
+  for (const auto& [id, distance] : preserved.routers) {
+    if (const auto anchor = distance.retraction() ? std::nullopt : intern(id))
+      parts_->routes.restore(*anchor, distance);
+  }
+}
+
+void Mesh::on_restarted() { parts_->routes.on_restarted(); }
 
 void Mesh::drain() {
   parts_->routes.drain();
@@ -319,7 +330,9 @@ std::optional<NeighbourId> Mesh::next_hop(Anchor anchor) const { return parts_->
 
 bool Mesh::has_trail(Anchor anchor) const { return parts_->routes.has_trail(anchor); }
 
-void Mesh::drop_trail(Anchor anchor) { parts_->routes.drop_trail(anchor); }
+std::optional<NeighbourId> Mesh::last_hop(Anchor anchor) const { return parts_->routes.last_hop(anchor); }
+
+bool Mesh::resumes_trail(Anchor anchor) const { return parts_->routes.resumes_trail(anchor); }
 
 size_t Mesh::reachable() const { return parts_->routes.reachable(); }
 

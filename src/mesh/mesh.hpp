@@ -73,9 +73,13 @@ class Mesh {
   // From babel::Speaker::Listener.
   void on_neighbour_up(NeighbourId neighbour, RouterId id);
   void on_neighbour_down(NeighbourId neighbour);
+  void on_neighbour_gone(NeighbourId neighbour);
   void on_cost_changed(NeighbourId neighbour);
   void on_message(NeighbourId neighbour, Bytes message, bool multicast);
 
+  // A graceful restart begins with the first, and ends with the second once Context::restarting is false.
+  void restore(const Preserved& preserved);
+  void on_restarted();
   void drain();
   // Runs the timers, writes a batch if one is due, and says when to call again.
   Time poll();
@@ -95,7 +99,10 @@ class Mesh {
   // A retracted route leaves a trail: packets still go to its last next hop, toward where the router was.
   // That cannot loop, and takes them to where its phones have most likely gone.
   bool has_trail(Anchor anchor) const;
-  void drop_trail(Anchor anchor);
+  // The next hop, or else the trail's. Nothing if the trail's link has failed since, as it does in a restart.
+  std::optional<NeighbourId> last_hop(Anchor anchor) const;
+  // The next hop is the neighbour that the route's trail led to.
+  bool resumes_trail(Anchor anchor) const;
   size_t reachable() const;                         // routers with a route, this one included
   std::vector<Anchor> nearest(size_t count) const;  // other routers with a route, nearest first
   std::vector<RouteView> routes() const;

@@ -53,7 +53,8 @@ void Routes::starve(Anchor anchor, bool retracted) {
       timers_.emplace(search->second.due = context_.now, anchor, Task::search);
     return;
   }
-  if (!hope) return;
+  // In a restart, the feasible route most likely lies with a neighbour whose link is not up yet.
+  if (!hope || (context_.restarting && !routes_[anchor].advertised)) return;
   const Route& route = routes_[anchor];
   const bool just_retracted = !route.advertised && context_.now < route.since + 2 * kRequestDelay;
   start_search(anchor, just_retracted ? kRequestDelay : 0ms);
@@ -148,7 +149,7 @@ void Routes::on_wish(NeighbourId neighbour, Anchor anchor, Distance bound, Pace 
 void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
   if (anchor == kSelf) {
     if (!strictly_better(routes_[kSelf].distance, bound)) raise_seqno();
-    publisher_.advertise(kSelf, routes_[kSelf].distance, pace);
+    publish(kSelf, pace);
     return;
   }
   if (draining_ || !next_hop(anchor) || searches_.contains(anchor)) return;
@@ -156,7 +157,7 @@ void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
   const auto searching = from_next_hop_.find(anchor);
   if (searching != from_next_hop_.end() && now < searching->second.at + kEcho) return;
   if (strictly_better(routes_[anchor].distance, bound)) {
-    return publisher_.advertise(anchor, routes_[anchor].distance, pace);
+    return publish(anchor, pace);
   }
   const auto [found, first] = from_others_.try_emplace(anchor, Plea{bound, bound, now});
   Plea& plea = found->second;

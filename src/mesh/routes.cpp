@@ -42,7 +42,17 @@ Routes::Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors
   // A random first seqno makes wrapping an everyday event.
   const Distance own{static_cast<uint16_t>(context.random.next()), 0};
   routes_.push_back({.distance = own, .advertised = true});
-  publisher_.advertise(kSelf, own, Pace::live);
+  publish(kSelf, Pace::live);
+}
+
+void Routes::restore(Anchor anchor, Distance distance) {
+  if (anchor != kSelf) grown_to(routes_, anchor) = {.since = context_.now, .distance = distance};
+}
+
+void Routes::on_restarted() {
+  for (Anchor anchor = 1; anchor < end(); ++anchor) {
+    routes_[anchor].advertised ? publish(anchor, Pace::live) : select(anchor);
+  }
 }
 
 void Routes::add(NeighbourId neighbour, RouterId id, Time fit_at) {
@@ -55,7 +65,7 @@ void Routes::pause(NeighbourId neighbour) {
   offers.cost = babel::kInfinity;
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
     if (routes_[anchor].via == neighbour) select(anchor);
-    if (routes_[anchor].trail == neighbour) drop_trail(anchor);
+    if (routes_[anchor].trail == neighbour) routes_[anchor].trail_broken = true;
   }
 }
 
@@ -184,11 +194,33 @@ void Routes::select(Anchor anchor, bool retracted) {
 void Routes::set_next_hop(Anchor anchor, std::optional<NeighbourId> via) {
   Route& route = routes_[anchor];
   if (route.via == via) return;
+  route.resumes_trail = via && via == route.trail;
   route.trail = via ? std::nullopt : route.via;
+  route.trail_broken = false;
   route.via = via;
   listener_.on_next_hop_changed(anchor);
-  if (via) context_.host.forwarding().route_anchor(anchor, speaker_.next_hop(*via));
+  if (via && installing_) context_.host.forwarding().route_anchor(anchor, speaker_.next_hop(*via));
   pass_on_wish(anchor);
+}
+
+// A router that starts afresh has no feasibility distances, so it could take a route that leads back through
+// a neighbour which has not yet noticed the start. Such routes are gone by now.
+void Routes::begin_installing() {
+  installing_ = true;
+  for (Anchor anchor = 1; anchor < end(); ++anchor) {
+    if (const auto via = routes_[anchor].via)
+      context_.host.forwarding().route_anchor(anchor, speaker_.next_hop(*via));
+  }
+}
+
+std::optional<NeighbourId> Routes::last_hop(Anchor anchor) const {
+  return has_trail(anchor) && !routes_[anchor].trail_broken ? routes_[anchor].trail : next_hop(anchor);
+}
+
+void Routes::drop_trails_to(NeighbourId neighbour) {
+  for (Anchor anchor = 1; anchor < end(); ++anchor) {
+    if (routes_[anchor].trail == neighbour) drop_trail(anchor);
+  }
 }
 
 void Routes::drop_trail(Anchor anchor) {
@@ -218,7 +250,13 @@ void Routes::advertise(Anchor anchor) {
   const std::optional<Pace> granted = offers.suspect ? std::nullopt : grant_pleas(anchor, distance);
   if (distance == route.distance && !gained && !granted) return;
   route.distance = distance;
-  publisher_.advertise(anchor, distance, granted.value_or(gained ? Pace::live : Pace::routine));
+  publish(anchor, granted.value_or(gained ? Pace::live : Pace::routine));
+}
+
+void Routes::publish(Anchor anchor, Pace pace) {
+  if (context_.restarting && anchor != kSelf) return publisher_.define(anchor);
+  context_.host.forwarding().preserve(anchor, {anchors_.id_of(anchor), routes_[anchor].distance});
+  publisher_.advertise(anchor, routes_[anchor].distance, pace);
 }
 
 void Routes::retract(Anchor anchor) {
@@ -266,7 +304,7 @@ void Routes::review(Anchor anchor) {
 
 void Routes::raise_seqno() {
   ++routes_[kSelf].distance.seqno;
-  publisher_.advertise(kSelf, routes_[kSelf].distance, Pace::routine);
+  publish(kSelf, Pace::routine);
   refresh_at_ = context_.now + context_.random.between(kRefreshMin, kRefreshMax);
 }
 
@@ -276,12 +314,14 @@ bool Routes::expire(Anchor anchor) {
   if (context_.now >= route.since + kTrailLifetime) drop_trail(anchor);
   if (route.advertised || context_.now < route.since + kForgetAfter) return false;
   route.distance = {};
+  context_.host.forwarding().preserve(anchor, {});
   select(anchor);
   return route.distance.retraction();
 }
 
 Time Routes::poll() {
   const Time now = context_.now;
+  if (!installing_ && speaker_.retracting_until() <= now) begin_installing();
   if (refresh_at_ <= now) raise_seqno();
   if (expire_at_ <= now) expire_pleas();
   if (calm_until_ <= now) {
@@ -299,8 +339,8 @@ Time Routes::poll() {
       pass_on_wish(anchor);
     }
   }
-  return std::min(
-      {refresh_at_, expire_at_, calm_until_, timers_.empty() ? kNever : std::get<Time>(timers_.top())});
+  return std::min({installing_ ? kNever : speaker_.retracting_until(), refresh_at_, expire_at_, calm_until_,
+                   timers_.empty() ? kNever : std::get<Time>(timers_.top())});
 }
 
 std::optional<NeighbourId> Routes::next_hop(Anchor anchor) const {

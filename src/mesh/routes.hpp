@@ -35,6 +35,9 @@ class Routes {
   void set_lagging(NeighbourId neighbour, bool lagging);
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_draining(NeighbourId neighbour);
+  // Takes the feasibility distance that the last daemon had, since neighbours may still rely on it.
+  void restore(Anchor anchor, Distance distance);
+  void on_restarted();
   void drain() { draining_ = true; }
 
   Distance heard(NeighbourId neighbour, Anchor anchor) const { return offers_.at(neighbour).of(anchor); }
@@ -52,7 +55,9 @@ class Routes {
   std::optional<NeighbourId> next_hop(Anchor anchor) const;
   uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
   bool has_trail(Anchor anchor) const { return anchor < end() && routes_[anchor].trail; }
-  void drop_trail(Anchor anchor);
+  std::optional<NeighbourId> last_hop(Anchor anchor) const;
+  bool resumes_trail(Anchor anchor) const { return routes_.at(anchor).resumes_trail; }
+  void drop_trails_to(NeighbourId neighbour);
   size_t reachable() const { return reachable_; }
   // A checksum of the ids of those routers.
   uint32_t reach_sum() const { return reach_sum_; }
@@ -71,6 +76,8 @@ class Routes {
     Distance distance;  // the feasibility distance, or a retraction if there is none
     std::optional<NeighbourId> via;
     std::optional<NeighbourId> trail;  // the last next hop, while packets still go there
+    bool trail_broken = false;         // its link has failed since
+    bool resumes_trail = false;
     bool advertised = false;
     bool in_review = false;
   };
@@ -108,7 +115,10 @@ class Routes {
   std::optional<NeighbourId> improvement(Anchor anchor) const;
   void select(Anchor anchor, bool retracted = false);
   void set_next_hop(Anchor anchor, std::optional<NeighbourId> via);
+  void begin_installing();
+  void drop_trail(Anchor anchor);
   void advertise(Anchor anchor);
+  void publish(Anchor anchor, Pace pace);
   void retract(Anchor anchor);
   bool leaving(Anchor anchor) const;
   void consider_review(Anchor anchor);
@@ -145,6 +155,7 @@ class Routes {
   Time last_gain_;
   Time calm_until_ = kNever;  // or never, if routes are not being kept calm
   Time expire_at_ = kNever;
+  bool installing_ = false;
   bool draining_ = false;
 };
 

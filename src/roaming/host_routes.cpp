@@ -5,6 +5,8 @@ namespace tidemesh::roaming {
 namespace {
 
 constexpr Duration kJustGranted = 3s;
+// Several probes, over a busy radio.
+constexpr Duration kTimeToAnswer = 2s;
 
 }  // namespace
 
@@ -20,6 +22,7 @@ std::vector<Prefix> HostRoutes::prefixes(Ipv4 address) const {
 }
 
 void HostRoutes::deliver(Ipv4 address, Mac phone) {
+  provisional_.erase(address);
   context_.host.forwarding().deliver_host(address, phone);
   for (const Prefix& prefix : prefixes(address)) speaker_.announce(prefix);
 }
@@ -31,15 +34,24 @@ void HostRoutes::stop_delivering(Ipv4 address) {
 
 void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (!anchored()) return;
+  off_trail_.erase(address);
+  provisional_.erase(address);
   if (!after.known()) return context_.host.forwarding().drop_host(address);
   // With no next hop, it came from any neighbour, so the one that a trail leads to may lack it.
-  mesh_.drop_trail(after.anchor);
+  if (mesh_.has_trail(after.anchor)) {
+    off_trail_.insert(address);
+    return context_.host.forwarding().drop_host(address);
+  }
   if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
 }
 
 // Claims outrun locations, since they take any path. A new phone is presumed to be at its granter: no
 // route is older than that one, so it is safe to install before the next hop has it.
 void HostRoutes::on_claim_merged(const table::Claim& record, Anchor origin) {
+  if (const auto found = provisional_.find(record.address); found != provisional_.end()) {
+    if (!table_.standing(found->second, record.address).barred()) return;
+    on_moved(record.address, table_.location(record.address));
+  }
   if (!anchored() || table_.location(record.address).known()) return;
   const bool just_granted = !record.ended() && table_.clock().since(record.generation) < kJustGranted;
   if (just_granted && origin != kSelf && table_.claims().at(record.address).size() == 1) {
@@ -56,24 +68,64 @@ bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {
   return flood_.vouched(neighbour, anchor) >= table_.mark({anchor, table::kLocations});
 }
 
-table::Mark HostRoutes::vouched(Anchor anchor) const {
-  const auto next_hop = mesh_.next_hop(anchor);
-  return next_hop ? flood_.vouched(*next_hop, anchor) : UINT32_MAX;
+// Nothing while packets go to a neighbour that cannot be asked.
+std::optional<table::Mark> HostRoutes::vouched(Anchor anchor) const {
+  if (const auto hop = mesh_.last_hop(anchor)) return flood_.vouched(*hop, anchor);
+  return mesh_.has_trail(anchor) ? std::nullopt : std::optional<table::Mark>(UINT32_MAX);
 }
 
+// A lost route leaves a trail to the same neighbour, so what was held for that one stays held, and is still
+// rechecked.
 void HostRoutes::on_next_hop_changed(Anchor anchor) {
-  if (!anchored() || anchor == kSelf) return;
-  if (held_.contains(anchor)) mesh_.drop_trail(anchor);
-  const std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor));
+  if (!anchored() || anchor == kSelf || !mesh_.next_hop(anchor)) return;
+  std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor).value());
+  // Packets went there already, so only what was being dropped needs the neighbour's word.
+  if (mesh_.resumes_trail(anchor)) std::erase_if(unsafe, [&](const Move& move) { return !dropped(move); });
   flood_.recheck(anchor, unsafe.empty() ? 0 : unsafe.back().seq);
-  if (unsafe.empty()) return;
-  context_.count("host_routes_held", unsafe.size());
+  if (!unsafe.empty()) context_.count("host_routes_held", unsafe.size());
   for (const Move& move : unsafe) context_.host.forwarding().drop_host(move.address);
+  add_kept_off_trail(anchor, unsafe);
+  if (unsafe.empty()) return;
   std::vector<Move>& held = held_[anchor];
   held.insert(held.end(), unsafe.begin(), unsafe.end());
   // Latest first, so that poll() releases them from the back.
   std::ranges::sort(held, std::greater{}, &Move::seq);
   held.erase(std::unique(held.begin(), held.end()), held.end());
+}
+
+bool HostRoutes::dropped(const Move& move) const {
+  const auto held = held_.find(move.anchor);
+  return off_trail_.contains(move.address) ||
+         (held != held_.end() && std::ranges::count(held->second, move) != 0);
+}
+
+// Adds the anchor's other dropped addresses to `moves`. The new next hop vouches for them, so they get the
+// lowest number, and poll() releases them as soon as the tables point there.
+void HostRoutes::add_kept_off_trail(Anchor anchor, std::vector<Move>& moves) {
+  std::erase_if(off_trail_, [&](Ipv4 address) {
+    const Location location = table_.location(address);
+    if (location.anchor != anchor) return false;
+    if (std::ranges::count(moves, address, &Move::address) == 0)
+      moves.push_back({address, location.version, anchor, 0});
+    return true;
+  });
+}
+
+const std::map<Ipv4, Mac>& HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
+  std::erase_if(delivered, [&](const auto& each) {
+    const auto& [address, phone] = each;
+    if (!context_.settings.pool.leasable(address)) return true;
+    const Location location = table_.location(address);
+    return table_.standing(phone, address).barred() ||
+           (location.known() && !context_.id.continues(mesh_.id_of(location.anchor)));
+  });
+  provisional_ = std::move(delivered);
+  for (const auto& [address, phone] : provisional_) context_.host.forwarding().deliver_host(address, phone);
+  context_.after(provisional_end_, kTimeToAnswer, [this] {
+    for (const auto& [address, phone] : std::exchange(provisional_, {}))
+      on_moved(address, table_.location(address));
+  });
+  return provisional_;
 }
 
 void HostRoutes::release(const Move& move) {
@@ -84,7 +136,7 @@ void HostRoutes::release(const Move& move) {
 void HostRoutes::poll() {
   for (auto entry = held_.begin(); entry != held_.end();) {
     auto& [anchor, held] = *entry;
-    for (const table::Mark mark = vouched(anchor); !held.empty() && held.back().seq <= mark;
+    for (const auto mark = vouched(anchor); mark && !held.empty() && held.back().seq <= *mark;
          held.pop_back()) {
       release(held.back());
     }

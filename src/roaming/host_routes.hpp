@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "table/flood.hpp"
 
@@ -30,12 +31,17 @@ class HostRoutes {
 
   bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;
   void on_next_hop_changed(Anchor anchor);
+  // Ends a graceful restart. Of the phones that the last daemon served, those that the table does not place
+  // elsewhere are delivered for long enough to answer a probe. It gives those.
+  const std::map<Ipv4, Mac>& on_restarted(std::map<Ipv4, Mac> delivered);
   void poll();
 
  private:
   bool anchored() const { return context_.settings.routes == RouteMode::anchored; }
+  void add_kept_off_trail(Anchor anchor, std::vector<Move>& moves);
+  bool dropped(const Move& move) const;
   void release(const Move& move);
-  table::Mark vouched(Anchor anchor) const;
+  std::optional<table::Mark> vouched(Anchor anchor) const;
   std::vector<Prefix> prefixes(Ipv4 address) const;
 
   Context& context_;
@@ -44,6 +50,9 @@ class HostRoutes {
   mesh::Mesh& mesh_;
   babel::Speaker& speaker_;
   std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version
+  std::map<Ipv4, Mac> provisional_;           // delivered only because the last daemon did
+  Timer provisional_end_;
+  std::set<Ipv4> off_trail_;  // dropped until their anchors have a next hop again
 };
 
 }  // namespace tidemesh::roaming

@@ -451,6 +451,12 @@ void Presence::on_rival_route(Ipv4 address, RouterId origin) {
   });
 }
 
+// A phone on credit has no claim by which it could be found again.
+void Presence::on_served_before(Mac phone, Ipv4 address) {
+  Station& station = this->station(phone);
+  if (!station.address && table_.standing(phone, address).unclaimed()) use(phone, station, address);
+}
+
 void Presence::on_caught_up() {
   for (const RouterId id : mesh_.known()) {
     const Anchor anchor = *mesh_.find(id);

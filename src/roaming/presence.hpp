@@ -38,6 +38,8 @@ class Presence : Contests::Stations {
   // Another router's location for the address has won. `version` is that location's.
   void on_displaced(Ipv4 address, table::Stamp version);
   void on_rival_route(Ipv4 address, RouterId origin);
+  // By the last daemon, before a graceful restart. on_caught_up() follows.
+  void on_served_before(Mac phone, Ipv4 address);
   void on_caught_up();
   void on_next_hop_changed(Anchor anchor);
 

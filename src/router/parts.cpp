@@ -9,7 +9,14 @@ using table::Claim;
 // sessions resume, and it is soon no further behind than a router at the end of a slow link.
 constexpr Duration kPause = 5s;
 
+// A router that has lost its identity is another router.
+bool is_graceful(const Boot& boot) {
+  return boot.preserved &&
+         boot.preserved->routers.at(kSelf).id.hardware() == (boot.hardware.number() & 0xffffff);
+}
+
 RouterId new_id(const Boot& boot) {
+  if (is_graceful(boot)) return boot.preserved->routers.at(kSelf).id.after_restarts(boot.preserved->restarts);
   return {boot.hardware.number() << 40 | Reader(boot.entropy).number(5) | 1};
 }
 
@@ -47,7 +54,16 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       presence(
           context, table, readiness, mesh,
           {routes, handover, server, [this](Mac phone, Ipv4 address) { conflicts.on_use(phone, address); }}),
-      due_(now) {}
+      due_(now) {
+  context.restarting = is_graceful(boot);
+  if (!context.restarting) {
+    host.forwarding().take_over();
+    return;
+  }
+  speaker.restore(boot.preserved.value());
+  mesh.restore(boot.preserved.value());
+  served_before_ = boot.preserved.value().delivered;
+}
 
 Router::Parts& Router::Parts::at(Time now) {
   context.now = now;
@@ -67,12 +83,27 @@ void Router::Parts::on_uplink(Upstream state) {
   if (state == Upstream::down || readiness.caught_up()) admin.border.on_upstream(state);
 }
 
+// Nothing is sent before the end of poll(), so the new tables are in effect when the neighbours hear of them.
+void Router::Parts::end_restart() {
+  context.restarting = false;
+  speaker.poll();
+  mesh.on_restarted();
+  on_uplink(upstream_);
+  for (const auto& [address, phone] : routes.on_restarted(std::exchange(served_before_, {})))
+    presence.on_served_before(phone, address);
+  presence.on_caught_up();
+  routes.poll();
+  context.host.forwarding().take_over();
+  context.count("graceful_restarts");
+}
+
 void Router::Parts::advance_readiness() {
   switch (readiness.advance()) {
     case table::Readiness::Step::none:
       return;
     case table::Readiness::Step::caught_up:
       leases.on_caught_up();
+      if (context.restarting) return end_restart();
       on_uplink(upstream_);
       return presence.on_caught_up();
     case table::Readiness::Step::ready:
@@ -188,8 +219,8 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
     }
   }
   // Packets for the old router end here, so the phone is cut off until the routers round this one have heard.
-  if (before.known() && before.anchor != kSelf && !mesh.next_hop(before.anchor) &&
-      !mesh.has_trail(before.anchor) && table.clock().since(after.version) < 3s) {
+  if (before.known() && before.anchor != kSelf && !mesh.last_hop(before.anchor) &&
+      table.clock().since(after.version) < 3s) {
     flood.hurry();
   }
   context.host.report({.kind = EventKind::location,

@@ -47,6 +47,7 @@ class Router::Parts final : babel::Speaker::Listener,
 
   void on_neighbour_up(NeighbourId neighbour, RouterId id) override;
   void on_neighbour_down(NeighbourId neighbour) override;
+  void on_neighbour_gone(NeighbourId neighbour) override { mesh.on_neighbour_gone(neighbour); }
   void on_cost_changed(NeighbourId neighbour) override { mesh.on_cost_changed(neighbour); }
   void on_message(NeighbourId neighbour, Bytes bytes, bool multicast) override {
     mesh.on_message(neighbour, bytes, multicast);
@@ -117,7 +118,9 @@ class Router::Parts final : babel::Speaker::Listener,
   std::optional<Held> hosted(Mac phone) const override;
 
   void advance_readiness();
+  void end_restart();
 
+  std::map<Ipv4, Mac> served_before_;  // by the last daemon, during a graceful restart
   Time due_;
   Upstream upstream_ = Upstream::down;
 };

@@ -15,6 +15,8 @@ struct Boot {
   Mac hardware;                       // of its first mesh interface; only names the router
   std::array<uint8_t, 32> entropy{};  // fresh at every start
   Buffer disk;                        // the store's file, whatever state it is in
+  std::optional<Preserved>
+      preserved;  // only while the last daemon's tables are in the kernel, and with anchored routes
 };
 
 // One router's protocol, with no I/O. The shell gives it any number of inputs, then calls poll().

@@ -71,7 +71,7 @@ bool Flood::usable(NeighbourId neighbour, LogId log) const {
 
 Mark Flood::wanted_from(NeighbourId neighbour, LogId log) const {
   const auto found = log.lane == kLocations ? rechecks_.find(log.origin) : rechecks_.end();
-  if (found == rechecks_.end()) return table_.mark(log);
+  if (found == rechecks_.end() || mesh_.last_hop(log.origin) != neighbour) return table_.mark(log);
   const Mark from = std::max(found->second.from, vouched(neighbour, log.origin));
   return from < found->second.to ? from : table_.mark(log);
 }
@@ -92,7 +92,7 @@ std::vector<Mark> Flood::take_shown(Anchor origin) {
 
 void Flood::note_shown(NeighbourId neighbour, Anchor origin, const Run& run) {
   const auto found = rechecks_.find(origin);
-  if (found == rechecks_.end() || run.lane != kLocations || mesh_.next_hop(origin) != neighbour) return;
+  if (found == rechecks_.end() || run.lane != kLocations || mesh_.last_hop(origin) != neighbour) return;
   const Mark from = wanted_from(neighbour, {origin, kLocations});
   if (run.from > from || run.to <= from) return;
   for (const Run::Record& record : run.records) {

@@ -36,6 +36,7 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
   os::Kernel kernel(pool, "/dev/null", make);
   Links links(kernel.next_hops);
   os::Interfaces interfaces({.mesh = {"mesh0"}}, loop, kernel, links);
+  kernel.forwarding->take_over();
   for (interfaces.poll(os::now()); !kernel.next_hops.link(0); interfaces.poll(os::now())) {
     loop.wait(kNever);
     loop.run_handlers();

@@ -15,6 +15,7 @@ void KernelForwarding::deliver_host(Ipv4 address, Mac phone) {
     __u64& place = parts_.programs.tables().phones[last_phone_];
     if (place != 0) continue;
     place = mac;
+    parts_.restart_file.preserve_delivery(last_phone_, address, phone);
     return set_host(address, bpf::kLocal | last_phone_);
   }
   if (!std::exchange(overflowed_, true)) log("cannot deliver to more than {} phones", bpf::kPhones);
@@ -26,7 +27,9 @@ void KernelForwarding::set_host(Ipv4 address, uint16_t entry) {
   assert(index < parts_.pool.size());
   const uint16_t old = hosts_[index];
   publish(hosts_[index], route_host(index, entry));
-  if ((old & bpf::kLocal) != 0) parts_.programs.tables().phones[old % bpf::kPhones] = 0;
+  if ((old & bpf::kLocal) == 0) return;
+  parts_.programs.tables().phones[old % bpf::kPhones] = 0;
+  parts_.restart_file.preserve_delivery(old % bpf::kPhones);
 }
 
 void KernelForwarding::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {
@@ -41,10 +44,22 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
   forget_inside(prefix);
 }
 
+void KernelForwarding::take_over() {
+  parts_.restart_file.take_over();
+  for (const auto& [to, ns_per_byte] : std::exchange(early_paces_, std::nullopt).value_or(Paces{}))
+    pace(to, ns_per_byte);
+  parts_.programs.take_over(read_links(parts_.netlink));
+  parts_.routes.take_over();
+}
+
 void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
   publish(parts_.next_hops.outlet(to).ns_per_byte, ns_per_byte);
-  if (const auto& link = parts_.next_hops.link(to.interface))
+  // The last daemon's programs number the shaper's classes in their own way.
+  if (early_paces_) {
+    (*early_paces_)[to] = ns_per_byte;
+  } else if (const auto& link = parts_.next_hops.link(to.interface)) {
     shaper_.set_pace(link->index, parts_.next_hops.place(to), ns_per_byte);
+  }
 }
 
 Traffic KernelForwarding::traffic(const NextHop& to) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/kernel/restart_file.hpp"
 #include "linux/kernel/routes.hpp"
 #include "linux/kernel/shaper.hpp"
 #include "linux/kernel/undo.hpp"
@@ -17,6 +18,7 @@ class KernelForwarding : public Forwarding {
     NextHops& next_hops;
     Routes& routes;
     Undo& undo;
+    RestartFile& restart_file;
   };
 
   void deliver_host(Ipv4 address, Mac phone) final;
@@ -24,6 +26,13 @@ class KernelForwarding : public Forwarding {
   void drop_host(Ipv4 address) final { set_host(address, 0); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) final;
   void forget_prefix(const Prefix& prefix) final;
+  void preserve(Anchor anchor, const Preserved::Source& source) final {
+    parts_.restart_file.preserve(anchor, source);
+  }
+  void preserve_default(bool v4, babel::Distance distance) final {
+    parts_.restart_file.preserve_default(v4, distance);
+  }
+  void take_over() final;
   void pace(const NextHop& to, uint32_t ns_per_byte) final;
   Traffic traffic(const NextHop& to) final;
 
@@ -41,10 +50,13 @@ class KernelForwarding : public Forwarding {
   Parts parts_;
 
  private:
+  using Paces = std::map<NextHop, uint32_t>;
+
   void set_host(Ipv4 address, uint16_t entry);
 
   uint16_t* hosts_;
   Shaper shaper_{parts_.netlink};
+  std::optional<Paces> early_paces_ = Paces{};  // until take_over()
   uint32_t last_phone_ = 0;
   bool overflowed_ = false;
 };

@@ -117,6 +117,7 @@ void Interfaces::restore() {
 }
 
 Time Interfaces::poll(Time now) {
+  kernel_.restart_file.poll(now);
   if (now >= due_) reconcile();
   return due_;
 }
@@ -140,6 +141,7 @@ void Interfaces::reconcile() {
   attempt("guard", [&] { guard_own_addresses(); });
   attempt(roles_.access, [&] { set_up_access(); });
   attempt(roles_.uplink, [&] { set_up_uplink(); });
+  list_mesh_links();
   for (InterfaceId id = 0; id < mesh_.size(); ++id) attempt(roles_.mesh[id], [&] { set_up_mesh(id); });
   if (removed_) attempt("restoring", [&] { restore(); });
   went_down_.clear();
@@ -174,6 +176,8 @@ void Interfaces::set_up_hub() {
     mtu = std::clamp<uint32_t>(link.mtu, 1280, mtu);
   }
   if (hub.mtu != mtu) netlink.require(change_link(hub.index).number(IFLA_MTU, mtu), "cannot set the MTU");
+  if (const std::string mark = kernel_.restart_file.mark(); hub.alias != mark)
+    netlink.require(change_link(hub.index).text(IFLA_IFALIAS, mark), "cannot mark the hub");
   if (hub.index == hub_ && hub.enabled && !went_down_.contains(hub_)) return;
 
   publish(kernel_.programs.tables().hub, hub.index);
@@ -188,6 +192,14 @@ void Interfaces::set_up_hub() {
   if (kernel_.pool.ipv6) ensure_address(hub, Prefix::of(gateway6(kernel_.pool), 128), 128);
   hub_ = hub.index;
   kernel_.forwarding->repair();
+}
+
+// The guard on one mesh interface lets packets leave only by those that it knows, so all are listed first.
+void Interfaces::list_mesh_links() {
+  for (InterfaceId id = 0; id < mesh_.size(); ++id) {
+    if (const Link* link = find(roles_.mesh[id]))
+      kernel_.programs.tables().mesh[id] = {static_cast<uint32_t>(link->index), link->mac ? ETH_HLEN : 0U};
+  }
 }
 
 void Interfaces::set_up_mesh(InterfaceId interface) {
@@ -210,7 +222,6 @@ void Interfaces::set_up_mesh(InterfaceId interface) {
   kernel_.undo.set_sysctl(ipv4_setting(link->name, "accept_local"), "1");
   kernel_.undo.set_sysctl(ipv6_setting(link->name, "accept_dad"), "0");
   kernel_.undo.set_sysctl(ipv6_setting(link->name, "disable_ipv6"), "0");
-  kernel_.programs.tables().mesh[interface] = {static_cast<uint32_t>(link->index), link->mac ? ETH_HLEN : 0U};
   kernel_.undo.note_programs(*link);
   kernel_.programs.attach_mesh(link->index);
   change(MeshLink{link->index, link->mac, link_local(*link)});

@@ -48,6 +48,7 @@ class Interfaces {
   void reconcile();
   void restore();
   void set_up_hub();
+  void list_mesh_links();
   void set_up_mesh(InterfaceId interface);
   void guard_access();
   void set_up_access();

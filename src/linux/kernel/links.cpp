@@ -37,6 +37,7 @@ std::vector<Link> read_links(Netlink& netlink) {
   const auto add = [&](const ifinfomsg& header, const Attributes& attributes) {
     Link& link = links.emplace_back(Link{.index = header.ifi_index,
                                          .name = attributes.text(IFLA_IFNAME),
+                                         .alias = attributes.text(IFLA_IFALIAS),
                                          .enabled = (header.ifi_flags & IFF_UP) != 0,
                                          .up = is_up(header),
                                          .mtu = attributes.get<uint32_t>(IFLA_MTU)});
@@ -93,13 +94,15 @@ Request remove_neighbour(int link, const Ipv6& address) {
   return neighbour_request(RTM_DELNEIGH, 0, link, address);
 }
 
-void remove_our_neighbours(Netlink& netlink) {
+void remove_our_neighbours(Netlink& netlink, const NeighbourTest& kept) {
   std::vector<std::pair<int, Ipv6>> ours;
   netlink.dump<ndmsg>(RTM_GETNEIGH, [&](const ndmsg& header, const Attributes& attributes) {
     if (attributes.get<uint8_t>(NDA_PROTOCOL) != kProtocol) return;
     ours.emplace_back(header.ndm_ifindex, attributes.get<Ipv6>(NDA_DST));
   });
-  for (const auto& [link, address] : ours) netlink.queue(remove_neighbour(link, address));
+  for (const auto& [link, address] : ours) {
+    if (!kept(link, address)) netlink.queue(remove_neighbour(link, address));
+  }
   netlink.flush();
 }
 

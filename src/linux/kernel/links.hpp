@@ -11,6 +11,7 @@ namespace tidemesh::os {
 struct Link {
   int index = 0;
   std::string name;
+  std::string alias;
   bool enabled = false;
   bool up = false;         // enabled, and with a carrier
   std::optional<Mac> mac;  // none on a tunnel
@@ -43,6 +44,7 @@ Request remove_address(const LinkAddress& address);
 // A permanent entry, so that the kernel never asks for it.
 Request add_neighbour(int link, const Ipv6& address, const Mac& mac);
 Request remove_neighbour(int link, const Ipv6& address);
-void remove_our_neighbours(Netlink& netlink);
+using NeighbourTest = std::function<bool(int link, const Ipv6& address)>;
+void remove_our_neighbours(Netlink& netlink, const NeighbourTest& kept);
 
 }  // namespace tidemesh::os

@@ -24,6 +24,11 @@ std::optional<InterfaceId> NextHops::interface_at(int index) const {
   return found - links_.begin();
 }
 
+bool NextHops::knows(int link, const Ipv6& address) const {
+  const std::optional<InterfaceId> interface = interface_at(link);
+  return interface && std::ranges::count(entries_, NextHop{*interface, address}, &Entry::hop) != 0;
+}
+
 void NextHops::on_heard(const NextHop& from, Time when) {
   const auto found = std::ranges::find(entries_, from, &Entry::hop);
   if (found == entries_.end()) return;

@@ -25,6 +25,8 @@ class NextHops {
   const std::optional<MeshLink>& link(InterfaceId interface) const { return links_.at(interface); }
   std::optional<InterfaceId> interface_at(int index) const;
 
+  bool knows(int link, const Ipv6& address) const;
+
   void on_heard(const NextHop& from, Time when);
   // Makes the neighbour ready to be sent to.
   void prepare(const NextHop& to) { find_or_add(to); }

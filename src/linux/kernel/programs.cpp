@@ -59,7 +59,7 @@ struct Filter {
   bpf_tc_opts options;
 };
 
-void add_filter(Netlink& netlink, const Fd& program, int link, bpf_tc_attach_point side) {
+void add_filter(Netlink& netlink, const Fd& program, int link, bpf_tc_attach_point side, bool replace) {
   // A clsact queue that is there already will do. bpf_tc_hook_create would also accept an ingress queue,
   // which has no egress side.
   const tcmsg queue{.tcm_ifindex = link, .tcm_handle = TC_H_MAJ(TC_H_CLSACT), .tcm_parent = TC_H_CLSACT};
@@ -67,8 +67,9 @@ void add_filter(Netlink& netlink, const Fd& program, int link, bpf_tc_attach_poi
                   "cannot add a clsact queue (is sch_ingress missing, or an ingress queue in its place?)");
   Filter filter(link, side);
   filter.options.prog_fd = program.get();
-  filter.options.flags = BPF_TC_F_REPLACE;
-  check(bpf_tc_attach(&filter.hook, &filter.options), "cannot attach a BPF program");
+  filter.options.flags = replace ? BPF_TC_F_REPLACE : 0;
+  if (bpf_tc_attach(&filter.hook, &filter.options) < 0 && errno != EEXIST)
+    fail(errno, "cannot attach a BPF program");
 }
 
 bpf::PrefixKey key_of(const Prefix& prefix) {
@@ -160,7 +161,10 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
 }
 
 void Programs::attach(const Fd& program, int link, Side side) {
-  add_filter(netlink_, program, link, side == Side::ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS);
+  // The daemon needs mesh_in from the start, to learn its neighbours' MAC addresses, and it uses no host
+  // route.
+  add_filter(netlink_, program, link, side == Side::ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS,
+             in_charge_ || &program == &mesh_in_);
   attached_[{link, side}] = &program;
 }
 
@@ -177,6 +181,11 @@ void Programs::attach_hub(int link) { attach(hub_out_, link, Side::egress); }
 
 bool Programs::attached_to(int link) const {
   return attached_.contains({link, Side::ingress}) || attached_.contains({link, Side::egress});
+}
+
+void Programs::take_over(const std::vector<Link>& links) {
+  in_charge_ = true;
+  restore(links);
 }
 
 void Programs::restore(const std::vector<Link>& links) {

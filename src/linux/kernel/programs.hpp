@@ -17,7 +17,8 @@ class Programs {
  public:
   Programs(const Pool& pool, Netlink& netlink);
 
-  // Each replaces what an earlier daemon attached, with no gap.
+  // What an earlier daemon attached stays until take_over(), which replaces it with no gap.
+  void take_over(const std::vector<Link>& links);
   void attach_mesh(int link);
   void attach_access(int link);
   void attach_port(int link);  // of an access bridge
@@ -71,6 +72,7 @@ class Programs {
   Fd mesh_out_;
   Fd hub_out_;
   std::map<std::pair<int, Side>, const Fd*> attached_;
+  bool in_charge_ = false;
   std::set<Prefix> own_;
   Networks known_networks_;
 };

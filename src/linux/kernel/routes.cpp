@@ -11,6 +11,8 @@ constexpr uint32_t kRulePriority = 11600;
 
 Prefix everything_like(const Prefix& prefix) { return {.v4 = prefix.v4}; }
 
+RouteKey uplink_key(const Prefix& pool) { return {everything_like(pool), RouteKey::uplink, kPhonesTable}; }
+
 Request route_request(const RouteKey& key, uint8_t type) {
   const bool adding = type != RTN_UNSPEC;
   const rtmsg header{.rtm_family = family_of(key.prefix),
@@ -45,14 +47,14 @@ Request rule_request(uint16_t type, uint16_t flags, const Prefix& from) {
       .number(FRA_PROTOCOL, kProtocol);
 }
 
-void remove_all_but(Netlink& netlink, const std::vector<RouteKey>& kept_routes,
-                    const std::vector<Prefix>& kept_rules) {
+void remove_all_but(Netlink& netlink, const std::set<RouteKey>& kept_routes,
+                    const std::vector<Prefix>& kept_rules, const NeighbourTest& kept_neighbours) {
   std::vector<RouteKey> routes;
   netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& header, const Attributes& attributes) {
     if (header.rtm_protocol != kProtocol) return;
     const RouteKey key{attributes.prefix(RTA_DST, header.rtm_family, header.rtm_dst_len),
                        attributes.get<RouteKey::Metric>(RTA_PRIORITY), header.rtm_table};
-    if (std::ranges::count(kept_routes, key) == 0) routes.push_back(key);
+    if (!kept_routes.contains(key)) routes.push_back(key);
   });
   for (const RouteKey& key : routes) netlink.queue(removal(key));
 
@@ -67,7 +69,7 @@ void remove_all_but(Netlink& netlink, const std::vector<RouteKey>& kept_routes,
     others.push_back(Request(RTM_DELNEXTHOP, 0, nhmsg{}).number(NHA_ID, attributes.get<uint32_t>(NHA_ID)));
   });
   for (const Request& request : others) netlink.queue(request);
-  remove_our_neighbours(netlink);
+  remove_our_neighbours(netlink, kept_neighbours);
 }
 
 }  // namespace
@@ -77,7 +79,24 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
   if (pool.ipv6) pools_.push_back(*pool.ipv6);
 }
 
-void Routes::start() { remove_all_but(netlink_, close_pool(), pools_); }
+void Routes::take_over() {
+  in_charge_ = true;
+  restore();
+  std::set<RouteKey> kept = close_pool();
+  for (const auto& [key, via] : to_neighbours_) kept.insert(key);
+  for (const Prefix& pool : pools_) {
+    kept.insert({pool, RouteKey::first});
+    if (uplink_) kept.insert(uplink_key(pool));
+  }
+  remove_all_but(netlink_, kept, pools_, [this](int link, const Ipv6& address) {
+    return link == hub_ || next_hops_.knows(link, address) ||
+           (!address.link_local() && next_hops_.interface_at(link));
+  });
+}
+
+void Routes::change(const Request& request) {
+  if (in_charge_) netlink_.queue(request);
+}
 
 void Routes::restore() {
   close_pool();
@@ -87,11 +106,11 @@ void Routes::restore() {
 }
 
 // Gives the routes that it adds.
-std::vector<RouteKey> Routes::close_pool() {
-  std::vector<RouteKey> kept;
+std::set<RouteKey> Routes::close_pool() {
+  std::set<RouteKey> kept;
   const auto add = [&](const RouteKey& key, uint8_t type) {
     netlink_.require(route_request(key, type), "cannot add a route for " + to_string(key.prefix));
-    kept.push_back(key);
+    kept.insert(key);
   };
   for (const Prefix& pool : pools_) {
     add({pool, RouteKey::last}, RTN_BLACKHOLE);  // in case the hub is missing
@@ -103,7 +122,9 @@ std::vector<RouteKey> Routes::close_pool() {
   return kept;
 }
 
-void Routes::remove_all(Netlink& netlink) { remove_all_but(netlink, {}, {}); }
+void Routes::remove_all(Netlink& netlink) {
+  remove_all_but(netlink, {}, {}, [](int, const Ipv6&) { return false; });
+}
 
 void Routes::set_hub(int index) {
   hub_ = index;
@@ -117,22 +138,22 @@ bool Routes::in_pool(const Prefix& prefix) const {
   return std::ranges::any_of(pools_, [&](const Prefix& pool) { return pool.contains(prefix); });
 }
 
-void Routes::to_hub(const RouteKey& key) { netlink_.queue(route_via(key, hub_, kHubNeighbour)); }
+void Routes::to_hub(const RouteKey& key) { change(route_via(key, hub_, kHubNeighbour)); }
 
 void Routes::to_nexthop_object(const RouteKey& key, uint32_t id) {
-  netlink_.queue(route_request(key, RTN_UNICAST).number(RTA_NH_ID, id));
+  change(route_request(key, RTN_UNICAST).number(RTA_NH_ID, id));
 }
 
 void Routes::to_neighbour(const RouteKey& key, const std::optional<NextHop>& via) {
   to_neighbours_[key] = via;
-  if (!via || !next_hops_.link(via->interface)) return netlink_.queue(route_request(key, RTN_BLACKHOLE));
+  if (!via || !next_hops_.link(via->interface)) return change(route_request(key, RTN_BLACKHOLE));
   next_hops_.route_through(via);
-  netlink_.queue(route_via(key, next_hops_.link(via->interface)->index, via->address));
+  change(route_via(key, next_hops_.link(via->interface)->index, via->address));
 }
 
 void Routes::remove(const RouteKey& key) {
   to_neighbours_.erase(key);
-  netlink_.queue(removal(key));
+  change(removal(key));
 }
 
 void Routes::route_outside(const Prefix& prefix, const std::optional<NextHop>& via) {
@@ -159,8 +180,8 @@ void Routes::set_uplink(bool working) {
   uplink_ = working;
   for (const auto& [everything, via] : defaults_) install_default(everything);
   for (const Prefix& pool : pools_) {
-    const RouteKey key{everything_like(pool), RouteKey::uplink, kPhonesTable};
-    netlink_.queue(working ? route_request(key, RTN_THROW) : removal(key));
+    const RouteKey key = uplink_key(pool);
+    change(working ? route_request(key, RTN_THROW) : removal(key));
   }
 }
 

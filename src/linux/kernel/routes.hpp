@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/settings.hpp"
 #include "linux/kernel/next_hops.hpp"
@@ -28,8 +29,10 @@ class Routes {
  public:
   Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool);
 
-  // Closes the pool, and removes what an earlier daemon left.
-  void start();
+  // Closes the pool. An earlier daemon's other routes stay as they are until take_over(), which puts this
+  // one's in their place.
+  void start() { close_pool(); }
+  void take_over();
   // Installs its rules and routes again, but for those of to_hub and to_nexthop_object.
   void restore();
   static void remove_all(Netlink& netlink);
@@ -51,13 +54,15 @@ class Routes {
   void set_uplink(bool working);
 
  private:
-  std::vector<RouteKey> close_pool();
+  std::set<RouteKey> close_pool();
+  void change(const Request& request);
   void install_default(const Prefix& everything);
 
   Netlink& netlink_;
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
   int hub_ = 0;
+  bool in_charge_ = false;
   bool uplink_ = false;
   std::map<Prefix, std::optional<NextHop>> defaults_;
   std::map<RouteKey, std::optional<NextHop>> to_neighbours_;

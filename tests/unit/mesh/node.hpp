@@ -22,8 +22,9 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
 
   Time poll() {
     speaker.poll();
+    context_.timers.run(context_.now);
     // A list is evaluated in order, where arguments are not, and every compiler must run a seed alike.
-    return std::min({pour(), mesh.poll(), speaker.flush()});
+    return std::min({pour(), mesh.poll(), speaker.flush(), context_.timers.next()});
   }
 
   void step(uint32_t count = 1) { raise(kSelf, own_[kSelf].count + count); }
@@ -55,6 +56,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
 
   void on_neighbour_up(NeighbourId neighbour, RouterId id) override { mesh.on_neighbour_up(neighbour, id); }
   void on_neighbour_down(NeighbourId neighbour) override { mesh.on_neighbour_down(neighbour); }
+  void on_neighbour_gone(NeighbourId neighbour) override { mesh.on_neighbour_gone(neighbour); }
   void on_cost_changed(NeighbourId neighbour) override { mesh.on_cost_changed(neighbour); }
   void on_message(NeighbourId neighbour, Bytes message, bool multicast) override {
     mesh.on_message(neighbour, message, multicast);
@@ -155,7 +157,7 @@ class MeshNode final : public babel::Speaker::Listener, public mesh::Mesh::Liste
     if (on_count) on_count(mesh.id_of(anchor), count);
   }
 
-  const Context& context_;
+  Context& context_;
   boost::unordered_flat_map<Anchor, Counter> own_;
   std::map<NeighbourId, boost::unordered_flat_map<Anchor, uint32_t>> views_;
   std::deque<Anchor> untold_;

@@ -23,7 +23,8 @@ class Pacer : public testing::Test {
  protected:
   void connect(const Wire& wire) {
     net.link(0, 1, wire);
-    ASSERT_TRUE(net.run_until([&] { return net.reaches(0, 1) && net.reaches(1, 0); }, 10s));
+    ASSERT_TRUE(net.run_until(
+        [&] { return net.peek(0).mesh.reachable() == 2 && net.peek(1).mesh.reachable() == 2; }, 10s));
     net.run(20s);
   }
 

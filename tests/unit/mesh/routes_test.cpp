@@ -184,9 +184,11 @@ TEST(Routes, LeaveATrailTowardADeadRouterForFiveMinutes) {
   for (size_t i = 0; i < 4; ++i) EXPECT_EQ(net.next(i, dead), i + 1);
   EXPECT_FALSE(net.next(4, dead));
   net.cut(2, 3);
-  net.run(1s);
+  net.run(9s);
+  EXPECT_EQ(net.next(2, dead), 3) << "the neighbour may be restarting";
+  net.run(2s);
   EXPECT_FALSE(net.next(2, dead));
-  net.run(70s);
+  net.run(60s);
   for (size_t i = 0; i < 5; ++i) EXPECT_FALSE(net.next(i, dead));
 }
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "babel/speaker.hpp"
+
+namespace tidemesh::babel {
+
+// A neighbour that has fallen silent may only be restarting, while its kernel forwards. This decides when it
+// has gone instead, so that packets with no other way may no longer be sent to it.
+class RestartWatch {
+ public:
+  // Covers a service manager's delay and a slow processor's start. Until then packets for a dead router waste
+  // air.
+  static constexpr Duration kRestartTime = 10s;
+
+  RestartWatch(Context& context, std::function<void(NeighbourId)> on_gone)
+      : context_(context), on_gone_(std::move(on_gone)) {}
+
+  // Any id but a continuation is that of a router with none of the old feasibility distances.
+  void on_up(NeighbourId neighbour, RouterId id) {
+    Slot& slot = slots_.at(neighbour);
+    if (std::exchange(slot.absent, false) && !id.continues(slot.id)) on_gone_(neighbour);
+    slot.id = id;
+    slot.wait.cancel();
+  }
+
+  void on_down(NeighbourId neighbour) {
+    slots_.at(neighbour).absent = true;
+    context_.after(slots_.at(neighbour).wait, kRestartTime, [this, neighbour] {
+      slots_.at(neighbour).absent = false;
+      on_gone_(neighbour);
+    });
+  }
+
+ private:
+  struct Slot {
+    RouterId id;
+    bool absent = false;
+    Timer wait;
+  };
+
+  Context& context_;
+  const std::function<void(NeighbourId)> on_gone_;
+  std::array<Slot, kMaxNeighbours> slots_;
+};
+
+}  // namespace tidemesh::babel

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "babel/feasibility.hpp"
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+namespace tidemesh {
+
+// What a daemon leaves beside its forwarding tables, so that the next one can restart gracefully: the
+// feasibility distances that make the neighbours' routes through this router free of loops, and the phones
+// that it served. docs/restarts.md has the whole story.
+struct Preserved {
+  // Neighbours have long given up a daemon that was silent for this long, and its seqnos are stale.
+  static constexpr Duration kLifetime = 60s;
+
+  struct Source {
+    RouterId id;
+    babel::Distance distance;  // a retraction marks a gap
+  };
+
+  std::vector<Source> routers;              // by the old daemon's anchors, so the first is that daemon
+  std::array<babel::Distance, 2> defaults;  // IPv6, then IPv4
+  std::map<Ipv4, Mac> delivered;
+  uint32_t restarts = 0;  // since that daemon, this one included
+};
+
+}  // namespace tidemesh

@@ -1,0 +1,99 @@
+#include "linux/kernel/restart_file.hpp"
+
+#include <fcntl.h>
+#include <sys/random.h>
+
+#include <cstdio>
+
+#include "linux/kernel/routes.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+constexpr uint32_t kVersion = 1;
+
+std::string unfinished(const std::string& path) { return path + ".new"; }
+
+template <typename T>
+std::vector<T> read_up_to(const Fd& file, size_t count) {
+  std::vector<T> values(count);
+  values.resize(std::max<ssize_t>(read(file.get(), values.data(), count * sizeof(T)), 0) / sizeof(T));
+  return values;
+}
+
+}  // namespace
+
+RestartFile::RestartFile(std::string path, Netlink& netlink) : path_(std::move(path)) {
+  const std::vector<Link> links = read_links(netlink);
+  const auto hub = std::ranges::find(links, kHubName, &Link::name);
+  if (!path_.empty() && hub != links.end()) read_last(hub->alias);
+  // A new mark voids any file that is left.
+  if (!found_) check(getrandom(&header_.mark, sizeof header_.mark, 0), "cannot get random bytes");
+  header_ = {.version = kVersion, .mark = header_.mark, .alive = now()};
+  if (path_.empty()) return;
+  const std::string name = unfinished(path_);
+  file_ =
+      Fd(check(open(name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cannot write " + name));
+  write(file_, 0, header_);
+}
+
+void RestartFile::remove(const std::string& path) {
+  unlink(path.c_str());
+  unlink(unfinished(path).c_str());
+}
+
+std::string RestartFile::mark() const { return fmt::format("tidemesh {:016x}", header_.mark); }
+
+void RestartFile::read_last(const std::string& hub_alias) {
+  Fd file(open(path_.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file || read(file.get(), &header_, sizeof header_) != sizeof header_) return;
+  if (header_.version != kVersion || mark() != hub_alias || header_.alive < now() - Preserved::kLifetime)
+    return;
+  Preserved last{.defaults = header_.defaults, .restarts = ++header_.restarts};
+  for (const Delivery& each : read_up_to<Delivery>(file, bpf::kPhones)) {
+    if (each.address != Ipv4{}) last.delivered[each.address] = each.phone;
+  }
+  for (const Preserved::Source& source : read_up_to<Preserved::Source>(file, kMaxAnchors))
+    last.routers.push_back(source.id.value != 0 ? source : Preserved::Source{});
+  if (last.routers.empty() || last.routers.front().distance.retraction()) return;
+  // The count makes this daemon's id, which no later one may have.
+  if (pwrite(file.get(), &header_, sizeof header_, 0) != sizeof header_) return;
+  found_ = std::move(last);
+  last_file_ = std::move(file);
+}
+
+// A file with a distance missing could let routes loop, so it is better to have none.
+template <typename T>
+void RestartFile::write(const Fd& file, size_t offset, const T& value) {
+  if (!file || pwrite(file.get(), &value, sizeof value, static_cast<off_t>(offset)) == sizeof value) return;
+  log("cannot write {}: {}; the next restart will interrupt phones", path_, std::strerror(errno));
+  remove(path_);
+  file_ = {};
+  last_file_ = {};
+}
+
+void RestartFile::preserve(Anchor anchor, const Preserved::Source& source) {
+  write(file_, kSourcesAt + anchor * sizeof source, source);
+}
+
+void RestartFile::preserve_default(bool v4, babel::Distance distance) {
+  if (std::exchange(header_.defaults.at(v4 ? 1 : 0), distance) != distance) write(file_, 0, header_);
+}
+
+void RestartFile::preserve_delivery(uint32_t place, Ipv4 address, Mac phone) {
+  write(file_, sizeof header_ + place * sizeof(Delivery), Delivery{address, phone});
+}
+
+void RestartFile::take_over() {
+  found_.reset();
+  last_file_ = {};
+  if (file_ && std::rename(unfinished(path_).c_str(), path_.c_str()) != 0) remove(path_);
+}
+
+void RestartFile::poll(Time now) {
+  if (now < header_.alive + 5s) return;
+  header_.alive = now;
+  for (const Fd* file : {&file_, &last_file_}) write(*file, offsetof(Header, alive), now);
+}
+
+}  // namespace tidemesh::os

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "core/host.hpp"
+#include "linux/bpf/tables.hpp"
+#include "linux/kernel/links.hpp"
+
+namespace tidemesh::os {
+
+// Keeps a daemon's Preserved for the next one. The file is never synced: it is of use only while the kernel
+// has that daemon's tables. A random mark, which the hub bears too, shows that the kernel still does.
+class RestartFile {
+ public:
+  // With no path, nothing is kept and no restart is graceful.
+  RestartFile(std::string path, Netlink& netlink);
+  static void remove(const std::string& path);
+
+  // What the last daemon left, until take_over().
+  const std::optional<Preserved>& found() const { return found_; }
+  // For the hub's alias.
+  std::string mark() const;
+
+  void preserve(Anchor anchor, const Preserved::Source& source);
+  void preserve_default(bool v4, babel::Distance distance);
+  // `place` is in bpf::Tables::phones. No address frees it.
+  void preserve_delivery(uint32_t place, Ipv4 address = {}, Mac phone = {});
+  // Replaces the last daemon's file. Until then, a daemon that follows this one needs that file and not this
+  // one's.
+  void take_over();
+  // Notes that this daemon still runs.
+  void poll(Time now);
+
+ private:
+  // The file holds this, a Delivery for each place, and a Preserved::Source for each anchor. What was never
+  // written reads as zeros.
+  struct Header {
+    uint32_t version = 0;
+    uint32_t restarts = 0;
+    uint64_t mark = 0;
+    Time alive;
+    std::array<babel::Distance, 2> defaults;
+  };
+
+  struct Delivery {
+    Ipv4 address;
+    Mac phone;
+    uint16_t padding = 0;
+  };
+  static constexpr size_t kSourcesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
+
+  void read_last(const std::string& hub_alias);
+  template <typename T>
+  void write(const Fd& file, size_t offset, const T& value);
+
+  const std::string path_;
+  Header header_;
+  Fd file_;
+  Fd last_file_;
+  std::optional<Preserved> found_;
+};
+
+}  // namespace tidemesh::os
