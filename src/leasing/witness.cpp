@@ -31,6 +31,15 @@ void Witness::find(const Claim& record, Done done) {
   ask(number);
 }
 
+// The backoff of tries into a dead link must not hold up a router that is now alone, or soon has a link
+// again.
+void Witness::start_again() {
+  for (auto& [number, search] : searches_) {
+    search.tries = 0;
+    context_.after(search.retry, 0s, [this, which = number] { ask(which); });
+  }
+}
+
 void Witness::ask(uint32_t number) {
   Search& search = searches_.at(number);
   const Duration waited = context_.now - search.began;

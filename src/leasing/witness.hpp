@@ -33,7 +33,9 @@ class Witness {
       : context_(context), audit_(audit), store_(store), mesh_(mesh) {}
 
   void on_neighbour_up();
-  void on_neighbour_down() { --neighbours_; }
+  void on_neighbour_down() {
+    if (--neighbours_ == 0) start_again();
+  }
 
   // Calls `done` later, unless too many searches are open: with true when another router has synced the
   // record, or when there is no other.
@@ -51,6 +53,7 @@ class Witness {
     Timer retry;
   };
 
+  void start_again();
   void ask(uint32_t number);
   void finish(uint32_t number, bool kept);
 
