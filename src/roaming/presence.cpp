@@ -331,6 +331,13 @@ bool Presence::heard_here_last(const Whereabouts& where, Ipv4 address) const {
   return where.heard > earliest(std::max(where.beaten_at(address), location.version)) + 2 * kClockSkew;
 }
 
+// A phone that uses a lease of its own has no part in it: the shared address is one that it once had.
+void Presence::on_credit_shared(Mac phone) {
+  const Station& station = stations_.at(phone);
+  if (!station.address || !table_.standing(phone, *station.address).wins())
+    evictions_.evict(phone, station.where.heard);
+}
+
 void Presence::seek(Mac phone, Station& station, Ipv4 address) {
   Whereabouts& where = station.where;
   if (contests_.yielding(phone, address)) return;
