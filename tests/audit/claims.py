@@ -5,7 +5,7 @@ from collections import defaultdict
 from typing import Iterator, NamedTuple
 
 from .holds import GRANTS, MISSED
-from .record import Record, Sight, Table
+from .record import Fault, Record, Sight, Table
 from .truth import ENDS, NOTICE_S, Truth
 
 LIVE = ("firm", "tentative")
@@ -15,6 +15,14 @@ UNWRITTEN_S = 30  # A lease file counts time only up to its latest entry.
 ROUNDING_S = 5  # by which a table may lengthen a lease
 
 
+class Revival(NamedTuple):
+    """A router starts with a disk that may have the claim."""
+
+    t: float
+    router: int
+    until: float
+
+
 class Claim(NamedTuple):
     t: float
     until: float  # when it runs out, if no router restarts
@@ -22,7 +30,7 @@ class Claim(NamedTuple):
     router: int
     may_be_firm: bool
     ending: Sight | None  # the RELEASE or DECLINE that cut it short
-    revivals: list[tuple[float, float]]  # each start of a router whose disk may have it, and its new end
+    revivals: list[Revival]
 
     @property
     def end(self) -> float:
@@ -30,7 +38,7 @@ class Claim(NamedTuple):
 
     def lasts_until(self, t: float) -> float:
         """As far as any table can have it at that time."""
-        return max([self.until, *(end for start, end in self.revivals if start <= t)])
+        return max([self.until, *(revival.until for revival in self.revivals if revival.t <= t)])
 
 
 def _open_requests(record: Record) -> dict[int, list[Sight]]:
@@ -50,14 +58,14 @@ def _open_requests(record: Record) -> dict[int, list[Sight]]:
     return requests
 
 
-def _boots(record: Record) -> Iterator[tuple[float, float, str]]:
+def _boots(record: Record) -> Iterator[tuple[Fault, float]]:
     """Each start with a disk, and when that disk was last in use."""
     died: dict[int, float] = {}
     for fault in record.faults:
         if fault.what in ENDS:
             died[fault.router] = fault.t
         elif fault.what == "start" and fault.router in died and fault.disk != "empty":
-            yield fault.t, record.backed_up if fault.disk == "old" else died[fault.router], fault.disk
+            yield fault, record.backed_up if fault.disk == "old" else died[fault.router]
 
 
 class Claims:
@@ -91,13 +99,14 @@ class Claims:
         self.on[address].append(Claim(sight.t, until, sight.phone, sight.router, may_be_firm, ending,
                                       self._revivals(sight.t, until)))
 
-    def _revivals(self, made: float, until: float) -> list[tuple[float, float]]:
+    def _revivals(self, made: float, until: float) -> list[Revival]:
         """No router has a clock that runs while it is off, so a disk can bring a claim back whole."""
         found = []
-        for start, written, disk in self._boots:
-            if made < min(start, written + NOTICE_S) and (disk == "old" or written < until + UNWRITTEN_S):
-                until = start + self._record.lease_s + ROUNDING_S
-                found.append((start, until))
+        for start, written in self._boots:
+            ran = start.disk == "old" or written < until + UNWRITTEN_S
+            if ran and made < min(start.t, written + NOTICE_S):
+                until = start.t + self._record.lease_s + ROUNDING_S
+                found.append(Revival(start.t, start.router, until))
         return found
 
     def _read_tables(self, requests: dict[int, list[Sight]]) -> None:

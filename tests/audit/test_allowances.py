@@ -39,6 +39,18 @@ def test_a_lease_that_ended_before_a_grant_is_no_rival(released: float, excused:
     assert fails("address_kept.not_refused", record) != excused
 
 
+@pytest.mark.parametrize("router, lease_s, excused", [
+    (11, TENTATIVE, True), (11, FIRM, False), (0, TENTATIVE, False)])
+def test_a_dead_lease_beats_only_a_tentative_one_that_its_disk_could_not_hear_of(router: int, lease_s: int,
+                                                                                 excused: bool) -> None:
+    record = correct()
+    record.backed_up = 11
+    record.faults += [Fault(40, "kill", router), Fault(41, "start", router, disk="old")]
+    seen(ack(6, 4, 5, D, FIRM), Sight(12, 4, "released", 5, D), ack(33, 5, 5, D, lease_s),
+         nak(51, 5, 5, D))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
 @pytest.mark.parametrize("renewed_at, excused", [(11, True), (5, False)])
 def test_a_release_does_not_end_a_renewal_from_across_a_split(renewed_at: int, excused: bool) -> None:
     record = correct()
@@ -132,12 +144,12 @@ def test_only_a_firm_rival_may_keep_a_firm_lease_from_its_packets(rival_s: int, 
     assert fails("roam_reached.probe", record) == (rival_s == TENTATIVE and lost > 52)
 
 
-@pytest.mark.parametrize("thrown_off", [61.01, 61.1])
+@pytest.mark.parametrize("thrown_off", [61.1, 61.2])
 def test_a_phone_may_be_cleared_from_a_list_just_as_it_returns(thrown_off: float) -> None:
     record = correct()
     seen(Sight(60, 0, "left", 1), Sight(60.1, 0, "associated", 2), Sight(60.9, 0, "left", 2),
          Sight(61, 0, "associated", 1), Sight(thrown_off, 0, "deauth", 1, A))(record)
-    assert fails("address_kept.not_refused", record) == (thrown_off == 61.1)
+    assert fails("address_kept.not_refused", record) == (thrown_off == 61.2)
 
 
 @pytest.mark.parametrize("pause_s", [0.8, 5])

@@ -8,7 +8,7 @@ from .. import logs
 from ..claims import ROUNDING_S, Claim, Claims
 from ..holds import Hold, Holds, Stay
 from ..record import Probe, Record, Sight, Spell, Table
-from ..truth import MERGE_S, UPSTREAM, Truth
+from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM, Truth
 from ..ways import Ways
 
 SHOWN = 40  # findings of each check
@@ -147,7 +147,14 @@ class Inquiry:
                   if claim.t < t + ASKING_S and t < claim.lasts_until(t) + MERGE_S]
         known = claims and self.known(judge, hold, t - FLIGHT_S)
         return [claim for claim in claims
-                if hold.start < claim.end + FLIGHT_S or not (known or self._seen_to_end(claim, judge, t))]
+                if hold.start < claim.end + FLIGHT_S or not (known or self._seen_to_end(claim, judge, t))
+                or self._back_unawares(claim, hold, judge, t)]
+
+    def _back_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
+        """A disk brought a firm claim back out of reach of the hold, which is only tentative."""
+        return claim.may_be_firm and any(
+            revival.t <= t < revival.until + MERGE_S and not self.known_firm(judge, hold, t - FLIGHT_S)
+            and not self.known(revival.router, hold, revival.t + CATCH_UP_S) for revival in claim.revivals)
 
     def _seen_to_end(self, claim: Claim, judge: int, t: float) -> bool:
         """No disk can have brought the claim back, and it has run out or its release is known."""

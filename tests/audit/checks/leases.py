@@ -7,7 +7,7 @@ from ..record import Sight
 from ..truth import MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, QUORUM, Inquiry
 
-CLEARING_S = 0.05  # for a command to reach the access point
+CLEARING_S = 0.15  # for a slow router's command to reach the access point
 DECLINED_S = 600
 SERVED_S = 6  # of the router's healthy time
 REST_S = 10  # before an ended lease's address is used again
