@@ -97,6 +97,9 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::connected) {
     station.address_since = context_.now;
     station.used_own = false;
+    // An address from an earlier visit says nothing against a lease that it has had since.
+    if (station.address && table_.standing(phone, *station.address).barred() && !served(phone).empty())
+      station.address.reset();
     // Its first frames may have outrun the report.
     if (station.where.heard < arrived - kFresh) station.unconfigured = false;
     station.where.state = State::here;
@@ -437,6 +440,11 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version) {
                     stations_.at(phone).where.heard < earliest(version);
   displace(address, version, roam ? State::elsewhere : State::displaced);
   if (standing.unclaimed()) contests_.ask(phone, address);
+}
+
+bool Presence::was_in_reach(Location location) const {
+  return location.anchor < reached_.size() && reached_[location.anchor] &&
+         *reached_[location.anchor] < earliest(location.version);
 }
 
 void Presence::on_next_hop_changed(Anchor anchor) {

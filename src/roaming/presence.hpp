@@ -37,6 +37,8 @@ class Presence : Contests::Stations {
   void on_claims_changed(const table::Claim& record);
   // Another router's location for the address has won. `version` is that location's.
   void on_displaced(Ipv4 address, table::Stamp version);
+  // The router was in reach already when it saw what that location says, and so knew who holds the address.
+  bool was_in_reach(table::Location location) const;
   void on_rival_route(Ipv4 address, RouterId origin);
   // By the last daemon, before a graceful restart. on_caught_up() follows.
   void on_served_before(Mac phone, Ipv4 address);

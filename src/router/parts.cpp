@@ -212,8 +212,9 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
   routes.on_moved(address, after);
   if (!after.known()) return;
   if (before.known() && before.anchor == kSelf && !ours) {
-    // With a rival, the location may be another phone's.
-    if (const auto phone = holder(address); phone && !table.standing(*phone, address).rival) {
+    // With a rival, or from across a split, the location may be another station's.
+    if (const auto phone = holder(address);
+        phone && !table.standing(*phone, address).rival && presence.was_in_reach(after)) {
       if (const auto peers = server.on_seen_elsewhere(*phone, table.clock().since(after.version)))
         mesh.send_routed(after.anchor, encode(*peers));
     }
