@@ -106,6 +106,24 @@ Recording record(Mode mode) {
   mesh.hear(1, Dhcp{.type = DhcpType::release, .from = phone(1), .ciaddr = address(11)}.frame());
   mesh.hear(2, naming(DhcpType::decline, phone(2), address(12)).frame());
 
+  // Router 0 lends, borrows and is a witness. The old router names the peers of a phone that it has lost.
+  for (uint8_t number = 0; number < kRouters; ++number)
+    mesh.hear(number, Dhcp{.type = DhcpType::discover, .from = phone(30 + number)}.frame());
+  for (const uint8_t router : {4, 0}) {
+    const Mac mac = phone(3);
+    mesh.apply(router, {.kind = Step::Kind::station, .bytes = {mac.bytes.begin(), mac.bytes.end()}});
+    mesh.hear(router, arrive(3, 13));
+    mesh.hear(router, arp(1, mac, address(13), address(14)));
+  }
+
+  // The operator's messages, to and from router 0.
+  for (const uint8_t router : {0, 4}) {
+    mesh.apply(
+        router,
+        {.kind = Step::Kind::order, .who = router == 0 ? uint8_t{14} : uint8_t{10}, .bytes = {router}});
+    mesh.run(500ms);
+  }
+
   // A split with one address granted on both sides, then catch-up and the conflict.
   for (const uint8_t leaf : {0, 1}) mesh.link(leaf, 2, false);
   mesh.run(1500ms);

@@ -17,6 +17,7 @@ struct Step {
     uplink,        // likewise
     idle,          // for `who` tenths of a second
     drain,
+    order,  // the operator's: a survey, a trace of the pool's address `who`, and a notice of `bytes`
     count,
   };
 

@@ -3,6 +3,7 @@
 #include <cassert>
 #include <utility>
 
+#include "admin/admin.hpp"
 #include "babel/wire.hpp"
 #include "support/phone_frames.hpp"
 
@@ -25,7 +26,10 @@ Settings settings_for(Mode mode) {
       .lease = 20s,
       .dns = {access::test::kGateway},
       .dns6 = {kGatewayLinkLocal},
-      .portal = "https://portal.example"};
+      .portal = "https://portal.example",
+      .name = "lamppost",
+      .position = Position::at(51.5, 0),
+      .uplink_preference = 1};
   if (mode == Mode::authenticated) settings.keys = {Key{1}};
   return settings;
 }
@@ -71,10 +75,21 @@ void Subject::apply(const Step& step) {
     case Step::Kind::drain:
       router_.drain(now_);
       break;
+    case Step::Kind::order:
+      order(step);
+      break;
     default:
       return advance(step.who * 100ms);
   }
   poll();
+}
+
+void Subject::order(const Step& step) {
+  admin::Admin& admin = router_.admin(now_);
+  admin.survey.refresh(now_, true);
+  admin.tracer.start(pool_.at(step.who));
+  std::string value(step.bytes.begin(), step.bytes.end());
+  admin.notices.post("note", value.substr(0, admin::Notices::kLongestValue));
 }
 
 void Subject::advance(Duration duration) {

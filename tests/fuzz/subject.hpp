@@ -33,6 +33,7 @@ class Subject : private IdleHost {
   std::vector<Packet> take_packets();
 
  private:
+  void order(const Step& step);
   void poll();
 
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency) override;
