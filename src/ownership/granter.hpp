@@ -66,7 +66,8 @@ class Granter {
   void acknowledge(Environment& env, Exchange& exchange, const Claim& record);
   static void end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State how, Duration at_least);
 
-  boost::container::flat_map<Mac, Exchange> exchanges_;  // at most kMaxExchanges
+  // At most kMaxExchanges. Unlike Boost's own, the standard vector has no exception in its move.
+  boost::container::flat_map<Mac, Exchange, std::less<>, std::vector<std::pair<Mac, Exchange>>> exchanges_;
   Ticket next_ticket_ = 0;
   Time full_until_ = Time::min();
 };

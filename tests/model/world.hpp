@@ -44,6 +44,7 @@ struct Bounds {
   std::optional<Safeguard> without;
 };
 
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small vector to one of its own type never allocates
 struct Router {
   explicit Router(RouterId name);
 
