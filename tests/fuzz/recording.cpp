@@ -133,7 +133,15 @@ Recording record(Mode mode) {
   for (const uint8_t side : {0, 3}) {
     mesh.run_until(side, [](const Router& router) { return !router.leases(address(20), 1).empty(); });
   }
-  mesh.link(0, 2, true);
+  // A phone that keeps changing its wish makes its router borrow from router 0 and give back.
+  for (uint32_t index = 40; index < 240; index += 50) {
+    Dhcp wish = naming(DhcpType::discover, phone(22), address(index));
+    wish.xid = index;
+    mesh.hear(1, wish.frame());
+  }
+  mesh.link(0, 3, true);  // a new link, since the old one's session would just go on
+  mesh.run_until(0, [](const Router& router) { return !router.conflicts().empty(); });
+  mesh.hear(0, request(20, 20));  // the loser's lease ends with its NAK
   mesh.run_until(0, [](const Router& router) {
     return std::ranges::any_of(router.conflicts(), &ConflictView::settled);
   });
