@@ -154,7 +154,8 @@ class Inquiry:
         """A disk brought a firm claim back out of reach of the hold, which is only tentative."""
         return claim.may_be_firm and any(
             revival.t <= t < revival.until + MERGE_S and not self.known_firm(judge, hold, t - FLIGHT_S)
-            and not self.known(revival.router, hold, revival.t + CATCH_UP_S) for revival in claim.revivals)
+            and not self.known(revival.router, hold, max(revival.t, hold.start) + CATCH_UP_S)
+            for revival in claim.revivals)
 
     def _seen_to_end(self, claim: Claim, judge: int, t: float) -> bool:
         """No disk can have brought the claim back, and it has run out or its release is known."""
