@@ -68,3 +68,40 @@ Commit 6444728 holds it. These are seeds 1001 to 1008 of `storm --routers 600 --
 It still misses in three storms of eight. It more than trebles the idle Hellos, which would put an ordinary day over its 5%, and a daemon that waits 125 ms for a
 core would be given up, which the simulator cannot show. So we kept 100 ms. A design that avoids both costs is an echo that the kernel sends and reflects, only while it
 forwards phones' packets. It was not built, since the table shows that it would not be enough.
+
+## Watching the traffic, not the link
+
+Detection was nine tenths of a reroute, and Hellos were most of an idle router's frames. Both can fall only if busy links
+are treated differently from idle ones.
+
+| Design | Verdict |
+|---|---|
+| The radio's count of failed frames | Free on the air, but it must be polled, and exists only on 802.11. Not built. |
+| An echo every 20 ms on each busy link | By arithmetic, 3.5% of a 6 Mbit/s channel for each link. Not built. |
+| **The kernel notes when it sends and hears nothing** (43faf9d) | No frame while traffic flows both ways, and no timer |
+
+These are single simulated runs with 300 routers, of `day --seconds 30` and `storm --phones 6000 --seconds 32`, in ms. The old
+router is 0.2.0's, in the same lab. The new one is b4c8f8c.
+
+| | Seed | Reroute p50 / p99, old | New | Hard handover p99, old | New | Busiest link, old | New |
+|---|---|---|---|---|---|---|---|
+| `day` | 8101 | 100 / 480 | 50 / 150 | 67 | 67 | 2.7% | 3.8% |
+| | 8102 | 150 / 450 | 50 / 100 | 1,136 | 62 | 3.3% | 3.5% |
+| `storm` | 8101 | 450 / 860 | 100 / 240 | 1,445 | 784 | 3.8% | 4.8% |
+| | 8102 | 440 / 800 | 120 / 380 | 1,102 | 433 | 4.0% | 5.1% |
+
+Of 152 fades in those two days, none took a link down. The first storm broke `roam_reached` 13 times with the new router, and 7 times with the new
+[queues](pacing.md) and the old detection. The routes that we traced were in place.
+
+**Traffic that goes one way is the cost.** Its silence means nothing, so each check takes a probe and an answer. In a ferry of 120
+routers on shared air, where the lab's own probes are such traffic, checking after 60 ms of silence gave the median router's air 22% of
+control, and 95 ms gave 20%, against 14% before. The slowest reroutes of a day were 200 ms with either. We take the day's remaining
+misses to be flows of 20 packets a second, or flows whose two directions part, but have not traced each.
+
+**Idle links are slower:** 0.58 s in place of 0.39 s, for half the bytes. Hellos every 500 ms would save more, but a neighbour that has restarted
+unheard must be given up within a second.
+
+- We forgot that Hellos also measure loss. At half the rate, a catch-up overfilled a new lossy link by a tenth. They now double
+  while that matters.
+- Quicker searches met the old loss of a plea that is [taken for an echo](local-repair.md#the-living-taken-for-dead). A plea that has been made
+  before is now kept.

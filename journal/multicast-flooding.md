@@ -73,3 +73,21 @@ tested on a 300 kbit/s link that the router took for 2,000.
 2. A batch asked for a third time counted as congestion, and slowed the repairs. Slow repairs were asked for three
    times, so the link stayed at a sixteenth of its share, 8 kB a second, long after the load had gone.
 3. Now only a repair that was sent, and is asked for again, counts.
+
+## Repeating the last batch
+
+Requests and repairs were more frames than the batches themselves. Leaving out what another neighbour has delivered
+would need batches that do not build on each other, and locations may come only from the next hop, so it was not built. Nor were pruned relays.
+
+But a loss is noticed only when the next batch comes, and a small batch costs less air than a frame's own headers. So the next batch
+now carries it (43faf9d). News with no grant in it also goes half as often, and a routine packet may wait 50 ms. Single simulated runs, warm-up included:
+
+| Run, seed 8101 | Router | Batches | Repairs | Control's share of the air, p50 / max | Lease known, max |
+|---|---|---|---|---|---|
+| `day --routers 300 --seconds 30` | 0.2.0 | 320,715 | 185,421 | | 0.83 s |
+| | b4c8f8c | 309,730 | 74,907 | | 0.90 s |
+| `ferry --routers 200 --phones 6000 --seconds 30 --channel-kbps 6000` | 0.2.0 | 231,196 | 144,462 | 14 / 57% | 0.98 s |
+| | b4c8f8c | 136,986 | 40,631 | 11 / 47% | 2.20 s |
+
+Much of the gain goes to [checks on one-way traffic](failure-detection.md#watching-the-traffic-not-the-link). Both routers break `roam_reached` in that ferry,
+about 1,170 times each, for a reason that we have not traced.

@@ -68,7 +68,8 @@ bool Airtime::on_hello(Time now, int missed) {
   return true;
 }
 
-bool Airtime::on_overdue(size_t links) {
+bool Airtime::on_overdue(size_t links, size_t up) {
+  jammed_ = links >= kManyOverdue && links > up * 3 / 4;
   const double level = std::max(kLevelInSilence / (routers_ * routers_), 1.0);
   if (links < kManyOverdue || level_ <= level) return false;
   level_ = level;

@@ -35,10 +35,12 @@ class Airtime {
 
   // These two return true if the budget is cut. A Hello has come, and so many just before it have not.
   bool on_hello(Time now, int missed);
-  // So many links have been in doubt for over a round trip.
-  bool on_overdue(size_t links);
+  // So many of the links that are up have been in doubt for over a round trip.
+  bool on_overdue(size_t links, size_t up);
 
   bool congested() const { return level_ < kHighestLevel / 4; }
+  // Nearly everyone has gone quiet, so a batch would only have to be repaired.
+  bool jammed() const { return jammed_; }
   size_t neighbours() const { return routers_ - 1; }
 
  private:
@@ -55,6 +57,7 @@ class Airtime {
   double loss_ = 0.15;            // of Hellos
   double usual_loss_ = loss_;
   double excess_ = 0;  // Hellos lost beyond that, lately
+  bool jammed_ = false;
   Time last_hello_;
   Time cut_at_ = Time::min();
 };

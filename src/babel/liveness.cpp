@@ -150,7 +150,7 @@ void Liveness::on_probe_sent(Time now) {
   const Duration timeout = std::min(round_trip_.timeout(), 2 * round_trip_.smoothed() + timing_.probe);
   const Duration grace = std::min(timing_.grace, kMostGraceForProbes);
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
-  const Duration mean_gap = std::max(timing_.probe, timeout / 4);
+  const Duration mean_gap = std::max(timing_.probe, timeout / 8);
   const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(timeout, gap) : gap);
   if (check.probes + (check.strong ? 1 : 0) >= kSuspectProbes + extra_probes() / 2 &&

@@ -18,7 +18,7 @@ constexpr Duration kFirstMeasuring = 15s;
 constexpr size_t kMaxIhusPerHello = 12;
 constexpr size_t kProbeSize = 40;
 // A link that works at all opens sooner.
-constexpr Duration kLongestMeeting = 4s;
+constexpr Duration kLongestMeeting = 2s;
 // Longer than a neighbour takes to give up on this router's last incarnation.
 constexpr Duration kRetractionTime = 750ms;
 constexpr Duration kHousekeeping = 50ms;
@@ -73,16 +73,18 @@ void Neighbours::on_settings_changed() {
 void Neighbours::review(Interface& interface) {
   const Time now = context_.now;
   size_t present = 0;
+  size_t up = 0;
   size_t overdue = 0;
   for (const Neighbour& neighbour : table_) {
     if (neighbour.interface != &interface) continue;
     present += now < neighbour.last_packet + kSessionHold ? 1 : 0;
+    up += neighbour.up() ? 1 : 0;
     overdue += neighbour.link.overdue(now) ? 1 : 0;
   }
   interface.timing = Timing::of(context_.settings.link_kbps, present);
   interface.timing.grace = grace();
   interface.airtime.configure(context_.settings.link_kbps, present);
-  if (interface.airtime.on_overdue(overdue)) context_.count("babel_backoffs");
+  if (interface.airtime.on_overdue(overdue, up)) context_.count("babel_backoffs");
 }
 
 void Neighbours::on_interface(InterfaceId id, const std::optional<Ipv6>& address) {

@@ -218,6 +218,7 @@ Time Links::live_ready_at() const {
   Time ready = context_.now;
   for (const auto& [neighbour, budget] : budgets_) {
     ready = std::max(ready, budget.live.ready_at(context_.now, kRepairReserve));
+    if (speaker_.airtime(neighbour).jammed()) return context_.now + kBulkTurn;
     // New batches wait for repairs, or a crowd would lose them faster than it could mend them.
     for (const Use use : {Use::news, Use::requests, Use::repairs}) {
       ready = std::max(ready, speaker_.airtime(neighbour).ready_at(context_.now, use));

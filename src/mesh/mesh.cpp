@@ -363,9 +363,10 @@ Duration Mesh::direct_timeout(NeighbourId neighbour, unsigned attempt) const {
   return parts_->links.timeout(neighbour, attempt);
 }
 
+bool Mesh::meeting() const { return parts_->links.meeting(); }
+
 bool Mesh::joining() const {
-  return parts_->links.meeting() ||
-         std::ranges::any_of(parts_->sessions, [](const auto& entry) { return entry.second.joining(); });
+  return std::ranges::any_of(parts_->sessions, [](const auto& entry) { return entry.second.joining(); });
 }
 
 void Mesh::send_request(NeighbourId neighbour, Bytes payload) {

@@ -109,6 +109,8 @@ class Mesh {
 
   // A neighbour may be about to show that this router is behind.
   bool joining() const;
+  // A router has just begun to be heard, and may be about to become a neighbour.
+  bool meeting() const;
 
   // These four are unicast, and may be lost. A direct message that mends the table counts as bulk.
   void send_bulk(NeighbourId neighbour, Bytes payload);

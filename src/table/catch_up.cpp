@@ -205,6 +205,7 @@ void CatchUp::on_message(NeighbourId neighbour, const Pulled& pulled) {
   if (answered == asking.requests.end()) return;
   // Requests are served in order, so the earlier ones are over too.
   finish(asking, answered - asking.requests.begin() + (pulled.last ? 1 : 0));
+  asking.timeouts /= 2;
   asking.deadline = deadline(neighbour, asking);
 }
 

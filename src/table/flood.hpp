@@ -43,6 +43,7 @@ class Flood {
   const std::vector<NeighbourId>& neighbours() const { return open_; }
   // Whether a new neighbour may be about to show that this router is behind.
   bool joining() const { return mesh_.joining(); }
+  bool meeting() const { return mesh_.meeting(); }
   Mark heard(NeighbourId neighbour, LogId log) const;
   Mark vouched(NeighbourId neighbour, Anchor origin) const { return vouching_.by(neighbour, origin); }
   // The neighbour has every location that is in force here, up to `mark`.

@@ -25,7 +25,7 @@ class Readiness {
 
   enum class Step : uint8_t { none, caught_up, ready };
   Step advance() {
-    if (context_.now < due() || !in_step()) return Step::none;
+    if (context_.now < due() || !in_step() || (!caught_up() && flood_.meeting())) return Step::none;
     stage_ = caught_up() ? Stage::ready : Stage::caught_up;
     return stage_ == Stage::ready ? Step::ready : Step::caught_up;
   }

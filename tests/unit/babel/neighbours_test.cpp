@@ -135,6 +135,19 @@ TEST(Neighbours, ARestartedNeighbourComesBackWithItsNewId) {
   EXPECT_EQ(net[0].up.at(0), net.context(1).id);
 }
 
+TEST(Neighbours, ARouterOfTheFirstWireFormatIsToldApart) {
+  Settings settings = default_settings();
+  settings.keys.clear();
+  Net net(1, 1, settings);
+  Writer packet;
+  babel::write_header(packet, 14);
+  packet.u8(224).u8(12).u64(7).u32(0);  // an Identity with no version
+  net.inject(0, {.sender = 1, .to = babel::kAllRouters, .bytes = packet.take()});
+  net.run(100ms);
+  EXPECT_TRUE(net[0].up.empty());
+  EXPECT_EQ(net[0].speaker.neighbours().at(0).note, "runs tidemesh 0.2.0 or older, and must be upgraded");
+}
+
 TEST(Neighbours, AFlappingLinkReturnsAtOnceButDear) {
   Net net = pair();
   for (const bool damped : {false, true, true}) {
