@@ -15,6 +15,7 @@ uint16_t stamp_of(Time time);
 // end picks a number, and the session is open once the other echoes it. An end that closes it picks a higher
 // number, so the other end always closes it too. A session outlives an outage of its link, because opening
 // one takes several frames, and a crowded channel has thousands.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): fields are grouped by the kind of neighbour
 class Link {
  public:
   enum class Kind : uint8_t { stock, tidemesh, foreign };

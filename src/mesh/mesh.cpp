@@ -1,6 +1,7 @@
 #include "mesh/mesh.hpp"
 
 #include <cassert>
+#include <ranges>
 
 #include "mesh/batcher.hpp"
 #include "mesh/courier.hpp"
@@ -365,8 +366,15 @@ Duration Mesh::direct_timeout(NeighbourId neighbour, unsigned attempt) const {
 
 bool Mesh::meeting() const { return parts_->links.meeting(); }
 
+// On a crowded channel, sessions go on opening for a minute. One that is complete speaks for all the routers
+// that it reaches, so only a neighbour that cannot be reached yet is worth waiting for.
 bool Mesh::joining() const {
-  return std::ranges::any_of(parts_->sessions, [](const auto& entry) { return entry.second.joining(); });
+  const auto sessions = parts_->sessions | std::views::values;
+  const bool informed =
+      std::ranges::any_of(sessions, [](const Session& s) { return !s.paused_since() && !s.joining(); });
+  return std::ranges::any_of(sessions, [&](const Session& session) {
+    return session.joining() && (!informed || !next_hop(find(session.id()).value_or(kMaxAnchors)));
+  });
 }
 
 void Mesh::send_request(NeighbourId neighbour, Bytes payload) {

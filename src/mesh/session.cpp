@@ -56,10 +56,7 @@ bool Session::take_mended() {
   return true;
 }
 
-// A session that fetches slowly leads nowhere new.
-bool Session::joining() const {
-  return state_ != State::paused && (state_ != State::live || (!synced() && (hurried_ || !inbox_)));
-}
+bool Session::joining() const { return state_ != State::paused && (state_ != State::live || !synced()); }
 
 void Session::on_message(const Batch& batch) {
   if (!inbox_) return;

@@ -45,7 +45,7 @@ class Session {
   }
   // True once, when a session that has resumed has all that it missed.
   bool take_mended();
-  // It may be about to bring much that this router lacks.
+  // Its link is up, and it has yet to bring all that the neighbour has.
   bool joining() const;
 
   // Fetches this anchor's row ahead of its turn, in case the neighbour has a route.
