@@ -387,8 +387,9 @@ void PrefixRoutes::send_request(Index index) {
 
   const bool everyone_waits = destination.prefix.length == 0 && is_starved(destination);
   const int quick = everyone_waits ? kQuickDefaultRetries : 1;
+  // The penalties of a stopping router and a last resort are no distance.
   const Duration there_and_back = neighbours_.find(route->neighbour)->link.round_trip().smoothed() *
-                                  (1 + route->distance.metric / kMinCost);
+                                  (1 + route->distance.metric % kDrainPenalty / kMinCost);
   const Duration retry = RoundTrip::backed_off(
       std::max(kFirstRetry, there_and_back), std::clamp(destination.requests - quick, 0, kMaxRetryDoublings));
   destination.requests = std::min(destination.requests + 1, quick + kMaxRetryDoublings);
