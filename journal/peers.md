@@ -81,4 +81,22 @@ every 2 s collapsed in one. So where two settings were run on those seeds, the b
 BIRD sends a triggered update at most once in half an update interval. So a short gap costs it constant full updates,
 and from 120 routers the links cannot carry enough of them.
 
-Not tried: running without authentication, BIRD 3, and any workload but `ferry`.
+Not tried: running without authentication, BIRD 3, and any workload but `ferry` and `rush`.
+
+## On full links
+
+Single runs of `rush --routers 15 --seconds 30`, side by side on one busy machine:
+
+| Peer | Hello, update | p50 | p99 | Over 2 s | A download |
+|---|---|---|---|---|---|
+| babeld | 0.01, 4, as for `ferry` | 25 ms | never | 29% | 467 kbit/s |
+| babeld | **0.03, 4** | 24 ms | 129 ms | under 1% | 753 kbit/s |
+| babeld | 0.1, 4 | 39 ms | 1.6 s | 1% | 677 kbit/s |
+| babeld | 1, 1 | 44 ms | 488 ms | 2% | 617 kbit/s |
+| babeld | 4, 600 | 48 ms | never | 3% | none began |
+| BIRD | **1, 0.2** | 80 ms | 367 ms | under 1% | 389 kbit/s |
+| BIRD | 1, 0.5 | 107 ms | 528 ms | under 1% | 524 kbit/s |
+
+At 30 routers, babeld with 0.06 and 4 had 70% of roams over 2 s beside four other runs, and 1% alone, in a void run. Of six
+later runs there, five were void and one had 25%. Two runs at 60 were not void, and had 97%, with idle daemons and empty queues. That is how
+waiting for the kernel's routing lock looks, and other programs were using it, so they are left out of the data.
