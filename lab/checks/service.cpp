@@ -84,6 +84,10 @@ void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Du
   inquiry.saw("unanswered");
   if (inquiry.ledger.declines(phone) || inquiry.ledger.cloned(phone, answered)) return;
   for (const Sight* request : requests) {
+    // A server must ignore a REQUEST for another server's offer (RFC 2131 §4.3.2).
+    if (request->asking == Asking::discover && request->address != Ipv4{} &&
+        !inquiry.belongs(request->address, request->router))
+      continue;
     Duration due = inquiry.answer_due(*request, limit);
     if (due < answered && disputed(inquiry, *request, due))
       due = inquiry.answer_due(*request, limit + kPatience);
