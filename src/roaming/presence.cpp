@@ -82,7 +82,10 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   where.state = State::here;
   // A second frame from a stray address must not call off the probe that the first began.
   const bool settles = address && (routed_.contains({phone, *address}) || routed(phone).empty());
-  if (settles || how == Sighting::answer) station.probe.cancel();
+  if (settles || how == Sighting::answer) {
+    station.probe.cancel();
+    station.probe_until = Time::min();
+  }
   if (how == Sighting::arrival) {
     where.reclaims = 0;
     contests_.on_arrival(phone);
