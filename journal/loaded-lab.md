@@ -147,7 +147,7 @@ No daemon was busy for more than 74% of the run.
 So that path was overfull, in part with probes, and the pacer made it three times worse. The probing was left as it is. At 43faf9d,
 which has the router's own queues and quicker detection, the same run broke it once, for a packet between two phones. That was not traced.
 
-`arrivals` holds at 40 times at fa3694c. At 43faf9d, 150 routers hold at 150 times. At 400 times deadlines are missed by the thousand, but no
+`arrivals` holds at 40 times at fa3694c. At 43faf9d and 60 times it breaks `roam_reached` 85 times, and nothing else. There, 150 routers hold at 150 times. At 400 times deadlines are missed by the thousand, but no
 address is granted twice, and no phone is refused or thrown off.
 
 ## The lab's own cost
