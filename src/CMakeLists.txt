@@ -39,6 +39,8 @@ add_library(tidemesh_shell STATIC ${SHELL_SOURCES} ${counters})
 target_include_directories(tidemesh_shell PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_include_directories(tidemesh_shell SYSTEM PUBLIC ${JSON_INCLUDE} PRIVATE ${TOML_INCLUDE})
 target_include_directories(tidemesh_shell SYSTEM PUBLIC ${KERNEL_INCLUDE_DIRS})
+# Or on a 32-bit router, stat and readdir fail on a file system with 64-bit numbers.
+target_compile_definitions(tidemesh_shell PUBLIC _FILE_OFFSET_BITS=64)
 target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_FLOAT_CHARCONV=1)
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Threads::Threads)
 # JSON and TOML are large and seldom run.

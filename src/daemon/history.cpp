@@ -40,8 +40,8 @@ void History::begin_file(WallTime now) {
   listed_ = 0;
   os::make_folders(folder_, 0700);
   const std::string path = folder_ + "/" + to_text(now);
-  file_ = os::Fd(
-      os::check(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cannot write " + path));
+  file_ = os::Fd(os::check(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
+                           "cannot write in " + folder_));
 }
 
 void History::poll(WallTime now) try {
