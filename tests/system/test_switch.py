@@ -62,8 +62,9 @@ def test_all_switch_together_and_those_that_were_off_follow(net: Network) -> Non
     for router in everyone:
         install(router)
     net.start(*everyone)
-    near, far, islander = [net.phone(f"at-{at.name}", at) for at in [district[1], district[7], pier[1]]]
-    held = {phone.lease(): phone.mac for phone in [near, far, islander]}
+    near, far, quiet, islander = phones = [net.phone(f"at-{at.name}", at)
+                                           for at in [district[1], district[7], district[6], pier[1]]]
+    held = {phone.lease(): phone.mac for phone in phones}
     near.wait_to_ping(far.address)
 
     for router in everyone[1:]:
@@ -81,7 +82,8 @@ def test_all_switch_together_and_those_that_were_off_follow(net: Network) -> Non
              lambda: [row["state"] for row in desk.ctl("routers")] == ["down"] * 2 + ["up"] * 12)
 
     with Transfer(near, near.address, far) as download:
-        pings = near.spawn("ping", "ping", "-nD", "-i0.05", far.address)
+        # This phone only ever answers, and there is no hostapd, so its router has to remember it.
+        pings = near.spawn("ping", "ping", "-nD", "-i0.05", quiet.address)
         pings.wait_for_output("bytes from")
         assert desk.ctl("switch", "wider") == {"switching": 12, "left_behind": 0, "down": 2}
         restart_after_switch(*district)
@@ -101,6 +103,7 @@ def test_all_switch_together_and_those_that_were_off_follow(net: Network) -> Non
     assert {running(router) for router in everyone} == {(WIDE, "tidemeshd")}
     near.wait_to_ping(islander.address)
     assert {lease["address"]: lease["phone"] for lease in desk.ctl("leases") if lease["holder"]} == held
+    near.wait_to_ping(net.phone("newcomer", pier[0]).lease())
 
 
 def test_a_neighbour_with_the_new_pool_sets_nobody_off(net: Network) -> None:
