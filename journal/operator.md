@@ -69,4 +69,5 @@ The daemon exits rather than running the new program itself, because it has drop
 
 A router that missed the order could guess from hearing a neighbour with another pool. But one new lamppost with the new configuration would then set off a district that was only staged. So the order itself crosses, in a TLV of its own.
 
-Between two phones at opposite ends, the longest silence at a switch was 1.6 s on a ring of 12 real daemons, and 3.3 s on a strip of 80 (59 hops, 2% loss, a busy machine). Each is one run.
+The first runs on a ring of 12 real daemons gave a longest silence of 1.6 s, and that was luck: the phone had happened to send a frame. When every router restarts at once, no table is left to say where a phone
+was, and with no hostapd a silent one waited 10 to 15 s for its own ARP timer (8 runs of 8). The test now times a phone that only answers. Once a daemon left its phones and routes to the next, that gave 0.17 to 0.29 s in 6 runs.

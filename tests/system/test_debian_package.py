@@ -1,5 +1,6 @@
 """The package that cpack makes. It is unpacked into a folder, never installed on this machine."""
 
+import json
 import re
 import subprocess
 from pathlib import Path
@@ -68,3 +69,12 @@ def test_its_demo_needs_no_checkout(net: Network, root: Path) -> None:
     output = node.run(root / "usr/bin/tidemesh-demo", timeout=500)
     assert "roam_reached" in output and "need root" not in output
     assert (node.folder / "tidemesh-demo/report.html").exists()
+
+
+@pytest.mark.lab
+def test_its_lab_can_set_a_routers_clock(net: Network, root: Path) -> None:
+    node = net.node("host")
+    lines = [{"scenario": "clock", "seconds": 3}, {"router": 0}, {"router": 1}, {"link": [0, 1]},
+             {"phone": 0, "at": 0}, {"t": 1, "do": "clock", "routers": [1], "offset_s": 86400}]
+    scenario = node.write("clock.jsonl", "".join(json.dumps(line) + "\n" for line in lines))
+    assert "roam_reached" in node.run(root / "usr/bin/tidemesh-lab", "run", scenario, "--engine", "procs")
