@@ -53,6 +53,7 @@ def configure_as_the_recipe_does(build: Path) -> list[list[str]]:
     options = re.findall(r"-DTIDEMESH_\w+=\w+", (SOURCE / "packaging/openwrt/Makefile").read_text())
     absent = [f"-DCMAKE_DISABLE_FIND_PACKAGE_{name}=ON" for name in ["nlohmann_json", "CLI11", "tomlplusplus"]]
     output_of("cmake", "-G", "Ninja", "-S", SOURCE, "-B", build, *options, *absent)
+    output_of("cmake", "--build", build, "--target", "src/generated/counters.inc")
     return [shlex.split(each["command"]) for each in json.loads((build / "compile_commands.json").read_text())]
 
 
