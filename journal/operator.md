@@ -43,6 +43,8 @@ A metric for the standby, as for a doubted uplink, gives failover but cannot sto
 The first version let a relieved border wait 1.5 s before standing by, as two that meet after a split do. The system test caught it: the main uplink came back within that time, announced again,
 won on preference, and reset the connections a second time. Now the border that takes over says so, and the other stands by at once.
 
+A border that knew of no better one also used to start at once. On a busy machine the standby was sometimes ready first, and then rightly kept the traffic. Now only a border that was active before its restart skips the wait.
+
 After a split, preference alone would hand the district to a preferred border that had been cut off by itself. The count of routers served is the lesser of two samples 4 s apart, so that it is from before the merge.
 
 ## Counters from zero

@@ -18,7 +18,7 @@ void Border::on_upstream(Upstream state) {
   own_.upstream = state;
   if (!context_.settings.uplink_preference) own_.active = true;
   announce();
-  on_news();
+  if (context_.settings.uplink_preference) decide();
 }
 
 void Border::announce() {
@@ -37,14 +37,14 @@ void Border::on_news() {
     context_.after(deciding_, kDecideAfter, [this] { decide(); });
 }
 
-std::vector<Border::Standing> Border::others() const {
+std::vector<Border::Standing> Border::standings() const {
   std::vector<Standing> all;
   for (const Notices::Record& record : notices_.starting_with(kKeyStart)) {
     const Buffer bytes(record.value.begin(), record.value.end());
     Reader in(bytes);
     Standing other;
     wire::get(in, other);
-    if (in.ok() && other.id.hardware() != context_.id.hardware()) all.push_back(other);
+    if (in.ok() && other.id != context_.id) all.push_back(other);
   }
   return all;
 }
@@ -58,24 +58,26 @@ void Border::decide() {
   own_.id = context_.id;
   own_.preference = *context_.settings.uplink_preference;
   bool best = true;
-  bool preferred = true;
   bool relieved = false;
   contested_ = false;
-  for (const Standing& other : others()) {
-    preferred &= other.preference <= own_.preference;
-    if (!reaches(other.id)) continue;
+  for (const Standing& other : standings()) {
+    const bool earlier_self = other.id.hardware() == context_.id.hardware();
+    if (earlier_self) resuming_ = other.active;
+    if (earlier_self || !reaches(other.id)) continue;
     contested_ |= other.active;
     relieved |= other.insists;
     best &= other.rank() < own_.rank();
   }
-  has_stood_by_ |= contested_;
+  resuming_ &= !contested_;
   own_.insists &= contested_;
+  // The kernel still has the NAT state of a border whose daemon has only restarted.
+  if (own_.upstream != Upstream::down && std::exchange(resuming_, false)) return set_active(true);
   // A border gives way only to one that is already serving, so that there is never none.
   const bool wanted = own_.active ? best || !contested_ : best && own_.upstream != Upstream::down;
   if (wanted == own_.active) {
     changing_.cancel();
-  } else if (wanted ? preferred && !has_stood_by_ : relieved) {
-    return set_active(wanted);
+  } else if (!wanted && relieved) {
+    return set_active(false);
   } else if (changing_.due() == kNever) {
     context_.after(changing_, wanted ? kTakeOverAfter : kYieldAfter, [this, wanted] { set_active(wanted); });
   }

@@ -42,7 +42,7 @@ class Border {
     auto rank() const { return std::tuple(upstream, active, insists, active ? served : 0, preference, id); }
   };
 
-  std::vector<Standing> others() const;
+  std::vector<Standing> standings() const;
   bool reaches(RouterId id) const;
   void decide();
   void set_active(bool active);
@@ -55,7 +55,7 @@ class Border {
   const mesh::Mesh& mesh_;
   Notices& notices_;
   Standing own_;
-  bool has_stood_by_ = false;
+  bool resuming_ = false;  // it was active before it restarted, and nobody has relieved it
   bool contested_ = false;
   size_t last_count_ = 0;
   Timer deciding_;

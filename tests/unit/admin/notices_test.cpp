@@ -63,7 +63,11 @@ TEST(Notices, WhenFullTheyForgetWhatWasWithdrawnFirst) {
 class Borders : public testing::Test {
  protected:
   Borders() {
-    for (const size_t border : {0, 11}) net_[border].admin.border.on_upstream(Upstream::working);
+    // The standby is ready first, and must not win by that.
+    for (const size_t border : {11, 0}) {
+      net_[border].admin.border.on_upstream(Upstream::working);
+      net_.run(3s);
+    }
     net_.run(10s);
   }
 
@@ -80,8 +84,9 @@ class Borders : public testing::Test {
     for (const Time end = net_.now() + time; net_.now() < end; net_.run(100ms))
       ASSERT_THAT(active(), ElementsAre(border));
   }
-  void restart(size_t border, const Settings& settings) {
+  void restart(size_t border, const Settings& settings, const Buffer& disk) {
     net_.start(border, settings);
+    net_[border].admin.notices.load(disk);
     net_.run(2s);
     net_[border].admin.border.on_upstream(Upstream::working);
   }
@@ -94,9 +99,12 @@ class Borders : public testing::Test {
 TEST_F(Borders, TheStandbyTakesOverAndStaysUntilItIsTold) {
   expect_only(0, 10s);
   const Settings settings = net_.context(0).settings;
+  const Buffer disk = net_[0].admin.notices.save();
   net_.kill(0);
   net_.run(7s);
-  restart(0, settings);
+  restart(0, settings, disk);
+  expect_only(11, 30s);
+  restart(11, net_.context(11).settings, net_[11].admin.notices.save());
   expect_only(11, 30s);
   EXPECT_TRUE(net_[0].admin.border.take_over());
   net_.run(3s);
@@ -104,7 +112,7 @@ TEST_F(Borders, TheStandbyTakesOverAndStaysUntilItIsTold) {
 }
 
 TEST_F(Borders, ARestartOrABriefDoubtMovesNothing) {
-  restart(0, net_.context(0).settings);
+  restart(0, net_.context(0).settings, net_[0].admin.notices.save());
   net_.run(500ms);
   expect_only(0, 10s);
   net_[0].admin.border.on_upstream(Upstream::doubtful);
