@@ -1,5 +1,7 @@
 # When phones fill a link
 
+The first half of this file is about the policer of 0.2.0. [Real queues](#real-queues) replaced it.
+
 ## The problem
 
 The ferry missed its target on one district (p99 86 ms against 50), and broke promises on a sparse one and in a storm.
@@ -108,3 +110,52 @@ same router had a link to the other, which was far from full. The toll should ha
 
 With both mended (26c9e1a) and the same probes, that seed holds, and handover p99 falls from 4.9 s to 44 ms. The two were not measured
 apart. One of the 763 had another cause; see [catch-up.md](catch-up.md#the-fastest-roaming).
+
+## Real queues
+
+With downloads in the lab, the policer's flaw showed at once. TCP needs a standing queue, the policer held no packets, and so that queue
+stood in the radio, where calls and handovers waited in it. With 16 downloads no setting could suit both.
+
+| Option | Outcome |
+|---|---|
+| Leave it to mac80211's fq_codel | Good on such radios, and still there beneath us. But it does not help a radio whose queue is in its firmware or at the far end of a cable, which is what the lab's links are. |
+| fq_codel or CAKE under a shaper | The test kernel has neither, so the shipped path would never have been run. |
+| HTB with a class for each hash of flows | Fair queueing from stock parts, but some 20 classes for each neighbour, and a pfifo can only drop at its tail. Not built. |
+| **HTB with two lanes, and the BPF program choosing and dropping** (8fb9d9d) | Chosen. Three classes for each neighbour. The simulator's model of it is 30 lines. |
+
+One 2 Mbit/s link, 30 s, a call beside the downloads, simulated. Before is df9c636. Goodput is the sum, in kbit/s. The most that the link could
+carry beside the call and control traffic is about 1,800 when clean, 1,710 at 5% loss and 1,330 at 25%.
+
+| Case | Goodput, before and after | The call's downstream loss | Its delay, p99 |
+|---|---|---|---|
+| 1 download | 1,668; 1,781 | 0; 0 | 30; 14 ms |
+| 4 downloads, 5% loss | 1,520; 1,592 | 0.2%; 0 | 41; 21 ms |
+| 16 downloads, 5% loss | 1,502; 1,632 | 43%; 0 | 58; 18 ms |
+| 4 downloads, 25% loss | 1,080; 1,076 | 2.4%; 0 | 58; 27 ms |
+| 4 downloads, a link of 500 kbit/s set as 2,000 | 328; 302 | 43%; 1.3% | 105; 96 ms |
+| 4 downloads, a link of 50 Mbit/s set as 2,000 | 36,000; 45,000 | 0; 0 | 24; 32 ms |
+
+Real daemons with the kernel's TCP gave 1,596 kbit/s and 23 ms in the second case, so the model holds. On the lossy link we get only 81%: each retry
+costs 6 ms, and a pace that left no slack for them would put the queue back in the radio.
+
+### The pace
+
+The round trip was the wrong signal. It includes the neighbour's daemon and the queue on the way back, and each had needed an exception. The
+echo's answer now carries the kernel's time of arrival, and the pace is steered to a one-way wait of 5 ms. The brake on silence stays only after a long wait.
+
+Aiming at 3 ms, with a floor of 70% and drops from a 25 ms queue, cost 14% of the goodput. On four seeds of `rush --routers 150 --phones 3500` the handover's p99 was
+37 to 45 ms, against 34 to 44, so it bought nothing. With no downloads at all those seeds give 29 to 32 ms.
+
+### When sparse flows fill the link
+
+On a sparse district the lab's probes alone fill one link. `rush --routers 150 --seed 2 --shape sparse`, p99 over all roams:
+
+| Rule for a sparse packet that finds its lane full | p99 | Also |
+|---|---|---|
+| The policer | 1,049 ms | |
+| It joins the bulk lane; sparse flows get three quarters | 1,245 ms | The same flows lost their turn every time |
+| The same, chosen at random; eight ninths | 79 ms | A download starved for 35 s behind them |
+| It is dropped if the bulk queue is over 50 ms | 113 ms | 13 probes lost in a roam |
+| **It is dropped if that is over 150 ms** | 80 ms | 6 lost; downloads stall for up to 4 s |
+
+A wrong guess on the way: one multiplication was thought to make a random number of the clock. With steady flows it gave each the same draw for seconds.

@@ -1,0 +1,61 @@
+# A roam that loses nothing
+
+## The problem
+
+A roam lost 3.5 to 4 probes of 10 ms: 30 ms off the air, and the handover's own time. The old router is not told, and goes on delivering to nobody.
+
+## The designs
+
+| Design | Outcome |
+|---|---|
+| Hold packets from the disconnection event | Not built. Access points report it minutes late, and never for a silent roam. |
+| Copy to the likely next router | Not built. It doubles the traffic of phones that do not move, on links that are full. |
+| **The old router keeps copies, and replays the tail** (1b02ea0) | Chosen |
+| Every router keeps copies, and the one at which the packets turn replays them (5972c56, simulator only) | Meant to keep them in order |
+
+Simulated. `rush --routers 150 --seed 1`, and two cases of four routers in a Y, where the phones cross between the branches every 2.3 s for 2 minutes:
+
+| | No replay | Old router | Turning point |
+|---|---|---|---|
+| `rush`: gap over all roams, p50 / p99 | 14 / 42 ms | 9 / 37 ms | 9 / 42 ms |
+| Probes lost; doubled | 3.5; 0 | 0.00; 2.1 | 0.005; 3.5 |
+| Packets that crossed a link twice, which the lab calls loops | 0 | 0 | 57 |
+| Download's stall, p50 / p99 | 171 / 416 ms | 275 / 650 ms | 266 / 742 ms |
+| Downloads' mean goodput | 636 kbit/s | 674 kbit/s | 679 kbit/s |
+| Y, one download: stall | 89 / 147 ms | 160 / 311 ms | 178 / 338 ms |
+| Y, four downloads: stall; probes lost | 137 / 306 ms; 4.0 | 232 / 484 ms; 0 | 188 / 350 ms; 0.2 |
+
+The turning point cannot know how long its packets waited further on, so it replays both too much and too little. It does not know whose they are either,
+and every router on a path would have to copy them. The gap shrinks with either design, because the first packet no longer waits for the next probe to be sent.
+
+## How far back
+
+The old router cannot know when a quiet phone left, and each 10 ms of guess is one more doubled probe. It guesses 50 ms. A phone that was sending
+shows when it left, so a call or a download survives up to 250 ms off the air.
+
+The copies come by a packet socket, not a BPF ring. With the socket's virtio header, a packet that the kernel had merged, or whose checksum was left to the hardware, can be
+sent again as it is.
+
+## The download's stall got worse
+
+We expected the replay to end the stall, and it lengthened it. The target of 120 ms at p99 is missed by a factor of five or more. There are two causes.
+
+**Most of the figure is not the roam.** It is the longest wait in a second, and a download that shares 2 Mbit/s with three others loses a packet to
+congestion about twice a second. Each repair takes a round trip, queue included. With "roams" of no dark time to the same router, four downloads in the Y stall for 160 / 337 ms,
+and 129 / 374 ms under the policer. Starting the drops at a queue of 25 or 120 ms did not help. Only ECN marks in place of drops could, and the lab's TCP has no ECN.
+
+**The replay is overtaken.** Routes turn as the notice travels, so new packets arrive before the replayed ones, and then take turns with them on a full link. In one trace the phone
+got segment 1652 first, and 1651 a quarter of a second later. The sender repeated 14 segments needlessly, and that burst caused a real drop. Without a replay, the roam's losses
+shrink the window, so the following second is spared. A connection that does not fill its path sees no loss at all, as `tests/system/test_replay.py` shows.
+
+We tried hiding the disorder from the sender, by editing the phone's acknowledgements at the new router. None of it was kept.
+
+| Y, stall p50 / p99 | One download | Four |
+|---|---|---|
+| Untouched | 160 / 311 ms | 232 / 484 ms |
+| SACK blocks removed for 150 ms | 89 / 173 ms | 168 / 501 ms |
+| The same for 300 ms | 125 / 557 ms | 168 / 642 ms |
+| Such acknowledgements dropped for 150 ms | 117 / 196 ms | 162 / 518 ms |
+
+That mends the median, but delays the repair of real losses, and does nothing for QUIC. True order needs LTE's end marker: the turning point marks the end of the
+old path, and the new router holds newer packets until the mark has come round. That is the next thing to build. It can bring the stall back to the figure for no roam, and no lower.
