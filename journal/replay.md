@@ -59,3 +59,21 @@ We tried hiding the disorder from the sender, by editing the phone's acknowledge
 
 That mends the median, but delays the repair of real losses, and does nothing for QUIC. True order needs LTE's end marker: the turning point marks the end of the
 old path, and the new router holds newer packets until the mark has come round. That is the next thing to build. It can bring the stall back to the figure for no roam, and no lower.
+
+## The slowest roams had routes that differ by direction
+
+With the queues and the replay in place, `rush` still gave a p99 of 44 to 48 ms on some seeds, against 30 with no downloads. We suspected the radio's queue and
+the toll, and neither moved it. The list of slowest roams did: the same pairs of routers came up again and again. In each, the notice reached the old router by one path,
+while that router's own route to the new one took another. It then had to ask along that path and wait for the answer, so a roam of three hops cost twelve.
+
+Now a router remembers who asked, and sends the next notice between that pair the same way. The rule for installing a location is untouched, so a wrong memory
+costs only the question. At first the memory stopped at the first router that had the location from the flood, and in a ring it helped nothing. Now a question about a new way is passed on to the end.
+
+| `rush`, simulated: p99 over all roams, and questions | Before | After |
+|---|---|---|
+| `--routers 150 --seed 1` | 46 ms, 805 | 36 ms, 375 |
+| `--routers 100 --seed 11` | 36 ms, 393 | 31 ms, 172 |
+| `--routers 150 --phones 3500 --seed 21` | 44 ms, 353 | 34 ms, 184 |
+| `--routers 150 --seed 4 --load 2` | 48 ms, 1,056 | 49 ms, 753 |
+
+The last gave 38 ms with the first version of the memory, so single runs differ by as much as the gain. The questions are the surer measure.

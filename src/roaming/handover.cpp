@@ -12,6 +12,8 @@ constexpr size_t kFieldsSize = 80;  // of a handover, besides its run
 // The estimate of a round trip lags behind a link that has recovered, and starts from a long guess.
 constexpr Duration kLongestHop = 10ms;
 constexpr Duration kMaxWait = 500ms;
+// Routes change, and nothing says when an asker has found another next hop.
+constexpr Duration kAskerMemory = 30s;
 // The interval doubles. By the time it passes the last, the flood has got there.
 constexpr Duration kFirstRetry = 30ms;
 constexpr Duration kLastRetry = 500ms;
@@ -84,7 +86,7 @@ void Handover::repeat(const Notice& notice, Duration interval) {
   const Ipv4 address = notice.move.address;
   unanswered_.erase(address);
   if (!notice.move.is(table_.location(address))) return;
-  pass_on(notice, {});
+  pass_on(notice, interval == kFirstRetry ? Location{} : table_.location(address));
   if (interval > kLastRetry || unanswered_.size() == kMaxUnderWay) return;
   Unanswered& unanswered = unanswered_[address];
   unanswered.version = notice.move.version;
@@ -115,20 +117,42 @@ void Handover::pass_on(const Notice& notice, Location before) {
     }
     toward = before.anchor;
   }
-  if (const auto next_hop = mesh_.next_hop(toward)) {
+  // Where routes differ by direction, the way that was asked for last time saves asking again. A router takes
+  // that way only as it installs the location, so an outdated one cannot send the notice in circles.
+  const auto asker = notice.move.is(before) ? std::nullopt : last_asker(notice.move.anchor, toward);
+  if (const auto next_hop = asker ? asker : mesh_.next_hop(toward)) {
     send(*next_hop,
          {notice.move, toward, notice.phone, notice.seen, static_cast<uint8_t>(notice.hops_left - 1)});
   }
 }
 
-Handover::Waiting* Handover::wait_for(const Notice& notice) {
-  const auto next_hop = mesh_.next_hop(notice.move.anchor);
-  std::erase_if(waiting_, [&](const auto& entry) { return entry.second.until <= context_.now; });
-  if (!next_hop || waiting_.size() == kMaxUnderWay) return nullptr;
-  context_.count("handover_detours");
+void Handover::remember_asker(Anchor new_router, Anchor old_router, mesh::NeighbourId neighbour) {
+  std::erase_if(askers_, [&](const auto& entry) { return entry.second.until <= context_.now; });
+  if (askers_.size() < kMaxUnderWay)
+    askers_[{new_router, old_router}] = {neighbour, context_.now + kAskerMemory};
+}
+
+std::optional<mesh::NeighbourId> Handover::last_asker(Anchor new_router, Anchor old_router) const {
+  const auto found = askers_.find({new_router, old_router});
+  if (found == askers_.end() || found->second.until <= context_.now) return std::nullopt;
+  const mesh::NeighbourId neighbour = found->second.neighbour;
+  return std::ranges::count(flood_.neighbours(), neighbour) > 0 ? std::optional(neighbour) : std::nullopt;
+}
+
+bool Handover::ask_next_hop(const Move& move, Anchor old_router) {
+  const auto next_hop = mesh_.next_hop(move.anchor);
+  if (!next_hop) return false;
   Writer out = message(Topic::ask_installed);
-  write_move(table_.start_writing(out), out, notice.move);
-  mesh_.send_express(*next_hop, out.varint(table_.mark({notice.move.anchor, table::kLocations})).bytes());
+  write_move(table_.start_writing(out), out, move);
+  out.varint(table_.mark({move.anchor, table::kLocations})).u64(mesh_.id_of(old_router).value);
+  mesh_.send_express(*next_hop, out.bytes());
+  return true;
+}
+
+Handover::Waiting* Handover::wait_for(const Notice& notice, Anchor old_router) {
+  std::erase_if(waiting_, [&](const auto& entry) { return entry.second.until <= context_.now; });
+  if (waiting_.size() == kMaxUnderWay || !ask_next_hop(notice.move, old_router)) return nullptr;
+  context_.count("handover_detours");
   Waiting& waiting =
       waiting_.try_emplace(notice.move, Waiting{notice, {}, context_.now + kMaxWait}).first->second;
   if (notice.old_router) waiting.notice = notice;
@@ -164,15 +188,24 @@ void Handover::on_handover(mesh::NeighbourId neighbour, Reader& in) {
   const Location before = table_.location(move->address);
   flood_.take(neighbour, move->anchor, run_);
   if (installed(*move)) return on_installed(notice, before);
-  if (notice.old_router) wait_for(notice);
+  if (notice.old_router) wait_for(notice, *notice.old_router);
 }
 
 void Handover::on_ask_installed(mesh::NeighbourId neighbour, Reader& in) {
   const auto move = read_move(table_.start_reading(in), in);
   const table::Mark from = in.varint();
+  // An old router that is unknown here is taken for the new one, toward which no notice goes.
+  const auto known = mesh_.find({in.u64()});
   if (!move || !in.ok()) return;
-  if (installed(*move)) return send(neighbour, {*move}, from);
-  if (Waiting* waiting = wait_for({*move})) waiting->askers.set(neighbour);
+  const Anchor old_router = known.value_or(move->anchor);
+  const bool new_way = last_asker(move->anchor, old_router) != neighbour;
+  remember_asker(move->anchor, old_router, neighbour);
+  if (installed(*move)) {
+    // The flood was here first, but the routers before this one must learn the way too.
+    if (new_way && move->anchor != kSelf) ask_next_hop(*move, old_router);
+    return send(neighbour, {*move}, from);
+  }
+  if (Waiting* waiting = wait_for({*move}, old_router)) waiting->askers.set(neighbour);
 }
 
 void Handover::on_handed_over(Reader& in) {

@@ -48,6 +48,11 @@ class Handover {
     std::bitset<babel::kMaxNeighbours> askers;
     Time until;
   };
+  // A neighbour that had to ask for a location, since the notice had come to it by another way.
+  struct Asker {
+    mesh::NeighbourId neighbour;
+    Time until;
+  };
   struct Unanswered {
     table::Stamp version = 0;
     Timer retry;
@@ -59,7 +64,10 @@ class Handover {
   std::optional<Move> read_move(const table::Codec& codec, Reader& in) const;
   void tell_origin(Topic topic, const Move& move, table::Stamp version);
   bool installed(const Move& move) const { return table_.mark({move.anchor, table::kLocations}) >= move.seq; }
-  Waiting* wait_for(const Notice& notice);
+  bool ask_next_hop(const Move& move, Anchor old_router);
+  Waiting* wait_for(const Notice& notice, Anchor old_router);
+  void remember_asker(Anchor new_router, Anchor old_router, mesh::NeighbourId neighbour);
+  std::optional<mesh::NeighbourId> last_asker(Anchor new_router, Anchor old_router) const;
   void repeat(const Notice& notice, Duration interval);
   void on_installed(const Notice& notice, Location before);
   void replay(const Notice& notice);
@@ -71,8 +79,9 @@ class Handover {
   mesh::Mesh& mesh_;
   const babel::Speaker& speaker_;
   OnBeaten on_beaten_;
-  std::map<Move, Waiting> waiting_;        // at most kMaxUnderWay
-  std::map<Ipv4, Unanswered> unanswered_;  // at most kMaxUnderWay
+  std::map<Move, Waiting> waiting_;                    // at most kMaxUnderWay
+  std::map<Ipv4, Unanswered> unanswered_;              // at most kMaxUnderWay
+  std::map<std::pair<Anchor, Anchor>, Asker> askers_;  // by new and old router; at most kMaxUnderWay
   table::Run run_;
   TokenBucket complaints_{20, 20};
 };
