@@ -1,7 +1,6 @@
 #include "mesh/mesh.hpp"
 
 #include <cassert>
-#include <ranges>
 
 #include "mesh/batcher.hpp"
 #include "mesh/courier.hpp"
@@ -369,12 +368,14 @@ bool Mesh::meeting() const { return parts_->links.meeting(); }
 // On a crowded channel, sessions go on opening for a minute. One that is complete speaks for all the routers
 // that it reaches, so only a neighbour that cannot be reached yet is worth waiting for.
 bool Mesh::joining() const {
-  const auto sessions = parts_->sessions | std::views::values;
-  const bool informed =
-      std::ranges::any_of(sessions, [](const Session& s) { return !s.paused_since() && !s.joining(); });
-  return std::ranges::any_of(sessions, [&](const Session& session) {
-    return session.joining() && (!informed || !next_hop(find(session.id()).value_or(kMaxAnchors)));
-  });
+  bool informed = false;
+  bool waiting = false;
+  for (const auto& [neighbour, session] : parts_->sessions) {
+    if (session.joining() && !next_hop(find(session.id()).value_or(kMaxAnchors))) return true;
+    waiting |= session.joining();
+    informed |= !session.joining() && !session.paused_since();
+  }
+  return waiting && !informed;
 }
 
 void Mesh::send_request(NeighbourId neighbour, Bytes payload) {
