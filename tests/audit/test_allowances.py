@@ -51,6 +51,22 @@ def test_a_dead_lease_beats_only_a_tentative_one_that_its_disk_could_not_hear_of
     assert fails("address_kept.not_refused", record) != excused
 
 
+@pytest.mark.parametrize("released_at, excused", [(11, True), (5, False)])
+def test_a_release_across_a_split_is_not_yet_known(released_at: int, excused: bool) -> None:
+    record = correct()
+    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "released", released_at, D), ack(42, 5, 5, D, TENTATIVE),
+         nak(51, 5, 5, D))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("late_s", [4.9, 5.1])
+def test_a_firm_claim_may_be_renewed_just_after_its_end(late_s: float) -> None:
+    record = correct()
+    seen(Sight(20, 4, "unheard", 5, D, FIRM), ack(120 + late_s, 4, 11, D, FIRM))(record)
+    record.faults.pop()  # The cut stays.
+    assert fails("small_fragment.no_new_firm", record) == (late_s > 5)
+
+
 @pytest.mark.parametrize("renewed_at, excused", [(11, True), (5, False)])
 def test_a_release_does_not_end_a_renewal_from_across_a_split(renewed_at: int, excused: bool) -> None:
     record = correct()

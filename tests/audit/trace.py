@@ -25,7 +25,7 @@ def _lines(record: Record, address: str) -> Iterator[tuple[float, str]]:
             yield probe.t, f"phone {probe.source} sends from it at {probe.start}"
     for line in logs.lines(record, f"address={address}"):
         said = re.sub(r"=((..:){5}..)", lambda mac: f" {logs.phone(mac[1])}", line.text)
-        said = re.sub(r"router=(\S+)", lambda found: f"router {numbers.get(found[1])}", said)
+        said = re.sub(r"router=(\S+)", lambda found: f"router {numbers.get(found[1], found[1])}", said)
         yield line.t, f"  log of {line.router}: " + said.replace(f" address={address}", "")
     ends: dict[tuple[int, str], list[float]] = {}  # that have been named, so that one end has one name
     last: dict[int, str] = {}

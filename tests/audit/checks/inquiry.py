@@ -148,7 +148,18 @@ class Inquiry:
         known = claims and self.known(judge, hold, t - FLIGHT_S)
         return [claim for claim in claims
                 if hold.start < claim.end + FLIGHT_S or not (known or self._seen_to_end(claim, judge, t))
-                or self._back_unawares(claim, hold, judge, t)]
+                or self._back_unawares(claim, hold, judge, t) or self._released_unawares(claim, hold, judge, t)]
+
+    def _released_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
+        """Its release was across a split, from this router and from the one that granted the hold."""
+        grant = hold.acks[0]
+        return claim.ending is not None and grant.t < claim.until and not self._knows_release(claim, judge, t) \
+            and grant.router not in self.truth.at(claim.ending.t).fragment[claim.ending.router] \
+            and not self._knows_release(claim, grant.router, grant.t)
+
+    def _knows_release(self, claim: Claim, router: int, t: float) -> bool:
+        release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
+        return bool(release and self.truth.must_know(router, release, t))
 
     def _back_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
         """A disk brought a firm claim back out of reach of the hold, which is only tentative."""
@@ -159,9 +170,8 @@ class Inquiry:
 
     def _seen_to_end(self, claim: Claim, judge: int, t: float) -> bool:
         """No disk can have brought the claim back, and it has run out or its release is known."""
-        release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
         return claim.lasts_until(t) == claim.until and (
-            claim.until + ROUNDING_S < t or bool(release and self.truth.must_know(judge, release, t)))
+            claim.until + ROUNDING_S < t or self._knows_release(claim, judge, t))
 
     def betters(self, hold: Hold, judge: int, t: float) -> list[Claim]:
         """The rivals that may win. Where a firm lease is known, only another firm one does."""

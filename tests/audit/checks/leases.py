@@ -2,6 +2,7 @@
 
 import itertools
 
+from ..claims import ROUNDING_S
 from ..holds import Hold
 from ..record import Sight
 from ..truth import MERGE_S
@@ -156,7 +157,7 @@ def check_naks(case: Inquiry) -> None:
 
 def still_firm(case: Inquiry, ack: Sight) -> bool:
     """A firm claim is a lease for as long as it runs, whatever the phone has heard since."""
-    return any(own.may_be_firm and ack.t < own.lasts_until(ack.t) + ASKING_S
+    return any(own.may_be_firm and ack.t < own.lasts_until(ack.t) + ROUNDING_S
                for own in case.claims.of(ack.address, ack.phone, ack.t))
 
 
