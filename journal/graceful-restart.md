@@ -59,6 +59,20 @@ next hops that it has not chosen, and vouch for host routes that are not in effe
 - **The shaper's classes are numbered by the daemon.** A new one would have set one neighbour's pace on another's class,
   so it sets none until the swap.
 
+## Measured
+
+All at `892a18f`. `restart_ms` is the longest run of lost probes, 10 ms apart. "Alone" means that the scenario's cuts, fades
+and power losses were taken out.
+
+| `generate day` | Engine | Samples | Median | Worst |
+|---|---|---|---|---|
+| `--seed 902 --seconds 40 --restarts 20`, alone | `sim`, 1,200 routers | 80 | 0 | 0 |
+| The same, with its faults | `sim`, 1,200 routers | 80 | 0 | 140 ms |
+| `--routers 60 --phones 1200 --seconds 40 --restarts 10 --seed 903`, alone | `procs` | 36 | 0 | 0 |
+
+In the second run, six samples passed 50 ms, at two moments. Each moment is that of a link's fade, of 132 and 77 ms. The
+first link ends at the probes' uplink; that the second lay on their path was not checked.
+
 ## Not done
 
 The netlink back end and plain routes restart as before. The first would need a second set of 120,000 kernel routes, and
