@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
+#include <list>
 #include <optional>
 
 #include "base/bytes.hpp"
@@ -16,8 +16,11 @@ class Shaper {
   uint32_t ns_per_byte = 0;
 
   void push(bpf::Lane lane, Buffer frame) {
-    if (lane == bpf::Lane::sparse) sparse_ = std::move(frame);
-    if (lane == bpf::Lane::bulk && bulk_.size() < kLimit) bulk_.push_back(std::move(frame));
+    if (lane == bpf::Lane::sparse) {
+      sparse_ = std::move(frame);
+    } else if (lane == bpf::Lane::bulk && bulk_.size() < kLimit) {
+      bulk_.push_back(std::move(frame));
+    }
   }
 
   // Call it after each push, and when due() comes, until it gives nothing.
@@ -41,7 +44,7 @@ class Shaper {
   static constexpr size_t kLimit = 1000;  // an interface's usual txqueuelen
 
   std::optional<Buffer> sparse_;
-  boost::container::deque<Buffer> bulk_;
+  std::list<Buffer> bulk_;
   Precise paid_;
 };
 

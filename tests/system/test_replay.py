@@ -14,7 +14,7 @@ TCP_INFO_TOTAL_RETRANS = 100  # its offset in struct tcp_info
 
 
 def street(net: Network, **settings: object) -> tuple[list[Router], Phone, Phone]:
-    routers = net.line(3, ipv6=POOL6, **settings)
+    routers = net.line(3, loss=0, ipv6=POOL6, **settings)
     net.start(*routers)
     sender, walker = net.phone("sender", routers[0]), net.phone("walker", routers[1])
     for phone in (sender, walker):
