@@ -42,19 +42,17 @@ class Claim(NamedTuple):
 
 
 def _open_requests(record: Record) -> dict[int, list[Sight]]:
-    """Each phone's requests that their router did not answer, or may have taken as a wish for a prefix."""
-    waiting: dict[tuple[int, float, int], Sight] = {}
+    """Each phone's requests that had no prompt answer, and what a router may take as a wish for a prefix."""
+    requests: dict[int, list[Sight]] = defaultdict(list)
     for sight in record.sights:
-        exchange = sight.phone, sight.asked_t, sight.router
+        asks = requests[sight.phone]
+        while sight.saw in ("ack", "nak") and asks and asks[-1].saw == "asked" \
+                and asks[-1].router == sight.router and sight.t < asks[-1].t + NOTICE_S:
+            asks.pop()
         if sight.saw == "asked":
-            waiting[exchange] = sight
-        elif sight.saw in ("ack", "nak"):
-            waiting.pop(exchange, None)
-        if sight.saw in ("associated", "ack") and record.kinds and record.kinds[sight.phone] in SOLICITORS:
-            waiting[sight.phone, -sight.t, sight.router] = sight._replace(afresh=True)
-    requests = defaultdict(list)
-    for sight in sorted(waiting.values()):
-        requests[sight.phone].append(sight)
+            asks.append(sight)
+        elif sight.saw in ("associated", "ack") and record.kinds and record.kinds[sight.phone] in SOLICITORS:
+            asks.append(sight._replace(afresh=True))
     return requests
 
 

@@ -93,6 +93,14 @@ def test_a_request_with_no_answer_may_leave_a_claim_on_its_address(named: str) -
     assert fails("lease_saved.only_by_request", record) == (named == E)
 
 
+@pytest.mark.parametrize("answered, given, excused", [(67, D, True), (64.1, E, False)])
+def test_a_claim_may_come_before_a_slow_ack(answered: float, given: str, excused: bool) -> None:
+    record = correct()
+    seen(Sight(64, 4, "asked", 7, afresh=True), ack(answered, 4, 7, given, FIRM))(record)
+    said(65, 7, firm_row(65, D, 4, 64, 7))(record)
+    assert fails("lease_saved.only_by_request", record) != excused
+
+
 @pytest.mark.parametrize("t, named, lease_s, excused", [
     (45, D, TENTATIVE, True), (45, "", TENTATIVE, False), (45, D, FIRM, False), (65, D, TENTATIVE, False)])
 def test_a_named_address_may_be_taken_on_trust_only_while_a_router_is_away(t: float, named: str, lease_s: int,
