@@ -72,18 +72,66 @@ and phones cut off by one stray packet.
 
 ## Runs
 
-Each seed ran once, four at a time on a machine that other work kept overloaded. None was void.
+Each seed ran once, four at a time, on a machine that other work kept at twice its capacity. A void run is no pass, but what it shows
+that does not depend on time still counts. A short run is the one in `./test`: `--acts clash crash blackout`.
 
-| Router at | Seeds | Held | What broke |
-|---|---|---|---|
-| 4fde992 | 11, 12, 13 and 15, with three or four acts each | 0 of 4 | Clones; a declined address; tentative leases among ten; a DISCOVER unanswered; a prefix cut short; a sleeper |
-| 4796b68 | 21 and 23 | 0 of 2 | The same; an address granted twice; an expired lease that won; prefixes not withdrawn |
+| Router at | Seeds | Held | Broken | Void |
+|---|---|---|---|---|
+| 4fde992 | 11, 12, 13 and 15, with three or four acts each | 0 | 4 | 0 |
+| 4796b68 | 21 and 23, full | 0 | 2 | 0 |
+| 31876e5 | 31 to 34, full | 0 | 1 | 3 |
+| 5b6bc80 | 41 and 42, full; 51 and 52, short | 0 | 0 | 4 |
+| 6b3d054 | 61 and 62, short | 0 | 2 | 0 |
+
+No run lost an acknowledged lease, or gave a squatter a claim or a known lease's packets. These are the router's faults, and their state at the last row.
+
+| What the phones saw | First seed | State |
+|---|---|---|
+| A phone was given the address that it had just declined | 13 | Fixed |
+| One new phone in 100 got a tentative lease among 21 routers: its DISCOVER was read before hostapd's event | 12 | Fixed |
+| A phone with a known lease sent DISCOVER, and had no offer for up to 35 s | 12 | Fixed |
+| A router resumed from a pause of 3.3 s, and at once handed out an address that another had just granted | 21 | Fixed |
+| A loser's old prefix was not withdrawn | 21 | Fixed |
+| A dead firm lease from an isolated old disk beat a tentative one | 21 | A stated limit, and an allowance |
+| A prefix was advertised from a disk's copy, and outlived the lease in other tables | 13 | Down from 20 s to 5 s |
+| Two phones with one MAC address took the route from each other for up to 28 s before they were reported | 11 | Open, and in every run |
+| A phone was thrown off again after it had been given a good address; a sleeper was, for a squatter's location | 21 | Reported |
+| A sleeper's route stayed for 20 s at a router that had been told of its leaving | 15 | Reported |
+| A winner's prefix was withdrawn for a moment at a merge | 23 | Reported |
+| A granter died at its ACK, and the address's old location made a loop of over 1 s | 32 | Reported |
+| Across a split, an IPv6-only phone was never renewed, and a dual-stack one was given a second lease | 32 | Open |
+| A DISCOVER waited 6 to 8 s, in a nearly full pool or while another router restarted | 41 | Open |
+
+Where the audit was wrong, the check was changed after reading the trace, and is tested from both sides:
+
+- A release was taken to end a claim everywhere. It ends only what its router knew, and only where it is heard of.
+- A claim is saved before its ACK, which can come seconds later. A dual-stack phone is also renewed by answering a probe.
+- Tables keep a claim a little longer than its phone does. The first guess of 3 s was too small, and it is now 5 s.
+- A rival came and went between two readings of a table. A deauthentication that clears hostapd's list crossed the phone's return.
+- A squatter that has gone silent may be asleep, so a newcomer on its address may still be made to ask.
+- A merge cost a firm lease one packet, when a tentative rival's location arrived. That is a location conflict, and now has 2 s.
+- Changing a link's queue drops packets, so that counts as part of the jam.
 
 ## Old lease files
 
 Twelve daemons of each earlier release, one of them cut off, granted 190 firm and 40 tentative leases, with renewals, releases, declines and five conflicts. They were killed, and each
 disk was opened twice, alone: by its own release, and by the new router (4fde992). For both 9e51378 and acf87a9, all twelve tables were equal in
 addresses, phones, states and time left, and each of the 230 leases was on a disk. The new router renewed one, kept another from a stranger, and lost none when it rewrote the file and restarted.
+
+## The rewritten tests, read against the old
+
+The rewrite replaced the lab's checks and many tests. Each change from 9e51378 to 6b3d054 was read by someone who had not made it. The lab's checks are much stricter on the whole. These had become looser, with no reason in the promises:
+
+| Where | What | Outcome |
+|---|---|---|
+| Lab | The winner of two firm leases could be refused. Any conflict event excused a disagreement. Any start revived every claim ever made. A named address could be granted twice with every router in reach. Renewal stamps were not compared. One deliberate fault was dropped. | Closed |
+| Lab | Any unfinished DISCOVER let a crossing phone go unanswered | Narrowed to 18 s |
+| Lab | A clean stop anywhere made every fragment large. A phone that returned unreported could be thrown off for its whole stay. A slow DISCOVER counted toward a full pool for 4 minutes. | Reported |
+| Unit | The merge's property test assumed that copies of a record last equally long, which hid a real fault. Two tests of a prefix's withdrawal were deleted. | Restored |
+| Unit | A phone in the roaming tests waits 5 s for its ACK, not 3 | Kept: an owner must first count as absent |
+| Unit | A stream's recovery is bounded at 0.29 of the link, not 0.3, and a lost batch has 200 ms, not 100. A storm's wake-ups have a fixed bound. The pacer's tests count only its own drops. | Reported |
+
+Of 209 shrunk scenarios, 194 were deleted, nearly all without an `expect` line. They were not read one by one.
 
 ## Runs up to 0.2.0
 
