@@ -151,7 +151,8 @@ class Conflict {
     const auto reports = [&](const TableEvent& event) {
       return event.kind == EventKind::conflict && event.other == loser.phone && event.t <= due;
     };
-    if (loser.ended_by(Saw::nak) && inquiry_.said.given() &&
+    // A REQUEST for an offer does not show that the phone had the address already.
+    if (loser.ended_by(Saw::nak) && loser.ending->asking != Asking::discover && inquiry_.said.given() &&
         inquiry_.said.first(address_, reports) == nullptr)
       fail(due, "{} was refused, and no router reported why", inquiry_.phone(loser.phone));
   }
