@@ -54,3 +54,31 @@ fourteen scenarios written for these faults fail on that router. The other, `rec
 
 One of them showed a hole in the new check. `expired-lease-on-a-disk` lost its lease and the promises held, because "the granter knew
 the earlier lease" was asked at the time of the later grant, when it had already expired there. It is now asked just before the earlier lease ends.
+
+## On the new router
+
+The first batch of the full mix, once short pauses were mended, failed 3 seeds in 3,000. About 70,000 seeds were run in all, of every mix, while both sides were being fixed.
+
+The two worst faults were in how the disk and the new rule meet, which the exhaustive model does not hold:
+
+- A router that was both an address's steward and its witness erased the claim when it loaded its file, since the end of its loan had the same name.
+- A release took up to 30 s to reach a witness's disk, but the address rested for only 10 s. After a power cut the released firm claim beat the next holder.
+
+Most of the rest came from the new phones. An iPhone that gets an ARP answer uses its old address while it is still asking, and
+sends one renewal a minute. A stray packet could cancel the very probe that would have cleared its phone.
+
+The checks were wrong about as often as the router, and always by forgetting a way to make a claim or a reason to be silent: a
+router solicitation, neighbour discovery as a renewal, a DISCOVER whose first address turned out to be taken, a daemon that works on
+after SIGTERM, a Linux phone that says nothing at a roam. Each is now either part of the record or a row of
+[the allowances](../docs/promises.md#allowances).
+
+A second reading against the old checks, by a model that had not written these, found seven places where they had become looser. The
+worst was that nothing failed a router for refusing the *winner* of two firm leases. Closing it led to a check on deauthentications, which end a
+stay and so had hidden the outage that they cause. That check alone found five faults.
+
+**A scenario can lose its subject and still pass.** When the later grant began to win, the absent phones of `absent-loser` became the winners,
+and its `expect` lines still held. Only a deliberate fault that went uncaught showed it. Of 209 shrunk scenarios, 15 were kept; the others
+were races against rules that are gone, or could not show that they still met their race. All were run once on the new router first, and four failed on real faults.
+
+**The checks did not shrink as hoped.** Conflicts went from 581 lines to about 270 with clones, and who is owed packets from 185 to about 125. But
+requests, slow links, short pauses and deliveries to the wrong station are new, so the folder is somewhat larger than it was.
