@@ -11,7 +11,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webelement import WebElement
 from selenium.webdriver.support.select import Select
 
-from rig import BUILD
+from rig import BUILD, SOURCE
 from rig.browser import COUNT_PIXELS, chromium
 
 Line = Mapping[str, object]
@@ -35,11 +35,11 @@ class Page:
         self.browser = browser
         self.folder = folder
 
-    def open(self, scenario: list[Line]) -> Any:
+    def open(self, scenario: list[Line], lab: str = "tidemesh-lab") -> Any:
         """Runs the scenario, opens its page, and returns report.json."""
         path, out = self.folder / "scenario.jsonl", self.folder / "out"
         path.write_text("".join(json.dumps(line) + "\n" for line in scenario))
-        done = subprocess.run([BUILD / "tidemesh-lab", "run", path, "--engine", "sim", "--out", out])
+        done = subprocess.run([BUILD / lab, "run", path, "--engine", "sim", "--out", out])
         assert done.returncode in (0, 1)
         # Away from the other outputs, to show that it needs none.
         self.browser.get((out / "report.html").rename(self.folder / "report.html").as_uri())
@@ -71,11 +71,10 @@ def test_the_verdict_is_that_of_report_json(page: Page) -> None:
         assert (f"held {checked:,} time" if checked else "never came up") in page[name].text
 
 
-def test_a_failed_run_says_why(page: Page) -> None:
-    # A link that takes 6 s to cross still joins its two routers, but no lease can cross it in 5 s.
-    page.open([{"scenario": "slow", "seconds": 15}, {"router": 0}, {"router": 1}, {"link": [0, 1]},
-               {"phone": 1, "at": 0}, {"t": 1, "do": "degrade", "links": [[0, 1]], "delay_ms": 6000},
-               {"t": 2, "do": "join", "phone": 2, "at": 1}])
+def test_a_failed_run_says_why(page: Page, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TIDEMESH_BREAK", "drop_flooded_leases")
+    lines = (SOURCE / "tests/scenarios/reordering.jsonl").read_text().splitlines()
+    page.open([json.loads(line) for line in lines], lab="tests/broken/broken-lab")
     assert page["verdict"].text == "Failed"
     assert "broken" in page["lease_known"].text
     assert "lease_known" in page["violations"].text
