@@ -42,7 +42,7 @@ We expected the replay to end the stall, and it lengthened it. The target of 120
 
 **Most of the figure is not the roam.** It is the longest wait in a second, and a download that shares 2 Mbit/s with three others loses a packet to
 congestion about twice a second. Each repair takes a round trip, queue included. With "roams" of no dark time to the same router, four downloads in the Y stall for 160 / 337 ms,
-and 129 / 374 ms under the policer. Starting the drops at a queue of 25 or 120 ms did not help. Only ECN marks in place of drops could, and the lab's TCP has no ECN.
+and 129 / 374 ms under the policer. Starting the drops at a queue of 25 or 120 ms did not help. ECN marks in place of drops should, but the lab's TCP has no ECN, so they are untried.
 
 **The replay is overtaken.** Routes turn as the notice travels, so new packets arrive before the replayed ones, and then take turns with them on a full link. In one trace the phone
 got segment 1652 first, and 1651 a quarter of a second later. The sender repeated 14 segments needlessly, and that burst caused a real drop. Without a replay, the roam's losses

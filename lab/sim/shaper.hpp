@@ -2,6 +2,7 @@
 
 #include <list>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"

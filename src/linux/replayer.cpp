@@ -18,6 +18,10 @@ struct Offloads {
   uint16_t checksum_offset;
 };
 
+// A busy daemon wakes for nearly every copy, and a read at each wake would be a system call for each.
+constexpr uint32_t kBatch = 24;
+constexpr Duration kLongestUnread = 200ms;
+
 constexpr size_t kIpv4Destination = 16;
 constexpr size_t kIpv6Destination = 24;
 
@@ -36,7 +40,11 @@ void Replayer::set_link(int index) {
 
 void Replayer::poll(Time now) {
   const uint32_t copied = std::atomic_ref(kernel_.programs.tables().copied).load();
-  if (std::exchange(copied_, copied) != copied) read();
+  if (copied - copied_ >= kBatch || (copied != copied_ && now >= read_at_ + kLongestUnread)) {
+    copied_ = copied;
+    read_at_ = now;
+    read();
+  }
   copies_.expire(now);
 }
 

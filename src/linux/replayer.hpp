@@ -28,7 +28,8 @@ class Replayer {
   DatagramSocket socket_;
   roaming::ReplayBuffer copies_;
   int link_ = 0;
-  uint32_t copied_ = 0;  // Tables::copied at the last read
+  uint32_t copied_ = 0;  // Tables::copied at the last routine read
+  Time read_at_;
 };
 
 }  // namespace tidemesh::os

@@ -26,6 +26,9 @@ constexpr double kLeast = 1.0 / 8;
 constexpr double kMost = 1e5;
 
 constexpr double kGain = 0.005;
+constexpr double kLowRise = 4;
+constexpr double kLowFall = 6;
+constexpr Duration kPrompt = 1500us;
 // So many echoes in a row seldom find a full link free.
 constexpr int kSurelyFaster = 4;
 // Each change of pace is a system call. A link that is not busy needs no exact one.
@@ -145,12 +148,12 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   if (pace.limited_at < sent - kInterval && wait < kLongQueue) return;
   const bool low = pace.capacity < kLeastOnDoubt;
   double error = 1 - 1.0 * wait / (low ? kLongQueue : kTarget);
-  pace.prompt_echoes = error > 0.7 ? pace.prompt_echoes + 1 : 0;
-  // Only a full queue justifies so low a pace, so the way back is quick.
-  if (low && error > 0) error = pace.prompt_echoes > kSurelyFaster ? 2 : 4;
+  pace.prompt_echoes = wait < kPrompt ? pace.prompt_echoes + 1 : 0;
+  // A link that is this slow is faulty or shared, and its rate changes quickly.
+  if (low) error = error > 0 ? kLowRise : kLowFall * error;
   const double gain = std::ldexp(kGain, std::clamp(pace.prompt_echoes - kSurelyFaster, 0, 7));
   // A link that was found to be fast has no configured rate to fall back on.
-  const double most_fall = pace.capacity > 2 ? 20 : 4;
+  const double most_fall = low || pace.capacity > 2 ? 20 : 4;
   pace.capacity = std::clamp(pace.capacity * (1 + gain * std::max(error, -most_fall)), kLeast, kMost);
 }
 

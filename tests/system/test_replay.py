@@ -13,8 +13,9 @@ SEGMENTS = 6
 TCP_INFO_TOTAL_RETRANS = 100  # its offset in struct tcp_info
 
 
-def street(net: Network, **settings: object) -> tuple[list[Router], Phone, Phone]:
-    routers = net.line(3, loss=0, ipv6=POOL6, **settings)
+def street(net: Network, forwarding: str) -> tuple[list[Router], Phone, Phone]:
+    # At the usual pace some segments would still be queued at the roam, and might overtake the replayed ones.
+    routers = net.line(3, ipv6=POOL6, link_kbps=1_000_000, forwarding=forwarding)
     net.start(*routers)
     sender, walker = net.phone("sender", routers[0]), net.phone("walker", routers[1])
     for phone in (sender, walker):
@@ -33,7 +34,7 @@ def leave_checksums_to_hardware(net: Network) -> None:
     (socket.AF_INET, "bpf", False), (socket.AF_INET6, "bpf", True), (socket.AF_INET, "netlink", True)])
 def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
         net: Network, family: int, forwarding: str, offloads: bool) -> None:
-    routers, sender, walker = street(net, forwarding=forwarding)
+    routers, sender, walker = street(net, forwarding)
     if offloads:
         leave_checksums_to_hardware(net)
     address = sender.address if family == socket.AF_INET else sender.address6()
