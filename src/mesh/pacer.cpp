@@ -136,6 +136,7 @@ Duration Pacer::wait_of(Pace& pace, const Echoed& echoed) const {
 void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   const Duration before = std::exchange(pace.wait, wait);
   const double carried = std::min(pace.capacity, pace.phones + pace.control);
+  if (wait > kFullQueue && before <= kFullQueue && carried > kLeast) pace.ceiling = carried;
   if (std::min(wait, before) > kFullQueue) {
     const bool draining = wait + kLongQueue / 2 < before;
     if (sent < pace.cut_at || draining || carried <= kLeast) return;
@@ -149,9 +150,13 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   const bool low = pace.capacity < kLeastOnDoubt;
   double error = 1 - 1.0 * wait / (low ? kLongQueue : kTarget);
   pace.prompt_echoes = wait < kPrompt ? pace.prompt_echoes + 1 : 0;
+  // A token bucket shows no wait until it is well overdrawn, so the pace creeps past the rate that last
+  // failed.
+  const bool near_ceiling = pace.capacity > 0.7 * pace.ceiling && pace.capacity < 1.2 * pace.ceiling;
   // A link that is this slow is faulty or shared, and its rate changes quickly.
   if (low) error = error > 0 ? kLowRise : kLowFall * error;
-  const double gain = std::ldexp(kGain, std::clamp(pace.prompt_echoes - kSurelyFaster, 0, 7));
+  const double gain =
+      std::ldexp(kGain, std::clamp(pace.prompt_echoes - kSurelyFaster, 0, near_ceiling ? 1 : 7));
   // A link that was found to be fast has no configured rate to fall back on.
   const double most_fall = low || pace.capacity > 2 ? 20 : 4;
   pace.capacity = std::clamp(pace.capacity * (1 + gain * std::max(error, -most_fall)), kLeast, kMost);

@@ -33,6 +33,7 @@ class Pacer {
     double bulk_seen = 0;
     // Shares of the configured rate.
     double capacity = 0.95;
+    double ceiling = 1;  // what was last found to fill the link's queue
     double control = 0;
     double bulk = 0;  // a part of `control`
     double phones = 0;
