@@ -128,12 +128,12 @@ carry beside the call and control traffic is about 1,800 when clean, 1,710 at 5%
 
 | Case | Goodput, before and after | The call's downstream loss | Its delay, p99 |
 |---|---|---|---|
-| 1 download | 1,668; 1,781 | 0; 0 | 30; 14 ms |
-| 4 downloads, 5% loss | 1,520; 1,592 | 0.2%; 0 | 41; 21 ms |
-| 16 downloads, 5% loss | 1,502; 1,632 | 43%; 0 | 58; 18 ms |
-| 4 downloads, 25% loss | 1,080; 1,076 | 2.4%; 0 | 58; 27 ms |
-| 4 downloads, a link of 500 kbit/s set as 2,000 | 328; 302 | 43%; 1.3% | 105; 96 ms |
-| 4 downloads, a link of 50 Mbit/s set as 2,000 | 36,000; 45,000 | 0; 0 | 24; 32 ms |
+| 1 download | 1,668; 1,783 | 0; 0 | 30; 15 ms |
+| 4 downloads, 5% loss | 1,520; 1,612 | 0.2%; 0 | 41; 17 ms |
+| 16 downloads, 5% loss | 1,502; 1,632 | 43%; 0 | 58; 19 ms |
+| 4 downloads, 25% loss | 1,080; 1,076 | 2.4%; 0 | 58; 36 ms |
+| 4 downloads, a link of 500 kbit/s set as 2,000 | 328; 384 | 43%; 17% | 105; 103 ms |
+| 4 downloads, a link of 50 Mbit/s set as 2,000 | 36,000; 43,000 | 0; 0 | 24; 37 ms |
 
 Real daemons with the kernel's TCP gave 1,596 kbit/s and 23 ms in the second case, so the model holds. On the lossy link we get only 81%: each retry
 costs 6 ms, and a pace that left no slack for them would put the queue back in the radio.
@@ -142,6 +142,11 @@ costs 6 ms, and a pace that left no slack for them would put the queue back in t
 
 The round trip was the wrong signal. It includes the neighbour's daemon and the queue on the way back, and each had needed an exception. The
 echo's answer now carries the kernel's time of arrival, and the pace is steered to a one-way wait of 5 ms. The brake on silence stays only after a long wait.
+
+The slow link in the table is full before its first echo, which then takes the queue for the link's own delay. With the downloads starting 2 s after the call, it loses 1.5%.
+An echo on every idle link would mend that, but such echoes filled a crowded channel.
+
+At first the pace doubled its rise whenever echoes were prompt. A token bucket is prompt until it is well overdrawn, and a call beside a flood once lost over a tenth of its packets there. So the pace creeps near the last rate that failed.
 
 Aiming at 3 ms, with a floor of 70% and drops from a 25 ms queue, cost 14% of the goodput. On four seeds of `rush --routers 150 --phones 3500` the handover's p99 was
 37 to 45 ms, against 34 to 44, so it bought nothing. With no downloads at all those seeds give 29 to 32 ms.

@@ -46,7 +46,7 @@ and 129 / 374 ms under the policer. Starting the drops at a queue of 25 or 120 m
 
 **The replay is overtaken.** Routes turn as the notice travels, so new packets arrive before the replayed ones, and then take turns with them on a full link. In one trace the phone
 got segment 1652 first, and 1651 a quarter of a second later. The sender repeated 14 segments needlessly, and that burst caused a real drop. Without a replay, the roam's losses
-shrink the window, so the following second is spared. A connection that does not fill its path sees no loss at all, as `tests/system/test_replay.py` shows.
+shrink the window, so the following second is spared. A connection with nothing queued on its path sees no loss at all, as `tests/system/test_replay.py` shows.
 
 We tried hiding the disorder from the sender, by editing the phone's acknowledgements at the new router. None of it was kept.
 
