@@ -51,15 +51,18 @@ void Steward::on_message(Environment& env, RouterId from, const GiveBack& give_b
   end_loans(env, [&](const Lent& lent) { return lent.borrower == from && lent.ticket == give_back.ticket; });
 }
 
-bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone) const {
+bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone, Stamp since) const {
   return env.keeps(Safeguard::reservation) && std::ranges::any_of(loans_, [&](const Lent& lent) {
-           return lent.claim.address == address && lent.claim.phone != phone && lent.claim.until > env.now();
+           return lent.claim.address == address && lent.claim.phone != phone && lent.claim.renewed >= since &&
+                  lent.claim.until > env.now();
          });
 }
 
 bool Steward::may_lend(const Environment& env, Ipv4 address, Mac phone) const {
-  return env.standing(phone, address).wins() ||
-         (!reserved(env, address, phone) && vacant(env, address, phone));
+  const table::Standing standing = env.standing(phone, address);
+  // A loan that a split left behind must not hold up a phone that a stand-in has served since.
+  if (standing.wins()) return !reserved(env, address, phone, standing.own->renewed);
+  return !reserved(env, address, phone) && vacant(env, address, phone);
 }
 
 std::optional<Ipv4> Steward::draw(Environment& env, Mac phone, Grade grade) const {

@@ -46,7 +46,7 @@ class Steward {
     auto fields() { return std::tie(to, offset); }
   };
 
-  bool reserved(const Environment& env, Ipv4 address, Mac phone) const;
+  bool reserved(const Environment& env, Ipv4 address, Mac phone, Stamp since = 0) const;
   bool may_lend(const Environment& env, Ipv4 address, Mac phone) const;
   std::optional<Ipv4> draw(Environment& env, Mac phone, Grade grade) const;
   void lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address);

@@ -21,7 +21,7 @@ void Contests::open(Mac phone, Ipv4 address, table::Stamp beaten, bool yielding)
   contest.opened = context_.now;
   contest.beaten = beaten;
   contest.yielding = yielding;
-  context_.after(contest.timer, kInterval, [=, this] { pursue(key); });
+  context_.after(contest.timer, yielding ? 0s : kInterval, [=, this] { pursue(key); });
 }
 
 void Contests::close(Mac phone) {
@@ -104,7 +104,12 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
     return won ? stations_.on_contest_won(hosting.phone, hosting.address, false)
                : stations_.on_contest_lost(hosting.phone);
   }
-  context_.after(contest.timer, unheard ? 2 * kQuiet : kInterval,
+  // A clone must be proved before its next arrival, which would end the yielding.
+  const bool proving = contest.yielding && !contest.clone && context_.now < contest.opened + kInterval;
+  context_.after(contest.timer,
+                 unheard   ? 2 * kQuiet
+                 : proving ? kInterval / 16
+                           : kInterval,
                  [this, key = found->first] { pursue(key); });
   // Heard in both places, with no arrival here: one phone cannot do that.
   if (std::min(*here, there) > (contest.clone ? contest.asked - kQuiet : contest.opened)) {
