@@ -46,26 +46,23 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
 
 void KernelForwarding::take_over() {
   parts_.restart_file.take_over();
-  for (const auto& [to, ns_per_byte] : std::exchange(early_paces_, std::nullopt).value_or(Paces{}))
-    pace(to, ns_per_byte);
+  taken_over_ = true;
   parts_.programs.take_over(read_links(parts_.netlink));
   parts_.routes.take_over();
 }
 
 void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
   publish(parts_.next_hops.outlet(to).ns_per_byte, ns_per_byte);
-  // The last daemon's programs number the shaper's classes in their own way.
-  if (early_paces_) {
-    (*early_paces_)[to] = ns_per_byte;
-  } else if (const auto& link = parts_.next_hops.link(to.interface)) {
-    shaper_.set_pace(link->index, parts_.next_hops.place(to), ns_per_byte);
-  }
 }
 
 Traffic KernelForwarding::traffic(const NextHop& to) {
   bpf::Outlet& outlet = parts_.next_hops.outlet(to);
-  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
-          std::atomic_ref(outlet.dropped).load()};
+  const Traffic traffic{std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
+                        std::atomic_ref(outlet.dropped).load()};
+  // The last daemon's programs number the shaper's classes in their own way.
+  if (const auto& link = parts_.next_hops.link(to.interface); link && taken_over_)
+    shaper_.follow(link->index, parts_.next_hops.place(to), outlet.ns_per_byte, traffic.queued);
+  return traffic;
 }
 
 }  // namespace tidemesh::os

@@ -50,13 +50,11 @@ class KernelForwarding : public Forwarding {
   Parts parts_;
 
  private:
-  using Paces = std::map<NextHop, uint32_t>;
-
   void set_host(Ipv4 address, uint16_t entry);
 
   uint16_t* hosts_;
   Shaper shaper_{parts_.netlink};
-  std::optional<Paces> early_paces_ = Paces{};  // until take_over()
+  bool taken_over_ = false;
   uint32_t last_phone_ = 0;
   bool overflowed_ = false;
 };

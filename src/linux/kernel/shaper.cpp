@@ -38,6 +38,17 @@ Request set_parent(int link, uint8_t place, uint32_t ns_per_byte, uint16_t flags
 
 }  // namespace
 
+void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued) {
+  Seen& seen = seen_[place];
+  // A class that is much too slow would make a queue that the outlet does not reckon with.
+  const bool needed =
+      std::exchange(seen.queued, queued) != queued || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4;
+  if (!needed || ns_per_byte == 0) return;
+  if (seen.link == link && seen.ns_per_byte == ns_per_byte) return;
+  seen = {link, ns_per_byte, queued};
+  set_pace(link, place, ns_per_byte);
+}
+
 void Shaper::set_pace(int link, uint8_t place, uint32_t ns_per_byte) {
   if (netlink_.attempt(set_parent(link, place, ns_per_byte, 0)) == 0) return;
   const int error = build(link, place, ns_per_byte);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "linux/kernel/netlink.hpp"
@@ -15,15 +16,26 @@ class Shaper {
  public:
   explicit Shaper(Netlink& netlink) : netlink_(netlink) {}
 
-  // `place` is the neighbour's in bpf::Tables::outlets. Whatever is missing is made.
-  void set_pace(int link, uint8_t place, uint32_t ns_per_byte);
+  // `place` is the neighbour's in bpf::Tables::outlets. `queued` is the outlet's count of bytes that had to
+  // wait. The kernel is told of a pace only while that grows, since each change takes a lock that all its
+  // namespaces share, and most links never need a queue.
+  void follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued);
   static void remove(Netlink& netlink, int link);
 
  private:
+  struct Seen {
+    int link = 0;
+    uint32_t ns_per_byte = 0;  // that the kernel has
+    uint32_t queued = 0;
+  };
+
+  // Whatever is missing is made.
+  void set_pace(int link, uint8_t place, uint32_t ns_per_byte);
   int build(int link, uint8_t place, uint32_t ns_per_byte);
 
   Netlink& netlink_;
-  std::set<int> refused_;  // links that the log has named
+  std::map<uint8_t, Seen> seen_;  // by place
+  std::set<int> refused_;         // links that the log has named
 };
 
 }  // namespace tidemesh::os
