@@ -82,8 +82,9 @@ that does not depend on time still counts. A short run is the one in `./test`: `
 | 31876e5 | 31 to 34, full | 0 | 1 | 3 |
 | 5b6bc80 | 41 and 42, full; 51 and 52, short | 0 | 0 | 4 |
 | 6b3d054 | 61 and 62, short | 0 | 2 | 0 |
+| c48a759 | 72, full, with the machine at 15 times its capacity | 0 | 0 | 1 |
 
-No run lost an acknowledged lease, or gave a squatter a claim or a known lease's packets. These are the router's faults, and their state at the last row.
+No valid run lost an acknowledged lease, or gave a squatter a claim or a known lease's packets. These are the router's faults, and their state at 6b3d054.
 
 | What the phones saw | First seed | State |
 |---|---|---|
@@ -94,13 +95,14 @@ No run lost an acknowledged lease, or gave a squatter a claim or a known lease's
 | A loser's old prefix was not withdrawn | 21 | Fixed |
 | A dead firm lease from an isolated old disk beat a tentative one | 21 | A stated limit, and an allowance |
 | A prefix was advertised from a disk's copy, and outlived the lease in other tables | 13 | Down from 20 s to 5 s |
-| Two phones with one MAC address took the route from each other for up to 28 s before they were reported | 11 | Open, and in every run |
+| Two phones with one MAC address took the route from each other for up to 28 s before they were reported | 11 | In every run. 012bca0 is meant to fix it, and came after them. |
 | A phone was thrown off again after it had been given a good address; a sleeper was, for a squatter's location | 21 | Reported |
 | A sleeper's route stayed for 20 s at a router that had been told of its leaving | 15 | Reported |
 | A winner's prefix was withdrawn for a moment at a merge | 23 | Reported |
 | A granter died at its ACK, and the address's old location made a loop of over 1 s | 32 | Reported |
 | Across a split, an IPv6-only phone was never renewed, and a dual-stack one was given a second lease | 32 | Open |
 | A DISCOVER waited 6 to 8 s, in a nearly full pool or while another router restarted | 41 | Open |
+| On starved daemons, a 40 s lease grew in the tables, and its prefix was advertised for 53 s | 72, void | Not traced |
 
 Where the audit was wrong, the check was changed after reading the trace, and is tested from both sides:
 
