@@ -101,6 +101,14 @@ def test_a_claim_may_come_before_a_slow_ack(answered: float, given: str, excused
     assert fails("lease_saved.only_by_request", record) != excused
 
 
+@pytest.mark.parametrize("begun_at, excused", [(11, True), (4, False)])
+def test_an_exchange_begun_across_a_split_may_have_left_a_claim(begun_at: int, excused: bool) -> None:
+    record = correct()
+    seen(ack(40, 4, 2, D, TENTATIVE), Sight(49, 5, "unheard", begun_at, D, TENTATIVE),
+         ack(51, 5, 5, D, TENTATIVE)._replace(asked_t=48))(record)
+    assert fails("lease_saved.no_second_grant", record) != excused
+
+
 @pytest.mark.parametrize("t, named, lease_s, excused", [
     (45, D, TENTATIVE, True), (45, "", TENTATIVE, False), (45, D, FIRM, False), (65, D, TENTATIVE, False)])
 def test_a_named_address_may_be_taken_on_trust_only_while_a_router_is_away(t: float, named: str, lease_s: int,

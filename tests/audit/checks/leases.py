@@ -19,7 +19,10 @@ SIDE = 6  # routers, whose share of a roomy pool is ample
 
 def is_new(case: Inquiry, ack: Sight) -> bool:
     """The phone had no claim on the address, as far as any router could tell."""
-    return not case.claims.had_one(ack.address, ack.phone, ack.asked_t if ack.saw == "ack" else ack.t)
+    # The phone may have begun this exchange across a split, and walked on before that ACK.
+    return not case.claims.had_one(ack.address, ack.phone, ack.asked_t if ack.saw == "ack" else ack.t) and all(
+        ack.router in case.truth.at(claim.t).fragment[claim.router]
+        for claim in case.claims.of(ack.address, ack.phone, ack.t) if claim.t >= ack.asked_t > 0)
 
 
 def brought(ack: Sight) -> bool:
