@@ -82,20 +82,21 @@ that does not depend on time still counts. A short run is the one in `./test`: `
 | 31876e5 | 31 to 34, full | 0 | 1 | 3 |
 | 5b6bc80 | 41 and 42, full; 51 and 52, short | 0 | 0 | 4 |
 | 6b3d054 | 61 and 62, short | 0 | 2 | 0 |
-| c48a759 | 72, full, with the machine at 15 times its capacity | 0 | 0 | 1 |
+| c48a759 | 71 and 72, full, with the machine at 15 times its capacity | 0 | 0 | 2 |
+| 72c11ed | 81 and 82, short, likewise | 0 | 0 | 2 |
 
 No valid run lost an acknowledged lease, or gave a squatter a claim or a known lease's packets. These are the router's faults, and their state at 6b3d054.
 
 | What the phones saw | First seed | State |
 |---|---|---|
-| A phone was given the address that it had just declined | 13 | Fixed |
+| A phone was given the address that it had just declined | 13 | Back in seed 71, after a repeated DISCOVER |
 | One new phone in 100 got a tentative lease among 21 routers: its DISCOVER was read before hostapd's event | 12 | Fixed |
 | A phone with a known lease sent DISCOVER, and had no offer for up to 35 s | 12 | Fixed |
 | A router resumed from a pause of 3.3 s, and at once handed out an address that another had just granted | 21 | Fixed |
 | A loser's old prefix was not withdrawn | 21 | Fixed |
 | A dead firm lease from an isolated old disk beat a tentative one | 21 | A stated limit, and an allowance |
 | A prefix was advertised from a disk's copy, and outlived the lease in other tables | 13 | Down from 20 s to 5 s |
-| Two phones with one MAC address took the route from each other for up to 28 s before they were reported | 11 | In every run. 012bca0 is meant to fix it, and came after them. |
+| Two phones with one MAC address took the route from each other for up to 28 s before they were reported | 11 | In every run before 012bca0, and in neither of the two since |
 | A phone was thrown off again after it had been given a good address; a sleeper was, for a squatter's location | 21 | Reported |
 | A sleeper's route stayed for 20 s at a router that had been told of its leaving | 15 | Reported |
 | A winner's prefix was withdrawn for a moment at a merge | 23 | Reported |
@@ -108,6 +109,7 @@ Where the audit was wrong, the check was changed after reading the trace, and is
 
 - A release was taken to end a claim everywhere. It ends only what its router knew, and only where it is heard of.
 - A claim is saved before its ACK, which can come seconds later. A dual-stack phone is also renewed by answering a probe.
+- An exchange that began across a split may have left a claim there, so its ACK after the merge is no second grant.
 - Tables keep a claim a little longer than its phone does. The first guess of 3 s was too small, and it is now 5 s.
 - A rival came and went between two readings of a table. A deauthentication that clears hostapd's list crossed the phone's return.
 - A squatter that has gone silent may be asleep, so a newcomer on its address may still be made to ask.
