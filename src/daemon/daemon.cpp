@@ -85,11 +85,13 @@ Daemon::Daemon(std::string config_path, Config config)
     });
   }
   if (!config_.interfaces.uplink.empty())
-    uplink_.emplace(loop_, kernel_.netlink, [this](Upstream state) { on_uplink(state); });
+    uplink_.emplace(loop_, [this](Upstream state) { on_uplink(state); });
   control_.serve({&router_, &desk_, [this] { return status(); }});
   loop_.watch(signals_, [this] { on_signal(); });
   apply_config();
   drop_capabilities();
+  // The netlink back end's routes carry phones' packets, so each must be in place before it is announced.
+  if (config_.forwarding == BackEnd::bpf) kernel_.netlink.write_behind();
 }
 
 Boot Daemon::boot() {
@@ -113,7 +115,7 @@ bool Daemon::run() {
     mesh_.read_routine();
     loop_.run_handlers();
   } while (os::now() < stop_at_ && !switchover.due());
-  kernel_.netlink.flush();
+  kernel_.netlink.finish();
   if (!switchover.due()) return false;
   // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
   os::log("switching to {}", hold_.staged());

@@ -17,9 +17,8 @@ const std::array kFarAway{Prefix::of(Ipv4{0xc0586301}, 32), Prefix::of(Ipv6{{0x2
 
 }  // namespace
 
-Uplink::Uplink(EventLoop& loop, Netlink& netlink, std::function<void(Upstream)> on_change)
-    : netlink_(netlink),
-      on_change_(std::move(on_change)),
+Uplink::Uplink(EventLoop& loop, std::function<void(Upstream)> on_change)
+    : on_change_(std::move(on_change)),
       icmp_(AF_INET, SOCK_RAW, IPPROTO_ICMP),
       icmp6_(AF_INET6, SOCK_RAW, IPPROTO_ICMPV6),
       identifier_(now().time_since_epoch().count()) {

@@ -18,7 +18,7 @@ struct UplinkCheck {
 // Finds out whether the upstream works: it has a default route, and answers pings or phones.
 class Uplink {
  public:
-  Uplink(EventLoop& loop, Netlink& netlink, std::function<void(Upstream)> on_change);
+  Uplink(EventLoop& loop, std::function<void(Upstream)> on_change);
 
   void configure(UplinkCheck check) { check_ = std::move(check); }
   // 0 while it is down or gone.
@@ -37,7 +37,7 @@ class Uplink {
   void on_icmp(bool v4, Bytes packet);
   void tell();
 
-  Netlink& netlink_;
+  Netlink netlink_;  // its own, so that a lookup waits for no change
   const std::function<void(Upstream)> on_change_;
   DatagramSocket icmp_;
   DatagramSocket icmp6_;

@@ -34,12 +34,13 @@ void HostRoutes::stop_delivering(Ipv4 address) {
 
 void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (!anchored()) return;
-  off_trail_.erase(address);
+  if (const auto old = off_trail_.extract(address)) off_trail_by_anchor_.erase({old.mapped(), address});
   provisional_.erase(address);
   if (!after.known()) return context_.host.forwarding().drop_host(address);
   // With no next hop, it came from any neighbour, so the one that a trail leads to may lack it.
   if (mesh_.has_trail(after.anchor)) {
-    off_trail_.insert(address);
+    off_trail_.emplace(address, after.anchor);
+    off_trail_by_anchor_.emplace(after.anchor, address);
     return context_.host.forwarding().drop_host(address);
   }
   if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
@@ -102,13 +103,15 @@ bool HostRoutes::dropped(const Move& move) const {
 // Adds the anchor's other dropped addresses to `moves`. The new next hop vouches for them, so they get the
 // lowest number, and poll() releases them as soon as the tables point there.
 void HostRoutes::add_kept_off_trail(Anchor anchor, std::vector<Move>& moves) {
-  std::erase_if(off_trail_, [&](Ipv4 address) {
+  auto each = off_trail_by_anchor_.lower_bound({anchor, Ipv4{}});
+  for (; each != off_trail_by_anchor_.end() && each->first == anchor;
+       each = off_trail_by_anchor_.erase(each)) {
+    const Ipv4 address = each->second;
+    off_trail_.erase(address);
     const Location location = table_.location(address);
-    if (location.anchor != anchor) return false;
-    if (std::ranges::count(moves, address, &Move::address) == 0)
+    if (location.anchor == anchor && std::ranges::count(moves, address, &Move::address) == 0)
       moves.push_back({address, location.version, anchor, 0});
-    return true;
-  });
+  }
 }
 
 const std::map<Ipv4, Mac>& HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {

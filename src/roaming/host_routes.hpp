@@ -52,7 +52,9 @@ class HostRoutes {
   std::map<Anchor, std::vector<Move>> held_;  // each address at most once for each version
   std::map<Ipv4, Mac> provisional_;           // delivered only because the last daemon did
   Timer provisional_end_;
-  std::set<Ipv4> off_trail_;  // dropped until their anchors have a next hop again
+  // Dropped until their anchors have a next hop again.
+  std::map<Ipv4, Anchor> off_trail_;
+  std::set<std::pair<Anchor, Ipv4>> off_trail_by_anchor_;
 };
 
 }  // namespace tidemesh::roaming

@@ -4,6 +4,8 @@ namespace tidemesh::os {
 namespace {
 
 constexpr size_t kBatchBytes = 16384;
+// Well under the time in which a neighbour's probe counts as lost.
+constexpr auto kPatience = std::chrono::milliseconds(10);
 
 // The errno in an NLMSG_ERROR or NLMSG_DONE.
 int error_in(const nlmsghdr& message) { return -*static_cast<const int*>(mnl_nlmsg_get_payload(&message)); }
@@ -67,16 +69,38 @@ void Netlink::queue(Request request) {
 
 void Netlink::flush() {
   if (queued_.empty()) return;
-  check(send(fd_.get(), queued_.data(), queued_.size(), 0), "cannot change the kernel's tables");
-  queued_.clear();
+  if (!errands_) return write(std::exchange(queued_, {}));
+  errands_->add([this, requests = std::exchange(queued_, {})] { write(requests); });
+  errands_->wait(kPatience);
+}
+
+void Netlink::defer(std::function<void(const Attempt&)> job) {
+  flush();
+  auto run = [this, work = std::move(job)] {
+    work([this](Request request) { return exchange(request, nullptr); });
+  };
+  if (!errands_) return run();
+  errands_->add(std::move(run));
+}
+
+void Netlink::finish() {
+  flush();
+  if (errands_) errands_->finish();
+}
+
+void Netlink::write(const Buffer& requests) {
+  if (send(fd_.get(), requests.data(), requests.size(), 0) < 0) return complain(errno);
   drain([this](const nlmsghdr& message) {
-    const int error = error_in(message);
-    if (error == ESRCH || error == ENOENT) return;  // what was to be removed went with its interface
-    ++failures_;
-    if (now() < next_complaint_) return;
-    next_complaint_ = now() + 10s;
-    log("the kernel refused a change of route: {}", std::strerror(error));
+    // What was to be removed may have gone with its interface.
+    if (const int error = error_in(message); error != ESRCH && error != ENOENT) complain(error);
   });
+}
+
+void Netlink::complain(int error) {
+  ++failures_;
+  if (now() < next_complaint_) return;
+  next_complaint_ = now() + 10s;
+  log("the kernel refused a change of route: {}", std::generic_category().message(error));
 }
 
 bool Netlink::drain(const Handler& each) {
@@ -95,7 +119,6 @@ bool Netlink::drain(const Handler& each) {
 }
 
 int Netlink::exchange(Request& request, const Handler& each) {
-  flush();
   nlmsghdr* sent = request.message();
   if (send(fd_.get(), sent, sent->nlmsg_len, 0) < 0) return errno;
   int error = 0;

@@ -3,11 +3,13 @@
 #include <libmnl/libmnl.h>
 #include <linux/rtnetlink.h>
 
+#include <atomic>
 #include <cstring>
 #include <functional>
 #include <memory>
 
 #include "base/address.hpp"
+#include "linux/io/errands.hpp"
 #include "linux/io/system.hpp"
 
 namespace tidemesh::os {
@@ -84,10 +86,24 @@ class Netlink {
   void flush();
   uint64_t failures() const { return failures_; }
 
+  // Every change takes a lock that a driver or another namespace may hold for long. From this call on, a
+  // thread waits for it, and flush() waits only briefly for that thread.
+  void write_behind() { errands_ = std::make_unique<Errands>(); }
+  bool behind() const { return errands_ && !errands_->idle(); }
+  // Runs `job` after the queued requests, on that thread if there is one. It gets what attempt() would give.
+  using Attempt = std::function<int(Request)>;
+  void defer(std::function<void(const Attempt&)> job);
+  // Returns once all that was queued or deferred has been done.
+  void finish();
+
   // These two give 0 or an errno.
-  int attempt(Request request) { return exchange(request, nullptr); }
+  int attempt(Request request) {
+    finish();
+    return exchange(request, nullptr);
+  }
   template <typename Header>
   int query(Request request, const std::function<void(const Header&, const Attributes&)>& each) {
+    finish();
     return exchange(request, [&](const nlmsghdr& message) { split(message, each); });
   }
   void require(Request request, std::string_view doing) {
@@ -115,12 +131,15 @@ class Netlink {
   }
 
  private:
+  void write(const Buffer& requests);
+  void complain(int error);
   int exchange(Request& request, const Handler& each);
 
   Fd fd_;
   Buffer queued_;
-  uint64_t failures_ = 0;
+  std::atomic<uint32_t> failures_ = 0;
   Time next_complaint_;
+  std::unique_ptr<Errands> errands_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os

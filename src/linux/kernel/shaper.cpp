@@ -39,6 +39,7 @@ Request set_parent(int link, uint8_t place, uint32_t ns_per_byte, uint16_t flags
 }  // namespace
 
 void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued) {
+  if (netlink_.behind()) return;
   Seen& seen = seen_[place];
   // A class that is much too slow would make a queue that the outlet does not reckon with.
   const bool needed =
@@ -46,12 +47,12 @@ void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queu
   if (!needed || ns_per_byte == 0) return;
   if (seen.link == link && seen.ns_per_byte == ns_per_byte) return;
   seen = {link, ns_per_byte, queued};
-  set_pace(link, place, ns_per_byte);
+  netlink_.defer([=, this](const Netlink::Attempt& attempt) { set_pace(attempt, link, place, ns_per_byte); });
 }
 
-void Shaper::set_pace(int link, uint8_t place, uint32_t ns_per_byte) {
-  if (netlink_.attempt(set_parent(link, place, ns_per_byte, 0)) == 0) return;
-  const int error = build(link, place, ns_per_byte);
+void Shaper::set_pace(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte) {
+  if (attempt(set_parent(link, place, ns_per_byte, 0)) == 0) return;
+  const int error = build(attempt, link, place, ns_per_byte);
   if (error == 0) refused_.erase(link);
   if (error == 0 || error == ENODEV || !refused_.insert(link).second) return;
   log("cannot queue phones' packets on interface {} (is sch_htb missing, or another root queue there?): {}",
@@ -59,17 +60,17 @@ void Shaper::set_pace(int link, uint8_t place, uint32_t ns_per_byte) {
 }
 
 // A root that is there already stays: it is an earlier daemon's, or the operator's own.
-int Shaper::build(int link, uint8_t place, uint32_t ns_per_byte) {
+int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte) {
   const tc_htb_glob shaper{.version = TC_HTB_PROTOVER, .rate2quantum = 1};
-  int error = netlink_.attempt(
-      Request(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, root_of(link))
-          .text(TCA_KIND, "htb")
-          .nest(TCA_OPTIONS, [&](Request& options) { options.number(TCA_HTB_INIT, shaper); }));
+  int error =
+      attempt(Request(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, root_of(link))
+                  .text(TCA_KIND, "htb")
+                  .nest(TCA_OPTIONS, [&](Request& options) { options.number(TCA_HTB_INIT, shaper); }));
   if (error != 0 && error != EEXIST) return error;
   for (const Request& request : {set_parent(link, place, ns_per_byte, NLM_F_CREATE),
                                  set_class(link, place, Lane::sparse, kAnyRate, NLM_F_CREATE),
                                  set_class(link, place, Lane::bulk, kNoRate, NLM_F_CREATE)}) {
-    error = netlink_.attempt(request);
+    error = attempt(request);
     if (error != 0) break;
   }
   return error;

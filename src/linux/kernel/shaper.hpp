@@ -15,6 +15,9 @@ namespace tidemesh::os {
 class Shaper {
  public:
   explicit Shaper(Netlink& netlink) : netlink_(netlink) {}
+  ~Shaper() { netlink_.finish(); }
+  Shaper(const Shaper&) = delete;
+  Shaper& operator=(const Shaper&) = delete;
 
   // `place` is the neighbour's in bpf::Tables::outlets. `queued` is the outlet's count of bytes that had to
   // wait. The kernel is told of a pace only while that grows, since each change takes a lock that all its
@@ -30,12 +33,12 @@ class Shaper {
   };
 
   // Whatever is missing is made.
-  void set_pace(int link, uint8_t place, uint32_t ns_per_byte);
-  int build(int link, uint8_t place, uint32_t ns_per_byte);
+  void set_pace(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte);
+  static int build(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte);
 
   Netlink& netlink_;
   std::map<uint8_t, Seen> seen_;  // by place
-  std::set<int> refused_;         // links that the log has named
+  std::set<int> refused_;         // links that the log has named; only set_pace uses it
 };
 
 }  // namespace tidemesh::os

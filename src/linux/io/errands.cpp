@@ -1,0 +1,51 @@
+#include "linux/io/errands.hpp"
+
+namespace tidemesh::os {
+
+Errands::~Errands() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_all();
+  thread_.join();
+}
+
+void Errands::add(std::function<void()> job) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return jobs_.size() < kMaxJobs; });
+  if (jobs_.empty()) busy_since_ = std::chrono::steady_clock::now();
+  jobs_.push_back(std::move(job));
+  changed_.notify_all();
+}
+
+bool Errands::idle() const {
+  const std::lock_guard lock(mutex_);
+  return jobs_.empty();
+}
+
+void Errands::wait(std::chrono::steady_clock::duration patience) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_until(lock, busy_since_ + patience, [this] { return jobs_.empty(); });
+}
+
+void Errands::finish() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return jobs_.empty(); });
+}
+
+void Errands::work() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [this] { return !jobs_.empty() || stopping_; });
+    if (jobs_.empty()) return;
+    const std::function<void()> job = std::move(jobs_.front());
+    lock.unlock();
+    job();
+    lock.lock();
+    jobs_.pop_front();
+    changed_.notify_all();
+  }
+}
+
+}  // namespace tidemesh::os

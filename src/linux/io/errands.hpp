@@ -1,0 +1,41 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+namespace tidemesh::os {
+
+// A thread that runs, in order, jobs that may block.
+class Errands {
+ public:
+  static constexpr size_t kMaxJobs = 64;
+
+  Errands() : thread_([this] { work(); }) {}
+  // Runs the jobs that are left.
+  ~Errands();
+  Errands(const Errands&) = delete;
+  Errands& operator=(const Errands&) = delete;
+
+  // Waits only while kMaxJobs are left. The job must not throw.
+  void add(std::function<void()> job);
+  bool idle() const;
+  // Returns when no job is left, or the thread has been busy for `patience`. A job must not call these two.
+  void wait(std::chrono::steady_clock::duration patience);
+  void finish();
+
+ private:
+  void work();
+
+  mutable std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<std::function<void()>> jobs_;  // the first is running
+  std::chrono::steady_clock::time_point busy_since_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tidemesh::os
