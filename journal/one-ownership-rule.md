@@ -60,6 +60,21 @@ phone names is not, or any stale lease file could take an address from the far s
 | The last look before the ACK | An ACK for a phone that does not win |
 | Absent addresses last | Invariant 7 |
 
+With every safeguard in place, these searches are exhaustive and find no fault (ba89f46, except where 15a788e is named). A search with two crashes did not finish.
+
+| `tidemesh-model` | States |
+|---|---|
+| `--resident --requests 2 --crashes 1 --ages 2` | 163.9 million |
+| `--resident --requests 2 --stale-requests 1 --releases 1 --waits 1` | 21.7 million |
+| `--requests 2 --stale-requests 1 --crashes 1 --lost-disks 1` | 10.8 million |
+| `--newcomer --requests 3` | 53.4 million |
+| `--requests 2 --stale-requests 1 --cuts 1 --waits 1` | 79.1 million |
+| `--requests 3 --stale-requests 1 --offers 1` (15a788e) | 53.5 million |
+| `--requests 3 --timeouts 1` (15a788e) | 126.4 million |
+
+The first of them had found a fault in a shortcut of ours. To cure the loan that blocked an address's winner (below), the steward let the winner pass any loan. But
+the winner that it knew could be an old claim from a disk, which was then renewed while the address was out on loan. A loan now yields only to a claim that is newer than the loan.
+
 One search never ended, and that was a finding: a borrower that could not use a loan asked the same lender again, which offered the same address, with a new ticket each time. On real links that is a
 loop at the round trip's rate until the flood arrives. With the lender passed over, the search has 240,379 states.
 
