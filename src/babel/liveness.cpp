@@ -19,6 +19,9 @@ constexpr Duration kHelloSlack = 20ms;
 constexpr Duration kFirstLapse = 7s;
 
 constexpr int kSuspectProbes = 2;
+// On a busy channel, a frame now and then waits many times the mean. A false suspicion there moves traffic to
+// longer paths, which fills the channel further.
+constexpr int kQueuesBeforeSuspicion = 8;
 constexpr int kLeastProbes = 5;
 constexpr double kMostExtraProbes = 9;
 // A neighbour that has stopped hearing us says so. One that is heard and does not answer is more likely
@@ -89,7 +92,12 @@ void Liveness::on_heard_back(Time since, Time until) {
 
 // One answer that waited through the neighbour's pause must not slow every timer for a minute.
 void Liveness::on_round_trip(Duration trip) {
+  least_trip_ = std::min(least_trip_, trip);
   round_trip_.sample(round_trip_.measured() ? std::min(trip, round_trip_.timeout(1)) : trip);
+}
+
+Duration Liveness::queue() const {
+  return round_trip_.smoothed() - std::min(least_trip_, round_trip_.smoothed());
 }
 
 void Liveness::doubt(Time now, bool strongly) { begin(now, false).strong |= strongly; }
@@ -155,7 +163,7 @@ void Liveness::on_probe_sent(Time now) {
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(timeout, gap) : gap);
   if (check.probes + (check.strong ? 1 : 0) >= kSuspectProbes + extra_probes() / 2 &&
       state_ == State::working) {
-    check.suspect_at = std::min(check.suspect_at, now + timeout + grace);
+    check.suspect_at = std::min(check.suspect_at, now + timeout + grace + kQueuesBeforeSuspicion * queue());
   }
   if (check.probes >= patience() && now >= check.first_probe + kLongestFade) {
     check.next_probe = kNever;

@@ -83,6 +83,8 @@ class Liveness {
   };
 
   Time silent_at() const;
+  // How much of the mean round trip is spent waiting.
+  Duration queue() const;
   Check& begin(Time now, bool both_ways);
   void recover();
   int extra_probes() const;
@@ -96,6 +98,7 @@ class Liveness {
   Time lapses_;  // unless the neighbour shows again that it hears us
   std::optional<Check> check_;
   RoundTrip round_trip_{15ms};
+  Duration least_trip_ = Duration::max();
   double near_misses_ = 0;  // the share of recent checks that one probe did not end
 };
 

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "babel/liveness.hpp"
 #include "mesh/messages.hpp"
 #include "mesh/tempo.hpp"
 #include "unit/mesh/node.hpp"
@@ -81,7 +80,7 @@ TEST(Stream, RecoversALostLastBatch) {
     net.run(20ms);
     net.mend(0, 1);
     EXPECT_FALSE(net.counts_agree());
-    EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, babel::kHelloInterval));
+    EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 100ms));
     net.run(1s);
   }
 }
