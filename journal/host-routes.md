@@ -104,6 +104,15 @@ Leases were known everywhere within 0.6 s in all of them.
   Telling noise from a full queue by Babel's loss figure hardly helped: 13 sessions broke. Slowing repairs by half at most
   let a slow neighbour hold back the news for a good one. A quarter does neither.
 
+## An old location beside a new grant
+
+The audit found a loop of 3 s. A granter was killed as it sent its ACK, so its claim spread with no location. Routers that had freed the address's last
+location forwarded toward the granter. One still followed that location, which led back through them.
+
+Our first idea was to free a location at a new grant if the router had learnt it two minutes before. That would have missed this very case: the router had
+restarted 54 s earlier, and learnt it again. So the location's version gives its age, which is the same on every router. A location at the granter itself
+stays, since the phone may never have left, and it leads the same way. A unit test covers the rule. The audit's run was not repeated.
+
 ## A limit that remains
 
 The logical clock ticks every 250 ms. If a phone associates at two routers within one tick and then ignores ARP,

@@ -4,7 +4,6 @@ namespace tidemesh::roaming {
 
 namespace {
 
-constexpr Duration kJustGranted = 3s;
 // Several probes, over a busy radio.
 constexpr Duration kTimeToAnswer = 2s;
 
@@ -54,8 +53,7 @@ void HostRoutes::on_claim_merged(const table::Claim& record, Anchor origin) {
     on_moved(record.address, table_.location(record.address));
   }
   if (!anchored() || table_.location(record.address).known()) return;
-  const bool just_granted = !record.ended() && table_.clock().since(record.generation) < kJustGranted;
-  if (just_granted && origin != kSelf && table_.claims().at(record.address).size() == 1) {
+  if (table_.just_granted(record) && origin != kSelf && table_.claims().at(record.address).size() == 1) {
     return context_.host.forwarding().anchor_host(record.address, origin);
   }
   drop_presumed(record.address);

@@ -33,6 +33,7 @@ class Table {
     return found != nullptr ? *found : Location{};
   }
   Seconds age(Location location) const;
+  bool just_granted(const Claim& record) const;
 
   Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark() : 0; }
   // The locations at that anchor that are in force and come after `mark` in its log.
@@ -70,12 +71,14 @@ class Table {
   const Log& log_of(LogId log) const { return logs_[log.origin][log.lane]; }
   Log::Entries entries_after(LogId log, Mark mark, size_t limit = SIZE_MAX) const;
   bool needed(Anchor origin, const Log::Entry& entry) const;
+  bool outdates_location(const Claim& record, Anchor origin) const;
   bool beats(const Move& move, Location location) const;
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);
   void make_room(LogId log, size_t entries);
   void add(const Move& move);
   void add(LogId log, Mark seq, Claim record);
+  void free_if_unleased(Ipv4 address);
   void free_unleased_locations(Anchor origin);
 
   Context& context_;

@@ -308,5 +308,24 @@ TEST(Codec, RefusesAnAddressOutsideThePool) {
   EXPECT_FALSE(in.ok());
 }
 
+TEST(Table, FreesAnOldLocationWhenAnotherRouterGrantsItsAddress) {
+  Replica host;
+  const Claim late = test::grant(host.table, host.context.now, kPhone, host.address(0));
+  for (const uint32_t number : {0, 1, 2}) host.table.publish_location(host.address(number), 0);
+  host.context.now += 2min;
+  host.table.publish_location(host.address(3), 0);
+  Replica restarted(host.context.now);
+  host.send(restarted, kLocations);
+  host.lease(1);
+  host.send(restarted, kGrants);
+  restarted.table.publish(late);
+  for (const uint32_t number : {2, 3}) restarted.lease(number);
+  const auto placed = [&](uint32_t number) { return restarted.table.location(host.address(number)).known(); };
+  EXPECT_TRUE(placed(0)) << "its claim was only late";
+  EXPECT_TRUE(placed(1)) << "its phone is at the granter";
+  EXPECT_FALSE(placed(2));
+  EXPECT_TRUE(placed(3)) << "no router can have freed it";
+}
+
 }  // namespace
 }  // namespace tidemesh::table
