@@ -34,11 +34,14 @@ bool may_claim_another(const Environment& env, Mac phone) {
          env.records() < kMaxRecords;
 }
 
+bool quarantines(const Environment& env, const Claim& record) {
+  return record.state == Claim::State::declined && record.until > env.now();
+}
+
 // The steward may not have heard of it yet.
 bool declined(const Environment& env, Ipv4 address) {
-  return std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
-    return record.state == Claim::State::declined && record.until > env.now();
-  });
+  return std::ranges::any_of(env.claims_at(address),
+                             [&](const Claim& record) { return quarantines(env, record); });
 }
 
 // A claim outlasts its lease a little, and a phone that starts from DISCOVER in that time is a new one.
@@ -153,16 +156,22 @@ void Granter::confirm(Environment& env, Exchange& exchange) {
 std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
   const LeaseRequest& request = exchange.request;
   if (!request.takes_any()) return request.address;
-  const auto usable = [&](Ipv4 address) {
-    return env.standing(request.phone, address).wins() ||
-           (!exchange.wish_refused && vacant(env, address, request.phone));
-  };
   table::ClaimList records = env.claims_of(request.phone);
+  // A decline ends only the claims that its router knows, and another may have been on its way.
+  const auto has = [&](Ipv4 address) {
+    return env.standing(request.phone, address).wins() &&
+           std::ranges::none_of(records, [&](const Claim& record) {
+             return record.address == address && quarantines(env, record);
+           });
+  };
+  const auto usable = [&](Ipv4 address) {
+    return has(address) || (!exchange.wish_refused && vacant(env, address, request.phone));
+  };
   std::ranges::sort(records, std::greater{}, [&](const Claim& record) {
     return std::tuple(record.address == request.address, record.renewed, record.address);
   });
   for (const Claim& record : records) {
-    if (env.standing(request.phone, record.address).wins()) return record.address;
+    if (has(record.address)) return record.address;
   }
   if (const auto& loan = exchange.borrower.loan();
       loan && !env.standing(request.phone, loan->address).barred() && !declined(env, loan->address))

@@ -66,6 +66,16 @@ TEST_F(AfterPowerCut, APhoneThatReconnectsByDiscoverIsRenewedAsFirm) {
   EXPECT_GT(lease.renewed, 7U);
 }
 
+TEST_F(AfterPowerCut, AGrantThatWasBeingSavedDoesNotBringBackADeclinedAddress) {
+  const Buffer discover = Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame();
+  router->on_access_frame(now, now, discover);
+  for (; written.empty(); now += 1ms) router->poll(now);
+  lease_after(naming(DhcpType::decline, phone(1), kLeased).frame());
+  lease_after(discover);
+  EXPECT_TRUE(std::ranges::any_of(router->leases(phone(1)),
+                                  [](const LeaseView& lease) { return lease.address != kLeased; }));
+}
+
 struct AfterPowerCutWithARival : AfterPowerCut {
   AfterPowerCutWithARival() : AfterPowerCut(phone(2)) {}
 };
