@@ -1,0 +1,30 @@
+# The kernel's routing lock
+
+## The problem
+
+Every smaller run passed, and then the first run of 1,200 real daemons with the new queues never finished its warm-up: 53,000 of 60,000 residents were served. Reading
+`/proc/PID/wchan` showed 105 of 200 daemons asleep in `rtnetlink_rcv_msg`. Routes, neighbours and queues all change under one lock, RTNL, which every
+namespace shares. A daemon that waits for it answers no probe. Its neighbours now give it up within a quarter of a second, their default routes move, and that takes the lock again.
+
+It is not only the lab's trouble. On a real router a Wi-Fi driver can hold that lock while it talks to its firmware.
+
+## What was tried
+
+`rush --seed 901`, one run each. The first two shared the machine with other work, so their figures show only the kind of failure.
+
+| Daemon | Outcome |
+|---|---|
+| Sets each link's class whenever its pace moves (e969dc8) | The warm-up does not end |
+| Sets it only while packets wait there (ba89f46) | The warm-up ends. Once downloads start, 200 to 500 daemons are waiting for the lock; 4,008 pauses, and 28,743 of 36,709 roams take over 2 s |
+| **And waits for the lock on a second thread (b1c8166)** | No daemon's loop is seen waiting. 792 pauses, nearly all while 1,200 start at once; 2 roams over 2 s, and p99 75 ms |
+
+The wrong guess was that fewer requests would be enough. A rush starts 96 downloads at once, and every link that they fill needs a new root queue.
+
+The loop still waits up to 10 ms for the thread, so that a route is normally in the kernel before it is announced. Past that, a default route can lag what the router has
+said. The netlink back end has phones' routes in the kernel, so it keeps waiting. A pace is simply not sent while the thread is behind, which needs no queue and no rate limit.
+
+## A second cause, found in the same profile
+
+During the collapse a third of all CPU time was in one `erase_if`. When a route to a router returned, `HostRoutes` looked through every address that it was holding back, for all
+routers. After a large cut that is tens of thousands of addresses, for each of hundreds of routers. The simulator's daemons take no time, so it never showed there. The addresses are now indexed by router.
+Both changes are in b1c8166, so the last row does not say how much each gave.
