@@ -20,6 +20,9 @@ It is not only the lab's trouble. On a real router a Wi-Fi driver can hold that 
 
 The wrong guess was that fewer requests would be enough. A rush starts 96 downloads at once, and every link that they fill needs a new root queue.
 
+Making the queues only when first needed also had a cost: a link's first burst went unshaped, and two system tests said so. With the thread they are made
+when the neighbour appears, as before.
+
 The loop still waits up to 10 ms for the thread, so that a route is normally in the kernel before it is announced. Past that, a default route can lag what the router has
 said. The netlink back end has phones' routes in the kernel, so it keeps waiting. A pace is simply not sent while the thread is behind, which needs no queue and no rate limit.
 
