@@ -100,3 +100,23 @@ number of hops. Single simulated runs of `day --routers 5000`, at 6fab039 and wi
 
 We expected it to mend both. In the sparse district the far end still reaches a new phone after 2.0 to 2.6 s. The likely cause is that
 a hop's 14 ms there are the wait for a wake-up and the repair of losses, with few other paths to outrun them. [Unicast](multicast-flooding.md#long-sparse-districts) now answers that.
+
+## A pocket that heard late
+
+At full size the simulated `storm` breaks `roam_reached`, where 0.2.0 does not. The first guess was the two savings of 43faf9d: locations go half as often, and a routine packet may wait 50 ms instead
+of 25. They do slow the flood, but they are not the cause. One run each, on b1c8166 with those constants changed:
+
+| Seed | Locations go | Routine wait | `roam_reached` broken | Gap over every roam, p99 | Lease known, max | Control share |
+|---|---|---|---|---|---|---|
+| 902 | half as often | 50 ms | 21 | 168 ms | 1.9 s | 10.8% |
+| 902 | half as often | 25 ms | 18 | 197 ms | 1.7 s | 11.0% |
+| 902 | as often | 50 ms | 14 | 138 ms | 1.3 s | 12.0% |
+| 902 | as often | 25 ms | 12 | 143 ms | 1.1 s | 11.1% |
+| 903 | half as often | 50 ms | 30 | 1,160 ms | 2.4 s | 15.1% |
+| 903 | as often | 25 ms | 18 | 894 ms | 1.3 s | 13.9% |
+
+0.2.0 holds on both seeds, with 0 and 1 roams over 2 s, though its hard handovers are slower: 1.3 and 2.2 s at p99, against 0.33 and 1.5 s.
+
+A trace of seed 902 at 3fc9572, where 30 break, shows the place. A phone roams to router 856 at 25.3 s, just after the cut. About 540 routers have its location by 25.9 s. Another 35, behind
+router 85, get it at 28.4 s. Router 85 loses a neighbour at 25.3 s, moves 160 routes to router 89 at 26.1 s, and changes no route after 27.2 s, while other locations flow through it all along. So it is
+not waiting for a route. The next place to look is how long it takes to pull what it missed in those routers' logs from its new next hop.

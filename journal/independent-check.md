@@ -89,7 +89,7 @@ No valid run lost an acknowledged lease, or gave a squatter a claim or a known l
 
 | What the phones saw | First seed | State |
 |---|---|---|
-| A phone was given the address that it had just declined | 13 | Back in seed 71, after a repeated DISCOVER |
+| A phone was given the address that it had just declined | 13 | Back in seed 71: a second grant was still being saved at the decline. Fixed, with a unit test |
 | One new phone in 100 got a tentative lease among 21 routers: its DISCOVER was read before hostapd's event | 12 | Fixed |
 | A phone with a known lease sent DISCOVER, and had no offer for up to 35 s | 12 | Fixed |
 | A router resumed from a pause of 3.3 s, and at once handed out an address that another had just granted | 21 | Fixed |
@@ -104,6 +104,7 @@ No valid run lost an acknowledged lease, or gave a squatter a claim or a known l
 | Across a split, an IPv6-only phone was never renewed, and a dual-stack one was given a second lease | 32 | Open |
 | A DISCOVER waited 6 to 8 s, in a nearly full pool or while another router restarted | 41 | Open |
 | On starved daemons, a 40 s lease grew in the tables, and its prefix was advertised for 53 s | 72, void | Not traced |
+| After a power cut, a router that had only a phone's old, beaten claim threw it off before its real lease arrived | 1, short, at e5eda15 | Fixed: a router throws no loser off until it has caught up |
 
 Where the audit was wrong, the check was changed after reading the trace, and is tested from both sides:
 

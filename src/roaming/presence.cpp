@@ -300,6 +300,8 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
   }
   if (standing.barred()) {
     if (!station.where.may_be_here()) return;
+    // The lease that it really uses may be among those still to come.
+    if (!readiness_.ready()) return review_within(phone, station, kAnswerWait);
     helpers_.on_barred(phone, address);
     // The gateway has answered it, so it may be using the address even while it asks.
     if (std::exchange(station.used_own, false)) evictions_.forget(phone);

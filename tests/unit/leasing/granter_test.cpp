@@ -15,7 +15,7 @@ constexpr Ipv4 kLeased = address(7);
 
 // A router that starts alone after a power cut, with phone 1's firm lease of an hour on its disk.
 struct AfterPowerCut : testing::Test, IdleHost {
-  explicit AfterPowerCut(std::optional<Mac> earlier_holder = std::nullopt) {
+  explicit AfterPowerCut(std::optional<Mac> earlier_holder = std::nullopt, Mac listed = phone(1)) {
     Context before(settings(false), *this, {1}, 1, now);
     Store store(before, {});
     store.save({table::until_for(now, 1h), kLeased, 7, 7, 0, phone(1), Claim::State::firm}, [](bool) {});
@@ -25,11 +25,13 @@ struct AfterPowerCut : testing::Test, IdleHost {
     }
     before.timers.run(now);
     router.emplace(settings(false), *this, Boot{.disk = std::exchange(written, {})}, now);
-    router->on_station(now, now, phone(1), StationEvent::listed);
+    router->on_station(now, now, listed, StationEvent::listed);
     run(5s);
   }
 
   void save(Bytes bytes, bool /*replace*/) override { written.assign(bytes.begin(), bytes.end()); }
+
+  void deauthenticate(Mac /*phone*/) override { thrown_off_when_ready.push_back(router->status().ready); }
 
   void run(Duration length) {
     for (const Time end = now + length; now < end; now += 10ms) {
@@ -45,6 +47,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
 
   Time now = Time{} + 1h;
   Buffer written;
+  std::vector<bool> thrown_off_when_ready;
   std::optional<Router> router;
 };
 
@@ -85,6 +88,14 @@ TEST_F(AfterPowerCutWithARival, TheLaterGrantWinsAndItsSleepingPhoneHasTheRoute)
   ASSERT_EQ(leases.size(), 2);
   EXPECT_TRUE(leases[0].holder && !leases[1].holder);
   EXPECT_TRUE(leases[0].location && leases[0].location->here);
+}
+
+struct AfterPowerCutWithTheLoserListed : AfterPowerCut {
+  AfterPowerCutWithTheLoserListed() : AfterPowerCut(phone(2), phone(2)) {}
+};
+
+TEST_F(AfterPowerCutWithTheLoserListed, ItIsThrownOffOnlyOnceTheRouterHasCaughtUp) {
+  EXPECT_EQ(thrown_off_when_ready, std::vector{true});
 }
 
 }  // namespace
