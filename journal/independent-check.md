@@ -97,11 +97,11 @@ No valid run lost an acknowledged lease, or gave a squatter a claim or a known l
 | A dead firm lease from an isolated old disk beat a tentative one | 21 | A stated limit, and an allowance |
 | A prefix was advertised from a disk's copy, and outlived the lease in other tables | 13 | Down from 20 s to 5 s |
 | Two phones with one MAC address took the route from each other for up to 28 s before they were reported | 11 | In every run before 012bca0, and in neither of the two since |
-| A phone was thrown off again after it had been given a good address; a sleeper was, for a squatter's location | 21 | Reported |
+| A phone was thrown off again after it had been given a good address; a sleeper was, for a squatter's location | 21 | Two causes are fixed: a guessed address now earns one eviction, and a lease that is learnt late is probed first |
 | A sleeper's route stayed for 20 s at a router that had been told of its leaving | 15 | Reported |
 | A winner's prefix was withdrawn for a moment at a merge | 23 | Reported |
 | A granter died at its ACK, and the address's old location made a loop of over 1 s | 32 | Reported |
-| Across a split, an IPv6-only phone was never renewed, and a dual-stack one was given a second lease | 32 | Open |
+| Across a split, an IPv6-only phone was never renewed, and a dual-stack one was given a second lease | 32 | The first is fixed: its solicitation for the gateway now names its address |
 | A DISCOVER waited 6 to 8 s, in a nearly full pool or while another router restarted | 41 | Open |
 | On starved daemons, a 40 s lease grew in the tables, and its prefix was advertised for 53 s | 72, void | Not traced |
 | After a power cut, a router that had only a phone's old, beaten claim threw it off before its real lease arrived | 1, short, at e5eda15 | Fixed: a router throws no loser off until it has caught up |

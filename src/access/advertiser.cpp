@@ -37,6 +37,9 @@ void Advertiser::on_frame(const Frame& frame) {
   // A phone does not solicit when its prefix is deprecated, so a loser's answer to a probe stands for that.
   const bool wants = !held && (solicits || (frame.how == Sighting::answer && known != phones_.end() &&
                                             known->second.withdrawn && !authority_.lost(mac).empty()));
+  // As INIT-REBOOT does, this names an address. Its lease may be across a split, where it cannot be renewed.
+  const bool names = !held && !solicits && frame.how == Sighting::arrival && frame.address && !barred &&
+                     !authority_.holder(*frame.address);
   if (!held && frame.how != Sighting::arrival && !barred && !wants) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
@@ -48,6 +51,7 @@ void Advertiser::on_frame(const Frame& frame) {
   if (newly_wanted) phone->wanted_from = context_.now + kDhcpHeadStart;
   if (wants) phone->wanted_until = context_.now + kWantLifetime;
   if (solicits || newly_wanted) schedule(mac, *phone, 0s);
+  if (names) request(*phone, {mac, LeaseRequest::Kind::renewing, frame.address});
   if (asks && held && needs_renewal(*held))
     request(*phone, {mac, LeaseRequest::Kind::renewing, held->address});
 }

@@ -291,6 +291,8 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
   const Addresses usable = in_hand(phone);
   // One stray packet must not cost a phone its connection. If it answers a probe, it still uses its own
   // address.
+  if (!usable.empty() && std::exchange(station.alternative, usable.front()) != usable.front())
+    station.address_since = context_.now;
   const Duration doubt = station.address_since + kAnswerWait - context_.now;
   const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !usable.empty());
   if (doubtful) {
@@ -300,6 +302,8 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
   }
   if (standing.barred()) {
     if (!station.where.may_be_here()) return;
+    // A guess is good for one eviction. After that the phone has been told of the lease that it wins.
+    if (!station.address && !entitled.empty() && evictions_.evicted(phone)) return;
     // The lease that it really uses may be among those still to come.
     if (!readiness_.ready()) return review_within(phone, station, kAnswerWait);
     helpers_.on_barred(phone, address);

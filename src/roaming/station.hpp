@@ -32,8 +32,10 @@ struct Station {
   Whereabouts where;
   std::optional<Ipv4> address;  // the last that it sent from or was given
   Time address_since;           // or when it associated, if that is later
-  bool unconfigured = false;    // it has said that it has no address, so it takes no route from a clone
-  bool used_own = false;        // it has sent from an address that it is not barred from, since it associated
+  // The last lease that it was given time to show that it uses instead. That may be learnt after `address`.
+  std::optional<Ipv4> alternative;
+  bool unconfigured = false;  // it has said that it has no address, so it takes no route from a clone
+  bool used_own = false;      // it has sent from an address that it is not barred from, since it associated
   std::pair<std::optional<Ipv4>, bool>
       welcomed;  // the address last advertised for, and whether it was leased
   Time probe_until = Time::min();
