@@ -101,8 +101,12 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     station.address_since = context_.now;
     station.used_own = false;
     // An address from an earlier visit says nothing against a lease that it has had since.
-    if (station.address && table_.standing(phone, *station.address).barred() && !served(phone).empty())
-      station.address.reset();
+    if (const Addresses leases = served(phone); station.address && !leases.empty()) {
+      const table::Standing standing = table_.standing(phone, *station.address);
+      const bool superseded = standing.wins() && station.address != leases.front();
+      if (standing.barred() || (superseded && station.where.heard < arrived - kFresh))
+        station.address.reset();
+    }
     // Its first frames may have outrun the report.
     if (station.where.heard < arrived - kFresh) station.unconfigured = false;
     station.where.state = State::here;
@@ -217,7 +221,10 @@ std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   const Addresses addresses = routed(phone);
   if (addresses.empty()) return std::nullopt;
   const auto in_use = address_in_use(phone, stations_.at(phone));
-  return in_use && routed_.contains({phone, *in_use}) ? *in_use : addresses.front();
+  if (in_use && routed_.contains({phone, *in_use})) return in_use;
+  // Its route is only in dispute. To be told of another prefix would make it give this one up.
+  if (in_use && table_.standing(phone, *in_use).wins()) return std::nullopt;
+  return addresses.front();
 }
 
 std::optional<Time> Presence::heard(Mac phone) const {

@@ -60,6 +60,14 @@ class NdTest : public Bench {
   }
 };
 
+TEST_F(NdTest, AGreetingFromAPrefixThatNobodyHoldsAsksForIt) {
+  holders[address(8)] = phone(3);
+  hear(solicit_neighbour(phone(2), address6(8), kGatewayLinkLocal));
+  EXPECT_THAT(requests, IsEmpty());
+  hear(solicit_neighbour(phone(1), address6(9), kGatewayLinkLocal));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
+}
+
 TEST_F(NdTest, AdvertisesThePhonesOwnPrefixToItAlone) {
   context.settings.dns6 = {address6(1)};
   context.settings.portal = "https://a";
