@@ -95,8 +95,8 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   const bool won =
       !hosting.silence ? !hosting.shared : *here > there && (!contest.yielding || contest.ignored == 2);
   // A clone that is only asleep would take the route again when it woke, so it is not given up.
-  // Two routers that only list it wait for one access point to drop it.
-  const bool unheard = hosting.silence >= kLongestLease;
+  // A router that only lists it waits for one access point to drop it, unless it is awake at the other.
+  const bool unheard = hosting.silence >= kLongestLease || (*here == Time::min() && there < contest.opened);
   const bool lost =
       !won && !unheard && !contest.clone && (!contest.yielding || *here < contest.asked - kQuiet);
   if (won || lost) {
