@@ -84,6 +84,11 @@ that does not depend on time still counts. A short run is the one in `./test`: `
 | 6b3d054 | 61 and 62, short | 0 | 2 | 0 |
 | c48a759 | 71 and 72, full, with the machine at 15 times its capacity | 0 | 0 | 2 |
 | 72c11ed | 81 and 82, short, likewise | 0 | 0 | 2 |
+| e5eda15 to dc71357 | 1, short, six times | 2 | 4 | 0 |
+| With the first fixes below | 1, short, four times | 1 | 3 | 0 |
+| 990bdf3 | 1, short, six times | 5 | 1 | 0 |
+
+A seed fixes the story but not the timing, so runs of one seed differ. The last three rows were run to find faults, and each failure was traced. So the short run in `./test` can still fail by chance.
 
 No valid run lost an acknowledged lease, or gave a squatter a claim or a known lease's packets. These are the router's faults, and their state at 6b3d054.
 
@@ -98,13 +103,17 @@ No valid run lost an acknowledged lease, or gave a squatter a claim or a known l
 | A prefix was advertised from a disk's copy, and outlived the lease in other tables | 13 | Down from 20 s to 5 s |
 | Two phones with one MAC address took the route from each other for up to 28 s before they were reported | 11 | In every run before 012bca0, and in neither of the two since |
 | A phone was thrown off again after it had been given a good address; a sleeper was, for a squatter's location | 21 | Two causes are fixed: a guessed address now earns one eviction, and a lease that is learnt late is probed first |
-| A sleeper's route stayed for 20 s at a router that had been told of its leaving | 15 | Reported |
+| A sleeper's route stayed for 20 s at a router that had been told of its leaving | 15 | A router that only lists a phone now goes on asking; not seen end to end |
 | A winner's prefix was withdrawn for a moment at a merge | 23 | Reported |
 | A granter died at its ACK, and the address's old location made a loop of over 1 s | 32 | Reported |
 | Across a split, an IPv6-only phone was never renewed, and a dual-stack one was given a second lease | 32 | The first is fixed: its solicitation for the gateway now names its address |
 | A DISCOVER waited 6 to 8 s, in a nearly full pool or while another router restarted | 41 | Open |
 | On starved daemons, a 40 s lease grew in the tables, and its prefix was advertised for 53 s | 72, void | Not traced |
 | After a power cut, a router that had only a phone's old, beaten claim threw it off before its real lease arrived | 1, short, at e5eda15 | Fixed: a router throws no loser off until it has caught up |
+| An IPv6-only phone with two leases was told of each in turn, and gave up the one in use | 1, short | Fixed |
+| An IPv6-only phone crossed to a taken address, and lost it with no conflict reported | 1, short | Its greeting now goes to the granter, which reports it |
+| A router that had just started announced a phone that had moved on, and its real router threw it off | 1, short | Open |
+| A squatter's location outlived its conflict by 0.3 s, as the district split | 1, short | Open |
 
 Where the audit was wrong, the check was changed after reading the trace, and is tested from both sides:
 

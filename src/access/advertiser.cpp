@@ -37,9 +37,10 @@ void Advertiser::on_frame(const Frame& frame) {
   // A phone does not solicit when its prefix is deprecated, so a loser's answer to a probe stands for that.
   const bool wants = !held && (solicits || (frame.how == Sighting::answer && known != phones_.end() &&
                                             known->second.withdrawn && !authority_.lost(mac).empty()));
-  // As INIT-REBOOT does, this names an address. Its lease may be across a split, where it cannot be renewed.
-  const bool names = !held && !solicits && frame.how == Sighting::arrival && frame.address && !barred &&
-                     !authority_.holder(*frame.address);
+  // As INIT-REBOOT does, this names an address. Its lease may be across a split: a free address is
+  // claimed, and a taken one is reported as a conflict.
+  const bool names = !held && !solicits && frame.how == Sighting::arrival && frame.address &&
+                     (barred || !authority_.holder(*frame.address));
   if (!held && frame.how != Sighting::arrival && !barred && !wants) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
