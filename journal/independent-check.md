@@ -87,8 +87,9 @@ that does not depend on time still counts. A short run is the one in `./test`: `
 | e5eda15 to dc71357 | 1, short, six times | 2 | 4 | 0 |
 | With the first fixes below | 1, short, four times | 1 | 3 | 0 |
 | 990bdf3 | 1, short, six times | 5 | 1 | 0 |
+| 61e5587 and 85db57e | 1, short, four times | 3 | 1 | 0 |
 
-A seed fixes the story but not the timing, so runs of one seed differ. The last three rows were run to find faults, and each failure was traced. So the short run in `./test` can still fail by chance.
+A seed fixes the story but not the timing, so runs of one seed differ. The last four rows were run to find faults, and each failure was traced. So the short run in `./test` can still fail by chance.
 
 No valid run lost an acknowledged lease, or gave a squatter a claim or a known lease's packets. These are the router's faults, and their state at 6b3d054.
 
@@ -113,6 +114,7 @@ No valid run lost an acknowledged lease, or gave a squatter a claim or a known l
 | An IPv6-only phone with two leases was told of each in turn, and gave up the one in use | 1, short | Fixed |
 | An IPv6-only phone crossed to a taken address, and lost it with no conflict reported | 1, short | Its greeting now goes to the granter, which reports it |
 | A router that had just started announced a phone that had moved on, and its real router threw it off | 1, short | Open |
+| An IPv6-only loser was thrown off 0.7 s after it had taken up its other prefix | 1, short | Open |
 | A squatter's location outlived its conflict by 0.3 s, as the district split | 1, short | Open |
 
 Where the audit was wrong, the check was changed after reading the trace, and is tested from both sides:

@@ -46,32 +46,23 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
 
 void KernelForwarding::take_over() {
   parts_.restart_file.take_over();
+  taken_over_ = true;
   parts_.programs.take_over(read_links(parts_.netlink));
   parts_.routes.take_over();
-  for (const NextHop& to : std::exchange(unshaped_, std::nullopt).value_or(std::set<NextHop>{})) shape(to);
 }
 
 void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
   publish(parts_.next_hops.outlet(to).ns_per_byte, ns_per_byte);
-  shape(to);
-}
-
-void KernelForwarding::shape(const NextHop& to) {
-  bpf::Outlet& outlet = parts_.next_hops.outlet(to);
-  // The last daemon's programs number the shaper's classes in their own way.
-  if (unshaped_) {
-    unshaped_->insert(to);
-  } else if (const auto& link = parts_.next_hops.link(to.interface)) {
-    shaper_.follow(link->index, parts_.next_hops.place(to), outlet.ns_per_byte,
-                   std::atomic_ref(outlet.queued).load());
-  }
 }
 
 Traffic KernelForwarding::traffic(const NextHop& to) {
   bpf::Outlet& outlet = parts_.next_hops.outlet(to);
-  shape(to);
-  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
-          std::atomic_ref(outlet.dropped).load()};
+  const Traffic traffic{std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
+                        std::atomic_ref(outlet.dropped).load()};
+  // The last daemon's programs number the shaper's classes in their own way.
+  if (const auto& link = parts_.next_hops.link(to.interface); link && taken_over_)
+    shaper_.follow(link->index, parts_.next_hops.place(to), outlet.ns_per_byte, traffic.queued);
+  return traffic;
 }
 
 }  // namespace tidemesh::os

@@ -50,12 +50,11 @@ class KernelForwarding : public Forwarding {
   Parts parts_;
 
  private:
-  void shape(const NextHop& to);
   void set_host(Ipv4 address, uint16_t entry);
 
   uint16_t* hosts_;
   Shaper shaper_{parts_.netlink};
-  std::optional<std::set<NextHop>> unshaped_{std::in_place};  // until take_over()
+  bool taken_over_ = false;
   uint32_t last_phone_ = 0;
   bool overflowed_ = false;
 };

@@ -39,15 +39,13 @@ Request set_parent(int link, uint8_t place, uint32_t ns_per_byte, uint16_t flags
 }  // namespace
 
 void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued) {
-  if (ns_per_byte == 0) return;
+  if (netlink_.behind()) return;
   Seen& seen = seen_[place];
-  if (seen.link == link) {
-    if (netlink_.behind()) return;
-    // A class that is much too slow would make a queue that the outlet does not reckon with.
-    const bool needed =
-        std::exchange(seen.queued, queued) != queued || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4;
-    if (!needed || seen.ns_per_byte == ns_per_byte) return;
-  }
+  // A class that is much too slow would make a queue that the outlet does not reckon with.
+  const bool needed =
+      std::exchange(seen.queued, queued) != queued || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4;
+  if (!needed || ns_per_byte == 0) return;
+  if (seen.link == link && seen.ns_per_byte == ns_per_byte) return;
   seen = {link, ns_per_byte, queued};
   netlink_.defer([=, this](const Netlink::Attempt& attempt) { set_pace(attempt, link, place, ns_per_byte); });
 }

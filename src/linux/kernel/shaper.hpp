@@ -20,8 +20,8 @@ class Shaper {
   Shaper& operator=(const Shaper&) = delete;
 
   // `place` is the neighbour's in bpf::Tables::outlets. `queued` is the outlet's count of bytes that had to
-  // wait. After the first pace, the kernel is told only while that grows, since each change takes a lock that
-  // all its namespaces share.
+  // wait. The kernel is told of a pace only while that grows, since each change takes a lock that all its
+  // namespaces share, and most links never need a queue.
   void follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued);
   static void remove(Netlink& netlink, int link);
 
