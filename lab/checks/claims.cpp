@@ -46,7 +46,7 @@ const Sight* ending_of(const Inquiry& inquiry, const Bid& bid) {
   return taken ? ending : nullptr;
 }
 
-// It was over before the hold's phone first asked for the address, and the router that then handed the
+// The bid was over before the hold's phone first asked for the address, and the router that then handed the
 // address out had known it. The later grant must beat it, wherever it comes back from.
 bool superseded(const Inquiry& inquiry, const Bid& bid, const Hold& hold) {
   const Sight& grant = *hold.acks.front();

@@ -40,7 +40,8 @@ Grid<bool> catching_up(const Inquiry& inquiry, size_t seconds) {
   for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router) {
     for (const Spell& spell : timeline.spells(router)) {
       if (spell.begin < 0s) continue;
-      // It goes on fetching renewals and locations after it says that it is ready, so its allowance counts.
+      // A router goes on fetching renewals and locations after it says that it is ready, so its allowance
+      // counts.
       const Duration ready = inquiry.said.ready(router, spell.begin, spell.end);
       mark(router, spell.begin, std::max(spell.settled, ready == kLost ? spell.settled : ready));
     }

@@ -16,7 +16,7 @@ struct Sampled {
   const Stay* stay;
 };
 
-// It depends on the scenario alone, never on how the roam went.
+// Being hard depends on the scenario alone, never on how the roam went.
 bool is_hard(const Inquiry& inquiry, const Truth& truth, const RoamGap& roam, RouterIndex source) {
   const Timeline& timeline = inquiry.timeline;
   return truth.hops(roam.from, roam.to, kNearHops) == kNone || !timeline.bound(roam.from, roam.to, roam.t) ||

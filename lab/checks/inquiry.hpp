@@ -44,7 +44,7 @@ struct Inquiry {
 
   // The first word, anywhere, that this hold's claim was revoked, or null.
   const TableEvent* revocation(const Hold& hold) const;
-  // It covers `t`, and has not been revoked.
+  // The hold covers `t`, and has not been revoked.
   bool in_force(const Hold& hold, Duration t) const;
   // Another phone had held the address beside it by then.
   bool contested(const Hold& hold, Duration t) const;

@@ -58,7 +58,7 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
         const bool spread = keeper == router ||
                             timeline.has_run(keeper, ack.t, timeline.known_limit()) <= t ||
                             timeline.settled(keeper, t - timeline.known_limit(), t);
-        // It was written between these two, and an old disk may be from then.
+        // The claim was written between these two, and an old disk may be from then.
         const bool kept =
             timeline.disk_kept(keeper, ack.requested, t) && timeline.disk_kept(keeper, ack.t, t);
         return spread && kept && timeline.bound(keeper, router, t);

@@ -66,7 +66,7 @@ Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, 
   return std::max(awake, first);
 }
 
-// It has sent nothing since its router could hear it. Only its association shows it, and that names an
+// The phone has sent nothing since its router could hear it. Only its association shows it, and that names an
 // address only to a router that knows its lease.
 bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;

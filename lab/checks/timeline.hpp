@@ -61,7 +61,7 @@ class Timeline {
   std::span<const Spell> spells(RouterIndex router) const { return routers_[router].spells; }
   // Null if it is not running.
   const Spell* spell_at(RouterIndex router, Duration t) const;
-  // It ran, past its allowance, for all of that time.
+  // The router ran, past its allowance, for all of that time.
   bool settled(RouterIndex router, Duration from, Duration to) const;
   // When it has been settled for `length` in all since `from`, with nothing but short pauses between, or
   // kForever.

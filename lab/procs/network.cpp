@@ -86,7 +86,8 @@ Tap Network::add_tap(const std::string& name, Mac mac) {
     name.copy(request.ifr_name, IFNAMSIZ - 1);
     request.ifr_flags = IFF_TAP | IFF_NO_PI;
     must(ioctl(tap.fd.get(), TUNSETIFF, &request), "make a TAP device");
-    // It then goes with its namespace, in a batch. Removed one by one, each would wait for an RCU period.
+    // The device then goes with its namespace, in a batch. Removed one by one, each would wait for an RCU
+    // period.
     must(ioctl(tap.fd.get(), TUNSETPERSIST, 1), "keep a TAP device");
     tap.index = static_cast<int>(if_nametoindex(name.c_str()));
   });

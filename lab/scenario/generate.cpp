@@ -138,7 +138,8 @@ class Workloads {
   void churn() {
     const double peak = options_.peak_rate.value_or(phones_ / 5.0);
     const double end = to_seconds(scenario_.length);
-    // It climbs for two thirds of the run and holds for a sixth. The rest shows whether the mesh recovers.
+    // The rate climbs for two thirds of the run and holds for a sixth. The rest shows whether the mesh
+    // recovers.
     double due = 0;
     size_t turn = 0;
     for (Duration t = 0s; phones_ > 0 && to_seconds(t) < end * 5 / 6; t += 1ms) {

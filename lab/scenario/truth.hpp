@@ -39,7 +39,7 @@ class Truth {
   bool running(RouterIndex router) const { return states_[router] == RouterState::running; }
   bool radio_up(RouterIndex router) const { return bounces_[router] == 0; }
   const LinkSpec& link(LinkIndex index) const { return links_[index]; }
-  // It works both ways, between two running routers that have the same pool and key.
+  // The link works both ways, between two running routers that have the same pool and key.
   bool usable(LinkIndex index) const { return usable_[index]; }
   // Usable or not.
   std::span<const Edge> edges(RouterIndex router) const { return edges_[router]; }

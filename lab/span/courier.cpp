@@ -24,7 +24,7 @@ constexpr int kReadsPerTick = 256;
 
 }  // namespace
 
-// It follows kMagic and the Terms, which every build can read. A parcel may follow it.
+// The header follows kMagic and the Terms, which every build can read. A parcel may follow it.
 struct Courier::Header {
   uint64_t incarnation = 0;
   Time sent;

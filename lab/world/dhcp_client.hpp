@@ -33,7 +33,7 @@ class DhcpClient {
   DhcpClient(Listener& listener, Mac mac, uint64_t seed, const Habits& habits);
 
   const std::optional<Lease>& lease() const { return lease_; }
-  // It uses its address, and is not waiting to hear whether that is still good.
+  // The phone uses its address, and is not waiting to hear whether that is still good.
   bool configured() const { return state_ == State::bound || state_ == State::renewing || assumed_; }
 
   // Takes a lease that no router gave it. If that never runs out, the address is static.

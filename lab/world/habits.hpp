@@ -17,9 +17,10 @@ struct Habits {
   // After a roam it sends an ARP request to the gateway at each of these times but the last. If none is
   // answered by then, it asks for its lease again.
   std::span<const Duration> gateway_check;
-  // It makes that check beside each INIT-REBOOT too, and an answer alone gives it its address back.
+  // The phone makes that check beside each INIT-REBOOT too, and an answer alone gives it its address back.
   bool races = false;
-  // It forgets its neighbours at a roam, and its request for the gateway is lost between access points.
+  // The phone forgets its neighbours at a roam, and its request for the gateway is lost between access
+  // points.
   bool forgets = false;
 };
 

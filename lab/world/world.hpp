@@ -49,10 +49,10 @@ Stretch whole_district(const Scenario& scenario);
 
 // Everything in a scenario but the routers: links, access points, phones, the internet host and the script.
 //
-// It is cut into shards. Each owns some routers, their outgoing links and the phones standing there, and is
-// used by one thread at a time. A method that names a router belongs to that router's shard. Shards affect
-// one another only by letters, which take effect at least lookahead() after they were written. So an engine
-// that keeps its shards within lookahead() of each other gets the same Record for any number of them.
+// The world is cut into shards. Each owns some routers, their outgoing links and the phones standing there,
+// and is used by one thread at a time. A method that names a router belongs to that router's shard. Shards
+// affect one another only by letters, which take effect at least lookahead() after they were written. So an
+// engine that keeps its shards within lookahead() of each other gets the same Record for any number of them.
 //
 // Time starts at Time{}, with the warm-up.
 class World {

@@ -57,7 +57,8 @@ void Advertiser::on_frame(const Frame& frame) {
     request(*phone, {mac, LeaseRequest::Kind::renewing, held->address});
 }
 
-// It may be back from across a split, where it was told of another prefix, with no sign that it ever left.
+// The phone may be back from across a split, where it was told of another prefix, with no sign that it ever
+// left.
 void Advertiser::on_greeting(Mac mac) {
   const auto found = phones_.find(mac);
   if (found == phones_.end()) return;
@@ -134,7 +135,8 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
     held.remaining = std::chrono::floor<Seconds>(phone.granted_until - context_.now);
   if (phone.advertised && *phone.advertised != held.address) withdraw(phone, *phone.advertised);
   if (phone.withdrawn == held.address || context_.now >= phone.withdrawn_until) phone.withdrawn.reset();
-  // It may have left before the ACK, and be back with another lease. So it is told once, and then asked.
+  // The phone may have left before the ACK, and be back with another lease. So it is told once, and then
+  // asked.
   const bool withheld = phone.unheard && phone.last_advertised >= phone.granted_at;
   phone.advertised = held.address;
   phone.last_advertised = context_.now;
@@ -162,7 +164,7 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
 
   if (wanted) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);
-    // It may have walked on, and would never hear of the lease.
+    // The phone may have walked on, and would never hear of the lease.
     if (now >= phone.wanted_from) probe(mac);
   } else if (phone.withdrawn && now + kAdvertisedLifetime < phone.withdrawn_until + 1min) {
     schedule(mac, phone, 1min);  // time to come back and be renumbered
@@ -180,7 +182,7 @@ void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held
     const Seconds valid = std::min<Seconds>(held->remaining, kAdvertisedLifetime);
     prefixes.push_back({pool.subnet_of(held->address), valid, valid * 3 / 4});
   }
-  // It may have lost an address at another router, or before this one started.
+  // The phone may have lost an address at another router, or before this one started.
   std::vector<Ipv4> lost = authority_.lost(mac);
   if (phone.withdrawn) lost.insert(lost.begin(), *phone.withdrawn);
   for (const Ipv4 address : lost) {

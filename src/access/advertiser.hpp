@@ -19,7 +19,7 @@ class Advertiser {
 
   // Takes every fresh IPv6 frame.
   void on_frame(const Frame& frame);
-  // It has asked for the gateway's IPv4 address, as it does after a roam.
+  // The phone has asked for the gateway's IPv4 address, as it does after a roam.
   void on_greeting(Mac phone);
   // Some router may have advertised that address to it.
   void on_barred(Mac phone, Ipv4 address);

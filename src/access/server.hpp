@@ -27,7 +27,7 @@ struct Peers {
 // The access side's protocols: DHCP, ARP and neighbour discovery. It decides nothing about leases.
 class Server {
  public:
-  // It may call the Server's methods.
+  // An Authority may call the Server's methods.
   class Authority {
    public:
     virtual ~Authority() = default;

@@ -28,7 +28,7 @@ class HelloHistory {
   void sample(bool arrived);
 
   std::optional<uint16_t> expected_;
-  // It starts as if it had seen a few Hellos over a typical link.
+  // An estimate starts as if it had seen a few Hellos over a typical link.
   static constexpr double kFirstSamples = 10;
   double samples_ = kFirstSamples;
   double estimate_ = 0.9;

@@ -24,7 +24,7 @@ inline constexpr size_t kMaxMessage = 1200;
 class Speaker {
  public:
   // Hears only of tidemesh routers with the same pool and route mode, over links that work both ways.
-  // It may call send() and multicast().
+  // A listener may call send() and multicast().
   class Listener {
    public:
     virtual ~Listener() = default;

@@ -164,7 +164,7 @@ void Links::charge(Budget& budget, double seconds) {
   if (budget.bulk.available(now) > -kMaxDebt) budget.bulk.spend(now, seconds * slowdown(budget));
 }
 
-// It fades slowly at first, and is gone within eight seconds.
+// A slowdown fades slowly at first, and is gone within eight seconds.
 double Links::slowdown(const Budget& budget) const {
   if (budget.slowdown == 1) return 1;
   const double rounds = (context_.now - budget.congested) / kRecovery;

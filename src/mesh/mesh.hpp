@@ -20,7 +20,7 @@ inline constexpr size_t kMaxPayload = 1100;
 // that.
 class Mesh {
  public:
-  // It may call any of Mesh's queries and send methods, and intern().
+  // A listener may call any of Mesh's queries and send methods, and intern().
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -116,7 +116,7 @@ class Mesh {
   void send_bulk(NeighbourId neighbour, Bytes payload);
   // A direct message that asks for bulk.
   void send_request(NeighbourId neighbour, Bytes payload);
-  // It may wait 15 ms at each busy link.
+  // The message may wait 15 ms at each busy link.
   void send_routed(Anchor to, Bytes payload);
   void send_routed(RouterId to, Bytes payload) {
     if (const auto anchor = find(to)) send_routed(*anchor, payload);

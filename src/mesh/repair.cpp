@@ -114,7 +114,7 @@ void Routes::seek_shorter(Anchor anchor) {
   });
   if (!shorter || improvement(anchor) || searches_.contains(anchor)) return;
   publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, kNearby, Pace::live, true);
-  // It has no more rounds, but keeps this router from answering its own search when that comes back.
+  // This search has no more rounds, but keeps this router from answering its own search when that comes back.
   start_search(anchor, kPleaLifetime);
   searches_.at(anchor).round = kRounds.size();
 }

@@ -24,7 +24,7 @@ class Session {
 
   RouterId id() const { return id_; }
   bool synced() const { return cursor_ == Page::kNoMore; }
-  // It has missed something for good, and must be replaced.
+  // The session has missed something for good, and must be replaced.
   bool broken() const { return broken_; }
   Duration lag() const { return inbox_ ? inbox_->lag() : Duration{}; }
   // How long the neighbour takes the district to be, as a metric.

@@ -12,7 +12,7 @@ class Borrower {
   uint16_t nonce() const { return borrow_.nonce; }
   // The steward of the given address has refused it, since the last timeout.
   bool refused(Ipv4 address) const { return refused_ && borrow_.address == address; }
-  // It has been refused, or told to ask later.
+  // The borrower has been refused, or told to ask later.
   bool put_off() const { return put_off_; }
   // That address, or any, has been asked for since the last timeout.
   bool waiting_for(std::optional<Ipv4> address) const { return waiting_ && borrow_.address == address; }

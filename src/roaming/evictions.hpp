@@ -15,7 +15,7 @@ class Evictions {
 
   // `heard` is when the phone last showed itself.
   void evict(Mac phone, Time heard);
-  // It has asked for a lease as a phone does that has just connected.
+  // The phone has asked for a lease as a phone does that has just connected.
   void on_asking(Mac phone) { entries_[phone].asked = context_.now; }
   bool evicted(Mac phone) const { return entries_.contains(phone) && entries_.at(phone).times > 0; }
   void forget(Mac phone) { entries_.erase(phone); }

@@ -49,7 +49,8 @@ void Handover::send(mesh::NeighbourId neighbour, const Notice& notice, table::Ma
   const table::LogId log{notice.move.anchor, table::kLocations};
   const table::Mark mark = table_.mark(log);
   const bool far_behind = from < mark && mark - from > kMaxCarried;
-  // It could only ask in vain, on a link that is busy with a merge. A mark of 0 may just be unheard.
+  // The neighbour could only ask in vain, on a link that is busy with a merge. A mark of 0 may just be
+  // unheard.
   if (far_behind && from > 0) return;
   Writer out = message(Topic::handover);
   const table::Codec codec = table_.start_writing(out);

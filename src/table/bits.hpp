@@ -22,7 +22,7 @@ class Scale {
   explicit constexpr Scale(int bits) : quarters_(4 * bits) {}
 
   int bits() const { return (quarters_ + 1) / 4; }
-  // It follows widths and not values, so one outlier costs little.
+  // The estimate follows widths and not values, so one outlier costs little.
   void learn(uint32_t number) { quarters_ += std::bit_width(zigzag(number) >> 1) - (quarters_ + 2) / 4; }
 
  private:

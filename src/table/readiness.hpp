@@ -10,7 +10,7 @@ class Readiness {
   Readiness(const Context& context, const Flood& flood, const CatchUp& catch_up)
       : context_(context), flood_(flood), catch_up_(catch_up), since_(context.now) {}
 
-  // It has all that its neighbours have, so it may add what its disk holds, and host phones.
+  // The router has all that its neighbours have, so it may add what its disk holds, and host phones.
   bool caught_up() const { return stage_ != Stage::behind; }
   // Other disks have had time to be read too, so it may grant, confirm and revoke.
   bool ready() const { return stage_ == Stage::ready && !draining_; }

@@ -51,7 +51,7 @@ void spread(World& world, const Bounds& bounds, Index from, Index to, const Clai
   turn.learn(record);
 }
 
-// It catches up with one neighbour, which may itself be behind.
+// The router catches up with one neighbour, which may itself be behind.
 void start(World& world, const Bounds& bounds, Index index, Disk disk, std::optional<Index> neighbour) {
   const std::shared_ptr<const Router> before = world.routers[index];
   const bool ran = (world.history.ever_started >> index & 1) != 0;

@@ -100,7 +100,7 @@ class Udhcpc(Client):
                                 "-O", 114)
 
     def _prompt_renewal(self) -> None:
-        """It ignores T1, and stretches a short lease."""
+        """This client ignores T1, and stretches a short lease."""
         self.process.send(signal.SIGUSR1)
 
     def release(self) -> None:

@@ -29,7 +29,7 @@ class Cafe:
         assert not view.received(b"refuse")
 
     def deliver(self, view: Capture, source: str, destination: str) -> None:
-        """It may take two tries: a phone that has sent from another address has left its own."""
+        """Delivery may take two tries: a phone that has sent from another address has left its own."""
         def arrived() -> bool:
             self.guest.send_udp(source, destination, b"honest " + source.encode())
             return bool(view.received(b"honest " + source.encode()))

@@ -9,7 +9,7 @@ from rig.station import ACK, DISCOVER, Station
 
 
 def quiet_phone(net: Network, name: str, point: AccessPoint) -> Phone:
-    """It sends nothing unasked, so only hostapd can tell a router that it has come."""
+    """The phone sends nothing unasked, so only hostapd can tell a router that it has come."""
     phone = net.phone(name, point.router)
     phone.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
     point.command("new_sta", phone)

@@ -32,7 +32,7 @@ def wire_server(net: Network, town: Town) -> Node:
 
 
 def quiet_phone(town: Town, at: Lamppost) -> Handset:
-    """It sends nothing at a roam, so only hostapd can say that it has come."""
+    """The phone sends nothing at a roam, so only hostapd can say that it has come."""
     phone = town.phone("phone", at)
     phone.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
     phone.sysctl("net.ipv4.conf.wlan0.arp_evict_nocarrier", 0)

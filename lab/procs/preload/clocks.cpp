@@ -1,9 +1,9 @@
 // Preloaded into a daemon to set its wall clock wrong, which no Linux namespace can do. Unlike libfaketime it
 // also shifts the kernel's timestamps on packets, as a wrong clock does.
 //
-// It also slows the daemon. A cgroup's quota would let short work run at full speed, so here the daemon
-// sleeps for its work instead: before it sends anything, and before it reads the time, as it does before it
-// waits.
+// This library also slows the daemon. A cgroup's quota would let short work run at full speed, so here the
+// daemon sleeps for its work instead: before it sends anything, and before it reads the time, as it does
+// before it waits.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>

@@ -11,7 +11,7 @@ namespace tidemesh::os {
 
 class EventLoop {
  public:
-  // It may watch and forget any descriptor, its own too. It must cope with having nothing to read.
+  // A handler may watch and forget any descriptor, its own too, and must cope with having nothing to read.
   using Handler = std::function<void()>;
 
   EventLoop();

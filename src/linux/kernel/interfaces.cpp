@@ -227,7 +227,7 @@ void Interfaces::set_up_mesh(InterfaceId interface) {
   change(MeshLink{link->index, link->mac, link_local(*link)});
 }
 
-// It does not wait for duplicate address detection, which takes a second or two.
+// The daemon does not wait for duplicate address detection, which takes a second or two.
 Ipv6 Interfaces::link_local(const Link& link) {
   std::optional<LinkAddress> tentative;
   for (const LinkAddress& address : read_addresses(kernel_.netlink)) {

@@ -39,7 +39,7 @@ class Interfaces {
   const Link* find(const std::string& name) const;
   // The access interface, once it is guarded, or 0.
   int access() const { return access_; }
-  // It and its bridge ports.
+  // The access interface and its bridge ports.
   std::vector<std::string> access_names() const;
 
  private:

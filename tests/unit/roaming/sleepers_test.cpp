@@ -167,7 +167,7 @@ TEST_F(OnePhone, AsleepItKeepsTheRouteAgainstAStrangerWhoseRouterHasDied) {
   EXPECT_TRUE(lease(1, sleeper).location.value().via);
 }
 
-// It may have been promoted across a split.
+// The lease may have been promoted across a split.
 TEST_F(OnePhone, AsleepItKeepsItsRouteLongAfterItsTentativeClaimHasGone) {
   guest.awake = false;
   EXPECT_FALSE(run_until(8min, [&] { return !hosts(0, guest); }));

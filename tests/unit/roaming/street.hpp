@@ -87,7 +87,7 @@ class Street : public testing::Test {
   void cut(size_t link) { cuts_.insert(link); }
   void mend(size_t link) { cuts_.erase(link); }
 
-  // It has that address, for all that the routers know, and is nowhere yet.
+  // The phone has that address, for all that the routers know, and is nowhere yet.
   Phone& stranger(uint16_t number, Ipv4 address) { return phones_[phone(number)] = {phone(number), address}; }
   Phone& join(uint16_t number, Ipv4 address, size_t at) {
     Phone& joined = stranger(number, address);
