@@ -33,16 +33,6 @@ StoreFile::StoreFile(EventLoop& loop, std::string folder, Handler on_saved)
   loop.watch(done_, [this] { on_done(); });
 }
 
-StoreFile::~StoreFile() {
-  if (!thread_.joinable()) return;
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  wake_.notify_one();
-  thread_.join();
-}
-
 void StoreFile::lock_folder() {
   make_folders(folder_, 0700);
   Fd folder(check(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "cannot open " + folder_));
@@ -66,48 +56,30 @@ Buffer StoreFile::read() {
 
 void StoreFile::save(Bytes bytes, bool replace) {
   // A thread takes its capabilities from its maker, so it must start after they are dropped.
-  if (!thread_.joinable()) thread_ = std::thread([this] { work(); });
-  {
-    const std::lock_guard lock(mutex_);
-    job_ = Job{Buffer(bytes.begin(), bytes.end()), replace};
-  }
-  wake_.notify_one();
+  if (!writer_) writer_.emplace();
+  writer_->add([this, copy = Buffer(bytes.begin(), bytes.end()), replace] {
+    try {
+      write(copy, replace);
+    } catch (const std::system_error& failure) {
+      error_ = failure.what();
+    }
+    eventfd_write(done_.get(), 1);
+  });
 }
 
 void StoreFile::on_done() {
   eventfd_t count = 0;
   if (eventfd_read(done_.get(), &count) < 0) return;
-  std::unique_lock lock(mutex_);
-  const std::string error = std::move(error_);
-  lock.unlock();
-  on_saved_(error);
+  on_saved_(std::exchange(error_, {}));
 }
 
-void StoreFile::work() {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    wake_.wait(lock, [this] { return job_ || stopping_; });
-    if (!job_) return;
-    const Job job = *std::exchange(job_, std::nullopt);
-    lock.unlock();
-
-    std::string error;
-    try {
-      if (!lock_ || job.replace) lock_folder();
-      // What could not be read may yet be saved by hand.
-      if (unread_ && rename(path_.c_str(), (path_ + ".unread").c_str()) < 0 && errno != ENOENT) {
-        fail(errno, "cannot set aside " + path_);
-      }
-      unread_ = false;
-      job.replace || size_ == 0 ? replace(job.bytes) : append(job.bytes);
-    } catch (const std::system_error& failure) {
-      error = failure.what();
-    }
-    lock.lock();
-    error_ = std::move(error);
-    lock.unlock();
-    eventfd_write(done_.get(), 1);
-  }
+void StoreFile::write(Bytes bytes, bool whole) {
+  if (!lock_ || whole) lock_folder();
+  // What could not be read may yet be saved by hand.
+  if (unread_ && rename(path_.c_str(), (path_ + ".unread").c_str()) < 0 && errno != ENOENT)
+    fail(errno, "cannot set aside " + path_);
+  unread_ = false;
+  whole || size_ == 0 ? replace(bytes) : append(bytes);
 }
 
 void StoreFile::append(Bytes bytes) {

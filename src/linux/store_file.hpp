@@ -1,10 +1,8 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
 #include <optional>
-#include <thread>
 
+#include "linux/io/errands.hpp"
 #include "linux/io/event_loop.hpp"
 
 namespace tidemesh::os {
@@ -17,20 +15,14 @@ class StoreFile {
 
   // Throws only if another daemon uses the folder. With any other fault, the router can still forward.
   StoreFile(EventLoop& loop, std::string folder, Handler on_saved);
-  ~StoreFile();
 
   Buffer read();
   // One at a time.
   void save(Bytes bytes, bool replace);
 
  private:
-  struct Job {
-    Buffer bytes;
-    bool replace = false;
-  };
-
   void lock_folder();
-  void work();
+  void write(Bytes bytes, bool whole);
   void append(Bytes bytes);
   void replace(Bytes bytes);
   void on_done();
@@ -44,13 +36,9 @@ class StoreFile {
   Fd lock_;
   size_t size_ = 0;  // as far as the core knows
   bool unread_ = false;
+  std::string error_;  // the loop's from when done_ is signalled until the next save
 
-  std::mutex mutex_;
-  std::condition_variable wake_;
-  std::optional<Job> job_;
-  std::string error_;
-  bool stopping_ = false;
-  std::thread thread_;
+  std::optional<Errands> writer_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os
