@@ -4,7 +4,7 @@ find_package(Threads REQUIRED)
 
 file(GLOB LAB_SOURCES CONFIGURE_DEPENDS
   scenario/*.cpp world/*.cpp tcp/*.cpp checks/*.cpp report/*.cpp html/*.cpp sim/*.cpp explore/*.cpp
-  procs/*.cpp span/*.cpp)
+  procs/*.cpp span/*.cpp realtime/*.cpp)
 add_library(tidemesh_lab STATIC ${LAB_SOURCES})
 target_include_directories(tidemesh_lab PUBLIC .)
 target_link_libraries(tidemesh_lab PUBLIC tidemesh_core nlohmann_json::nlohmann_json CLI11::CLI11 Threads::Threads)

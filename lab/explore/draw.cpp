@@ -5,8 +5,8 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "explore/tidy.hpp"
 #include "scenario/district.hpp"
+#include "scenario/tidy.hpp"
 
 namespace tidemesh::lab {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "explore/tidy.hpp"
+#include "scenario/tidy.hpp"
 
 namespace tidemesh::lab {
 namespace {

@@ -7,7 +7,6 @@
 
 #include "html/frames.hpp"
 #include "html/journeys.hpp"
-#include "report/report.hpp"
 #include "scenario/words.hpp"
 
 namespace tidemesh::lab {
@@ -70,11 +69,12 @@ json violations(const Verdict& verdict) {
 
 }  // namespace
 
-void write_page(std::ostream& out, const Scenario& scenario, const Record& record, const Verdict& verdict) {
+void write_page(std::ostream& out, const Scenario& scenario, const Record& record, const Verdict& verdict,
+                const nlohmann::ordered_json& report) {
   const json run{{"name", scenario.name},
                  {"seed", std::to_string(scenario.seed)},
                  {"seconds", to_seconds(scenario.length)},
-                 {"report", report_of(scenario, record, verdict)},
+                 {"report", report},
                  {"void_because", verdict.void_because},
                  {"violations", violations(verdict)},
                  {"routers", routers(scenario)},

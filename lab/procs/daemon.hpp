@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "procs/board.hpp"
-#include "procs/procs.hpp"
+#include "procs/options.hpp"
 #include "procs/sandbox.hpp"
 
 namespace tidemesh::lab::procs {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "procs/procs.hpp"
+#include "procs/options.hpp"
 #include "procs/system.hpp"
 
 // What a run leaves for a later one to recover from.

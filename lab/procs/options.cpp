@@ -1,6 +1,6 @@
 #include <CLI/CLI.hpp>
 
-#include "procs/procs.hpp"
+#include "procs/options.hpp"
 
 namespace tidemesh::lab {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "procs/procs.hpp"
+#include "procs/options.hpp"
 
 namespace tidemesh::lab::procs {
 

@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "ctl/json.hpp"
+#include "daemon/json.hpp"
 #include "procs/daemon.hpp"
 
 namespace tidemesh::lab::procs {

@@ -188,11 +188,13 @@ void check_expectations(const Scenario& scenario, const Record& record, Verdict&
 
 void write_report(const std::string& folder, const Scenario& scenario, const Record& record,
                   const Verdict& verdict) {
+  const Json report = report_of(scenario, record, verdict);
   write_file(folder + "/report.json", [&](std::ostream& out) {
-    out << report_of(scenario, record, verdict).dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
+    out << report.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
   });
   write_file(folder + "/history.jsonl", [&](std::ostream& out) { write_history(out, scenario, record); });
-  write_file(folder + "/report.html", [&](std::ostream& out) { write_page(out, scenario, record, verdict); });
+  write_file(folder + "/report.html",
+             [&](std::ostream& out) { write_page(out, scenario, record, verdict, report); });
 }
 
 }  // namespace tidemesh::lab

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "explore/tidy.hpp"
+#include "scenario/tidy.hpp"
 #include "scenario/truth.hpp"
 #include "scenario/words.hpp"
 #include "span/roster.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "procs/procs.hpp"
+#include "procs/options.hpp"
 #include "span/courier.hpp"
 #include "span/gathering.hpp"
 #include "world/log.hpp"

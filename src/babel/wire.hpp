@@ -4,10 +4,10 @@
 #include <variant>
 #include <vector>
 
-#include "babel/feasibility.hpp"
 #include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "base/time.hpp"
+#include "core/feasibility.hpp"
 
 // The packet format of RFC 8966 §4, RFC 8967 §6 and RFC 9229, and tidemesh's experimental TLVs.
 namespace tidemesh::babel {

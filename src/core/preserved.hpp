@@ -4,9 +4,9 @@
 #include <map>
 #include <vector>
 
-#include "babel/feasibility.hpp"
 #include "base/address.hpp"
 #include "base/time.hpp"
+#include "core/feasibility.hpp"
 
 namespace tidemesh {
 

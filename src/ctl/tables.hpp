@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ctl/json.hpp"
+#include "daemon/json.hpp"
 
 // The daemon's answers, for people.
 namespace tidemesh::ctl {

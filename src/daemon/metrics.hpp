@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ctl/json.hpp"
+#include "daemon/json.hpp"
 
 namespace tidemesh::shell {
 

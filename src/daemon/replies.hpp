@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ctl/json.hpp"
+#include "daemon/json.hpp"
 #include "linux/io/stream_server.hpp"
 
 // Answers on the control socket: one JSON object a line, and then an end.

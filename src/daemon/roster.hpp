@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/admin.hpp"
-#include "ctl/json.hpp"
+#include "daemon/json.hpp"
 #include "daemon/wall_time.hpp"
 
 namespace tidemesh::shell {

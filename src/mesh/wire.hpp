@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "babel/feasibility.hpp"
 #include "base/bytes.hpp"
+#include "core/feasibility.hpp"
 #include "core/host.hpp"
 
 // The entries of batches and pages. docs/mesh.md gives their layout.

@@ -1,4 +1,4 @@
-#include "explore/tidy.hpp"
+#include "scenario/tidy.hpp"
 
 #include <algorithm>
 #include <sstream>

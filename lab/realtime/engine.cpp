@@ -1,3 +1,5 @@
+#include "realtime/engine.hpp"
+
 #include <fmt/format.h>
 
 #include <deque>
@@ -8,7 +10,6 @@
 #include "procs/durable.hpp"
 #include "procs/kernel_tcp.hpp"
 #include "procs/peers.hpp"
-#include "procs/procs.hpp"
 #include "procs/recovery.hpp"
 #include "procs/sizing.hpp"
 #include "span/party.hpp"
