@@ -24,14 +24,14 @@ void Advertiser::on_frame(const Frame& frame) {
   const Mac mac = frame.phone;
   const auto* message = std::get_if<NdMessage>(&frame.message);
   const bool solicits = message && message->type == Icmpv6Type::router_solicitation;
-  const bool barred = frame.address && authority_.barred(mac, *frame.address);
+  const bool barred = frame.address && authority_.ready() && authority_.barred(mac, *frame.address);
   const auto held = authority_.hosted(mac);
   const auto known = phones_.find(mac);
   // Only neighbour discovery stands for DHCP.
   const bool asks = frame.how != Sighting::traffic;
   if (asks && !held && known != phones_.end() && known->second.wanted_from <= context_.now &&
       context_.now < known->second.wanted_until) {
-    request(known->second, {mac, LeaseRequest::Kind::commit});
+    if (const auto wish = authority_.solicitation(mac)) request(known->second, *wish);
     if (frame.how == Sighting::answer) return;
   }
   // A phone does not solicit when its prefix is deprecated, so a loser's answer to a probe stands for that.
@@ -40,7 +40,7 @@ void Advertiser::on_frame(const Frame& frame) {
   // As INIT-REBOOT does, this names an address. Its lease may be across a split: a free address is
   // claimed, and a taken one is reported as a conflict.
   const bool names = !held && !solicits && frame.how == Sighting::arrival && frame.address &&
-                     (barred || !authority_.holder(*frame.address));
+                     (authority_.barred(mac, *frame.address) || !authority_.holder(*frame.address));
   if (!held && frame.how != Sighting::arrival && !barred && !wants) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
@@ -156,7 +156,7 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   // prefix, unless the phone has renewed it where this router has not heard yet.
   const auto last = std::exchange(phone.advertised, std::nullopt);
   const auto holder = last ? authority_.holder(*last) : std::nullopt;
-  const bool lost = last && (holder ? holder != mac : now < phone.lease_ends);
+  const bool lost = last && authority_.ready() && (holder ? holder != mac : now < phone.lease_ends);
   if (lost) withdraw(phone, *last);
   const bool wanted = now < phone.wanted_until;
   if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);

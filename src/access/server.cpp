@@ -14,6 +14,12 @@ Guard::Kind kind_of(const Frame& frame) {
                                                                : Guard::Kind::neighbour;
 }
 
+Medium medium_of(const Frame& frame) {
+  if (std::holds_alternative<DhcpMessage>(frame.message)) return Medium::dhcp;
+  if (frame.source6) return Medium::ipv6;
+  return frame.address ? Medium::ipv4 : Medium::link;
+}
+
 }  // namespace
 
 class Server::Parts {
@@ -36,7 +42,7 @@ class Server::Parts {
     if (frame.address && !guard_.admit_claim(frame.phone, frame.address)) return;
     // Whoever uses another network's address is not using this MAC address's lease.
     if (!frame.foreign || frame.how != Sighting::traffic)
-      authority_.on_sighting(frame.phone, frame.address, frame.how, arrived);
+      authority_.on_sighting(frame.phone, frame.address, frame.how, medium_of(frame), arrived);
     const auto* dhcp = std::get_if<DhcpMessage>(&frame.message);
     // A renewal does no harm however late it is, and an iPhone's next try is a minute away.
     const bool renews = dhcp != nullptr && dhcp->type == DhcpType::request && dhcp->ciaddr &&

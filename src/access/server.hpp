@@ -15,6 +15,9 @@ enum class Sighting : uint8_t {
   traffic,  // any other frame
 };
 
+// What it did so by.
+enum class Medium : uint8_t { link, dhcp, ipv4, ipv6 };
+
 // From a phone's old router to its new one: the other phones that it has lately asked for by ARP.
 struct Peers {
   static constexpr Topic kTopic = Topic::peers;
@@ -34,7 +37,8 @@ class Server {
 
     // Comes first for every well-formed frame. `address` is the leasable address that the frame was
     // sent from, or whose /64 it was sent from.
-    virtual void on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) = 0;
+    virtual void on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Medium medium,
+                             Time arrived) = 0;
 
     // Answered by Server::offer, grant or refuse, within a few seconds or never. A repeated request joins the
     // exchange that is under way.
@@ -45,6 +49,10 @@ class Server {
     // Another phone wins the address, and this one has no lease to fall back on. The gateway does not answer
     // it.
     virtual bool barred(Mac phone, Ipv4 address) const = 0;
+    // The router knows enough to tell a phone that it has lost an address.
+    virtual bool ready() const = 0;
+    // What a router solicitation asks for, from a phone that has no lease here.
+    virtual std::optional<LeaseRequest> solicitation(Mac phone) const = 0;
     // The addresses on which it has had a claim, and lost.
     virtual std::vector<Ipv4> lost(Mac phone) const = 0;
     virtual std::optional<Mac> holder(Ipv4 address) const = 0;

@@ -42,7 +42,9 @@ void Contests::ask(Mac phone, Ipv4 address, bool clone) {
   const table::Location location = table_.location(address);
   if (!location.known() || location.anchor == kSelf) return;
   const bool on_credit = table_.standing(phone, address).unclaimed();
-  mesh_.send_routed(location.anchor, encode(AskHosting{address, phone, on_credit, clone}));
+  const bool awake = stations_.heard(phone) > context_.now - kQuiet;
+  mesh_.send_routed(location.anchor, encode(AskHosting{address, phone, on_credit, clone, awake,
+                                                       context_.now - context_.started}));
 }
 
 void Contests::pursue(Key key) {
@@ -70,7 +72,8 @@ void Contests::on_message(RouterId from, const AskHosting& ask) {
   if (!heard && table_.location(ask.address).anchor != kSelf) return;
   const auto guest = stations_.on_credit(ask.address);
   Hosting answer{ask.address, ask.phone, ask.on_credit && guest && guest != ask.phone};
-  if (answer.shared) stations_.on_credit_shared(*guest);
+  answer.asked = ask.asked;
+  if (answer.shared && ask.awake) stations_.on_credit_shared(*guest);
   if (heard) {
     answer.silence = context_.now - std::max(*heard, context_.now - kLongestLease);
     stations_.probe_once(ask.phone, ask.address);
@@ -82,13 +85,12 @@ void Contests::on_message(RouterId from, const AskHosting& ask) {
 void Contests::on_message(RouterId from, const Hosting& hosting) {
   const auto here = stations_.heard(hosting.phone);
   if (!here || !context_.settings.pool.leasable(hosting.address)) return;
-  // One that has not been heard since it lost the route has probably left.
-  if (hosting.shared && *here > context_.now - kQuiet) stations_.on_credit_shared(hosting.phone);
+  if (hosting.shared) stations_.on_credit_shared(hosting.phone);
   const auto found = contests_.find({hosting.phone, hosting.address});
   if (found == contests_.end() || mesh_.id_of(table_.location(hosting.address).anchor) != from) return;
   Contest& contest = found->second;
   contest.attempts = 0;
-  const Time answered = context_.now - (context_.now - std::max(contest.asked, contest.opened)) / 2;
+  const Time answered = context_.now - (context_.now - context_.started - hosting.asked) / 2;
   const Time there = hosting.silence ? answered - *hosting.silence : Time::min();
   const bool ignored = there + kInterval / 2 < std::exchange(contest.probed, answered);
   contest.ignored = ignored ? std::min(contest.ignored + 1, 2) : 0;

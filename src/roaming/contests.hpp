@@ -16,7 +16,9 @@ struct AskHosting {
   Mac phone;
   bool on_credit = false;  // the asker's phone uses the address, and nobody claims it
   bool clone = false;      // both routers have a phone with that MAC address
-  auto fields() { return std::tie(address, phone, on_credit, clone); }
+  bool awake = false;      // the asker has heard its phone lately
+  Duration asked{};        // by the asker's uptime
+  auto fields() { return std::tie(address, phone, on_credit, clone, awake, asked); }
 };
 
 struct Hosting {
@@ -25,7 +27,8 @@ struct Hosting {
   Mac phone;
   bool shared = false;              // another phone uses the address on credit there
   std::optional<Duration> silence;  // since the phone was heard; nothing if it is not there
-  auto fields() { return std::tie(address, phone, shared, silence); }
+  Duration asked{};                 // from the question, since several may be on their way
+  auto fields() { return std::tie(address, phone, shared, silence, asked); }
 };
 
 // Settles which router has a route when the phone cannot: it is asleep, or there are two with its MAC

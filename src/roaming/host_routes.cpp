@@ -112,7 +112,7 @@ void HostRoutes::add_kept_off_trail(Anchor anchor, std::vector<Move>& moves) {
   }
 }
 
-const std::map<Ipv4, Mac>& HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
+void HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
   std::erase_if(delivered, [&](const auto& each) {
     const auto& [address, phone] = each;
     if (!context_.settings.pool.leasable(address)) return true;
@@ -126,7 +126,6 @@ const std::map<Ipv4, Mac>& HostRoutes::on_restarted(std::map<Ipv4, Mac> delivere
     for (const auto& [address, phone] : std::exchange(provisional_, {}))
       on_moved(address, table_.location(address));
   });
-  return provisional_;
 }
 
 void HostRoutes::release(const Move& move) {

@@ -32,8 +32,8 @@ class HostRoutes {
   bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;
   void on_next_hop_changed(Anchor anchor);
   // Ends a graceful restart. Of the phones that the last daemon served, those that the table does not place
-  // elsewhere are delivered for long enough to answer a probe. It gives those.
-  const std::map<Ipv4, Mac>& on_restarted(std::map<Ipv4, Mac> delivered);
+  // elsewhere are delivered for long enough to answer a probe.
+  void on_restarted(std::map<Ipv4, Mac> delivered);
   void poll();
 
  private:

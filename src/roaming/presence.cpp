@@ -6,6 +6,7 @@
 namespace tidemesh::roaming {
 namespace {
 
+using access::Medium;
 using access::Sighting;
 using table::Claim;
 
@@ -59,6 +60,17 @@ void Presence::forget(Mac phone) {
   stations_.erase(phone);
 }
 
+// An address from an earlier visit says nothing against a lease that the phone has had since.
+void Presence::begin_visit(Mac phone, Station& station) const {
+  station.unconfigured = station.used_ipv4 = station.used_ipv6 = false;
+  const Addresses leases = served(phone);
+  if (!station.address || leases.empty()) return;
+  const Time renewed =
+      context_.now - table_.clock().since(table_.standing(phone, leases.front()).own->renewed);
+  const bool superseded = station.address != leases.front() && renewed > station.where.heard;
+  if (superseded || table_.standing(phone, *station.address).barred()) station.address.reset();
+}
+
 void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) const {
   if (std::exchange(station.address, address) != address) station.address_since = context_.now;
   if (address) station.unconfigured = false;
@@ -70,11 +82,15 @@ bool Presence::has_own_address(Mac phone) const {
   return found != stations_.end() && found->second.used_own && !routed(phone).empty();
 }
 
-void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Time arrived) {
+void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Medium medium,
+                           Time arrived) {
   Station& station = this->station(phone);
   Whereabouts& where = station.where;
   where.heard = std::max(where.heard, arrived);
+  station.used_ipv4 = station.used_ipv4 || medium == Medium::dhcp || medium == Medium::ipv4;
+  station.used_ipv6 = station.used_ipv6 || medium == Medium::ipv6;
   if (address) use(phone, station, address);
+  if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
     if (!where.may_be_here()) where.state = State::displaced;
     return probe(phone, kAnswerWait);
@@ -100,17 +116,10 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::connected) {
     station.address_since = context_.now;
     station.used_own = false;
-    // An address from an earlier visit says nothing against a lease that it has had since.
-    if (const Addresses leases = served(phone); station.address && !leases.empty()) {
-      const table::Standing standing = table_.standing(phone, *station.address);
-      const bool superseded = standing.wins() && station.address != leases.front();
-      if (standing.barred() || (superseded && station.where.heard < arrived - kFresh))
-        station.address.reset();
-    }
     // Its first frames may have outrun the report.
-    if (station.where.heard < arrived - kFresh) station.unconfigured = false;
+    if (station.where.heard < arrived - kFresh) begin_visit(phone, station);
     station.where.state = State::here;
-    on_sighting(phone, std::nullopt, Sighting::arrival, arrived);
+    on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
   } else if (event == StationEvent::listed) {
     if (was_listed || !routed(phone).empty()) return;
     station.where.state = State::displaced;
@@ -124,7 +133,9 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
 void Presence::on_request(const access::LeaseRequest& request) {
   Station& station = this->station(request.phone);
   if (request.kind != access::LeaseRequest::Kind::renewing) evictions_.on_asking(request.phone);
-  if (request.has_no_lease()) use(request.phone, station, std::nullopt);
+  const bool reboots = request.kind == access::LeaseRequest::Kind::init_reboot;
+  if (request.has_no_lease() || (reboots && station.address != request.address))
+    use(request.phone, station, std::nullopt);
   station.unconfigured = request.has_no_lease();
   review_within(request.phone, station, 0s);
 }
@@ -144,6 +155,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
 void Presence::on_given_up(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   if (station.address == address) use(phone, station, std::nullopt);
+  if (routed_.contains({phone, address})) withdraw(address);
   review_within(phone, station, 0s);
 }
 
@@ -207,14 +219,29 @@ Presence::Addresses Presence::in_hand(Mac phone) const {
   return addresses;
 }
 
-// Until a frame shows otherwise, the lease that was renewed last.
+// Until a frame shows otherwise, the lease that was renewed last. If that lapses, it may have been renewed
+// across a split.
 std::optional<Ipv4> Presence::address_in_use(Mac phone, const Station& station) const {
   if (station.address) return station.address;
   std::optional<Claim> latest;
   for (const Claim& record : table_.claims().of(phone)) {
-    if (record.live(context_.now) && (!latest || record.renewed > latest->renewed)) latest = record;
+    const bool later =
+        !latest || std::pair(record.renewed, record.until) > std::pair(latest->renewed, latest->until);
+    if (record.live(context_.now) && later) latest = record;
   }
-  return latest ? std::optional(latest->address) : std::nullopt;
+  if (latest) return latest->address;
+  const Addresses kept = station.unconfigured ? Addresses{} : in_hand(phone);
+  return kept.empty() ? std::nullopt : std::optional(kept.front());
+}
+
+// A phone that uses IPv4 gets a new address by DHCP, so its solicitation can only name the one that it has.
+std::optional<access::LeaseRequest> Presence::solicitation(Mac phone) const {
+  using Kind = access::LeaseRequest::Kind;
+  const auto found = stations_.find(phone);
+  if (found == stations_.end() || !found->second.used_ipv4) return {{phone, Kind::commit}};
+  const auto address = found->second.address;
+  if (!address || !table_.standing(phone, *address).unclaimed()) return std::nullopt;
+  return {{phone, Kind::renewing, address}};
 }
 
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
@@ -222,8 +249,8 @@ std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
   if (addresses.empty()) return std::nullopt;
   const auto in_use = address_in_use(phone, stations_.at(phone));
   if (in_use && routed_.contains({phone, *in_use})) return in_use;
-  // Its route is only in dispute. To be told of another prefix would make it give this one up.
-  if (in_use && table_.standing(phone, *in_use).wins()) return std::nullopt;
+  // Its route is only in doubt. To be told of another prefix would make it give this one up.
+  if (in_use && !table_.standing(phone, *in_use).barred()) return std::nullopt;
   return addresses.front();
 }
 
@@ -295,6 +322,13 @@ void Presence::welcome(Mac phone, Station& station) {
 void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled) {
   const table::Standing standing = table_.standing(phone, address);
   const bool routed_here = routed_.contains({phone, address});
+  // A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
+  // finds one that has only been quiet on IPv4.
+  if (station.used_ipv6 && !station.used_ipv4 && !entitled.empty() && readiness_.ready()) {
+    helpers_.on_barred(phone, address);
+    probe_once(phone, address);
+    return use(phone, station, entitled.front());
+  }
   const Addresses usable = in_hand(phone);
   // One stray packet must not cost a phone its connection. If it answers a probe, it still uses its own
   // address.
@@ -361,11 +395,9 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
   Whereabouts& where = station.where;
   if (contests_.yielding(phone, address)) return;
   if (const auto other = on_credit(address); other && table_.standing(phone, address).unclaimed()) {
-    // The other may have left long ago. If it has not, its answer to a probe brings it here too.
-    if (stations_.at(*other).where.heard > context_.now - kAnswerWait) {
-      on_credit_shared(*other);
-      return on_credit_shared(phone);
-    }
+    on_credit_shared(*other);
+    // A silent one may have left long ago. If it has not, it now asks for the address.
+    if (stations_.at(*other).where.heard > context_.now - kAnswerWait) return on_credit_shared(phone);
   }
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);
@@ -484,6 +516,7 @@ void Presence::on_rival_route(Ipv4 address, RouterId origin) {
 
 // A phone on credit has no claim by which it could be found again.
 void Presence::on_served_before(Mac phone, Ipv4 address) {
+  if (!context_.settings.pool.leasable(address)) return;
   Station& station = this->station(phone);
   if (!station.address && table_.standing(phone, address).unclaimed()) use(phone, station, address);
 }

@@ -28,7 +28,8 @@ class Presence : Contests::Stations {
   Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
            Helpers helpers);
 
-  void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived);
+  void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, access::Medium medium,
+                   Time arrived);
   void on_station(Mac phone, StationEvent event, Time arrived);
   void on_request(const access::LeaseRequest& request);
   void on_granted(Mac phone, Ipv4 address);
@@ -52,6 +53,7 @@ class Presence : Contests::Stations {
   bool has_own_address(Mac phone) const;
   // The address that the phone seems to use, if it is routed here.
   std::optional<Ipv4> address_hosted(Mac phone) const;
+  std::optional<access::LeaseRequest> solicitation(Mac phone) const;
 
  private:
   using State = Whereabouts::State;
@@ -66,6 +68,7 @@ class Presence : Contests::Stations {
 
   Station& station(Mac phone);
   void forget(Mac phone);
+  void begin_visit(Mac phone, Station& station) const;
   void use(Mac phone, Station& station, std::optional<Ipv4> address) const;
   void probe(Mac phone, Duration how_long);
   void probe_again(Mac phone, Duration interval);

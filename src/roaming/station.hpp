@@ -36,6 +36,8 @@ struct Station {
   std::optional<Ipv4> alternative;
   bool unconfigured = false;  // it has said that it has no address, so it takes no route from a clone
   bool used_own = false;      // it has sent from an address that it is not barred from, since it associated
+  bool used_ipv4 = false;
+  bool used_ipv6 = false;
   std::pair<std::optional<Ipv4>, bool>
       welcomed;  // the address last advertised for, and whether it was leased
   Time probe_until = Time::min();

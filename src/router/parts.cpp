@@ -89,8 +89,8 @@ void Router::Parts::end_restart() {
   speaker.poll();
   mesh.on_restarted();
   on_uplink(upstream_);
-  for (const auto& [address, phone] : routes.on_restarted(std::exchange(served_before_, {})))
-    presence.on_served_before(phone, address);
+  for (const auto& [address, phone] : served_before_) presence.on_served_before(phone, address);
+  routes.on_restarted(std::exchange(served_before_, {}));
   presence.on_caught_up();
   routes.poll();
   context.host.forwarding().take_over();
@@ -232,6 +232,7 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
 
 std::vector<Ipv4> Router::Parts::lost(Mac phone) const {
   std::vector<Ipv4> addresses;
+  if (!ready()) return addresses;
   for (const Claim& record : table.claims().of(phone)) {
     const table::Standing standing = table.standing(phone, record.address);
     if (standing.barred() || (!standing.own && record.state == Claim::State::revoked))

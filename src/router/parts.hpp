@@ -89,8 +89,9 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   void on_published(table::Lane lane) override { flood.on_published(lane); }
 
-  void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, Time arrived) override {
-    presence.on_sighting(phone, address, how, arrived);
+  void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, access::Medium medium,
+                   Time arrived) override {
+    presence.on_sighting(phone, address, how, medium, arrived);
   }
   void request(const access::LeaseRequest& request) override {
     access::LeaseRequest wish = request;
@@ -109,6 +110,10 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   bool barred(Mac phone, Ipv4 address) const override {
     return table.standing(phone, address).barred() && !presence.has_own_address(phone);
+  }
+  bool ready() const override { return readiness.ready(); }
+  std::optional<access::LeaseRequest> solicitation(Mac phone) const override {
+    return presence.solicitation(phone);
   }
   std::vector<Ipv4> lost(Mac phone) const override;
   std::optional<Mac> holder(Ipv4 address) const override;

@@ -54,7 +54,8 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
 
   void send_access(Bytes frame) override { sent.emplace_back(frame.begin(), frame.end()); }
 
-  void on_sighting(Mac mac, std::optional<Ipv4> from, Sighting how, Time /*arrived*/) override {
+  void on_sighting(Mac mac, std::optional<Ipv4> from, Sighting how, Medium /*medium*/,
+                   Time /*arrived*/) override {
     seen.push_back({mac, from, how});
   }
   void request(const LeaseRequest& asked) override {
@@ -64,6 +65,8 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   void release(Mac /*phone*/, Ipv4 ended) override { released.push_back(ended); }
   void decline(Mac /*phone*/, Ipv4 ended) override { declined.push_back(ended); }
   bool barred(Mac mac, Ipv4 from) const override { return bars.contains({mac, from}); }
+  bool ready() const override { return is_ready; }
+  std::optional<LeaseRequest> solicitation(Mac mac) const override { return {{mac, Kind::commit}}; }
   std::vector<Ipv4> lost(Mac mac) const override {
     std::vector<Ipv4> addresses;
     for (const auto& [loser, from] : bars) {
@@ -82,6 +85,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
     return Held{held, std::chrono::floor<Seconds>(ends - context.now)};
   }
 
+  bool is_ready = true;
   std::optional<Ipv4> on_offer = address(7);
   std::map<Ipv4, Mac> holders;
   std::map<Mac, std::pair<Ipv4, Time>> hosting;

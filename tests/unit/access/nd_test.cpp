@@ -68,6 +68,15 @@ TEST_F(NdTest, AGreetingFromAPrefixThatNobodyHoldsAsksForIt) {
   EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
 }
 
+TEST_F(NdTest, ARouterThatIsStartingWithdrawsNoPrefix) {
+  host(9);
+  is_ready = false;
+  hosting.clear();
+  holders[address(9)] = phone(2);
+  server.on_hosting_changed(phone(1));
+  EXPECT_THAT(wait(1s), IsEmpty());
+}
+
 TEST_F(NdTest, AdvertisesThePhonesOwnPrefixToItAlone) {
   context.settings.dns6 = {address6(1)};
   context.settings.portal = "https://a";

@@ -85,7 +85,7 @@ class Bench : Engine {
     void save(Bytes, bool) override {}
     void report(const Event&) override {}
 
-    void on_sighting(Mac phone, std::optional<Ipv4>, access::Sighting, Time) override {
+    void on_sighting(Mac phone, std::optional<Ipv4>, access::Sighting, access::Medium, Time) override {
       bench_.places_[phone] = index_;
     }
     Ipv4 address_for(Mac phone) {
@@ -109,6 +109,8 @@ class Bench : Engine {
     void release(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     bool barred(Mac, Ipv4) const override { return false; }
+    bool ready() const override { return true; }
+    std::optional<access::LeaseRequest> solicitation(Mac) const override { return std::nullopt; }
     std::vector<Ipv4> lost(Mac) const override { return {}; }
     bool routed(Ipv4) const override { return false; }
     std::optional<Mac> holder(Ipv4 address) const override { return bench_.holder(address); }

@@ -265,6 +265,102 @@ TEST_F(DualStack, AGuessedPrefixIsAdvertisedOnlyOnceThePhoneIsAwake) {
   EXPECT_TRUE(run_until(20s, [&] { return guest.advertisements > 0; }));
 }
 
+// Phone 2 has lost kOther in a merge, and has an older lease that it wins.
+struct LoserWithTwoLeases : DualStack {
+  LoserWithTwoLeases() {
+    split();
+    join(3, kOther, 0);
+    join(2, address(9), 2);
+    join(2, kOther, 2).awake = false;
+    mend(1);
+    run(10s);
+  }
+
+  void arrive_by_ipv6(bool has_ipv4) {
+    loser.at = 1;
+    loser.awake = has_ipv4;
+    loser.thrown_off = 0;
+    tell(1, loser, StationEvent::connected);
+    send(loser, solicit_neighbour(loser.mac, address6(8), kGatewayLinkLocal));
+    run(3s);
+  }
+
+  Phone& loser = stranger(2, kOther);
+};
+
+TEST_F(LoserWithTwoLeases, WithNoIpv4ItIsMovedByAnAdvertisementAlone) {
+  arrive_by_ipv6(false);
+  EXPECT_EQ(loser.thrown_off, 0);
+  EXPECT_TRUE(hosts(1, loser, address(9)));
+  EXPECT_EQ(loser.prefixes, 2);
+}
+
+TEST_F(LoserWithTwoLeases, WithIpv4ItIsThrownOff) {
+  arrive_by_ipv6(true);
+  EXPECT_EQ(loser.thrown_off, 1);
+}
+
+TEST_F(OnePhone, OneThatComesBackAskingIsNotThrownOffForTheAddressOfItsLastVisit) {
+  Phone& visitor = stranger(2, kAddress);
+  roam(visitor, 1);
+  ASSERT_TRUE(run_until(2s, [&] { return visitor.deauthentications == 1; }));
+  visitor.awake = false;
+  run(4s);
+  visitor.address = kOther;
+  ask_for_lease(visitor);
+  run(1s);
+  EXPECT_EQ(visitor.deauthentications, 1);
+  EXPECT_TRUE(hosts(1, visitor));
+}
+
+TEST_F(OnePhone, OneOnCreditIsNotThrownOffForAnotherThatHasLongBeenSilent) {
+  Phone& gone = stranger(2, kOther);
+  roam(gone, 0);
+  gone.awake = false;
+  run(5s);
+  Phone& walker = stranger(3, kOther);
+  roam(walker, 2);
+  run(5s);
+  EXPECT_EQ(walker.deauthentications, 0);
+  EXPECT_TRUE(hosts(2, walker));
+}
+
+TEST_F(DualStack, AnAckForAnotherAddressEndsTheCreditOfTheLastVisit) {
+  Phone& visitor = stranger(2, kOther);
+  roam(visitor, 1);
+  run(1s);
+  visitor.address = address(9);
+  visitor.awake = false;
+  ask_for_lease(visitor);
+  ASSERT_TRUE(run_until(1s, [&] { return visitor.acks > 0; }));
+  visitor.prefixes = 0;
+  send(visitor, solicit_router(visitor.mac));
+  run(1s);
+  EXPECT_EQ(visitor.prefixes, 1);
+  EXPECT_FALSE(hosts(1, visitor, kOther));
+}
+
+TEST_F(DualStack, OneOnCreditThatSolicitsClaimsThatAddressAndNoOther) {
+  Phone& visitor = stranger(2, kOther);
+  roam(visitor, 1);
+  send(visitor, solicit_router(visitor.mac));
+  run(1100ms);
+  send(visitor, solicit_router(visitor.mac));
+  run(1s);
+  ASSERT_EQ(posts[1].router->leases(visitor.mac).size(), 1);
+  EXPECT_TRUE(lease(1, visitor).holder);
+}
+
+TEST_F(DualStack, OneThatIsBarredGetsNoLeaseBySoliciting) {
+  Phone& visitor = stranger(2, kAddress);
+  roam(visitor, 1);
+  send(visitor, solicit_router(visitor.mac));
+  run(1100ms);
+  send(visitor, solicit_router(visitor.mac));
+  run(1s);
+  EXPECT_TRUE(posts[1].router->leases(visitor.mac).empty());
+}
+
 struct TenRouters : Street {
   TenRouters() : Street(10) {}
 };

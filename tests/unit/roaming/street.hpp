@@ -25,6 +25,7 @@ class Street : public testing::Test {
     size_t at = 0;
     bool awake = true;
     int deauthentications = 0;
+    int thrown_off = 0;  // those that came from the router where it was
     int advertisements = 0;
     size_t prefixes = 0;  // in the last of them
     int acks = 0;
@@ -40,7 +41,11 @@ class Street : public testing::Test {
     void send_access(Bytes frame) override {
       street_.frames_.emplace_back(index_, Buffer(frame.begin(), frame.end()));
     }
-    void deauthenticate(Mac mac) override { ++street_.phones_.at(mac).deauthentications; }
+    void deauthenticate(Mac mac) override {
+      Phone& station = street_.phones_.at(mac);
+      ++station.deauthentications;
+      if (station.at == index_) ++station.thrown_off;
+    }
     void save(Bytes bytes, bool replace) override {
       if (replace) disk.clear();
       disk.insert(disk.end(), bytes.begin(), bytes.end());
