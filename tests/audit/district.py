@@ -9,12 +9,12 @@ import sys
 from pathlib import Path
 from typing import Iterator
 
-from rig import Network
+from rig import Network, Router
 
 from .internet import Upstream
 from .logs import Logs
 from .radio import Radio
-from .record import Clock, Fault, Record
+from .record import Clock, Fault, Record, Relaunch
 from .stalls import Stalls, progress
 
 ROWS = 3
@@ -28,7 +28,9 @@ def grid(routers: int) -> list[tuple[int, int]]:
 
 
 class District:
-    def __init__(self, network: Network, record: Record, now: Clock, seed: int, **settings: object) -> None:
+    def __init__(self, network: Network, record: Record, now: Clock, seed: int, narrows: bool,
+                 **settings: object) -> None:
+        """Links that will be narrowed go through a bridge each, so that the queue is beyond the router."""
         self.record = record
         self.now = now
         self._network = network
@@ -41,13 +43,26 @@ class District:
         self._logs = Logs(record, now)
         self._stalls = Stalls()
         self._cut: set[tuple[int, int]] = set()
+        self._ports: list[str] = []  # of the bridges
         for a, b in record.links:
-            network.link(self.routers[a], self.routers[b])
+            if narrows:
+                self._bridge(self.routers[a], self.routers[b])
+            else:
+                network.link(self.routers[a], self.routers[b])
             low, high = (0.2, 0.3) if draw.random() < 0.2 else (0.01, 0.1)
             self._loss |= {(a, b): draw.uniform(low, high), (b, a): draw.uniform(low, high)}
             self._filter(a, b)
         for router in self.routers:
             router.settings["control_socket"] = router.folder / "control"
+
+    def _bridge(self, a: Router, b: Router) -> None:
+        air, bridge = self._network.air, f"{a.name}-and-{b.name}"
+        air.add_bridge(bridge)
+        for near, far in [(a, b), (b, a)]:
+            self._ports.append(port := f"{far.name}-to-{near.name}")
+            self._network.wire(near, f"to-{far.name}", air, port)
+            air.run(f"ip link set dev {port} master {bridge}")
+            near.mesh.append(f"to-{far.name}")
 
     def _filter(self, a: int, b: int, deaf: tuple[int, ...] = ()) -> None:
         """Control frames are lost, unicasts after two retries. Probes are not, so one that is lost tells."""
@@ -109,6 +124,16 @@ class District:
         self._note("stop", number)
         self.routers[number].stop()
 
+    @contextlib.contextmanager
+    def relaunching(self, number: int, cleanly: bool) -> Iterator[None]:
+        """The daemon is away for the time of the block, and its kernel's tables stay."""
+        began, settings = self.now(), self.routers[number].settings
+        self.stop(number) if cleanly else self.kill(number)
+        yield
+        self.start(number)
+        if settings["routes"] == "anchored" and settings["forwarding"] != "netlink":
+            self.record.relaunches.append(Relaunch(began, self.now(), number))
+
     def set_keys(self, number: int, *keys: str) -> None:
         self.routers[number].write("key", "".join(f"{key}\n" for key in keys))
         self.routers[number].reload()
@@ -144,12 +169,12 @@ class District:
     @contextlib.contextmanager
     def narrowed(self) -> Iterator[None]:
         """Every link has a radio's rate, and a queue of 100 ms."""
-        began = self.now()
-        self._network.set_rate(LINK_KBPS)
+        began, air = self.now(), self._network.air
+        for port in self._ports:
+            air.run(f"tc qdisc add dev {port} root tbf rate {LINK_KBPS}kbit burst 8k latency 100ms")
         yield
-        for a, b in self.record.links:
-            for near, far in [(a, b), (b, a)]:
-                self.routers[near].run(f"tc qdisc delete dev to-r{far} root")
+        for port in self._ports:
+            air.run(f"tc qdisc delete dev {port} root")
         self.record.jams.append((began, self.now()))
 
     def note_crashes(self) -> None:

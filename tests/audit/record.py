@@ -98,6 +98,14 @@ class Spell(NamedTuple):
     router: int
 
 
+class Relaunch(NamedTuple):
+    """A daemon ended, and the next was started in time for a graceful restart."""
+
+    t: float
+    until: float
+    router: int
+
+
 class Call(NamedTuple):
     """A TCP connection to the internet, which the phone kept for as long as its address."""
 
@@ -174,6 +182,7 @@ class Record:
     twins: list[Spell] = field(default_factory=list)  # on a second phone
     stale: list[Spell] = field(default_factory=list)  # in its list of stations
     calls: list[Call] = field(default_factory=list)
+    relaunches: list[Relaunch] = field(default_factory=list)
     jams: list[tuple[float, float]] = field(default_factory=list)  # from and until when links were full
 
     @property
@@ -188,8 +197,8 @@ class Record:
         saved = json.loads(path.read_text())
         for key, kind in [("sights", Sight), ("faults", Fault), ("probes", Probe), ("loops", Loop),
                           ("adverts", Advert), ("arps", Arp), ("terms", Terms), ("twins", Spell),
-                          ("stale", Spell), ("calls", Call), ("logs", Logged)]:
-            saved[key] = [kind(*row) for row in saved[key]]
+                          ("stale", Spell), ("calls", Call), ("logs", Logged), ("relaunches", Relaunch)]:
+            saved[key] = [kind(*row) for row in saved.get(key, [])]
         saved["links"] = [tuple(link) for link in saved["links"]]
         saved["tables"] = [Table(t, until, router, [Lease(*row) for row in leases],
                                  [Conflict(*row) for row in conflicts], clones)

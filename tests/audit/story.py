@@ -202,6 +202,14 @@ class Story:
             self.district.start(victim)
             self._wait(4, 6)
 
+    def relaunch(self) -> None:
+        """An uplink and three other routers in turn are stopped or killed, and are back within 6 s."""
+        uplink = self.random.choice(self.district.record.uplinks)
+        for victim in [uplink, *self.random.sample(self.everyone[1:-1], 3)]:
+            with self.district.relaunching(victim, cleanly=self.random.random() < 0.5):
+                self._wait(0, 6)
+            self._wait(6, 7)
+
     def rekey(self) -> None:
         """The key is changed as the manual says. That is no fault, so it excuses nothing."""
         old, self._key = self._key, self.random.randbytes(32).hex()
@@ -246,7 +254,7 @@ ACTS: dict[str, Callable[[Story], None]] = {
     act.__name__: act
     for act in [Story.crash, Story.pause, Story.blackout, Story.flap, Story.split, Story.clash, Story.mayhem,
                 Story.gale, Story.dawn, Story.restart, Story.rekey, Story.upstream, Story.ferry, Story.stall,
-                Story.crawl, Story.jam, Story.rift, Story.relics]}
+                Story.crawl, Story.jam, Story.rift, Story.relics, Story.relaunch]}
 
 
 def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], **settings: object) -> Record:
@@ -255,8 +263,8 @@ def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], *
     record = Record(routers, grid(routers), LEASE_S, pool, uplinks=[0, routers - 1])
     network, now = Network(folder), Clock()
     with contextlib.closing(network), contextlib.ExitStack() as tracing:
-        district = District(network, record, now, seed, pool=pool, ipv6=prefix_for(pool), lease_s=LEASE_S,
-                            log_movements=True, **settings)
+        district = District(network, record, now, seed, "jam" in acts, pool=pool, ipv6=prefix_for(pool),
+                            lease_s=LEASE_S, log_movements=True, **settings)
         tracer = tracing.enter_context(contextlib.closing(Tracer(district.routers, now)))
         crowd = Crowd(network, district, seed)
         tables = Tables(district)

@@ -228,6 +228,15 @@ def test_full_links_may_drop_two_probes_in_a_row(jammed: bool, lost: int) -> Non
     assert bool(judge(record).broken) != (jammed and lost == 2)
 
 
+@pytest.mark.parametrize("lost", [2, 3])
+def test_full_links_may_drop_as_many_of_a_clones_probes(lost: int) -> None:
+    record = promenade()
+    record.jams = [(35, 45)]
+    record.probes = [sent._replace(at=-1) if sent.target == 2 and 40 <= sent.t < 40 + lost else sent
+                     for sent in record.probes]
+    assert fails("clones.settled", record) == (lost == 3)
+
+
 @pytest.mark.parametrize("shown", [False, True])
 def test_a_cut_beside_a_router_excuses_it_until_a_packet_shows_its_way(shown: bool) -> None:
     record = promenade()

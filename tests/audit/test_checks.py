@@ -8,7 +8,7 @@ import pytest
 
 from .checks import judge
 from .checks.access import GATEWAY_MAC
-from .record import INTERNET, Arp, Call, Fault, Lease, Loop, Probe, Record, Sight
+from .record import INTERNET, Arp, Call, Fault, Lease, Loop, Probe, Record, Relaunch, Sight
 from .samples import A, B, C, D, FIRM, TENTATIVE, Doctor
 from .samples import ack, advert, correct, firm_row, nak, probe, promenade, said, seen
 
@@ -91,6 +91,12 @@ def hide_the_clone(record: Record) -> None:
         table.clones[:] = table.clones * (table.t > 32)
 
 
+def drop_in_a_restart(record: Record) -> None:
+    record.relaunches = [Relaunch(70, 72, 4)]
+    record.faults += [Fault(70, "kill", 4), Fault(72, "start", 4)]
+    came_out(71, INTERNET, 0, -1)(record)
+
+
 PROMENADE_DOCTORS: dict[str, Doctor] = {
     "arp.answered": lambda record: record.arps.clear(),
     "arp.only_the_gateway": lambda record: record.arps.append(Arp(12, 0, 4, A, GATEWAY_MAC)),
@@ -108,6 +114,7 @@ PROMENADE_DOCTORS: dict[str, Doctor] = {
     "ipv6.form": lambda record: record.adverts.append(record.adverts[-1]._replace(form="multicast")),
     "ipv6.goes_with_the_lease": lambda record: record.adverts.append(advert(40, A, 60)),
     "restart.drained": came_out(61, INTERNET, 0, -1),
+    "restart.graceful": drop_in_a_restart,
     "roam_reached.internet": came_out(40, 0, INTERNET, -1),
     "roam_reached.probe": came_out(56, 0, 2, -1),  # just after a fault elsewhere
 }

@@ -7,7 +7,8 @@ from .inquiry import Inquiry, Verdict
 CHECKS = [tables.check_answers, tables.check_claims, tables.check_tables,
           leases.check_grants, leases.check_declines, leases.check_endings, leases.check_naks,
           leases.check_kinds, leases.check_service,
-          reach.check_reach, reach.check_takers, reach.check_calls, reach.check_loops,
+          reach.check_reach, reach.check_relaunches, reach.check_takers, reach.check_calls,
+          reach.check_loops,
           conflicts.check_duplicates, conflicts.check_events, conflicts.check_clones,
           access.check_terms, access.check_arp, access.check_adverts, access.check_prefixes,
           access.check_guards]

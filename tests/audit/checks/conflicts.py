@@ -1,18 +1,14 @@
 """Two phones with one address, and two with one MAC address."""
 
-import bisect
 import math
-from typing import TypeVar
 
 from ..holds import Hold
 from ..record import Probe, Spell, Table
 from ..truth import MERGE_S
-from .inquiry import FLIGHT_S, ROAM_S, Inquiry
-from .reach import may_send
+from .inquiry import FLIGHT_S, ROAM_S, Inquiry, during
+from .reach import JAMMED_OUTAGE, jammed, may_send
 
 TOLD_S = 3  # for a loser that comes back, or whose router has come to another verdict
-
-T = TypeVar("T", Table, Probe)
 
 
 def check_duplicates(case: Inquiry) -> None:
@@ -77,12 +73,8 @@ def check_told(case: Inquiry, hold: Hold, rival: Hold) -> None:
 
 def check_clones(case: Inquiry) -> None:
     for twin in case.record.twins:
-        check_clone(case, twin, during(case.record.tables, twin), during(case.record.probes, twin))
-
-
-def during(timed: list[T], spell: Spell) -> list[T]:
-    first, last = (bisect.bisect(timed, at, key=lambda one: one.t) for at in (spell.t, spell.until))
-    return timed[first:last]
+        check_clone(case, twin, during(case.record.tables, twin.t, twin.until),
+                    during(case.record.probes, twin.t, twin.until))
 
 
 def check_clone(case: Inquiry, twin: Spell, tables: list[Table], probes: list[Probe]) -> None:
@@ -103,7 +95,11 @@ def check_clone(case: Inquiry, twin: Spell, tables: list[Table], probes: list[Pr
             if len(asked) == 2:
                 case.require("clones.reported", reported <= table.t, table.t, f"{name} are not reported")
     chosen: dict[int, int] = {}  # in each epoch
+    missed = 0  # in a row
     for probe in (probe for probe in probes if probe.target == twin.phone and not probe.forbidden):
+        missed = 0 if probe.at >= 0 else missed + 1
+        if 0 < missed < JAMMED_OUTAGE and jammed(case, probe.t):
+            continue
         if due(probe.t) is not None and case.settled(probe.start, probe.goal, probe.t) \
                 and may_send(case, probe):
             first = chosen.setdefault(case.truth.index(probe.t), probe.at)

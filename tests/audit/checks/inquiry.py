@@ -3,6 +3,7 @@
 import bisect
 import math
 from collections import Counter, defaultdict
+from typing import TypeVar
 
 from .. import logs
 from ..claims import ROUNDING_S, Claim, Claims
@@ -17,6 +18,13 @@ QUORUM = 10
 ROAM_S = 2
 ASKING_S = 1  # to ask every router once
 FLIGHT_S = 0.5  # for a packet or a fault to take effect, and for this check's own delays
+
+T = TypeVar("T", Table, Probe)
+
+
+def during(timed: list[T], start: float, end: float) -> list[T]:
+    first, last = (bisect.bisect(timed, at, key=lambda one: one.t) for at in (start, end))
+    return timed[first:last]
 
 
 class Verdict:

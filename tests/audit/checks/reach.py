@@ -8,10 +8,10 @@ from ..holds import Hold, Stay
 from ..record import INTERNET, Fault, Probe
 from ..truth import CATCH_UP_S, MERGE_S, UPSTREAM
 from ..ways import lies_on
-from .inquiry import COUNTED, FLIGHT_S, ROAM_S, Inquiry
+from .inquiry import COUNTED, FLIGHT_S, ROAM_S, Inquiry, during
 
 CROSSING_S = 0.1  # Kernels forward a probe at once, and it counts where it comes out however late it is read.
-JAMMED_OUTAGE = 3  # probes in a row. A full link must drop some.
+JAMMED_OUTAGE = 3  # probes in a row. The radio's queue drops some until the pace has found its rate.
 UPSTREAM_S = 8 * 0.15  # the answers that restore a default route
 
 
@@ -114,6 +114,22 @@ def check_reach(case: Inquiry) -> None:
                      else "roam_reached.probe")
             case.require(check, probe.arrived, t, "" if probe.arrived else describe(case, probe),
                          (probe.target, goal))
+
+
+def check_relaunches(case: Inquiry) -> None:
+    """The phones that stand at a router lose no packet while its daemon restarts."""
+    for relaunch in case.record.relaunches:
+        for probe in during(case.record.probes, relaunch.t, relaunch.until + CATCH_UP_S):
+            outward = probe.goal == INTERNET
+            phone, router = (probe.source, probe.start) if outward else (probe.target, probe.goal)
+            if router != relaunch.router or probe.forbidden or not owed(case, phone, relaunch.t - FLIGHT_S):
+                continue
+            hold = case.holds.hold(phone, relaunch.t - FLIGHT_S)
+            if hold and case.standing(hold, relaunch.t - ROAM_S, probe.t + CROSSING_S) \
+                    and not case.cloned(phone, probe.t) and not case.betters(hold, router, relaunch.t) \
+                    and (outward or probe.start != router and may_send(case, probe)):
+                case.require("restart.graceful", probe.arrived, probe.t,
+                             "" if probe.arrived else describe(case, probe), (phone, relaunch))
 
 
 def check_takers(case: Inquiry) -> None:
