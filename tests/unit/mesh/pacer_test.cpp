@@ -14,7 +14,6 @@ struct Flow {
   Time next;
   size_t sent = 0;
   size_t carried = 0;
-  size_t lost = 0;
 };
 
 constexpr Flow flood(uint32_t kbps) { return {Duration(1500 * 8000 / kbps), 1500}; }
@@ -55,7 +54,6 @@ class Pacer : public testing::Test {
     Buffer frame = Writer().u32(index).zeros(flow.bytes - 4).take();
     shaper.ns_per_byte = outlet.ns_per_byte;
     const bpf::Lane lane = outlet.admit(now, flow.bytes, 1, flow.phone.value_or(index), index, usage);
-    flow.lost += lane == bpf::Lane::dropped;
     shaper.push(lane, std::move(frame));
     dequeue(wire);
   }
@@ -63,7 +61,7 @@ class Pacer : public testing::Test {
   void dequeue(Wire& wire) {
     while (const auto frame = shaper.pop(net.now())) {
       Flow& flow = flows.at(Reader(*frame).u32());
-      ++(wire.carry(net.now(), frame->size(), 1 + wire.retries, random) ? flow.carried : flow.lost);
+      flow.carried += wire.carry(net.now(), frame->size(), 1 + wire.retries, random).has_value();
     }
   }
 
@@ -198,7 +196,12 @@ TEST_F(Pacer, LetsABurstThrough) {
   flows = {flood(100'000)};
   offer(1250us);
   EXPECT_GE(flows[0].sent, 8U);
-  EXPECT_EQ(flows[0].lost, 0U);
+  // The link takes 6 ms for each.
+  for (int ms = 0; ms < 60; ++ms) {
+    net.run(1ms);
+    dequeue(net.wire(0, 1));
+  }
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
 }
 
 TEST_F(Pacer, FindsALinkFasterThanConfigured) {
@@ -206,7 +209,7 @@ TEST_F(Pacer, FindsALinkFasterThanConfigured) {
   flows = {flood(50'000)};
   offer(2s);
   offer(3s);
-  EXPECT_EQ(flows[0].lost, 0U);
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
 }
 
 TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
@@ -224,7 +227,7 @@ TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
   net.wire(0, 1).kbps = 2000;
   offer(6s);
   offer(2s);
-  EXPECT_EQ(flows[1].lost, 0U);
+  EXPECT_EQ(flows[1].carried, flows[1].sent);
 }
 
 TEST_F(Pacer, IsNotFooledByJitterOrALongerDelay) {
@@ -236,7 +239,7 @@ TEST_F(Pacer, IsNotFooledByJitterOrALongerDelay) {
   net.wire(0, 1).delay = net.wire(1, 0).delay = 50ms;
   offer(10s);
   offer(5s);
-  EXPECT_EQ(flows[0].lost, 0U);
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
 }
 
 }  // namespace

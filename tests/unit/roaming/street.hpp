@@ -101,7 +101,7 @@ class Street : public testing::Test {
     ask_for_lease(joined);
     // Just after a cut, the address's owner must first count as absent, and a lone router waits for a
     // witness.
-    EXPECT_TRUE(run_until(5s, [&] { return joined.acks > 0; }));
+    EXPECT_TRUE(run_until(4s, [&] { return joined.acks > 0; }));
     greet(joined);
     return joined;
   }
