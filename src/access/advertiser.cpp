@@ -27,6 +27,9 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool barred = frame.address && authority_.ready() && authority_.barred(mac, *frame.address);
   const auto held = authority_.hosted(mac);
   const auto known = phones_.find(mac);
+  // It has come back with a prefix from elsewhere.
+  if (known != phones_.end() && frame.how == Sighting::arrival && frame.address && !barred)
+    known->second.wanted_until = Time::min();
   // Only neighbour discovery stands for DHCP.
   const bool asks = frame.how != Sighting::traffic;
   if (asks && !held && known != phones_.end() && known->second.wanted_from <= context_.now &&

@@ -27,6 +27,8 @@ class Leasing final : ownership::Environment {
           Helpers helpers, OnGranted on_granted);
 
   void request(const access::LeaseRequest& request);
+  // A new lease that the phone never hears of would make routers guess which of two it uses.
+  void on_disconnected(Mac phone) { ownership_.granter.on_disconnected(*this, phone); }
   void release(Mac phone, Ipv4 address) { ownership_.granter.on_release(*this, phone, address); }
   void decline(Mac phone, Ipv4 address) { ownership_.granter.on_decline(*this, phone, address); }
 

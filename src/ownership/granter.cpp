@@ -109,6 +109,11 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
   return true;
 }
 
+void Granter::on_disconnected(Environment& env, Mac phone) {
+  const Exchange* exchange = find(env, phone);
+  if (exchange != nullptr && exchange->request.has_no_lease()) abandon(env, phone);
+}
+
 void Granter::on_ready(Environment& env) {
   std::vector<Mac> phones;
   for (const auto& [phone, exchange] : exchanges_) phones.push_back(phone);

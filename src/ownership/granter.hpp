@@ -22,6 +22,7 @@ class Granter {
   bool on_request(Environment& env, const LeaseRequest& request);
   void on_release(Environment& env, Mac phone, Ipv4 address);
   void on_decline(Environment& env, Mac phone, Ipv4 address);
+  void on_disconnected(Environment& env, Mac phone);
   void on_ready(Environment& env);
   // A stand-in knows nothing of the loans that were waiting here.
   void on_paused(Environment& env);

@@ -22,7 +22,7 @@ constexpr Duration kClockSkew = 750ms;
 constexpr Duration kMerge = 10s;
 // Routers free a location that has no lease when it is twice as old.
 constexpr Duration kRepeatUnclaimed = 1min;
-constexpr uint8_t kMaxReclaims = 2;
+constexpr uint8_t kMaxReclaims = 1;
 
 }  // namespace
 
@@ -322,13 +322,6 @@ void Presence::welcome(Mac phone, Station& station) {
 void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled) {
   const table::Standing standing = table_.standing(phone, address);
   const bool routed_here = routed_.contains({phone, address});
-  // A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
-  // finds one that has only been quiet on IPv4.
-  if (station.used_ipv6 && !station.used_ipv4 && !entitled.empty() && readiness_.ready()) {
-    helpers_.on_barred(phone, address);
-    probe_once(phone, address);
-    return use(phone, station, entitled.front());
-  }
   const Addresses usable = in_hand(phone);
   // One stray packet must not cost a phone its connection. If it answers a probe, it still uses its own
   // address.
@@ -336,6 +329,11 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     station.address_since = context_.now;
   const Duration doubt = station.address_since + kAnswerWait - context_.now;
   const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !usable.empty());
+  if (station.used_ipv6 && !station.used_ipv4 && readiness_.ready()) {
+    helpers_.on_barred(phone, address);
+    if (!entitled.empty() && (standing.barred() || !doubtful))
+      return move_by_advertisement(phone, station, address, entitled.front());
+  }
   if (doubtful) {
     entitled = usable;
     if (!usable.empty() && station.probe_until < station.address_since) probe(phone, doubt);
@@ -359,6 +357,14 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
   entitled.push_back(address);
   if (routed_here && table_.age(table_.location(address)) >= kRepeatUnclaimed / 2)
     announce(phone, station, address);
+}
+
+// A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
+// finds one that has only been quiet on IPv4.
+void Presence::move_by_advertisement(Mac phone, Station& station, Ipv4 from, Ipv4 to) {
+  probe_once(phone, from);
+  use(phone, station, to);
+  station.welcomed = {};
 }
 
 bool Presence::earlier_self(Anchor anchor) const {

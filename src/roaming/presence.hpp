@@ -80,6 +80,7 @@ class Presence : Contests::Stations {
   Addresses routed(Mac phone) const;
   std::optional<Ipv4> address_in_use(Mac phone, const Station& station) const;
   void judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled);
+  void move_by_advertisement(Mac phone, Station& station, Ipv4 from, Ipv4 to);
   void welcome(Mac phone, Station& station);
   bool earlier_self(Anchor anchor) const;
   Time earliest(table::Stamp version) const;
