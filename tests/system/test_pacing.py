@@ -94,6 +94,7 @@ def test_clean_removes_the_queues_but_not_an_operators_own(net: Network) -> None
     net.radio(a, b)
     b.run("tc qdisc add dev mesh0 root handle 1: pfifo")
     net.start(a, b)
+    assert root_queue(a)["kind"] == "htb"  # to change it later would lose packets
     near, far = net.phone("near", a), net.phone("far", b)
     near.lease()
     far.lease()

@@ -4,6 +4,8 @@
 #include <linux/if_ether.h>
 #include <sys/random.h>
 
+#include "linux/kernel/shaper.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -224,6 +226,7 @@ void Interfaces::set_up_mesh(InterfaceId interface) {
   kernel_.undo.set_sysctl(ipv6_setting(link->name, "disable_ipv6"), "0");
   kernel_.undo.note_programs(*link);
   kernel_.programs.attach_mesh(link->index);
+  Shaper::attach(kernel_.netlink, link->index);
   change(MeshLink{link->index, link->mac, link_local(*link)});
 }
 

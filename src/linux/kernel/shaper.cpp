@@ -17,6 +17,14 @@ constexpr uint32_t kQuantum = 1514;
 
 tcmsg root_of(int link) { return {.tcm_ifindex = link, .tcm_handle = bpf::kShaper, .tcm_parent = TC_H_ROOT}; }
 
+// A root that is there already stays: it is an earlier daemon's, or the operator's own.
+Request add_root(int link) {
+  const tc_htb_glob shaper{.version = TC_HTB_PROTOVER, .rate2quantum = 1};
+  return Request(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, root_of(link))
+      .text(TCA_KIND, "htb")
+      .nest(TCA_OPTIONS, [&](Request& options) { options.number(TCA_HTB_INIT, shaper); });
+}
+
 Request set_class(int link, uint8_t place, Lane lane, uint32_t rate, uint16_t flags) {
   const bool parent = lane == Lane{};
   const tcmsg header{.tcm_ifindex = link,
@@ -59,13 +67,8 @@ void Shaper::set_pace(const Netlink::Attempt& attempt, int link, uint8_t place, 
       link, std::generic_category().message(error));
 }
 
-// A root that is there already stays: it is an earlier daemon's, or the operator's own.
 int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte) {
-  const tc_htb_glob shaper{.version = TC_HTB_PROTOVER, .rate2quantum = 1};
-  int error =
-      attempt(Request(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, root_of(link))
-                  .text(TCA_KIND, "htb")
-                  .nest(TCA_OPTIONS, [&](Request& options) { options.number(TCA_HTB_INIT, shaper); }));
+  int error = attempt(add_root(link));
   if (error != 0 && error != EEXIST) return error;
   for (const Request& request : {set_parent(link, place, ns_per_byte, NLM_F_CREATE),
                                  set_class(link, place, Lane::sparse, kAnyRate, NLM_F_CREATE),
@@ -75,6 +78,9 @@ int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint
   }
   return error;
 }
+
+// A failure is reported when a class is first needed.
+void Shaper::attach(Netlink& netlink, int link) { netlink.attempt(add_root(link)); }
 
 // The kernel refuses if the root has another handle.
 void Shaper::remove(Netlink& netlink, int link) { netlink.attempt(Request(RTM_DELQDISC, 0, root_of(link))); }

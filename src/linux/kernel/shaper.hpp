@@ -23,6 +23,9 @@ class Shaper {
   // wait. The kernel is told of a pace only while that grows, since each change takes a lock that all its
   // namespaces share, and most links never need a queue.
   void follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued);
+  // The kernel drops a link's packets while it changes the root queue, so that is done before any route uses
+  // it.
+  static void attach(Netlink& netlink, int link);
   static void remove(Netlink& netlink, int link);
 
  private:
