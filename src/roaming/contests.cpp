@@ -38,20 +38,30 @@ void Contests::on_arrival(Mac phone) {
     it->second.yielding = it->second.clone;
 }
 
-void Contests::ask(Mac phone, Ipv4 address, bool clone) {
+// The other router that has the address's location, if it is in reach. It may have started again since.
+std::optional<Anchor> Contests::answers_for(Ipv4 address) const {
   const table::Location location = table_.location(address);
-  if (!location.known() || location.anchor == kSelf) return;
+  const auto latest =
+      location.known() ? latest_.find(mesh_.id_of(location.anchor).hardware()) : latest_.end();
+  if (latest == latest_.end()) return std::nullopt;
+  const auto anchor = mesh_.next_hop(location.anchor) ? location.anchor : mesh_.find(latest->second);
+  return anchor && mesh_.next_hop(*anchor) ? anchor : std::nullopt;
+}
+
+void Contests::ask(Mac phone, Ipv4 address, bool clone) {
+  const auto other = answers_for(address);
+  if (!other) return;
   const bool on_credit = table_.standing(phone, address).unclaimed();
   const bool awake = stations_.heard(phone) > context_.now - kQuiet;
-  mesh_.send_routed(location.anchor, encode(AskHosting{address, phone, on_credit, clone, awake,
-                                                       context_.now - context_.started}));
+  mesh_.send_routed(
+      *other, encode(AskHosting{address, phone, on_credit, clone, awake, context_.now - context_.started}));
 }
 
 void Contests::pursue(Key key) {
   const auto [phone, address] = key;
   Contest& contest = contests_.at(key);
   const table::Location location = table_.location(address);
-  const bool answerable = location.known() && location.anchor != kSelf && mesh_.next_hop(location.anchor);
+  const auto answerable = answers_for(address);
   // Word that a location has lost can come before the winner itself.
   const bool winner_on_its_way = contest.beaten > location.version && context_.now < contest.opened + kQuiet;
   if (!answerable && !winner_on_its_way) {
@@ -61,7 +71,7 @@ void Contests::pursue(Key key) {
   stations_.probe_once(phone, address);
   ask(phone, address, contest.clone);
   contest.asked = context_.now;
-  const Duration timeout = answerable ? mesh_.timeout(location.anchor, contest.attempts++) : kInterval;
+  const Duration timeout = answerable ? mesh_.timeout(*answerable, contest.attempts++) : kInterval;
   context_.after(contest.timer, timeout, [=, this] { pursue(key); });
 }
 
@@ -69,7 +79,9 @@ void Contests::on_message(RouterId from, const AskHosting& ask) {
   if (!context_.settings.pool.leasable(ask.address)) return;
   const auto heard = stations_.heard(ask.phone);
   // The asker will hear where the route has gone.
-  if (!heard && table_.location(ask.address).anchor != kSelf) return;
+  const table::Location location = table_.location(ask.address);
+  if (!heard && !(location.known() && mesh_.id_of(location.anchor).hardware() == context_.id.hardware()))
+    return;
   const auto guest = stations_.on_credit(ask.address);
   Hosting answer{ask.address, ask.phone, ask.on_credit && guest && guest != ask.phone};
   answer.asked = ask.asked;
@@ -87,7 +99,7 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   if (!here || !context_.settings.pool.leasable(hosting.address)) return;
   if (hosting.shared) stations_.on_credit_shared(hosting.phone);
   const auto found = contests_.find({hosting.phone, hosting.address});
-  if (found == contests_.end() || mesh_.id_of(table_.location(hosting.address).anchor) != from) return;
+  if (found == contests_.end() || answers_for(hosting.address) != mesh_.find(from)) return;
   Contest& contest = found->second;
   contest.attempts = 0;
   const Time answered = context_.now - (context_.now - context_.started - hosting.asked) / 2;

@@ -426,8 +426,8 @@ void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
   const bool only_listed =
       station.where.heard == Time::min() && location.known() && !earlier_self(location.anchor) &&
       !(standing.own && table::Ticks(int64_t{standing.own->renewed} - location.version) > kMerge / 2);
-  if (!entitled || !readiness_.caught_up() || (unopposed && only_listed)) return;
-  if (foreign) return contests_.open(phone, address, 0, false);
+  if (!entitled || !readiness_.caught_up()) return;
+  if (foreign || (unopposed && only_listed)) return contests_.open(phone, address, 0, false);
   context_.count("routes_taken_for_sleepers");
   announce(phone, station, address);
   review_within(phone, station, 0s);
@@ -504,6 +504,7 @@ bool Presence::was_in_reach(Location location) const {
 void Presence::on_next_hop_changed(Anchor anchor) {
   std::optional<Time>& since = table::grown_to(reached_, anchor);
   since = mesh_.next_hop(anchor) ? std::optional(since.value_or(context_.now)) : std::nullopt;
+  if (since && anchor != kSelf) contests_.on_reached(anchor);
 }
 
 // The table does not cross stock Babel routers, but a route from another origin does.

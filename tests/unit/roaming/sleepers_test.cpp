@@ -113,6 +113,21 @@ TEST_F(OnePhone, ARouterThatDiedJustAfterItsAckTakesTheRouteFromADeadRouter) {
   EXPECT_TRUE(run_until(5s, [&] { return hosts(2, guest); }));
 }
 
+TEST_F(OnePhone, ARouterThatListsItTakesTheRouteOnceTheOneThatItLeftIsBack) {
+  run(12s);
+  roam(guest, 2);
+  run(1s);
+  guest.awake = false;
+  posts[2].router.reset();
+  start(0);
+  guest.at = 0;
+  tell(0, guest, StationEvent::listed);
+  run(5s);
+  ASSERT_FALSE(hosts(0, guest));
+  start(2);
+  EXPECT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
+}
+
 TEST_F(OnePhone, AListYieldsForGoodToASightingAcrossASplit) {
   split();
   roam(guest, 2);
