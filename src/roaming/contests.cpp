@@ -71,7 +71,11 @@ void Contests::pursue(Key key) {
   stations_.probe_once(phone, address);
   ask(phone, address, contest.clone);
   contest.asked = context_.now;
-  const Duration timeout = answerable ? mesh_.timeout(*answerable, contest.attempts++) : kInterval;
+  // The path's timer also measures exchanges that wait for disks and quorums, and this one waits for nothing.
+  const Duration timeout =
+      answerable
+          ? RoundTrip::backed_off(std::min(mesh_.timeout(*answerable, 0), 2 * kInterval), contest.attempts++)
+          : kInterval;
   context_.after(contest.timer, timeout, [=, this] { pursue(key); });
 }
 

@@ -251,7 +251,9 @@ std::optional<access::Server::Authority::Held> Router::Parts::hosted(Mac phone) 
   if (!address) return std::nullopt;
   const table::Standing standing = table.standing(phone, *address);
   if (!standing.own) return std::nullopt;
-  const Duration left = standing.lapses - table::kMargin - context.now;
+  // A claim that was slow to save is longer than the lease that it covers.
+  const Duration length = standing.own->firm() ? context.settings.lease : context.settings.tentative_lease();
+  const Duration left = std::min<Duration>(length, standing.lapses - table::kMargin - context.now);
   return Held{*address, std::max(0s, std::chrono::ceil<Seconds>(left)), standing.own->firm()};
 }
 
