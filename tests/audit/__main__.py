@@ -58,6 +58,7 @@ def main() -> int:
         print(trace(record, options.trace[0], float(options.trace[1])))
         return 0
     verdict = judge(record)
+    print("acts: " + ", ".join(f"{act} at t={t:.0f}" for t, act in record.acts))
     print(verdict.summary())
     stalls = sum(fault.what == "pause" and not fault.ordered for fault in record.faults)
     void = record.lag_s > MAX_LAG_S or stalls > MAX_STALLS

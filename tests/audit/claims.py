@@ -47,6 +47,7 @@ def _open_requests(record: Record) -> dict[int, list[Sight]]:
     for sight in record.sights:
         asks = requests[sight.phone]
         while sight.saw in ("ack", "nak") and asks and asks[-1].saw == "asked" \
+                and asks[-1].asked_t == sight.asked_t \
                 and asks[-1].router == sight.router and sight.t < asks[-1].t + NOTICE_S:
             asks.pop()
         if sight.saw == "asked":

@@ -245,6 +245,7 @@ class Story:
         time.sleep(6)
         self.district.back_up()
         for act in acts:
+            self.district.record.acts.append((self.district.now(), act))
             ACTS[act](self)
             time.sleep(CALM_S)
         self.district.note_crashes()

@@ -96,7 +96,8 @@ def test_a_request_with_no_answer_may_leave_a_claim_on_its_address(named: str) -
 @pytest.mark.parametrize("answered, given, excused", [(67, D, True), (64.1, E, False)])
 def test_a_claim_may_come_before_a_slow_ack(answered: float, given: str, excused: bool) -> None:
     record = correct()
-    seen(Sight(64, 4, "asked", 7, afresh=True), ack(answered, 4, 7, given, FIRM))(record)
+    seen(Sight(64, 4, "asked", 7, asked_t=64, afresh=True),
+         ack(answered, 4, 7, given, FIRM)._replace(asked_t=64))(record)
     said(65, 7, firm_row(65, D, 4, 64, 7))(record)
     assert fails("lease_saved.only_by_request", record) != excused
 
@@ -182,6 +183,51 @@ def test_a_phone_may_be_cleared_from_a_list_just_as_it_returns(thrown_off: float
     seen(Sight(60, 0, "left", 1), Sight(60.1, 0, "associated", 2), Sight(60.9, 0, "left", 2),
          Sight(61, 0, "associated", 1), Sight(thrown_off, 0, "deauth", 1, A))(record)
     assert fails("address_kept.not_refused", record) == (thrown_off == 61.2)
+
+
+@pytest.mark.parametrize("listed_s, asked, excused", [(30, 61.9, True), (30, 61.1, False), (0.01, 61.9, False)])
+def test_a_phone_whose_return_is_not_reported_may_be_cleared_until_it_speaks(listed_s: float, asked: float,
+                                                                             excused: bool) -> None:
+    record = correct()
+    record.stale = [Spell(60, 60 + listed_s, 0, 1)]
+    seen(Sight(60, 0, "left", 1), Sight(61, 0, "associated", 1, bound=False), Sight(asked, 0, "asked", 1),
+         Sight(61.5, 0, "deauth", 1, A))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("rival_at, saw, excused", [
+    (10, "deauth", True), (10, "nak", False), (5, "deauth", False)])
+def test_two_phones_whose_leases_are_unknown_are_made_to_ask_where_they_meet(rival_at: int, saw: str,
+                                                                             excused: bool) -> None:
+    record = correct()
+    seen(ack(35, 4, 2, D, TENTATIVE), ack(35, 5, 8, D, TENTATIVE), Sight(36, 4, "associated", 11),
+         Sight(36, 5, "associated", rival_at), Sight(37, 4, saw, 11, D))(record)
+    assert fails("conflict_settled.not_silent", record) != excused
+
+
+@pytest.mark.parametrize("asked, excused", [(64.5, True), (66.5, False)])
+def test_another_address_is_judged_from_when_the_phone_asked(asked: float, excused: bool) -> None:
+    record = correct()
+    said(64, 1, firm_row(64, A, 4, 60, 7))(record)
+    seen(ack(67.5, 0, 1, D, FIRM)._replace(asked_t=asked))(record)
+    assert fails("conflict_settled.one_keeps_it", record) != excused
+
+
+@pytest.mark.parametrize("mended, excused", [(50.5, True), (50.7, False)])
+def test_a_location_may_cross_a_link_just_before_it_is_noted_as_mended(mended: float, excused: bool) -> None:
+    record = correct()
+    record.faults[-1] = Fault(mended, "mend", 9, 10)
+    said(50, 7, firm_row(50, A, 0, 12, 11))(record)
+    assert fails("conflict_settled.location", record) != excused
+
+
+@pytest.mark.parametrize("exchange, excused", [(63.9, True), (63.8, False)])
+def test_an_ack_answers_only_the_requests_of_its_own_exchange(exchange: float, excused: bool) -> None:
+    record = correct()
+    seen(Sight(63.8, 4, "asked", 7, asked_t=63.8, afresh=True),
+         ack(64, 4, 7, E, FIRM)._replace(asked_t=exchange))(record)
+    said(65, 7, firm_row(65, D, 4, 64, 7))(record)
+    assert fails("lease_saved.only_by_request", record) != excused
 
 
 @pytest.mark.parametrize("pause_s", [0.8, 5])

@@ -76,9 +76,9 @@ class Inquiry:
                 self._borrowed[probe.alias].append(probe)
             else:
                 self.sent[probe.source].append(probe.t)
-        self._stale: dict[int, list[Spell]] = defaultdict(list)
+        self.listings: dict[int, list[Spell]] = defaultdict(list)
         for listing in record.stale:
-            self._stale[listing.phone].append(listing)
+            self.listings[listing.phone].append(listing)
         self._twins = {twin.phone: twin for twin in record.twins}
         self._others = {hold: [claim for claim in self.claims.on[hold.address] if claim.phone != hold.phone
                                and claim.t < hold.end + MERGE_S
@@ -106,7 +106,7 @@ class Inquiry:
             return False
         seen = max(stay.start, hold.acks_before(t - ROAM_S)[-1].t)
         woke, fragment = self.truth.at(t).woke[stay.router], self.truth.at(seen).fragment[stay.router]
-        listings = [old for old in self._stale[hold.phone] if old.router != stay.router
+        listings = [old for old in self.listings[hold.phone] if old.router != stay.router
                     and old.t <= seen and t < old.until + MERGE_S]
         # Its router has started since, and so has no sighting to show.
         tied = seen < woke + FLIGHT_S and any(woke < old.until for old in listings)

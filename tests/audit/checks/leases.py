@@ -1,12 +1,13 @@
 """Leases: that each address is granted once, and that they are kept, served, and firm when they should be."""
 
 import itertools
+import math
 
 from ..claims import ROUNDING_S
-from ..holds import Hold
+from ..holds import Hold, Stay
 from ..record import Sight
 from ..truth import MERGE_S
-from .inquiry import ASKING_S, FLIGHT_S, QUORUM, Inquiry
+from .inquiry import ASKING_S, FLIGHT_S, QUORUM, ROAM_S, Inquiry
 
 CLEARING_S = 0.15  # for a slow router's command to reach the access point
 DECLINED_S = 600
@@ -98,11 +99,21 @@ def recognisable(case: Inquiry, hold: Hold, grant: Sight) -> bool:
                                        for claim in case.claims.of(grant.address, hold.phone, grant.t))
 
 
+def shown_at(case: Inquiry, phone: int, stay: Stay) -> float:
+    """An access point that still lists a phone reports no return, and one with no address greets nobody."""
+    if stay.online == stay.start or not any(old.router == stay.router and old.t <= stay.start < old.until
+                                            for old in case.listings[phone]):
+        return stay.start
+    return next((sight.t for sight in case.holds.sights[phone]
+                 if sight.saw == "asked" and sight.t >= stay.start), math.inf)
+
+
 def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     """A router clears a phone that has roamed away from its access point's list, and may cross its return."""
     t, router = deauth.t, deauth.router
     stays = [stay for stay in case.holds.stays[hold.phone] if stay.router == router and stay.start <= t]
-    crossed = len(stays) > 1 and t < stays[-1].start + CLEARING_S and t < stays[-2].end + MERGE_S
+    crossed = len(stays) > 1 and t < shown_at(case, hold.phone, stays[-1]) + CLEARING_S \
+        and t < stays[-2].end + MERGE_S
     # A station that has gone silent may only be asleep.
     return crossed or case.cloned(hold.phone, t) or case.shares_credit(hold, router, t, case.record.lease_s)
 
@@ -124,6 +135,16 @@ def check_endings(case: Inquiry) -> None:
                          f"{hold} lapsed at a healthy router")
 
 
+def made_to_ask(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
+    """Two phones use the address in one fragment, which knows neither lease. So neither is a loser yet."""
+    t, judge = refusal.t, refusal.router
+    fragment = case.truth.at(t).fragment[judge]
+    return refusal.saw == "deauth" and not case.known(judge, hold, t - ROAM_S) and any(
+        rival.start < t < rival.end + ROAM_S and not case.known(judge, rival, t - ROAM_S)
+        and any(stay.router in fragment and stay.start < t < stay.end + ROAM_S
+                for stay in case.holds.stays[rival.phone]) for rival in hold.rivals)
+
+
 def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
     t, judge = refusal.t, refusal.router
     what = f"router {judge} turned {hold} away ({refusal.saw})"
@@ -133,15 +154,19 @@ def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
         case.require("conflict_settled.firm_wins", case.betters(hold, judge, t), t,
                      f"{what}, though its lease was firm and no rival's was", hold)
     if case.record.tables:
-        case.require("conflict_settled.not_silent", case.named_loser(hold, t + MERGE_S), t,
+        case.require("conflict_settled.not_silent",
+                     case.named_loser(hold, t + MERGE_S) or made_to_ask(case, hold, refusal), t,
                      f"{what}, and no router named it a loser", hold)
-        before, after = case.readings(judge, t - 2, t)[-1:], case.readings(judge, t, t + 2)[:1]
-        wins = [table for table in before + after
-                if any(row.holder and row[:2] == (hold.address, hold.phone) for row in table.leases)]
+        # The router chooses another address when it makes its offer, and the ACK must agree with that.
+        began = refusal.asked_t if refusal.saw == "ack" else t
+        before, after = case.readings(judge, began - 2, began)[-1:], case.readings(judge, t, t + 2)[:1]
+        wins = before and after and all(
+            any(row.holder and row[:2] == (hold.address, hold.phone) for row in table.leases)
+            for table in case.readings(judge, before[0].t, after[0].until))
         # A rival may come and go between two readings.
-        beaten = any(abs(line.t - t) < ASKING_S and found[::2] == (hold.address, hold.phone)
+        beaten = any(began - ASKING_S < line.t < t + ASKING_S and found[::2] == (hold.address, hold.phone)
                      for line, found in case.logged)
-        case.require("conflict_settled.one_keeps_it", len(wins) < 2 or beaten, t,
+        case.require("conflict_settled.one_keeps_it", not wins or beaten, t,
                      f"{what}, though it wins there", hold)
 
 

@@ -7,7 +7,7 @@ from ..claims import LIVE
 from ..holds import Hold
 from ..record import Lease, Table
 from ..truth import MERGE_S
-from .inquiry import COUNTED, Inquiry
+from .inquiry import COUNTED, FLIGHT_S, Inquiry
 
 MUTE_S = 5
 
@@ -39,7 +39,8 @@ def check_tables(case: Inquiry) -> None:
         rows: dict[str, list[Lease]] = {}
         for row in (row for row in table.leases if row.state in LIVE):
             rows.setdefault(row.address, []).append(row)
-        merging = table.t < case.truth.at(table.until).merged[table.router] + MERGE_S
+        # A link is noted as mended just after it has begun to work.
+        merging = table.t < case.truth.at(table.until + FLIGHT_S).merged[table.router] + MERGE_S
         in_reach = {router for router in range(case.record.routers)
                     if not merging and case.joined(table.router, router, table.t)}
         for hold in running[int(table.t)]:
