@@ -45,9 +45,12 @@ void Airtime::configure(uint32_t kbps, size_t neighbours) {
   routers_ = neighbours + 1;
 }
 
+double Airtime::price(size_t bytes, double frames) const {
+  return frames * frame_time(kbps_, bytes).count() * routers_ / level_;
+}
+
 void Airtime::spend(Time now, Use use, size_t bytes, double frames) {
-  const double seconds = frames * frame_time(kbps_, bytes).count();
-  buckets_.at(static_cast<size_t>(use)).spend(now, seconds * routers_ / level_);
+  buckets_.at(static_cast<size_t>(use)).spend(now, price(bytes, frames));
 }
 
 bool Airtime::on_hello(Time now, int missed) {

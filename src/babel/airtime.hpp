@@ -30,6 +30,9 @@ class Airtime {
 
   // `frames` counts copies and retries.
   void spend(Time now, Use use, size_t bytes, double frames = 1);
+  bool affords(Time now, Use use, size_t bytes, double frames) const {
+    return bucket(use).available(now) >= price(bytes, frames);
+  }
   Time ready_at(Time now, Use use) const { return bucket(use).ready_at(now, 0); }
   bool ready(Time now, Use use) const { return bucket(use).available(now) >= 0; }
 
@@ -47,6 +50,7 @@ class Airtime {
   // This lets a router with six neighbours serve several catch-ups at once.
   static constexpr double kHighestLevel = 64;
 
+  double price(size_t bytes, double frames) const;
   const TokenBucket& bucket(Use use) const { return buckets_.at(static_cast<size_t>(use)); }
 
   // Tokens are seconds of the whole channel, as if every router on it sent the same.

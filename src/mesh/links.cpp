@@ -128,9 +128,13 @@ bool Links::worth_repeating(Bytes batch) const {
 void Links::send_batch(Bytes batch, Bytes previous, Urgency urgency) {
   const size_t for_length = std::max(span_ - kShortSpan, 0) / kMetricPerCopy;
   const size_t copies = urgency == Urgency::urgent ? kMaxCopies : std::min(for_length, kMaxCopies);
-  const auto in_crowd = [&](const auto& link) { return crowded(link.first); };
+  // Copies that overdrew the radio's budget would hold up the batches behind them.
+  const auto copied = [&](const auto& link) {
+    return !crowded(link.first) &&
+           speaker_.airtime(link.first).affords(context_.now, Use::news, batch.size(), budgets_.size());
+  };
   const bool repeatable = std::exchange(last_was_multicast_, false);
-  if (budgets_.size() <= copies && std::ranges::none_of(budgets_, in_crowd)) {
+  if (budgets_.size() <= copies && std::ranges::all_of(budgets_, copied)) {
     for (const auto& [neighbour, budget] : budgets_) {
       spend(neighbour, Use::news, batch);
       send(neighbour, batch);

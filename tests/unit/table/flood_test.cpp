@@ -134,6 +134,22 @@ TEST(Flood, LocationsGoRoundALinkThatIsTooSlow) {
   EXPECT_EQ(net.next(2, net.address(0)), 0U);
 }
 
+// Fourteen copies of a full batch take a fifth of a second of the radio's budget.
+TEST(Flood, UrgentBatchesDoNotHoldUpARooftop) {
+  constexpr uint32_t kRoams = 3000;
+  TableNetwork net(15);
+  for (size_t i = 1; i < net.size(); ++i) net.link(0, i);
+  net.run(10s);
+  for (uint32_t phone = 0; phone < kRoams; ++phone) {
+    net.roam(phone, 0);
+    if (phone % 300 != 299) continue;
+    net[0].flood.hurry();
+    net.run(20ms);
+  }
+  net.run(100ms);
+  EXPECT_TRUE(net.settled(kRoams));
+}
+
 TEST(Flood, KeepsUpThroughALinkThatLosesMostFrames) {
   TableNetwork net(2);
   net.link(0, 1);
