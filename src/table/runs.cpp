@@ -110,7 +110,10 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
   if (bits_.bit()) forecast_.flags = bits_.take(kFlagBits);
   const uint8_t flags = forecast_.flags;
   forecast_.term += unzigzag(bits_.number(forecast_.term_change));
-  Claim claim{.until = codec_->now_ + Ticks(sighting.version + forecast_.term - codec_->reading_),
+  // Less than any hop takes. The table rounds up, which would add a tick to a record that is passed on at
+  // once.
+  const Time now = std::chrono::floor<std::chrono::milliseconds>(codec_->now_);
+  Claim claim{.until = now + Ticks(sighting.version + forecast_.term - codec_->reading_),
               .address = sighting.address,
               .generation = sighting.version,
               .renewed = sighting.version,

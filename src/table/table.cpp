@@ -163,9 +163,23 @@ void Table::add(LogId log, Mark seq, Claim record) {
   record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
   if (outdates_location(record, log.origin)) free_if_unleased(record.address);
   make_room(log, 1);
-  if (!claims_.merge(record, log, seq)) return;
-  log_of(log).add({seq, context_.settings.pool.index(record.address)});
-  observer_.on_claim_merged(record, log.origin);
+  const ClaimList before = claims_.at(record.address);
+  const bool stands = claims_.merge(record, log, seq);
+  if (stands) {
+    log_of(log).add({seq, context_.settings.pool.index(record.address)});
+    observer_.on_claim_merged(record, log.origin);
+  }
+  const auto copy = std::ranges::find_if(before, [&](const Claim& held) { return copies(held, record); });
+  if (copy != before.end()) stands ? restate(*copy, record) : restate(record, *copy);
+}
+
+// Of two copies, only one is passed on. If that is the shorter, the routers that have it already need a later
+// record. The margin lets that supersede the longer copy too, however either has travelled.
+void Table::restate(Claim dropped, const Claim& standing) {
+  if (dropped.until <= standing.until + kMargin || !dropped.live(context_.now)) return;
+  ++dropped.renewed;
+  dropped.until += kMargin;
+  publish(dropped);
 }
 
 void Table::merge(const Move& move) {

@@ -97,6 +97,26 @@ TEST(Table, TravelNeverShortensALease) {
   EXPECT_LT(there, here + Ticks(1));
 }
 
+TEST(Table, ALeaseThatIsPassedOnAtOnceGrowsNoLonger) {
+  Replica from;
+  Replica to(Time{} + 99h + 300us);
+  from.lease(0, 100s);
+  from.send(to, kGrants);
+  EXPECT_EQ(std::chrono::ceil<Ticks>(to.table.standing(kPhone, to.address(0)).lapses - to.context.now),
+            100s + kMargin);
+}
+
+TEST(Table, TheLongerCopyReachesARouterWhoseShorterOneDisplacedIt) {
+  Replica running;
+  Replica restarted;
+  running.lease(0, 100s);
+  restarted.lease(0, 200s);
+  running.send(restarted, kGrants);
+  restarted.send(running, kGrants);
+  EXPECT_EQ(running.table.claims().at(running.address(0)), restarted.table.claims().at(running.address(0)));
+  EXPECT_GT(running.table.standing(kPhone, running.address(0)).lapses, running.context.now + 200s);
+}
+
 TEST(Table, OnlyWhatStillStandsIsSent) {
   Replica from;
   Replica to;
