@@ -26,6 +26,7 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool solicits = message && message->type == Icmpv6Type::router_solicitation;
   const bool barred = frame.address && authority_.ready() && authority_.barred(mac, *frame.address);
   const auto held = authority_.hosted(mac);
+  const auto use = authority_.use(mac);
   const auto known = phones_.find(mac);
   // It has come back with a prefix from elsewhere.
   if (known != phones_.end() && frame.how == Sighting::arrival && frame.address && !barred)
@@ -34,7 +35,9 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool asks = frame.how != Sighting::traffic;
   if (asks && !held && known != phones_.end() && known->second.wanted_from <= context_.now &&
       context_.now < known->second.wanted_until) {
-    if (const auto wish = authority_.solicitation(mac)) request(known->second, *wish);
+    // A phone that is using an address for IPv4 needs no second one.
+    const auto kept = use.ipv4 ? use.unclaimed : std::nullopt;
+    request(known->second, {mac, kept ? LeaseRequest::Kind::renewing : LeaseRequest::Kind::commit, kept});
     if (frame.how == Sighting::answer) return;
   }
   // A phone does not solicit when its prefix is deprecated, so a loser's answer to a probe stands for that.
@@ -44,7 +47,9 @@ void Advertiser::on_frame(const Frame& frame) {
   // claimed, and a taken one is reported as a conflict.
   const bool names = !held && !solicits && frame.how == Sighting::arrival && frame.address &&
                      (authority_.barred(mac, *frame.address) || !authority_.holder(*frame.address));
-  if (!held && frame.how != Sighting::arrival && !barred && !wants) return;
+  // One that greeted a router which was down has only its answer with which to ask.
+  const bool keeps = !held && frame.how == Sighting::answer && !use.ipv4 && use.unclaimed;
+  if (!held && frame.how != Sighting::arrival && !barred && !wants && !keeps) return;
   Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
   if (!phone) return;
 
@@ -56,7 +61,8 @@ void Advertiser::on_frame(const Frame& frame) {
   if (wants) phone->wanted_until = context_.now + kWantLifetime;
   if (solicits || newly_wanted) schedule(mac, *phone, 0s);
   if (names) request(*phone, {mac, LeaseRequest::Kind::renewing, frame.address});
-  if (asks && held && needs_renewal(*held))
+  if (keeps) request(*phone, {mac, LeaseRequest::Kind::renewing, use.unclaimed});
+  if (asks && held && needs_renewal(mac, *held))
     request(*phone, {mac, LeaseRequest::Kind::renewing, held->address});
 }
 
@@ -69,6 +75,10 @@ void Advertiser::on_greeting(Mac mac) {
   phone.unheard = false;
   if (authority_.hosted(mac))
     schedule(mac, phone, std::max(phone.last_advertised + kLeastGap, context_.now) - context_.now);
+}
+
+void Advertiser::on_dhcp(Mac mac) {
+  if (const auto found = phones_.find(mac); found != phones_.end()) found->second.wanted_until = Time::min();
 }
 
 void Advertiser::on_barred(Mac mac, Ipv4 address) {
@@ -146,7 +156,7 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
   phone.lease_ends = context_.now + held.remaining;
   phone.wanted_until = Time::min();
   if (!withheld) advertise(mac, phone, held);
-  if (withheld || needs_renewal(held)) probe(mac);
+  if (withheld || needs_renewal(mac, held)) probe(mac);
   // Several advertisements fit in any lifetime, so one or two may be lost.
   const Duration interval =
       std::clamp<Duration>(Duration(held.remaining) / 4, kLeastGap, context_.random.between(300s, 600s));
@@ -200,7 +210,8 @@ void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held
 
 // A DHCP client renews with half of its lease left, so only a phone without one gets down to two fifths.
 // With more left than a tentative lease ever has, the lease is a firm one.
-bool Advertiser::needs_renewal(const Held& held) const {
+bool Advertiser::needs_renewal(Mac mac, const Held& held) const {
+  if (authority_.use(mac).ipv4) return false;
   const Settings& settings = context_.settings;
   const Seconds tentative = settings.tentative_lease();
   return held.remaining <= (held.remaining > tentative ? settings.lease : tentative) * 2 / 5;

@@ -21,6 +21,8 @@ class Advertiser {
   void on_frame(const Frame& frame);
   // The phone has asked for the gateway's IPv4 address, as it does after a roam.
   void on_greeting(Mac phone);
+  // DHCP takes over from any solicitation before it.
+  void on_dhcp(Mac phone);
   // Some router may have advertised that address to it.
   void on_barred(Mac phone, Ipv4 address);
   void on_granted(Mac phone, Ipv4 address, Seconds lease);
@@ -57,7 +59,7 @@ class Advertiser {
   void serve_hosted(Mac mac, Phone& phone, Held held);
   void serve_unhosted(Mac mac, Phone& phone);
   void advertise(Mac mac, const Phone& phone, const std::optional<Held>& held);
-  bool needs_renewal(const Held& held) const;
+  bool needs_renewal(Mac mac, const Held& held) const;
   void request(Phone& phone, const LeaseRequest& request);
 
   Context& context_;

@@ -50,6 +50,7 @@ class Server::Parts {
     if (context_.now - arrived > kMaxFrameAge && !renews) return context_.count("access_stale");
 
     if (dhcp != nullptr) {
+      if (advertiser_) advertiser_->on_dhcp(frame.phone);
       dhcp_.on_message(*dhcp, advertiser_ ? advertiser_->solicited_lease(frame.phone) : std::nullopt);
     }
     if (const auto* arp = std::get_if<ArpMessage>(&frame.message)) on_arp(frame, *arp);

@@ -51,8 +51,11 @@ class Server {
     virtual bool barred(Mac phone, Ipv4 address) const = 0;
     // The router knows enough to tell a phone that it has lost an address.
     virtual bool ready() const = 0;
-    // What a router solicitation asks for, from a phone that has no lease here.
-    virtual std::optional<LeaseRequest> solicitation(Mac phone) const = 0;
+    struct Use {
+      bool ipv4 = false;              // the phone has shown IPv4, and so gets and renews its leases by DHCP
+      std::optional<Ipv4> unclaimed;  // the address that it uses, if nobody claims that
+    };
+    virtual Use use(Mac phone) const = 0;
     // The addresses on which it has had a claim, and lost.
     virtual std::vector<Ipv4> lost(Mac phone) const = 0;
     virtual std::optional<Mac> holder(Ipv4 address) const = 0;

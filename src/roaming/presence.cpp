@@ -62,7 +62,7 @@ void Presence::forget(Mac phone) {
 
 // An address from an earlier visit says nothing against a lease that the phone has had since.
 void Presence::begin_visit(Mac phone, Station& station) const {
-  station.unconfigured = station.used_ipv4 = station.used_ipv6 = false;
+  station.unconfigured = station.used_own = station.used_ipv4 = station.used_ipv6 = false;
   const Addresses leases = served(phone);
   if (!station.address || leases.empty()) return;
   const Time renewed =
@@ -86,6 +86,8 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
                            Time arrived) {
   Station& station = this->station(phone);
   Whereabouts& where = station.where;
+  // An access point reports nothing when a station that it lists comes back.
+  if (!where.may_be_here() && where.heard < arrived - kFresh) begin_visit(phone, station);
   where.heard = std::max(where.heard, arrived);
   station.used_ipv4 = station.used_ipv4 || medium == Medium::dhcp || medium == Medium::ipv4;
   station.used_ipv6 = station.used_ipv6 || medium == Medium::ipv6;
@@ -234,14 +236,12 @@ std::optional<Ipv4> Presence::address_in_use(Mac phone, const Station& station) 
   return kept.empty() ? std::nullopt : std::optional(kept.front());
 }
 
-// A phone that uses IPv4 gets a new address by DHCP, so its solicitation can only name the one that it has.
-std::optional<access::LeaseRequest> Presence::solicitation(Mac phone) const {
-  using Kind = access::LeaseRequest::Kind;
+access::Server::Authority::Use Presence::use_of(Mac phone) const {
   const auto found = stations_.find(phone);
-  if (found == stations_.end() || !found->second.used_ipv4) return {{phone, Kind::commit}};
+  if (found == stations_.end()) return {};
   const auto address = found->second.address;
-  if (!address || !table_.standing(phone, *address).unclaimed()) return std::nullopt;
-  return {{phone, Kind::renewing, address}};
+  return {found->second.used_ipv4,
+          address && table_.standing(phone, *address).unclaimed() ? address : std::nullopt};
 }
 
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
@@ -314,6 +314,7 @@ void Presence::welcome(Mac phone, Station& station) {
     probe_once(phone, *address);
     review_within(phone, station, kMerge);
   } else if (std::exchange(station.welcomed, news) != news) {
+    if (station.ipv6_only() && address) use(phone, station, address);
     helpers_.server.on_hosting_changed(phone);
   }
 }
@@ -329,7 +330,7 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     station.address_since = context_.now;
   const Duration doubt = station.address_since + kAnswerWait - context_.now;
   const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !usable.empty());
-  if (station.used_ipv6 && !station.used_ipv4 && readiness_.ready()) {
+  if (station.ipv6_only() && readiness_.ready()) {
     helpers_.on_barred(phone, address);
     if (!entitled.empty() && (standing.barred() || !doubtful))
       return move_by_advertisement(phone, station, address, entitled.front());
@@ -450,6 +451,7 @@ void Presence::announce(Mac phone, Station& station, Ipv4 address) {
     guests_[address] = phone;
     routed_.emplace(phone, address);
     helpers_.routes.deliver(address, phone);
+    if (station.ipv6_only() && on_credit(address)) probe_once(phone, address);
   }
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
   const Time seen = std::max(where.heard, context_.started);

@@ -53,7 +53,7 @@ class Presence : Contests::Stations {
   bool has_own_address(Mac phone) const;
   // The address that the phone seems to use, if it is routed here.
   std::optional<Ipv4> address_hosted(Mac phone) const;
-  std::optional<access::LeaseRequest> solicitation(Mac phone) const;
+  access::Server::Authority::Use use_of(Mac phone) const;
 
  private:
   using State = Whereabouts::State;

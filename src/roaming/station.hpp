@@ -44,6 +44,8 @@ struct Station {
   Timer probe;
   Timer review;
   Timer rival_route;
+
+  bool ipv6_only() const { return used_ipv6 && !used_ipv4; }
 };
 
 }  // namespace tidemesh::roaming

@@ -112,9 +112,7 @@ class Router::Parts final : babel::Speaker::Listener,
     return table.standing(phone, address).barred() && !presence.has_own_address(phone);
   }
   bool ready() const override { return readiness.ready(); }
-  std::optional<access::LeaseRequest> solicitation(Mac phone) const override {
-    return presence.solicitation(phone);
-  }
+  Use use(Mac phone) const override { return presence.use_of(phone); }
   std::vector<Ipv4> lost(Mac phone) const override;
   std::optional<Mac> holder(Ipv4 address) const override;
   bool routed(Ipv4 address) const override {

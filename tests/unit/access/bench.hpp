@@ -66,7 +66,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   void decline(Mac /*phone*/, Ipv4 ended) override { declined.push_back(ended); }
   bool barred(Mac mac, Ipv4 from) const override { return bars.contains({mac, from}); }
   bool ready() const override { return is_ready; }
-  std::optional<LeaseRequest> solicitation(Mac mac) const override { return {{mac, Kind::commit}}; }
+  Use use(Mac /*phone*/) const override { return in_use; }
   std::vector<Ipv4> lost(Mac mac) const override {
     std::vector<Ipv4> addresses;
     for (const auto& [loser, from] : bars) {
@@ -85,6 +85,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
     return Held{held, std::chrono::floor<Seconds>(ends - context.now)};
   }
 
+  Use in_use;
   bool is_ready = true;
   std::optional<Ipv4> on_offer = address(7);
   std::map<Ipv4, Mac> holders;

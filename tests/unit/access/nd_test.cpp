@@ -77,6 +77,33 @@ TEST_F(NdTest, ARouterThatIsStartingWithdrawsNoPrefix) {
   EXPECT_THAT(wait(1s), IsEmpty());
 }
 
+TEST_F(NdTest, AnAnswerAsksForThePrefixThatIsInUseOnCredit) {
+  in_use = {.ipv4 = true, .unclaimed = address(9)};
+  hear(answer_solicitation(phone(1)));
+  EXPECT_THAT(requests, IsEmpty());
+  in_use.ipv4 = false;
+  hear(answer_solicitation(phone(1)));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
+}
+
+TEST_F(NdTest, ASolicitationAsksForNothingOnceThePhoneHasSpokenDhcp) {
+  hear(solicit_router(phone(1)));
+  hear(Dhcp{.type = DhcpType::release, .ciaddr = address(9)}.frame());
+  wait(2s);
+  hear(answer_solicitation(phone(1)));
+  EXPECT_THAT(requests, IsEmpty());
+}
+
+TEST_F(NdTest, APhoneWithIpv4IsLeftToRenewByDhcp) {
+  lease(phone(1), address(9), 10s);
+  in_use.ipv4 = true;
+  hear(solicit_router(phone(1)));
+  EXPECT_THAT(requests, IsEmpty());
+  in_use.ipv4 = false;
+  hear(solicit_router(phone(1)));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
+}
+
 TEST_F(NdTest, AdvertisesThePhonesOwnPrefixToItAlone) {
   context.settings.dns6 = {address6(1)};
   context.settings.portal = "https://a";

@@ -110,7 +110,7 @@ class Bench : Engine {
     void decline(Mac phone, Ipv4) override { bench_.leases_.erase(phone); }
     bool barred(Mac, Ipv4) const override { return false; }
     bool ready() const override { return true; }
-    std::optional<access::LeaseRequest> solicitation(Mac) const override { return std::nullopt; }
+    Use use(Mac) const override { return {}; }
     std::vector<Ipv4> lost(Mac) const override { return {}; }
     bool routed(Ipv4) const override { return false; }
     std::optional<Mac> holder(Ipv4 address) const override { return bench_.holder(address); }

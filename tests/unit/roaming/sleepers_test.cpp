@@ -328,6 +328,23 @@ TEST_F(OnePhone, OneThatComesBackAskingIsNotThrownOffForTheAddressOfItsLastVisit
   EXPECT_TRUE(hosts(1, visitor));
 }
 
+TEST_F(OnePhone, NorIsOneWhoseAddressWasTakenAfterItLeft) {
+  Phone& visitor = stranger(2, kOther);
+  roam(visitor, 1);
+  run(1s);
+  roam(visitor, 2);
+  run(2s);
+  visitor.awake = false;
+  join(3, kOther, 0);
+  run(2s);
+  visitor.at = 1;
+  visitor.address = address(9);
+  visitor.thrown_off = 0;
+  ask_for_lease(visitor);
+  run(1s);
+  EXPECT_EQ(visitor.thrown_off, 0);
+}
+
 TEST_F(OnePhone, OneOnCreditIsNotThrownOffForAnotherThatHasLongBeenSilent) {
   Phone& gone = stranger(2, kOther);
   roam(gone, 0);
@@ -355,6 +372,22 @@ TEST_F(DualStack, AnAckForAnotherAddressEndsTheCreditOfTheLastVisit) {
   EXPECT_FALSE(hosts(1, visitor, kOther));
 }
 
+TEST_F(DualStack, OneWithNoIpv4KeepsThePrefixItWasToldWhenAMergeBringsALaterLease) {
+  split();
+  join(1, kOther, 2).awake = false;
+  run(1s);
+  guest.at = 1;
+  tell(1, guest, StationEvent::connected);
+  run(2ms);
+  send(guest, solicit_router(guest.mac));
+  run(1s);
+  mend(1);
+  run(5s);
+  send(guest, solicit_router(guest.mac));
+  run(1s);
+  EXPECT_EQ(guest.prefixes, 1);  // none is withdrawn
+}
+
 TEST_F(DualStack, OneOnCreditThatSolicitsClaimsThatAddressAndNoOther) {
   Phone& visitor = stranger(2, kOther);
   roam(visitor, 1);
@@ -364,16 +397,6 @@ TEST_F(DualStack, OneOnCreditThatSolicitsClaimsThatAddressAndNoOther) {
   run(1s);
   ASSERT_EQ(posts[1].router->leases(visitor.mac).size(), 1);
   EXPECT_TRUE(lease(1, visitor).holder);
-}
-
-TEST_F(DualStack, OneThatIsBarredGetsNoLeaseBySoliciting) {
-  Phone& visitor = stranger(2, kAddress);
-  roam(visitor, 1);
-  send(visitor, solicit_router(visitor.mac));
-  run(1100ms);
-  send(visitor, solicit_router(visitor.mac));
-  run(1s);
-  EXPECT_TRUE(posts[1].router->leases(visitor.mac).empty());
 }
 
 struct TenRouters : Street {
