@@ -84,6 +84,7 @@ class Claims:
         for advert in record.adverts:  # A dual-stack phone that answers a router's probe is renewed too.
             if advert.valid_s >= tentative_s - 1 and record.kinds[advert.phone] == "DualStack" and not any(
                     advert.t + advert.valid_s < claim.lasts_until(advert.t) + ROUNDING_S
+                    and truth.met(claim.router, advert.router, min(claim.t, advert.t), advert.t) < math.inf
                     for claim in self.of(advert.address, advert.phone, advert.t + 1)):
                 self._add(advert.address, Sight(advert.t, advert.phone, "advertised", advert.router),
                           advert.t + advert.valid_s, advert.valid_s > tentative_s + ROUNDING_S)

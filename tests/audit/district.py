@@ -160,11 +160,13 @@ class District:
 
     @contextlib.contextmanager
     def slowed(self, numbers: list[int]) -> Iterator[None]:
-        """No fault is noted, so a slow router is excused nothing."""
+        """No fault is noted, so a slow router has no more time than is promised."""
+        began = self.now()
         pids = [str(self.routers[number].daemon.pid) for number in numbers]
         with subprocess.Popen([sys.executable, Path(__file__).with_name("brake.py"), *pids],
                               stdin=subprocess.PIPE):
             yield
+        self.record.crawls.append((began, self.now()))
 
     @contextlib.contextmanager
     def narrowed(self) -> Iterator[None]:

@@ -182,9 +182,10 @@ class Record:
     twins: list[Spell] = field(default_factory=list)  # on a second phone
     stale: list[Spell] = field(default_factory=list)  # in its list of stations
     calls: list[Call] = field(default_factory=list)
+    jams: list[tuple[float, float]] = field(default_factory=list)  # from and until when links were full
+    crawls: list[tuple[float, float]] = field(default_factory=list)  # likewise, when routers were slowed
     acts: list[tuple[float, str]] = field(default_factory=list)  # each with its start
     relaunches: list[Relaunch] = field(default_factory=list)
-    jams: list[tuple[float, float]] = field(default_factory=list)  # from and until when links were full
 
     @property
     def pool_size(self) -> int:

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from .checks import judge
-from .record import INTERNET, Call, Fault, Probe, Record, Sight, Spell
+from .record import INTERNET, Advert, Call, Fault, Probe, Record, Sight, Spell
 from .samples import A, B, C, D, E, FIRM, TENTATIVE, ack, correct, firm_row, nak, probe, promenade, said, seen
 
 
@@ -352,3 +352,65 @@ def test_a_loser_has_the_time_of_a_merge_even_where_the_winner_renews(told: int)
     seen(Sight(46, 3, "associated", 10), Sight(51, 2, "left", 5), Sight(51.1, 2, "associated", 10),
          ack(51.2, 2, 10, C, FIRM), nak(told, 3, 10, C), without=71)(record)
     assert fails("conflict_settled.loser_told", record) == (told == 62)
+
+
+@pytest.mark.parametrize("cut, lost, excused", [(49.4, 51.9, True), (49.4, 52.1, False), (49.2, 51.9, False)])
+def test_a_merge_is_overheard_across_a_cut_that_is_not_yet_noticed(cut: float, lost: float,
+                                                                   excused: bool) -> None:
+    record = correct()
+    record.faults.append(Fault(cut, "cut", 5, 6))
+    record.probes = [probe(t, 0, 2, 1, 5, t != lost) for t in (49, 50.5, lost)]
+    assert fails("roam_reached.probe", record) != excused
+
+
+@pytest.mark.parametrize("squatter_at, excused", [(11, True), (8, False)])
+def test_a_merge_brings_a_squatters_location_only_from_the_far_side(squatter_at: int, excused: bool) -> None:
+    record = correct()
+    record.probes = [Probe(45, 4, INTERNET, squatter_at, INTERNET, forbidden="as another", alias=A),
+                     *(probe(t, INTERNET, 0, 0, 1, t != 50.5) for t in (49, 50.5, 51))]
+    assert fails("roam_reached.probe", record) != excused
+
+
+@pytest.mark.parametrize("came_back, excused", [(42.2, True), (42, False)])
+def test_a_router_clears_a_phone_only_once_it_can_know_that_it_has_gone(came_back: float,
+                                                                        excused: bool) -> None:
+    record = correct()
+    seen(Sight(31, 0, "left", 1), Sight(31.1, 0, "associated", 11), Sight(came_back, 0, "left", 11),
+         Sight(came_back + 0.1, 0, "associated", 2), Sight(45, 0, "left", 2), Sight(45.1, 0, "associated", 1),
+         Sight(45.2, 0, "deauth", 1, A))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("judge, lease_s, excused", [
+    (5, TENTATIVE, True), (5, FIRM, False), (10, TENTATIVE, False)])
+def test_a_release_that_is_unheard_of_ends_nothing(judge: int, lease_s: int, excused: bool) -> None:
+    record = correct()
+    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "released", 11, D), ack(42, 5, 11, D, TENTATIVE),
+         ack(44, 5, judge, D, lease_s), Sight(51, 5, "deauth", judge, D))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("advertised_at, excused", [(5, True), (10, False)])
+def test_an_advertisement_across_a_split_shows_a_claim_of_its_own(advertised_at: int, excused: bool) -> None:
+    record = correct()
+    record.kinds = ["Phone"] * 4 + ["DualStack", "Phone"]
+    record.adverts = [Advert(34, 4, advertised_at, D, FIRM, 75, "")]
+    seen(ack(33, 4, 11, D, FIRM), Sight(37, 4, "released", 11, D), ack(42, 5, 11, D, TENTATIVE),
+         nak(51, 5, 11, D))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("slow, waited_s", itertools.product([False, True], [9, 10]))
+def test_slow_routers_have_the_promised_time_to_serve(slow: bool, waited_s: int) -> None:
+    record = correct()
+    record.crawls = [(60, 75)] * slow
+    seen(*(Sight(62 + t, 4, "asked", 3) for t in range(waited_s + 1)))(record)
+    assert fails("small_fragment.served", record) != (slow and waited_s < 10)
+
+
+@pytest.mark.parametrize("slow, lost", itertools.product([False, True], [74.9, 75.1]))
+def test_slow_routers_have_ten_seconds_to_miss_a_twin(slow: bool, lost: float) -> None:
+    record = correct()
+    record.crawls, record.twins = [(60, 75)] * slow, [Spell(62, 65, 0, 8)]
+    record.probes = [probe(lost, INTERNET, 0, 0, 1, False)]
+    assert fails("roam_reached.probe", record) != (slow and lost < 75)

@@ -10,6 +10,7 @@ from .record import Fault, Record, Sight
 KNOWN_S, MERGE_S, CATCH_UP_S = 5, 10, 5
 SHORT_PAUSE_S, RESUME_S = 5, 1  # A pause under 5 s earns 1 s.
 NOTICE_S = 0.5  # for a fault that has been noted to take effect
+UNNOTICED_S = 0.7  # An idle link is given up after 0.6 s.
 ENDS = ("kill", "stop")
 UPSTREAM = ("unplug", "plug")
 
@@ -123,6 +124,17 @@ class Truth:
         """Every router was in reach of every other, and past its allowance."""
         return all(len(epoch.fragment[0]) == len(epoch.fragment) and max(epoch.ready) <= start
                    and epoch.merged[0] + MERGE_S <= start for epoch in self.during(start, end))
+
+    def overheard(self, router: int, t: float) -> float:
+        """When a merge last came just beyond a new cut, which lets news through one way until it is noticed."""
+        return max((epoch.t for epoch in self.during(t - MERGE_S, t) if epoch.fault.what == "mend" and any(
+            epoch.merged[other] == epoch.t for other in self.at(epoch.t - UNNOTICED_S).fragment[router])),
+            default=-math.inf)
+
+    def met(self, a: int, b: int, start: float, end: float) -> float:
+        """When two routers were first in one fragment during that time."""
+        return next((max(start, epoch.t) for epoch in self.during(start, end) if b in epoch.fragment[a]),
+                    math.inf)
 
     def _joined(self, a: int, b: int, index: int) -> float:
         """From when two routers are past the allowance for their latest meeting."""

@@ -91,9 +91,14 @@ class Inquiry:
         first, last = (bisect.bisect_left(tables, at, key=lambda table: table.t) for at in (start, end))
         return [table for table in tables[first:last] if table.until <= end]
 
+    def slow(self, start: float, end: float) -> bool:
+        return any(began < end and start < ended for began, ended in self.record.crawls)
+
     def cloned(self, phone: int, t: float) -> bool:
+        """Only its silence shows that a twin has gone. Slow routers have the 10 s of a location conflict."""
         twin = self._twins.get(phone)
-        return bool(twin and twin.t - FLIGHT_S < t < twin.until + ROAM_S)
+        return bool(twin and twin.t - FLIGHT_S < t < twin.until
+                    + (MERGE_S if self.slow(twin.until, twin.until + ROAM_S) else ROAM_S))
 
     def visits(self, phone: int) -> list[Stay]:
         """Where the phone or its twin stood."""
@@ -159,11 +164,13 @@ class Inquiry:
                 or self._back_unawares(claim, hold, judge, t) or self._released_unawares(claim, hold, judge, t)]
 
     def _released_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
-        """Its release was across a split, from this router and from the one that granted the hold."""
+        """Its release was across a split from this router. The hold's grant was too, or is only tentative."""
         grant = hold.acks[0]
-        return claim.ending is not None and grant.t < claim.until and not self._knows_release(claim, judge, t) \
-            and grant.router not in self.truth.at(claim.ending.t).fragment[claim.ending.router] \
-            and not self._knows_release(claim, grant.router, grant.t)
+        if not claim.ending or grant.t >= claim.until or self._knows_release(claim, judge, t):
+            return False
+        heard = self.truth.at(claim.ending.t).fragment[claim.ending.router]
+        return grant.router not in heard and not self._knows_release(claim, grant.router, grant.t) \
+            or judge not in heard and t < claim.until + ROUNDING_S and not self.known_firm(judge, hold, t)
 
     def _knows_release(self, claim: Claim, router: int, t: float) -> bool:
         release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
@@ -192,6 +199,17 @@ class Inquiry:
 
     def has_lost(self, hold: Hold, judge: int, t: float) -> bool:
         return self.named_loser(hold, t + ASKING_S) and bool(self.betters(hold, judge, t))
+
+    def just_merged(self, router: int, t: float) -> bool:
+        """A link is noted as mended just after it has begun to work."""
+        soon = t + FLIGHT_S
+        return t < max(self.truth.at(soon).merged[router], self.truth.overheard(router, soon)) + ROAM_S
+
+    def placed_twice(self, hold: Hold, router: int, t: float) -> bool:
+        """A merge has just brought another station's location for the address. A location names no phone."""
+        return self.just_merged(router, t) and (bool(self.rivals(hold, router, t)) or any(
+            t - self.record.lease_s < probe.t < t and probe.start not in self.truth.at(probe.t).fragment[router]
+            for probe in self._borrowed[hold.address]))
 
     def shares_credit(self, hold: Hold, router: int, t: float, within: float = MERGE_S) -> bool:
         """Its lease is unknown at the router, and another station has lately sent from its address too."""

@@ -12,6 +12,7 @@ from .inquiry import ASKING_S, FLIGHT_S, QUORUM, ROAM_S, Inquiry
 CLEARING_S = 0.15  # for a slow router's command to reach the access point
 DECLINED_S = 600
 SERVED_S = 6  # of the router's healthy time
+PROMISED_S = 10  # the manual's limit, which holds for slow routers
 REST_S = 10  # before an ended lease's address is used again
 OFFERS = 3  # addresses that may be set aside, which no table shows
 ROOMY = 5  # addresses for each row of a table
@@ -108,12 +109,19 @@ def shown_at(case: Inquiry, phone: int, stay: Stay) -> float:
                  if sight.saw == "asked" and sight.t >= stay.start), math.inf)
 
 
+def cleared_by(case: Inquiry, phone: int, left: Stay, back: Stay) -> float:
+    """A router learns late of a phone's leaving if it went across a split, and then waits for up to 2 s."""
+    seen = min((case.truth.met(left.router, stay.router, stay.start, stay.end)
+                for stay in case.holds.stays[phone] if left.end <= stay.start < back.start), default=math.inf)
+    return max(left.end + MERGE_S, seen + ROAM_S + ASKING_S if seen < math.inf else 0)
+
+
 def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     """A router clears a phone that has roamed away from its access point's list, and may cross its return."""
     t, router = deauth.t, deauth.router
     stays = [stay for stay in case.holds.stays[hold.phone] if stay.router == router and stay.start <= t]
     crossed = len(stays) > 1 and t < shown_at(case, hold.phone, stays[-1]) + CLEARING_S \
-        and t < stays[-2].end + MERGE_S
+        and t < cleared_by(case, hold.phone, *stays[-2:])
     # A station that has gone silent may only be asleep.
     return crossed or case.cloned(hold.phone, t) or case.shares_credit(hold, router, t, case.record.lease_s)
 
@@ -228,7 +236,8 @@ def check_service(case: Inquiry) -> None:
     for phone, sights in case.holds.sights.items():
         for asks in ([*run] for asking, run in itertools.groupby(sights, waiting) if asking):
             first, last = asks[0], asks[-1]
-            served = case.truth.healthy_s(last.router, first.t, last.t) < SERVED_S
+            limit = PROMISED_S if case.slow(first.t, last.t) else SERVED_S
+            served = case.truth.healthy_s(last.router, first.t, last.t) < limit
             case.require("small_fragment.served", served or may_be_full(case, first, last), first.t,
                          f"phone {phone} ({last.address}) asked router {last.router} until t={last.t:.2f}")
 

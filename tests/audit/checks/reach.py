@@ -25,7 +25,8 @@ def owed(case: Inquiry, phone: int, t: float) -> bool:
     if case.has_lost(hold, stay.router, t) or case.shares_credit(hold, stay.router, t):
         return False
     # A link is noted as mended just after it has begun to work.
-    merging = t < case.truth.at(t + CROSSING_S).merged[stay.router] + MERGE_S
+    merging = t < case.truth.at(t + CROSSING_S).merged[stay.router] + MERGE_S \
+        or case.just_merged(stay.router, t)
     return not (merging and placed_across(case, hold, stay, t) or in_dispute(case, hold, stay, t))
 
 
@@ -33,8 +34,7 @@ def in_dispute(case: Inquiry, hold: Hold, stay: Stay, t: float) -> bool:
     """A conflict that the phone may lose has 10 s to be settled, from when it arose at the phone's router."""
     epoch = case.truth.at(t + CROSSING_S)
     if not (betters := case.betters(hold, stay.router, t)):
-        # A merge still brings a second location for the address.
-        return t < epoch.merged[stay.router] + ROAM_S and bool(case.rivals(hold, stay.router, t))
+        return case.placed_twice(hold, stay.router, t)
     arose = max(hold.start, epoch.merged[stay.router], epoch.woke[stay.router],
                 *(min(claim.t for claim in betters if claim.phone == rival.phone) for rival in betters))
     return t < (arose if case.known(stay.router, hold, t) else max(arose, stay.start)) + MERGE_S
