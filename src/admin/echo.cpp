@@ -1,13 +1,13 @@
 #include "admin/echo.hpp"
 
-#include "admin/rows.hpp"
+#include "admin/pages.hpp"
 
 namespace tidemesh::admin {
 namespace {
 
 constexpr size_t kPageRoom = Channels::kMaxMessage - 10;
 // Rows of about this many bytes fill a page.
-constexpr size_t kPageWorth = 4000;
+constexpr size_t kPageWorth = 5000;
 // Ethernet, IPv6, UDP, Babel's header and MAC, and ours.
 constexpr size_t kFrameHeaders = 120;
 // If a neighbour has lost the question with its link, the rows that others gave must not wait for it.

@@ -35,16 +35,10 @@ struct Row {
   std::optional<Health> health;  // none if a neighbour speaks for a router that it has lost
   uint32_t seconds = 0;          // since it started, or was lost
   std::vector<Link> links;
-  auto fields() { return std::tie(hardware, name, position, health, seconds, links); }
+  auto fields() { return std::tie(position, health, name, links); }  // after the two numbers
 };
 
-// Rows travel encoded, so a router passes on fields that only a later release knows.
 Buffer encode_row(const Row& row);
 std::optional<Row> decode_row(Bytes bytes);
-
-// Takes from the back of `rows` as many as fit in `room` bytes when compressed, and at least one.
-Buffer pack_rows(std::vector<Buffer>& rows, size_t room);
-// Gives none if the page is damaged.
-std::vector<Buffer> unpack_rows(Bytes page);
 
 }  // namespace tidemesh::admin

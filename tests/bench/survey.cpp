@@ -1,5 +1,5 @@
 // Measures `tidemeshctl routers` and `topology` on the links of a generated district, in virtual time.
-// Usage: bench_survey ROUTERS [SEED]
+// Usage: bench_survey ROUTERS [SEED [MOST_DAYS_UP]]
 
 #include <fmt/format.h>
 
@@ -24,7 +24,6 @@ LinkBytes unicast_bytes_during(AdminNet& net, const std::function<void()>& work)
 }
 
 void measure(AdminNet& net, size_t asker, bool links) {
-  net.run(30s);
   const Time start = net.now();
   LinkBytes bytes = unicast_bytes_during(net, [&] { survey_from(net, asker, links); });
   const Duration took = net.now() - start;
@@ -34,16 +33,14 @@ void measure(AdminNet& net, size_t asker, bool links) {
   std::ranges::sort(sorted);
   const admin::DistrictView& view = net[asker].admin.survey.view();
   const size_t rows = view.rows.size();
-  const Time asked = view.asked;
-  while (net[asker].admin.survey.refresh(net.now(), links)) net.run(100ms);
   fmt::print(
       "{:<8} from {:<5} {} rows in {:.2f} s; bytes on the median link {}, on the busiest {} ({:.2f}% of 5 "
-      "s); not repeated for {:.1f} s\n",
+      "s)\n",
       links ? "topology" : "routers", asker, rows, took / 1.0s, sorted[sorted.size() / 2], sorted.back(),
-      sorted.back() * 100.0 / (5 * 250'000), (net.now() - asked) / 1.0s);
+      sorted.back() * 100.0 / (5 * 250'000));
 }
 
-void run(uint32_t routers, uint64_t seed) {
+void run(uint32_t routers, uint64_t seed, uint32_t days) {
   const lab::Scenario scenario =
       lab::generate({.workload = "day", .routers = routers, .phones = 1, .seed = seed});
   AdminNet net(routers, seed);
@@ -52,7 +49,9 @@ void run(uint32_t routers, uint64_t seed) {
     Settings settings = named_settings(i);
     settings.position =
         Position::at(53.5 + scenario.routers[i].y / 111'000, 9.9 + scenario.routers[i].x / 66'000);
-    net.start(i, settings, random.below(1 << 24));
+    // Rows compress less when each router has been up for a different time.
+    const Seconds uptime(random.below(days * 86400 + 1));
+    net.start(i, settings, random.below(1 << 24), uptime);
     net[i].phones = random.below(100);
   }
   for (const lab::LinkSpec& link : scenario.links) {
@@ -60,6 +59,7 @@ void run(uint32_t routers, uint64_t seed) {
     for (const int end : {0, 1}) net.wire(link.ends[end], link.ends[1 - end]).loss = link.loss[end];
   }
   net.lazy = true;
+  net.run(30s);
   const auto westmost = std::ranges::min_element(scenario.routers, {}, &lab::RouterSpec::x);
   for (const size_t asker : {size_t{westmost->id}, size_t{random.below(routers)}}) {
     for (const bool links : {false, true}) measure(net, asker, links);
@@ -70,8 +70,9 @@ void run(uint32_t routers, uint64_t seed) {
 }  // namespace tidemesh::test
 
 int main(int argc, char** argv) try {
-  if (argc < 2) return std::fputs("Usage: bench_survey ROUTERS [SEED]\n", stderr), 2;
-  tidemesh::test::run(std::stoi(argv[1]), argc > 2 ? std::stoi(argv[2]) : 1);
+  if (argc < 2) return std::fputs("Usage: bench_survey ROUTERS [SEED [MOST_DAYS_UP]]\n", stderr), 2;
+  tidemesh::test::run(std::stoi(argv[1]), argc > 2 ? std::stoi(argv[2]) : 1,
+                      argc > 3 ? std::stoi(argv[3]) : 30);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "bench_survey: %s\n", error.what());
   return 1;

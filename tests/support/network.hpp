@@ -124,11 +124,12 @@ class Network {
   void mend(size_t a, size_t b) { wire(a, b).up = wire(b, a).up = true; }
 
   // Starts or restarts a router, with a new RouterId and interface 0 up.
-  void start(size_t i, const Settings& settings = default_settings(), std::optional<uint64_t> hardware = {}) {
+  void start(size_t i, const Settings& settings = default_settings(), std::optional<uint64_t> hardware = {},
+             Duration uptime = {}) {
     Key entropy{};
     for (uint8_t& byte : entropy) byte = random_.next();
     const RouterId id{hardware.value_or(i + 1) << 40 | random_.below(uint64_t{1} << 40)};
-    routers_[i].life = std::make_unique<Life>(settings, id, random_.next(), now_, entropy);
+    routers_[i].life = std::make_unique<Life>(settings, id, random_.next(), now_ - uptime, entropy);
     (*this)[i].speaker.on_interface(0, address_of(i));
   }
   void kill(size_t i) { routers_[i].life.reset(); }

@@ -1,3 +1,4 @@
+#include "admin/pages.hpp"
 #include "unit/admin/town.hpp"
 
 namespace tidemesh::test {
@@ -74,7 +75,7 @@ TEST(Rows, PagesFitAndADamagedOneGivesNothing) {
   Random random(1);
   std::vector<Buffer> rows(300);
   for (Buffer& row : rows)
-    std::generate_n(std::back_inserter(row), 1 + random.below(600), [&] { return random.next(); });
+    std::generate_n(std::back_inserter(row), 1 + random.below(admin::kMaxRow), [&] { return random.next(); });
   std::vector<Buffer> unpacked;
   for (std::vector<Buffer> left = rows; !left.empty();) {
     const Buffer page = admin::pack_rows(left, 1080);
@@ -83,6 +84,20 @@ TEST(Rows, PagesFitAndADamagedOneGivesNothing) {
     EXPECT_THAT(admin::unpack_rows(Bytes(page).first(page.size() / 2)), testing::IsEmpty());
   }
   EXPECT_THAT(unpacked, testing::UnorderedElementsAreArray(rows));
+}
+
+// A survey of 1,200 routers may take 12.5 kB of a link, and a tenth of that goes on headers.
+TEST(Rows, TakeUnderTenBytesEachThoughNoTwoRoutersStartedTogether) {
+  Random random(1);
+  std::vector<Buffer> rows;
+  for (size_t i = 0; i < 1200; ++i) {
+    const admin::Health health{"0.3.0", {0x9f21c4}, "", true, false, {}, uint32_t(random.below(100))};
+    rows.push_back(admin::encode_row({uint32_t(random.below(1 << 24)), named_settings(i).name, std::nullopt,
+                                      health, uint32_t(random.below(30 * 86400))}));
+  }
+  size_t bytes = 0;
+  while (!rows.empty()) bytes += admin::pack_rows(rows, 1080).size();
+  EXPECT_LT(bytes, 11'250);
 }
 
 admin::Trace trace_from(AdminNet& net, size_t router) {
