@@ -33,3 +33,11 @@ said. The netlink back end has phones' routes in the kernel, so it keeps waiting
 During the collapse a third of all CPU time was in one `erase_if`. When a route to a router returned, `HostRoutes` looked through every address that it was holding back, for all
 routers. After a large cut that is tens of thousands of addresses, for each of hundreds of routers. The simulator's daemons take no time, so it never showed there. The addresses are now indexed by router.
 Both changes are in b1c8166, so the last row does not say how much each gave.
+
+## The root queue
+
+Making the queues only when first needed had a second cost, found later. The short audit lost one to three probes, at one instant, on one healthy link, in 9 of 28 runs. It was mostly just after a
+router had died, and its traffic had moved to a link that had never had to queue. The first guess was a false alarm on a lossy link, but no log showed one, and both directions lost together.
+The kernel stops an interface's queues while it changes the root, for a grace period, and drops what is sent meanwhile.
+
+The root is now made when the daemon takes up the interface (cd33351), and only the classes wait until they are needed. That is one request for each interface, where f2ef619 made four for each neighbour. The next 84 runs lost no probe in that way.
