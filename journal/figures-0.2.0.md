@@ -16,7 +16,7 @@ tuned to. Misses are in **bold**, and a dash means no samples. [report.md](../do
 [pacing](../docs/pacing.md) serves first, so on a full link a phone in mid-download would wait longer.
 
 Other pages have the [comparison with babeld, BIRD and the baseline](../docs/comparison.md), and the runs on
-[several machines](../docs/several-machines.md#figures), with real power cuts and 2,400 routers.
+[several machines](#on-several-machines), with real power cuts and 2,400 routers.
 
 ## Real processes
 
@@ -144,3 +144,48 @@ No valid run of a generated workload broke one at 7b659db, short of the limit on
 | `arrivals` on four 8-core machines, which are too few | Four runs were void, and three of them [broke checks](several-machines.md). |
 
 The [explorer's](../docs/promises.md#known-failures) and the [audit's](independent-check.md#runs) failures have their own lists.
+
+## On several machines
+
+The code is 7b659db. Each machine is a virtual one with 8 AMD EPYC (Zen 5) cores, and their traffic passes through tunnels
+in user space. Each figure is one run, and every run is listed. Misses are in **bold**, and a dash means no samples.
+
+### Workloads
+
+1,200 routers on eight machines, 2.2 to 2.8 ms apart there and back, with `--full-probes 2000`. The machine that fails is
+`fail --machines 8 --stretch 3 --at 25`. No run had a loop.
+
+| Workload | Promises | Handover, p99 | Hard handover, p99 | Reroute, p99 | Lease known, max | Control share, steady | Memory, max | CPU, max |
+|---|---|---|---|---|---|---|---|---|
+| `ferry --seed 801` | held | 36 ms | 0.35 s | – | 1.2 s | 5.4% | 8.8 MB | 1.7% |
+| The same, a machine cut off | held | 37 ms | 0.68 s | – | 1.3 s | 8.0% | 8.8 MB | **2.1%** |
+| The same, a machine lost | held | 34 ms | 0.25 s | – | 1.04 s | 7.4% | 8.8 MB | 1.9% |
+| `storm --seed 702` | held | 35 ms | **1.4 s** | **1.1 s** | 1.1 s | 11.6% | 8.8 MB | 1.9% |
+| `storm --seed 802` | held | 44 ms | **1.3 s** | 1.00 s | 1.1 s | 10.3% | 8.9 MB | **2.2%** |
+| `storm --seed 803` | held | 40 ms | **1.6 s** | 0.92 s | 1.10 s | 11.3% | 9.1 MB | **2.3%** |
+| `storm --seed 804` | held | 30 ms | **1.4 s** | **1.2 s** | 1.2 s | 10.4% | 8.8 MB | **2.01%** |
+| `day --seconds 60 --seed 805` | held | 35 ms | **1.03 s** | 0.70 s | 1.08 s | **9.6%** | 8.5 MB | 1.97% |
+| `arrivals --seed 806` | held | 34 ms | 0.41 s | – | 1.2 s | 13.6% | 9.2 MB | **3.5%** |
+| `split --cut-seconds 30 --seed 807` | void | 34 ms | 0.33 s | – | 1.2 s | **7.3%** | 8.8 MB | **2.3%** |
+| `split --seed 810` | void | 39 ms | 0.37 s | 0 ms | 1.2 s | **7.3%** | 9.6 MB | 1.9% |
+| `split --cut-seconds 30 --seed 811`, 12 machines | held | 37 ms | 0.76 s | – | 1.2 s | **7.5%** | 9.0 MB | **2.4%** |
+| `ferry --routers 2400 --phones 120000 --seed 808`, 16 machines | held | 36 ms | 0.33 s | – | 1.3 s | 8.4% | 12.3 MB | **3.1%** |
+
+The splits on eight machines are void: in one second a daemon waited for a core for 512 ms in the first, and 749 ms in the second, against a
+limit of 500. Neither broke a promise. The 30 s one merged in 4.1 s, and its tables were equal in 5.2 s. The 20-minute one
+took 4.2 s and 9.7 s. On 12 machines the 30 s split is valid, with 3.7 s and 5.2 s.
+
+In `arrivals`, DHCP took 172 ms at p99. [Misses](#misses) says what is known of the misses.
+
+### After a real power cut
+
+`arrivals` with 1,200 routers on four machines, cut about 25 s into the run. A machine's 300 routers share one ext4 disk,
+and are short of cores during the rush, so these runs test only what was saved. The cut killed every process and dropped
+every unsynced write; no 4 kB block was torn.
+
+| Power cut to | Disks | Seed | Leases held | Missing from any table |
+|---|---|---|---|---|
+| The machine with most arrivals | Fast | 821 | 69,416 | 0 |
+| All | Fast | 822 | 69,713 | 0 |
+| All | 200 operations a second, after the warm-up | 823 | 62,007 | 0 |
+| All, with `--drop-syncs` | Fast | 824 | 70,672 | 70,672, as it should be |

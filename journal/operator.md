@@ -15,8 +15,26 @@ The aim was every router's row within 5 s and 1% of any link, which at 2 Mbit/s 
 | Flood the question, and each router answers by routed message | About 60 kB of letters, and as much again in frame headers (reckoned) | Not built |
 | **Echo: answers gather up the tree that the question made, and are compressed together** | 15 kB for `routers`, 45 kB for `topology`, in 0.9 to 1.7 s (`bench_survey 1200`) | Chosen |
 
-So one survey misses the aim over its own 5 s: 1.2% and 3.6%. An id alone takes 4 bytes, a link 6. Coding each row against the last by hand was reckoned at
-the same 12 to 15 bytes that zlib gives, and would have tied every relay to the row's format. What holds is the long run: a result is used again until it has been paid for at 1%.
+That missed the aim over a survey's own 5 s, at 1.2% and 3.6%. What holds is the long run: a result is used again until it has been paid for at 1%.
+
+### A second try
+
+The benchmark had flattered it, since all its routers started together. With a different uptime for each, `routers` took 20.7 kB and `topology` 51 kB.
+Three designs were then tried on the links of `generate day --seed 7`, first in a throwaway model of the pages and the tree.
+
+| Design | `routers` | `topology` | |
+|---|---|---|---|
+| Rows one after another, deflated (56cec4c) | 20.7 kB | 51 kB | zlib spends most of each row on matches for the parts that never differ. |
+| Spread the rows over every neighbour that is nearer the asker | 0 to 36% less, and mostly under 10% (model) | the same | The district's canals have two bridges each, and its western end has one link. No spreading gets round a cut. |
+| Columns by field, with a link's far end as an index into the page | 13.4 kB (model) | 36 kB (model) | Every relay must then know the row's format, so a later release could not add a field. |
+| **Columns by byte, sorted by id, with a Huffman code for each** | 14.1 kB; 9.1 with equal uptimes | 48 kB | Chosen. Rows stay opaque to relays. |
+
+We had guessed that a coding by hand would gain nothing on zlib. It gains a third, and zlib can still do the work if it is handed columns.
+
+`topology` cannot meet the aim from a router with one link. Its 1,200 ids, names, uptimes and positions, and 3,600 links with two qualities each, hold about 18 kB
+of information (reckoned), against 12.5. The last tenth of `routers` would go if uptimes were rounded to minutes. `SINCE` would then jump between surveys and no longer
+match the logs, which is worse for an operator than 1.6 kB at the lowest priority. Sending only what has changed since the asker's last survey would halve a repeated `routers`, and do
+nothing for the first.
 
 The tree is that of first arrival, not the routing tree, so that no router needs to know who its children are.
 

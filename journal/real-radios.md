@@ -87,3 +87,13 @@ OpenWrt's socket belongs to the user `network`, with mode 0770, and the daemon h
 Joining the socket's group needs the group's number before the socket exists, or `CAP_SETGID` for good, which is worth
 more to an attacker. So the daemon keeps `CAP_DAC_OVERRIDE`. As user 0 it owns nearly every file on a router already. The systemd
 unit still withholds it, since Debian's hostapd is root.
+
+## A conflict that did not arise
+
+A trial made its duplicate by having two phones wish for one address in their DISCOVERs, on the two sides of a new split. Now and then one of them got another
+address, and there was no conflict to settle. We first blamed the split's first seconds, in which an address has no steward. That was wrong: with IPv6 off, both
+wishes were granted even with no wait after the cut, and one only took 3.7 s.
+
+The cause is IPv6. A phone that solicits a router, and starts no DHCP for a second, is given a lease as an IPv6-only phone. Its later DISCOVER is offered that one,
+whatever it wishes for. With 3 s between joining and DHCP, neither phone got its wish, though the split was 6 s old. A phone that sends DISCOVER has no lease to lose, so
+the router is left as it is. The radio test makes its conflict from addresses that the phones say they have.

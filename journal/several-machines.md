@@ -42,7 +42,7 @@ Restarting with the phones present would prove little, since a phone that asks f
 not any router remembered. So the second run has no phones. Whole tables would be 90 million entries, so each is compared
 where it is read, and only counts travel.
 
-[The manual](../docs/several-machines.md#after-a-real-power-cut) has the counts at 7b659db. These earlier cuts agree:
+[0.2.0's figures](figures-0.2.0.md#after-a-real-power-cut) have the counts at 7b659db. These earlier cuts agree:
 
 | Power cut to | Machines | Disks | Commit | Leases held | Missing from any table |
 |---|---|---|---|---|---|
