@@ -50,9 +50,10 @@ def _open_requests(record: Record) -> dict[int, list[Sight]]:
                 and asks[-1].asked_t == sight.asked_t \
                 and asks[-1].router == sight.router and sight.t < asks[-1].t + NOTICE_S:
             asks.pop()
-        if sight.saw == "asked":
-            asks.append(sight)
-        elif sight.saw in ("associated", "ack") and record.kinds and record.kinds[sight.phone] in SOLICITORS:
+        kind = record.kinds[sight.phone] if record.kinds else "Phone"
+        if sight.saw == "asked":  # A solicitation names no address.
+            asks.append(sight._replace(afresh=sight.afresh or kind == "Ipv6Only"))
+        elif sight.saw in ("associated", "ack") and kind in SOLICITORS:
             asks.append(sight._replace(afresh=True))
     return requests
 

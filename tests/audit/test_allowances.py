@@ -414,3 +414,21 @@ def test_slow_routers_have_ten_seconds_to_miss_a_twin(slow: bool, lost: float) -
     record.crawls, record.twins = [(60, 75)] * slow, [Spell(62, 65, 0, 8)]
     record.probes = [probe(lost, INTERNET, 0, 0, 1, False)]
     assert fails("roam_reached.probe", record) != (slow and lost < 75)
+
+
+@pytest.mark.parametrize("sender, excused", [(5, True), (6, False)])
+def test_a_phone_that_has_sent_from_an_address_has_named_it(sender: int, excused: bool) -> None:
+    record = correct()
+    record.faults[-2:] = [Fault(30, "cut", 5, 6)]
+    record.probes = [Probe(35.5, sender, INTERNET, 8, INTERNET, forbidden="as another", alias=D)]
+    seen(ack(35, 4, 2, D, TENTATIVE), ack(36, 5, 8, D, TENTATIVE))(record)
+    assert fails("lease_saved.own_share", record) != excused
+
+
+@pytest.mark.parametrize("kind", ["Ipv6Only", "Phone"])
+def test_a_solicitation_with_no_answer_may_leave_a_claim_on_any_address(kind: str) -> None:
+    record = correct()
+    record.kinds = ["Phone"] * 4 + [kind]
+    seen(Sight(64, 4, "asked", 7, D))(record)
+    said(65, 7, firm_row(65, D, 4, 64, 7))(record)
+    assert fails("lease_saved.only_by_request", record) == (kind == "Phone")

@@ -70,10 +70,10 @@ class Inquiry:
         self._named_loser = {(found.address, found.loser): t for t, found in sorted(named, reverse=True)}
         self.upstream_faults = [fault for fault in record.faults if fault.what in UPSTREAM]
         self.sent: dict[int, list[float]] = defaultdict(list)  # when each phone sent a probe
-        self._borrowed: dict[str, list[Probe]] = defaultdict(list)  # the packets that others sent from it
+        self.borrowed: dict[str, list[Probe]] = defaultdict(list)  # the packets that others sent from it
         for probe in record.probes:
             if probe.alias:
-                self._borrowed[probe.alias].append(probe)
+                self.borrowed[probe.alias].append(probe)
             else:
                 self.sent[probe.source].append(probe.t)
         self.listings: dict[int, list[Spell]] = defaultdict(list)
@@ -209,9 +209,9 @@ class Inquiry:
         """A merge has just brought another station's location for the address. A location names no phone."""
         return self.just_merged(router, t) and (bool(self.rivals(hold, router, t)) or any(
             t - self.record.lease_s < probe.t < t and probe.start not in self.truth.at(probe.t).fragment[router]
-            for probe in self._borrowed[hold.address]))
+            for probe in self.borrowed[hold.address]))
 
     def shares_credit(self, hold: Hold, router: int, t: float, within: float = MERGE_S) -> bool:
         """Its lease is unknown at the router, and another station has lately sent from its address too."""
-        return any(t - within < probe.t < t + FLIGHT_S for probe in self._borrowed[hold.address]) \
+        return any(t - within < probe.t < t + FLIGHT_S for probe in self.borrowed[hold.address]) \
             and not self.known(router, hold, t - ROAM_S)

@@ -27,19 +27,21 @@ def is_new(case: Inquiry, ack: Sight) -> bool:
         for claim in case.claims.of(ack.address, ack.phone, ack.t) if claim.t >= ack.asked_t > 0)
 
 
-def brought(ack: Sight) -> bool:
-    return ack.named == ack.address
+def brought(case: Inquiry, ack: Sight) -> bool:
+    """The phone named the address, or has just sent from it, as one with a lease from across a split does."""
+    return ack.named == ack.address or any(probe.source == ack.phone and ack.t - MERGE_S < probe.t < ack.t
+                                           for probe in case.borrowed[ack.address])
 
 
 def on_trust(case: Inquiry, ack: Sight) -> bool:
     """The phone named the address and got it tentatively, while the router that hands it out may be away."""
-    return (brought(ack) or ack.saw != "ack") and not case.firm(ack) \
+    return (brought(case, ack) or ack.saw != "ack") and not case.firm(ack) \
         and not case.truth.whole(ack.asked_t - FLIGHT_S, ack.t + FLIGHT_S)
 
 
 def handed_out(case: Inquiry, ack: Sight) -> bool:
     """The router chose the address, and its fragment had too many free to need those of absent routers."""
-    if ack.saw != "ack" or brought(ack) or not is_new(case, ack):
+    if ack.saw != "ack" or brought(case, ack) or not is_new(case, ack):
         return False
     most = max((len(table.leases) for table in case.readings(ack.router, ack.t - MERGE_S, ack.t)), default=0)
     return 0 < most * ROOMY <= case.record.pool_size and all(
@@ -182,7 +184,8 @@ def check_naks(case: Inquiry) -> None:
     """A small fragment refuses no lease that may be firm. Only a claim that it holds as tentative cannot be."""
     for nak in (sight for sight in case.record.sights if sight.saw == "nak"):
         hold = next((hold for hold in case.holds.of[nak.phone] if hold.ending is nak), None)
-        if not (hold.by_dhcp if hold else brought(nak)) or not case.small(nak.router, nak.asked_t, nak.t):
+        if not (hold.by_dhcp if hold else nak.named == nak.address) \
+                or not case.small(nak.router, nak.asked_t, nak.t):
             continue
         tentative = any(not own.may_be_firm and nak.t < own.lasts_until(nak.t) + ASKING_S
                         for own in case.claims.of(nak.address, nak.phone, nak.t))
