@@ -421,7 +421,7 @@ def test_a_phone_that_has_sent_from_an_address_has_named_it(sender: int, excused
     record = correct()
     record.faults[-2:] = [Fault(30, "cut", 5, 6)]
     record.probes = [Probe(35.5, sender, INTERNET, 8, INTERNET, forbidden="as another", alias=D)]
-    seen(ack(35, 4, 2, D, TENTATIVE), ack(36, 5, 8, D, TENTATIVE))(record)
+    seen(ack(35, 4, 2, D, TENTATIVE), ack(36, 5, 8, D, TENTATIVE), without=41)(record)
     assert fails("lease_saved.own_share", record) != excused
 
 

@@ -20,7 +20,7 @@ def split_in_half(record: Record) -> None:
 def trespass(record: Record) -> None:
     """The pool is nearly empty, yet both halves hand out one address."""
     split_in_half(record)
-    seen(ack(35, 4, 2, D, TENTATIVE), ack(36, 5, 8, D, TENTATIVE))(record)
+    seen(ack(35, 4, 2, D, TENTATIVE), ack(36, 5, 8, D, TENTATIVE), without=41)(record)
 
 
 def disagree(record: Record) -> None:
