@@ -26,6 +26,18 @@ bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& reque
   return false;
 }
 
+// A router that does not know the lease must ask the one that hands out its address, and a fault that parts
+// them starts the deadline again.
+bool cut_from_steward(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
+  const Timeline& timeline = inquiry.timeline;
+  for (RouterIndex other = 0; other < inquiry.scenario.routers.size(); ++other) {
+    if (timeline.together(request.router, other, request.t, request.t) &&
+        !timeline.together(request.router, other, request.t, due))
+      return !knows(inquiry, request.router, hold, request.t);
+  }
+  return false;
+}
+
 // The router may act against the hold: a claim exists that may beat it, and the router has not said that it
 // won.
 bool beaten(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration asked, Duration t) {
@@ -42,17 +54,20 @@ const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
     if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
         !may_lose(inquiry, hold, bid.sight->router, due) &&
         !may_lose(inquiry, hold, bid.sight->router, bid.t - kRest) &&
-        !may_be_offered(inquiry, hold, *bid.sight))
+        !may_be_offered(inquiry, hold, *bid.sight) && !cut_from_steward(inquiry, hold, *bid.sight, due))
       return bid.sight;
   }
   return nullptr;
 }
 
 // A DISCOVER names no address. A router that need not know the lease, or that knows another of the phone's
-// own, cannot tell which it had.
+// own, cannot tell which it had. The phone may take such a router's offer to another.
 bool discovered_anew(const Inquiry& inquiry, const Hold& hold, const Sight& ack) {
-  const Stay* first = inquiry.ledger.stay_at(hold.phone, ack.asked);
-  return !knows(inquiry, first != nullptr ? first->router : ack.router, hold, ack.asked) ||
+  const auto offers_blindly = [&](const Stay& stay) {
+    return stay.begin < ack.t && ack.asked < stay.end &&
+           !knows(inquiry, stay.router, hold, std::max(stay.begin, ack.asked));
+  };
+  return std::ranges::any_of(inquiry.ledger.stays(hold.phone), offers_blindly) ||
          !knows(inquiry, ack.router, hold, ack.t - 1us) ||
          !standing_bids(inquiry, hold.phone, ack.address, ack.router, ack.asked - 1us).empty();
 }
@@ -86,6 +101,21 @@ void check_revocation(Inquiry& inquiry, const Hold& hold, const TableEvent& revo
                   inquiry.router(revoked.router), inquiry.lease(hold));
 }
 
+// The phone has slept since it came, and its router has named it the loser of another address. Nothing shows
+// that it never heard of that claim. It is thrown off once for that.
+bool silent_loser(const Inquiry& inquiry, const Sight& deauth, const Stay& stay) {
+  if (inquiry.ledger.awake_from(deauth.phone, stay.begin) < deauth.t) return false;
+  Duration last = kLongAgo;
+  for (const Sight* sight : inquiry.ledger.sights(deauth.phone)) {
+    if (sight->saw == Saw::deauth && sight->router == deauth.router && sight->t < deauth.t) last = sight->t;
+  }
+  return std::ranges::any_of(inquiry.record.table_events, [&](const TableEvent& event) {
+    return event.kind == EventKind::conflict && event.router == deauth.router &&
+           event.other == deauth.phone && event.address != deauth.address && last < event.t &&
+           event.t <= deauth.t;
+  });
+}
+
 // Being thrown off ends a stay, and so would hide the outage that it causes.
 void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   const Hold* hold = inquiry.ledger.hold_at(sight.phone, sight.t);
@@ -94,7 +124,8 @@ void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   if (hold == nullptr || use == nullptr || inquiry.ledger.cloned(sight.phone, sight.t)) return;
   // An access point that still lists a phone reports nothing of its return, unless it is made to associate
   // again.
-  if (inquiry.ledger.stay_at(sight.phone, sight.t - 1us)->unreported) return;
+  const Stay& stay = *inquiry.ledger.stay_at(sight.phone, sight.t - 1us);
+  if (stay.unreported || silent_loser(inquiry, sight, stay)) return;
   if (!knows(inquiry, sight.router, *hold, since) || !knows(inquiry, sight.router, *hold, sight.t)) return;
   if (beaten(inquiry, *hold, sight.router, since, sight.t)) return;
   inquiry.violate(Check::address_kept, sight.t, "{} deauthenticated {}, with no claim that may beat it",

@@ -129,7 +129,8 @@ Strength rival_strength(const Inquiry& inquiry, const Hold& hold, RouterIndex ro
   const auto add = [&](PhoneIndex phone) {
     if (ledger.identity(phone) == ledger.identity(hold.phone) || (rival != kNone && phone != rival)) return;
     for (const Bid* bid : standing_bids(inquiry, phone, hold.address, router, t)) {
-      if (!superseded(inquiry, *bid, hold) && !forbidden(inquiry, *bid, hold, t)) bids.push_back(bid);
+      const bool outdone = superseded(inquiry, *bid, hold) && knows(inquiry, router, hold, t);
+      if (!outdone && !forbidden(inquiry, *bid, hold, t)) bids.push_back(bid);
     }
   };
   std::ranges::for_each(ledger.users_of(hold.address), add);

@@ -104,8 +104,9 @@ Duration Inquiry::answer_due(const Sight& request, Duration limit) const {
   const auto usable = [&](const Truth::Edge& edge) {
     return timeline.usable_sometime(edge.link, request.t, due);
   };
+  // A link that has only just come up may not have been noticed.
   const auto saves = [&](const Truth::Edge& edge) {
-    return timeline.usable_sometime(edge.link, due - limit / 2, due) &&
+    return timeline.usable_sometime(edge.link, due - limit / 2, due - 1s) &&
            timeline.disk_works(edge.to, request.t, due);
   };
   const auto edges = timeline.edges(request.router);

@@ -84,8 +84,9 @@ void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Du
   inquiry.saw("unanswered");
   if (inquiry.ledger.declines(phone) || inquiry.ledger.cloned(phone, answered)) return;
   for (const Sight* request : requests) {
-    // A server must ignore a REQUEST for another server's offer (RFC 2131 §4.3.2).
-    if (request->asking == Asking::discover && request->address != Ipv4{} &&
+    // A server must ignore a REQUEST for another server's offer (RFC 2131 §4.3.2), and a renewal is sent to
+    // the other server.
+    if (request->asking != Asking::reboot && request->address != Ipv4{} &&
         !inquiry.belongs(request->address, request->router))
       continue;
     Duration due = inquiry.answer_due(*request, limit);
@@ -96,7 +97,7 @@ void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Du
     };
     // A phone whose request for its own address goes unanswered may carry on with it.
     if (due >= answered || std::ranges::count_if(requests, in_time) < kTries) continue;
-    if (inquiry.ledger.use_at(phone, due) == nullptr && explain(inquiry, *request, due)) return;
+    if (inquiry.ledger.use_at(phone, due - 1us) == nullptr && explain(inquiry, *request, due)) return;
   }
 }
 

@@ -83,6 +83,42 @@ TEST(AddressKept, LetsNoLeaseFromADiskBeatOneGrantedAfterItEnded) {
   }
 }
 
+TEST(AddressKept, ExcusesARouterThatKnowsNeitherTheEndingNorTheLaterGrant) {
+  for (const bool healed : {false, true}) {
+    Trial trial(24, split(16, healed ? 25 : 99, 11));
+    trial.acks(10s, 1, 0);
+    trial.sees(17s, 1, 0, Saw::released);
+    trial.acks(30s, 0, 0);
+    trial.sees(45s, 0, 23, Saw::nak);
+    EXPECT_EQ(trial.violations(Check::address_kept), healed);
+  }
+}
+
+TEST(AddressKept, LetsASleeperBeThrownOffOnceForAnotherClaimThatHasLost) {
+  for (const bool asleep : {false, true}) {
+    Trial trial(2, asleep ? R"({"t": 19, "do": "sleep", "phone": 0, "seconds": 30})" : "");
+    trial.acks(10s, 0, 0);
+    trial.record.table_events.push_back({21s, 1, {kAddress.value + 1}, 1, 0, kNone, 0, EventKind::conflict});
+    for (const Duration t : {20s, 24s}) {
+      trial.stands(t, 0, 1);
+      trial.sees(t + 3s, 0, 1, Saw::deauth);
+    }
+    EXPECT_EQ(trial.violations(Check::address_kept), asleep ? 1 : 2);
+  }
+}
+
+TEST(AddressKept, RestartsTheWaitForAnUnknownLeaseWhenRoutersArePartedMeanwhile) {
+  for (const double second_cut : {15, 21}) {
+    Trial trial(6, R"({"t": 1, "do": "cut", "links": [[0, 1]]})"
+                   "\n" +
+                       split(second_cut, 99, 4));
+    trial.acks(10s, 0, 0, 15);
+    trial.stands(20s, 0, 2);
+    trial.sees(20s, 0, 2, Saw::request);
+    EXPECT_EQ(says(trial, "unanswered"), second_cut < 20);
+  }
+}
+
 TEST(AddressKept, ForbidsItsPacketsToAStationWithNoClaim) {
   expect_deadline(17s, [](Duration delivered) {
     Trial trial(12);
