@@ -5,7 +5,8 @@ namespace {
 
 using Kind = LeaseRequest::Kind;
 
-constexpr Duration kExchangeLifetime = 10s;
+// As long as the granter works on a request. An Apple phone repeats a renewal only after a minute.
+constexpr Duration kExchangeLifetime = 16s;
 
 }  // namespace
 

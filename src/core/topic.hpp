@@ -39,6 +39,8 @@ enum class Topic : uint8_t {
   welcome,
   ask_hosting,
   hosting,
+  recall = 56,
+  unused,
   peers = 64,
   // The operator's; docs/admin.md lists their formats.
   parcel = 96,

@@ -74,7 +74,7 @@ void Leasing::on_next_hop_changed(Anchor anchor) {
 void Leasing::on_claim_merged(const Claim& record) {
   const bool owned = readiness_.ready() && ring_.owner(record.address) == context_.id;
   if (owned || (record.ended() && helpers_.store.keeps(record))) helpers_.store.note(record);
-  ownership_.steward.on_claim_merged(*this, record);
+  ownership_.on_claim_merged(*this, record);
 }
 
 std::vector<RouterId> Leasing::nearest_first() const {

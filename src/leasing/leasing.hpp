@@ -38,6 +38,7 @@ class Leasing final : ownership::Environment {
   void on_late(Duration late);
   void on_next_hop_changed(Anchor anchor);
   void on_claim_merged(const Claim& record);
+  void on_claim_freed(const Claim& record) { ownership_.on_claim_freed(record); }
   void on_message(RouterId from, const Message& message) { ownership_.on_message(*this, from, message); }
 
  private:
@@ -57,6 +58,7 @@ class Leasing final : ownership::Environment {
   bool located(Ipv4 address) const override { return table_.location(address).known(); }
   std::vector<RouterId> nearest_first() const override;
   bool unlisted(Mac phone) const override { return helpers_.server.unlisted(phone); }
+  bool saving(Ipv4 address) const override { return helpers_.store.saving(address); }
   bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }
   uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
 

@@ -104,7 +104,8 @@ void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
   // A late answer may have waited at a paused router, so it shows nothing about the time of its ballot.
   ballot->answers.push_back(
       {from, trip <= std::min(kPrompt, mesh_.timeout(*anchor, 0)) ? ballot->number : next_ballot_});
-  mesh_.on_round_trip(*anchor, trip);
+  // The time for which this router was paused says nothing of the path.
+  mesh_.on_round_trip(*anchor, std::max(context_.arrived, ballot->sent) - ballot->sent);
   while (!waiting_.empty() && proved(waiting_.front().first_ballot)) finish_first(true);
   // Nine have answered, but late. Nothing is gained by waiting to ask again.
   if (!waiting_.empty() && ballot->answers.size() == kOthers &&

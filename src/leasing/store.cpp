@@ -60,9 +60,10 @@ void Store::load(Bytes file) {
     record.state = static_cast<Claim::State>(in.u8());
     const Seconds written(in.u32());
     const Seconds until(in.u32());
-    // Release 0.1.0 wrote neither byte, and 0.2.0 the first.
+    // Release 0.1.0 wrote none of these, and 0.2.0 the first byte.
     if (!in.empty()) record.nonce = in.u8();
     if (!in.empty()) record.nonce |= in.u8() << 8;
+    if (record.ended()) record.ended_at = in.empty() ? record.renewed : in.u32();
     if (!in.ok() || record.state > Claim::State::lent ||
         !table::well_formed(record, context_.settings.pool)) {
       context_.count("disk_entries_ignored");
@@ -73,7 +74,6 @@ void Store::load(Bytes file) {
   }
   for (auto& [record, until] : loaded) {
     record.until = epoch_ + until;
-    if (record.ended()) record.ended_at = record.renewed;  // when it ended is not on the disk
     if (record.until > context_.now) {
       keep(record);
     } else if (record.state == Claim::State::lent) {
@@ -88,6 +88,7 @@ void Store::encode(Writer& file, const Claim& record) const {
   entry.u8(static_cast<uint8_t>(record.state));
   entry.u32(std::chrono::floor<Seconds>(context_.now - epoch_).count());
   entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count()).u8(record.nonce).u8(record.nonce >> 8);
+  if (record.ended()) entry.u32(record.ended_at);
   store::write_entry(file, entry.bytes());
 }
 
@@ -106,6 +107,11 @@ void Store::save(const Claim& record, Done done) {
   waiting_.emplace_back(record, std::move(done));
   // Waiting for the end of this batch of inputs lets them share one sync.
   write_within(0s);
+}
+
+bool Store::saving(Ipv4 address) const {
+  const auto claims = [&](const auto& entry) { return entry.first.address == address; };
+  return std::ranges::any_of(waiting_, claims) || std::ranges::any_of(syncing_, claims);
 }
 
 void Store::note(const Claim& record) {

@@ -24,6 +24,8 @@ class Store {
   const std::set<uint32_t>& routers() const { return routers_; }
   const std::string& error() const { return error_; }
   bool keeps(const Claim& record) const { return kept_.contains(record.name()); }
+  // A claim on the address is waiting for its sync.
+  bool saving(Ipv4 address) const;
   // How long a write may take here, and so on a neighbour like this one.
   Duration sync_time() const { return sync_time_.timeout(); }
 

@@ -56,7 +56,9 @@ void Witness::ask(uint32_t number) {
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];
     mesh_.send_routed(witness, encode(Keep{number, search.record, search.record.until - context_.now}));
-    wait = mesh_.timeout(witness, search.tries++ / nearest.size()) + store_.sync_time();
+    // One pause of either router makes the measured round trip seconds long.
+    wait = std::min(mesh_.timeout(witness, search.tries++ / nearest.size()), ownership::kLongestRetry) +
+           store_.sync_time();
   }
   context_.after(search.retry, wait, [=, this] { ask(number); });
 }

@@ -52,7 +52,9 @@ std::optional<RouterId> Borrower::choose(Environment& env, Mac phone,
   std::vector<RouterId> roomy;
   std::optional<RouterId> nearest;
   for (size_t i = 0; i < routers.size() && roomy.size() < kLenders; ++i) {
-    const uint32_t found = among(empty_, routers[i]) ? 0 : vacancies(env, routers[i], phone, grade_);
+    const auto left = left_.find(routers[i]);
+    if (left != left_.end() && left->second > grade_) continue;
+    const uint32_t found = std::max<uint32_t>(vacancies(env, routers[i], phone, grade_), left != left_.end());
     if (found == kRoomy) roomy.push_back(routers[i]);
     if (found > 0 && !nearest) nearest = routers[i];
   }
@@ -69,16 +71,17 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
     borrow_.address.reset();
     waiting_ = true;
     passed_.clear();
-    empty_.clear();
+    left_.clear();
     env.wake(wanted.phone, kAskAgain);
     return !full;
   };
-  if (lender_ && !borrow_.address && !among(passed_, *lender_) && !among(empty_, *lender_))
-    return ask(lender_);
+  const auto left = lender_ ? left_.find(*lender_) : left_.end();
+  const bool empty = left != left_.end() && left->second > grade_;
+  if (lender_ && !borrow_.address && !among(passed_, *lender_) && !empty) return ask(lender_);
   if (!env.keeps(Safeguard::absent_last) && env.ring().stood_in_for_by(env.self(), env.now()).size > 0)
     grade_ = Grade::absent;
-  for (;; empty_.clear(), grade_ = static_cast<Grade>(static_cast<int>(grade_) + 1)) {
-    if (grade_ == Grade::unused && empty_.size() >= kMostRefusals) continue;
+  for (;; grade_ = static_cast<Grade>(static_cast<int>(grade_) + 1)) {
+    if (grade_ == Grade::unused && left_.size() >= kMostRefusals) continue;
     if (!among(passed_, env.self()) && ask(choose(env, wanted.phone, {env.self()}))) return true;
     std::vector<RouterId> others = env.nearest_first();
     std::erase_if(others, [&](RouterId router) { return among(passed_, router); });
@@ -106,8 +109,11 @@ void Borrower::on_loan(Environment& env, const Loan& loan) {
     refused_ = loan.verdict == Loan::Verdict::refused;
     return env.wake(borrow_.phone, kAskAgain);
   }
-  std::vector<RouterId>& list = loan.verdict == Loan::Verdict::refused ? empty_ : passed_;
-  if (!among(list, *lender_)) list.push_back(*lender_);
+  if (loan.verdict == Loan::Verdict::refused) {
+    left_[*lender_] = loan.left > grade_ ? loan.left : Grade::none;
+  } else if (!among(passed_, *lender_)) {
+    passed_.push_back(*lender_);
+  }
   waiting_ = false;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "ownership/environment.hpp"
 
 namespace tidemesh::ownership {
@@ -40,7 +42,7 @@ class Borrower {
 
   auto fields() {
     return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, refused_, put_off_,
-                    grade_, empty_, passed_);
+                    grade_, left_, passed_);
   }
 
  private:
@@ -58,8 +60,8 @@ class Borrower {
   bool put_off_ = false;
   Grade grade_ = Grade::unused;
   // At most one entry for each router.
-  std::vector<RouterId> empty_;   // they have no address of that grade
-  std::vector<RouterId> passed_;  // they were silent or not ready, which says nothing of their addresses
+  std::map<RouterId, Grade> left_;  // they have refused, and this is the best grade that each has
+  std::vector<RouterId> passed_;    // they were silent or not ready, which says nothing of their addresses
 };
 
 }  // namespace tidemesh::ownership

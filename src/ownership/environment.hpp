@@ -15,6 +15,7 @@ inline constexpr Duration kLongestRetry = 1s;
 enum class Safeguard : uint8_t {
   reservation,      // a steward lends an address to one phone at a time
   saved_loan,       // a loan is on the steward's disk before the borrower hears of it
+  unused_only,      // a borrower gives up no loan that it has used, or may yet
   no_consent,       // a steward that does not answer has lent nothing
   introduction,     // a router that starts takes its arc over from those before it
   wariness,         // a router that has restarted uses its own arc last
@@ -46,6 +47,7 @@ class Environment {
   virtual bool located(Ipv4 address) const = 0;
   virtual std::vector<RouterId> nearest_first() const = 0;  // the other routers in reach
   virtual bool unlisted(Mac phone) const = 0;               // by an access point that lists others
+  virtual bool saving(Ipv4 address) const = 0;              // a record of it is on its way to the disk
   virtual bool quorum_in_reach() const = 0;
   virtual uint32_t random(uint32_t bound) = 0;
 

@@ -144,6 +144,19 @@ void Granter::on_message(Environment& env, RouterId from, const Loan& loan) {
   advance(env, *exchange);
 }
 
+// A claim that an earlier run saved is in the table by the time that this one is ready.
+void Granter::on_message(Environment& env, RouterId from, const Recall& recall) const {
+  const Reservation& loan = recall.loan;
+  if (!env.ready() || !env.ring().contains(loan.address)) return;
+  const auto follows = [&](const Claim& record) {
+    return record.phone == loan.phone && record.renewed >= loan.stamp &&
+           (record.nonce == loan.nonce || !record.ended());
+  };
+  const bool used = busy(loan.phone) || env.saving(loan.address) ||
+                    std::ranges::any_of(env.claims_at(loan.address), follows);
+  if (!used || !env.keeps(Safeguard::unused_only)) env.send(from, Unused{loan});
+}
+
 void Granter::on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten) {
   Exchange* exchange = find(env, phone, ticket);
   if (exchange == nullptr) return;
@@ -228,7 +241,11 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
     address.reset();
   }
   if (exchange.borrower.waiting_for(address)) return;
-  const Borrow wanted{++next_ticket_, request.phone, nonce_for(env, request, own), address};
+  const Borrow wanted{.ticket = ++next_ticket_,
+                      .phone = request.phone,
+                      .nonce = nonce_for(env, request, own),
+                      .address = address,
+                      .in_use = !request.has_no_lease()};
   if (address) return exchange.borrower.ask_steward(env, wanted);
   if (env.now() < full_until_) return env.wake(request.phone, full_until_ - env.now());
   if (exchange.borrower.ask_anyone(env, wanted)) return;

@@ -28,6 +28,7 @@ class Granter {
   void on_paused(Environment& env);
 
   void on_message(Environment& env, RouterId from, const Loan& loan);
+  void on_message(Environment& env, RouterId from, const Recall& recall) const;
   void on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten);
   void on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved);
   void on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept);

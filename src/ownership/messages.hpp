@@ -18,6 +18,7 @@ enum class Grade : uint8_t {
   unused,  // no record or location is left of them
   spent,   // their last lease has ended, or their owner has just restarted
   absent,  // their owner is out of reach
+  none,
 };
 
 // Asks a steward to set an address aside for a phone.
@@ -28,7 +29,8 @@ struct Borrow {
   uint16_t nonce = 0;           // of the claim that will follow
   std::optional<Ipv4> address;  // nothing: any of `grade`
   Grade grade = Grade::unused;
-  auto fields() { return std::tie(ticket, phone, nonce, address, grade); }
+  bool in_use = false;  // the phone says that it has a lease on `address`
+  auto fields() { return std::tie(ticket, phone, nonce, address, grade, in_use); }
 };
 
 // The steward's answer.
@@ -45,7 +47,8 @@ struct Loan {
   Verdict verdict = Verdict::later;
   Ipv4 address;
   Stamp stamp = 0;
-  auto fields() { return std::tie(ticket, verdict, address, stamp); }
+  Grade left = Grade::none;  // with a refusal of any address: the best that it has
+  auto fields() { return std::tie(ticket, verdict, address, stamp, left); }
 };
 
 // The borrower has not used that loan, and never will.
@@ -65,11 +68,29 @@ struct Introduce {
 // An address that is set aside until the table has a record of that phone and nonce, with that stamp or
 // later.
 struct Reservation {
+  static constexpr uint32_t kNoBorrower = 1 << 24;
   Ipv4 address;
   Mac phone;
   uint16_t nonce = 0;
   Stamp stamp = 0;
-  auto fields() { return std::tie(address, phone, nonce, stamp); }
+  uint32_t borrower = kNoBorrower;  // its hardware address
+  auto fields() { return std::tie(address, phone, nonce, stamp, borrower); }
+  bool operator==(const Reservation&) const = default;
+};
+
+// From a steward that has run short, to the borrower of a loan that is still open. A GiveBack may have been
+// lost, or either router may have restarted.
+struct Recall {
+  static constexpr Topic kTopic = Topic::recall;
+  Reservation loan;
+  auto fields() { return loan.fields(); }
+};
+
+// The answer, if that loan has not been used and never will be.
+struct Unused {
+  static constexpr Topic kTopic = Topic::unused;
+  Reservation loan;
+  auto fields() { return loan.fields(); }
 };
 
 // The sender has left the newcomer's arc to it, apart from these addresses.
@@ -82,6 +103,6 @@ struct Welcome {
   auto fields() { return std::tie(offset, next, successor, reserved); }
 };
 
-using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome>;
+using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused>;
 
 }  // namespace tidemesh::ownership

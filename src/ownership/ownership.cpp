@@ -31,10 +31,35 @@ void Ownership::on_ready(Environment& env) {
   granter.on_ready(env);
 }
 
+// A disk that starts out of reach brings back leases that have run out or been ended, and a firm one would
+// beat the tentative lease that came after it. A router that saw it go says so.
+void Ownership::on_claim_merged(Environment& env, const Claim& record) {
+  steward.on_claim_merged(env, record);
+  const table::ClaimList records = env.claims_at(record.address);
+  if (records.size() < 2) return;
+  for (Claim each : records) {
+    const auto ends_it = [&](const Claim& last) {
+      return last.same_claim(each) && last.renewed >= each.renewed;
+    };
+    if (!each.live(env.now()) || !env.standing(each.phone, each.address).rival ||
+        std::ranges::none_of(freed, ends_it))
+      continue;
+    each.state = Claim::State::released;
+    each.ended_at = std::max(env.stamp(), each.renewed);
+    env.publish(each);
+  }
+}
+
+void Ownership::on_claim_freed(const Claim& record) {
+  if (record.state == Claim::State::tentative) return;
+  if (freed.size() == kRemembered) freed.erase(freed.begin(), freed.begin() + kRemembered / 4);
+  freed.push_back(record);
+}
+
 void Ownership::on_message(Environment& env, RouterId from, const Message& message) {
   std::visit(
       [&]<typename Kind>(const Kind& value) {
-        if constexpr (std::is_same_v<Kind, Loan>) {
+        if constexpr (std::is_same_v<Kind, Loan> || std::is_same_v<Kind, Recall>) {
           granter.on_message(env, from, value);
         } else {
           steward.on_message(env, from, value);

@@ -64,6 +64,11 @@ std::optional<size_t> Ring::find(RouterId id) const {
   return std::nullopt;
 }
 
+std::optional<RouterId> Ring::running(uint32_t hardware) const {
+  const auto seats = seats_of(hardware);
+  return seats.size() == 1 && seats[0].in_reach() ? std::optional(seats[0].id) : std::nullopt;
+}
+
 std::optional<RouterId> Ring::steward(Ipv4 address, Time now) const {
   size_t index = seat_of(address);
   while (seats_[index].absent(now)) index = (index + seats_.size() - 1) % seats_.size();

@@ -39,6 +39,8 @@ class Ring {
   Ipv4 at(Arc arc, uint32_t offset) const { return {first_.value + (arc.first + offset) % size_}; }
 
   bool in_reach(RouterId id) const { return find(id).has_value(); }
+  // The router in reach that has that hardware address, unless there are several.
+  std::optional<RouterId> running(uint32_t hardware) const;
   RouterId owner(Ipv4 address) const { return seats_[seat_of(address)].id; }
   bool owner_in_reach(Ipv4 address) const { return seats_[seat_of(address)].in_reach(); }
   // Nothing while a router that would be steward has only just gone.

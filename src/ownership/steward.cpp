@@ -7,7 +7,7 @@ namespace {
 
 // An arc is handed out twice only if its old steward has heard of none of this many newcomers and one more.
 constexpr size_t kPredecessors = 3;
-constexpr size_t kPage = 48;
+constexpr size_t kPage = 40;
 
 bool fulfils(const Claim& record, const Claim& loan) {
   return record.address == loan.address && record.phone == loan.phone && record.nonce == loan.nonce &&
@@ -27,9 +27,16 @@ Claim loan_of(const Environment& env, const Reservation& reservation) {
           .address = reservation.address,
           .generation = reservation.stamp,
           .renewed = reservation.stamp,
+          .ended_at = reservation.borrower,
           .phone = reservation.phone,
           .state = Claim::State::lent,
           .nonce = reservation.nonce};
+}
+
+Reservation reservation_of(const Claim& record) {
+  const bool lent = record.state == Claim::State::lent;
+  return {record.address, record.phone, record.nonce, record.renewed,
+          lent ? record.ended_at : Reservation::kNoBorrower};
 }
 
 }  // namespace
@@ -51,6 +58,10 @@ void Steward::on_message(Environment& env, RouterId from, const GiveBack& give_b
   end_loans(env, [&](const Lent& lent) { return lent.borrower == from && lent.ticket == give_back.ticket; });
 }
 
+void Steward::on_message(Environment& env, RouterId /*from*/, const Unused& unused) {
+  end_loans(env, [&](const Lent& lent) { return reservation_of(lent.claim) == unused.loan; });
+}
+
 bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone, Stamp since) const {
   return env.keeps(Safeguard::reservation) && std::ranges::any_of(loans_, [&](const Lent& lent) {
            return lent.claim.address == address && lent.claim.phone != phone && lent.claim.renewed >= since &&
@@ -58,18 +69,23 @@ bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone, Stamp si
          });
 }
 
-bool Steward::may_lend(const Environment& env, Ipv4 address, Mac phone) const {
+bool Steward::may_lend(const Environment& env, Ipv4 address, const Borrow& borrow) const {
+  const Mac phone = borrow.phone;
   const table::Standing standing = env.standing(phone, address);
-  // A loan that a split left behind must not hold up a phone that a stand-in has served since.
-  if (standing.wins()) return !reserved(env, address, phone, standing.own->renewed);
-  return !reserved(env, address, phone) && vacant(env, address, phone);
+  // A loan that a split left behind must not hold up a phone that the far side has served. If that loan is
+  // used, there are two leases whatever this steward says.
+  if (standing.wins()) return borrow.in_use || !reserved(env, address, phone, standing.own->renewed);
+  return !reserved(env, address, phone) &&
+         (borrow.in_use ? may_keep(env, address, phone) : vacant(env, address, phone));
 }
 
-std::optional<Ipv4> Steward::draw(Environment& env, Mac phone, Grade grade) const {
+std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade grade) const {
+  const Mac phone = borrow.phone;
   // A phone that walks on in the middle of an exchange must not tie up a second address.
   for (const Lent& lent : loans_) {
     const Ipv4 address = lent.claim.address;
-    if (lent.claim.phone == phone && env.ring().owner(address) == env.self() && may_lend(env, address, phone))
+    if (lent.claim.phone == phone && env.ring().owner(address) == env.self() &&
+        may_lend(env, address, borrow))
       return address;
   }
   if (grade == Grade::unused && env.now() < wary_until_) return std::nullopt;
@@ -84,20 +100,43 @@ std::optional<Ipv4> Steward::draw(Environment& env, Mac phone, Grade grade) cons
 
 void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) {
   const auto same = [&](const Lent& lent) { return lent.borrower == from && lent.ticket == borrow.ticket; };
-  if (const auto lent = std::ranges::find_if(loans_, same); lent != loans_.end()) {
-    if (lent->saved)
-      env.send(from, Loan{lent->ticket, lent->verdict, lent->claim.address, lent->claim.renewed});
-    return;
-  }
+  if (const auto lent = std::ranges::find_if(loans_, same); lent != loans_.end()) return lent->tell(env);
   end_loans(env, [](const Lent& /*lent*/) { return false; });
   if (borrow.address && !env.ring().contains(*borrow.address)) return;
   const bool mine = !borrow.address || env.ring().steward(*borrow.address, env.now()) == env.self();
   if (!env.ready() || !open_ || !mine || loans_.size() >= kMaxLoans)
     return env.send(from, Loan{borrow.ticket, Loan::Verdict::later});
-  const auto address = borrow.address ? borrow.address : draw(env, borrow.phone, borrow.grade);
-  if (!address || !may_lend(env, *address, borrow.phone))
-    return env.send(from, Loan{borrow.ticket, Loan::Verdict::refused});
-  lend(env, from, borrow, *address);
+  Loan refusal{borrow.ticket, Loan::Verdict::refused};
+  if (borrow.address) {
+    if (may_lend(env, *borrow.address, borrow)) return lend(env, from, borrow, *borrow.address);
+  } else {
+    // Routers may remember different absent seats, and so grade an address differently.
+    for (const Grade grade : {borrow.grade, Grade::spent, Grade::absent}) {
+      const auto address = draw(env, borrow, grade);
+      if (address && grade <= borrow.grade) return lend(env, from, borrow, *address);
+      if (address) refusal.left = std::min(refusal.left, grade);
+    }
+  }
+  env.send(from, refusal);
+  if (borrow.address || (refusal.left == Grade::none && tight(env))) recall_a_loan(env, borrow.address);
+}
+
+// One for each refusal, so that a crowd at a full pool only doubles its traffic.
+void Steward::recall_a_loan(Environment& env, std::optional<Ipv4> address) const {
+  std::vector<std::pair<RouterId, Recall>> open;
+  for (const Lent& lent : loans_) {
+    const Reservation loan = reservation_of(lent.claim);
+    const auto borrower = env.ring().running(loan.borrower);
+    if (borrower && address.value_or(loan.address) == loan.address)
+      open.emplace_back(*borrower, Recall{loan});
+  }
+  if (open.empty()) return;
+  const auto& [borrower, recall] = open[env.random(open.size())];
+  env.send(borrower, recall);
+}
+
+void Steward::Lent::tell(Environment& env) const {
+  if (saved) env.send(borrower, Loan{ticket, verdict, claim.address, claim.renewed});
 }
 
 void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address) {
@@ -114,12 +153,12 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
   };
   const bool backed = !borrow.address || env.ring().owner(address) == env.self() ||
                       std::ranges::any_of(loans_, offered) || !env.keeps(Safeguard::generation_zero);
-  const Lent& lent =
-      loans_.emplace_back(Lent{.claim = loan_of(env, {address, borrow.phone, borrow.nonce, stamp}),
-                               .borrower = to,
-                               .ticket = borrow.ticket,
-                               .verdict = backed ? Loan::Verdict::backed : Loan::Verdict::lent,
-                               .saved = false});
+  const Lent& lent = loans_.emplace_back(
+      Lent{.claim = loan_of(env, {address, borrow.phone, borrow.nonce, stamp, to.hardware()}),
+           .borrower = to,
+           .ticket = borrow.ticket,
+           .verdict = backed ? Loan::Verdict::backed : Loan::Verdict::lent,
+           .saved = false});
   // This router's own claim is on this disk before its ACK.
   if (to == env.self() || !env.keeps(Safeguard::saved_loan)) return on_saved(env, lent.claim);
   env.save_loan(lent.claim);
@@ -129,7 +168,7 @@ void Steward::on_saved(Environment& env, const Claim& loan) {
   const auto lent = std::ranges::find(loans_, loan, &Lent::claim);
   if (lent == loans_.end()) return env.forget_loan(loan);
   lent->saved = true;
-  env.send(lent->borrower, Loan{lent->ticket, lent->verdict, loan.address, loan.renewed});
+  lent->tell(env);
 }
 
 void Steward::on_caught_up(Environment& env, bool restarted) {
@@ -158,7 +197,7 @@ void Steward::introduce(Environment& env, bool again) {
     const auto offset = (first ? introductions_.emplace_back(Introduction{to}) : *known).offset;
     if (!offset) continue;
     if (first || again) env.send(to, Introduce{*offset});
-    wait = std::max(wait.value_or(0s), env.timeout(to, repeated_ ? 1 : 0));
+    wait = std::max(wait.value_or(0s), std::min(env.timeout(to, repeated_ ? 1 : 0), kLongestRetry));
   }
   repeated_ = repeated_ || again;
   if (wait) return env.wake(std::nullopt, *wait);
@@ -176,8 +215,7 @@ void Steward::on_message(Environment& env, RouterId from, const Introduce& intro
   for (; offset < arc.size && welcome.reserved.size() < kPage; ++offset) {
     const Ipv4 address = ring.at(arc, offset);
     const auto add = [&](const Claim& claim) {
-      if (welcome.reserved.size() < kPage + kPage / 4)
-        welcome.reserved.push_back({address, claim.phone, claim.nonce, claim.renewed});
+      if (welcome.reserved.size() < kPage + kPage / 4) welcome.reserved.push_back(reservation_of(claim));
     };
     // An older claim has reached the newcomer by the flood.
     const auto winner = table::winner(env.claims_at(address), env.now());

@@ -23,6 +23,7 @@ class Steward {
 
   void on_message(Environment& env, RouterId from, const Borrow& borrow);
   void on_message(Environment& env, RouterId from, const GiveBack& give_back);
+  void on_message(Environment& env, RouterId from, const Unused& unused);
   void on_message(Environment& env, RouterId from, const Introduce& introduce);
   void on_message(Environment& env, RouterId from, const Welcome& welcome);
   // Even if the disk failed, or its arc would be of no use to anyone.
@@ -38,6 +39,7 @@ class Steward {
     Ticket ticket = 0;
     Loan::Verdict verdict = Loan::Verdict::later;
     bool saved = true;
+    void tell(Environment& env) const;
     auto fields() { return std::tie(claim, borrower, ticket, verdict, saved); }
   };
   struct Introduction {
@@ -47,8 +49,9 @@ class Steward {
   };
 
   bool reserved(const Environment& env, Ipv4 address, Mac phone, Stamp since = 0) const;
-  bool may_lend(const Environment& env, Ipv4 address, Mac phone) const;
-  std::optional<Ipv4> draw(Environment& env, Mac phone, Grade grade) const;
+  bool may_lend(const Environment& env, Ipv4 address, const Borrow& borrow) const;
+  std::optional<Ipv4> draw(Environment& env, const Borrow& borrow, Grade grade) const;
+  void recall_a_loan(Environment& env, std::optional<Ipv4> address) const;
   void lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address);
   template <typename Over>
   void end_loans(Environment& env, Over over);

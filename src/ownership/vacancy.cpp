@@ -7,15 +7,23 @@ bool tight(const Environment& env) {
   return 2 * (env.records() + kHeadroom) > env.settings().pool.size();
 }
 
-bool vacant(const Environment& env, Ipv4 address, Mac phone) {
+bool may_keep(const Environment& env, Ipv4 address, Mac phone) {
   // Only in a tight pool is the steward told when a phone that has released its lease asks for it again.
-  const Duration rest = tight(env) ? 0s : std::min<Duration>(kLongestTransit, env.settings().lease / 2);
+  const Duration rest = std::min<Duration>(kLongestTransit, env.settings().lease / 2);
   return std::ranges::none_of(env.claims_at(address), [&](const Claim& record) {
     if (record.until <= env.now()) return false;
-    if (record.state == Claim::State::declined) return true;
-    if (record.phone == phone) return false;
-    return !record.ended() || env.since(record.ended_at) < std::max(rest, table::kRest);
+    if (record.phone == phone) return record.state == Claim::State::declined;
+    return record.live(env.now()) || (record.ended() && !tight(env) && env.since(record.ended_at) < rest);
   });
+}
+
+bool vacant(const Environment& env, Ipv4 address, Mac phone) {
+  const auto rests = [&](const Claim& record) {
+    if (record.until <= env.now()) return false;
+    if (record.state == Claim::State::declined) return true;
+    return record.phone != phone && (!record.ended() || env.since(record.ended_at) < table::kRest);
+  };
+  return may_keep(env, address, phone) && std::ranges::none_of(env.claims_at(address), rests);
 }
 
 bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade) {

@@ -8,7 +8,9 @@ namespace tidemesh::ownership {
 // The pool is so small or so full that a released address may soon go to another phone.
 bool tight(const Environment& env);
 
-// Whether no lease, quarantine or rest keeps the phone from the address.
+// For a phone that is using the address already: no other phone has it, or may get it back unasked.
+bool may_keep(const Environment& env, Ipv4 address, Mac phone);
+// For any other: no lease, quarantine or rest keeps the phone from the address.
 bool vacant(const Environment& env, Ipv4 address, Mac phone);
 bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade);
 

@@ -25,7 +25,7 @@ struct Claim {
   Ipv4 address;
   Stamp generation = 0;  // stamped by the address's steward; 0 if none has backed the claim
   Stamp renewed = 0;     // an ending has that of the last renewal that it ends
-  Stamp ended_at = 0;
+  Stamp ended_at = 0;    // a loan has its borrower's hardware address here
   Mac phone;
   State state = State::tentative;
   // Drawn afresh at each DISCOVER, so that a release which is still on its way cannot end the new lease.

@@ -10,11 +10,12 @@ namespace {
 using namespace tidemesh::model;
 
 const std::map<std::string, Safeguard> kSafeguards{
-    {"reservation", Safeguard::reservation}, {"saved_loan", Safeguard::saved_loan},
-    {"no_consent", Safeguard::no_consent},   {"introduction", Safeguard::introduction},
-    {"wariness", Safeguard::wariness},       {"consultation", Safeguard::consultation},
-    {"fresh_nonce", Safeguard::fresh_nonce}, {"generation_zero", Safeguard::generation_zero},
-    {"last_look", Safeguard::last_look},     {"absent_last", Safeguard::absent_last}};
+    {"reservation", Safeguard::reservation},         {"saved_loan", Safeguard::saved_loan},
+    {"unused_only", Safeguard::unused_only},         {"no_consent", Safeguard::no_consent},
+    {"introduction", Safeguard::introduction},       {"wariness", Safeguard::wariness},
+    {"consultation", Safeguard::consultation},       {"fresh_nonce", Safeguard::fresh_nonce},
+    {"generation_zero", Safeguard::generation_zero}, {"last_look", Safeguard::last_look},
+    {"absent_last", Safeguard::absent_last}};
 
 int run(int count, char** arguments) {
   CLI::App app{"Search every state of the ownership rules within a budget. Exits 1 at a fault."};
@@ -30,6 +31,7 @@ int run(int count, char** arguments) {
   budget("--offers", bounds.budget.offers);
   budget("--releases", bounds.budget.releases);
   budget("--timeouts", bounds.budget.timeouts);
+  budget("--recalls", bounds.budget.recalls);
   budget("--crashes", bounds.budget.crashes);
   budget("--lost-disks", bounds.budget.lost_disks);
   budget("--cuts", bounds.budget.cuts);

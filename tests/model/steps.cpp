@@ -120,6 +120,9 @@ void pass(World& world, const Bounds& bounds, Duration time) {
   for (Index index = 0; index < kRouters; ++index) {
     Turn turn(world, bounds, index);
     table::ClaimList& table = turn.router().table;
+    for (const Claim& record : table) {
+      if (record.until <= world.now) turn.rules().on_claim_freed(record);
+    }
     table.erase(
         std::remove_if(table.begin(), table.end(), [&](const Claim& c) { return c.until <= world.now; }),
         table.end());
@@ -174,9 +177,10 @@ void Steps::of_the_network() const {
     const auto to = world_.running(pending.to);
     const auto from = world_.running(pending.from);
     if (!to || (from ? !world_.joined(*from, *to) : world_.cut_off == to)) continue;
-    static constexpr std::array kMessages{"router {} gets a Borrow", "router {} gets a Loan",
+    static constexpr std::array kMessages{"router {} gets a Borrow",   "router {} gets a Loan",
                                           "router {} gets a GiveBack", "router {} gets an Introduce",
-                                          "router {} gets a Welcome"};
+                                          "router {} gets a Welcome",  "router {} gets a Recall",
+                                          "router {} gets an Unused"};
     static constexpr std::array kOthers{"", "router {} saves a claim", "router {} has a claim witnessed",
                                         "router {} saves a loan"};
     const char* what = pending.kind == Pending::Kind::message ? kMessages.at(pending.message.index())

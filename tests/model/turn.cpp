@@ -77,6 +77,13 @@ table::ClaimList Turn::claims_of(Mac phone) const {
   return select(router_->table, [&](const Claim& record) { return record.phone == phone; });
 }
 
+bool Turn::saving(Ipv4 address) const {
+  return std::ranges::any_of(world_.pending, [&](const auto& pending) {
+    return pending->kind == Pending::Kind::save && pending->to == self() &&
+           pending->record.address == address;
+  });
+}
+
 // Nonces never clash, and every other draw takes the first choice. The search tries each router as the
 // granter.
 uint32_t Turn::random(uint32_t bound) {
@@ -113,6 +120,12 @@ void Turn::note_loan(const Loan& loan) {
 void Turn::send(RouterId to, const ownership::Message& message) {
   const auto* loan = std::get_if<Loan>(&message);
   if (loan != nullptr && loan->verdict >= Loan::Verdict::backed && borrow) note_loan(*loan);
+  if (std::holds_alternative<ownership::Recall>(message)) {
+    if (world_.left.recalls == 0) return;
+    --world_.left.recalls;
+  }
+  if (std::holds_alternative<ownership::Unused>(message))
+    world_.history.forgetful_lent |= world_.history.disk_lost && router_->restarted;
   if (to != self()) {
     if (std::ranges::count(nearest_first(), to) > 0)
       begin({.kind = Pending::Kind::message, .to = to, .message = message});
@@ -173,7 +186,7 @@ void Turn::learn(const Claim& record) {
   const auto kept = [&](const Claim& held) { return held.same_claim(record); };
   if (ring().owner(record.address) == self() || (record.ended() && std::ranges::any_of(router_->disk, kept)))
     write(record);
-  at_once_.emplace_back([=, this] { rules().steward.on_claim_merged(*this, record); });
+  at_once_.emplace_back([=, this] { rules().on_claim_merged(*this, record); });
 }
 
 Phone* Turn::listening(Mac phone) {

@@ -39,6 +39,7 @@ class Turn final : public ownership::Environment {
   bool located(Ipv4 /*address*/) const override { return false; }
   std::vector<RouterId> nearest_first() const override { return ring().predecessors(self(), 2 * kRouters); }
   bool unlisted(Mac /*phone*/) const override { return false; }
+  bool saving(Ipv4 address) const override;
   bool quorum_in_reach() const override { return !nearest_first().empty(); }
   uint32_t random(uint32_t bound) override;
 

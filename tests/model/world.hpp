@@ -24,14 +24,15 @@ struct Budget {
   uint8_t offers = 0;          // of those, how many go by OFFER and REQUEST
   uint8_t releases = 0;
   uint8_t timeouts = 0;  // a short timer fires, however little time has passed
+  uint8_t recalls = 0;   // a steward's Recall is not lost
   uint8_t crashes = 0;
   uint8_t lost_disks = 0;  // a router that has crashed returns with an old or an empty disk
   uint8_t cuts = 0;        // a router is cut off, and may be joined again
   uint8_t waits = 0;       // seconds pass, while messages and news stand still
   uint8_t ages = 0;        // most of a lease passes, once news has reached every router that it can
   auto fields() {
-    return std::tie(requests, stale_requests, offers, releases, timeouts, crashes, lost_disks, cuts, waits,
-                    ages);
+    return std::tie(requests, stale_requests, offers, releases, timeouts, recalls, crashes, lost_disks, cuts,
+                    waits, ages);
   }
 };
 
@@ -100,7 +101,7 @@ struct History {
   bool stand_in_lent = false;  // an absent owner's address went out, for want of any other
   bool stand_in_drew = false;
   bool disk_lost = false;
-  bool forgetful_lent = false;  // so did that of an owner that had lost its disk
+  bool forgetful_lent = false;  // so did one whose owner or last borrower had lost its disk
   uint8_t ever_lent = 0;        // a bit for each address
   uint8_t ever_started = 0;     // and for each router
   auto fields() {

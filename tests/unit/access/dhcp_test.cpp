@@ -139,7 +139,7 @@ TEST_F(DhcpTest, ForgetsARequestThatThePhoneHasGivenUp) {
     EXPECT_THAT(refuse(), IsEmpty());
   }
   say(naming(DhcpType::request, phone(1), address(9)));
-  wait(10s);
+  wait(16s);
   EXPECT_THAT(grant(address(9)), IsEmpty());
 }
 

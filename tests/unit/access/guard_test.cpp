@@ -150,7 +150,7 @@ TEST_F(GuardTest, TablesStopAtTheirBounds) {
   }
   EXPECT_EQ(context.counters["dhcp_offers"], DhcpServer::kMaxExchanges);
   EXPECT_EQ(context.counters["nd_router_advertisements"], Advertiser::kMaxPhones);
-  wait(10s);
+  wait(16s);
   EXPECT_THAT(hear(Dhcp{.type = DhcpType::discover}.frame()), SizeIs(1));
 }
 

@@ -1,0 +1,32 @@
+// Whole routers, whose stewards are asked for addresses that are not simply free.
+#include "../roaming/street.hpp"
+#include "ownership/environment.hpp"
+
+namespace tidemesh::roaming::test {
+namespace {
+
+using Steward = Street;
+
+TEST_F(Steward, APhoneKeepsAnAddressThatAnotherHasDeclined) {
+  const Phone& first = join(1, address(7), 0);
+  send(first, naming(DhcpType::decline, first.mac, first.address).frame());
+  run(ownership::kLongestTransit + 1s);
+  EXPECT_TRUE(hosts(2, join(2, address(7), 2)));
+}
+
+TEST_F(Steward, AnOfferThatAPowerCutLeftOpenIsRecalled) {
+  // At least two of these routers borrow from another.
+  for (uint16_t at = 0; at < 3; ++at) {
+    Phone& gone = stranger(1 + at, address(7 + at));
+    gone.at = at;
+    send(gone, naming(DhcpType::discover, gone.mac, gone.address).frame());
+  }
+  run(1s);
+  cut_power();
+  run(5s);
+  for (uint16_t number = 0; number < 3; ++number)
+    EXPECT_EQ(join(11 + number, address(7 + number), 1).acks, 1);
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming::test
