@@ -151,3 +151,14 @@ def test_a_station_that_makes_up_mac_addresses_locks_no_phone_out(net: Network) 
         point.command("new_sta", honest.mac)
         forge()
         assert honest.ask(DISCOVER).kind == ACK
+
+
+def test_a_tight_pool_lends_a_made_up_mac_address_its_address_for_two_minutes_only(net: Network) -> None:
+    routers = net.line(10, pool="100.64.0.0/20")
+    net.start(*routers)
+    point = AccessPoint(routers[0])
+    honest = quiet_phone(net, "honest", point)
+    made_up = "06:00:00:00:00:01"
+    assert Station(honest, made_up).ask(DISCOVER).kind == ACK
+    (firm,), (brief,) = (point.router.ctl("find", mac) for mac in [honest.mac, made_up])
+    assert firm["state"] == "firm" and brief["state"] == "tentative" and brief["remaining_s"] < 125

@@ -229,3 +229,18 @@ def test_no_mark_on_a_phones_packets_ranks_them_above_the_mesh(net: Network) -> 
         phone.run("ping", "-n", "-c1", "-Q", "0xe0", "-p", b"mark".hex(), address)
         assert monitor.priorities(b"markmark") == {
             phone.mac: 7, host.mesh_radio.mac: 0, border.mesh_radio.mac: 0, host.bssid: 0}
+
+
+def test_rules_routes_and_filters_that_are_flushed_are_back_within_a_second(net: Network) -> None:
+    town = Town(net, 3)
+    town.start()
+    lamppost = town.routers[1]
+    for removal, listing in [("ip rule delete priority 11600", "ip rule"),
+                             ("ip route flush table 116", "ip route show table all"),
+                             ("tc qdisc delete dev br-guest clsact", "tc filter show dev br-guest ingress")]:
+        whole = lamppost.run(listing)
+        lamppost.daemon.send(signal.SIGSTOP)
+        lamppost.run(removal)
+        assert lamppost.run(listing) != whole
+        lamppost.daemon.send(signal.SIGCONT)
+        wait_for(f"the undoing of `{removal}`", lambda: lamppost.run(listing) == whole, timeout=1)
