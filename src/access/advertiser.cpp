@@ -150,7 +150,8 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
   if (phone.withdrawn == held.address || context_.now >= phone.withdrawn_until) phone.withdrawn.reset();
   // The phone may have left before the ACK, and be back with another lease. So it is told once, and then
   // asked.
-  const bool withheld = phone.unheard && phone.last_advertised >= phone.granted_at;
+  const bool withheld =
+      phone.unheard && phone.granted == held.address && phone.last_advertised >= phone.granted_at;
   phone.advertised = held.address;
   phone.last_advertised = context_.now;
   phone.lease_ends = context_.now + held.remaining;

@@ -39,6 +39,7 @@ enum class Topic : uint8_t {
   welcome,
   ask_hosting,
   hosting,
+  outdated_by_last_run,
   recall = 56,
   unused,
   peers = 64,

@@ -106,9 +106,11 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   if (found == contests_.end() || answers_for(hosting.address) != mesh_.find(from)) return;
   Contest& contest = found->second;
   contest.attempts = 0;
-  const Time answered = context_.now - (context_.now - context_.started - hosting.asked) / 2;
+  // The answer may have been given at any time in the round trip.
+  const Duration round_trip = context_.now - context_.started - hosting.asked;
+  const Time answered = context_.now - round_trip / 2;
   const Time there = hosting.silence ? answered - *hosting.silence : Time::min();
-  const bool ignored = there + kInterval / 2 < std::exchange(contest.probed, answered);
+  const bool ignored = there + kInterval / 2 + round_trip < std::exchange(contest.probed, answered);
   contest.ignored = ignored ? std::min(contest.ignored + 1, 2) : 0;
   const bool won =
       !hosting.silence ? !hosting.shared : *here > there && (!contest.yielding || contest.ignored == 2);

@@ -223,15 +223,16 @@ void Handover::on_handed_over(Reader& in) {
 void Handover::on_outdated(const Move& move, Location winner) {
   const bool stranded = winner.anchor != kSelf && !mesh_.next_hop(winner.anchor);
   if (stranded && mesh_.next_hop(move.anchor) && complaints_.try_spend(context_.now)) {
-    tell_origin(Topic::outdated, move, winner.version);
+    const bool own = mesh_.id_of(winner.anchor).hardware() == mesh_.id_of(move.anchor).hardware();
+    tell_origin(own ? Topic::outdated_by_last_run : Topic::outdated, move, winner.version);
   }
 }
 
-void Handover::on_outdated(Reader& in) {
+void Handover::on_outdated(Reader& in, bool by_last_run) {
   const table::Codec codec = table_.start_reading(in);
   const Ipv4 address = codec.read_address(in);
   const table::Stamp version = codec.read_stamp(in);
-  if (in.ok()) on_beaten_(address, version);
+  if (in.ok()) on_beaten_(address, version, by_last_run);
 }
 
 }  // namespace tidemesh::roaming

@@ -20,7 +20,7 @@ using table::Move;
 class Handover {
  public:
   // Told that a location published here has lost to one of this version, which the flood may never bring.
-  using OnBeaten = std::function<void(Ipv4 address, table::Stamp version)>;
+  using OnBeaten = std::function<void(Ipv4 address, table::Stamp version, bool by_last_run)>;
 
   Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
            const babel::Speaker& speaker, OnBeaten on_beaten);
@@ -33,7 +33,7 @@ class Handover {
   void on_handover(mesh::NeighbourId neighbour, Reader& in);
   void on_ask_installed(mesh::NeighbourId neighbour, Reader& in);
   void on_handed_over(Reader& in);
-  void on_outdated(Reader& in);
+  void on_outdated(Reader& in, bool by_last_run);
 
  private:
   struct Notice {

@@ -480,11 +480,22 @@ void Presence::displace(Ipv4 address, table::Stamp version, State state) {
   probe(phone, kAnswerWait);
 }
 
-void Presence::on_displaced(Ipv4 address, table::Stamp version) {
+void Presence::on_displaced(Ipv4 address, table::Stamp version, bool by_last_run) {
   const Location current = table_.location(address);
   if (!guests_.contains(address) || (current.known() && current.anchor == kSelf && current.version > version))
     return;
   const Mac phone = guests_.at(address);
+  // This router started from an old disk, and its last run had a later clock. That is no rival.
+  if (by_last_run) {
+    Station& station = stations_.at(phone);
+    station.where.beaten = std::max(station.where.beaten_at(address), version);
+    station.where.lost = address;
+    // If the table has just taken that location, it cannot take another until it has finished.
+    if (current.anchor == kSelf && !table_.standing(phone, address).barred())
+      return announce(phone, station, address);
+    withdraw(address);
+    return review_within(phone, station, 0s);
+  }
   // An ordinary roam costs no question. A router that knows the phone's claim gives its route to no other.
   const table::Standing standing = table_.standing(phone, address);
   const bool informed = current.anchor < reached_.size() && reached_[current.anchor] &&

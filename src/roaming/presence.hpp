@@ -37,7 +37,9 @@ class Presence : Contests::Stations {
 
   void on_claims_changed(const table::Claim& record);
   // Another router's location for the address has won. `version` is that location's.
-  void on_displaced(Ipv4 address, table::Stamp version);
+  // `by_last_run`: the other is this router, before it started again.
+  void on_displaced(Ipv4 address, table::Stamp version, bool by_last_run);
+  bool earlier_self(Anchor anchor) const;
   // The router was in reach already when it saw what that location says, and so knew who holds the address.
   bool was_in_reach(table::Location location) const;
   void on_rival_route(Ipv4 address, RouterId origin);
@@ -82,7 +84,6 @@ class Presence : Contests::Stations {
   void judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled);
   void move_by_advertisement(Mac phone, Station& station, Ipv4 from, Ipv4 to);
   void welcome(Mac phone, Station& station);
-  bool earlier_self(Anchor anchor) const;
   Time earliest(table::Stamp version) const;
   bool heard_here_last(const Whereabouts& where, Ipv4 address) const;
   void seek(Mac phone, Station& station, Ipv4 address);

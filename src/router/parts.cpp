@@ -50,7 +50,9 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
              [this](Mac phone, Ipv4 address) { presence.on_granted(phone, address); }),
       routes(context, table, flood, mesh, speaker),
       handover(context, table, flood, mesh, speaker,
-               [this](Ipv4 address, table::Stamp version) { presence.on_displaced(address, version); }),
+               [this](Ipv4 address, table::Stamp version, bool by_last_run) {
+                 presence.on_displaced(address, version, by_last_run);
+               }),
       presence(
           context, table, readiness, mesh,
           {routes, handover, server, [this](Mac phone, Ipv4 address) { conflicts.on_use(phone, address); }}),
@@ -178,7 +180,8 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
 void Router::Parts::on_routed(RouterId from, Reader& in) {
   const auto topic = static_cast<Topic>(in.u8());
   if (topic == Topic::handed_over) return handover.on_handed_over(in);
-  if (topic == Topic::outdated) return handover.on_outdated(in);
+  if (topic == Topic::outdated || topic == Topic::outdated_by_last_run)
+    return handover.on_outdated(in, topic != Topic::outdated);
   const auto takes = [&](auto&... parts) { return (dispatch(parts, from, topic, in) || ...); };
   if (!takes(quorum, witness, leases, presence.contests(), server))
     context.count(in.ok() ? "unknown_messages" : "malformed_messages");
@@ -209,7 +212,8 @@ void Router::Parts::on_claim_freed(const Claim& record) {
 
 void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Location after) {
   const bool ours = after.known() && after.anchor == kSelf;
-  if (before.known() && before.anchor == kSelf && !ours) presence.on_displaced(address, after.version);
+  if (before.known() && before.anchor == kSelf && !ours)
+    presence.on_displaced(address, after.version, after.known() && presence.earlier_self(after.anchor));
   routes.on_moved(address, after);
   if (!after.known()) return;
   if (before.known() && before.anchor == kSelf && !ours) {

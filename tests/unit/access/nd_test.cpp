@@ -94,6 +94,15 @@ TEST_F(NdTest, ASolicitationAsksForNothingOnceThePhoneHasSpokenDhcp) {
   EXPECT_THAT(requests, IsEmpty());
 }
 
+TEST_F(NdTest, AnotherLeaseIsAdvertisedThoughThePhoneHasNotBeenHeardSinceItsGrant) {
+  lease(phone(1), address(9));
+  server.grant(phone(1), address(9), 1h);
+  wait(1s);
+  lease(phone(1), address(8));
+  server.on_hosting_changed(phone(1));
+  EXPECT_THAT(prefixes_in(only(wait(0s))), testing::Contains(Advertised{8, 3600, 2700}));
+}
+
 TEST_F(NdTest, APhoneWithIpv4IsLeftToRenewByDhcp) {
   lease(phone(1), address(9), 10s);
   in_use.ipv4 = true;

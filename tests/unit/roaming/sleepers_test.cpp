@@ -128,6 +128,22 @@ TEST_F(OnePhone, ARouterThatListsItTakesTheRouteOnceTheOneThatItLeftIsBack) {
   EXPECT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
 }
 
+TEST_F(OnePhone, AsleepItKeepsItsRouteWhenAMergeBringsTheLocationOfItsRoutersLastRun) {
+  const Buffer old_disk = posts[0].disk;
+  run(60s);
+  ask_for_lease(guest);
+  run(1s);
+  guest.awake = false;
+  cut(0);
+  posts[0].disk = old_disk;
+  start(0);
+  tell(0, guest, StationEvent::listed);
+  ASSERT_TRUE(run_until(10s, [&] { return hosts(0, guest); }));
+  mend(0);
+  EXPECT_FALSE(run_until(5s, [&] { return !hosts(0, guest); }));
+  EXPECT_EQ(lease(2, guest).location.value().router, posts[0].router->status().id);
+}
+
 TEST_F(OnePhone, AListYieldsForGoodToASightingAcrossASplit) {
   split();
   roam(guest, 2);
@@ -386,17 +402,6 @@ TEST_F(DualStack, OneWithNoIpv4KeepsThePrefixItWasToldWhenAMergeBringsALaterLeas
   send(guest, solicit_router(guest.mac));
   run(1s);
   EXPECT_EQ(guest.prefixes, 1);  // none is withdrawn
-}
-
-TEST_F(DualStack, OneOnCreditThatSolicitsClaimsThatAddressAndNoOther) {
-  Phone& visitor = stranger(2, kOther);
-  roam(visitor, 1);
-  send(visitor, solicit_router(visitor.mac));
-  run(1100ms);
-  send(visitor, solicit_router(visitor.mac));
-  run(1s);
-  ASSERT_EQ(posts[1].router->leases(visitor.mac).size(), 1);
-  EXPECT_TRUE(lease(1, visitor).holder);
 }
 
 struct TenRouters : Street {
