@@ -4,6 +4,7 @@ const REFRESH_MS = 5000;
 const DEAD_ETX = 4096;
 const BAD_LOSS = 0.25;
 const LISTED = 10;
+const IN_A_ROW = 80;
 
 let nodes = [];
 let frame = null;
@@ -58,7 +59,7 @@ function inColumns(around) {
   return points;
 }
 
-// In metres. A router with no position stands beside a neighbour that has one, or else below the rest.
+// In metres. A router with no position stands beside a neighbour that has one, or else in rows below the rest.
 function layOut(pairs) {
   const around = nodes.map(() => []);
   for (const [a, b] of pairs) {
@@ -72,8 +73,12 @@ function layOut(pairs) {
   for (const [next, from] of spread(placed, around)) {
     points[next] = [points[from][0] + 30 * Math.cos(next), points[from][1] + 30 * Math.sin(next)];
   }
-  let [x, y] = [0, 1].map((axis) => Math.min(...placed.map((index) => points[index][axis])));
-  return points.map((point) => point ?? [(x += 15), y - 60]);
+  const [xs, ys] = [0, 1].map((axis) => placed.map((index) => points[index][axis]));
+  const [west, south] = [Math.min(...xs), Math.min(...ys)];
+  const step = Math.max((Math.max(...xs) - west) / IN_A_ROW, 15);
+  let count = 0;
+  const below = (place) => [west + step * (place % IN_A_ROW), south - 60 - (step / 3) * Math.floor(place / IN_A_ROW)];
+  return points.map((point) => point ?? below(count++));
 }
 
 function list(id, texts) {

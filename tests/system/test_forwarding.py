@@ -6,7 +6,6 @@ import os
 import select
 import signal
 import struct
-import threading
 from dataclasses import dataclass
 from typing import Any, Iterator
 
@@ -14,6 +13,7 @@ import pytest
 
 from rig import GATEWAY, Capture, Network, Phone, Router, holds_for, wait_for
 from rig.packets import udp_packet
+from rig.waiting import repeating
 
 POOL6 = "2001:db8::/46"
 UNUSED = "100.67.255.200"
@@ -71,21 +71,16 @@ def tunnel(a: Router, b: Router, mtu: int) -> Iterator[None]:
         router.mesh.append("tun0")
     for router in [a, b]:
         router.run("ip link set tun0 up")
-    done = threading.Event()
 
     def carry() -> None:
-        while not done.is_set():
-            for end in select.select(ends, [], [], 0.1)[0]:
-                with contextlib.suppress(OSError):
-                    os.write(ends[1 - ends.index(end)], os.read(end, 2000))
+        for end in select.select(ends, [], [], 0.1)[0]:
+            with contextlib.suppress(OSError):
+                os.write(ends[1 - ends.index(end)], os.read(end, 2000))
 
-    carrier = threading.Thread(target=carry)
-    carrier.start()
     try:
-        yield
+        with repeating(carry):
+            yield
     finally:
-        done.set()
-        carrier.join()
         for end in ends:
             os.close(end)
 

@@ -5,13 +5,13 @@
 
 import contextlib
 import socket
-import threading
 from dataclasses import dataclass
 from typing import Callable, Iterator
 
 import pytest
 
 from rig import Network, Node, Phone, Router, wait_for
+from rig.waiting import repeating
 
 INTERNET = ["198.51.100.2", "2001:db8:ffff::2"]
 
@@ -65,20 +65,13 @@ class District:
     @contextlib.contextmanager
     def losing_nothing(self) -> Iterator[None]:
         streams = [Stream(*way) for way in self.ways()]
-        done = threading.Event()
 
         def send() -> None:
-            while not done.wait(0.01):
-                for stream in streams:
-                    stream.step()
+            for stream in streams:
+                stream.step()
 
-        sender = threading.Thread(target=send)
-        sender.start()
-        try:
+        with repeating(send, 0.01):
             yield
-        finally:
-            done.set()
-            sender.join()
         with contextlib.suppress(AssertionError):
             wait_for("the last datagrams", lambda: not any(stream.faults() for stream in streams), timeout=2)
         faults = [fault for stream in streams if (fault := stream.faults())]

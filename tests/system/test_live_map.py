@@ -57,5 +57,12 @@ def test_the_map_follows_the_district_and_finds_a_phone(net: Network) -> None:
         wait_for_text(browser, "troubled", "r3: down since")
         assert pixels(browser, "down") > 0
 
+        # The far side of a split may have no positions here, and must not squeeze the rest into a corner.
+        xs = browser.execute_script("""
+            const at = (lng) => ({ properties: { location: { lat: 0, lng } } });
+            nodes = [at(0), at(0.02), ...Array(600).fill({ properties: {} })];
+            return layOut([]).map(([x]) => x);""")
+        assert (min(xs), max(xs)) == (xs[0], xs[1])
+
     for path in ["ban?" + phone.mac, "metrics"]:
         assert "404" in border.attempt(f"busybox wget -qO- http://127.0.0.1:9642/{path}").stderr

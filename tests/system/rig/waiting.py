@@ -1,7 +1,9 @@
 """Tests wait on conditions, never for a guessed time."""
 
+import contextlib
+import threading
 import time
-from typing import Callable, TypeVar
+from typing import Callable, Iterator, TypeVar
 
 T = TypeVar("T")
 
@@ -23,3 +25,21 @@ def holds_for(what: str, condition: Callable[[], object], seconds: float) -> Non
     while time.monotonic() < deadline:
         assert condition(), f"no longer true: {what}"
         time.sleep(POLL_S)
+
+
+@contextlib.contextmanager
+def repeating(step: Callable[[], None], pause_s: float = 0) -> Iterator[None]:
+    """Calls `step` again and again, in another thread, until the block ends."""
+    done = threading.Event()
+
+    def repeat() -> None:
+        while not done.wait(pause_s):
+            step()
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
