@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "checks/claims.hpp"
+#include "checks/obligation.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -11,12 +12,14 @@ constexpr Duration kTimeToAnswer = 4s;
 constexpr Duration kRest = 10s;
 // A phone may repeat its REQUEST for an offer for this long.
 constexpr Duration kOfferLife = 18s;
+// A deauthentication may be on its way while a phone's first frame is.
+constexpr Duration kHeard = 200ms;
 constexpr Duration kLookInterval = 500ms;
 
 // A router that does not know the lease may have set its address aside for another phone's DISCOVER.
-bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& request) {
+bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
   const auto open = [&](const Bid& bid) {
-    return bid.sight->address == Ipv4{} && request.t - kOfferLife < bid.t && bid.t <= request.t &&
+    return bid.sight->address == Ipv4{} && request.t - kOfferLife < bid.t && bid.t <= due &&
            inquiry.timeline.together(bid.sight->router, request.router, bid.t, bid.t);
   };
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
@@ -54,7 +57,7 @@ const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
     if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
         !may_lose(inquiry, hold, bid.sight->router, due) &&
         !may_lose(inquiry, hold, bid.sight->router, bid.t - kRest) &&
-        !may_be_offered(inquiry, hold, *bid.sight) && !cut_from_steward(inquiry, hold, *bid.sight, due))
+        !may_be_offered(inquiry, hold, *bid.sight, due) && !cut_from_steward(inquiry, hold, *bid.sight, due))
       return bid.sight;
   }
   return nullptr;
@@ -125,7 +128,9 @@ void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   // An access point that still lists a phone reports nothing of its return, unless it is made to associate
   // again.
   const Stay& stay = *inquiry.ledger.stay_at(sight.phone, sight.t - 1us);
-  if (stay.unreported || silent_loser(inquiry, sight, stay)) return;
+  const Duration listens = inquiry.timeline.running_from(stay.router, stay.begin);
+  const bool unheard = stay.unreported && sight.t < first_word(inquiry, sight.phone, stay, listens) + kHeard;
+  if (unheard || silent_loser(inquiry, sight, stay)) return;
   if (!knows(inquiry, sight.router, *hold, since) || !knows(inquiry, sight.router, *hold, sight.t)) return;
   if (beaten(inquiry, *hold, sight.router, since, sight.t)) return;
   inquiry.violate(Check::address_kept, sight.t, "{} deauthenticated {}, with no claim that may beat it",

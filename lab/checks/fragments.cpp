@@ -79,7 +79,8 @@ void check_refusal(Inquiry& inquiry, const Hold& hold) {
   if (!inquiry.ledger.firm(hold.ack_at(t)) || !inquiry.belongs(hold.address, router)) return;
   Duration asked = t;
   for (const Bid& bid : inquiry.ledger.bids(hold.phone)) {
-    if (bid.t <= t && !bid.heard() && bid.sight->router == router) asked = bid.sight->asked;
+    if (bid.t <= t && !bid.heard() && bid.sight->router == router && bid.sight->address == hold.address)
+      asked = bid.sight->asked;
   }
   const size_t size = inquiry.timeline.largest_size(router, asked, t);
   if (size >= kQuorum || inquiry.ledger.cloned(hold.phone, t) ||

@@ -83,7 +83,9 @@ std::vector<Duty> duties(const Inquiry& inquiry, const Sight& ack, Duration unti
 Uptake::Uptake(const Inquiry& inquiry, const Sight& ack)
     : inquiry_(inquiry), ack_(ack), phone_(inquiry.ledger.identity(ack.phone)) {
   for (const TableEvent* event : inquiry.said.about(ack.address, ack.router)) {
-    if (event->kind == EventKind::lease && event->phone == phone_ && event->t <= ack.t) grant_ = event;
+    if (event->kind != EventKind::lease || event->phone != phone_ || event->t > ack.t) continue;
+    // A merge may bring an older record while the ACK waits for its witness.
+    if (grant_ == nullptr || grant_->t < ack.asked || event->version >= grant_->version) grant_ = event;
   }
 }
 

@@ -31,10 +31,11 @@ void check_origins(Inquiry& inquiry, Ipv4 address) {
   }
 }
 
-// The fragment stands behind it. A phone that names an address gets it tentatively, on its own word, if its
-// owner is out of reach.
+// The fragment stands behind it. Just after a fault, routers may differ on who stands in for the owner of an
+// address, and a phone that names one gets it tentatively from either.
 bool backed(const Inquiry& inquiry, const Sight& ack) {
-  return inquiry.ledger.firm(ack) || ack.asking == Asking::discover || inquiry.all_in_reach(ack);
+  return inquiry.ledger.firm(ack) || ack.asking == Asking::discover ||
+         inquiry.timeline.faults(ack.asked - inquiry.timeline.merge_limit(), ack.t).empty();
 }
 
 bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& second) {

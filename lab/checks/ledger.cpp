@@ -53,7 +53,6 @@ void Ledger::take_step(const Step& step) {
     if (!naps.empty()) naps.back().second = std::min(naps.back().second, step.t);
     naps.emplace_back(step.t, step.t + step.length);
   }
-  if (step.verb == Verb::decline) phones_[step.phone].declines = true;
   if (step.verb == Verb::join && identity(step.phone) != step.phone) {
     Duration& cloned = phones_[identity(step.phone)].cloned;
     cloned = std::min(cloned, step.t);

@@ -79,7 +79,6 @@ class Ledger {
   bool slept(PhoneIndex phone, Duration from, Duration to) const;
   // The first moment, from `t` on, at which it is not asleep.
   Duration awake_from(PhoneIndex phone, Duration t) const;
-  bool declines(PhoneIndex phone) const { return phones_[phone].declines; }
   bool firm(const Sight& ack) const { return Seconds(ack.lease_s) > tentative_; }
 
  private:
@@ -91,7 +90,6 @@ class Ledger {
     std::vector<Bid> bids;
     std::vector<std::pair<Duration, Duration>> naps;
     Duration cloned = kLost;
-    bool declines = false;
   };
 
   void take_step(const Step& step);

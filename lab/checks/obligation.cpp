@@ -49,23 +49,6 @@ bool association_misleads(const Inquiry& inquiry, PhoneIndex phone, const Stay& 
          });
 }
 
-// When the phone first sends anything from `t` on. Most greet the gateway once they are awake, but Linux
-// waits until it has a packet to send.
-Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
-  const Duration awake = inquiry.ledger.awake_from(phone, t);
-  if (inquiry.scenario.phones[phone].make != Make::stock_linux ||
-      inquiry.ledger.use_at(phone, t) == nullptr || inquiry.ledger.use_at(phone, t)->begin > stay.begin)
-    return awake;
-  const auto& all = inquiry.record.series;
-  Duration first = -kLongAgo;
-  for (auto series = std::ranges::lower_bound(all, phone, {}, &Series::phone);
-       series != all.end() && series->phone == phone; ++series) {
-    const auto probe = std::ranges::lower_bound(series->probes, stay.begin + kLinuxSilence, {}, &Probe::sent);
-    if (series->upstream && probe != series->probes.end()) first = std::min(first, probe->sent);
-  }
-  return std::max(awake, first);
-}
-
 // The phone has sent nothing since its router could hear it. Only its association shows it, and that names an
 // address only to a router that knows its lease.
 bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
@@ -80,9 +63,12 @@ bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duratio
 // Another phone has a claim that may beat its own. Or its router need not know its lease, and so cannot tell
 // it from another station that uses the address.
 bool disputed(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t) {
+  const Duration since = t - inquiry.timeline.merge_limit();
   const auto uses_it = [&](PhoneIndex phone) {
     return phone != hold.phone && std::ranges::any_of(inquiry.ledger.uses(phone), [&](const Use& use) {
-             return use.address == hold.address && use.begin <= t;
+             if (use.address != hold.address || use.begin > t || use.end < since) return false;
+             const RouterIndex other = inquiry.ledger.stay_at(phone, use.begin)->router;
+             return inquiry.timeline.hops_from(router, since, t)[other] != kNone;
            });
   };
   return may_lose(inquiry, hold, router, t) ||
@@ -91,6 +77,21 @@ bool disputed(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Dura
 }
 
 }  // namespace
+
+Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
+  const Duration awake = inquiry.ledger.awake_from(phone, t);
+  if (inquiry.scenario.phones[phone].make != Make::stock_linux ||
+      inquiry.ledger.use_at(phone, t) == nullptr || inquiry.ledger.use_at(phone, t)->begin > stay.begin)
+    return awake;
+  const auto& all = inquiry.record.series;
+  Duration first = -kLongAgo;
+  for (auto series = std::ranges::lower_bound(all, phone, {}, &Series::phone);
+       series != all.end() && series->phone == phone; ++series) {
+    const auto probe = std::ranges::lower_bound(series->probes, stay.begin + kLinuxSilence, {}, &Probe::sent);
+    if (series->upstream && probe != series->probes.end()) first = std::min(first, probe->sent);
+  }
+  return std::max(awake, first);
+}
 
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {
   return &stay == ledger.stays(phone).data() ? kNone : (&stay - 1)->router;

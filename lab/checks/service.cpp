@@ -11,10 +11,13 @@ namespace {
 // A phone asks for its old address for this long at most, and then sends DISCOVER.
 constexpr Duration kPatience = 10s;
 constexpr ptrdiff_t kTries = 3;
+constexpr ptrdiff_t kDeclines = 3;
 // An exchange that takes longer may have left an address with a router whose answer was lost. Silence is no
-// consent, so that router keeps it aside for minutes.
+// consent, so that router keeps it aside for minutes unless it can ask the borrower.
 constexpr Duration kPrompt = 1s;
 constexpr Duration kLoan = 4min;
+// A declined address is out of use for as long as its claim would have run and rested.
+constexpr Duration kQuarantineMargin = 12s;
 
 // Other phones may have claims or offers on every address.
 bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
@@ -28,10 +31,14 @@ bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
       const Sight& sight = *bid.sight;
       const bool dragged =
           bid.heard() ? sight.t - sight.asked > kPrompt : sight.address == Ipv4{} && last == nullptr;
-      const bool lent =
-          dragged && sight.asking == Asking::discover && bid.t < request.t && request.t < bid.t + kLoan;
+      const bool lent = dragged && sight.asking == Asking::discover && bid.t < request.t &&
+                        request.t < bid.t + kLoan &&
+                        !inquiry.timeline.steady(sight.router, request.router, request.t, due);
+      const bool quarantined = bid.ending != nullptr && bid.ending->saw == Saw::declined &&
+                               request.t < bid.ending->t + inquiry.scenario.lease + kQuarantineMargin;
       unnamed += lent && bid.heard();
-      if (bid.t > due || (!lent && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t))))
+      if (bid.t > due ||
+          (!lent && !quarantined && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t))))
         continue;
       if (sight.address != Ipv4{}) {
         named.insert(sight.address);
@@ -82,7 +89,12 @@ void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Du
   if (requests.empty() || answered < 0s || answered - requests.front()->t <= limit) return;
   const PhoneIndex phone = requests.front()->phone;
   inquiry.saw("unanswered");
-  if (inquiry.ledger.declines(phone) || inquiry.ledger.cloned(phone, answered)) return;
+  const auto declined = [&](const Sight* sight) {
+    return sight->saw == Saw::declined && sight->t < answered;
+  };
+  if (std::ranges::count_if(inquiry.ledger.sights(phone), declined) > kDeclines ||
+      inquiry.ledger.cloned(phone, answered))
+    return;
   for (const Sight* request : requests) {
     // A server must ignore a REQUEST for another server's offer (RFC 2131 §4.3.2), and a renewal is sent to
     // the other server.

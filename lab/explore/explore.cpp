@@ -92,6 +92,7 @@ class Explorer {
     for (const std::string& failure : outcome.failures) {
       if (checks.insert(failure.substr(0, failure.find(':'))).second) kinds_[kind_of(failure)].insert(seed);
     }
+    if (!outcome.failures.empty()) fmt::print(stderr, "seed {}: {}\n", seed, outcome.failures.front());
     if (++tried_ % 1000 == 0) fmt::print(stderr, "{} seeds tried, {} failed\n", tried_, failed_);
   }
 

@@ -23,11 +23,18 @@ TEST(LeaseSaved, ForbidsASecondGrantInOneFragmentHoweverSoon) {
 
 TEST(LeaseSaved, ForbidsATentativeAckOfANamedAddressOnceTheRouterShouldKnowIt) {
   expect_deadline(25050ms, [](Duration second) {
-    Trial trial(13, R"({"t": 1, "do": "kill", "routers": [12]})");
+    Trial trial(13, R"({"t": 19, "do": "kill", "routers": [12]})");
     trial.acks(20s, 0, 0);
     trial.acks(second, 1, 11, kTentative).asking = Asking::reboot;
     return trial.violations(Check::lease_saved);
   });
+}
+
+TEST(LeaseSaved, ForbidsItAtOnceWhereTheFragmentHasSettled) {
+  Trial trial(13, R"({"t": 1, "do": "kill", "routers": [12]})");
+  trial.acks(20s, 0, 0);
+  trial.acks(20100ms, 1, 11, kTentative).asking = Asking::reboot;
+  EXPECT_EQ(trial.violations(Check::lease_saved), 1);
 }
 
 TEST(LeaseSaved, LetsOnlyTheWinnerRenewBesideAKnownRival) {
