@@ -55,6 +55,11 @@ void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> soli
 
 void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ipv4> address) {
   const Mac phone = message.chaddr;
+  const auto last = exchanges_.find(phone);
+  // The NAK was lost, and the claim that it was judged by has ended.
+  if (last != exchanges_.end() && last->second.refused && context_.now < last->second.expires &&
+      last->second.request == LeaseRequest{phone, kind, address, message.xid})
+    return send(message, {.type = DhcpType::nak}, "dhcp_naks");
   if (kind != Kind::discover && (!guard_.admit_claim(phone, address) || !guard_.admit_renewal(phone))) return;
   const LeaseRequest request{phone, kind, address, message.xid};
   if (remember(message, request)) authority_.request(request);
@@ -93,8 +98,10 @@ std::optional<Ipv4> DhcpServer::refuse(Mac phone) {
   // A DISCOVER has no negative answer.
   if (exchange->message.type == DhcpType::request) {
     send(exchange->message, {.type = DhcpType::nak}, "dhcp_naks");
+    exchanges_.at(phone).refused = true;
+  } else {
+    exchanges_.erase(phone);
   }
-  exchanges_.erase(phone);
   return request.has_no_lease() ? std::nullopt : request.address;
 }
 
@@ -118,7 +125,9 @@ bool DhcpServer::remember(const DhcpMessage& message, const LeaseRequest& reques
 
 const DhcpServer::Exchange* DhcpServer::find(Mac phone) const {
   const auto found = exchanges_.find(phone);
-  return found != exchanges_.end() && context_.now < found->second.expires ? &found->second : nullptr;
+  const bool open =
+      found != exchanges_.end() && !found->second.refused && context_.now < found->second.expires;
+  return open ? &found->second : nullptr;
 }
 
 std::optional<Ipv4> DhcpServer::if_leasable(std::optional<Ipv4> address) const {

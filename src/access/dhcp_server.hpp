@@ -33,6 +33,7 @@ class DhcpServer {
     DhcpMessage message;
     std::optional<LeaseRequest> request;  // nothing once it has had its offer
     Time expires;
+    bool refused = false;
   };
 
   void on_request(const DhcpMessage& message, std::optional<Ipv4> solicited);

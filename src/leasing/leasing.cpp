@@ -63,7 +63,8 @@ void Leasing::save_ring() {
 void Leasing::on_next_hop_changed(Anchor anchor) {
   if (anchor == kSelf) return;
   const RouterId id = mesh_.id_of(anchor);
-  ring_.on_route(id, mesh_.next_hop(anchor).has_value(), context_.now);
+  if (ring_.on_route(id, mesh_.next_hop(anchor).has_value(), context_.now) && readiness_.caught_up())
+    ownership_.steward.on_rejoined(*this, id);
   const bool unsaved = readiness_.ready() && !helpers_.store.routers().contains(id.hardware());
   if (unsaved && ring_timer_.due() > context_.now + kRingSettles)
     context_.after(ring_timer_, kRingSettles, [this] { save_ring(); });

@@ -258,12 +258,7 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
 void Granter::refuse(Environment& env, Exchange& exchange, const Standing& standing) {
   const LeaseRequest request = exchange.request;
   if (!request.has_no_lease()) env.report_barred(request.phone, *request.address);
-  // Its first NAK may have been lost.
-  const bool refused = std::ranges::any_of(env.claims_at(*request.address), [&](const Claim& record) {
-    return record.phone == request.phone && record.state == Claim::State::revoked &&
-           env.since(record.ended_at) < table::kRest;
-  });
-  const bool may_be_firm = standing.own ? standing.own->firm() : !request.has_no_lease() && !refused;
+  const bool may_be_firm = standing.own ? standing.own->firm() : !request.has_no_lease();
   if (may_be_firm) confirm(env, exchange);
   if (may_be_firm && exchange.quorum == Quorum::asked) return;
   const bool allowed = !may_be_firm || exchange.quorum == Quorum::ten;

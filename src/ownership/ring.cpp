@@ -25,13 +25,16 @@ void Ring::insert(const Seat& seat) {
     seats_.insert(std::ranges::upper_bound(seats_, seat), seat);
 }
 
-void Ring::on_route(RouterId id, bool in_reach, Time now) {
-  if (find(id).has_value() == in_reach) return;
+bool Ring::on_route(RouterId id, bool in_reach, Time now) {
+  if (find(id).has_value() == in_reach) return false;
+  const bool back = std::ranges::any_of(seats_of(id.hardware()),
+                                        [&](const Seat& seat) { return seat.id == id && seat.absent(now); });
   std::erase_if(seats_, [&](const Seat& seat) {
     return seat.id == id || (seat.id.hardware() == id.hardware() && !seat.in_reach());
   });
-  if (in_reach) return insert({point_of(id.hardware()), id});
-  remember(id.hardware(), now);
+  if (in_reach || seats_of(id.hardware()).empty())
+    insert({point_of(id.hardware()), id, in_reach ? kNever : now});
+  return back;
 }
 
 bool Ring::remember(uint32_t hardware, Time now) {

@@ -28,7 +28,8 @@ class Ring {
 
   Ring(Ipv4 first, uint32_t size, RouterId self);
 
-  void on_route(RouterId id, bool in_reach, Time now);
+  // True if that run of the router is back from being absent.
+  bool on_route(RouterId id, bool in_reach, Time now);
   // For a router that is known to exist. False if it has a seat already.
   bool remember(uint32_t hardware, Time now);
   void forget_long_absent(Time now);

@@ -184,6 +184,15 @@ void Steward::on_paused(Environment& env) {
   env.wake(std::nullopt, kLongestRetry);
 }
 
+// Only in a tight pool is a stand-in likely to have drawn the very address that is drawn here next.
+void Steward::on_rejoined(Environment& env, RouterId other) {
+  if (!tight(env) || std::ranges::count(env.ring().predecessors(env.self(), kPredecessors), other) == 0)
+    return;
+  open_ = repeated_ = false;
+  std::erase_if(introductions_, [&](const Introduction& each) { return each.to == other; });
+  env.wake(std::nullopt, 0s);
+}
+
 void Steward::on_timeout(Environment& env) { introduce(env, true); }
 
 // The predecessors are worked out afresh each time, so one that dies is not waited for.

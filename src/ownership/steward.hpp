@@ -18,6 +18,8 @@ class Steward {
   void on_caught_up(Environment& env, bool restarted);
   // Another router may have stood in for this one, which must take its arc back as after a start.
   void on_paused(Environment& env);
+  // The same goes for one that is back from across a split.
+  void on_rejoined(Environment& env, RouterId other);
   // Also for when the router becomes ready.
   void on_timeout(Environment& env);
 

@@ -65,7 +65,10 @@ void Turn::update_routes() {
     if (!other || !world_.joined(index_, *other)) router_->ring.on_route(id, false, now());
   }
   for (Index other = 0; other < kRouters; ++other) {
-    if (world_.joined(index_, other)) router_->ring.on_route(world_.routers[other]->id, true, now());
+    const RouterId id = world_.routers[other]->id;
+    if (!world_.joined(index_, other) || !router_->ring.on_route(id, true, now())) continue;
+    rules().steward.on_rejoined(*this, id);
+    at_once_.emplace_back([this] { rules().steward.on_timeout(*this); });
   }
 }
 

@@ -113,6 +113,15 @@ TEST_F(DhcpTest, BroadcastsANakThatCarriesNoLease) {
   EXPECT_EQ(reply.options, (Options{{53, {6}}, {54, {100, 64, 0, 1}}, {61, {1, 2, 3}}}));
 }
 
+TEST_F(DhcpTest, RepeatsANakOnlyForTheSameRequest) {
+  Dhcp request = naming(DhcpType::request, phone(1), address(9));
+  say(request);
+  refuse();
+  EXPECT_EQ(Reply(say(request)).type(), nak);
+  ++request.xid;
+  EXPECT_THAT(say(request), IsEmpty());
+}
+
 TEST_F(DhcpTest, RefusesAWrongNetworkByItself) {
   for (const Ipv4 wrong : {Ipv4{0xc0a80105}, address(0), kGateway, address(0xffff)}) {
     EXPECT_EQ(Reply(say(naming(DhcpType::request, phone(1), wrong))).type(), nak);
