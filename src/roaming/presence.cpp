@@ -42,7 +42,7 @@ Station& Presence::station(Mac phone) {
     // once, or each made-up address would cost a search.
     std::vector<std::tuple<bool, Time, Mac>> order;
     for (const auto& [mac, known] : stations_)
-      order.emplace_back(!served(mac).empty(), known.where.heard, mac);
+      order.emplace_back(!known.use.won().empty(), known.where.heard, mac);
     std::ranges::sort(order);
     for (const auto& [guest, heard, mac] : std::span(order).first(kMaxStations / 8)) {
       if (guest && stations_.size() < kMaxStations) break;
@@ -50,7 +50,7 @@ Station& Presence::station(Mac phone) {
       context_.count("stations_evicted");
     }
   }
-  return stations_[phone];
+  return stations_.try_emplace(phone, AddressUse(context_, table_, phone)).first->second;
 }
 
 void Presence::forget(Mac phone) {
@@ -60,26 +60,9 @@ void Presence::forget(Mac phone) {
   stations_.erase(phone);
 }
 
-// An address from an earlier visit says nothing against a lease that the phone has had since.
-void Presence::begin_visit(Mac phone, Station& station) const {
-  station.unconfigured = station.used_own = station.used_ipv4 = station.used_ipv6 = false;
-  const Addresses leases = served(phone);
-  if (!station.address || leases.empty()) return;
-  const Time renewed =
-      context_.now - table_.clock().since(table_.standing(phone, leases.front()).own->renewed);
-  const bool superseded = station.address != leases.front() && renewed > station.where.heard;
-  if (superseded || table_.standing(phone, *station.address).barred()) station.address.reset();
-}
-
-void Presence::use(Mac phone, Station& station, std::optional<Ipv4> address) const {
-  if (std::exchange(station.address, address) != address) station.address_since = context_.now;
-  if (address) station.unconfigured = false;
-  station.used_own = address && (station.used_own || !table_.standing(phone, *address).barred());
-}
-
 bool Presence::has_own_address(Mac phone) const {
   const auto found = stations_.find(phone);
-  return found != stations_.end() && found->second.used_own && !routed(phone).empty();
+  return found != stations_.end() && found->second.use.answered() && !routed(phone).empty();
 }
 
 void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Medium medium,
@@ -87,11 +70,9 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   Station& station = this->station(phone);
   Whereabouts& where = station.where;
   // An access point reports nothing when a station that it lists comes back.
-  if (!where.may_be_here() && where.heard < arrived - kFresh) begin_visit(phone, station);
+  if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
   where.heard = std::max(where.heard, arrived);
-  station.used_ipv4 = station.used_ipv4 || medium == Medium::dhcp || medium == Medium::ipv4;
-  station.used_ipv6 = station.used_ipv6 || medium == Medium::ipv6;
-  if (address) use(phone, station, address);
+  station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
     if (!where.may_be_here()) where.state = State::displaced;
@@ -116,10 +97,9 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   Station& station = this->station(phone);
   const bool was_listed = std::exchange(station.where.listed, event != StationEvent::disconnected);
   if (event == StationEvent::connected) {
-    station.address_since = context_.now;
-    station.used_own = false;
+    station.use.on_connected();
     // Its first frames may have outrun the report.
-    if (station.where.heard < arrived - kFresh) begin_visit(phone, station);
+    if (station.where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
     station.where.state = State::here;
     on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
   } else if (event == StationEvent::listed) {
@@ -135,18 +115,13 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
 void Presence::on_request(const access::LeaseRequest& request) {
   Station& station = this->station(request.phone);
   if (request.kind != access::LeaseRequest::Kind::renewing) evictions_.on_asking(request.phone);
-  const bool reboots = request.kind == access::LeaseRequest::Kind::init_reboot;
-  if (request.has_no_lease() || (reboots && station.address != request.address))
-    use(request.phone, station, std::nullopt);
-  station.unconfigured = request.has_no_lease();
+  station.use.on_request(request);
   review_within(request.phone, station, 0s);
 }
 
 void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
-  // A phone that has used another address since it asked may never hear this answer, so a probe decides.
-  if (!station.address) use(phone, station, address);
-  station.address_since = context_.now;
+  station.use.on_granted(address);
   evictions_.forget(phone);
   // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
   if (routed_.contains({phone, address}) && table_.age(table_.location(address)) > kMerge / 5)
@@ -156,7 +131,7 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
 
 void Presence::on_given_up(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
-  if (station.address == address) use(phone, station, std::nullopt);
+  if (station.use.shown() == address) station.use.set(std::nullopt);
   if (routed_.contains({phone, address})) withdraw(address);
   review_within(phone, station, 0s);
 }
@@ -186,7 +161,7 @@ void Presence::probe_again(Mac phone, Duration interval) {
   Addresses addresses = in_hand(phone);
   const auto in_use = address_in_use(phone, station);
   // Linux would answer for a stray address as well.
-  const bool in_doubt = !addresses.empty() && context_.now < station.address_since + kAnswerWait;
+  const bool in_doubt = !addresses.empty() && context_.now < station.use.since() + kAnswerWait;
   if (in_use && !in_doubt && std::ranges::count(addresses, *in_use) == 0) addresses.push_back(*in_use);
   for (const Ipv4 address : addresses) probe_once(phone, address);
   if (context_.now + interval <= station.probe_until)
@@ -194,19 +169,7 @@ void Presence::probe_again(Mac phone, Duration interval) {
                    [=, this] { probe_again(phone, std::min(2 * interval, kAnswerWait)); });
 }
 
-// Those renewed last come first.
-Presence::Addresses Presence::served(Mac phone) const {
-  table::ClaimList records = table_.claims().of(phone);
-  std::ranges::sort(records, std::greater{}, [](const Claim& c) { return std::pair(c.renewed, c.address); });
-  Addresses addresses;
-  for (const Claim& record : records) {
-    if (std::ranges::count(addresses, record.address) == 0 && table_.standing(phone, record.address).wins())
-      addresses.push_back(record.address);
-  }
-  return addresses;
-}
-
-Presence::Addresses Presence::routed(Mac phone) const {
+Addresses Presence::routed(Mac phone) const {
   Addresses addresses;
   for (auto it = routed_.lower_bound({phone, {}}); it != routed_.end() && it->first == phone; ++it)
     addresses.push_back(it->second);
@@ -214,34 +177,23 @@ Presence::Addresses Presence::routed(Mac phone) const {
 }
 
 // Those that it wins, and one that is routed to it on credit.
-Presence::Addresses Presence::in_hand(Mac phone) const {
-  Addresses addresses = served(phone);
+Addresses Presence::in_hand(Mac phone) const {
+  Addresses addresses = stations_.at(phone).use.won();
   std::ranges::copy_if(routed(phone), std::back_inserter(addresses),
                        [&](Ipv4 address) { return on_credit(address).has_value(); });
   return addresses;
 }
 
-// Until a frame shows otherwise, the lease that was renewed last. If that lapses, it may have been renewed
-// across a split.
+// A lease that lapses here may have been renewed across a split, so its address stays on credit.
 std::optional<Ipv4> Presence::address_in_use(Mac phone, const Station& station) const {
-  if (station.address) return station.address;
-  std::optional<Claim> latest;
-  for (const Claim& record : table_.claims().of(phone)) {
-    const bool later =
-        !latest || std::pair(record.renewed, record.until) > std::pair(latest->renewed, latest->until);
-    if (record.live(context_.now) && later) latest = record;
-  }
-  if (latest) return latest->address;
-  const Addresses kept = station.unconfigured ? Addresses{} : in_hand(phone);
+  if (const auto presumed = station.use.presumed()) return presumed;
+  const Addresses kept = station.use.unconfigured() ? Addresses{} : in_hand(phone);
   return kept.empty() ? std::nullopt : std::optional(kept.front());
 }
 
 access::Server::Authority::Use Presence::use_of(Mac phone) const {
   const auto found = stations_.find(phone);
-  if (found == stations_.end()) return {};
-  const auto address = found->second.address;
-  return {found->second.used_ipv4,
-          address && table_.standing(phone, *address).unclaimed() ? address : std::nullopt};
+  return found == stations_.end() ? access::Server::Authority::Use{} : found->second.use.summary();
 }
 
 std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
@@ -289,7 +241,7 @@ void Presence::review(Mac phone, Station& station) {
   if (leaving) review_within(phone, station, station.probe_until - context_.now);
   Addresses entitled;
   if (where.state != State::disconnected || leaving) {
-    entitled = served(phone);
+    entitled = station.use.won();
     const auto address = address_in_use(phone, station);
     if (address && std::ranges::count(entitled, *address) == 0)
       judge_unserved(phone, station, *address, entitled);
@@ -297,7 +249,7 @@ void Presence::review(Mac phone, Station& station) {
   for (const Ipv4 address : routed(phone)) {
     if (std::ranges::count(entitled, address) == 0) withdraw(address);
   }
-  const bool seeks = where.may_be_here() && !station.unconfigured;
+  const bool seeks = where.may_be_here() && !station.use.unconfigured();
   if (!seeks) contests_.close(phone);
   for (const Ipv4 address : entitled) {
     if (seeks && !routed_.contains({phone, address})) seek(phone, station, address);
@@ -310,11 +262,11 @@ void Presence::review(Mac phone, Station& station) {
 void Presence::welcome(Mac phone, Station& station) {
   const auto address = address_hosted(phone);
   const std::pair news(address, address && !on_credit(*address));
-  if (address && address != station.address && station.where.heard <= station.address_since) {
+  if (address && address != station.use.shown() && station.where.heard <= station.use.since()) {
     probe_once(phone, *address);
     review_within(phone, station, kMerge);
   } else if (std::exchange(station.welcomed, news) != news) {
-    if (station.ipv6_only() && address) use(phone, station, address);
+    if (station.use.ipv6_only() && address) station.use.set(address);
     helpers_.server.on_hosting_changed(phone);
   }
 }
@@ -326,29 +278,34 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
   const Addresses usable = in_hand(phone);
   // One stray packet must not cost a phone its connection. If it answers a probe, it still uses its own
   // address.
-  if (!usable.empty() && std::exchange(station.alternative, usable.front()) != usable.front())
-    station.address_since = context_.now;
-  const Duration doubt = station.address_since + kAnswerWait - context_.now;
+  if (!usable.empty()) station.use.note_alternative(usable.front());
+  const Duration doubt = station.use.since() + kAnswerWait - context_.now;
   const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !usable.empty());
-  if (station.ipv6_only() && readiness_.ready()) {
+  if (station.use.ipv6_only() && readiness_.ready()) {
     helpers_.on_barred(phone, address);
-    if (!entitled.empty() && (standing.barred() || !doubtful))
-      return move_by_advertisement(phone, station, address, entitled.front());
+    // A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
+    // finds one that has only been quiet on IPv4.
+    if (!entitled.empty() && (standing.barred() || !doubtful)) {
+      probe_once(phone, address);
+      station.welcomed = {};
+      return station.use.set(entitled.front());
+    }
   }
   if (doubtful) {
     entitled = usable;
-    if (!usable.empty() && station.probe_until < station.address_since) probe(phone, doubt);
+    if (!usable.empty() && station.probe_until < station.use.since()) probe(phone, doubt);
     return review_within(phone, station, doubt);
   }
   if (standing.barred()) {
     if (!station.where.may_be_here()) return;
     // A guess is good for one eviction. After that the phone has been told of the lease that it wins.
-    if (!station.address && !entitled.empty() && evictions_.evicted(phone)) return;
+    if (!station.use.shown() && !entitled.empty() && evictions_.evicted(phone)) return;
     // The lease that it really uses may be among those still to come.
     if (!readiness_.ready()) return review_within(phone, station, kAnswerWait);
     helpers_.on_barred(phone, address);
     // The gateway has answered it, so it may be using the address even while it asks.
-    if (std::exchange(station.used_own, false)) evictions_.forget(phone);
+    if (station.use.answered()) evictions_.forget(phone);
+    station.use.on_barred();
     evictions_.evict(phone, station.where.heard);
     return review_within(phone, station, kAnswerWait);
   }
@@ -358,14 +315,6 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
   entitled.push_back(address);
   if (routed_here && table_.age(table_.location(address)) >= kRepeatUnclaimed / 2)
     announce(phone, station, address);
-}
-
-// A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
-// finds one that has only been quiet on IPv4.
-void Presence::move_by_advertisement(Mac phone, Station& station, Ipv4 from, Ipv4 to) {
-  probe_once(phone, from);
-  use(phone, station, to);
-  station.welcomed = {};
 }
 
 bool Presence::earlier_self(Anchor anchor) const {
@@ -394,7 +343,7 @@ bool Presence::heard_here_last(const Whereabouts& where, Ipv4 address) const {
 // A phone that uses a lease of its own has no part in it: the shared address is one that it once had.
 void Presence::on_credit_shared(Mac phone) {
   const Station& station = stations_.at(phone);
-  if (!station.address || !table_.standing(phone, *station.address).wins())
+  if (!station.use.shown() || !table_.standing(phone, *station.use.shown()).wins())
     evictions_.evict(phone, station.where.heard);
 }
 
@@ -418,8 +367,8 @@ void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
   Station& station = stations_.at(phone);
   const table::Standing standing = table_.standing(phone, address);
   const Location location = table_.location(address);
-  const bool entitled =
-      standing.wins() || (standing.unclaimed() && station.address == address && !guests_.contains(address));
+  const bool entitled = standing.wins() || (standing.unclaimed() && station.use.shown() == address &&
+                                            !guests_.contains(address));
   // The route comes from beyond a stock Babel router, which carries no questions.
   const bool foreign = location.anchor == kSelf && helpers_.routes.has_other_origin(address);
   // A list may be minutes old, and the router that saw the phone last may only be cut off. But an ACK comes
@@ -451,7 +400,7 @@ void Presence::announce(Mac phone, Station& station, Ipv4 address) {
     guests_[address] = phone;
     routed_.emplace(phone, address);
     helpers_.routes.deliver(address, phone);
-    if (station.ipv6_only() && on_credit(address)) probe_once(phone, address);
+    if (station.use.ipv6_only() && on_credit(address)) probe_once(phone, address);
   }
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
   const Time seen = std::max(where.heard, context_.started);
@@ -538,7 +487,7 @@ void Presence::on_rival_route(Ipv4 address, RouterId origin) {
 void Presence::on_served_before(Mac phone, Ipv4 address) {
   if (!context_.settings.pool.leasable(address)) return;
   Station& station = this->station(phone);
-  if (!station.address && table_.standing(phone, address).unclaimed()) use(phone, station, address);
+  if (!station.use.shown() && table_.standing(phone, address).unclaimed()) station.use.set(address);
 }
 
 void Presence::on_caught_up() {

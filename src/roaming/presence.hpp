@@ -59,7 +59,6 @@ class Presence : Contests::Stations {
 
  private:
   using State = Whereabouts::State;
-  using Addresses = boost::container::small_vector<Ipv4, 2>;
 
   std::optional<Time> heard(Mac phone) const override;
   std::optional<Mac> on_credit(Ipv4 address) const override;
@@ -70,19 +69,15 @@ class Presence : Contests::Stations {
 
   Station& station(Mac phone);
   void forget(Mac phone);
-  void begin_visit(Mac phone, Station& station) const;
-  void use(Mac phone, Station& station, std::optional<Ipv4> address) const;
   void probe(Mac phone, Duration how_long);
   void probe_again(Mac phone, Duration interval);
   void review_within(Mac phone, Station& station, Duration delay);
   void review(Mac phone, Station& station);
 
-  Addresses served(Mac phone) const;
   Addresses in_hand(Mac phone) const;
   Addresses routed(Mac phone) const;
   std::optional<Ipv4> address_in_use(Mac phone, const Station& station) const;
   void judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled);
-  void move_by_advertisement(Mac phone, Station& station, Ipv4 from, Ipv4 to);
   void welcome(Mac phone, Station& station);
   Time earliest(table::Stamp version) const;
   bool heard_here_last(const Whereabouts& where, Ipv4 address) const;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/timer.hpp"
-#include "table/clock.hpp"
+#include "roaming/address_use.hpp"
 
 namespace tidemesh::roaming {
 
@@ -29,23 +29,16 @@ struct Whereabouts {
 
 // A phone that this router has heard of lately.
 struct Station {
+  explicit Station(const AddressUse& address_use) : use(address_use) {}
+
   Whereabouts where;
-  std::optional<Ipv4> address;  // the last that it sent from or was given
-  Time address_since;           // or when it associated, if that is later
-  // The last lease that it was given time to show that it uses instead. That may be learnt after `address`.
-  std::optional<Ipv4> alternative;
-  bool unconfigured = false;  // it has said that it has no address, so it takes no route from a clone
-  bool used_own = false;      // it has sent from an address that it is not barred from, since it associated
-  bool used_ipv4 = false;
-  bool used_ipv6 = false;
+  AddressUse use;
   std::pair<std::optional<Ipv4>, bool>
       welcomed;  // the address last advertised for, and whether it was leased
   Time probe_until = Time::min();
   Timer probe;
   Timer review;
   Timer rival_route;
-
-  bool ipv6_only() const { return used_ipv6 && !used_ipv4; }
 };
 
 }  // namespace tidemesh::roaming

@@ -1,0 +1,80 @@
+#include "roaming/address_use.hpp"
+
+#include <utility>
+
+namespace tidemesh::roaming {
+
+using access::Medium;
+using table::Claim;
+
+// An address from an earlier visit says nothing against a lease that the phone has had since.
+void AddressUse::begin_visit(Time heard) {
+  unconfigured_ = answered_ = ipv4_ = ipv6_ = false;
+  const Addresses leases = won();
+  if (!shown_ || leases.empty()) return;
+  const Time renewed =
+      context_.now - table_.clock().since(table_.standing(phone_, leases.front()).own->renewed);
+  const bool superseded = shown_ != leases.front() && renewed > heard;
+  if (superseded || table_.standing(phone_, *shown_).barred()) shown_.reset();
+}
+
+void AddressUse::on_connected() {
+  since_ = context_.now;
+  answered_ = false;
+}
+
+void AddressUse::on_frame(std::optional<Ipv4> address, Medium medium) {
+  ipv4_ = ipv4_ || medium == Medium::dhcp || medium == Medium::ipv4;
+  ipv6_ = ipv6_ || medium == Medium::ipv6;
+  if (address) set(address);
+}
+
+void AddressUse::on_request(const access::LeaseRequest& request) {
+  const bool reboots = request.kind == access::LeaseRequest::Kind::init_reboot;
+  if (request.has_no_lease() || (reboots && shown_ != request.address)) set(std::nullopt);
+  unconfigured_ = request.has_no_lease();
+}
+
+// A phone that has used another address since it asked may never hear this answer, so a probe decides.
+void AddressUse::on_granted(Ipv4 address) {
+  if (!shown_) set(address);
+  since_ = context_.now;
+}
+
+void AddressUse::set(std::optional<Ipv4> address) {
+  if (std::exchange(shown_, address) != address) since_ = context_.now;
+  if (address) unconfigured_ = false;
+  answered_ = address && (answered_ || !table_.standing(phone_, *address).barred());
+}
+
+void AddressUse::note_alternative(Ipv4 lease) {
+  if (std::exchange(alternative_, lease) != lease) since_ = context_.now;
+}
+
+std::optional<Ipv4> AddressUse::presumed() const {
+  if (shown_) return shown_;
+  std::optional<Claim> latest;
+  for (const Claim& record : table_.claims().of(phone_)) {
+    const bool later =
+        !latest || std::pair(record.renewed, record.until) > std::pair(latest->renewed, latest->until);
+    if (record.live(context_.now) && later) latest = record;
+  }
+  return latest ? std::optional(latest->address) : std::nullopt;
+}
+
+Addresses AddressUse::won() const {
+  table::ClaimList records = table_.claims().of(phone_);
+  std::ranges::sort(records, std::greater{}, [](const Claim& c) { return std::pair(c.renewed, c.address); });
+  Addresses addresses;
+  for (const Claim& record : records) {
+    if (std::ranges::count(addresses, record.address) == 0 && table_.standing(phone_, record.address).wins())
+      addresses.push_back(record.address);
+  }
+  return addresses;
+}
+
+access::Server::Authority::Use AddressUse::summary() const {
+  return {ipv4_, shown_ && table_.standing(phone_, *shown_).unclaimed() ? shown_ : std::nullopt};
+}
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "access/server.hpp"
+#include "table/table.hpp"
+
+namespace tidemesh::roaming {
+
+using Addresses = boost::container::small_vector<Ipv4, 2>;
+
+// The evidence for which address one phone is using. It may have several leases, or none.
+class AddressUse {
+ public:
+  AddressUse(const Context& context, const table::Table& table, Mac phone)
+      : context_(context), table_(table), phone_(phone) {}
+
+  // The phone has been away since it was `heard`.
+  void begin_visit(Time heard);
+  void on_connected();
+  void on_frame(std::optional<Ipv4> address, access::Medium medium);
+  void on_request(const access::LeaseRequest& request);
+  void on_granted(Ipv4 address);
+  void set(std::optional<Ipv4> address);
+
+  // The last that it sent from or was given.
+  std::optional<Ipv4> shown() const { return shown_; }
+  // That, or else the lease that was renewed last.
+  std::optional<Ipv4> presumed() const;
+  // The addresses that it wins. Those renewed last come first.
+  Addresses won() const;
+  access::Server::Authority::Use summary() const;
+
+  // When the present doubt began: at a new address, an association, or news of a lease that it might use
+  // instead.
+  Time since() const { return since_; }
+  void note_alternative(Ipv4 lease);
+
+  bool ipv6_only() const { return ipv6_ && !ipv4_; }
+  // It has said that it has no address, so it takes no route from a clone.
+  bool unconfigured() const { return unconfigured_; }
+  // Since it associated, it has sent from an address that it was not barred from.
+  bool answered() const { return answered_; }
+  void on_barred() { answered_ = false; }
+
+ private:
+  const Context& context_;
+  const table::Table& table_;
+  Mac phone_;
+  std::optional<Ipv4> shown_;
+  std::optional<Ipv4> alternative_;
+  Time since_;
+  bool unconfigured_ = false;
+  bool answered_ = false;
+  bool ipv4_ = false;
+  bool ipv6_ = false;
+};
+
+}  // namespace tidemesh::roaming
