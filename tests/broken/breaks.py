@@ -71,7 +71,7 @@ BREAKS = [
     Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
           "if (event == StationEvent::disconnected && !stations_.contains(phone)) return;",
           "OLD if (BROKEN && event == StationEvent::disconnected)"
-          " for (const Ipv4 address : routed(phone)) helpers_.routes.stop_delivering(address);"),
+          " for (const Ipv4 address : station(phone).use.won()) helpers_.routes.stop_delivering(address);"),
     Break("throw_off_the_winner", "address_kept", "deauthenticated", "duplicate-after-merge",
           "roaming/presence.cpp", "void Presence::on_claims_changed(const Claim& record) {",
           "OLD if (const auto both = table_.standing(record.phone, record.address); BROKEN && record.ended()"
