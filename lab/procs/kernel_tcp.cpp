@@ -26,12 +26,13 @@ sockaddr_in socket_address(Ipv4 address, uint16_t port) {
 
 }  // namespace
 
-KernelTcp::KernelTcp(End end, uint32_t download, bool v6)
+KernelTcp::KernelTcp(End end, uint32_t download, bool v6, bool ecn)
     : end_(end), port_(kFirstDownloadPort + download), tap_(network_.add_tap("tap0", kInsideMac)) {
   Prefix own = Prefix::of(own_address(end), 32);
   own.length = 24;
   network_.add_address(tap_.index, own);
   network_.add_neighbour(tap_.index, Prefix::of(other_address(end), 32), kInternetMac);
+  if (ecn) network_.set_sysctl("ipv4/tcp_ecn", "1");
   in_new_thread([&] {
     network_.enter();
     socket_ = Fd(must(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a TCP socket"));
@@ -47,12 +48,12 @@ KernelTcp::KernelTcp(End end, uint32_t download, bool v6)
   must(listen(socket_.get(), 1), "listen on a TCP socket");
 }
 
-void KernelTcp::give(Bytes segment) {
+void KernelTcp::give(const Packet& packet) {
   const Buffer frame = tcp_frame({.to = kInsideMac,
                                   .from = kInternetMac,
                                   .source = other_address(end_),
-                                  .destination = own_address(end_)},
-                                 segment);
+                                  .destination = own_address(end_),
+ .traffic_class = packet.ecn()}, packet.payload);
   std::ignore = write(tap_.fd.get(), frame.data(), frame.size());
 }
 

@@ -10,9 +10,9 @@ namespace tidemesh::lab::procs {
 class KernelTcp : public Socket {
  public:
   // `download` is its position in Plan::downloads.
-  KernelTcp(End end, uint32_t download, bool v6);
+  KernelTcp(End end, uint32_t download, bool v6, bool ecn);
 
-  void give(Bytes segment) override;
+  void give(const Packet& packet) override;
   std::vector<Buffer> take() override;
   uint32_t read() override;
 

@@ -9,10 +9,11 @@ constexpr Duration kDelayedAck = 40ms;
 
 }  // namespace
 
-uint32_t Receiver::on_data(Time now, const Segment& segment) {
+uint32_t Receiver::on_data(Time now, const Segment& segment, bool marked) {
   if (segment.seq >= next + kWindow) return 0;
   const uint32_t before = next;
-  const bool plain = segment.seq == next && ahead.empty();
+  const bool plain = segment.seq == next && ahead.empty() && !marked && !segment.window_reduced;
+  congested = marked || (congested && !segment.window_reduced);
   if (segment.seq <= acknowledged) echo = std::max(echo, segment.stamp);
   latest = segment.seq;
   const auto place = std::ranges::lower_bound(ahead, latest);
@@ -44,7 +45,7 @@ Segment Receiver::acknowledge(Time now) {
   ack_due = kNever;
   acknowledged = next;
   quick_acks -= quick_acks > 0;
-  return {.ack = next, .stamp = stamp_of(now), .echo = echo, .sack = std::move(blocks)};
+  return {.ack = next, .congestion_echo = congested, .stamp = stamp_of(now), .echo = echo, .sack = std::move(blocks)};
 }
 
 }  // namespace tidemesh::lab::tcp

@@ -8,8 +8,8 @@ namespace tidemesh::lab::tcp {
 struct Receiver {
   static constexpr uint32_t kQuickAcks = 16;
 
-  // Returns how many segments it lets through in order.
-  uint32_t on_data(Time now, const Segment& segment);
+  // Returns how many segments it lets through in order. `marked` is a router's mark of congestion.
+  uint32_t on_data(Time now, const Segment& segment, bool marked = false);
   // Call it once `ack_due` has come.
   Segment acknowledge(Time now);
 
@@ -21,6 +21,7 @@ struct Receiver {
   uint32_t acknowledged = 0;
   uint32_t quick_acks = kQuickAcks;
   uint32_t echo = 0;
+  bool congested = false;  // until the sender says that it has slowed down
 };
 
 }  // namespace tidemesh::lab::tcp

@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kHeader = 32;  // with the timestamps
 constexpr uint8_t kSyn = 0x02;
 constexpr uint8_t kAck = 0x10;
+constexpr uint8_t kEce = 0x40;
+constexpr uint8_t kCwr = 0x80;
 // Two NOPs, and the option's kind.
 constexpr uint32_t kTimestamps = 0x010108;
 constexpr uint32_t kSack = 0x010105;
@@ -17,7 +19,8 @@ Buffer encode(const Segment& segment, size_t payload) {
   const size_t header = kHeader + (blocks == 0 ? 0 : 4 + 8 * blocks);
   Writer out;
   out.u16(segment.source_port).u16(segment.destination_port).u32(segment.seq).u32(segment.ack);
-  out.u8(header / 4 << 4).u8(segment.syn ? kSyn : kAck).u16(UINT16_MAX).zeros(4);
+  const uint8_t ecn = (segment.congestion_echo ? kEce : 0) | (segment.window_reduced ? kCwr : 0);
+  out.u8(header / 4 << 4).u8(segment.syn ? kSyn : kAck | ecn).u16(UINT16_MAX).zeros(4);
   out.number(kTimestamps, 3).u8(10).u32(segment.stamp).u32(segment.echo);
   if (blocks > 0) out.number(kSack, 3).u8(2 + 8 * blocks);
   for (const Block& block : segment.sack) out.u32(block.first).u32(block.end);
@@ -29,7 +32,10 @@ std::optional<Segment> decode(Bytes bytes) {
   Reader in(bytes);
   Segment segment{in.u16(), in.u16(), in.u32(), in.u32()};
   const size_t header = size_t{4} * (in.u8() >> 4);
-  segment.syn = in.u8() == kSyn;
+  const uint8_t flags = in.u8();
+  segment.syn = flags == kSyn;
+  segment.congestion_echo = (flags & kEce) != 0;
+  segment.window_reduced = (flags & kCwr) != 0;
   in.take(6);
   if (in.number(3) != kTimestamps) return std::nullopt;
   in.u8();

@@ -31,6 +31,9 @@ struct Segment {
   uint32_t seq = 0;
   uint32_t ack = 0;
   bool syn = false;
+  // RFC 3168's ECE and CWR.
+  bool congestion_echo = false;
+  bool window_reduced = false;
   // RFC 7323's timestamps, in milliseconds.
   uint32_t stamp = 0;
   uint32_t echo = 0;

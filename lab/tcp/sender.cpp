@@ -43,11 +43,16 @@ void Sender::on_ack(Time now, const Segment& ack) {
     for (Sent& sent : sent_) sent.lost = false;
     state_ = State::open;
   } else if (state_ != State::open && unacknowledged_ >= recovery_point_) {
-    if (state_ == State::recovery) cubic_.window = cubic_.threshold();
+    if (state_ != State::loss) cubic_.window = cubic_.threshold();
     state_ = State::open;
   }
+  if (ack.congestion_echo && state_ == State::open) {
+    begin_repair(State::reducing);
+    tell_reduced_ = true;
+    ++recovery_point_;  // echoes go on until the receiver has the next segment
+  }
   const bool more_lost = find_losses(now);
-  if (state_ == State::recovery) {
+  if (state_ == State::recovery || state_ == State::reducing) {
     reduce(delivered, advanced && !more_lost);
   } else if (advanced || (reordering_seen_ && delivered > 0)) {
     cubic_.grow(now, delivered, least_rtt_);
@@ -118,7 +123,7 @@ bool Sender::mistaken(const Segment& ack, bool advanced) {
 bool Sender::find_losses(Time now) {
   const bool sure =
       !reordering_seen_ &&
-      (state_ != State::open || std::ranges::count(sent_, true, &Sent::sacked) >= kDuplicateThreshold);
+      (state_ >= State::recovery || std::ranges::count(sent_, true, &Sent::sacked) >= kDuplicateThreshold);
   const Duration patience = sure ? 0us : std::min(least_rtt_ / 4 * reorder_steps_, smoothed_rtt_);
   bool found = false;
   reorder_at_ = kNever;
@@ -131,7 +136,7 @@ bool Sender::find_losses(Time now) {
       found = sent.lost = true;
     }
   }
-  if (state_ == State::open && std::ranges::any_of(sent_, &Sent::lost)) begin_repair(State::recovery);
+  if (state_ < State::recovery && std::ranges::any_of(sent_, &Sent::lost)) begin_repair(State::recovery);
   return found;
 }
 
@@ -195,6 +200,7 @@ std::vector<Segment> Sender::poll(Time now) {
 
 Segment Sender::send(Time now, uint32_t seq) {
   if (seq == unacknowledged_) timeout_at_ = now + timeout();
+  const bool window_reduced = seq == next() && std::exchange(tell_reduced_, false);
   if (seq == next()) {
     sent_.push_back({now});
   } else {
@@ -204,12 +210,12 @@ Segment Sender::send(Time now, uint32_t seq) {
     ++needed_repeats_;
   }
   ++prr_out_;
-  return {.seq = seq, .stamp = stamp_of(now)};
+  return {.seq = seq, .window_reduced = window_reduced, .stamp = stamp_of(now)};
 }
 
 void Sender::arm_probe(Time now) {
   probe_at_ = kNever;
-  if (state_ != State::open || sent_.empty() || smoothed_rtt_ == 0s) return;
+  if (state_ >= State::recovery || sent_.empty() || smoothed_rtt_ == 0s) return;
   // A lone segment may wait for a delayed acknowledgement.
   probe_at_ = std::min(timeout_at_, now + 2 * smoothed_rtt_ + (sent_.size() == 1 ? kLeastMargin : 2ms));
 }

@@ -18,7 +18,7 @@ class Sender {
   Time next_due() const { return std::min({timeout_at_, probe_at_, reorder_at_}); }
 
  private:
-  enum class State : uint8_t { open, recovery, loss };
+  enum class State : uint8_t { open, reducing, recovery, loss };
   struct Sent {
     Time at;  // of its latest transmission
     bool sacked = false;
@@ -44,6 +44,7 @@ class Sender {
   std::deque<Sent> sent_;  // from there on, and kWindow at most
   Cubic cubic_;
   State state_ = State::open;
+  bool tell_reduced_ = false;
   uint32_t round_ = 0;
   uint32_t round_end_ = 0;
 

@@ -48,13 +48,13 @@ bool Downloads::on_packet(const Packet& packet) {
 // Returns how many bytes it lets through in order.
 uint32_t Downloads::receive(Task& task, const Packet& packet) {
   if (Socket* real = socket(task)) {
-    real->give(packet.payload);
+    real->give(packet);
     return real->read();
   }
   const auto segment = tcp::decode(packet.payload);
   if (!segment || segment->destination_port != task.port) return 0;
   task.connect_at = kNever;
-  return task.receiver.on_data(now(), *segment) * tcp::segment_bytes(packet.v6);
+  return task.receiver.on_data(now(), *segment, packet.ecn() == kCongestionMark) * tcp::segment_bytes(packet.v6);
 }
 
 void Downloads::run() {

@@ -2,6 +2,7 @@
 
 #include "base/bytes.hpp"
 #include "scenario/scenario.hpp"
+#include "world/wire.hpp"
 
 namespace tidemesh::lab {
 
@@ -48,7 +49,7 @@ class Socket {
   static constexpr Duration kLook = 1ms;
 
   virtual ~Socket() = default;
-  virtual void give(Bytes segment) = 0;
+  virtual void give(const Packet& packet) = 0;
   virtual std::vector<Buffer> take() = 0;
   // The phone's: how many more bytes have come in order.
   virtual uint32_t read() = 0;

@@ -29,7 +29,7 @@ void FileServer::on(const letters::ToServer& letter) {
   if (!packet || download == kNone) return;
   Connection& connection = connections_[download];
   if (Socket* real = site_.shard().engine().socket(download, Socket::End::host)) {
-    real->give(packet->payload);
+    real->give(*packet);
   } else {
     const auto segment = tcp::decode(packet->payload);
     if (!segment) return;
@@ -43,7 +43,8 @@ void FileServer::on(const letters::ToServer& letter) {
                        .source = kInternetIpv4,
                        .destination = packet->source,
                        .source6 = kInternetIpv6,
-                       .destination6 = packet->source6};
+                       .destination6 = packet->source6,
+ .traffic_class = site_.shard().plan().options.ecn ? kEcnCapable : uint8_t{0}};
   serve(download);
 }
 

@@ -62,6 +62,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       .add_option("--full-probes", options.full_probes,
                   "Sampled roams at a time, for each uplink, whose probes do not slow once they arrive")
       ->capture_default_str();
+  command.add_flag("--ecn", options.ecn, "Downloads use explicit congestion notification");
   add_trace_options(command, options);
 }
 

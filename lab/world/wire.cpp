@@ -53,6 +53,7 @@ Buffer ip_frame(const Packet& header, Protocol protocol, size_t length) {
     std::ranges::copy(header.destination6.bytes, ip + 24);
   } else {
     ip[0] = 0x45;
+    ip[1] = header.traffic_class;
     store_big_u16(ip + 2, kIpv4Header + length);
     ip[9] = static_cast<uint8_t>(protocol);
     store_big_u32(ip + 12, header.source.value);
@@ -72,6 +73,8 @@ void readdress(Buffer& frame, Mac to, Mac from) {
 
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl) { frame[kEthernetHeader + (v6 ? 7 : 8)] = ttl; }
 
+void mark_congestion(Buffer& frame, bool v6) { frame[kEthernetHeader + 1] |= kCongestionMark << (v6 ? 4 : 0); }
+
 std::optional<Packet> parse_packet(Bytes frame) {
   if (frame.size() < kEthernetHeader + kIpv4Header) return std::nullopt;
   const uint16_t type = load_big_u16(&frame[12]);
@@ -82,6 +85,7 @@ std::optional<Packet> parse_packet(Bytes frame) {
   if (type == kTypeIpv4) {
     header = (ip[0] & 0xf) * 4;
     total = load_big_u16(&ip[2]);
+    packet.traffic_class = ip[1];
     packet.ttl = ip[8];
     packet.protocol = Protocol{ip[9]};
     packet.source = {load_big_u32(&ip[12])};

@@ -14,6 +14,10 @@ inline constexpr size_t kEthernetHeader = 14;
 
 enum class Protocol : uint8_t { icmp = 1, tcp = 6, udp = 17, icmp6 = 58 };
 
+// Values of the last two bits of a traffic class (RFC 3168).
+inline constexpr uint8_t kEcnCapable = 2;
+inline constexpr uint8_t kCongestionMark = 3;
+
 // An IP packet in an Ethernet frame.
 struct Packet {
   Mac to;
@@ -25,11 +29,12 @@ struct Packet {
   Ipv6 destination6;
   Protocol protocol = Protocol::udp;
   uint8_t ttl = 64;
-  uint8_t traffic_class = 0;  // IPv6 only
+  uint8_t traffic_class = 0;
   Bytes payload;
 
   // IPv6 that never leaves its link, as all routing traffic is.
   bool link_scoped() const { return v6 && (destination6.bytes[0] == 0xfe || destination6.bytes[0] == 0xff); }
+  uint8_t ecn() const { return traffic_class & kCongestionMark; }
 };
 
 struct Udp {
@@ -49,8 +54,9 @@ struct Arp {
 // The frame must hold a whole Ethernet header.
 Mac destination_of(Bytes frame);
 void readdress(Buffer& frame, Mac to, Mac from);
-// Leaves the IPv4 header's checksum stale. Nothing in the simulator reads it.
+// These two leave the IPv4 header's checksum stale. Nothing in the simulator reads it.
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl);
+void mark_congestion(Buffer& frame, bool v6);
 
 std::optional<Packet> parse_packet(Bytes frame);
 std::optional<Udp> parse_udp(const Packet& packet);
