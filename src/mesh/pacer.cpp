@@ -31,6 +31,8 @@ constexpr double kLowFall = 6;
 constexpr Duration kPrompt = 1500us;
 // So many echoes in a row seldom find a full link free.
 constexpr int kSurelyFaster = 4;
+constexpr int kMostDoublings = 7;
+constexpr double kMostRise = kGain * (1 << kMostDoublings);
 // Each change of pace is a system call. A link that is not busy needs no exact one.
 constexpr double kFineStep = 0.01;
 constexpr double kCoarseStep = 0.1;
@@ -139,8 +141,10 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   if (wait > kFullQueue && before <= kFullQueue && carried > kLeast) pace.ceiling = carried;
   if (std::min(wait, before) > kFullQueue) {
     const bool draining = wait + kLongQueue / 2 < before;
-    if (sent < pace.cut_at || draining || carried <= kLeast) return;
+    // The first echo after a cut meets the queue at its longest, so only the second shows whether it drains.
+    if (sent < pace.cut_at + kInterval || draining || carried <= kLeast) return;
     pace.capacity = std::max({carried * 0.7, pace.capacity / 2, kLeast});
+    pace.ceiling = carried;
     pace.cut_at = context_.now;
     pace.prompt_echoes = 0;
     return context_.count("mesh.pace_cuts");
@@ -149,17 +153,18 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   if (pace.limited_at < sent - kInterval && wait < kLongQueue) return;
   const bool low = pace.capacity < kLeastOnDoubt;
   double error = 1 - 1.0 * wait / (low ? kLongQueue : kTarget);
-  pace.prompt_echoes = wait < kPrompt ? pace.prompt_echoes + 1 : 0;
-  // A token bucket shows no wait until it is well overdrawn, so the pace creeps past the rate that last
-  // failed.
-  const bool near_ceiling = pace.capacity > 0.7 * pace.ceiling && pace.capacity < 1.2 * pace.ceiling;
+  // A token bucket shows no wait until it is well overdrawn, so the pace creeps past the configured rate and
+  // the one that last failed, and gathers speed only beyond them.
+  const auto near = [&](double rate) { return pace.capacity > 0.7 * rate && pace.capacity < 1.2 * rate; };
+  const int most_doublings = near(1) || near(pace.ceiling) ? 2 : kMostDoublings;
+  pace.prompt_echoes = wait < kPrompt ? std::min(pace.prompt_echoes + 1, kSurelyFaster + most_doublings) : 0;
   // A link that is this slow is faulty or shared, and its rate changes quickly.
   if (low) error = error > 0 ? kLowRise : kLowFall * error;
-  const double gain =
-      std::ldexp(kGain, std::clamp(pace.prompt_echoes - kSurelyFaster, 0, near_ceiling ? 1 : 7));
+  const double gain = std::ldexp(kGain, std::max(pace.prompt_echoes - kSurelyFaster, 0));
   // A link that was found to be fast has no configured rate to fall back on.
   const double most_fall = low || pace.capacity > 2 ? 20 : 4;
-  pace.capacity = std::clamp(pace.capacity * (1 + gain * std::max(error, -most_fall)), kLeast, kMost);
+  pace.capacity = std::clamp(pace.capacity * (1 + std::min(gain * std::max(error, -most_fall), kMostRise)),
+                             kLeast, kMost);
 }
 
 uint16_t Pacer::toll(NeighbourId neighbour) const {

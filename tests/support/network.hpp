@@ -30,6 +30,7 @@ struct Wire {
   Duration jitter = 1ms;
   int retries = 3;       // for unicast
   uint32_t kbps = 2000;  // behind a 100 ms queue
+  Duration burst{};      // as a token bucket's
   InterfaceId interface = 0;
   bool up = true;
   uint64_t bytes = 0;  // whole frames, with retries
@@ -37,12 +38,12 @@ struct Wire {
 
   // When the frame arrives, if it does.
   std::optional<Time> carry(Time now, size_t frame, int tries, Random& random) {
-    free_at = std::max(free_at, now);
+    free_at = std::max(free_at, now - burst);
     if (free_at - now > 100ms) return std::nullopt;
     for (; tries > 0; --tries) {
       bytes += frame;
       free_at += Duration(frame * 8000 / kbps);
-      if (!random.chance(loss)) return free_at + delay + random.between({}, jitter);
+      if (!random.chance(loss)) return std::max(free_at, now) + delay + random.between({}, jitter);
     }
     return std::nullopt;
   }
