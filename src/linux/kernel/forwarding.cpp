@@ -53,16 +53,22 @@ void KernelForwarding::take_over() {
 
 void KernelForwarding::pace(const NextHop& to, uint32_t ns_per_byte) {
   publish(parts_.next_hops.outlet(to).ns_per_byte, ns_per_byte);
+  shape(to);
 }
 
 Traffic KernelForwarding::traffic(const NextHop& to) {
+  shape(to);
   bpf::Outlet& outlet = parts_.next_hops.outlet(to);
-  const Traffic traffic{std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
-                        std::atomic_ref(outlet.dropped).load()};
+  return {std::atomic_ref(outlet.passed).load(), std::atomic_ref(outlet.queued).load(),
+          std::atomic_ref(outlet.dropped).load()};
+}
+
+void KernelForwarding::shape(const NextHop& to) {
+  bpf::Outlet& outlet = parts_.next_hops.outlet(to);
+  const uint32_t held = std::atomic_ref(outlet.queued).load() + std::atomic_ref(outlet.dropped).load();
   // The last daemon's programs number the shaper's classes in their own way.
   if (const auto& link = parts_.next_hops.link(to.interface); link && taken_over_)
-    shaper_.follow(link->index, parts_.next_hops.place(to), outlet.ns_per_byte, traffic.queued);
-  return traffic;
+    shaper_.follow(link->index, parts_.next_hops.place(to), outlet.ns_per_byte, held);
 }
 
 }  // namespace tidemesh::os

@@ -50,6 +50,7 @@ class KernelForwarding : public Forwarding {
   Parts parts_;
 
  private:
+  void shape(const NextHop& to);
   void set_host(Ipv4 address, uint16_t entry);
 
   uint16_t* hosts_;

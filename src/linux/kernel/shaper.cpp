@@ -46,15 +46,13 @@ Request set_parent(int link, uint8_t place, uint32_t ns_per_byte, uint16_t flags
 
 }  // namespace
 
-void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued) {
-  if (netlink_.behind()) return;
+void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t held) {
+  if (ns_per_byte == 0 || netlink_.behind()) return;
   Seen& seen = seen_[place];
   // A class that is much too slow would make a queue that the outlet does not reckon with.
-  const bool needed =
-      std::exchange(seen.queued, queued) != queued || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4;
-  if (!needed || ns_per_byte == 0) return;
-  if (seen.link == link && seen.ns_per_byte == ns_per_byte) return;
-  seen = {link, ns_per_byte, queued};
+  const bool matters = seen.held != held || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4;
+  if (seen.link == link && (seen.ns_per_byte == ns_per_byte || !matters)) return;
+  seen = {link, ns_per_byte, held};
   netlink_.defer([=, this](const Netlink::Attempt& attempt) { set_pace(attempt, link, place, ns_per_byte); });
 }
 
@@ -79,7 +77,7 @@ int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint
   return error;
 }
 
-// A failure is reported when a class is first needed.
+// A failure is reported when a class is first made.
 void Shaper::attach(Netlink& netlink, int link) { netlink.attempt(add_root(link)); }
 
 // The kernel refuses if the root has another handle.

@@ -19,10 +19,10 @@ class Shaper {
   Shaper(const Shaper&) = delete;
   Shaper& operator=(const Shaper&) = delete;
 
-  // `place` is the neighbour's in bpf::Tables::outlets. `queued` is the outlet's count of bytes that had to
-  // wait. The kernel is told of a pace only while that grows, since each change takes a lock that all its
-  // namespaces share, and most links never need a queue.
-  void follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t queued);
+  // `place` is the neighbour's in bpf::Tables::outlets. `held` is the outlet's count of bytes that had to
+  // wait or were dropped. After the first pace, the kernel is told of one only if that has grown, since each
+  // change takes a lock that all its namespaces share.
+  void follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t held);
   // The kernel drops a link's packets while it changes the root queue, so that is done before any route uses
   // it.
   static void attach(Netlink& netlink, int link);
@@ -32,7 +32,7 @@ class Shaper {
   struct Seen {
     int link = 0;
     uint32_t ns_per_byte = 0;  // that the kernel has
-    uint32_t queued = 0;
+    uint32_t held = 0;
   };
 
   // Whatever is missing is made.
