@@ -53,7 +53,8 @@ void KernelTcp::give(const Packet& packet) {
                                   .from = kInternetMac,
                                   .source = other_address(end_),
                                   .destination = own_address(end_),
- .traffic_class = packet.ecn()}, packet.payload);
+                                  .traffic_class = packet.ecn()},
+                                 packet.payload);
   std::ignore = write(tap_.fd.get(), frame.data(), frame.size());
 }
 

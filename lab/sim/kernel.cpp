@@ -97,14 +97,15 @@ Traffic Kernel::traffic(const NextHop& to) {
   return {outlet.passed, outlet.queued, outlet.dropped};
 }
 
-bpf::Lane Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t bytes) {
+bpf::Fate Kernel::classify(Time now, Mac neighbour, const Packet& packet, size_t bytes) {
   if (old_) return old_->classify(now, neighbour, packet, bytes);
   auto phone = in_pool(packet.v6, packet.source, packet.source6);
   if (!phone) phone = in_pool(packet.v6, packet.destination, packet.destination6);
   const bool has_ports = packet.protocol == Protocol::udp || packet.protocol == Protocol::tcp;
   const uint32_t ports = has_ports ? Reader(packet.payload).u32() : 0;
-  return outlets_[neighbour].admit(now.time_since_epoch() / 1ns, bytes, neighbour.bytes.back(),
-                                   phone.value_or(Ipv4{}).value, ports, usage_);
+  const bpf::Offer offer{static_cast<uint32_t>(bytes), neighbour.bytes.back(), phone.value_or(Ipv4{}).value,
+                         ports, packet.ecn() != 0};
+  return outlets_[neighbour].admit(now.time_since_epoch() / 1ns, offer, usage_);
 }
 
 void Kernel::preserve(Anchor anchor, const Preserved::Source& source) {

@@ -52,7 +52,7 @@ class Kernel : public Forwarding {
   std::optional<Exit> look_up(const Packet& packet) const;
   // The packet's source address is one that is delivered to its sender.
   bool admits(const Packet& packet) const;
-  bpf::Lane classify(Time now, Mac neighbour, const Packet& packet, size_t bytes);
+  bpf::Fate classify(Time now, Mac neighbour, const Packet& packet, size_t bytes);
   // One for each neighbour. Unlike the tables, they pass from one daemon to the next.
   boost::container::flat_map<Mac, Shaper>& shapers() { return shapers_; }
   bpf::Watch& watch(Mac neighbour) { return watches_[neighbour]; }

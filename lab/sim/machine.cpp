@@ -21,6 +21,11 @@ bool for_daemon(const Packet& packet) {
          (udp && udp->destination_port == kDhcpServerPort);
 }
 
+bool reports_hole(const Packet& packet) {
+  return packet.protocol == Protocol::tcp &&
+         bpf::only_reports_hole(packet.payload.size(), [&](size_t offset) { return packet.payload[offset]; });
+}
+
 }  // namespace
 
 Machine::Machine(const Scenario& scenario, const RunOptions& options, World& world, TableWatch& watch,
@@ -224,7 +229,11 @@ void Machine::receive(Time now, Port port, Bytes frame) {
     if (!admitted || kernel_.restarting()) listen(port, frame.first(std::min(frame.size(), kSnapLength)));
     if (!admitted) return;
     if (packet->to != kGatewayMac) return;
-    talkers_[kernel_.in_pool(packet->v6, packet->source, packet->source6).value().value] = clock();
+    const Ipv4 sender = kernel_.in_pool(packet->v6, packet->source, packet->source6).value();
+    talkers_[sender.value] = clock();
+    if (reports_hole(*packet) &&
+        arrivals_.expects_replay(settings_.pool.index(sender), now.time_since_epoch() / 1ns))
+      return;
   } else if (packet->link_scoped()) {
     return listen(port, frame);
   }
@@ -273,8 +282,13 @@ size_t Machine::replay(const Departure& departure, const NextHop& via) {
   return missed.size();
 }
 
+void Machine::expect_replay(Ipv4 address) {
+  arrivals_.expect_replay(settings_.pool.index(address), now_.time_since_epoch() / 1ns);
+}
+
 void Machine::enqueue(Mac neighbour, const Packet& packet, Buffer frame) {
-  const bpf::Lane lane = kernel_.classify(now_, neighbour, packet, frame.size());
+  const auto [lane, marked] = kernel_.classify(now_, neighbour, packet, frame.size());
+  if (marked) mark_congestion(frame, packet.v6);
   kernel_.shapers()[neighbour].push(lane, std::move(frame));
   dequeue();
   watch_sent(neighbour);

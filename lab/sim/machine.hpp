@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "linux/bpf/arrivals.hpp"
 #include "roaming/replay_buffer.hpp"
 #include "router/router.hpp"
 #include "sim/kernel.hpp"
@@ -43,6 +44,7 @@ class Machine : Host {
   void send_access(Bytes frame) override { send(Port::access, frame); }
   void deauthenticate(Mac phone) override { world_.deauthenticate(now_, index_, phone); }
   size_t replay(const Departure& departure, const NextHop& via) override;
+  void expect_replay(Ipv4 address) override;
   void save(Bytes bytes, bool replace) override;
   void report(const Event& event) override;
 
@@ -79,6 +81,7 @@ class Machine : Host {
   std::unique_ptr<Router> daemon_;
   std::string crash_;
   roaming::ReplayBuffer copies_;
+  bpf::Arrivals arrivals_{};
   boost::unordered_flat_map<uint32_t, Time> talkers_;  // when each address last sent a packet
 
   Time now_;

@@ -45,7 +45,11 @@ Segment Receiver::acknowledge(Time now) {
   ack_due = kNever;
   acknowledged = next;
   quick_acks -= quick_acks > 0;
-  return {.ack = next, .congestion_echo = congested, .stamp = stamp_of(now), .echo = echo, .sack = std::move(blocks)};
+  return {.ack = next,
+          .congestion_echo = congested,
+          .stamp = stamp_of(now),
+          .echo = echo,
+          .sack = std::move(blocks)};
 }
 
 }  // namespace tidemesh::lab::tcp

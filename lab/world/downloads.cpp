@@ -54,7 +54,8 @@ uint32_t Downloads::receive(Task& task, const Packet& packet) {
   const auto segment = tcp::decode(packet.payload);
   if (!segment || segment->destination_port != task.port) return 0;
   task.connect_at = kNever;
-  return task.receiver.on_data(now(), *segment, packet.ecn() == kCongestionMark) * tcp::segment_bytes(packet.v6);
+  return task.receiver.on_data(now(), *segment, packet.ecn() == kCongestionMark) *
+         tcp::segment_bytes(packet.v6);
 }
 
 void Downloads::run() {

@@ -44,7 +44,7 @@ void FileServer::on(const letters::ToServer& letter) {
                        .destination = packet->source,
                        .source6 = kInternetIpv6,
                        .destination6 = packet->source6,
- .traffic_class = site_.shard().plan().options.ecn ? kEcnCapable : uint8_t{0}};
+                       .traffic_class = site_.shard().plan().options.ecn ? kEcnCapable : uint8_t{0}};
   serve(download);
 }
 

@@ -73,7 +73,9 @@ void readdress(Buffer& frame, Mac to, Mac from) {
 
 void set_ttl(Buffer& frame, bool v6, uint8_t ttl) { frame[kEthernetHeader + (v6 ? 7 : 8)] = ttl; }
 
-void mark_congestion(Buffer& frame, bool v6) { frame[kEthernetHeader + 1] |= kCongestionMark << (v6 ? 4 : 0); }
+void mark_congestion(Buffer& frame, bool v6) {
+  frame[kEthernetHeader + 1] |= kCongestionMark << (v6 ? 4 : 0);
+}
 
 std::optional<Packet> parse_packet(Bytes frame) {
   if (frame.size() < kEthernetHeader + kIpv4Header) return std::nullopt;

@@ -27,7 +27,7 @@ struct RunOptions {
   Duration tail = 12s;          // after the scenario's end
   // The most sampled roams at a time that one uplink probes every 10 ms even after they are reached.
   uint32_t full_probes = 20;
-  bool ecn = false;  // downloads take routers' marks of congestion
+  bool ecn = false;       // downloads take routers' marks of congestion
   bool progress = false;  // on standard error
   // Print all that happens at this router, to this phone, or to this address. They are the file's numbers.
   std::optional<uint64_t> trace_router;

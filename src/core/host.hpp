@@ -98,6 +98,8 @@ class Host {
   virtual void deauthenticate(Mac phone) = 0;
   // Sends on the packets that the phone missed (see roaming::ReplayBuffer), and gives their number.
   virtual size_t replay(const Departure& departure, const NextHop& via) = 0;
+  // The phone at that address has just come from a router that may do so (see bpf::Arrivals).
+  virtual void expect_replay(Ipv4 /*address*/) {}
 
   // Appends to the store's one file, or atomically replaces it, and syncs. The shell answers with
   // Router::on_saved, and is asked for no other write before then.

@@ -27,6 +27,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   size_t replay(const Departure& departure, const NextHop& via) override {
     return replayer_.replay(departure, via);
   }
+  void expect_replay(Ipv4 address) override { replayer_.expect(address); }
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }
   void report(const Event& event) override;
 

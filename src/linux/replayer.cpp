@@ -83,6 +83,11 @@ size_t Replayer::replay(const Departure& departure, const NextHop& via) {
   return sent;
 }
 
+void Replayer::expect(Ipv4 address) {
+  kernel_.programs.tables().arrivals.expect_replay(kernel_.pool.index(address),
+                                                   now().time_since_epoch() / 1ns);
+}
+
 bool Replayer::send(Buffer copy, const MeshLink& link, const bpf::Hop& hop) {
   const auto frame = copy.begin() + sizeof(Offloads);
   sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = link.index};

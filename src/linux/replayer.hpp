@@ -18,6 +18,8 @@ class Replayer {
   void poll(Time now);
   // Gives the number of packets sent.
   size_t replay(const Departure& departure, const NextHop& via);
+  // At the phone's new router.
+  void expect(Ipv4 address);
 
  private:
   void read();

@@ -80,6 +80,7 @@ void Handover::tell_origin(Topic topic, const Move& move, table::Stamp version) 
 }
 
 void Handover::begin(const Move& move, Anchor old_router, Mac phone, Time seen) {
+  if (context_.settings.routes == RouteMode::anchored) context_.host.expect_replay(move.address);
   repeat({move, old_router, phone, seen}, kFirstRetry);
 }
 

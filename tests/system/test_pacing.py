@@ -9,6 +9,8 @@ from typing import Any
 from rig import Network, Phone, Router, Transfer, wait_for
 
 CALL = 80  # datagrams
+ECN_CAPABLE = 2
+CONGESTION_MARK = 3
 
 
 def street(net: Network, kbps: int | None = None) -> tuple[Router, Phone, Phone, Phone]:
@@ -60,23 +62,10 @@ def root_queue(router: Router) -> dict[str, Any]:
     return dict(json.loads(router.run("tc -json qdisc show dev mesh0 root"))[0])
 
 
-def fill(router: Router, sender: Phone, far: Phone) -> None:
-    """A link gets its queues when packets first have to wait for it."""
-    def queued() -> bool:
-        with sender.socket(kind=socket.SOCK_DGRAM) as bulk:
-            for _ in range(20):
-                bulk.sendto(bytes(1400), (far.address, 5001))
-        return bool(router.run("tc class show dev mesh0").count("class htb") >= 3)
-
-    wait_for("the queues", queued)
-
-
 def test_a_call_overtakes_the_packets_that_wait_in_the_router(net: Network) -> None:
     router, sender, caller, far = street(net)
-    fill(router, sender, far)
     # A paused daemon leaves its pace in force, and cannot raise it on finding that this link is fast.
     router.daemon.send(signal.SIGSTOP)
-    time.sleep(0.5)  # for the queue to empty
     with far.socket(kind=socket.SOCK_DGRAM) as listener, sender.socket(kind=socket.SOCK_DGRAM) as bulk, \
             caller.socket(kind=socket.SOCK_DGRAM) as call:
         listener.bind((far.address, 5000))
@@ -89,20 +78,32 @@ def test_a_call_overtakes_the_packets_that_wait_in_the_router(net: Network) -> N
         assert len(listener.recv(1400)) == 1400
 
 
+def test_a_flow_that_takes_marks_of_congestion_gets_them(net: Network) -> None:
+    router, sender, _, far = street(net)
+    router.daemon.send(signal.SIGSTOP)
+    with far.socket(kind=socket.SOCK_DGRAM) as listener, sender.socket(kind=socket.SOCK_DGRAM) as bulk:
+        listener.bind((far.address, 5000))
+        listener.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
+        listener.settimeout(5)
+        bulk.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, ECN_CAPABLE)
+
+        def marked() -> bool:
+            bulk.sendto(bytes(1400), (far.address, 5000))
+            return bool(listener.recvmsg(1400, 64)[1][0][2][0] == CONGESTION_MARK)
+
+        assert not marked()
+        # These stand in the queue for 150 ms.
+        for _ in range(24):
+            bulk.sendto(bytes(1400), (far.address, 5000))
+        assert any(marked() for _ in range(1000))
+    router.daemon.send(signal.SIGCONT)
+
+
 def test_clean_removes_the_queues_but_not_an_operators_own(net: Network) -> None:
     a, b = net.router("a"), net.router("b")
     net.radio(a, b)
     b.run("tc qdisc add dev mesh0 root handle 1: pfifo")
     net.start(a, b)
-    assert root_queue(a)["kind"] == "htb"  # to change it later would lose packets
-    near, far = net.phone("near", a), net.phone("far", b)
-    near.lease()
-    far.lease()
-    near.wait_to_ping(far.address)
-    with far.socket(kind=socket.SOCK_DGRAM) as bulk:
-        for _ in range(40):
-            bulk.sendto(bytes(1400), (near.address, 5001))
-    fill(a, near, far)
     assert [root_queue(router)["kind"] for router in (a, b)] == ["htb", "pfifo"]
     for router in (a, b):
         router.stop()

@@ -1,12 +1,14 @@
 """What is sent to a phone while it is off the air reaches it at its new router."""
 
+import contextlib
+import itertools
 import json
 import socket
 import struct
 
 import pytest
 
-from rig import Network, Phone, Router
+from rig import Network, Phone, Router, wait_for
 from rig.border import POOL6
 
 SEGMENTS = 6
@@ -63,3 +65,42 @@ def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
         info = sending.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_TOTAL_RETRANS + 4)
     assert struct.unpack_from("I", info, TCP_INFO_TOTAL_RETRANS) == (0,)
     assert routers[1].number("packets_replayed") > 0 and routers[2].number("packets_replayed") > 0
+
+
+def acknowledgement(options: bytes, data: bytes = b"") -> bytes:
+    return struct.pack("!HHIIBBHI", 5000, 5001, 1, 1, (20 + len(options)) << 2, 0x10, 1000, 0) + options + data
+
+
+@pytest.mark.parametrize("timestamps", [b"", b"\x01\x01\x08\x0a" + bytes(8)], ids=["bare", "timestamps"])
+def test_a_phone_that_has_just_arrived_reports_no_hole(net: Network, timestamps: bytes) -> None:
+    routers, sender, walker = street(net, "bpf")
+    sack = timestamps + b"\x01\x01\x05\x0a" + bytes(8)
+    hole, others = acknowledgement(sack), [acknowledgement(timestamps), acknowledgement(sack, b"upload")]
+    places = itertools.cycle(routers[:0:-1])
+    with sender.inside():
+        listener = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+    with walker.inside():
+        talker = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+
+    def passes(segment: bytes, patience_s: float) -> bool:
+        talker.sendto(segment, (sender.address, 0))
+        listener.settimeout(patience_s)
+        with contextlib.suppress(TimeoutError):
+            while listener.recv(100)[20:] != segment:
+                pass
+            return True
+        return False
+
+    # A roam after which this test is too slow to see it shows nothing either way.
+    def withheld_alone() -> bool:
+        router = next(places)
+        before = router.number("kernel_hole_before_replay")
+        walker.associate(router)
+        walker.ask_for_gateway()
+        assert any(passes(others[0], 0.01) for _ in range(1000))
+        assert passes(others[1], 5)
+        return not passes(hole, 0.5) and router.number("kernel_hole_before_replay") == before + 1
+
+    with listener, talker:
+        wait_for("a report to be withheld", withheld_alone)
+        assert passes(hole, 5)

@@ -11,15 +11,32 @@ namespace tidemesh::bpf {
 inline constexpr __u32 kSparseBytes = 1200;
 // Sparse flows pass at once, so their bursts wait in the radio's own queue.
 inline constexpr __u64 kSparseBurst = 16'000'000;
-// Drops begin at this queue, which is enough for one TCP connection to keep the link full. They reach every
+// Drops begin at this wait, which is enough for one TCP connection to keep the link full. They reach every
 // packet of an average flow when it is kDropRange longer.
 inline constexpr __u64 kTargetQueue = 50'000'000;
 inline constexpr __u64 kDropRange = 1 << 28;
 inline constexpr __u64 kLongestQueue = 400'000'000;
+// In 1,024ths. A flow that needs more marks than this is not heeding them, so its packets are dropped.
+inline constexpr __u64 kMostMarks = 256;
+inline constexpr __u64 kLately = 1 << 27;
 // The shaper makes up for a timer that is this late.
 inline constexpr __u64 kShaperBurst = 2'000'000;
 
 enum class Lane : __u8 { dropped, sparse, bulk };
+
+// A packet that is about to leave. A flow is a phone and a pair of ports.
+struct Offer {
+  __u32 bytes;
+  __u32 link;  // tells its outlet from the others that share a Usage
+  __u32 phone;
+  __u32 ports;
+  bool markable;  // its sender slows down for a mark of congestion as it would for a loss (RFC 3168)
+};
+
+struct Fate {
+  Lane lane;
+  bool marked;
+};
 
 // The shaper's handle, and its classes. Class 0 of a neighbour is the parent of its lanes.
 inline constexpr __u32 kShaper = 0x116 << 16;
@@ -66,6 +83,8 @@ class Usage {
 struct Outlet {
   __u64 empty_at;
   __u64 sparse_empty_at;
+  __u64 offered_at;
+  __u32 sparse_time;  // what the sparse lane has taken of the last kLately
   __u32 usual;        // what the flow of an average bulk packet has sent lately
   __u32 ns_per_byte;  // 0 lets everything pass
   __u32 reckoned_at;  // the same, as of `empty_at`
@@ -74,28 +93,31 @@ struct Outlet {
   __u32 queued;  // a part of `passed`
   __u32 dropped;
 
-  // A flow is a phone and a pair of ports. `link` tells this outlet from the others that share `usage`.
-  __attribute__((always_inline)) Lane admit(__u64 now, __u32 bytes, __u32 link, __u32 phone, __u32 ports,
-                                            Usage& usage) {
+  __attribute__((always_inline)) Fate admit(__u64 now, const Offer& offer, Usage& usage) {
+    const auto [bytes, link, phone, ports, markable] = offer;
     const __u32 pace = ns_per_byte;
     __u64 queue = empty_at > now ? empty_at - now : 0;
     if (reckoned_at != pace && reckoned_at != 0) queue = queue * pace / reckoned_at;
     reckoned_at = pace;
     empty_at = now + queue;
     const __u64 airtime = __u64{bytes} * pace;
+    const __u64 wait = bulk_wait(now, queue);
 
     __u32& flow = usage.of(now, link, phone, ports);
     __u32& all_sparse = usage.of(now, link, phone, ~1U);
     __u32& all = usage.of(now, link, phone, ~0U);
     const bool small = flow + bytes <= kSparseBytes && all_sparse <= 4 * kSparseBytes;
     const bool sparse = small && sparse_has_room(now, flow, bytes);
+    const __u64 chance = small ? 0 : signal_chance(wait, flow, all, bytes);
+    const bool signal = draw(now) < chance;
     if (sparse) {
       // That leaves a ninth of the link to bulk flows.
       sparse_empty_at = (sparse_empty_at > now ? sparse_empty_at : now) + airtime + airtime / 8;
+      sparse_time += airtime;
       all_sparse += bytes;
-    } else if (small ? queue > 3 * kTargetQueue : must_drop(now, queue, flow, all, bytes)) {
+    } else if (small ? wait > 3 * kTargetQueue : signal && (!markable || chance > kMostMarks)) {
       dropped += bytes;
-      return Lane::dropped;
+      return {Lane::dropped, false};
     } else if (queue > kShaperBurst) {
       queued += bytes;
     }
@@ -105,7 +127,7 @@ struct Outlet {
     if (sparse == small) flow += bytes;
     all += bytes;
     passed += bytes;
-    return sparse ? Lane::sparse : Lane::bulk;
+    return {sparse ? Lane::sparse : Lane::bulk, signal};
   }
 
  private:
@@ -122,15 +144,24 @@ struct Outlet {
     return sparse_empty_at + (kSparseBurst * draw(now) * weight >> 19) <= now + kSparseBurst;
   }
 
-  __attribute__((always_inline)) bool must_drop(__u64 now, __u64 queue, __u32 flow, __u32 all, __u32 bytes) {
+  // The bulk lane moves only while the sparse lane leaves the link free, which may be a ninth of the time.
+  __attribute__((always_inline)) __u64 bulk_wait(__u64 now, __u64 queue) {
+    const __u64 since = now > offered_at ? now - offered_at : 0;
+    offered_at = now;
+    sparse_time = since < kLately ? sparse_time * (kLately - since) / kLately : 0;
+    return queue * kLately / (sparse_time < kLately - kLately / 9 ? kLately - sparse_time : kLately / 9);
+  }
+
+  // Of a drop or a mark, in 1,024ths.
+  __attribute__((always_inline)) __u64 signal_chance(__u64 wait, __u32 flow, __u32 all, __u32 bytes) {
     // Many flows get a phone eight shares at most.
     const __u32 own = (flow > all / 8 ? flow : all / 8) + bytes / 4;
     usual = (__u64{usual} * 7 + own) / 8;
-    if (queue <= kTargetQueue) return false;
-    // In 1,024ths. The square keeps drops rare while a few connections share the link.
-    const __u64 excess = (queue - kTargetQueue) / (kDropRange >> 10);
+    if (wait <= kTargetQueue) return 0;
+    // The square keeps drops rare while a few connections share the link.
+    const __u64 excess = (wait - kTargetQueue) / (kDropRange >> 10);
     const __u64 chance = excess * excess / 1024 + excess / 16;
-    return queue > kLongestQueue || draw(now) * usual < chance * own;
+    return wait > kLongestQueue ? 1024 : chance * own / (usual + 1);
   }
 };
 

@@ -72,6 +72,10 @@ struct Packet {
 
   __attribute__((always_inline)) __u8 dscp() const { return swapped(start) >> (v6 ? 6 : 2) & 0x3f; }
 
+  __attribute__((always_inline)) bool ecn_capable() const {
+    return (swapped(start) >> (v6 ? 4 : 0) & 3) != 0;
+  }
+
   __attribute__((always_inline)) void clear_dscp(__sk_buff* frame, __u32 offset) const {
     const __u16 cleared = start & swapped<__u16>(v6 ? 0xf03f : 0xff03);
     if (v6) {

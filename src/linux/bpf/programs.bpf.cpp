@@ -187,6 +187,18 @@ extern "C" SECTION("socket") int copy_delivered(__sk_buff* frame) {
   return frame->len;
 }
 
+INLINE bool reports_hole_before_replay(__sk_buff* frame, const Packet& packet) {
+  const auto byte_at = [&](__u32 offset) __attribute__((always_inline)) {
+    __u8 byte = 0;
+    load(frame, packet.payload + offset, byte);
+    return byte;
+  };
+  return packet.protocol == IPPROTO_TCP && packet.payload != 0 &&
+         tables.arrivals.expects_replay(index_of(packet, packet.source),
+                                        helper<BPF_FUNC_ktime_get_ns, __u64>()) &&
+         only_reports_hole(frame->len - packet.payload, byte_at);
+}
+
 // Runs after copy_access, so the daemon sees what the kernel must not answer.
 extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (frame->vlan_present != 0) return drop(not_ip);
@@ -208,6 +220,7 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
     if (packet.payload > ETH_HLEN + sizeof(iphdr)) return drop(not_for_phones);
     if (packet.protocol == IPPROTO_UDP && packet.port(frame) == 68) return drop(not_for_phones);
   }
+  if (reports_hole_before_replay(frame, packet)) return drop(hole_before_replay);
   // An interface that is not a bridge keeps its own MAC address, so the kernel took this frame for another
   // host's.
   helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
@@ -266,8 +279,9 @@ INLINE bool classify(__sk_buff* frame, const Packet& packet, __u32 header) {
   const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
   const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
   watch_sent(*place, now);
-  const Lane lane =
-      tables.outlets[*place].admit(now, frame->len, *place, phone, packet.ports(frame), tables.usage);
+  const Offer offer{frame->len, *place, phone, packet.ports(frame), packet.ecn_capable()};
+  const auto [lane, marked] = tables.outlets[*place].admit(now, offer, tables.usage);
+  if (marked) helper<BPF_FUNC_skb_ecn_set_ce>(frame);
   frame->priority = class_of(*place, lane);
   return lane != Lane::dropped;
 }

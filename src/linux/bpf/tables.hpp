@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/bpf/arrivals.hpp"
 #include "linux/bpf/outlet.hpp"
 #include "linux/bpf/watch.hpp"
 
@@ -94,6 +95,7 @@ enum Drop : __u32 {
   over_rate,
   banned,
   isolated,
+  hole_before_replay,
   drop_kinds
 };
 
@@ -126,6 +128,7 @@ struct Tables {
   __u64 copies_paid;
   __u32 copied;
   Talker talkers[kTalkers];
+  Arrivals arrivals;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store
 };
 

@@ -204,11 +204,11 @@ void Programs::detach(int link) {
 }
 
 std::map<std::string_view, uint64_t> Programs::counters() {
-  constexpr std::array kNames{"kernel_no_route",       "kernel_not_routable", "kernel_over_pace",
-                              "kernel_left_to_daemon", "guard_not_ip",        "guard_wrong_source",
-                              "guard_not_for_phones",  "guard_management",    "guard_private_network",
-                              "guard_wrong_way_out",   "guard_over_rate",     "guard_banned",
-                              "guard_isolated"};
+  constexpr std::array kNames{
+      "kernel_no_route",       "kernel_not_routable",      "kernel_over_pace",     "kernel_left_to_daemon",
+      "guard_not_ip",          "guard_wrong_source",       "guard_not_for_phones", "guard_management",
+      "guard_private_network", "guard_wrong_way_out",      "guard_over_rate",      "guard_banned",
+      "guard_isolated",        "kernel_hole_before_replay"};
   static_assert(kNames.size() == bpf::drop_kinds);
   std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()}};
   for (size_t kind = 0; kind < kNames.size(); ++kind) counters[kNames[kind]] = tables().drops[kind];

@@ -25,7 +25,8 @@ struct Transfer {
       for (const Segment& segment : sender.poll(now)) send(segment);
       acknowledge();
       while (!data.empty() && data.begin()->first <= now) {
-        receiver.on_data(now, data.extract(data.begin()).mapped());
+        const Segment segment = data.extract(data.begin()).mapped();
+        receiver.on_data(now, segment, marked.contains(segment.seq));
         acknowledge();
       }
     }
@@ -51,6 +52,7 @@ struct Transfer {
 
   // A further delay, or nothing for a loss.
   std::function<std::optional<Duration>(uint32_t)> fate = [](uint32_t) { return 0us; };
+  std::set<uint32_t> marked;
   Sender sender;
   Receiver receiver;
   Time now{1ms};
@@ -111,6 +113,17 @@ uint32_t delivered_if_segment_3_is(std::optional<Duration> late) {
 
 TEST(Tcp, SlowsDownForALossButNotForASegmentThatWasOnlyLate) {
   EXPECT_GT(delivered_if_segment_3_is(150ms), 1.5 * delivered_if_segment_3_is(std::nullopt));
+}
+
+TEST(Tcp, KeepsAQueueShortForMarksAndRepeatsNothing) {
+  Transfer transfer;
+  transfer.fate = [&](uint32_t seq) {
+    if (transfer.free_at - transfer.now > kQueue / 2) transfer.marked.insert(seq);
+    return 0us;
+  };
+  transfer.run_until(30s);
+  EXPECT_GT(transfer.receiver.next, 0.95 * (30s / kSegmentTime));
+  EXPECT_EQ(transfer.sent.size(), transfer.sent.rbegin()->first + 1);
 }
 
 TEST(Tcp, TheReceiverReportsTheLatestBlockFirstAndDuplicatesBeforeThat) {

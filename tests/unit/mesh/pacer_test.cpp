@@ -11,9 +11,11 @@ struct Flow {
   Duration interval;
   uint32_t bytes;
   std::optional<uint32_t> phone;  // or one of its own
+  bool markable = false;
   Time next;
   size_t sent = 0;
   size_t carried = 0;
+  size_t marked = 0;
 };
 
 constexpr Flow flood(uint32_t kbps) { return {Duration(1500 * 8000 / kbps), 1500}; }
@@ -29,7 +31,8 @@ class Pacer : public testing::Test {
 
   void offer(Duration length) {
     for (Flow& flow : flows)
-      flow = {flow.interval, flow.bytes, flow.phone, net.now() + random.between(0us, flow.interval)};
+      flow = {flow.interval, flow.bytes, flow.phone, flow.markable,
+              net.now() + random.between(0us, flow.interval)};
     Duration total_queue = 0us;
     Wire& wire = net.wire(0, 1);
     const uint64_t before = wire.bytes;
@@ -53,8 +56,10 @@ class Pacer : public testing::Test {
     bpf::Outlet& outlet = net.host(0).outlets[1];
     Buffer frame = Writer().u32(index).zeros(flow.bytes - 4).take();
     shaper.ns_per_byte = outlet.ns_per_byte;
-    const bpf::Lane lane = outlet.admit(now, flow.bytes, 1, flow.phone.value_or(index), index, usage);
-    shaper.push(lane, std::move(frame));
+    const bpf::Fate fate =
+        outlet.admit(now, {flow.bytes, 1, flow.phone.value_or(index), index, flow.markable}, usage);
+    flow.marked += fate.marked;
+    shaper.push(fate.lane, std::move(frame));
     dequeue(wire);
   }
 
@@ -107,6 +112,16 @@ TEST_F(Pacer, TheWorstFloodLeavesRoomForOthers) {
   for (const Flow& flow : flows) EXPECT_GT(flow.carried * 1500 * 8 / 20e3, 400);
 }
 
+TEST_F(Pacer, AFloodThatIgnoresItsMarksShutsNobodyOut) {
+  connect({});
+  flows = {flood(500), flood(8000)};
+  flows[1].markable = true;
+  offer(20s);
+  EXPECT_GT(flows[1].marked, 0U);
+  EXPECT_EQ(flows[0].marked, 0U);
+  EXPECT_GT(flows[0].carried, flows[0].sent / 2);
+}
+
 TEST_F(Pacer, APhonesDownloadLeavesRoomForItsCall) {
   connect({});
   flows = {kCall, flood(8000)};
@@ -122,10 +137,10 @@ TEST(FairDrop, APhonesTrafficOnOneLinkCostsItNothingOnAnother) {
   size_t passed = 0;
   for (uint64_t ms = 1; ms <= 2000; ++ms) {
     const uint64_t now = ms * 1'000'000;
-    idle.admit(now, 1500, 1, 7, 0, usage);
+    idle.admit(now, {1500, 1, 7, 0}, usage);
     for (uint32_t other = 0; other < 10; ++other)
-      full.admit(now, 60, 0, 100 + ms % 10 * 10 + other, 0, usage);
-    passed += ms % 200 == 0 && full.admit(now, 60, 0, 7, 1, usage) != bpf::Lane::dropped;
+      full.admit(now, {60, 0, static_cast<uint32_t>(100 + ms % 10 * 10 + other), 0}, usage);
+    passed += ms % 200 == 0 && full.admit(now, {60, 0, 7, 1}, usage).lane != bpf::Lane::dropped;
   }
   EXPECT_GT(full.dropped, full.passed);
   EXPECT_EQ(passed, 10U);
@@ -228,6 +243,14 @@ TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
   offer(6s);
   offer(2s);
   EXPECT_EQ(flows[1].carried, flows[1].sent);
+}
+
+TEST_F(Pacer, DoesNotTakeATokenBucketForAFastLink) {
+  connect({.burst = 32ms});
+  flows = {kCall, flood(8000)};
+  offer(30s);
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
+  EXPECT_GT(used, 0.85);
 }
 
 TEST_F(Pacer, IsNotFooledByJitterOrALongerDelay) {
