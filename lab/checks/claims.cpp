@@ -109,7 +109,15 @@ Strength strength_of(const Inquiry& inquiry, std::span<const Bid* const> bids, D
   const auto firm = [&](const Bid* bid) {
     const Sight& sight = *bid->sight;
     if (bid->heard() && inquiry.ledger.firm(sight)) return true;
-    if (bid->heard() && !inquiry.scenario.ipv6) return false;
+    // A repeat of the request may have crossed the ACK, and been granted again unheard.
+    const auto promoted = [&](const TableEvent* event) {
+      return event->kind == EventKind::lease && event->firm && event->phone == sight.phone &&
+             sight.t <= event->t && event->t <= std::min(t, sight.t + inquiry.timeline.serve_limit());
+    };
+    if (bid->heard() && !inquiry.scenario.ipv6) {
+      return bid->t < sight.requested && inquiry.timeline.largest_size(sight.router, bid->t, t) >= kQuorum &&
+             std::ranges::any_of(inquiry.said.about(sight.address, sight.router), promoted);
+    }
     const auto renewed = [&](const Bid& own) {
       return own.heard() && inquiry.ledger.firm(*own.sight) &&
              may_be_for(inquiry, *bid, own.sight->address) && may_stand(inquiry, own, sight.router, bid->t);

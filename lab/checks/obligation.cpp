@@ -49,12 +49,38 @@ bool association_misleads(const Inquiry& inquiry, PhoneIndex phone, const Stay& 
          });
 }
 
+// Its first probe or DHCP request from `t` on.
+Duration next_packet(const Inquiry& inquiry, PhoneIndex phone, Duration t) {
+  const auto& all = inquiry.record.series;
+  Duration first = -kLongAgo;
+  for (auto series = std::ranges::lower_bound(all, phone, {}, &Series::phone);
+       series != all.end() && series->phone == phone; ++series) {
+    const auto probe = std::ranges::lower_bound(series->probes, t, {}, &Probe::sent);
+    if (series->upstream && probe != series->probes.end()) first = std::min(first, probe->sent);
+  }
+  for (const Sight* sight : inquiry.ledger.sights(phone)) {
+    if (sight->saw == Saw::request && sight->t >= t) return std::min(first, sight->t);
+  }
+  return first;
+}
+
+// It greeted the gateway between two daemons, or greeted one that left nothing to the next.
+bool greeting_lost(const Inquiry& inquiry, const Stay& stay, const Spell& spell, Duration greeted) {
+  return greeted < spell.latest && (!inquiry.record.graceful || greeted >= spell.earliest ||
+                                    inquiry.timeline.running_from(stay.router, greeted) == spell.booted);
+}
+
 // The phone has sent nothing since its router could hear it. Only its association shows it, and that names an
 // address only to a router that knows its lease.
 bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   const Duration since = t - timeline.reach_limit();
-  const Duration first = timeline.running_from(stay.router, findable_from(inquiry.ledger, hold, t));
+  const Duration findable = findable_from(inquiry.ledger, hold, t);
+  const Spell* spell = timeline.spell_at(stay.router, t);
+  if (spell != nullptr && greeting_lost(inquiry, stay, *spell, findable) &&
+      since < next_packet(inquiry, hold.phone, spell->latest) && !knows(inquiry, stay.router, hold, since))
+    return true;
+  const Duration first = timeline.running_from(stay.router, findable);
   const Duration word = first_word(inquiry, hold.phone, stay, first);
   return first < word && since < word &&
          (association_misleads(inquiry, hold.phone, stay) || !knows(inquiry, stay.router, hold, since));
@@ -83,14 +109,7 @@ Duration first_word(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, 
   if (inquiry.scenario.phones[phone].make != Make::stock_linux ||
       inquiry.ledger.use_at(phone, t) == nullptr || inquiry.ledger.use_at(phone, t)->begin > stay.begin)
     return awake;
-  const auto& all = inquiry.record.series;
-  Duration first = -kLongAgo;
-  for (auto series = std::ranges::lower_bound(all, phone, {}, &Series::phone);
-       series != all.end() && series->phone == phone; ++series) {
-    const auto probe = std::ranges::lower_bound(series->probes, stay.begin + kLinuxSilence, {}, &Probe::sent);
-    if (series->upstream && probe != series->probes.end()) first = std::min(first, probe->sent);
-  }
-  return std::max(awake, first);
+  return std::max(awake, next_packet(inquiry, phone, stay.begin + kLinuxSilence));
 }
 
 RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& stay) {

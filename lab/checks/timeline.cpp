@@ -45,7 +45,8 @@ Duration slack_of(const Scenario& scenario, const Truth& graph, size_t leases) {
   }
   std::vector<uint32_t> hops = graph.hops_from(0);
   std::erase(hops, kNone);
-  const size_t longest = hops.size() < 2 ? costs.size() : 2 * size_t{std::ranges::max(hops)};
+  const size_t longest =
+      hops.size() < scenario.routers.size() ? costs.size() : 2 * size_t{std::ranges::max(hops)};
   std::ranges::sort(costs, std::greater());
   costs.resize(std::min(longest, scenario.routers.size() - 1));
   return 6 * std::accumulate(costs.begin(), costs.end(), Duration{}) + table;

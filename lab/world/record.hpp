@@ -200,6 +200,7 @@ struct Survival {
 
 struct Record {
   std::string engine;
+  bool graceful = true;  // a restart leaves the routes in the kernel, as it does not with plain ones
   Duration warm_up{};
   Duration tail{};
   bool warmed_up = true;  // false if the warm-up met its limit with routers unready or residents unserved

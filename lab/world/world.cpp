@@ -104,6 +104,7 @@ Record World::record_of(std::vector<Log> logs) const {
   const Shard& leader = parts_->shard_of(parts_->seating.stretch.conductor);
   const Time origin = leader.origin().value();
   Record record{
+      .graceful = parts_->plan.options.routes == RouteMode::anchored,
       .warm_up = origin - Time{},
       .tail = parts_->plan.options.tail,
       .warmed_up = leader.conductor().warmed_up(),

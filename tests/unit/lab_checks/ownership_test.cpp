@@ -137,6 +137,19 @@ TEST(AddressKept, ForbidsItsPacketsToAStationWithNoClaim) {
   });
 }
 
+TEST(RoamReached, ExcusesASilentPhoneOnCreditOnlyAfterARestartThatKeepsNothing) {
+  for (const bool graceful : {false, true}) {
+    Trial trial(3, R"({"t": 1, "do": "cut", "links": [[0, 1]]}
+{"t": 30, "do": "restart", "routers": [2]})");
+    trial.record.graceful = graceful;
+    trial.acks(10s, 0, 0);
+    trial.stands(20s, 0, 2);
+    Series& series = trial.record.series.emplace_back();
+    for (Duration t = 40s; t < 45s; t += 200ms) series.probes.push_back({.sent = t, .from = 1});
+    EXPECT_EQ(trial.violations(Check::roam_reached), graceful);
+  }
+}
+
 TEST(ConflictSettled, ThrowsOffTheLoserWithinTenSecondsOfTheMerge) {
   expect_deadline(50s, [](Duration thrown_off) {
     Trial trial(24, split(1, 40, 11));
