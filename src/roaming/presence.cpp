@@ -351,9 +351,12 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
   Whereabouts& where = station.where;
   if (contests_.yielding(phone, address)) return;
   if (const auto other = on_credit(address); other && table_.standing(phone, address).unclaimed()) {
-    on_credit_shared(*other);
-    // A silent one may have left long ago. If it has not, it now asks for the address.
-    if (stations_.at(*other).where.heard > context_.now - kAnswerWait) return on_credit_shared(phone);
+    // The one that was heard earlier may have left long ago, and is then no reason to disturb the other.
+    const Time other_heard = stations_.at(*other).where.heard;
+    const bool both_awake = std::min(where.heard, other_heard) > context_.now - kAnswerWait;
+    const bool later = where.heard > other_heard;
+    if (both_awake || later) on_credit_shared(*other);
+    if (both_awake || !later) return on_credit_shared(phone);
   }
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);

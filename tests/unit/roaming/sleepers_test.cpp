@@ -373,6 +373,19 @@ TEST_F(OnePhone, OneOnCreditIsNotThrownOffForAnotherThatHasLongBeenSilent) {
   EXPECT_TRUE(hosts(2, walker));
 }
 
+TEST_F(OnePhone, NorForOneThatWasAtTheSameRouter) {
+  Phone& gone = stranger(2, kOther);
+  roam(gone, 0);
+  gone.awake = false;
+  run(5s);
+  Phone& walker = stranger(3, kOther);
+  roam(walker, 0);
+  run(30s);
+  EXPECT_EQ(walker.deauthentications, 0);
+  EXPECT_EQ(gone.deauthentications, 1);
+  EXPECT_TRUE(hosts(0, walker));
+}
+
 TEST_F(DualStack, AnAckForAnotherAddressEndsTheCreditOfTheLastVisit) {
   Phone& visitor = stranger(2, kOther);
   roam(visitor, 1);
