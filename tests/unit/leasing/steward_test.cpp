@@ -7,11 +7,15 @@ namespace {
 
 using Steward = Street;
 
-TEST_F(Steward, APhoneKeepsAnAddressThatAnotherHasDeclined) {
+TEST_F(Steward, OnlyAPhoneThatRenewsKeepsAnAddressThatAnotherHasDeclined) {
   const Phone& first = join(1, address(7), 0);
   send(first, naming(DhcpType::decline, first.mac, first.address).frame());
   run(ownership::kLongestTransit + 1s);
-  EXPECT_TRUE(hosts(2, join(2, address(7), 2)));
+  const Phone& second = stranger(2, address(7));
+  ask_for_lease(second);
+  EXPECT_FALSE(run_until(2s, [&] { return second.acks > 0; }));
+  send(second, Dhcp{.type = DhcpType::request, .from = second.mac, .ciaddr = second.address}.frame());
+  EXPECT_TRUE(run_until(2s, [&] { return second.acks > 0; }));
 }
 
 TEST_F(Steward, AnOfferThatAPowerCutLeftOpenIsRecalled) {
