@@ -91,3 +91,24 @@ A router that missed the order could guess from hearing a neighbour with another
 
 The first runs on a ring of 12 real daemons gave a longest silence of 1.6 s, and that was luck: the phone had happened to send a frame. When every router restarts at once, no table is left to say where a phone
 was, and with no hostapd a silent one waited 10 to 15 s for its own ARP timer (8 runs of 8). The test now times a phone that only answers. Once a daemon left its phones and routes to the next, that gave 0.17 to 0.29 s in 6 runs.
+
+## Real maps
+
+Three community meshes were imported with `generate WORKLOAD --topology FILE --phones 3000`, and simulated at 3918294: `day`, `ferry` and `storm`, on seeds 1 to 3.
+The maps are their communities' own. Ninux Roma's is an example in OpenWISP's netjsongraph.js, and the two of Freifunk are from Moritz Warning's meshnet-lab. A model
+copied the Freifunk links into NetJSON, with qualities rounded to a percent, and of Bielefeld only the tunnels. None is kept here.
+
+| Map | Routers | Runs that broke a promise, as imported | Without the links above ETX 8 |
+|---|---|---|---|
+| Ninux Roma | 147 | 8 of 9, at the one router behind a link of ETX 17 | 0 of 9 |
+| Freifunk Leipzig | 235 | 3 of 9, all `day` | 0 of 9 |
+| Freifunk Bielefeld | 246 | Refused: its tunnel server has 244 links, and a router keeps 64 | |
+
+Behind Ninux's bad link, leases came up to 20 s late. That link loses a third of its unicast frames after retries, and the sender takes lost repairs for
+congestion, so it slows its catch-up to a sixteenth. A trial that ignored them while under half of the Hellos arrive broke 3 runs of 9, with 11 late leases where there had been
+thousands; Leipzig went from 3 to 4. It was not kept, since a full queue loses Hellos too, and that is when the slowing is needed.
+
+## The map at full size
+
+Until then the map had drawn 1,200 routers only from made-up rows. On 1,200 real daemons it showed a fault that those could not. The far side of a split had never been asked for its
+positions, so 550 routers stood in one row, three times as wide as the district. They now wrap within its width.
