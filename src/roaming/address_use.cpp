@@ -42,7 +42,8 @@ void AddressUse::on_granted(Ipv4 address) {
 }
 
 void AddressUse::set(std::optional<Ipv4> address) {
-  if (std::exchange(shown_, address) != address) since_ = context_.now;
+  if ((address ? presumed() : shown_) != address) since_ = context_.now;
+  shown_ = address;
   if (address) unconfigured_ = false;
   answered_ = address && (answered_ || !table_.standing(phone_, *address).barred());
 }
@@ -53,11 +54,14 @@ void AddressUse::note_alternative(Ipv4 lease) {
 
 std::optional<Ipv4> AddressUse::presumed() const {
   if (shown_) return shown_;
+  // A tentative claim that has lost goes first: the phone must be told, and its next ACK ends that claim.
+  const auto rank = [&](const Claim& record) {
+    return std::tuple(!record.firm() && table_.standing(phone_, record.address).barred(), record.renewed,
+                      record.until);
+  };
   std::optional<Claim> latest;
   for (const Claim& record : table_.claims().of(phone_)) {
-    const bool later =
-        !latest || std::pair(record.renewed, record.until) > std::pair(latest->renewed, latest->until);
-    if (record.live(context_.now) && later) latest = record;
+    if (record.live(context_.now) && (!latest || rank(record) > rank(*latest))) latest = record;
   }
   return latest ? std::optional(latest->address) : std::nullopt;
 }

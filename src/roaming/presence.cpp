@@ -23,6 +23,8 @@ constexpr Duration kMerge = 10s;
 // Routers free a location that has no lease when it is twice as old.
 constexpr Duration kRepeatUnclaimed = 1min;
 constexpr uint8_t kMaxReclaims = 1;
+// Clones that keep asking for the gateway seem to arrive each time, but they also keep answering.
+constexpr uint8_t kMaxEchoes = 3;
 
 }  // namespace
 
@@ -74,6 +76,10 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   where.heard = std::max(where.heard, arrived);
   station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
+  if (where.displaced < context_.now - kMerge) where.echoes = 0;
+  if (how == Sighting::answer && std::exchange(where.echoed, arrived) < where.displaced &&
+      arrived >= where.displaced)
+    where.echoes = std::min<uint8_t>(where.echoes + 1, kMaxEchoes);
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
     if (!where.may_be_here()) where.state = State::displaced;
     return probe(phone, kAnswerWait);
@@ -85,7 +91,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     station.probe.cancel();
     station.probe_until = Time::min();
   }
-  if (how == Sighting::arrival) {
+  if (how == Sighting::arrival && where.echoes < kMaxEchoes) {
     where.reclaims = 0;
     contests_.on_arrival(phone);
   }
@@ -98,6 +104,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   const bool was_listed = std::exchange(station.where.listed, event != StationEvent::disconnected);
   if (event == StationEvent::connected) {
     station.use.on_connected();
+    station.where.echoes = 0;
     // Its first frames may have outrun the report.
     if (station.where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
     station.where.state = State::here;
