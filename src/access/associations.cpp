@@ -83,6 +83,15 @@ void Associations::announce(Mac phone, const Station& station) {
   if (context_.settings.pool.ipv6) context_.host.send_access(neighbour_advertisement(phone, {}));
 }
 
+void Associations::clear_after(Mac phone, Station& station, Duration delay, Time until) {
+  context_.after(station.clear, delay, [=, this, &station] {
+    if (authority_.hosted(phone) || context_.now > until) return;
+    if (authority_.may_be_here(phone)) return clear_after(phone, station, kTimeToAnswer, until);
+    context_.count("stations_cleared");
+    context_.host.deauthenticate(phone);
+  });
+}
+
 // An access point lists a phone that has roamed away for five minutes more. If it returns meanwhile there may
 // be no event, and WPA3 makes it wait a second. The deauthentication is sent on the air, where a phone that
 // has gone ignores it, so that a mistake costs a reconnection and does not leave the phone cut off unawares.
@@ -91,11 +100,7 @@ std::optional<Peers> Associations::on_seen_elsewhere(Mac phone, Duration ago) {
   if (found == stations_.end() || ago > kRecent) return std::nullopt;
   Station& station = found->second;
   const bool may_be_back = station.heard > context_.now - ago - kClockSkew;
-  context_.after(station.clear, may_be_back ? kTimeToSettle : kTimeToAnswer, [=, this] {
-    if (authority_.hosted(phone)) return;
-    context_.count("stations_cleared");
-    context_.host.deauthenticate(phone);
-  });
+  clear_after(phone, station, may_be_back ? kTimeToSettle : kTimeToAnswer, context_.now + kRecent);
   if (station.asked_for_peer < context_.now - kPeersKept) return std::nullopt;
   return Peers{phone, station.peers, context_.now - station.asked_for_peer};
 }

@@ -32,6 +32,7 @@ class Associations {
     Timer clear;
   };
 
+  void clear_after(Mac phone, Station& station, Duration delay, Time until);
   void announce_after(Mac phone, Station& station, size_t sent);
   void announce(Mac phone, const Station& station);
 

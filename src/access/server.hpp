@@ -56,6 +56,8 @@ class Server {
       std::optional<Ipv4> unclaimed;  // the address that it uses, if nobody claims that
     };
     virtual Use use(Mac phone) const = 0;
+    // No other router is known to have heard the phone since this one did.
+    virtual bool may_be_here(Mac phone) const = 0;
     // The addresses on which it has had a claim, and lost.
     virtual std::vector<Ipv4> lost(Mac phone) const = 0;
     virtual std::optional<Mac> holder(Ipv4 address) const = 0;

@@ -56,11 +56,11 @@ class Presence : Contests::Stations {
   // The address that the phone seems to use, if it is routed here.
   std::optional<Ipv4> address_hosted(Mac phone) const;
   access::Server::Authority::Use use_of(Mac phone) const;
+  std::optional<Time> heard(Mac phone) const override;
 
  private:
   using State = Whereabouts::State;
 
-  std::optional<Time> heard(Mac phone) const override;
   std::optional<Mac> on_credit(Ipv4 address) const override;
   void probe_once(Mac phone, Ipv4 address) override { helpers_.server.ask(phone, address); }
   void on_contest_won(Mac phone, Ipv4 address, bool unopposed) override;

@@ -240,7 +240,7 @@ std::vector<Ipv4> Router::Parts::lost(Mac phone) const {
   if (!ready()) return addresses;
   for (const Claim& record : table.claims().of(phone)) {
     const table::Standing standing = table.standing(phone, record.address);
-    if (standing.barred() || (!standing.own && record.state == Claim::State::revoked))
+    if (standing.own ? standing.barred() : record.state == Claim::State::revoked)
       addresses.push_back(record.address);
   }
   return addresses;

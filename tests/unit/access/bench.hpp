@@ -67,6 +67,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   bool barred(Mac mac, Ipv4 from) const override { return bars.contains({mac, from}); }
   bool ready() const override { return is_ready; }
   Use use(Mac /*phone*/) const override { return in_use; }
+  bool may_be_here(Mac /*phone*/) const override { return in_doubt; }
   std::vector<Ipv4> lost(Mac mac) const override {
     std::vector<Ipv4> addresses;
     for (const auto& [loser, from] : bars) {
@@ -86,6 +87,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   }
 
   Use in_use;
+  bool in_doubt = false;
   bool is_ready = true;
   std::optional<Ipv4> on_offer = address(7);
   std::map<Ipv4, Mac> holders;

@@ -111,6 +111,7 @@ class Bench : Engine {
     bool barred(Mac, Ipv4) const override { return false; }
     bool ready() const override { return true; }
     Use use(Mac) const override { return {}; }
+    bool may_be_here(Mac) const override { return false; }
     std::vector<Ipv4> lost(Mac) const override { return {}; }
     bool routed(Ipv4) const override { return false; }
     std::optional<Mac> holder(Ipv4 address) const override { return bench_.holder(address); }
