@@ -37,8 +37,8 @@ The commonest kind was not about addresses at all: see [the routing lock](the-ro
 ## What is left to a guess
 
 A sleeper with two leases has shown nothing, so the router takes the one renewed last. That is wrong when the later one was saved after the phone had walked away. Ending an exchange when the
-access point reports a disconnection mended one of five such explorer failures; in the others nothing was reported. To evict on any lost claim would be right for those, but would throw a firm loser in
-a small fragment off at every roam, so it was not done.
+access point reports a disconnection mended one of five such explorer failures; in the others nothing was reported. To evict on any lost claim would throw a firm loser in
+a small fragment off at every roam. A lost tentative claim ends at the phone's next ACK, so that one is now taken first. It mended all six such seeds.
 
 ## Two on credit
 
@@ -48,3 +48,6 @@ costs nothing, and a sleeper that is still there has no other way to learn. Now 
 ## Clones
 
 On a line of 50 routers two clones traded the route for 1.2 s, and packets chased it. A router now gives way after taking a route back twice, not three times.
+
+That uncovered an older fault. A router that had given way, and whose phone then slept, lost the contest even with the later sighting. And clones that ask for the gateway twice a second
+seem to arrive each time, so on slow routers neither ever gave way (5 of 20 full audits). A phone that hovers arrives too, but it does not answer at the router that it has just left. Three such answers now mark a clone.
