@@ -303,8 +303,8 @@ void Neighbours::publish(Neighbour& neighbour) {
   if (!neighbour.open) observer_.on_closed(neighbour);
 }
 
-void Neighbours::doubt(NeighbourId id) {
-  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.doubt(context_.now);
+void Neighbours::doubt(NeighbourId id, bool strongly) {
+  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.doubt(context_.now, strongly);
 }
 
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
