@@ -132,8 +132,8 @@ void Liveness::recover() {
 // A link that is congested or has no retries shows it by near misses, long before it fails five probes.
 int Liveness::extra_probes() const { return static_cast<int>(std::min(near_misses_ * 24, kMostExtraProbes)); }
 
-int Liveness::patience() const {
-  if (heard_ > check_->began) return kProbesWhileHeard;
+int Liveness::patience(Time now) const {
+  if (heard_ > check_->began && now < heard_ + 2 * silence()) return kProbesWhileHeard;
   return kLeastProbes + extra_probes();
 }
 
@@ -165,7 +165,7 @@ void Liveness::on_probe_sent(Time now) {
       state_ == State::working) {
     check.suspect_at = std::min(check.suspect_at, now + timeout + grace + kQueuesBeforeSuspicion * queue());
   }
-  if (check.probes >= patience() && now >= check.first_probe + kLongestFade) {
+  if (check.probes >= patience(now) && now >= check.first_probe + kLongestFade) {
     check.next_probe = kNever;
     check.down_at = now + std::max(timeout, timing_.probe) + grace;
   }
@@ -181,7 +181,7 @@ void Liveness::poll(Time now) {
     check_->both_ways = true;
     state_ = State::suspect;
   }
-  if (now >= check_->down_at && check_->probes < patience()) {
+  if (now >= check_->down_at && check_->probes < patience(now)) {
     check_->down_at = kNever;
     check_->next_probe = now;
   }

@@ -88,7 +88,7 @@ class Liveness {
   Check& begin(Time now, bool both_ways);
   void recover();
   int extra_probes() const;
-  int patience() const;
+  int patience(Time now) const;
 
   const Timing& timing_;
   State state_ = State::working;

@@ -104,7 +104,8 @@ class Neighbours {
   Identity identity_;
   Buffer beacon_;
   Lateness lateness_;
-  uint32_t sessions_ = 0;
+  // Each daemon starts elsewhere, or it could take an echo of the last one's session for its own.
+  uint32_t sessions_ = mix(context_.id.value) >> 33;
   Time last_run_;
   Time housekeeping_due_ = Time::min();
   Time retracting_until_ = kNever;

@@ -27,5 +27,19 @@ TEST(Liveness, IsSlowerToSuspectALinkWithAQueue) {
   EXPECT_LT(time_to_suspect(4ms, 10ms), 80ms);
 }
 
+TEST(Liveness, GivesUpASuspectLinkThatWasHeardOnceWithinASecond) {
+  const Timing timing;
+  Liveness liveness(timing);
+  liveness.start(Time{});
+  Time now;
+  liveness.doubt(now, true);
+  for (; liveness.state() != Liveness::State::down; now += 1ms) {
+    if (now == Time{} + 100ms) liveness.on_heard(now);
+    liveness.poll(now);
+    liveness.on_probe_sent(now);
+  }
+  EXPECT_LT(now - Time{}, 100ms + 1s);
+}
+
 }  // namespace
 }  // namespace tidemesh::babel

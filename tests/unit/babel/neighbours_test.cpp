@@ -135,6 +135,23 @@ TEST(Neighbours, ARestartedNeighbourComesBackWithItsNewId) {
   EXPECT_EQ(net[0].up.at(0), net.context(1).id);
 }
 
+// The stamps in those probes are from another clock, so a round trip measured from them could be anything.
+TEST(Neighbours, ProbesForARoutersLastDaemonOpenNoSessionWithItsNext) {
+  for (Duration off = 1s; off < 3s; off += 50ms) {
+    Net net = pair({.delay = 300ms});
+    net.kill(1);
+    net.run(off);
+    net.start(1);
+    net.run(150ms);
+    net.pause(0);
+    net.run(600ms);
+    net.resume(0);
+    net.run(5s);
+    ASSERT_TRUE(both_up(net));
+    ASSERT_EQ(sessions(net, 1), 1) << off / 1ms;
+  }
+}
+
 TEST(Neighbours, ARouterOfTheFirstWireFormatIsToldApart) {
   Settings settings = default_settings();
   settings.keys.clear();
