@@ -291,6 +291,7 @@ const Route* PrefixRoutes::choose(Destination& destination) const {
 void PrefixRoutes::install(Destination& destination, const Route* route) {
   context_.count("babel_route_changes");
   destination.requests = 0;
+  destination.forwarded_at = Time::min();
   if (!route && leaves_trail(destination)) {
     destination.installed = Installed::trail;
     trail_ends_.at(destination.prefix.v4 ? 1 : 0) = context_.now + kTrailLifetime;
@@ -364,12 +365,18 @@ const Route* PrefixRoutes::unfeasible_but_wanted(Destination& destination) const
 
 void PrefixRoutes::plan_request(Index index) {
   Destination& destination = table_[index];
-  if (!unfeasible_but_wanted(destination)) {
+  const Route* wanted = unfeasible_but_wanted(destination);
+  if (!wanted) {
     destination.requests = 0;
     return;
   }
   const bool starved = is_starved(destination);
-  if (starved && destination.requests == 0 && destination.prefix.length == 0) return send_request(index);
+  if (starved && destination.prefix.length == 0) {
+    // While news of a failure spreads, the last request may have gone toward it.
+    const std::pair asking(wanted->neighbour, wanted->distance);
+    if (std::exchange(asked_.at(destination.prefix.v4 ? 1 : 0), asking) != asking) destination.requests = 0;
+    if (destination.requests == 0) return send_request(index);
+  }
   if (destination.request_planned) return;
   destination.request_planned = true;
   requests_.emplace(context_.now + (starved ? kStarvedHostDelay : kRequestDelay), index);
