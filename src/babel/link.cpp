@@ -71,7 +71,10 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
 
   if (!open_) begin(now, arrived);
   const auto trip = probe.answers ? sample(arrived, probe.your_stamp) : std::nullopt;
-  if (trip) liveness_.on_heard_back(arrived - *trip, arrived + kIhusPerAdvertised * timing_.ihu);
+  if (trip) {
+    liveness_.on_answer(now, *trip);
+    liveness_.on_heard_back(arrived - *trip, arrived + kIhusPerAdvertised * timing_.ihu);
+  }
   if (!hears_us && !overtaken_) liveness_.give_up(now);
   follow_liveness(now);
 }
@@ -114,8 +117,8 @@ void Link::on_stock_restart(Time now) {
   kind_ = Kind::stock;
 }
 
-void Link::doubt(Time now, bool strongly) {
-  if (open_ && kind_ == Kind::tidemesh) liveness_.doubt(now, strongly);
+void Link::doubt(Time now, bool unanswered) {
+  if (open_ && kind_ == Kind::tidemesh) unanswered ? liveness_.doubt(now) : liveness_.check(now);
 }
 
 void Link::on_stall(Time now, bool long_one) {

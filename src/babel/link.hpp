@@ -32,7 +32,8 @@ class Link {
   void on_heard(Time arrived);
   void on_stock_restart(Time now);
 
-  void doubt(Time now, bool strongly = false);
+  // See Speaker::doubt.
+  void doubt(Time now, bool unanswered);
   void on_used() { liveness_.on_used(); }
   // After a long stall the link is down until the neighbour answers.
   void on_stall(Time now, bool long_one);
@@ -61,6 +62,7 @@ class Link {
   uint16_t cost(Time now) const;
   bool damped(Time now) const { return up() && damper_.damped(now); }
   const RoundTrip& round_trip() const { return liveness_.round_trip(); }
+  Duration queue(Time now) const { return liveness_.queue(now); }
 
  private:
   void begin(Time now, Time arrived);

@@ -19,9 +19,14 @@ constexpr Duration kHelloSlack = 20ms;
 constexpr Duration kFirstLapse = 7s;
 
 constexpr int kSuspectProbes = 2;
-// On a busy channel, a frame now and then waits many times the mean. A false suspicion there moves traffic to
-// longer paths, which fills the channel further.
+// Retries and the stamps' rounding add this much to a round trip on a free channel.
+constexpr Duration kUsualJitter = 4ms;
+constexpr Duration kLongestQueue = 12ms;
+// On a busy channel, checks take air that phones need. A false suspicion there moves traffic to longer paths,
+// which fills the channel further.
 constexpr int kQueuesBeforeSuspicion = 8;
+constexpr int kQueuesBetweenChecks = 32;
+constexpr Duration kHeardLately = 40ms;
 constexpr int kLeastProbes = 5;
 constexpr double kMostExtraProbes = 9;
 // A neighbour that has stopped hearing us says so. One that is heard and does not answer is more likely
@@ -37,7 +42,6 @@ constexpr Duration kLongestDoubt = 3s;
 // A neighbour may well be several times later.
 constexpr int kGracePerLateness = 8;
 constexpr Duration kLongestGrace = 900ms;
-constexpr int kGraceFading = 5;  // seconds, for each second of it
 // This still gives one up within a second. If it has restarted unheard, it has forgotten its feasibility
 // distances, and packets that are sent to it can loop until then.
 constexpr Duration kMostGraceForProbes = 550ms;
@@ -54,12 +58,16 @@ Timing Timing::of(uint32_t kbps, size_t neighbours) {
   return timing;
 }
 
-void Lateness::on_late(Time now, Duration by) {
-  grace_ = std::max(grace(now), std::min(kGracePerLateness * by, kLongestGrace));
-  at_ = now;
+void Peak::add(Time now, Duration time) {
+  peak_ = std::max(at(now), time);
+  added_ = now;
 }
 
-Duration Lateness::grace(Time now) const { return std::max(grace_ - (now - at_) / kGraceFading, Duration{}); }
+Duration Peak::at(Time now) const { return std::max(peak_ - (now - added_) / fading_, Duration{}); }
+
+void Lateness::on_late(Time now, Duration by) {
+  grace_.add(now, std::min(kGracePerLateness * by, kLongestGrace));
+}
 
 Duration Liveness::silence() const { return their_hello_ * timing_.missed_hellos + kHelloSlack; }
 
@@ -96,11 +104,15 @@ void Liveness::on_round_trip(Duration trip) {
   round_trip_.sample(round_trip_.measured() ? std::min(trip, round_trip_.timeout(1)) : trip);
 }
 
-Duration Liveness::queue() const {
-  return round_trip_.smoothed() - std::min(least_trip_, round_trip_.smoothed());
+void Liveness::on_answer(Time now, Duration trip) {
+  queue_.add(now, std::min(trip - least_trip_ - kUsualJitter, kLongestQueue));
 }
 
-void Liveness::doubt(Time now, bool strongly) { begin(now, false).strong |= strongly; }
+void Liveness::doubt(Time now) { begin(now, false); }
+
+void Liveness::check(Time now) {
+  if (now >= heard_ + kHeardLately + kQueuesBetweenChecks * timing_.queue) doubt(now);
+}
 
 void Liveness::on_stall(Time now) {
   check_.reset();
@@ -160,10 +172,10 @@ void Liveness::on_probe_sent(Time now) {
   // At a fixed spacing, every probe may meet a steady flow's queue just as it is full.
   const Duration mean_gap = std::max(timing_.probe, timeout / 8);
   const Duration gap = Random(now.time_since_epoch().count()).between(mean_gap * 3 / 4, mean_gap * 5 / 4);
-  check.next_probe = now + (check.probes < kSuspectProbes ? std::min(timeout, gap) : gap);
-  if (check.probes + (check.strong ? 1 : 0) >= kSuspectProbes + extra_probes() / 2 &&
-      state_ == State::working) {
-    check.suspect_at = std::min(check.suspect_at, now + timeout + grace + kQueuesBeforeSuspicion * queue());
+  const Duration answer = round_trip_.smoothed() + kUsualJitter + timing_.queue;
+  check.next_probe = now + (check.probes < kSuspectProbes ? std::min(answer, gap) : gap);
+  if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {
+    check.suspect_at = std::min(check.suspect_at, now + timeout + grace + kQueuesBeforeSuspicion * timing_.queue);
   }
   if (check.probes >= patience(now) && now >= check.first_probe + kLongestFade) {
     check.next_probe = kNever;

@@ -14,9 +14,24 @@ struct Timing {
   Duration ihu = 2s;                // between the IHUs for one neighbour
   int missed_hellos = 2;            // before the first probe
   Duration grace{};                 // more time for an answer, while this router itself runs late
+  Duration queue{};                 // the longest that the radio's answers have lately waited for the air
 
   // Slow or crowded radios get slower timers, so that Hellos and probes do not fill them.
   static Timing of(uint32_t kbps, size_t neighbours);
+};
+
+// The greatest of recent times. Each falls by one part in `fading` of the time that has passed since.
+class Peak {
+ public:
+  explicit Peak(int fading) : fading_(fading) {}
+
+  void add(Time now, Duration time);
+  Duration at(Time now) const;
+
+ private:
+  int fading_;
+  Time added_;
+  Duration peak_{};  // as of `added_`
 };
 
 // A router that runs late is probably not the only one, since what makes it late is a burst of news that its
@@ -24,11 +39,10 @@ struct Timing {
 class Lateness {
  public:
   void on_late(Time now, Duration by);
-  Duration grace(Time now) const;
+  Duration grace(Time now) const { return grace_.at(now); }
 
  private:
-  Time at_;
-  Duration grace_{};  // as of `at_`
+  Peak grace_{5};
 };
 
 // Whether the link of a session works now. It counts probes that were really sent, and not just time, so that
@@ -48,8 +62,13 @@ class Liveness {
   void on_heard_back(Time since, Time until);
   void on_hello_interval(Duration interval) { their_hello_ = interval; }
   void on_round_trip(Duration trip);
-  // Something went unanswered. A strong doubt counts as a probe that has failed.
-  void doubt(Time now, bool strongly);
+  // The round trip was a probe's. An IHU's says less, since it may have come in a long frame.
+  void on_answer(Time now, Duration trip);
+  // Something that should have been answered was not.
+  void doubt(Time now);
+  // Something relies on the link, and nothing would show if it had failed. It is probed unless it was heard
+  // lately.
+  void check(Time now);
   // A message has gone to the neighbour, so one missing Hello is now worth a probe.
   void on_used() { used_ = true; }
   // This process slept, perhaps through answers. From now on only a new one will do.
@@ -68,13 +87,13 @@ class Liveness {
   bool overdue(Time now) const;
   bool hearing(Time now) const;
   const RoundTrip& round_trip() const { return round_trip_; }
+  Duration queue(Time now) const { return queue_.at(now); }
 
  private:
   // A doubt about the link, and the probes that are to settle it.
   struct Check {
     Time began;
     bool both_ways = false;  // hearing the neighbour does not end it
-    bool strong = false;
     int probes = 0;
     Time first_probe;
     Time next_probe;
@@ -83,8 +102,6 @@ class Liveness {
   };
 
   Time silent_at() const;
-  // How much of the mean round trip is spent waiting.
-  Duration queue() const;
   Check& begin(Time now, bool both_ways);
   void recover();
   int extra_probes() const;
@@ -99,6 +116,7 @@ class Liveness {
   std::optional<Check> check_;
   RoundTrip round_trip_{15ms};
   Duration least_trip_ = Duration::max();
+  Peak queue_{500};
   double near_misses_ = 0;  // the share of recent checks that one probe did not end
 };
 

@@ -75,14 +75,17 @@ void Neighbours::review(Interface& interface) {
   size_t present = 0;
   size_t up = 0;
   size_t overdue = 0;
+  Duration queue{};
   for (const Neighbour& neighbour : table_) {
     if (neighbour.interface != &interface) continue;
     present += now < neighbour.last_packet + kSessionHold ? 1 : 0;
     up += neighbour.up() ? 1 : 0;
     overdue += neighbour.link.overdue(now) ? 1 : 0;
+    queue = std::max(queue, neighbour.link.queue(now));
   }
   interface.timing = Timing::of(context_.settings.link_kbps, present);
   interface.timing.grace = grace();
+  interface.timing.queue = queue;
   interface.airtime.configure(context_.settings.link_kbps, present);
   if (interface.airtime.on_overdue(overdue, up)) context_.count("babel_backoffs");
 }
@@ -303,8 +306,8 @@ void Neighbours::publish(Neighbour& neighbour) {
   if (!neighbour.open) observer_.on_closed(neighbour);
 }
 
-void Neighbours::doubt(NeighbourId id, bool strongly) {
-  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.doubt(context_.now, strongly);
+void Neighbours::doubt(NeighbourId id, bool unanswered) {
+  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.doubt(context_.now, unanswered);
 }
 
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {

@@ -59,7 +59,7 @@ class Neighbours {
   void multicast(const Buffer& chunk, Urgency urgency);
   // Goes in each multicast packet that carries no other message, and with each probe.
   void set_beacon(Buffer chunk) { beacon_ = std::move(chunk); }
-  void doubt(NeighbourId id, bool strongly);
+  void doubt(NeighbourId id, bool unanswered);
   void on_unanswered(const NextHop& to, bool stopped);
   // Until this time, every Hello comes with a retraction of all routes.
   Time retracting_until() const { return retracting_until_; }

@@ -110,7 +110,7 @@ void Speaker::multicast(Bytes message, Urgency urgency) {
 
 void Speaker::set_beacon(Bytes message) { parts_->neighbours.set_beacon(message_chunk(message)); }
 
-void Speaker::doubt(NeighbourId neighbour, bool strongly) { parts_->neighbours.doubt(neighbour, strongly); }
+void Speaker::doubt(NeighbourId neighbour, bool unanswered) { parts_->neighbours.doubt(neighbour, unanswered); }
 
 Airtime& Speaker::airtime(NeighbourId neighbour) const {
   return parts_->neighbours.find(neighbour)->interface->airtime;

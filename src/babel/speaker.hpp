@@ -69,9 +69,9 @@ class Speaker {
   void multicast(Bytes message, Urgency urgency = Urgency::routine);
   // A short message that is repeated whenever a Hello or a probe has to go anyway.
   void set_beacon(Bytes message);
-  // The neighbour has not answered something, so its link is checked, and its round trip measured again.
-  // After a strong doubt, one unanswered probe makes the link suspect.
-  void doubt(NeighbourId neighbour, bool strongly);
+  // Probes the link, which is suspect if that fails. Unless something has gone `unanswered`, having heard the
+  // neighbour lately will do.
+  void doubt(NeighbourId neighbour, bool unanswered);
   // The budget of the radio that reaches a neighbour, which must be up.
   Airtime& airtime(NeighbourId neighbour) const;
   // A router has just begun to be heard, and its link is not up yet.

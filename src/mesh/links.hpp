@@ -38,7 +38,7 @@ class Links {
   bool repair(NeighbourId neighbour, Bytes batch);
   void set_beacon(Bytes message) { speaker_.set_beacon(message); }
   bool meeting() const { return speaker_.meeting(); }
-  void doubt(NeighbourId neighbour, bool strongly = false) { speaker_.doubt(neighbour, strongly); }
+  void doubt(NeighbourId neighbour, bool unanswered) { speaker_.doubt(neighbour, unanswered); }
   // If the link is suspect, the other neighbours check theirs to the same router. Had it died, each would
   // otherwise find out only after taking over the packets, one after another.
   void share_suspicion(NeighbourId neighbour, RouterId id);

@@ -10,7 +10,7 @@ struct Round {
   uint8_t depth;
   Duration wait;
 };
-constexpr std::array kRounds{Round{0, 25ms}, Round{2, 50ms}, Round{8, 140ms}, Round{Entry::kMaxScope, 600ms}};
+constexpr std::array kRounds{Round{0, 18ms}, Round{2, 35ms}, Round{8, 140ms}, Round{Entry::kMaxScope, 600ms}};
 // Each hop of an urgent search wakes all that hear it. A long way round would serve every router along it, so
 // if the last round but one sought only a few, those still missing have died, and the last round is not
 // urgent.
@@ -154,6 +154,8 @@ void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
   }
   if (draining_ || !next_hop(anchor) || searches_.contains(anchor)) return;
   const Time now = context_.now;
+  // The failure may have taken this way too, and packets would show that only once they had been lost.
+  if (pace == Pace::urgent) speaker_.doubt(*next_hop(anchor), false);
   const auto searching = from_next_hop_.find(anchor);
   if (searching != from_next_hop_.end() && now < searching->second.at + kEcho) return;
   if (strictly_better(routes_[anchor].distance, bound)) {

@@ -44,7 +44,7 @@ class Watch {
   // A call has a packet every 20 ms.
   static constexpr __s64 kBothWays = 25'000'000;
   // Each of these alarms costs a probe and its answer.
-  static constexpr __s64 kOneWay = 95'000'000;
+  static constexpr __s64 kOneWay = 45'000'000;
   static constexpr __u64 kFlowGap = 120'000'000;
   static constexpr __u32 kLeastUnanswered = 2;
 
