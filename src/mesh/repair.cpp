@@ -84,7 +84,7 @@ void Routes::continue_search(Anchor anchor) {
     const bool urgent = search.round < kRounds.size() || search.among_many;
     search.among_many = searches_.size() > kFew;
     publisher_.ask(anchor, Entry::Kind::search, route.distance, round.depth,
-                   urgent ? Pace::urgent : Pace::live, route.via && !suspect);
+                   urgent ? Pace::urgent : Pace::live, route.via.has_value());
     const Duration enough = std::max<Duration>(kAmpleWait, kWaitPerRouter * (urgent ? reachable_ : 0));
     search.due = context_.now + std::min(round.wait, enough);
   } else if (route.via || !asked) {

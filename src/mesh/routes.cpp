@@ -155,10 +155,9 @@ std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
   };
   if (const auto found = best(anchor, ready)) return found;
   const auto via = routes_[anchor].via;
-  const bool works = via && feasible(offers_.at(*via), anchor);
-  if (works && !offers_.at(*via).suspect) return via;
+  if (via && feasible(offers_.at(*via), anchor)) return via;
   if (const auto found = best(anchor, staying)) return found;
-  return works ? via : best(anchor, usable);
+  return best(anchor, usable);
 }
 
 std::optional<NeighbourId> Routes::improvement(Anchor anchor) const {
