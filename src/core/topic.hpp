@@ -16,7 +16,6 @@ enum class Topic : uint8_t {
   letters,
   echo,
   echoed,
-  doubt,
   // To a neighbour.
   pull = 1,
   pulled,

@@ -3,8 +3,6 @@
 #include <boost/container/small_vector.hpp>
 #include <utility>
 
-#include "mesh/messages.hpp"
-
 namespace tidemesh::mesh {
 namespace {
 
@@ -83,13 +81,6 @@ void Links::send_express(NeighbourId neighbour, Bytes message) {
   if (express.available(context_.now) <= 0) return context_.count("mesh.express_dropped");
   express.spend(context_.now, unicast_time(neighbour, message));
   send(neighbour, message);
-}
-
-void Links::share_suspicion(NeighbourId neighbour, RouterId id) {
-  if (!speaker_.suspect(neighbour) || crowded(neighbour)) return;
-  for (const auto& [other, budget] : budgets_) {
-    if (other != neighbour) send(other, encode(Doubt{id}));
-  }
 }
 
 bool Links::crowded(NeighbourId neighbour) const {

@@ -38,10 +38,7 @@ class Links {
   bool repair(NeighbourId neighbour, Bytes batch);
   void set_beacon(Bytes message) { speaker_.set_beacon(message); }
   bool meeting() const { return speaker_.meeting(); }
-  void doubt(NeighbourId neighbour, bool unanswered) { speaker_.doubt(neighbour, unanswered); }
-  // If the link is suspect, the other neighbours check theirs to the same router. Had it died, each would
-  // otherwise find out only after taking over the packets, one after another.
-  void share_suspicion(NeighbourId neighbour, RouterId id);
+  void doubt(NeighbourId neighbour) { speaker_.doubt(neighbour, true); }
   // Each repair counts as the loss of one of these. The previous batch goes along, if that is cheaper than
   // its repairs would be.
   void send_batch(Bytes batch, Bytes previous, Urgency urgency);

@@ -46,12 +46,11 @@ class Mesh::Parts {
   void review(NeighbourId neighbour, Session& session);
   Time poll();
 
-  using Message = std::variant<Batch, StreamEnd, Request, Gone, Fetch, Page, Letters, Doubt, Echo, Echoed>;
+  using Message = std::variant<Batch, StreamEnd, Request, Gone, Fetch, Page, Letters, Echo, Echoed>;
   void on_message(NeighbourId from, const auto& of_stream) { sessions.at(from).on_message(of_stream); }
   void on_message(NeighbourId from, const Request& request) { outbox.on_request(from, request); }
   void on_message(NeighbourId from, const Fetch& fetch);
   void on_message(NeighbourId from, const Letters& letters) { courier.on_letters(from, letters); }
-  void on_message(NeighbourId from, const Doubt& doubt);
   void on_message(NeighbourId from, const Echo& echo) { pacer.on_echo(from, echo); }
   void on_message(NeighbourId from, const Echoed& echoed) { pacer.on_echoed(from, echoed); }
 
@@ -128,12 +127,6 @@ void Mesh::Parts::review(NeighbourId neighbour, Session& session) {
 void Mesh::Parts::on_message(NeighbourId from, const Fetch& fetch) {
   if (fetch.anchors.size() + fetch.routers.size() > Fetch::kMaxNamed) return context.count("mesh.malformed");
   if (!batcher.draining()) fetches[from] = fetch;
-}
-
-void Mesh::Parts::on_message(NeighbourId /*from*/, const Doubt& doubt) {
-  for (const auto& [neighbour, session] : sessions) {
-    if (session.id() == doubt.router) links.doubt(neighbour, true);
-  }
 }
 
 bool Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
@@ -271,10 +264,7 @@ void Mesh::on_neighbour_down(NeighbourId neighbour) {
 void Mesh::on_neighbour_gone(NeighbourId neighbour) { parts_->routes.drop_trails_to(neighbour); }
 
 void Mesh::on_cost_changed(NeighbourId neighbour) {
-  const auto session = parts_->sessions.find(neighbour);
-  if (session == parts_->sessions.end()) return;
-  parts_->links.share_suspicion(neighbour, session->second.id());
-  parts_->routes.on_cost_changed(neighbour);
+  if (parts_->sessions.contains(neighbour)) parts_->routes.on_cost_changed(neighbour);
 }
 
 void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) {

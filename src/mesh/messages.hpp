@@ -94,13 +94,6 @@ struct Letters {
   auto fields() { return std::tie(letters); }
 };
 
-// The sender's link to this router has become suspect.
-struct Doubt {
-  static constexpr Topic kTopic = Topic::doubt;
-  RouterId router;
-  auto fields() { return std::tie(router); }
-};
-
 // Times are in microseconds, and wrap.
 struct Echo {
   static constexpr Topic kTopic = Topic::echo;

@@ -132,7 +132,7 @@ Time Inbox::poll() {
     }
     due = std::min(due, slot.ask_at);
   }
-  if (request.struggling) links_.doubt(neighbour_, true);
+  if (request.struggling) links_.doubt(neighbour_);
   if (!request.numbers.empty()) links_.request(neighbour_, encode(request));
   return due;
 }
