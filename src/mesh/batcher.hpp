@@ -40,7 +40,7 @@ class Batcher {
   Time routine_at_ = kNever;
   bool left_over_ = false;  // the last batch had no room for all that was waiting
   TokenBucket urgent_routes_{40, 60};
-  TokenBucket urgent_news_{4, 10};
+  TokenBucket urgent_news_{30, 20};
   TokenBucket quiet_{3, 8};  // full while batches are rare
   bool draining_ = false;
   bool drain_unsaid_ = false;

@@ -332,6 +332,8 @@ bool Mesh::has_trail(Anchor anchor) const { return parts_->routes.has_trail(anch
 
 std::optional<NeighbourId> Mesh::last_hop(Anchor anchor) const { return parts_->routes.last_hop(anchor); }
 
+bool Mesh::lost_nearby(Anchor anchor) const { return parts_->routes.lost_nearby(anchor); }
+
 bool Mesh::resumes_trail(Anchor anchor) const { return parts_->routes.resumes_trail(anchor); }
 
 size_t Mesh::reachable() const { return parts_->routes.reachable(); }

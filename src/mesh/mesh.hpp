@@ -101,6 +101,8 @@ class Mesh {
   bool has_trail(Anchor anchor) const;
   // The next hop, or else the trail's. Nothing if the trail's link has failed since, as it does in a restart.
   std::optional<NeighbourId> last_hop(Anchor anchor) const;
+  // There is no route, and packets for it end here or within a few hops.
+  bool lost_nearby(Anchor anchor) const;
   // The next hop is the neighbour that the route's trail led to.
   bool resumes_trail(Anchor anchor) const;
   size_t reachable() const;                         // routers with a route, this one included

@@ -24,6 +24,8 @@ constexpr uint32_t kCalmHysteresis = 128;
 
 // Well within kForgetAfter, since a trail is free of loops only while feasibility distances stand.
 constexpr Duration kTrailLifetime = 5min;
+// The way round a dead router is seldom longer.
+constexpr uint16_t kNearMetric = 6 * kCleanHop;
 
 bool worth_saying(uint16_t advertised, uint16_t metric, bool young) {
   return metric + kHysteresis + advertised / (young ? 32U : 8U) <= advertised;
@@ -214,6 +216,10 @@ void Routes::begin_installing() {
 
 std::optional<NeighbourId> Routes::last_hop(Anchor anchor) const {
   return has_trail(anchor) && !routes_[anchor].trail_broken ? routes_[anchor].trail : next_hop(anchor);
+}
+
+bool Routes::lost_nearby(Anchor anchor) const {
+  return !last_hop(anchor) || (has_trail(anchor) && routes_[anchor].distance.metric < kNearMetric);
 }
 
 void Routes::drop_trails_to(NeighbourId neighbour) {

@@ -56,6 +56,7 @@ class Routes {
   uint32_t metric(Anchor anchor) const;  // through the next hop, or 0 with none
   bool has_trail(Anchor anchor) const { return anchor < end() && routes_[anchor].trail; }
   std::optional<NeighbourId> last_hop(Anchor anchor) const;
+  bool lost_nearby(Anchor anchor) const;
   bool resumes_trail(Anchor anchor) const { return routes_.at(anchor).resumes_trail; }
   void drop_trails_to(NeighbourId neighbour);
   size_t reachable() const { return reachable_; }

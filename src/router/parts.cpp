@@ -224,8 +224,8 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
         mesh.send_routed(after.anchor, encode(*peers));
     }
   }
-  // Packets for the old router end here, so the phone is cut off until the routers round this one have heard.
-  if (before.known() && before.anchor != kSelf && !mesh.last_hop(before.anchor) &&
+  // The phone is cut off until the routers round its old one have heard, since its packets end there.
+  if (before.known() && before.anchor != kSelf && mesh.lost_nearby(before.anchor) &&
       table.clock().since(after.version) < 3s) {
     flood.hurry();
   }

@@ -13,7 +13,7 @@ Duration time_to_suspect(Duration least, Duration usual) {
   liveness.on_round_trip(least);
   for (int i = 0; i < 100; ++i) liveness.on_round_trip(usual);
   Time now;
-  liveness.doubt(now, true);
+  liveness.doubt(now);
   for (; liveness.state() == Liveness::State::working; now += 1ms) {
     liveness.poll(now);
     liveness.on_probe_sent(now);
@@ -32,7 +32,7 @@ TEST(Liveness, GivesUpASuspectLinkThatWasHeardOnceWithinASecond) {
   Liveness liveness(timing);
   liveness.start(Time{});
   Time now;
-  liveness.doubt(now, true);
+  liveness.doubt(now);
   for (; liveness.state() != Liveness::State::down; now += 1ms) {
     if (now == Time{} + 100ms) liveness.on_heard(now);
     liveness.poll(now);
