@@ -5,26 +5,61 @@
 namespace tidemesh::babel {
 namespace {
 
-// The link's round trip was once `least`, and is now `usual`. Then phones' packets stop coming back.
-Duration time_to_suspect(Duration least, Duration usual) {
-  const Timing timing;
-  Liveness liveness(timing);
-  liveness.start(Time{});
-  liveness.on_round_trip(least);
-  for (int i = 0; i < 100; ++i) liveness.on_round_trip(usual);
+// A link whose round trip is 6 ms, on a radio whose answers have lately waited so long.
+struct Measured {
+  explicit Measured(Duration queue) : timing{.queue = queue} {
+    liveness.start(Time{});
+    for (int i = 0; i < 100; ++i) liveness.on_round_trip(6ms);
+  }
+
+  Timing timing;
+  Liveness liveness{timing};
+};
+
+Duration time_to_suspect(Duration queue) {
+  Measured link(queue);
   Time now;
-  liveness.doubt(now);
-  for (; liveness.state() == Liveness::State::working; now += 1ms) {
-    liveness.poll(now);
-    liveness.on_probe_sent(now);
+  link.liveness.doubt(now);
+  for (; link.liveness.state() == Liveness::State::working; now += 1ms) {
+    link.liveness.poll(now);
+    link.liveness.on_probe_sent(now);
   }
   return now - Time{};
 }
 
-TEST(Liveness, IsSlowerToSuspectALinkWithAQueue) {
-  EXPECT_LT(time_to_suspect(10ms, 10ms), 25ms);
-  EXPECT_GT(time_to_suspect(4ms, 10ms), 60ms);
-  EXPECT_LT(time_to_suspect(4ms, 10ms), 80ms);
+TEST(Liveness, IsSlowerToSuspectALinkOnABusyChannel) {
+  EXPECT_LT(time_to_suspect(0ms), 30ms);
+  EXPECT_GT(time_to_suspect(5ms), 60ms);
+  EXPECT_LT(time_to_suspect(5ms), 80ms);
+}
+
+TEST(Liveness, OneLostProbeMakesNoSuspicion) {
+  Measured link(0ms);
+  link.liveness.doubt(Time{});
+  link.liveness.on_probe_sent(Time{});
+  const Time second = link.liveness.probe_due();
+  link.liveness.on_probe_sent(second);
+  link.liveness.poll(second + 15ms);
+  EXPECT_EQ(link.liveness.state(), Liveness::State::working);
+}
+
+TEST(Liveness, ChecksALinkLessOftenOnABusyChannel) {
+  for (const Duration queue : {0ms, 2ms}) {
+    Measured link(queue);
+    link.liveness.check(Time{} + 30ms);
+    EXPECT_EQ(link.liveness.probe_due(), kNever);
+    link.liveness.check(Time{} + 50ms);
+    EXPECT_EQ(link.liveness.probe_due() == kNever, queue > 0ms);
+  }
+}
+
+TEST(Liveness, TakesOnlyALongWaitForAQueueAndSoonForgetsIt) {
+  Measured link(0ms);
+  link.liveness.on_answer(Time{}, 10ms);
+  EXPECT_EQ(link.liveness.queue(Time{}), 0ms);
+  link.liveness.on_answer(Time{}, 600ms);
+  EXPECT_EQ(link.liveness.queue(Time{}), 12ms);
+  EXPECT_EQ(link.liveness.queue(Time{} + 6s), 0ms);
 }
 
 TEST(Liveness, GivesUpASuspectLinkThatWasHeardOnceWithinASecond) {

@@ -70,6 +70,19 @@ TEST(Routes, DefaultRouteLeavesADeadUplinkWithinASecondAndNeverLoops) {
   }
 }
 
+// Router 3 may hear of the failure from router 2 before router 4 has left it and has anything to offer.
+TEST(Routes, DefaultRouteGoesRoundARingWithoutWaitingToAskAgain) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Net net(8, seed);
+    for (size_t i = 0; i < net.size(); ++i) net.link(i, (i + 1) % net.size());
+    net[0].speaker.announce(kDefault);
+    net.run(20s);
+    net.cut(1, 2);
+    net[2].speaker.on_unanswered({0, address_of(1)}, true);
+    EXPECT_TRUE(net.run_until([&] { return all_reach(net, kDefault, {0}); }, 130ms)) << seed;
+  }
+}
+
 TEST(Routes, DefaultRouteNeverLoopsWhileUplinksFailAndRoutersRunLate) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Random random(seed);

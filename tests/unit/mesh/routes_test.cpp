@@ -133,6 +133,20 @@ TEST(Routes, AnswerASearchThatASecondFailureHeldUp) {
   EXPECT_TRUE(net.run_until([&] { return net.reaches(2, 0); }, 700ms));
 }
 
+// Routers 0 and 3 both reach router 2 through router 1, and only router 0 has sent it anything.
+TEST(Routes, ARouterThatIsAskedForADetourChecksItsOwnNextHop) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    MeshNetwork net(4, seed);
+    for (const size_t router : {0, 2, 3}) net.link(1, router);
+    net.link(0, 3);
+    settle(net);
+    net.kill(1);
+    net.run(50ms);
+    net[0].speaker.on_unanswered({0, address_of(1)}, true);
+    EXPECT_TRUE(net.run_until([&] { return net.context(3).counters["neighbour_suspicions"] > 0; }, 80ms));
+  }
+}
+
 TEST(Routes, FallQuietSoonEvenWhenAllTagsClash) {
   MeshNetwork net(40);
   for (size_t i = 0; i < net.size(); ++i) {
@@ -190,6 +204,19 @@ TEST(Routes, LeaveATrailTowardADeadRouterForFiveMinutes) {
   EXPECT_FALSE(net.next(2, dead));
   net.run(60s);
   for (size_t i = 0; i < 5; ++i) EXPECT_FALSE(net.next(i, dead));
+}
+
+TEST(Routes, KnowThatADeadRouterWasNearby) {
+  MeshNetwork net(10);
+  net.line();
+  settle(net);
+  const RouterId dead = net.context(0).id;
+  const auto nearby = [&](size_t i) { return net[i].mesh.lost_nearby(net[i].mesh.find(dead).value()); };
+  EXPECT_FALSE(nearby(1));
+  net.kill(0);
+  net.run(3s);
+  EXPECT_TRUE(nearby(1) && nearby(5));
+  EXPECT_FALSE(nearby(7));
 }
 
 TEST(Routes, WakeRoutersSeldomEvenInAStorm) {

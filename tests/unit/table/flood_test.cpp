@@ -68,6 +68,12 @@ class Skipped : public testing::Test {
     net.run(3s);
   }
 
+  // A link that is cut would first be suspect, and router 0 would use that time to compare locations.
+  void lose_the_route_at_once() {
+    net.cut(1, 3);
+    net.start(1);
+  }
+
   bool vouched() {
     const auto& flood = net.peek(0).flood;
     const Anchor origin = net.peek(0).mesh.find(net.context(3).id).value();
@@ -81,14 +87,14 @@ class Skipped : public testing::Test {
 
 TEST_F(Skipped, ANextHopShowsWhatItCannotVouchFor) {
   EXPECT_FALSE(vouched());
-  net.cut(0, 1);
+  lose_the_route_at_once();
   EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 1s));
   EXPECT_GT(net.counted("host_routes_held"), 0U);
 }
 
 TEST_F(Skipped, ANextHopWithTheSameLocationsNeedNotSendThem) {
   const uint64_t pulled = net.counted("records_pulled");
-  net.cut(0, 1);
+  lose_the_route_at_once();
   EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(kPhones - 1)) == 2U; }, 1s));
   EXPECT_GE(net.counted("host_routes_held"), kPhones - 1);
   EXPECT_LT(net.counted("records_pulled") - pulled, 10U);
@@ -98,6 +104,14 @@ TEST_F(Skipped, ARouterThatStopsIsLeftWithNoGap) {
   EXPECT_FALSE(vouched());
   net[1].mesh.drain();
   EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 200ms));
+  EXPECT_EQ(net.counted("host_routes_held"), 0U);
+}
+
+TEST_F(Skipped, ASuspectLinkIsLeftWithNoGap) {
+  EXPECT_FALSE(vouched());
+  net.cut(0, 1);
+  EXPECT_TRUE(net.run_until([&] { return net.next(0, net.address(1)) == 2U; }, 1s));
+  EXPECT_EQ(net.counted("neighbour_downs"), 0U);
   EXPECT_EQ(net.counted("host_routes_held"), 0U);
 }
 
