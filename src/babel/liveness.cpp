@@ -175,7 +175,8 @@ void Liveness::on_probe_sent(Time now) {
   const Duration answer = round_trip_.smoothed() + kUsualJitter + timing_.queue;
   check.next_probe = now + (check.probes < kSuspectProbes ? std::min(answer, gap) : gap);
   if (check.probes >= kSuspectProbes + extra_probes() / 2 && state_ == State::working) {
-    check.suspect_at = std::min(check.suspect_at, now + timeout + grace + kQueuesBeforeSuspicion * timing_.queue);
+    check.suspect_at =
+        std::min(check.suspect_at, now + timeout + grace + kQueuesBeforeSuspicion * timing_.queue);
   }
   if (check.probes >= patience(now) && now >= check.first_probe + kLongestFade) {
     check.next_probe = kNever;

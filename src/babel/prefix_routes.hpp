@@ -64,7 +64,7 @@ class PrefixRoutes {
   std::array<uint16_t, kMaxNeighbours> tolls_{};
   // Each destination is here once at most.
   std::priority_queue<std::pair<Time, Index>, std::vector<std::pair<Time, Index>>, std::greater<>> requests_;
-  std::array<Time, 2> trail_ends_{};  // of the default routes: IPv6, then IPv4
+  std::array<Time, 2> trail_ends_{};                         // of the default routes: IPv6, then IPv4
   std::array<std::pair<NeighbourId, Distance>, 2> asked_{};  // the last default routes that were wanted
   Time sweep_due_;
   // False until the neighbours have had time to drop their routes through an earlier incarnation.

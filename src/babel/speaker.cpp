@@ -110,7 +110,9 @@ void Speaker::multicast(Bytes message, Urgency urgency) {
 
 void Speaker::set_beacon(Bytes message) { parts_->neighbours.set_beacon(message_chunk(message)); }
 
-void Speaker::doubt(NeighbourId neighbour, bool unanswered) { parts_->neighbours.doubt(neighbour, unanswered); }
+void Speaker::doubt(NeighbourId neighbour, bool unanswered) {
+  parts_->neighbours.doubt(neighbour, unanswered);
+}
 
 Airtime& Speaker::airtime(NeighbourId neighbour) const {
   return parts_->neighbours.find(neighbour)->interface->airtime;
