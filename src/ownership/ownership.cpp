@@ -53,6 +53,7 @@ void Ownership::on_claim_merged(Environment& env, const Claim& record) {
 void Ownership::on_claim_freed(const Claim& record) {
   if (record.state == Claim::State::tentative) return;
   if (freed.size() == kRemembered) freed.erase(freed.begin(), freed.begin() + kRemembered / 4);
+  freed.reserve(kRemembered);
   freed.push_back(record);
 }
 
