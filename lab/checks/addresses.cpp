@@ -20,7 +20,7 @@ constexpr Duration kLookInterval = 500ms;
 bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
   const auto open = [&](const Bid& bid) {
     return bid.sight->address == Ipv4{} && request.t - kOfferLife < bid.t && bid.t <= due &&
-           inquiry.timeline.together(bid.sight->router, request.router, bid.t, bid.t);
+           inquiry.timeline.together(bid.sight->router, request.router, request.t, request.t);
   };
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
     if (phone != hold.phone && std::ranges::any_of(inquiry.ledger.bids(phone), open))
@@ -29,14 +29,19 @@ bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& reque
   return false;
 }
 
-// A router that does not know the lease must ask the one that hands out its address, and a fault that parts
-// them starts the deadline again.
+// A router must ask the one that hands out the address, if it does not know the lease or that is in its last
+// third. A fault that parts them starts the deadline again, and one that is starting has its own allowance.
 bool cut_from_steward(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
   const Timeline& timeline = inquiry.timeline;
+  const Sight& last = *hold.acks.back();
+  const bool ending = expiry_of(last) - request.t < Duration(Seconds(last.lease_s)) / 3;
+  if (!ending && knows(inquiry, request.router, hold, request.t)) return false;
   for (RouterIndex other = 0; other < inquiry.scenario.routers.size(); ++other) {
-    if (timeline.together(request.router, other, request.t, request.t) &&
-        !timeline.together(request.router, other, request.t, due))
-      return !knows(inquiry, request.router, hold, request.t);
+    const bool parted = timeline.together(request.router, other, request.t, request.t) &&
+                        !timeline.together(request.router, other, request.t, due);
+    const bool starting =
+        timeline.together(request.router, other, due, due) && !timeline.settled(other, due, due);
+    if (parted || starting) return true;
   }
   return false;
 }

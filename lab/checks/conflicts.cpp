@@ -122,7 +122,10 @@ class Conflict {
                   inquiry_.router(stay->router));
     }
     const Duration asked = t - refuse_limit();
-    const auto asks = [&](const Bid& bid) { return bid.t == asked && bid.sight->address == address_; };
+    const auto asks = [&](const Bid& bid) {
+      return bid.t == asked && bid.sight->address == address_ &&
+             (!bid.heard() || bid.sight->asking != Asking::discover);
+    };
     stay = losing(hold, due, asked, t);
     if (stay == nullptr || std::ranges::none_of(inquiry_.ledger.bids(hold.phone), asks)) return true;
     // Only ten routers may refuse a firm lease.

@@ -77,6 +77,9 @@ void check_refusal(Inquiry& inquiry, const Hold& hold) {
   const RouterIndex router = revoked != nullptr ? revoked->router : hold.ending->router;
   const Duration t = revoked != nullptr ? revoked->t : hold.end;
   if (!inquiry.ledger.firm(hold.ack_at(t)) || !inquiry.belongs(hold.address, router)) return;
+  // A REQUEST for an offer does not show that the phone has a lease.
+  if (revoked == nullptr && hold.ending->asking == Asking::discover && !knows(inquiry, router, hold, t - 1us))
+    return;
   Duration asked = t;
   for (const Bid& bid : inquiry.ledger.bids(hold.phone)) {
     if (bid.t <= t && !bid.heard() && bid.sight->router == router && bid.sight->address == hold.address)
