@@ -5,10 +5,10 @@
 namespace tidemesh::ownership {
 namespace {
 
-// A crowd's routers all borrow at once, and their tables lag. So they spread over a few lenders that have
-// room.
-constexpr uint32_t kRoomy = 24;
-constexpr size_t kLenders = 4;
+// A crowd's routers all borrow at once, and their tables lag. So each draws lots among the nearest vacant
+// addresses, of four lenders or more.
+constexpr size_t kLots = 96;
+constexpr uint32_t kLotsOfLender = kLots / 4;
 // When many routers have just restarted, asking them all would keep the phone waiting.
 constexpr size_t kMostRefusals = 6;
 // For a steward that has answered, or that there is none of yet. A silent one is asked again by its round
@@ -18,7 +18,7 @@ constexpr Duration kAskAgain = 250ms;
 uint32_t vacancies(const Environment& env, RouterId router, Mac phone, Grade grade) {
   const Ring::Arc arc = arc_of(env, router, grade);
   uint32_t found = 0;
-  for (uint32_t offset = 0; offset < arc.size && found < kRoomy; ++offset)
+  for (uint32_t offset = 0; offset < arc.size && found < kLotsOfLender; ++offset)
     found += vacant(env, env.ring().at(arc, offset), phone, grade) ? 1 : 0;
   return found;
 }
@@ -49,16 +49,14 @@ void Borrower::ask_steward(Environment& env, const Borrow& wanted) {
 
 std::optional<RouterId> Borrower::choose(Environment& env, Mac phone,
                                          const std::vector<RouterId>& routers) const {
-  std::vector<RouterId> roomy;
-  std::optional<RouterId> nearest;
-  for (size_t i = 0; i < routers.size() && roomy.size() < kLenders; ++i) {
+  std::vector<RouterId> lots;
+  for (size_t i = 0; i < routers.size() && lots.size() < kLots; ++i) {
     const auto left = left_.find(routers[i]);
     if (left != left_.end() && left->second > grade_) continue;
     const uint32_t found = std::max<uint32_t>(vacancies(env, routers[i], phone, grade_), left != left_.end());
-    if (found == kRoomy) roomy.push_back(routers[i]);
-    if (found > 0 && !nearest) nearest = routers[i];
+    lots.insert(lots.end(), found, routers[i]);
   }
-  return roomy.empty() ? nearest : roomy[env.random(roomy.size())];
+  return lots.empty() ? std::nullopt : std::optional(lots[env.random(lots.size())]);
 }
 
 bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {

@@ -170,16 +170,25 @@ void Table::add(LogId log, Mark seq, Claim record) {
     observer_.on_claim_merged(record, log.origin);
   }
   const auto copy = std::ranges::find_if(before, [&](const Claim& held) { return copies(held, record); });
-  if (copy != before.end()) stands ? restate(*copy, record) : restate(record, *copy);
+  if (copy != before.end()) stands ? reconcile(*copy, record) : reconcile(record, *copy);
 }
 
-// Of two copies, only one is passed on. If that is the shorter, the routers that have it already need a later
-// record. The margin lets that supersede the longer copy too, however either has travelled.
-void Table::restate(Claim dropped, const Claim& standing) {
-  if (dropped.until <= standing.until + kMargin || !dropped.live(context_.now)) return;
-  ++dropped.renewed;
-  dropped.until += kMargin;
-  publish(dropped);
+// Two copies of one record differ in lifetime when one has been on a disk, and only one is passed on.
+void Table::reconcile(const Claim& dropped, const Claim& standing) {
+  Claim longer =
+      std::max(dropped, standing, [](const Claim& a, const Claim& b) { return a.until < b.until; });
+  if (std::chrono::abs(dropped.until - standing.until) <= kMargin || !longer.live(context_.now)) return;
+  // Either copy covers what DHCP told the phone, but a prefix may have been advertised by the longer.
+  if (!context_.settings.pool.ipv6 && !(dropped.live(context_.now) && standing.live(context_.now))) {
+    longer.state = Claim::State::released;
+    longer.ended_at = std::max(clock_.now(), longer.renewed);
+    return publish(longer);
+  }
+  if (longer == standing) return;
+  // The routers that have the shorter need a later record. The margin lets that supersede the longer too.
+  ++longer.renewed;
+  longer.until += kMargin;
+  publish(longer);
 }
 
 void Table::merge(const Move& move) {

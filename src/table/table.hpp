@@ -78,7 +78,7 @@ class Table {
   void make_room(LogId log, size_t entries);
   void add(const Move& move);
   void add(LogId log, Mark seq, Claim record);
-  void restate(Claim dropped, const Claim& standing);
+  void reconcile(const Claim& dropped, const Claim& standing);
   void free_if_unleased(Ipv4 address);
   void free_unleased_locations(Anchor origin);
 

@@ -117,6 +117,18 @@ TEST(Table, TheLongerCopyReachesARouterWhoseShorterOneDisplacedIt) {
   EXPECT_GT(running.table.standing(kPhone, running.address(0)).lapses, running.context.now + 200s);
 }
 
+TEST(Table, ACopyThatHasRunOutEndsOneFromADisk) {
+  Replica running;
+  Replica restarted;
+  running.lease(0, 10s);
+  running.run(15s);
+  restarted.lease(0, 200s);
+  restarted.send(running, kGrants);
+  running.send(restarted, kGrants);
+  for (const Replica* each : {&running, &restarted})
+    EXPECT_TRUE(each->table.standing(kPhone, each->address(0)).unclaimed());
+}
+
 TEST(Table, OnlyWhatStillStandsIsSent) {
   Replica from;
   Replica to;
