@@ -111,9 +111,9 @@ def test_an_exchange_begun_across_a_split_may_have_left_a_claim(begun_at: int, e
 
 
 @pytest.mark.parametrize("t, named, lease_s, excused", [
-    (45, D, TENTATIVE, True), (45, "", TENTATIVE, False), (45, D, FIRM, False), (65, D, TENTATIVE, False)])
-def test_a_named_address_may_be_taken_on_trust_only_while_a_router_is_away(t: float, named: str, lease_s: int,
-                                                                           excused: bool) -> None:
+    (39, D, TENTATIVE, True), (39, "", TENTATIVE, False), (39, D, FIRM, False), (41, D, TENTATIVE, False)])
+def test_a_named_address_may_be_taken_on_trust_only_as_a_fragment_changes(t: float, named: str, lease_s: int,
+                                                                          excused: bool) -> None:
     record = correct()
     seen(ack(t, 4, 2, D, FIRM), ack(t + 0.1, 5, 8, D, lease_s)._replace(named=named))(record)
     assert fails("lease_saved.granted_once", record) != excused
@@ -134,11 +134,12 @@ def test_a_small_fragment_refuses_only_a_claim_that_it_knows_as_tentative(phone:
     assert fails("small_fragment.firm_not_revoked", record) != excused
 
 
-@pytest.mark.parametrize("named, afresh, excused", [(B, False, True), (B, True, False), (D, False, False)])
-def test_a_small_fragment_may_ignore_a_request_for_a_taken_address(named: str, afresh: bool,
+@pytest.mark.parametrize("router, named, afresh, excused", [
+    (11, B, False, True), (11, B, True, False), (11, D, False, False), (5, B, False, False)])
+def test_a_small_fragment_may_ignore_a_request_for_a_taken_address(router: int, named: str, afresh: bool,
                                                                    excused: bool) -> None:
     record = correct()
-    seen(*(Sight(t, 4, "asked", 11, afresh=afresh, named=named) for t in range(33, 41)))(record)
+    seen(*(Sight(t, 4, "asked", router, afresh=afresh, named=named) for t in range(33, 41)))(record)
     assert fails("small_fragment.served", record) != excused
 
 

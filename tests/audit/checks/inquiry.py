@@ -145,6 +145,10 @@ class Inquiry:
     def settled(self, a: int, b: int, t: float) -> bool:
         return self.joined(a, b, t) and self.truth.at(t + FLIGHT_S).shaken[a] <= t - ROAM_S
 
+    def among_ten(self, router: int, start: float, end: float) -> bool:
+        return sum(self.settled(router, other, start) and self.settled(router, other, end)
+                   for other in self.truth.at(start).fragment[router]) >= QUORUM
+
     def standing(self, hold: Hold, start: float, end: float) -> Stay | None:
         """Where the phone used its address for all that time."""
         stay = self.holds.stay(hold.phone, start)

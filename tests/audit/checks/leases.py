@@ -7,7 +7,7 @@ from ..claims import ROUNDING_S
 from ..holds import Hold, Stay
 from ..record import Sight
 from ..truth import MERGE_S
-from .inquiry import ASKING_S, FLIGHT_S, QUORUM, ROAM_S, Inquiry
+from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
 
 CLEARING_S = 0.15  # for a slow router's command to reach the access point
 DECLINED_S = 600
@@ -33,10 +33,10 @@ def brought(case: Inquiry, ack: Sight) -> bool:
                                            for probe in case.borrowed[ack.address])
 
 
-def on_trust(case: Inquiry, ack: Sight) -> bool:
-    """The phone named the address and got it tentatively, while the router that hands it out may be away."""
-    return (brought(case, ack) or ack.saw != "ack") and not case.firm(ack) \
-        and not case.truth.whole(ack.asked_t - FLIGHT_S, ack.t + FLIGHT_S)
+def on_trust(case: Inquiry, ack: Sight, start: float, end: float) -> bool:
+    """The phone named the address and got it tentatively, while its steward may have been changing."""
+    fragments = {epoch.fragment[ack.router] for epoch in case.truth.during(start - MERGE_S, end + FLIGHT_S)}
+    return (brought(case, ack) or ack.saw != "ack") and not case.firm(ack) and len(fragments) > 1
 
 
 def handed_out(case: Inquiry, ack: Sight) -> bool:
@@ -71,7 +71,7 @@ def check_double(case: Inquiry, first: Hold, second: Hold) -> None:
         return
     what = f"router {one.router} gave out {first}, and router {two.router} gave it to phone {two.phone}"
     case.require("lease_saved.granted_once", not any(
-        case.truth.one_fragment(ack, two) and not on_trust(case, ack) and not on_trust(case, two)
+        case.truth.one_fragment(ack, two) and not any(on_trust(case, each, ack.t, two.t) for each in (ack, two))
         for ack in first.acks_before(two.t)), two.t, what)
     if two.t < one.t + one.lease_s and handed_out(case, one) and handed_out(case, two):
         case.require("lease_saved.own_share", False, two.t, f"{what}, though both had addresses of their own")
@@ -219,14 +219,13 @@ def check_kinds(case: Inquiry) -> None:
 def owed_firm(case: Inquiry, ack: Sight) -> bool:
     """The fragment is settled, has ten routers, and must include the one that hands out the address."""
     began, router = ack.asked_t, ack.router
-    return sum(case.settled(router, other, began) and case.settled(router, other, ack.t)
-               for other in case.truth.at(began).fragment[router]) >= QUORUM and (
+    return case.among_ten(router, began, ack.t) and (
         case.truth.whole(began, ack.t + FLIGHT_S) or handed_out(case, ack))
 
 
 def may_be_barred(case: Inquiry, ask: Sight) -> bool:
     """A small fragment does not answer a request for a taken address. The phone goes on to DISCOVER."""
-    return bool(ask.named) and not ask.afresh and not case.truth.whole(ask.t - MERGE_S, ask.t) and any(
+    return bool(ask.named) and not ask.afresh and not case.among_ten(ask.router, ask.t, ask.t) and any(
         claim.phone != ask.phone and claim.t < ask.t + ASKING_S < claim.lasts_until(ask.t) + REST_S
         for claim in case.claims.on[ask.named])
 
