@@ -433,3 +433,25 @@ def test_a_solicitation_with_no_answer_may_leave_a_claim_on_any_address(kind: st
     seen(Sight(64, 4, "asked", 7, D))(record)
     said(65, 7, firm_row(65, D, 4, 64, 7))(record)
     assert fails("lease_saved.only_by_request", record) == (kind == "Phone")
+
+
+@pytest.mark.parametrize("started, waited_s", itertools.product([61, 63], [9, 10]))
+def test_a_phone_may_wait_the_promised_time_for_a_router_that_starts(started: int, waited_s: int) -> None:
+    record = correct()
+    record.faults += [Fault(60.5, "kill", 0), Fault(started, "start", 0)]
+    seen(*(Sight(62 + t, 4, "asked", 3) for t in range(waited_s + 1)))(record)
+    assert fails("small_fragment.served", record) != (started == 63 and waited_s < 10)
+
+
+@pytest.mark.parametrize("thrown_off", [71.1, 71.2])
+def test_a_losers_deauthentication_may_come_just_after_its_new_lease(thrown_off: float) -> None:
+    record = correct()
+    seen(ack(71.05, 3, 10, D, FIRM), Sight(thrown_off, 3, "deauth", 10, D))(record)
+    assert fails("address_kept.not_refused", record) == (thrown_off == 71.2)
+
+
+@pytest.mark.parametrize("echoes", [[], [13.5]])
+def test_only_a_connection_that_never_opened_may_time_out(echoes: list[float]) -> None:
+    record = promenade()
+    record.calls = [Call(13, 14, 0, echoes, "Connection timed out")]
+    assert fails("connections.unbroken", record) == bool(echoes)

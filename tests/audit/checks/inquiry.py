@@ -92,10 +92,10 @@ class Inquiry:
         return [table for table in tables[first:last] if table.until <= end]
 
     def slow(self, start: float, end: float) -> bool:
-        return any(began < end and start < ended for began, ended in self.record.crawls)
+        return any(began < end and start < ended for began, ended in self.record.crawls + self.record.jams)
 
     def cloned(self, phone: int, t: float) -> bool:
-        """Only its silence shows that a twin has gone. Slow routers have the 10 s of a location conflict."""
+        """Only its silence shows that a twin has gone. A slow mesh has the 10 s of a location conflict."""
         twin = self._twins.get(phone)
         return bool(twin and twin.t - FLIGHT_S < t < twin.until
                     + (MERGE_S if self.slow(twin.until, twin.until + ROAM_S) else ROAM_S))

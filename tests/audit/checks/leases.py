@@ -12,7 +12,7 @@ from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
 CLEARING_S = 0.15  # for a slow router's command to reach the access point
 DECLINED_S = 600
 SERVED_S = 6  # of the router's healthy time
-PROMISED_S = 10  # the manual's limit, which holds for slow routers
+PROMISED_S = 10  # the manual's limit, which holds where routers are slow or starting
 REST_S = 10  # before an ended lease's address is used again
 OFFERS = 3  # addresses that may be set aside, which no table shows
 ROOMY = 5  # addresses for each row of a table
@@ -124,8 +124,12 @@ def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     stays = [stay for stay in case.holds.stays[hold.phone] if stay.router == router and stay.start <= t]
     crossed = len(stays) > 1 and t < shown_at(case, hold.phone, stays[-1]) + CLEARING_S \
         and t < cleared_by(case, hold.phone, *stays[-2:])
+    # A loser may have its new address before the command to throw it off has reached the access point.
+    lost = any(old.refused and old.end <= t < old.end + CLEARING_S and case.has_lost(old, router, old.end)
+               for old in case.holds.of[hold.phone])
     # A station that has gone silent may only be asleep.
-    return crossed or case.cloned(hold.phone, t) or case.shares_credit(hold, router, t, case.record.lease_s)
+    return crossed or lost or case.cloned(hold.phone, t) \
+        or case.shares_credit(hold, router, t, case.record.lease_s)
 
 
 def check_endings(case: Inquiry) -> None:
@@ -238,7 +242,10 @@ def check_service(case: Inquiry) -> None:
     for phone, sights in case.holds.sights.items():
         for asks in ([*run] for asking, run in itertools.groupby(sights, waiting) if asking):
             first, last = asks[0], asks[-1]
-            limit = PROMISED_S if case.slow(first.t, last.t) else SERVED_S
+            # A router that has just started may be the one that hands out the address.
+            epoch = case.truth.at(last.t)
+            starting = any(epoch.woke[other] > first.t for other in epoch.fragment[last.router] - {last.router})
+            limit = PROMISED_S if starting or case.slow(first.t, last.t) else SERVED_S
             served = case.truth.healthy_s(last.router, first.t, last.t) < limit
             case.require("small_fragment.served", served or may_be_full(case, first, last), first.t,
                          f"phone {phone} ({last.address}) asked router {last.router} until t={last.t:.2f}")

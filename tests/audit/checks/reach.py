@@ -159,7 +159,10 @@ def check_calls(case: Inquiry) -> None:
             not blows(case, uplink, stay.router, t) for uplink in exits(case, stay.router, t)))
 
     for call in case.record.calls:
-        case.require("connections.unbroken", not call.error, call.until, f"phone {call.phone}: {call.error}")
+        # Every SYN may have met an outage. If not, the silence is judged below.
+        unopened = not call.echoes and "timed out" in call.error
+        case.require("connections.unbroken", unopened or not call.error, call.until,
+                     f"phone {call.phone}: {call.error}")
         began = ended = call.t  # of the last long silence
         for silent, heard in itertools.pairwise([call.t, *call.echoes, call.until]):
             # One end's retry may bring an echo while the other still waits out the same outage.
