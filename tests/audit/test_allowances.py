@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from .checks import judge
-from .record import INTERNET, Advert, Call, Fault, Probe, Record, Sight, Spell
+from .record import INTERNET, Advert, Call, Fault, Lease, Probe, Record, Sight, Spell
 from .samples import A, B, C, D, E, FIRM, TENTATIVE, ack, correct, firm_row, nak, probe, promenade, said, seen
 
 
@@ -455,3 +455,12 @@ def test_only_a_connection_that_never_opened_may_time_out(echoes: list[float]) -
     record = promenade()
     record.calls = [Call(13, 14, 0, echoes, "Connection timed out")]
     assert fails("connections.unbroken", record) == bool(echoes)
+
+
+@pytest.mark.parametrize("read_at, excused", [(45, True), (40, False)])
+def test_addresses_that_rest_from_beyond_a_merge_may_fill_the_pool(read_at: int, excused: bool) -> None:
+    record = correct()
+    rows = [Lease(f"100.64.0.{host}", 5, "released", False, 0, -1) for host in range(5, 255)]
+    said(read_at, 11, rows)(record)
+    seen(*(Sight(t, 4, "asked", 3) for t in range(51, 59)))(record)
+    assert fails("small_fragment.served", record) != excused

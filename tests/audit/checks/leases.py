@@ -255,5 +255,8 @@ def may_be_full(case: Inquiry, first: Sight, last: Sight) -> bool:
     hold = case.holds.hold(last.phone, last.t)
     if hold and case.known(last.router, hold, first.t) and not case.has_lost(hold, last.router, last.t):
         return False
-    tables = case.readings(last.router, first.t - REST_S, last.t)
+    # No table lists an address that rests, and one may have begun to just before a merge.
+    tables = case.readings(last.router, first.t - REST_S, last.t) + [
+        table for router in case.truth.at(first.t).fragment[last.router]
+        for table in case.readings(router, first.t - REST_S, first.t)]
     return case.record.pool_size - OFFERS <= len({row.address for table in tables for row in table.leases})
