@@ -11,6 +11,12 @@ bool stirred(const Inquiry& inquiry, const Hold& hold, Duration t) {
   const Ledger& ledger = inquiry.ledger;
   const Duration since = t - inquiry.timeline.merge_limit();
   const auto lately = [&](Duration moment) { return since < moment && moment <= t; };
+  // A third clone arrives before it has a lease of its own.
+  for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
+    if (ledger.identity(phone) == ledger.identity(hold.phone) &&
+        std::ranges::any_of(ledger.stays(phone), lately, &Stay::begin))
+      return true;
+  }
   return std::ranges::any_of(ledger.holds_of(hold.address), [&](const Hold* other) {
     return lately(other->end) || ledger.slept(other->phone, since, t) ||
            std::ranges::any_of(ledger.uses(other->phone),

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "world/datagram.hpp"
+
 namespace tidemesh::lab {
 namespace {
 
@@ -274,6 +276,7 @@ size_t Machine::replay(const Departure& departure, const NextHop& via) {
       copies_.take(departure, talker != talkers_.end() ? std::optional(talker->second) : std::nullopt);
   for (Buffer& frame : missed) {
     processor_.spend(now_, cost::kFrameSent);
+    count_replay(frame);
     const Packet packet = parse_packet(frame).value();
     if (packet.ttl >= kLeastRaisedTtl) set_ttl(frame, packet.v6, 255);
     readdress(frame, neighbour, radio_mac(index_));

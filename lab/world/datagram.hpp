@@ -18,10 +18,13 @@ struct Datagram {
   bool upstream = false;
   bool traced = false;          // the routers that it passes are recorded
   PhoneIndex receiver = kNone;  // kNone is the internet host
+  uint8_t replays = 0;
 };
 
 // The UDP payload is padded to `bytes`.
 Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t bytes);
+// A probe that is sent on after a roam starts a new journey, and may cross a link again with no loop.
+void count_replay(Buffer& frame);
 std::optional<Datagram> parse_datagram(const Packet& packet);
 
 }  // namespace tidemesh::lab

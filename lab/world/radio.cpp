@@ -23,15 +23,16 @@ void Radio::transmit(Bytes frame) {
     links_->settle(outlet, frame, links_->launch(outlet, frame));
 }
 
-void Radio::on_crossing(LinkIndex link, const Packet& packet, ProbeId probe) {
+void Radio::on_crossing(LinkIndex link, const Packet& packet, const Datagram& datagram) {
+  const ProbeId probe = datagram.id;
   Shard& shard = site_.shard();
   const Time now = shard.now();
   if (now >= turn_at_) {
     older_crossings_ = std::exchange(crossings_, {});
     turn_at_ = now + kTurn;
   }
-  const uint64_t key =
-      mix(uint64_t{probe.phone} << 32 | probe.series) ^ (uint64_t{probe.number} << 32 | link);
+  const uint64_t key = mix(mix(uint64_t{probe.phone} << 32 | probe.series) + datagram.replays) ^
+                       (uint64_t{probe.number} << 32 | link);
   const auto [crossing, fresh] = crossings_.try_emplace(key, now);
   Time before = std::exchange(crossing->second, now);
   if (fresh) {

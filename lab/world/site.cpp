@@ -109,7 +109,7 @@ void Site::on(letters::Frame& frame) {
     shard_.log().passed.push_back({datagram->id, index_, kNone, shard_.now() - Time{}});
   if (!powered_ || (frame.port == Port::radio && bounces_ > 0)) return;
   if (frame.link != kNone && !shard_.truth().link(frame.link).up) return;
-  if (datagram && frame.link != kNone) radio_.on_crossing(frame.link, *packet, datagram->id);
+  if (datagram && frame.link != kNone) radio_.on_crossing(frame.link, *packet, *datagram);
   shard_.engine().receive(shard_.now(), index_, frame.port, frame.bytes);
 }
 
