@@ -84,9 +84,11 @@ void Associations::announce(Mac phone, const Station& station) {
 }
 
 void Associations::clear_after(Mac phone, Station& station, Duration delay, Time until) {
-  context_.after(station.clear, delay, [=, this, &station] {
+  context_.after(station.clear, delay, [=, this, &station, due = context_.now + delay] {
     if (authority_.hosted(phone) || context_.now > until) return;
-    if (authority_.may_be_here(phone)) return clear_after(phone, station, kTimeToAnswer, until);
+    // After a stall, the phone's frames may be waiting to be read.
+    const bool stalled = context_.now > due + kTimeToAnswer / 6;
+    if (stalled || authority_.may_be_here(phone)) return clear_after(phone, station, kTimeToAnswer, until);
     context_.count("stations_cleared");
     context_.host.deauthenticate(phone);
   });

@@ -76,7 +76,9 @@ void Contests::pursue(Key key) {
       answerable
           ? RoundTrip::backed_off(std::min(mesh_.timeout(*answerable, 0), 2 * kInterval), contest.attempts++)
           : kInterval;
-  context_.after(contest.timer, timeout, [=, this] { pursue(key); });
+  // A phone that has given way has no route until an answer comes.
+  context_.after(contest.timer, contest.yielding ? std::min(timeout, kQuiet) : timeout,
+                 [=, this] { pursue(key); });
 }
 
 void Contests::on_message(RouterId from, const AskHosting& ask) {
@@ -89,7 +91,7 @@ void Contests::on_message(RouterId from, const AskHosting& ask) {
   const auto guest = stations_.on_credit(ask.address);
   Hosting answer{ask.address, ask.phone, ask.on_credit && guest && guest != ask.phone};
   answer.asked = ask.asked;
-  if (answer.shared && ask.awake) stations_.on_credit_shared(*guest);
+  if (answer.shared && ask.awake) stations_.on_credit_shared(*guest, ask.address);
   if (heard) {
     answer.silence = context_.now - std::max(*heard, context_.now - kLongestLease);
     stations_.probe_once(ask.phone, ask.address);
@@ -101,7 +103,7 @@ void Contests::on_message(RouterId from, const AskHosting& ask) {
 void Contests::on_message(RouterId from, const Hosting& hosting) {
   const auto here = stations_.heard(hosting.phone);
   if (!here || !context_.settings.pool.leasable(hosting.address)) return;
-  if (hosting.shared) stations_.on_credit_shared(hosting.phone);
+  if (hosting.shared) stations_.on_credit_shared(hosting.phone, hosting.address);
   const auto found = contests_.find({hosting.phone, hosting.address});
   if (found == contests_.end() || answers_for(hosting.address) != mesh_.find(from)) return;
   Contest& contest = found->second;

@@ -48,7 +48,7 @@ class Contests {
     // Each of these two ends the contest. `unopposed`: there was nobody to ask.
     virtual void on_contest_won(Mac phone, Ipv4 address, bool unopposed) = 0;
     virtual void on_contest_lost(Mac phone) = 0;
-    virtual void on_credit_shared(Mac phone) = 0;
+    virtual void on_credit_shared(Mac phone, Ipv4 address) = 0;
   };
 
   Contests(Context& context, const table::Table& table, mesh::Mesh& mesh, Stations& stations)

@@ -310,6 +310,9 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     // The lease that it really uses may be among those still to come.
     if (!readiness_.ready()) return review_within(phone, station, kAnswerWait);
     helpers_.on_barred(phone, address);
+    // A claim outlasts its lease a little, and is not worth a phone's connection then.
+    const Duration left = table_.standing(standing.rival->phone, address).lapses - context_.now;
+    if (left <= table::kMargin) return review_within(phone, station, left);
     // The gateway has answered it, so it may be using the address even while it asks.
     if (station.use.answered()) evictions_.forget(phone);
     station.use.on_barred();
@@ -347,11 +350,10 @@ bool Presence::heard_here_last(const Whereabouts& where, Ipv4 address) const {
   return where.heard > earliest(std::max(where.beaten_at(address), location.version)) + 2 * kClockSkew;
 }
 
-// A phone that uses a lease of its own has no part in it: the shared address is one that it once had.
-void Presence::on_credit_shared(Mac phone) {
+// A phone that uses another address has no part in it: the shared one is one that it once had.
+void Presence::on_credit_shared(Mac phone, Ipv4 address) {
   const Station& station = stations_.at(phone);
-  if (!station.use.shown() || !table_.standing(phone, *station.use.shown()).wins())
-    evictions_.evict(phone, station.where.heard);
+  if (station.use.presumed().value_or(address) == address) evictions_.evict(phone, station.where.heard);
 }
 
 void Presence::seek(Mac phone, Station& station, Ipv4 address) {
@@ -362,8 +364,8 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
     const Time other_heard = stations_.at(*other).where.heard;
     const bool both_awake = std::min(where.heard, other_heard) > context_.now - kAnswerWait;
     const bool later = where.heard > other_heard;
-    if (both_awake || later) on_credit_shared(*other);
-    if (both_awake || !later) return on_credit_shared(phone);
+    if (both_awake || later) on_credit_shared(*other, address);
+    if (both_awake || !later) return on_credit_shared(phone, address);
   }
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);

@@ -65,7 +65,7 @@ class Presence : Contests::Stations {
   void probe_once(Mac phone, Ipv4 address) override { helpers_.server.ask(phone, address); }
   void on_contest_won(Mac phone, Ipv4 address, bool unopposed) override;
   void on_contest_lost(Mac phone) override;
-  void on_credit_shared(Mac phone) override;
+  void on_credit_shared(Mac phone, Ipv4 address) override;
 
   Station& station(Mac phone);
   void forget(Mac phone);

@@ -113,6 +113,24 @@ TEST_F(AssociationsTest, APhoneThatMayHaveComeBackSinceIsGivenLonger) {
   EXPECT_THAT(cleared, ElementsAre(phone(1)));
 }
 
+TEST_F(AssociationsTest, NoEntryIsClearedWhileThePhonesPlaceIsInDoubt) {
+  in_doubt = true;
+  walk_off(2s, 50ms);
+  wait(1s);
+  EXPECT_THAT(cleared, IsEmpty());
+  in_doubt = false;
+  wait(500ms);
+  EXPECT_THAT(cleared, ElementsAre(phone(1)));
+}
+
+TEST_F(AssociationsTest, AfterAStallThePhonesFramesAreReadBeforeItIsCleared) {
+  walk_off(2s, 50ms);
+  context.timers.run(context.now += 800ms);
+  hear(arp(1, phone(1), address(9), kGateway));
+  wait(5s);
+  EXPECT_THAT(cleared, IsEmpty());
+}
+
 TEST_F(AssociationsTest, AnOldSightingClearsNobody) {
   walk_off(10min, 1min);
   wait(1min);
