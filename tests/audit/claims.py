@@ -41,12 +41,15 @@ class Claim(NamedTuple):
         return max([self.until, *(revival.until for revival in self.revivals if revival.t <= t)])
 
 
-def _open_requests(record: Record) -> dict[int, list[Sight]]:
+def _open_requests(record: Record, truth: Truth) -> dict[int, list[Sight]]:
     """Each phone's requests that had no prompt answer, and what a router may take as a wish for a prefix."""
     requests: dict[int, list[Sight]] = defaultdict(list)
     for sight in record.sights:
         asks = requests[sight.phone]
-        while sight.saw in ("ack", "nak") and asks and asks[-1].saw == "asked" \
+        # A merge may bring a better claim between the saving of this one and its answer.
+        settles = sight.saw == "ack" or sight.saw == "nak" \
+            and truth.at(sight.t + NOTICE_S).merged[sight.router] < sight.asked_t
+        while settles and asks and asks[-1].saw == "asked" \
                 and asks[-1].asked_t == sight.asked_t \
                 and asks[-1].router == sight.router and sight.t < asks[-1].t + NOTICE_S:
             asks.pop()
@@ -89,7 +92,7 @@ class Claims:
                     for claim in self.of(advert.address, advert.phone, advert.t + 1)):
                 self._add(advert.address, Sight(advert.t, advert.phone, "advertised", advert.router),
                           advert.t + advert.valid_s, advert.valid_s > tentative_s + ROUNDING_S)
-        self._read_tables(_open_requests(record))
+        self._read_tables(_open_requests(record, truth))
 
     def _add(self, address: str, sight: Sight, until: float, may_be_firm: bool) -> None:
         """A release ends only what its router can have heard of, and only if that router hears it."""

@@ -464,3 +464,48 @@ def test_addresses_that_rest_from_beyond_a_merge_may_fill_the_pool(read_at: int,
     said(read_at, 11, rows)(record)
     seen(*(Sight(t, 4, "asked", 3) for t in range(51, 59)))(record)
     assert fails("small_fragment.served", record) != excused
+
+
+@pytest.mark.parametrize("paused", [8, 9])
+def test_a_clone_may_wait_for_its_twins_router_to_resume(paused: int) -> None:
+    record = correct()
+    record.twins = [Spell(62, 65, 0, 8)]
+    record.faults += [Fault(65.5, "pause", paused), Fault(66.3, "resume", paused)]
+    record.probes = [probe(69, INTERNET, 0, 0, 1, False)]
+    assert fails("roam_reached.probe", record) == (paused == 9)
+
+
+@pytest.mark.parametrize("begun_at, excused", [(11, True), (3, False)])
+def test_an_offer_from_across_a_split_may_be_taken_up_tentatively(begun_at: int, excused: bool) -> None:
+    record = correct()
+    seen(Sight(44, 4, "associated", begun_at), Sight(44.5, 4, "left", begun_at),
+         Sight(44.6, 4, "associated", 2), ack(45, 4, 2, D, TENTATIVE)._replace(asked_t=44))(record)
+    assert fails("small_fragment.large_is_firm", record) != excused
+
+
+@pytest.mark.parametrize("talks", [False, True])
+def test_a_silent_phone_with_no_ipv4_may_lapse_where_its_lease_is_lost(talks: bool) -> None:
+    record = correct()
+    record.faults[-1:] = [Fault(t, what, router, disk=disk) for t, what, disk in
+                          [(31, "kill", "kept"), (32, "start", "empty")] for router in (10, 11)]
+    record.probes = [probe(40, 4, INTERNET, 11, INTERNET, False)] * talks
+    seen(Sight(20, 4, "associated", 11), Sight(20, 4, "advertised", 11, D, 50),
+         Sight(70, 4, "expired", 11, D))(record)
+    assert fails("address_kept.renewed", record) == talks
+
+
+@pytest.mark.parametrize("greeted", [False, True])
+def test_a_prefix_is_withdrawn_unreported_only_from_a_phone_that_has_not_named_it(greeted: bool) -> None:
+    record = correct()
+    seen(Sight(34, 4, "associated", 5), Sight(35, 4, "advertised", 5, D, 50), ack(36, 5, 11, D, TENTATIVE),
+         Sight(37, 4, "left", 5), Sight(38, 4, "associated", 10, bound=greeted), nak(39, 4, 10, D))(record)
+    assert fails("conflict_settled.not_silent", record) == greeted
+
+
+@pytest.mark.parametrize("asked, excused", [(49.9, True), (60.9, False)])
+def test_a_request_that_is_refused_may_leave_a_claim_only_at_a_merge(asked: float, excused: bool) -> None:
+    record = correct()
+    seen(Sight(asked, 4, "asked", 7, D, asked_t=asked, named=D),
+         nak(asked + 0.3, 4, 7, D)._replace(asked_t=asked))(record)
+    said(round(asked), 7, firm_row(round(asked), D, 4, asked, 7))(record)
+    assert fails("lease_saved.only_by_request", record) != excused

@@ -97,8 +97,10 @@ class Inquiry:
     def cloned(self, phone: int, t: float) -> bool:
         """Only its silence shows that a twin has gone. A slow mesh has the 10 s of a location conflict."""
         twin = self._twins.get(phone)
-        return bool(twin and twin.t - FLIGHT_S < t < twin.until
-                    + (MERGE_S if self.slow(twin.until, twin.until + ROAM_S) else ROAM_S))
+        if not twin or not twin.t - FLIGHT_S < t < twin.until + MERGE_S:
+            return False
+        return t < twin.until + ROAM_S or self.slow(twin.until, twin.until + ROAM_S) or any(
+            epoch.fault[1:3] == ("resume", twin.router) for epoch in self.truth.during(twin.until, t)[1:])
 
     def visits(self, phone: int) -> list[Stay]:
         """Where the phone or its twin stood."""

@@ -8,6 +8,7 @@ from ..holds import Hold, Stay
 from ..record import Sight
 from ..truth import MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
+from .reach import nameless
 
 CLEARING_S = 0.15  # for a slow router's command to reach the access point
 DECLINED_S = 600
@@ -43,6 +44,9 @@ def handed_out(case: Inquiry, ack: Sight) -> bool:
     """The router chose the address, and its fragment had too many free to need those of absent routers."""
     if ack.saw != "ack" or brought(case, ack) or not is_new(case, ack):
         return False
+    began = case.holds.stay(ack.phone, ack.asked_t)
+    if began and began.router not in case.truth.at(ack.asked_t).fragment[ack.router]:
+        return False  # The offer may be from across a split.
     most = max((len(table.leases) for table in case.readings(ack.router, ack.t - MERGE_S, ack.t)), default=0)
     return 0 < most * ROOMY <= case.record.pool_size and all(
         len(epoch.fragment[ack.router]) >= SIDE for epoch in case.truth.during(ack.asked_t, ack.t))
@@ -144,7 +148,8 @@ def check_endings(case: Inquiry) -> None:
         if hold.ending and not case.has_lost(hold, hold.acks[-1].router, hold.end):
             half = hold.end - hold.acks[-1].lease_s / 2
             stay = case.standing(hold, half, hold.end - FLIGHT_S)
-            served = stay and case.truth.healthy_s(stay.router, half, hold.end) >= SERVED_S
+            served = stay and case.truth.healthy_s(stay.router, half, hold.end) >= SERVED_S \
+                and (hold.by_dhcp or not nameless(case, hold, stay, hold.end - SERVED_S))
             case.require("address_kept.renewed", not (served and hold.ending.saw == "expired"), hold.end,
                          f"{hold} lapsed at a healthy router")
 
@@ -159,6 +164,13 @@ def made_to_ask(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
                 for stay in case.holds.stays[rival.phone]) for rival in hold.rivals)
 
 
+def withdrawn_blindly(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
+    """A phone with no IPv4 has only solicited a router that does not know that its lease still runs."""
+    stay = case.holds.stay(hold.phone, refusal.t)
+    return refusal.saw == "nak" and not hold.by_dhcp and stay is not None and refusal.t < stay.online \
+        and not case.known(refusal.router, hold, refusal.t)
+
+
 def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
     t, judge = refusal.t, refusal.router
     what = f"router {judge} turned {hold} away ({refusal.saw})"
@@ -169,7 +181,8 @@ def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
                      f"{what}, though its lease was firm and no rival's was", hold)
     if case.record.tables:
         case.require("conflict_settled.not_silent",
-                     case.named_loser(hold, t + MERGE_S) or made_to_ask(case, hold, refusal), t,
+                     case.named_loser(hold, t + MERGE_S) or made_to_ask(case, hold, refusal)
+                     or withdrawn_blindly(case, hold, refusal), t,
                      f"{what}, and no router named it a loser", hold)
         # The router chooses another address when it makes its offer, and the ACK must agree with that.
         began = refusal.asked_t if refusal.saw == "ack" else t
