@@ -62,10 +62,23 @@ def root_queue(router: Router) -> dict[str, Any]:
     return dict(json.loads(router.run("tc -json qdisc show dev mesh0 root"))[0])
 
 
-def test_a_call_overtakes_the_packets_that_wait_in_the_router(net: Network) -> None:
-    router, sender, caller, far = street(net)
+def pause_with_queues(router: Router, sender: Phone, far: Phone) -> None:
+    """A link gets its queues when packets first have to wait for it."""
+    def queued() -> bool:
+        with sender.socket(kind=socket.SOCK_DGRAM) as bulk:
+            for _ in range(20):
+                bulk.sendto(bytes(1400), (far.address, 5001))
+        return bool(router.run("tc class show dev mesh0").count("class htb") >= 3)
+
+    wait_for("the queues", queued)
     # A paused daemon leaves its pace in force, and cannot raise it on finding that this link is fast.
     router.daemon.send(signal.SIGSTOP)
+    time.sleep(0.5)  # for the queue to empty
+
+
+def test_a_call_overtakes_the_packets_that_wait_in_the_router(net: Network) -> None:
+    router, sender, caller, far = street(net)
+    pause_with_queues(router, sender, far)
     with far.socket(kind=socket.SOCK_DGRAM) as listener, sender.socket(kind=socket.SOCK_DGRAM) as bulk, \
             caller.socket(kind=socket.SOCK_DGRAM) as call:
         listener.bind((far.address, 5000))
@@ -80,7 +93,7 @@ def test_a_call_overtakes_the_packets_that_wait_in_the_router(net: Network) -> N
 
 def test_a_flow_that_takes_marks_of_congestion_gets_them(net: Network) -> None:
     router, sender, _, far = street(net)
-    router.daemon.send(signal.SIGSTOP)
+    pause_with_queues(router, sender, far)
     with far.socket(kind=socket.SOCK_DGRAM) as listener, sender.socket(kind=socket.SOCK_DGRAM) as bulk:
         listener.bind((far.address, 5000))
         listener.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
@@ -96,7 +109,6 @@ def test_a_flow_that_takes_marks_of_congestion_gets_them(net: Network) -> None:
         for _ in range(24):
             bulk.sendto(bytes(1400), (far.address, 5000))
         assert any(marked() for _ in range(1000))
-    router.daemon.send(signal.SIGCONT)
 
 
 def test_clean_removes_the_queues_but_not_an_operators_own(net: Network) -> None:

@@ -51,7 +51,7 @@ void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t held
   Seen& seen = seen_[place];
   // A class that is much too slow would make a queue that the outlet does not reckon with.
   const bool matters = seen.held != held || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4;
-  if (seen.link == link && (seen.ns_per_byte == ns_per_byte || !matters)) return;
+  if (!matters || (seen.link == link && seen.ns_per_byte == ns_per_byte)) return;
   seen = {link, ns_per_byte, held};
   netlink_.defer([=, this](const Netlink::Attempt& attempt) { set_pace(attempt, link, place, ns_per_byte); });
 }
@@ -77,7 +77,7 @@ int Shaper::build(const Netlink::Attempt& attempt, int link, uint8_t place, uint
   return error;
 }
 
-// A failure is reported when a class is first made.
+// A failure is reported when a class is first needed.
 void Shaper::attach(Netlink& netlink, int link) { netlink.attempt(add_root(link)); }
 
 // The kernel refuses if the root has another handle.

@@ -20,8 +20,8 @@ class Shaper {
   Shaper& operator=(const Shaper&) = delete;
 
   // `place` is the neighbour's in bpf::Tables::outlets. `held` is the outlet's count of bytes that had to
-  // wait or were dropped. After the first pace, the kernel is told of one only if that has grown, since each
-  // change takes a lock that all its namespaces share.
+  // wait or were dropped. The kernel is told of a pace only if that has grown, since each change takes a lock
+  // that all its namespaces share, and most links never need a queue.
   void follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t held);
   // The kernel drops a link's packets while it changes the root queue, so that is done before any route uses
   // it.
