@@ -316,8 +316,9 @@ void Routes::raise_seqno() {
 bool Routes::expire(Anchor anchor) {
   if (anchor >= routes_.size() || routes_[anchor].distance.retraction()) return true;
   Route& route = routes_[anchor];
+  if (route.advertised) return false;
   if (context_.now >= route.since + kTrailLifetime) drop_trail(anchor);
-  if (route.advertised || context_.now < route.since + kForgetAfter) return false;
+  if (context_.now < route.since + kForgetAfter) return false;
   route.distance = {};
   context_.host.forwarding().preserve(anchor, {});
   select(anchor);

@@ -206,6 +206,19 @@ TEST(Routes, LeaveATrailTowardADeadRouterForFiveMinutes) {
   for (size_t i = 0; i < 5; ++i) EXPECT_FALSE(net.next(i, dead));
 }
 
+// Old trails are swept every 5 s, which may be while the search is still going on.
+TEST(Routes, LeaveATrailHoweverOldTheRouteWas) {
+  for (Duration age = 6min; age < 6min + 5s; age += 100ms) {
+    MeshNetwork net(3);
+    net.line();
+    net.run(age);
+    const RouterId dead = net.context(0).id;
+    net.kill(0);
+    net.run(3s);
+    ASSERT_EQ(net.next(1, dead), 0) << age / 1ms;
+  }
+}
+
 TEST(Routes, KnowThatADeadRouterWasNearby) {
   MeshNetwork net(10);
   net.line();

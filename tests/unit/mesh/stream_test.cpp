@@ -192,6 +192,19 @@ TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
   EXPECT_GT(quantile(recovered, 0.05), 0.29);
 }
 
+TEST(Stream, DoesNotTakeAVeryLossyLinkForAFullOne) {
+  MeshNetwork net(2);
+  net.line({.loss = 0.7});
+  net.run(1min);
+  const uint64_t before = net.counted("mesh.congestion");
+  for (int i = 0; i < 600; ++i) {
+    net[0].step(20);
+    net.run(50ms);
+  }
+  EXPECT_GT(net.counted("mesh.repairs"), 100);
+  EXPECT_EQ(net.counted("mesh.congestion"), before);
+}
+
 TEST(Session, OutlivesAnOutageOfItsLink) {
   for (const Duration outage : {1s, 30s}) {
     MeshNetwork net(4);
