@@ -40,7 +40,8 @@ Routes::Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors
       anchors_(anchors),
       publisher_(publisher),
       listener_(listener),
-      refresh_at_(context.now + context.random.between(10s, kRefreshMax)) {
+      refresh_at_(context.now + context.random.between(10s, kRefreshMax)),
+      trails_from_(context.now + kYoung) {
   // A random first seqno makes wrapping an everyday event.
   const Distance own{static_cast<uint16_t>(context.random.next()), 0};
   routes_.push_back({.distance = own, .advertised = true});
@@ -48,6 +49,7 @@ Routes::Routes(Context& context, babel::Speaker& speaker, const Anchors& anchors
 }
 
 void Routes::restore(Anchor anchor, Distance distance) {
+  trails_from_ = context_.now;
   if (anchor != kSelf) grown_to(routes_, anchor) = {.since = context_.now, .distance = distance};
 }
 
@@ -201,6 +203,7 @@ void Routes::set_next_hop(Anchor anchor, std::optional<NeighbourId> via) {
   route.via = via;
   listener_.on_next_hop_changed(anchor);
   if (via && installing_) context_.host.forwarding().route_anchor(anchor, speaker_.next_hop(*via));
+  if (context_.now < trails_from_) drop_trail(anchor);
   pass_on_wish(anchor);
 }
 

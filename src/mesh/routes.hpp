@@ -153,6 +153,9 @@ class Routes {
   std::vector<Anchor> missed_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   Time refresh_at_;
+  // A paused neighbour does not notice that this router has started afresh, so a route that is lost this
+  // early may have led back here through that neighbour's kernel.
+  Time trails_from_;
   Time last_gain_;
   Time calm_until_ = kNever;  // or never, if routes are not being kept calm
   Time expire_at_ = kNever;

@@ -219,6 +219,27 @@ TEST(Routes, LeaveATrailHoweverOldTheRouteWas) {
   }
 }
 
+// Router 1's kernel still sends to router 2, which has started afresh and learns the way round to router 1.
+TEST(Routes, LeaveNoTrailThatLoopsThroughAPausedRouter) {
+  MeshNetwork net(5);
+  for (size_t i = 0; i < 4; ++i) net.link(i, (i + 1) % 4);
+  net.link(2, 4);
+  net.cut(2, 3);
+  settle(net);
+  const RouterId dead = net.context(4).id;
+  net.cut(1, 2);
+  net.kill(4);
+  net.start(2);
+  net.mend(2, 3);
+  net.run(200ms);
+  net.pause(1);
+  ASSERT_TRUE(net.run_until([&] { return net.next(2, dead) == 3; }, 600ms));
+  net.run(2s);
+  EXPECT_EQ(net.next(1, dead), 2);
+  EXPECT_EQ(net.next(0, dead), 1);
+  EXPECT_EQ(net.next(2, dead), std::nullopt);
+}
+
 TEST(Routes, KnowThatADeadRouterWasNearby) {
   MeshNetwork net(10);
   net.line();
