@@ -30,9 +30,6 @@ Time Batcher::due() {
   const bool urgent = routes_urgent() || (news.items > 0 && news.urgent);
   const size_t items = news.items + publisher_.live() + (urgent || publisher_.live() > 0 ? kUrgentWeight : 0);
   Time at = std::min(routine_at_, tempo_.due(now, items, news.lazy && !urgent && publisher_.live() == 0));
-  // Busy news goes at a wake-up that happens anyway.
-  if (at > now && now < tempo_.last() + 3 * kRoutineWait && quiet_.available(now) < 2)
-    at = std::max(at, now + kRoutineWait);
   if (routes_urgent()) at = std::min(at, urgent_at(urgent_routes_, kRepairGap));
   if (news.items > 0 && news.urgent) at = std::min(at, urgent_at(urgent_news_, kUrgentGap));
   if (left_over_ && (news.items + publisher_.live() > 0 || routes_urgent())) at = now;
