@@ -28,6 +28,14 @@ void Contests::close(Mac phone) {
   contests_.erase(contests_.lower_bound({phone, {}}), contests_.upper_bound({phone, {UINT32_MAX}}));
 }
 
+std::vector<Mac> Contests::contenders(Ipv4 address) const {
+  std::vector<Mac> phones;
+  for (const auto& [key, contest] : contests_) {
+    if (key.second == address) phones.push_back(key.first);
+  }
+  return phones;
+}
+
 bool Contests::yielding(Mac phone, Ipv4 address) const {
   const auto found = contests_.find({phone, address});
   return found != contests_.end() && found->second.yielding;

@@ -59,6 +59,7 @@ class Contests {
   void open(Mac phone, Ipv4 address, table::Stamp beaten, bool yielding);
   void close(Mac phone, Ipv4 address) { contests_.erase({phone, address}); }
   void close(Mac phone);
+  std::vector<Mac> contenders(Ipv4 address) const;
   bool yielding(Mac phone, Ipv4 address) const;
   // A phone that hovers between two lampposts arrives each time, and is no clone.
   void on_arrival(Mac phone);

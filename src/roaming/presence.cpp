@@ -149,6 +149,7 @@ void Presence::on_claims_changed(const Claim& record) {
       review_within(phone, found->second, 0s);
   };
   if (const auto guest = guests_.find(record.address); guest != guests_.end()) touch(guest->second);
+  std::ranges::for_each(contests_.contenders(record.address), touch);
   touch(record.phone);
   for (const Claim& other : table_.claims().at(record.address)) {
     if (other.phone != record.phone) touch(other.phone);
@@ -265,13 +266,17 @@ void Presence::review(Mac phone, Station& station) {
 }
 
 // Told the prefix of a lease that it is not using, a phone would change to it. So a guess is advertised only
-// to a phone that is awake, and could have said otherwise.
+// to a phone that is awake, and has had time to say otherwise.
 void Presence::welcome(Mac phone, Station& station) {
   const auto address = address_hosted(phone);
   const std::pair news(address, address && !on_credit(*address));
-  if (address && address != station.use.shown() && station.where.heard <= station.use.since()) {
+  const bool guess = address && address != station.use.shown();
+  const Duration doubt = station.use.since() + kAnswerWait - context_.now;
+  if (guess && station.where.heard <= station.use.since()) {
     probe_once(phone, *address);
     review_within(phone, station, kMerge);
+  } else if (guess && doubt > 0s) {
+    review_within(phone, station, doubt);
   } else if (std::exchange(station.welcomed, news) != news) {
     if (station.use.ipv6_only() && address) station.use.set(address);
     helpers_.server.on_hosting_changed(phone);
