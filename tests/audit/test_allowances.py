@@ -494,14 +494,6 @@ def test_a_silent_phone_with_no_ipv4_may_lapse_where_its_lease_is_lost(talks: bo
     assert fails("address_kept.renewed", record) == talks
 
 
-@pytest.mark.parametrize("greeted", [False, True])
-def test_a_prefix_is_withdrawn_unreported_only_from_a_phone_that_has_not_named_it(greeted: bool) -> None:
-    record = correct()
-    seen(Sight(34, 4, "associated", 5), Sight(35, 4, "advertised", 5, D, 50), ack(36, 5, 11, D, TENTATIVE),
-         Sight(37, 4, "left", 5), Sight(38, 4, "associated", 10, bound=greeted), nak(39, 4, 10, D))(record)
-    assert fails("conflict_settled.not_silent", record) == greeted
-
-
 @pytest.mark.parametrize("asked, excused", [(49.9, True), (60.9, False)])
 def test_a_request_that_is_refused_may_leave_a_claim_only_at_a_merge(asked: float, excused: bool) -> None:
     record = correct()
@@ -509,3 +501,13 @@ def test_a_request_that_is_refused_may_leave_a_claim_only_at_a_merge(asked: floa
          nak(asked + 0.3, 4, 7, D)._replace(asked_t=asked))(record)
     said(round(asked), 7, firm_row(round(asked), D, 4, asked, 7))(record)
     assert fails("lease_saved.only_by_request", record) != excused
+
+
+@pytest.mark.parametrize("dark, excused", [((10, 11), True), ((11,), False)])
+def test_a_release_is_lost_when_all_who_heard_it_lose_power(dark: tuple[int, ...], excused: bool) -> None:
+    record = correct()
+    record.faults += [Fault(t, what, router, disk=disk) for router in dark
+                      for t, what, disk in [(38, "kill", "kept"), (39, "start", "empty")]]
+    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "released", 11, D), ack(45, 5, 11, D, TENTATIVE),
+         Sight(51, 5, "deauth", 11, D))(record)
+    assert fails("address_kept.not_refused", record) != excused

@@ -175,8 +175,12 @@ class Inquiry:
         if not claim.ending or grant.t >= claim.until or self._knows_release(claim, judge, t):
             return False
         heard = self.truth.at(claim.ending.t).fragment[claim.ending.router]
+        # A release is not acknowledged, so it need not have been saved before a power cut.
+        erased = len(heard) < self.record.routers and all(self.truth.death(router, claim.ending.t) < t
+                                                          for router in heard)
         return grant.router not in heard and not self._knows_release(claim, grant.router, grant.t) \
-            or judge not in heard and t < claim.until + ROUNDING_S and not self.known_firm(judge, hold, t)
+            or (erased or judge not in heard) and t < claim.until + ROUNDING_S \
+            and not self.known_firm(judge, hold, t)
 
     def _knows_release(self, claim: Claim, router: int, t: float) -> bool:
         release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)

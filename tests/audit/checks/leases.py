@@ -164,13 +164,6 @@ def made_to_ask(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
                 for stay in case.holds.stays[rival.phone]) for rival in hold.rivals)
 
 
-def withdrawn_blindly(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
-    """A phone with no IPv4 has only solicited a router that does not know that its lease still runs."""
-    stay = case.holds.stay(hold.phone, refusal.t)
-    return refusal.saw == "nak" and not hold.by_dhcp and stay is not None and refusal.t < stay.online \
-        and not case.known(refusal.router, hold, refusal.t)
-
-
 def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
     t, judge = refusal.t, refusal.router
     what = f"router {judge} turned {hold} away ({refusal.saw})"
@@ -181,8 +174,7 @@ def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
                      f"{what}, though its lease was firm and no rival's was", hold)
     if case.record.tables:
         case.require("conflict_settled.not_silent",
-                     case.named_loser(hold, t + MERGE_S) or made_to_ask(case, hold, refusal)
-                     or withdrawn_blindly(case, hold, refusal), t,
+                     case.named_loser(hold, t + MERGE_S) or made_to_ask(case, hold, refusal), t,
                      f"{what}, and no router named it a loser", hold)
         # The router chooses another address when it makes its offer, and the ACK must agree with that.
         began = refusal.asked_t if refusal.saw == "ack" else t
