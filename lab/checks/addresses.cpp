@@ -8,8 +8,6 @@ namespace {
 
 // A phone waits for at least 5 s before it gives up asking for its old address.
 constexpr Duration kTimeToAnswer = 4s;
-// A renewal may be on its way when a lease runs out, so its address rests before it goes to another phone.
-constexpr Duration kRest = 10s;
 // A phone may repeat its REQUEST for an offer for this long.
 constexpr Duration kOfferLife = 18s;
 // A deauthentication may be on its way while a phone's first frame is.
@@ -27,6 +25,15 @@ bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& reque
       return !knows(inquiry, request.router, hold, request.t);
   }
   return false;
+}
+
+// Something was using an address that another phone declined, and only a phone that renews it can be that.
+bool quarantined(const Inquiry& inquiry, const Hold& hold, const Sight& request) {
+  return request.asking == Asking::reboot && !knows(inquiry, request.router, hold, request.t) &&
+         std::ranges::any_of(inquiry.ledger.holds_of(hold.address), [&](const Hold* other) {
+           return other->ended_by(Saw::declined) && other->end <= request.t &&
+                  request.t < other->end + inquiry.scenario.lease + inquiry.timeline.merge_limit();
+         });
 }
 
 // A router must ask the one that hands out the address, if it does not know the lease or that is in its last
@@ -61,7 +68,7 @@ const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
     const Duration due = inquiry.answer_due(*bid.sight, kTimeToAnswer + inquiry.timeline.slack());
     if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
         !may_lose(inquiry, hold, bid.sight->router, due) &&
-        !may_lose(inquiry, hold, bid.sight->router, bid.t - kRest) &&
+        !may_lose(inquiry, hold, bid.sight->router, bid.t) && !quarantined(inquiry, hold, *bid.sight) &&
         !may_be_offered(inquiry, hold, *bid.sight, due) && !cut_from_steward(inquiry, hold, *bid.sight, due))
       return bid.sight;
   }
