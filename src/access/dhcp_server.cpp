@@ -67,7 +67,7 @@ void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ip
 
 void DhcpServer::offer(Mac phone, Ipv4 address) {
   const Exchange* exchange = find(phone);
-  if (!exchange || !exchange->request || exchange->request->kind != Kind::discover) return;
+  if (!exchange || !exchange->request || !exchange->request->takes_any()) return;
   send(exchange->message, {DhcpType::offer, address, context_.settings.lease}, "dhcp_offers");
   exchanges_.at(phone).request.reset();
 }

@@ -22,6 +22,7 @@ struct LeaseRequest {
   std::optional<Ipv4> address;  // the first two kinds need none, and it is only a wish
   uint32_t transaction = 0;
 
+  bool by_dhcp() const { return transaction != 0; }
   bool takes_any() const { return kind <= Kind::commit; }
   bool has_no_lease() const { return kind <= Kind::selecting; }
   auto fields() { return std::tie(phone, kind, address, transaction); }

@@ -129,6 +129,12 @@ void Borrower::on_timeout(const Environment& env) {
   if (silences_ < UINT8_MAX) ++silences_;
 }
 
+void Borrower::expire(Environment& env) {
+  if (loan_ && env.ring().steward(loan_->address, env.now()).value_or(*lender_) != *lender_)
+    return reject(env);
+  if (lender_ && env.now() > asked_ + kLongestTransit / 3) give_back(env);
+}
+
 void Borrower::reject(Environment& env) {
   if (!among(passed_, *lender_)) passed_.push_back(*lender_);
   give_back(env);

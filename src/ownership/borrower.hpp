@@ -30,10 +30,8 @@ class Borrower {
   void on_loan(Environment& env, const Loan& loan);
   void on_timeout(const Environment& env);
 
-  // Gives back a loan long before its steward would stop keeping it.
-  void expire(Environment& env) {
-    if (lender_ && env.now() > asked_ + kLongestTransit / 3) give_back(env);
-  }
+  // Gives back a loan long before its steward would stop keeping it, or once another is the steward.
+  void expire(Environment& env);
   void give_back(Environment& env);
   // The loan is of no use. Its lender would offer the same again until its table has caught up.
   void reject(Environment& env);

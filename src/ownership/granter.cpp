@@ -15,6 +15,8 @@ constexpr size_t kMaxRecordsOfPhone = 64;
 constexpr size_t kMaxRecords = 1'000'000;
 // Something else on the access side is using a declined address (RFC 2131 §4.3.3).
 constexpr Duration kQuarantine = 10min;
+// A rapid commit that has waited longer gets an offer instead (RFC 4039 §3).
+constexpr Duration kPrompt = 250ms;
 // Searching a whole pool is slow, so a failure is believed for this long.
 constexpr Duration kFullFor = 500ms;
 
@@ -92,7 +94,7 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
   const auto continues = [&](const Exchange& open) {
     const LeaseRequest& last = open.request;
     if (last.transaction != request.transaction) return false;
-    if (last.kind == Kind::discover && request.kind == Kind::selecting) return true;
+    if (last.takes_any() && request.kind == Kind::selecting) return true;
     return last.kind == request.kind && (request.takes_any() || last.address == request.address);
   };
   if (exchange == nullptr || !continues(*exchange)) {
@@ -227,8 +229,13 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   const bool firm = renews_firm(env, request, standing);
   if (!firm) confirm(env, exchange);
   if (!exchange.borrower.loan() && needs_loan(env, exchange, standing)) return borrow(env, exchange, address);
-  if (request.kind == Kind::discover) return env.offer(request.phone, *address);
-  if (firm || exchange.quorum != Quorum::asked) write(env, exchange, *address, standing);
+  if (!firm && exchange.quorum == Quorum::asked) return;
+  // A phone that has walked on meanwhile would be left with a claim that it never heard of, and the district
+  // could not tell which of its addresses it uses. One that is still here takes up an offer at once.
+  const bool late = request.kind == Kind::commit && request.by_dhcp() && !standing.own &&
+                    env.now() > exchange.asked + kPrompt;
+  if (request.kind == Kind::discover || late) return env.offer(request.phone, *address);
+  write(env, exchange, *address, standing);
 }
 
 // A refusal of an address that the phone may have is no reason for a NAK: the table will show who is right.

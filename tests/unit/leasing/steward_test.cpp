@@ -18,6 +18,18 @@ TEST_F(Steward, OnlyAPhoneThatRenewsKeepsAnAddressThatAnotherHasDeclined) {
   EXPECT_TRUE(run_until(2s, [&] { return second.acks > 0; }));
 }
 
+TEST_F(Steward, ARapidCommitThatHasWaitedMakesNoClaimUntilThePhoneAsksAgain) {
+  cut_power();
+  const Phone& asker = stranger(1, {});
+  const Buffer discover = Dhcp{.type = DhcpType::discover, .from = asker.mac, .options = {{80, {}}}}.frame();
+  send(asker, discover);
+  run(5s);
+  EXPECT_TRUE(posts[0].router->leases(asker.mac).empty());
+  send(asker, discover);
+  run(1s);
+  EXPECT_EQ(posts[0].router->leases(asker.mac).size(), 1);
+}
+
 TEST_F(Steward, AnOfferThatAPowerCutLeftOpenIsRecalled) {
   // At least two of these routers borrow from another.
   for (uint16_t at = 0; at < 3; ++at) {
