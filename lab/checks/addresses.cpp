@@ -37,20 +37,12 @@ bool quarantined(const Inquiry& inquiry, const Hold& hold, const Sight& request)
 }
 
 // A router must ask the one that hands out the address, if it does not know the lease or that is in its last
-// third. A fault that parts them starts the deadline again, and one that is starting has its own allowance.
+// third.
 bool cut_from_steward(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
-  const Timeline& timeline = inquiry.timeline;
   const Sight& last = *hold.acks.back();
   const bool ending = expiry_of(last) - request.t < Duration(Seconds(last.lease_s)) / 3;
-  if (!ending && knows(inquiry, request.router, hold, request.t)) return false;
-  for (RouterIndex other = 0; other < inquiry.scenario.routers.size(); ++other) {
-    const bool parted = timeline.together(request.router, other, request.t, request.t) &&
-                        !timeline.together(request.router, other, request.t, due);
-    const bool starting =
-        timeline.together(request.router, other, due, due) && !timeline.settled(other, due, due);
-    if (parted || starting) return true;
-  }
-  return false;
+  return (ending || !knows(inquiry, request.router, hold, request.t)) &&
+         inquiry.steward_may_fail(request, due);
 }
 
 // The router may act against the hold: a claim exists that may beat it, and the router has not said that it

@@ -39,6 +39,9 @@ struct Inquiry {
   bool has_quorum(RouterIndex index, Duration from, Duration to) const;
   // The lab does not know which router hands an address out, so any that is out of reach may be the one.
   bool all_in_reach(const Sight& ack) const;
+  // A router was parted from the one that got the request, or is still starting at `due`. Either starts the
+  // deadline again, if it is the one that hands out the address.
+  bool steward_may_fail(const Sight& request, Duration due) const;
   // The router's pool has the address.
   bool belongs(Ipv4 address, RouterIndex index) const;
 

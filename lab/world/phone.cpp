@@ -92,7 +92,7 @@ void Phone::perform(uint32_t index) {
       bound_for_ = step.to;
       break;
     case Verb::leave:
-      if (step.release && can_send() && stack_.knows_gateway()) stack_.dhcp().release();
+      if (step.release && can_send()) stack_.dhcp().release();
       go_away(index, noticed_after(step));
       break;
     case Verb::flow:

@@ -66,7 +66,8 @@ void Stack::put(Buffer frame) {
 void Stack::send_dhcp(Ipv4 from, Ipv4 to, Bytes message) {
   Buffer frame = udp_frame({.to = kBroadcastMac, .from = mac_, .source = from, .destination = to},
                            {DhcpClient::kClientPort, DhcpClient::kServerPort, message});
-  if (to == kBroadcastIpv4) return put(std::move(frame));
+  // The record says that it was sent, so it must not wait for ARP and be displaced.
+  if (to == kBroadcastIpv4 || !neighbour(to).mac) return put(std::move(frame));
   route(to, std::move(frame));
 }
 

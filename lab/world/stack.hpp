@@ -34,7 +34,6 @@ class Stack : DhcpClient::Listener {
 
   // What a phone does after a roam: it asks for the gateway by ARP, as often as its habits say.
   void greet_gateway();
-  bool knows_gateway() const { return !neighbours_.empty() && neighbours_.front().mac; }
   // One packet leaks from another of the phone's addresses, after an ARP request from that address.
   void send_stray(Ipv4 from);
   // These two lose the datagram if the phone has no address of that family.

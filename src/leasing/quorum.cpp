@@ -16,7 +16,8 @@ constexpr size_t kMaxWaiting = 2048;
 constexpr size_t kMaxBallots = 64;
 // Answers that come in their usual time, and within this, count as given at one moment.
 constexpr Duration kPrompt = 150ms;
-// If nine have not answered by then, a phone is better off with a tentative lease than with none.
+// If nine have not answered this long after they should have, a phone is better off with a tentative lease
+// than with none.
 constexpr Duration kPatience = 6s;
 
 }  // namespace
@@ -41,14 +42,16 @@ void Quorum::finish_first(bool by_ten) {
 
 void Quorum::call_ballot() {
   const std::vector<Anchor> nearest = mesh_.nearest(kMostAsked);
+  const Duration timeout =
+      nearest.empty() ? 0s : mesh_.timeout(nearest[std::min(kOthers, nearest.size()) - 1], 0);
   const auto hopeless = [&](const Waiter& waiter) {
     return !in_reach() || nearest.empty() ||
-           (context_.now >= waiter.since + kPatience && spans(waiter.first_ballot).size() < kOthers);
+           (context_.now >= waiter.since + kPatience + timeout &&
+            spans(waiter.first_ballot).size() < kOthers);
   };
   while (!waiting_.empty() && hopeless(waiting_.front())) finish_first(false);
   if (waiting_.empty()) return;
 
-  const Duration timeout = mesh_.timeout(nearest[std::min(kOthers, nearest.size()) - 1], 0);
   const size_t overdue = std::min<size_t>((context_.now - waiting_.front().since) / timeout, kMostAsked);
   const Buffer question = encode(Confirm{next_ballot_});
   for (const Anchor anchor :

@@ -39,7 +39,9 @@ void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
   }
   waiting_ = true;
   env.send(to, borrow_);
-  env.wake(borrow_.phone, std::min(env.timeout(to, attempts_), kLongestRetry));
+  // A crowd's repeats must not fill a thin link, so a long wait is not cut short.
+  env.wake(borrow_.phone,
+           std::max(std::min(env.timeout(to, attempts_), kLongestRetry), (env.now() - asked_) / 2));
 }
 
 void Borrower::ask_steward(Environment& env, const Borrow& wanted) {
@@ -82,6 +84,11 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
     if (grade_ == Grade::unused && left_.size() >= kMostRefusals) continue;
     if (!among(passed_, env.self()) && ask(choose(env, wanted.phone, {env.self()}))) return true;
     std::vector<RouterId> others = env.nearest_first();
+    // One that is just back may not have heard yet of the router that stood in for it.
+    for (const RouterId router : others) {
+      if (tight(env) && env.ring().just_back(router, env.now()) && !among(passed_, router))
+        passed_.push_back(router);
+    }
     std::erase_if(others, [&](RouterId router) { return among(passed_, router); });
     if (ask(choose(env, wanted.phone, others))) return true;
     // Silence is no refusal, so the search goes no further while one of these may have an address.

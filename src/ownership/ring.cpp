@@ -33,7 +33,7 @@ bool Ring::on_route(RouterId id, bool in_reach, Time now) {
     return seat.id == id || (seat.id.hardware() == id.hardware() && !seat.in_reach());
   });
   if (in_reach || seats_of(id.hardware()).empty())
-    insert({point_of(id.hardware()), id, in_reach ? kNever : now});
+    insert({point_of(id.hardware()), id, in_reach ? kNever : now, back ? now : Time::min()});
   return back;
 }
 
@@ -65,6 +65,11 @@ std::optional<size_t> Ring::find(RouterId id) const {
     if (seat.id == id && seat.in_reach()) return &seat - seats_.data();
   }
   return std::nullopt;
+}
+
+bool Ring::just_back(RouterId id, Time now) const {
+  const auto index = find(id);
+  return index && seats_[*index].back > now - kAbsentAfter;
 }
 
 std::optional<RouterId> Ring::running(uint32_t hardware) const {

@@ -40,6 +40,8 @@ class Ring {
   Ipv4 at(Arc arc, uint32_t offset) const { return {first_.value + (arc.first + offset) % size_}; }
 
   bool in_reach(RouterId id) const { return find(id).has_value(); }
+  // It was absent, and has been in reach again for less than kAbsentAfter.
+  bool just_back(RouterId id, Time now) const;
   // The router in reach that has that hardware address, unless there are several.
   std::optional<RouterId> running(uint32_t hardware) const;
   RouterId owner(Ipv4 address) const { return seats_[seat_of(address)].id; }
@@ -63,10 +65,11 @@ class Ring {
     uint32_t point = 0;
     RouterId id;
     Time left = kNever;
+    Time back = Time::min();
 
     bool in_reach() const { return left == kNever; }
     bool absent(Time now) const { return left <= now - kAbsentAfter; }
-    auto fields() { return std::tie(id, left); }
+    auto fields() { return std::tie(id, left, back); }
     auto operator<=>(const Seat&) const = default;
   };
 

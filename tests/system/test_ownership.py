@@ -38,10 +38,11 @@ class Owner:
         self._names = (f"06:00:00:00:{number:02x}:{self.phone.mac[-2:]}" for number in range(256))
         self._lease_s = at.settings.get("lease_s", 3600)
 
-    def try_for_firm_lease(self, wish: str = "", meanwhile: Callable[[], None] = lambda: None) -> bool:
+    def try_for_firm_lease(self, wish: str = "", meanwhile: Callable[[], None] = lambda: None,
+                           kind: int = DISCOVER) -> bool:
         """As a new phone. A district that is forming, or that stalls, may rightly give a tentative one."""
         self.station.mac = next(self._names)
-        self.station.send_dhcp(DISCOVER, wish)
+        self.station.send_dhcp(kind, wish)
         meanwhile()
         reply = wait_for("the owner's lease", self.station.replies)[0]
         self.address = reply.address
@@ -128,6 +129,7 @@ def test_a_lease_whose_ack_was_slow_counts_like_any_other(net: Network) -> None:
     routers, peer = district(net)
     owner = Owner(net, routers[0])
     neighbours = [routers[1].daemon, routers[-1].daemon]
+    addresses = (f"100.64.1.{number}" for number in range(256))
 
     def resume_soon() -> None:
         time.sleep(0.3)
@@ -137,7 +139,8 @@ def test_a_lease_whose_ack_was_slow_counts_like_any_other(net: Network) -> None:
     def granted_slowly() -> bool:
         for daemon in neighbours:
             daemon.send(signal.SIGSTOP)
-        return owner.try_for_firm_lease(meanwhile=resume_soon)
+        # A DISCOVER that has waited so long would get only an offer.
+        return owner.try_for_firm_lease(next(addresses), resume_soon, REQUEST)
 
     wait_for("a firm lease", granted_slowly)
     besiege(net, owner, routers[7], peer)

@@ -54,9 +54,10 @@ class Station:
                 and (not latest or int.from_bytes(message[4:8], "big") == self._transaction)]
 
     def ask(self, kind: int, address: str = "") -> Reply:
-        """Asks once, so the router must be ready."""
+        """Asks once, so the router must be ready. It takes up an offer, which a slow router makes."""
         self.send_dhcp(kind, address)
-        return wait_for(f"a DHCP reply to {self.mac}", self.replies)[0]
+        reply = wait_for(f"a DHCP reply to {self.mac}", self.replies)[0]
+        return self.ask(REQUEST, reply.address) if reply.kind == OFFER else reply
 
     def ask_for_gateway(self, sender: str) -> None:
         self._wire.send(GATEWAY_MAC, self.mac, *arp_request(self.mac, sender, GATEWAY))
