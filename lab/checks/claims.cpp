@@ -9,7 +9,9 @@ namespace {
 Duration lapse_of(const Inquiry& inquiry, const Bid& bid) {
   const Sight& sight = *bid.sight;
   const Duration asked = inquiry.timeline.running_from(sight.router, bid.t) + inquiry.timeline.serve_limit();
-  Duration lapse = bid.heard() ? sight.t + Seconds(sight.lease_s) : asked + inquiry.scenario.lease;
+  // A router that was slow to save a claim allows as long again for the next try.
+  const Duration slow = sight.t - bid.t > 2s ? sight.t - bid.t : 0s;
+  Duration lapse = bid.heard() ? sight.t + Seconds(sight.lease_s) + slow : asked + inquiry.scenario.lease;
   if (!inquiry.scenario.ipv6) return lapse;
   // IPv6 has no renewal, so neighbour discovery stands for one, whenever the phone is there to answer it.
   for (const Use& use : inquiry.ledger.uses(sight.phone)) {

@@ -15,7 +15,6 @@ constexpr ptrdiff_t kDeclines = 3;
 // An exchange that takes longer may have left an address with a router whose answer was lost. Silence is no
 // consent, so that router keeps it aside for minutes unless it can ask the borrower.
 constexpr Duration kPrompt = 1s;
-constexpr Duration kLoan = 4min;
 // A declined address is out of use for as long as its claim would have run and rested.
 constexpr Duration kQuarantineMargin = 12s;
 
@@ -38,7 +37,8 @@ bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
                                request.t < bid.ending->t + inquiry.scenario.lease + kQuarantineMargin;
       unnamed += lent && bid.heard();
       if (bid.t > due ||
-          (!lent && !quarantined && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t))))
+          (!lent && !quarantined && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t)) &&
+           !may_stand(inquiry, bid, request.router, due)))
         continue;
       if (sight.address != Ipv4{}) {
         named.insert(sight.address);
