@@ -13,7 +13,9 @@ constexpr size_t kFirstAsked = kOthers + 2;
 constexpr size_t kAskedMore = 7;
 constexpr size_t kMostAsked = 32;
 constexpr size_t kMaxWaiting = 2048;
-constexpr size_t kMaxBallots = 64;
+// A proof needs two round trips, so ballots are remembered for as long as an exchange can wait for one.
+constexpr size_t kMaxBallots = 256;
+constexpr size_t kKeptForTiming = 16;
 // Answers that come in their usual time, and within this, count as given at one moment.
 constexpr Duration kPrompt = 150ms;
 // If nine have not answered this long after they should have, a phone is better off with a tentative lease
@@ -45,7 +47,7 @@ void Quorum::call_ballot() {
   const Duration timeout =
       nearest.empty() ? 0s : mesh_.timeout(nearest[std::min(kOthers, nearest.size()) - 1], 0);
   const auto hopeless = [&](const Waiter& waiter) {
-    return !in_reach() || nearest.empty() ||
+    return !in_reach() || nearest.empty() || next_ballot_ - waiter.first_ballot >= kMaxBallots ||
            (context_.now >= waiter.since + kPatience + timeout &&
             spans(waiter.first_ballot).size() < kOthers);
   };
@@ -57,7 +59,9 @@ void Quorum::call_ballot() {
   for (const Anchor anchor :
        std::span(nearest).first(std::min(nearest.size(), kFirstAsked + kAskedMore * overdue)))
     mesh_.send_routed(anchor, question);
-  if (ballots_.size() == kMaxBallots) ballots_.pop_front();
+  while (ballots_.size() >= kMaxBallots ||
+         (ballots_.size() > kKeptForTiming && ballots_.front().number < waiting_.front().first_ballot))
+    ballots_.pop_front();
   ballots_.push_back({next_ballot_, context_.now});
   const unsigned attempt = next_ballot_++ - waiting_.back().first_ballot;
   const Duration retry = std::min(RoundTrip::backed_off(timeout, attempt), ownership::kLongestRetry);

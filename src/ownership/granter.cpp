@@ -297,7 +297,7 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   const bool firm = renews_firm(env, request, standing) ||
                     (exchange.quorum == Quorum::ten && record.generation != 0 && !unproven);
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
-  record.until = table::until_for(env.now(), length(env, firm) + (exchange.overran ? kExchangeLife : 0s));
+  record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
   loan ? exchange.borrower.spend() : exchange.borrower.give_back(env);
   exchange.saving = true;
   env.save(record, exchange.ticket);
@@ -324,7 +324,7 @@ void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket,
   if (kept && env.ready() && covered && (stands || !env.keeps(Safeguard::last_look)))
     return acknowledge(env, *exchange, record);
   exchange->saving = false;
-  exchange->overran = exchange->overran || !covered;
+  if (kept && !covered) exchange->saving_took += env.now() + lease + table::kMargin - record.lapses();
   advance(env, *exchange);
 }
 

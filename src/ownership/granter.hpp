@@ -50,9 +50,9 @@ class Granter {
     Quorum quorum = Quorum::unasked;
     bool wish_refused = false;
     bool saving = false;
-    bool overran = false;  // saving once took so long that the claim no longer covered the lease
+    Duration saving_took{};  // if that was so long that the claim no longer covered the lease
     auto fields() {
-      return std::tie(request, ticket, asked, borrower, quorum, wish_refused, saving, overran);
+      return std::tie(request, ticket, asked, borrower, quorum, wish_refused, saving, saving_took);
     }
   };
 
