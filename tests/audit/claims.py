@@ -128,8 +128,9 @@ class Claims:
                 asks = [ask for ask in requests[row.phone]
                         if ask.t < table.until and (ask.afresh or ask.named == row.address)]
                 for ask in asks[-1:]:
-                    self._add(row.address, ask, min(end + ROUNDING_S, ask.t + HELD_S + self._record.lease_s),
-                              key[2])
+                    # A claim that was slow to save is saved again, with time in hand for the rest.
+                    longest = ask.t + 2 * HELD_S + self._record.lease_s
+                    self._add(row.address, ask, min(end + ROUNDING_S, longest), key[2])
                 explained[key] = self._latest_end(*key, table.until)
                 if end > explained[key]:
                     self.unasked.append((table, row.address, row.phone))

@@ -511,3 +511,19 @@ def test_a_release_is_lost_when_all_who_heard_it_lose_power(dark: tuple[int, ...
     seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "released", 11, D), ack(45, 5, 11, D, TENTATIVE),
          Sight(51, 5, "deauth", 11, D))(record)
     assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("renewed, excused", [(76, True), (78, False)])
+def test_a_slow_request_may_leave_a_longer_claim(renewed: int, excused: bool) -> None:
+    record = correct()
+    seen(Sight(40, 4, "asked", 7, D, named=D))(record)
+    said(79, 7, firm_row(79, D, 4, renewed, 7))(record)
+    assert fails("lease_saved.only_by_request", record) != excused
+
+
+@pytest.mark.parametrize("thrown_off", [False, True])
+def test_a_loser_that_was_thrown_off_and_left_holds_the_address_no_longer(thrown_off: bool) -> None:
+    record = correct()
+    seen(*[Sight(53, 3, "deauth", 10, C)] * thrown_off, Sight(55, 2, "released", 5, C), ack(68, 4, 5, C, FIRM),
+         without=71)(record)
+    assert fails("lease_saved.no_second_grant", record) != thrown_off

@@ -52,11 +52,18 @@ def handed_out(case: Inquiry, ack: Sight) -> bool:
         len(epoch.fragment[ack.router]) >= SIDE for epoch in case.truth.during(ack.asked_t, ack.t))
 
 
+def thrown_out(case: Inquiry, hold: Hold, t: float) -> bool:
+    """The phone lost a conflict and was deauthenticated. It may have left before any NAK."""
+    return any(sight.saw == "deauth" and hold.acks_before(t)[-1].t < sight.t < t
+               and case.has_lost(hold, sight.router, sight.t) for sight in case.holds.sights[hold.phone])
+
+
 def check_grants(case: Inquiry) -> None:
     for hold in case.holds.all:
         for ack in hold.acks:
             taken = [rival for rival in hold.rivals
-                     if rival.start < ack.t < rival.end and case.known(ack.router, rival, ack.t)]
+                     if rival.start < ack.t < rival.end and case.known(ack.router, rival, ack.t)
+                     and not thrown_out(case, rival, ack.t)]
             may_win = not is_new(case, ack) and (
                 any(own.may_be_firm for own in case.claims.of(hold.address, hold.phone, ack.t))
                 or not any(case.known_firm(ack.router, rival, ack.t) for rival in taken))
