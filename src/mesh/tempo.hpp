@@ -18,11 +18,13 @@ class Tempo {
 
   Time last() const { return last_; }
 
-  // News has two seconds to cross the district, so a very large or long one waits less at each hop.
+  // News has two seconds to cross the district, so a very large or long one waits less at each hop, and only
+  // a short one can let lazy news wait longer.
   // In a crowd, each batch is missed and asked for by several routers, and has few hops to go.
   void set_district(size_t routers, uint32_t span, size_t neighbours = 0) {
     const double excess = std::max(routers / kManyRouters, span / kLongMetric);
-    interval_ = base_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
+    interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 1.0, 2.0));
+    lazy_interval_ = std::chrono::ceil<Duration>(kBatchInterval / std::clamp(excess, 0.5, 2.0));
     if (neighbours > kCrowd) interval_ += (neighbours - kCrowd) * kIntervalPerNeighbour;
   }
 
@@ -54,10 +56,9 @@ class Tempo {
   using Span = std::chrono::duration<double, std::micro>;
 
   Duration interval(Time now) const {
-    return now < hurried_until_ ? interval_ : std::max(interval_, kLazy * base_);
+    return now < hurried_until_ ? interval_ : std::max(interval_, lazy_interval_);
   }
 
-  static constexpr int kLazy = 2;
   static constexpr Duration kHurry = 500ms;
   static constexpr double kManyRouters = 2000;
   static constexpr double kLongMetric = 2000;  // about 55 hops
@@ -69,8 +70,8 @@ class Tempo {
   static constexpr Duration kMostPatience = 20s;
   static constexpr double kGain = 0.2;
 
-  Duration base_ = kBatchInterval;
-  Duration interval_ = base_;
+  Duration interval_ = kBatchInterval;
+  Duration lazy_interval_ = kBatchInterval;
   Time hurried_until_;
   Time last_;
   Time looked_;

@@ -216,7 +216,6 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
     presence.on_displaced(address, after.version, after.known() && presence.earlier_self(after.anchor));
   routes.on_moved(address, after);
   if (!after.known()) return;
-  flood.on_moved(before, after);
   if (before.known() && before.anchor == kSelf && !ours) {
     // With a rival, or from across a split, the location may be another station's.
     if (const auto phone = holder(address);

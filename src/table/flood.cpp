@@ -132,18 +132,11 @@ void Flood::queue(LogId log) {
   queues_[log.lane].origins.insert(log.origin);
 }
 
-// An old router in reach turns its phones' packets. Without one, they turn only where they meet the flood.
-void Flood::on_moved(Location before, Location after) {
-  if (!before.known() || before.anchor == kSelf || mesh_.next_hop(before.anchor)) return;
-  if (table_.clock().since(after.version) >= kStillSpreading) return;
-  awaited_ = true;
-}
-
 mesh::Mesh::Listener::News Flood::news() const {
   size_t logs = 0;
   for (const Queue& queue : queues_) logs += queue.origins.size();
-  // A new phone has no old router either.
-  return {logs, urgent_, !awaited_ && queues_[kGrants].origins.empty()};
+  // A new phone has no old router to turn its packets, so only its grant must hurry.
+  return {logs, urgent_, queues_[kGrants].origins.empty()};
 }
 
 // One run: the records that have not been sent, or else a bare mark. False if there was no room.
@@ -214,7 +207,7 @@ void Flood::write_batch(Writer& out, size_t room) {
     if (!write_lane(writer, lane)) break;
   }
   writer.finish();
-  awaited_ = urgent_ = false;
+  urgent_ = false;
 }
 
 bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {

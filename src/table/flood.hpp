@@ -31,7 +31,6 @@ class Flood {
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in);
 
   void on_published(Lane lane) { queue({kSelf, lane}); }
-  void on_moved(Location before, Location after);
   // Asks for the next batch to go early.
   void hurry() { urgent_ = true; }
   mesh::Mesh::Listener::News news() const;
@@ -100,7 +99,6 @@ class Flood {
   std::array<Queue, kLanes.size()> queues_;
   Vouching vouching_;
   std::map<Anchor, Recheck> rechecks_;
-  bool awaited_ = false;  // some phone is cut off until a location in the queue has spread
   bool urgent_ = false;
   Run run_;
 };

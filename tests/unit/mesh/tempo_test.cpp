@@ -6,13 +6,13 @@ namespace tidemesh::mesh {
 namespace {
 
 // With an item every millisecond.
-int batches_in_a_minute(size_t routers, uint32_t span = 0) {
+int batches_in_a_minute(size_t routers, uint32_t span = 0, bool lazy = false) {
   Tempo tempo(Time{});
   tempo.set_district(routers, span);
   int batches = 0;
   size_t waiting = 0;
   for (Time now{}; now < Time{} + 1min; now += 1ms) {
-    if (tempo.due(now, ++waiting) > now) continue;
+    if (tempo.due(now, ++waiting, lazy) > now) continue;
     tempo.on_batch(now, true);
     waiting = 0;
     ++batches;
@@ -20,17 +20,9 @@ int batches_in_a_minute(size_t routers, uint32_t span = 0) {
   return batches;
 }
 
-TEST(Tempo, LazyNewsGoesHalfAsOften) {
-  Time now;
-  Tempo tempo(now);
-  int batches = 0;
-  for (size_t waiting = 0; now < Time{} + 1min; now += 1ms) {
-    if (tempo.due(now, ++waiting, true) > now) continue;
-    tempo.on_batch(now, true);
-    waiting = 0;
-    ++batches;
-  }
-  EXPECT_NEAR(batches, 600, 60);
+TEST(Tempo, LazyNewsGoesHalfAsOftenOnlyInAShortDistrict) {
+  EXPECT_NEAR(batches_in_a_minute(300, 1000, true), 600, 60);
+  EXPECT_EQ(batches_in_a_minute(1200, 2000, true), batches_in_a_minute(1200, 2000));
 }
 
 TEST(Tempo, QuickensOnlyInAVeryLargeDistrict) {

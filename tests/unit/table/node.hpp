@@ -93,8 +93,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
 
   void on_claim_merged(const table::Claim&, Anchor) override {}
   void on_claim_freed(const table::Claim&) override {}
-  void on_moved(Ipv4 address, table::Location before, table::Location after) override {
-    if (after.known()) flood.on_moved(before, after);
+  void on_moved(Ipv4 address, table::Location, table::Location after) override {
     if (after.anchor == kSelf) routes.stop_delivering(address);
     routes.on_moved(address, after);
   }
