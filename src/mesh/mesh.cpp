@@ -380,10 +380,6 @@ bool Mesh::joining() const {
   return waiting && !informed;
 }
 
-bool Mesh::fetching_fast(NeighbourId neighbour) const {
-  return parts_->sessions.at(neighbour).fetching_fast();
-}
-
 void Mesh::send_request(NeighbourId neighbour, Bytes payload) {
   assert(payload.size() <= kMaxPayload);
   parts_->links.request(neighbour, payload);

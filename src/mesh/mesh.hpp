@@ -111,8 +111,6 @@ class Mesh {
 
   // A neighbour may be about to show that this router is behind.
   bool joining() const;
-  // The rest of its rows are coming as fast as the link allows.
-  bool fetching_fast(NeighbourId neighbour) const;
   // A router has just begun to be heard, and may be about to become a neighbour.
   bool meeting() const;
 

@@ -47,7 +47,6 @@ class Session {
   bool take_mended();
   // Its link is up, and it has yet to bring all that the neighbour has.
   bool joining() const;
-  bool fetching_fast() const { return hurried_ && !synced(); }
 
   // Fetches this anchor's row ahead of its turn, in case the neighbour has a route.
   void need(Anchor anchor);

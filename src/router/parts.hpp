@@ -55,7 +55,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_rival_origin(const Prefix& prefix, RouterId origin) override;
 
   void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
-  void on_session_synced(NeighbourId) override { catch_up.on_session_synced(); }
+  void on_session_synced(NeighbourId) override {}
   void on_session_paused(NeighbourId neighbour) override {
     flood.on_session_paused(neighbour);
     catch_up.on_session_closed(neighbour);

@@ -151,8 +151,6 @@ bool CatchUp::ask(NeighbourId neighbour) {
   // Only the next hop can give locations. A router that starts needs everything, and keeps all its links busy
   // to the end by taking those first.
   for (const Lane lane : starting_ ? std::array{kLocations, kGrants, kRenewals} : kLanes) {
-    // In a merge, the rows that are still to come will show more grants.
-    if (lane != kGrants && !starting_ && mesh_.fetching_fast(neighbour)) break;
     std::erase_if(wanted_[lane], [&](LogId log) {
       if (bytes >= kRequestBytes || request.logs.size() == kMaxRequestLogs) return false;
       if (!flood_.offers(neighbour, log)) return false;
@@ -248,7 +246,6 @@ void CatchUp::on_message(NeighbourId neighbour, const Pull& pull) {
     if (item.lane >= kLanes.size()) continue;
     const bool same = item.sum && matches(item.origin, *item.sum);
     if (same) agreed.items.push_back({item.origin, item.sum->to});
-    order.grants |= item.lane == kGrants;
     order.items.push_back({{item.origin, item.lane}, item.brief, same ? item.sum->to : item.from});
   }
   send_agreed(neighbour, agreed);
@@ -277,24 +274,23 @@ void CatchUp::serve(NeighbourId neighbour, Serving& serving) {
   writer.finish();
   const bool last = order.items.empty() || ++order.messages == kMaxAnswerMessages;
   mesh_.send_bulk(neighbour, encode(Pulled{order.number, last, out.bytes()}));
-  serving.served = context_.now;
   if (last) serving.orders.pop_front();
 }
 
-// The neighbours may share one radio's budget, so they take turns, and those that want grants go first.
 Time CatchUp::poll_serving() {
-  const auto turn = [&](const auto& entry) {
-    const auto& [neighbour, serving] = entry;
-    return std::tuple(std::max(mesh_.bulk_ready_at(neighbour), context_.now),
-                      std::ranges::none_of(serving.orders, &Order::grants), serving.served);
-  };
-  while (!serving_.empty()) {
-    const auto first = std::ranges::min_element(serving_, {}, turn);
-    if (const Time due = mesh_.bulk_ready_at(first->first); due > context_.now) return due;
-    serve(first->first, first->second);
-    if (first->second.orders.empty()) serving_.erase(first);
+  Time next = kNever;
+  for (auto& [neighbour, serving] : serving_) {
+    while (!serving.orders.empty()) {
+      const Time due = mesh_.bulk_ready_at(neighbour);
+      if (due > context_.now) {
+        next = std::min(next, due);
+        break;
+      }
+      serve(neighbour, serving);
+    }
   }
-  return kNever;
+  std::erase_if(serving_, [&](const auto& entry) { return entry.second.orders.empty(); });
+  return next;
 }
 
 Time CatchUp::poll() { return std::min({poll_comparing(), poll_asking(), poll_serving()}); }

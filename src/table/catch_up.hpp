@@ -16,7 +16,6 @@ class CatchUp {
   CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh);
 
   void on_behind(LogId log, bool small);
-  void on_session_synced() { worth_asking_ = true; }
   // Also when it is paused.
   void on_session_closed(NeighbourId neighbour);
   // Asks whether the neighbour has the same locations of that router, if it does not vouch for them.
@@ -50,12 +49,10 @@ class CatchUp {
   struct Order {
     uint8_t number = 0;
     uint8_t messages = 0;
-    bool grants = false;
     std::deque<Item> items;
   };
   struct Serving {
     std::deque<Order> orders;  // at most kWindow
-    Time served;
   };
   struct Answered {
     double records = 1;

@@ -11,6 +11,8 @@ constexpr size_t kMaxPulledToMulticast = 4;
 // Records that are still spreading are news, however many. A log that fell to being pulled at one hop
 // would otherwise be pulled at every later one, just when links have no room for pulls.
 constexpr Duration kStillSpreading = 4s;
+// A link that has been up for longer is not the one that a merge is crossing.
+constexpr Duration kLongestMerge = 10s;
 
 // More than a batch can hold, so only a full batch leaves a log unfinished.
 constexpr size_t kMaxRunRecords = 512;
@@ -28,6 +30,11 @@ Flood::Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behin
         progress_[origin].healed = true;
       }) {}
 
+void Flood::on_session_opened(NeighbourId neighbour) {
+  open_.push_back(neighbour);
+  opened_[neighbour] = context_.now;
+}
+
 void Flood::on_session_closed(NeighbourId neighbour) {
   on_session_paused(neighbour);
   heard_[neighbour] = std::vector<Heard>();
@@ -35,7 +42,7 @@ void Flood::on_session_closed(NeighbourId neighbour) {
 }
 
 void Flood::on_session_resumed(NeighbourId neighbour) {
-  open_.push_back(neighbour);
+  on_session_opened(neighbour);
   for (size_t origin = 0; origin < heard_[neighbour].size(); ++origin) {
     for (const Lane lane : kLanes) {
       const LogId log{static_cast<Anchor>(origin), lane};
@@ -274,6 +281,8 @@ void Flood::read_batch(NeighbourId neighbour, Reader& in, Duration age) {
 void Flood::take_pulled(NeighbourId neighbour, Anchor origin, const Run& run) {
   note_shown(neighbour, origin, run);
   if (!take(neighbour, origin, run) || run.records.size() <= kMaxPulledToMulticast) return;
+  // Grants are awaited, and only the link that has just come up is too busy to carry them back.
+  if (run.lane == kGrants && context_.now >= opened_[neighbour] + kLongestMerge) return;
   const Run::Record& oldest = run.records.front();
   const Stamp stamp = run.lane == kLocations ? oldest.version : oldest.claim.renewed;
   if (table_.clock().since(stamp) > kStillSpreading) progress_[origin].mark_only[run.lane] = true;

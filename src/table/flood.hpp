@@ -20,7 +20,7 @@ class Flood {
 
   Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind);
 
-  void on_session_opened(NeighbourId neighbour) { open_.push_back(neighbour); }
+  void on_session_opened(NeighbourId neighbour);
   void on_session_paused(NeighbourId neighbour) { std::erase(open_, neighbour); }
   void on_session_resumed(NeighbourId neighbour);
   void on_session_closed(NeighbourId neighbour);
@@ -94,6 +94,7 @@ class Flood {
   mesh::Mesh& mesh_;
   OnBehind on_behind_;
   std::vector<NeighbourId> open_;
+  std::array<Time, babel::kMaxNeighbours> opened_{};  // or resumed
   std::array<std::vector<Heard>, babel::kMaxNeighbours> heard_;  // by anchor
   std::vector<Progress> progress_;                               // by anchor
   std::array<Queue, kLanes.size()> queues_;

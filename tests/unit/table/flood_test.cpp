@@ -221,6 +221,23 @@ TEST(CatchUp, SpreadsLargeLogsOverAllItsLinks) {
   for (size_t i = 0; i < kLate; ++i) EXPECT_LT(net.wire(i, kLate).bytes, 10 * kClaims / 2);
 }
 
+// Routers 1 and 2 must pull the backlog, and router 2 has ten more neighbours.
+TEST(CatchUp, GrantsAreFloodedOnceTheyArePastTheHealedLink) {
+  constexpr uint32_t kClaims = 3000;
+  TableNetwork net(13);
+  net.link(1, 2);
+  for (size_t i = 3; i < net.size(); ++i) net.link(2, i);
+  for (uint32_t i = 0; i < kClaims; ++i) {
+    net[0].table.publish(
+        grant(net[0].table, net.context(0).now, {{2, 0, 0, 0, uint8_t(i >> 8), uint8_t(i)}}, net.address(i)));
+  }
+  net.run(20s);
+  net.link(0, 1);
+  ASSERT_TRUE(net.run_until([&] { return net.peek(12).table.claims().size() == kClaims; }, 5s));
+  EXPECT_EQ(net.counted("records_pulled"), 2 * kClaims);
+  EXPECT_LT(net.wire(1, 0).bytes, net.wire(0, 1).bytes / 2);
+}
+
 TEST(CatchUp, TurnsFromANeighbourThatDoesNotAnswer) {
   for (const size_t mute : {0, 1}) {
     TableNetwork net(3);

@@ -56,7 +56,7 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   void on_rival_origin(const Prefix&, RouterId) override {}
 
   void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
-  void on_session_synced(NeighbourId) override { catch_up.on_session_synced(); }
+  void on_session_synced(NeighbourId) override {}
   void on_session_paused(NeighbourId neighbour) override {
     flood.on_session_paused(neighbour);
     catch_up.on_session_closed(neighbour);
