@@ -12,6 +12,11 @@ namespace tidemesh {
 struct Mac {
   std::array<uint8_t, 6> bytes{};
 
+  static constexpr Mac of(uint64_t number) {
+    Mac mac;
+    for (size_t i = 0; i < mac.bytes.size(); ++i) mac.bytes[i] = number >> (40 - 8 * i);
+    return mac;
+  }
   constexpr uint64_t number() const {
     const uint32_t low = uint32_t{bytes[2]} << 24 | bytes[3] << 16 | bytes[4] << 8 | bytes[5];
     return uint64_t{bytes[0]} << 40 | uint64_t{bytes[1]} << 32 | low;

@@ -90,32 +90,41 @@ class BitReader {
     return value;
   }
   bool bit() { return take(1) != 0; }
-  uint32_t number(Scale& scale) {
-    const int quotient = std::countl_one(peek());
-    uint32_t value = 0;
-    if (quotient < Scale::kLongestQuotient) {
-      used_ += quotient + 1;
-      value = static_cast<uint64_t>(quotient) << scale.bits() | take(scale.bits());
-    } else {
-      used_ += Scale::kLongestQuotient;
-      value = unzigzag(take(std::min<int>(take(Scale::kWidthBits), 32)));
-    }
+  // Each neighbour's copy of each record passes through here, so the usual case takes one load and no call.
+  [[gnu::always_inline]] uint32_t number(Scale& scale) {
+    const uint64_t word = peek();
+    const int quotient = std::countl_one(word);
+    if (quotient >= Scale::kLongestQuotient) [[unlikely]]
+      return outlier(scale);
+    const int low = scale.bits();
+    used_ += quotient + 1 + low;
+    const uint32_t value = static_cast<uint64_t>(quotient) << low | word << quotient >> (63 - low);
     scale.learn(value);
     return value;
   }
 
  private:
+  [[gnu::noinline]] uint32_t outlier(Scale& scale) {
+    used_ += Scale::kLongestQuotient;
+    const uint32_t value = unzigzag(take(std::min<int>(take(Scale::kWidthBits), 32)));
+    scale.learn(value);
+    return value;
+  }
+
   // The next 57 bits or more, at the top.
-  uint64_t peek() const {
+  [[gnu::always_inline]] uint64_t peek() const {
     const size_t at = used_ / 8;
     uint64_t word = 0;
-    if (at + sizeof word <= bytes_.size()) {
-      std::memcpy(&word, &bytes_[at], sizeof word);
-      if constexpr (std::endian::native == std::endian::little) word = __builtin_bswap64(word);
-    } else {
-      for (size_t i = at; i < bytes_.size(); ++i) word |= uint64_t{bytes_[i]} << (56 - 8 * (i - at));
-    }
+    if (at + sizeof word > bytes_.size()) [[unlikely]]
+      return last_bytes(at) << used_ % 8;
+    std::memcpy(&word, &bytes_[at], sizeof word);
+    if constexpr (std::endian::native == std::endian::little) word = __builtin_bswap64(word);
     return word << used_ % 8;
+  }
+  [[gnu::noinline]] uint64_t last_bytes(size_t at) const {
+    uint64_t word = 0;
+    for (size_t i = at; i < bytes_.size(); ++i) word |= uint64_t{bytes_[i]} << (56 - 8 * (i - at));
+    return word;
   }
 
   bool ok_;

@@ -8,11 +8,6 @@ constexpr uint32_t kAddressesPerChain = 8;
 
 uint64_t milliseconds(Time time) { return time.time_since_epoch() / 1ms; }
 
-Mac mac_of(uint64_t number) {
-  const auto byte = [&](int place) { return static_cast<uint8_t>(number >> 8 * place); };
-  return {{byte(5), byte(4), byte(3), byte(2), byte(1), byte(0)}};
-}
-
 }  // namespace
 
 PackedClaims::PackedClaims(const Pool& pool, Time now)
@@ -45,7 +40,7 @@ Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) co
                 .generation = static_cast<Stamp>(slot.renewed - slot.held),
                 .renewed = static_cast<Stamp>(slot.renewed),
                 .ended_at = ended_at,
-                .phone = mac_of(slot.phone),
+                .phone = Mac::of(slot.phone),
                 .state = static_cast<Claim::State>(slot.state),
                 .nonce = static_cast<uint16_t>(slot.nonce)},
       .log = {static_cast<Anchor>(slot.origin), static_cast<Lane>(slot.lane)}};

@@ -120,7 +120,7 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
               .state = static_cast<Claim::State>(flags & kStateMask)};
   if (claim.state > Claim::State::revoked) bits_.fail();
   if ((flags & kBrief) == 0) {
-    for (uint8_t& byte : claim.phone.bytes) byte = bits_.take(8);
+    claim.phone = Mac::of(bits_.take(kMacBits));
     claim.nonce = bits_.take(Claim::kNonceBits);
   }
   if ((flags & kRenewed) != 0) claim.generation = claim.renewed - bits_.number(forecast_.held);
