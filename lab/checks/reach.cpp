@@ -111,6 +111,22 @@ class Stretch {
     });
   }
 
+  // A link that is offered more than it carries drops some of every series, and by chance many in a row of a
+  // thin one. The phone is not cut off while that router's other probes reach it.
+  bool reached_otherwise(const Probe& first, const Probe& probe, Duration t) const {
+    const std::vector<Series>& all = inquiry_.record.series;
+    const auto reaches = [&](const Probe& other) {
+      return other.from == probe.from && other.address == probe.address && other.sent >= first.sent &&
+             t - kShortestOutage < other.arrived && other.arrived <= t;
+    };
+    const auto shows = [&](const Series& other) {
+      return !other.upstream && other.ipv6 == series_.ipv6 && std::ranges::any_of(other.probes, reaches);
+    };
+    return !series_.upstream &&
+           std::any_of(std::ranges::lower_bound(all, series_.phone, {}, &Series::phone),
+                       std::ranges::upper_bound(all, series_.phone, {}, &Series::phone), shows);
+  }
+
   // Looks for a moment of the outage at which no allowance was running.
   bool excused(std::span<const Probe> lost, Duration due, Duration over) {
     Duration looked = kLongAgo;
@@ -118,7 +134,7 @@ class Stretch {
       const Duration t = std::max(due, lost[i].sent);
       if (t >= over || t < looked + 200ms || (i + 1 < lost.size() && lost[i + 1].sent <= t)) continue;
       looked = t;
-      if (!broken_at(lost.front(), lost[i], t)) continue;
+      if (reached_otherwise(lost.front(), lost[i], t) || !broken_at(lost.front(), lost[i], t)) continue;
       describe(lost, lost[i], t, over);
       return false;
     }

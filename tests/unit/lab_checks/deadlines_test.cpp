@@ -39,6 +39,22 @@ TEST(RoamReached, DoesNotBlameRoutersForProbesThatFaded) {
   }
 }
 
+// Another series reaches the phone twice a second from `from`, until `until`.
+uint64_t beside_other_probes(RouterIndex from, Duration until) {
+  Trial trial(12);
+  trial.roams(5, 25s);
+  Series& other = trial.record.series.emplace_back(Series{.kind = Series::Kind::stay});
+  for (Duration t = 20500ms; t < until; t += 500ms)
+    other.probes.push_back({.sent = t, .arrived = t + 10ms, .from = from, .to = 5});
+  return trial.violations(Check::roam_reached);
+}
+
+TEST(RoamReached, SeesNoOutageOnlyWhileTheSameRoutersOtherProbesArrive) {
+  EXPECT_EQ(beside_other_probes(0, 25s), 0);
+  EXPECT_EQ(beside_other_probes(1, 25s), 1);
+  EXPECT_EQ(beside_other_probes(0, 24s), 1);
+}
+
 TEST(RoamReached, AllowsTenAcrossAMerge) { expect_reach_deadline(29s, split(1, 19, 2)); }
 
 TEST(RoamReached, GivesNothingForAMergeElsewhere) { expect_reach_deadline(22s, split(1, 19, 20)); }
