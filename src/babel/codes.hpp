@@ -29,6 +29,7 @@ enum Type : uint8_t {
   kMessagePart = 226,
   kMessageEnd = 227,
   kSwitched = 228,
+  kHeard = 229,
 };
 
 enum Encoding : uint8_t { kWildcard, kIpv4, kIpv6, kLinkLocal, kIpv4ViaIpv6, kEncodings };

@@ -19,6 +19,11 @@ constexpr size_t kMaxIhusPerHello = 12;
 constexpr size_t kProbeSize = 40;
 // A link that works at all opens sooner.
 constexpr Duration kLongestMeeting = 2s;
+// A handshake that has taken this long is late.
+constexpr Duration kUsualHandshake = 500ms;
+constexpr Duration kHeardHold = 2s;
+// In a crowd, one late link is reason enough for all to wait.
+constexpr size_t kMaxHeardPerHello = 3;
 // Longer than a neighbour takes to give up on this router's last incarnation.
 constexpr Duration kRetractionTime = 750ms;
 constexpr Duration kHousekeeping = 50ms;
@@ -133,6 +138,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (context_.now > neighbour->last_packet + kLongestMeeting) neighbour->met = context_.now;
   neighbour->last_packet = context_.now;
   if (const auto* hello = babel::find<Hello>(*tlvs); hello && multicast) count_hello(*neighbour, *hello);
+  if (!neighbour->up()) note_heard(*neighbour, *tlvs);
   if (!check_freshness(*neighbour, *tlvs, multicast)) return;
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
   if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
@@ -144,6 +150,17 @@ void Neighbours::count_hello(Neighbour& neighbour, const Hello& hello) {
   const auto missed = static_cast<int16_t>(hello.seqno - neighbour.last_hello.value_or(hello.seqno - 1) - 1);
   neighbour.last_hello = hello.seqno;
   if (neighbour.interface->airtime.on_hello(context_.now, missed)) context_.count("babel_backoffs");
+}
+
+// Nor need this, since it is the handshake that is late. A replay can only keep a new router waiting.
+void Neighbours::note_heard(Neighbour& neighbour, const std::vector<Tlv>& tlvs) const {
+  const auto* identity = babel::find<Identity>(tlvs);
+  if (!identity || !why_foreign(*identity, identity_).empty()) return;
+  for (const Tlv& tlv : tlvs) {
+    const auto* heard = std::get_if<Heard>(&tlv);
+    if (heard && heard->about == neighbour.interface->address())
+      neighbour.heard_us = {identity->id, context_.now};
+  }
 }
 
 bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope) {
@@ -319,8 +336,17 @@ void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
 bool Neighbours::meeting() const {
   return std::ranges::any_of(table_, [&](const Neighbour& neighbour) {
     return !neighbour.up() && neighbour.link.kind() != Link::Kind::foreign &&
-           context_.now < std::min(neighbour.met + kLongestMeeting, neighbour.last_packet + 1s);
+           neighbour.audible(context_.now) && context_.now < neighbour.met + kLongestMeeting;
   });
+}
+
+std::vector<RouterId> Neighbours::opening() const {
+  std::vector<RouterId> ids;
+  for (const Neighbour& neighbour : table_) {
+    const auto& [id, said] = neighbour.heard_us;
+    if (!neighbour.up() && context_.now < said + kHeardHold) ids.push_back(id);
+  }
+  return ids;
 }
 
 void Neighbours::poll() {
@@ -444,11 +470,22 @@ void Neighbours::write_ihus(Writer& out, const Interface& interface) {
   }
 }
 
+void Neighbours::write_heard(Writer& out, const Interface& interface) const {
+  size_t written = 0;
+  for (const Neighbour& neighbour : table_) {
+    const bool late = !neighbour.up() && neighbour.foreign.empty() && neighbour.audible(context_.now) &&
+                      context_.now >= neighbour.met + kUsualHandshake;
+    if (neighbour.interface == &interface && late && written++ < kMaxHeardPerHello)
+      write(out, Heard{neighbour.at.address});
+  }
+}
+
 void Neighbours::flush_multicast(Interface& interface) {
   const Time now = context_.now;
   if (interface.multicast.empty() && !beacon_.empty()) interface.multicast.push_back(beacon_);
   Writer chunk;
   write_ihus(chunk, interface);
+  write_heard(chunk, interface);
   if (now < retracting_until_) write(chunk, Update{.interval = kNoRefresh});
   const auto left_behind = [&](const Neighbour& other) {
     return !other.foreign.empty() && now < other.last_packet + 5s;

@@ -18,6 +18,8 @@ struct Neighbour {
   Time met;                            // when its packets began, after a silence
   Time last_packet;                    // authentic, though perhaps not fresh
   std::optional<uint16_t> last_hello;  // likewise
+  std::pair<RouterId, Time> heard_us{{},
+                                     Time::min()};  // likewise: who last said so with the link down, and when
   Writer challenges;
   Chunks queue;
   std::string_view foreign;  // why a tidemesh router is kept apart
@@ -28,6 +30,7 @@ struct Neighbour {
   bool tidemesh = false;
 
   bool up() const { return cost != kInfinity; }
+  bool audible(Time now) const { return now < last_packet + 1s; }
 };
 
 // The interface and neighbour tables: everything between the packets on the wire and the TLVs that
@@ -66,6 +69,7 @@ class Neighbours {
 
   Duration grace() const { return lateness_.grace(context_.now); }
   bool meeting() const;
+  std::vector<RouterId> opening() const;
   const Neighbour* find(NeighbourId id) const { return by_id_.at(id); }
   std::vector<NeighbourView> views() const;
 
@@ -80,6 +84,7 @@ class Neighbours {
   Interface* find_interface(InterfaceId id);
   Neighbour* find_or_add(const NextHop& at, Interface& interface);
   void count_hello(Neighbour& neighbour, const Hello& hello);
+  void note_heard(Neighbour& neighbour, const std::vector<Tlv>& tlvs) const;
   bool check_mac(const NextHop& from, const Ipv6& to, const Envelope& envelope);
   bool check_freshness(Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast);
   void note_stranger(const NextHop& at, std::string_view counter, std::string_view note);
@@ -96,6 +101,7 @@ class Neighbours {
   void add_probe(Neighbour& neighbour);
   void flush_unicast(Neighbour& neighbour);
   void write_ihus(Writer& out, const Interface& interface);
+  void write_heard(Writer& out, const Interface& interface) const;
   void flush_multicast(Interface& interface);
 
   Context& context_;

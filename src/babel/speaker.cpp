@@ -120,6 +120,8 @@ Airtime& Speaker::airtime(NeighbourId neighbour) const {
 
 bool Speaker::meeting() const { return parts_->neighbours.meeting(); }
 
+std::vector<RouterId> Speaker::opening() const { return parts_->neighbours.opening(); }
+
 NextHop Speaker::next_hop(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);
   return found ? found->at : NextHop{};

@@ -76,6 +76,8 @@ class Speaker {
   Airtime& airtime(NeighbourId neighbour) const;
   // A router has just begun to be heard, and its link is not up yet.
   bool meeting() const;
+  // The routers that are heard and say that they hear this one, but whose links are not up.
+  std::vector<RouterId> opening() const;
 
   NextHop next_hop(NeighbourId neighbour) const;
   uint16_t cost(NeighbourId neighbour) const;

@@ -102,12 +102,17 @@ struct Switched {
   uint32_t change = 0;
 };
 
+// The sender hears that router's Hellos, and has no link with it. An IHU cannot say so before the handshake.
+struct Heard {
+  Ipv6 about;
+};
+
 struct Message {
   Buffer bytes;
 };
 
 using Tlv = std::variant<AckRequest, Ack, Hello, Ihu, Update, RouteRequest, SeqnoRequest, PacketCounter,
-                         ChallengeRequest, ChallengeReply, Identity, Probe, Switched, Message>;
+                         ChallengeRequest, ChallengeReply, Identity, Probe, Switched, Heard, Message>;
 
 // A packet's parts, found without reading its body. They point into the packet.
 struct Envelope {
@@ -148,5 +153,6 @@ void write(Writer& out, const ChallengeReply& reply);
 void write(Writer& out, const Identity& identity);
 void write(Writer& out, const Probe& probe);
 void write(Writer& out, const Switched& switched);
+void write(Writer& out, const Heard& heard);
 
 }  // namespace tidemesh::babel

@@ -106,4 +106,6 @@ void write(Writer& out, const Probe& probe) {
 
 void write(Writer& out, const Switched& switched) { Open(out, kSwitched)->u32(switched.change); }
 
+void write(Writer& out, const Heard& heard) { Open(out, kHeard)->put(heard.about.bytes); }
+
 }  // namespace tidemesh::babel

@@ -25,6 +25,7 @@ enum class Topic : uint8_t {
   ask_installed,
   agreed,
   compare,
+  forming,
   // To any router.
   handed_over = 32,
   outdated,

@@ -39,6 +39,7 @@ class Links {
   void set_beacon(Bytes message) { speaker_.set_beacon(message); }
   bool meeting() const { return speaker_.meeting(); }
   void doubt(NeighbourId neighbour) { speaker_.doubt(neighbour, true); }
+  std::vector<RouterId> opening() const { return speaker_.opening(); }
   // Each repair counts as the loss of one of these. The previous batch goes along, if that is cheaper than
   // its repairs would be.
   void send_batch(Bytes batch, Bytes previous, Urgency urgency);

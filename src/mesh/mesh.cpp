@@ -367,6 +367,11 @@ Duration Mesh::direct_timeout(NeighbourId neighbour, unsigned attempt) const {
 
 bool Mesh::meeting() const { return parts_->links.meeting(); }
 
+bool Mesh::awaits_link() const {
+  return std::ranges::any_of(parts_->links.opening(),
+                             [&](RouterId id) { return !next_hop(find(id).value_or(kMaxAnchors)); });
+}
+
 // On a crowded channel, sessions go on opening for a minute. One that is complete speaks for all the routers
 // that it reaches, so only a neighbour that cannot be reached yet is worth waiting for.
 bool Mesh::joining() const {

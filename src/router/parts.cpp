@@ -40,7 +40,8 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
           context, [this](Anchor anchor) { return mesh.id_of(anchor); }, *this),
       flood(context, table, mesh, [this](table::LogId log, bool small) { catch_up.on_behind(log, small); }),
       catch_up(context, table, flood, mesh),
-      readiness(context, flood, catch_up),
+      formation(context, flood, mesh),
+      readiness(context, flood, catch_up, formation),
       audit(context, table, flood, readiness, mesh),
       store(context, boot.disk),
       quorum(context, readiness, mesh),
@@ -57,6 +58,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
           context, table, readiness, mesh,
           {routes, handover, server, [this](Mac phone, Ipv4 address) { conflicts.on_use(phone, address); }}),
       due_(now) {
+  if (store.routers().size() <= 1) formation.begin();
   context.restarting = is_graceful(boot);
   if (!context.restarting) {
     host.forwarding().take_over();
@@ -109,6 +111,7 @@ void Router::Parts::advance_readiness() {
       on_uplink(upstream_);
       return presence.on_caught_up();
     case table::Readiness::Step::ready:
+      formation.end();
       presence.on_caught_up();
       leases.on_ready();
       return context.host.report({.kind = EventKind::ready});
@@ -119,6 +122,7 @@ void Router::Parts::advance_readiness() {
 Time Router::Parts::poll() {
   speaker.poll();
   admin.switchover.poll();
+  formation.poll();
   advance_readiness();
   Time next = std::min({audit.poll(), table.poll()});
   context.timers.run(context.now);
@@ -165,7 +169,8 @@ void Router::Parts::on_forgotten(Anchor anchor) {
 void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
   if (admin.on_direct(neighbour, in)) return;
   const auto topic = static_cast<Topic>(in.u8());
-  if (dispatch(catch_up, neighbour, topic, in) || dispatch(audit, neighbour, topic, in)) return;
+  const auto takes = [&](auto&... parts) { return (dispatch(parts, neighbour, topic, in) || ...); };
+  if (takes(catch_up, audit, formation)) return;
   if (!in.ok()) return context.count("malformed_messages");
   switch (topic) {
     case Topic::handover:

@@ -29,6 +29,7 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Table table;
   table::Flood flood;
   table::CatchUp catch_up;
+  table::Formation formation;
   table::Readiness readiness;
   table::Audit audit;
 

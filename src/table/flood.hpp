@@ -94,7 +94,7 @@ class Flood {
   mesh::Mesh& mesh_;
   OnBehind on_behind_;
   std::vector<NeighbourId> open_;
-  std::array<Time, babel::kMaxNeighbours> opened_{};  // or resumed
+  std::array<Time, babel::kMaxNeighbours> opened_{};             // or resumed
   std::array<std::vector<Heard>, babel::kMaxNeighbours> heard_;  // by anchor
   std::vector<Progress> progress_;                               // by anchor
   std::array<Queue, kLanes.size()> queues_;

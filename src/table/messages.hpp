@@ -61,6 +61,13 @@ struct Agreed {
   auto fields() { return std::tie(items); }
 };
 
+// Some router heard another that it had no route to, and was heard by it.
+struct Forming {
+  static constexpr Topic kTopic = Topic::forming;
+  Duration age{};
+  auto fields() { return std::tie(age); }
+};
+
 struct Digest {
   static constexpr Topic kTopic = Topic::digest;
   uint32_t slice = 0;

@@ -1,14 +1,15 @@
 #pragma once
 
 #include "table/catch_up.hpp"
+#include "table/formation.hpp"
 
 namespace tidemesh::table {
 
 // Decides when a router that has started, or woken from a pause, knows enough to answer.
 class Readiness {
  public:
-  Readiness(const Context& context, const Flood& flood, const CatchUp& catch_up)
-      : context_(context), flood_(flood), catch_up_(catch_up), since_(context.now) {}
+  Readiness(const Context& context, const Flood& flood, const CatchUp& catch_up, const Formation& formation)
+      : context_(context), flood_(flood), catch_up_(catch_up), formation_(formation), since_(context.now) {}
 
   // The router has all that its neighbours have, so it may add what its disk holds, and host phones.
   bool caught_up() const { return stage_ != Stage::behind; }
@@ -44,12 +45,13 @@ class Readiness {
   Time due() const {
     if (stage_ == Stage::ready) return kNever;
     if (stage_ == Stage::behind) return since_ + kLinksUp;
-    return std::max(since_ + kDisksHeard, catch_up_.last_pulled_claims() + kQuiet);
+    return std::max({since_ + kDisksHeard, catch_up_.last_pulled_claims() + kQuiet, formation_.over_at()});
   }
 
   const Context& context_;
   const Flood& flood_;
   const CatchUp& catch_up_;
+  const Formation& formation_;
   Stage stage_ = Stage::behind;
   bool draining_ = false;
   Time since_;

@@ -143,6 +143,10 @@ class Street : public testing::Test {
   }
 
   std::deque<Post> posts;
+  // Says whether a packet gets from one router to the next.
+  std::function<bool(size_t from, size_t to, bool multicast)> carries = [](size_t, size_t, bool) {
+    return true;
+  };
 
  private:
   struct Packet {
@@ -161,7 +165,9 @@ class Street : public testing::Test {
     now_ += 2ms;
     for (const Packet& packet : std::exchange(packets_, {})) {
       for (const size_t to : {packet.from - 1, packet.from + 1}) {
-        const bool addressed = packet.to.bytes[0] == 0xff || packet.to == link_local(to);
+        const bool multicast = packet.to.bytes[0] == 0xff;
+        const bool addressed =
+            (multicast || packet.to == link_local(to)) && carries(packet.from, to, multicast);
         if (to < posts.size() && addressed && posts[to].router && !cuts_.contains(std::min(to, packet.from)))
           posts[to].router->on_mesh_packet(now_, now_, 1, link_local(packet.from), packet.to, packet.bytes);
       }

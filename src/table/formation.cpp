@@ -1,0 +1,39 @@
+#include "table/formation.hpp"
+
+namespace tidemesh::table {
+namespace {
+
+constexpr Duration kQuiet = 2500ms;
+constexpr Duration kTellingGap = 500ms;
+// Nothing shows that more routers will come, and a phone must have an address within 10 s.
+constexpr Duration kLongestGrowth = 8s;
+// Two routers that hear each other for this long, and open no link, never will.
+constexpr Duration kLongestOpening = 3min;
+
+}  // namespace
+
+void Formation::poll() {
+  if (!watching_) return;
+  const Time now = context_.now;
+  if (mesh_.meeting() || mesh_.reachable() > most_reached_) grew_ = now;
+  most_reached_ = std::max(most_reached_, mesh_.reachable());
+  if (mesh_.awaits_link()) link_awaited_ = now;
+  if (link_awaited_ < told_ + kTellingGap) return;
+  told_ = link_awaited_;
+  for (const NeighbourId neighbour : flood_.neighbours())
+    mesh_.send_bulk(neighbour, encode(Forming{now - link_awaited_}));
+}
+
+// A whole round trip is counted for the journey, so that routers cannot keep up each other's belief.
+void Formation::on_message(NeighbourId neighbour, const Forming& forming) {
+  const Time sent = context_.arrived - mesh_.round_trip(neighbour).smoothed();
+  link_awaited_ = std::max(link_awaited_, sent - forming.age);
+}
+
+Time Formation::over_at() const {
+  if (!watching_) return Time::min();
+  return std::max(std::min(grew_ + kQuiet, context_.started + kLongestGrowth),
+                  std::min(link_awaited_ + kQuiet, context_.started + kLongestOpening));
+}
+
+}  // namespace tidemesh::table

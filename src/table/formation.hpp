@@ -1,0 +1,35 @@
+#pragma once
+
+#include "table/flood.hpp"
+#include "table/messages.hpp"
+
+namespace tidemesh::table {
+
+// Tells a router whose disk names no other whether its district is still joining up. Such a router takes the
+// routers in reach for all that there are, and would hand out the addresses of the rest.
+class Formation {
+ public:
+  Formation(Context& context, const Flood& flood, mesh::Mesh& mesh)
+      : context_(context), flood_(flood), mesh_(mesh) {}
+
+  void begin() { watching_ = true; }
+  void end() { watching_ = false; }
+  void poll();
+  // Later signs may put it off.
+  Time over_at() const;
+
+  using Message = std::variant<Forming>;
+  void on_message(NeighbourId neighbour, const Forming& forming);
+
+ private:
+  Context& context_;
+  const Flood& flood_;
+  mesh::Mesh& mesh_;
+  bool watching_ = false;
+  size_t most_reached_ = 1;
+  Time grew_ = Time::min();
+  Time link_awaited_ = Time::min();  // last, by any router in reach
+  Time told_ = Time::min();          // the last of those that the neighbours have been told of
+};
+
+}  // namespace tidemesh::table
