@@ -312,6 +312,8 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     if (!station.where.may_be_here()) return;
     // A guess is good for one eviction. After that the phone has been told of the lease that it wins.
     if (!station.use.shown() && !entitled.empty() && evictions_.evicted(phone)) return;
+    // One that solicits with no address is told by the advertisement.
+    if (!station.use.shown() && station.use.ipv6_only()) return;
     // The lease that it really uses may be among those still to come.
     if (!readiness_.ready()) return review_within(phone, station, kAnswerWait);
     helpers_.on_barred(phone, address);

@@ -401,6 +401,22 @@ TEST_F(DualStack, AnAckForAnotherAddressEndsTheCreditOfTheLastVisit) {
   EXPECT_FALSE(hosts(1, visitor, kOther));
 }
 
+TEST_F(DualStack, OneWithNoIpv4IsNotThrownOffOnAGuess) {
+  split();
+  join(3, kOther, 0);
+  Phone& loser = join(2, kOther, 2);
+  loser.awake = false;
+  mend(1);
+  run(10s);
+  ASSERT_FALSE(lease(1, loser).holder);
+  loser.at = 1;
+  loser.thrown_off = 0;
+  tell(1, loser, StationEvent::connected);
+  send(loser, solicit_router(loser.mac));
+  run(900ms);
+  EXPECT_EQ(loser.thrown_off, 0);
+}
+
 TEST_F(DualStack, OneWithNoIpv4KeepsThePrefixItWasToldWhenAMergeBringsALaterLease) {
   split();
   join(1, kOther, 2).awake = false;
