@@ -33,9 +33,7 @@ class Watch {
     sent_at_ = now;
     // Another processor may have just heard something, and at a later time.
     const auto quiet = static_cast<__s64>(now - quiet_since_);
-    ++unanswered_;
-    const __s64 one_way = unanswered_ <= kPacketsOfACall ? kOneWayCall : kOneWay;
-    if (unanswered_ < kLeastUnanswered || quiet < (both_ways_ ? kBothWays : one_way)) return Alarm::none;
+    if (++unanswered_ < kLeastUnanswered || quiet < (both_ways_ ? kBothWays : kOneWay)) return Alarm::none;
     const Alarm alarm = both_ways_ ? Alarm::stopped : Alarm::one_way;
     quiet_since_ = now;
     both_ways_ = false;
@@ -45,11 +43,8 @@ class Watch {
  private:
   // A call has a packet every 20 ms.
   static constexpr __s64 kBothWays = 25'000'000;
-  // Each of these alarms costs a probe and its answer. Heavier traffic leaves less air for those, and is
-  // mostly TCP, whose own timeout is longer still.
-  static constexpr __s64 kOneWayCall = 45'000'000;
-  static constexpr __u32 kPacketsOfACall = 4;
-  static constexpr __s64 kOneWay = 95'000'000;
+  // Each of these alarms costs a probe and its answer.
+  static constexpr __s64 kOneWay = 45'000'000;
   static constexpr __u64 kFlowGap = 120'000'000;
   static constexpr __u32 kLeastUnanswered = 2;
 
