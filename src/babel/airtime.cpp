@@ -50,6 +50,8 @@ double Airtime::price(size_t bytes, double frames) const {
 }
 
 void Airtime::spend(Time now, Use use, size_t bytes, double frames) {
+  // In a merge a rooftop serves every neighbour at once, and the budgets of their links are limit enough.
+  if (use == Use::bulk && level_ == kHighestLevel) return;
   buckets_.at(static_cast<size_t>(use)).spend(now, price(bytes, frames));
 }
 

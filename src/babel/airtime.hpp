@@ -47,7 +47,7 @@ class Airtime {
   size_t neighbours() const { return routers_ - 1; }
 
  private:
-  // This lets a router with six neighbours serve several catch-ups at once.
+  // This holds nothing back on a radio with a few neighbours.
   static constexpr double kHighestLevel = 64;
 
   double price(size_t bytes, double frames) const;

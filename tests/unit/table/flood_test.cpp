@@ -238,6 +238,18 @@ TEST(CatchUp, GrantsAreFloodedOnceTheyArePastTheHealedLink) {
   EXPECT_LT(net.wire(1, 0).bytes, net.wire(0, 1).bytes / 2);
 }
 
+// Router 1 is the next hop of twelve others, so each must pull all the locations from it.
+TEST(CatchUp, ARooftopPassesABacklogOnAsFastAsItComes) {
+  constexpr uint32_t kPhones = 20'000;
+  TableNetwork net(14);
+  for (size_t i = 2; i < net.size(); ++i) net.link(1, i);
+  for (uint32_t phone = 0; phone < kPhones; ++phone) net.roam(phone, 0);
+  net.run(20s);
+  net.link(0, 1);
+  net.run(1500ms);
+  EXPECT_TRUE(net.settled(kPhones));
+}
+
 TEST(CatchUp, TurnsFromANeighbourThatDoesNotAnswer) {
   for (const size_t mute : {0, 1}) {
     TableNetwork net(3);
