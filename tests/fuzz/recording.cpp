@@ -107,8 +107,12 @@ Recording record(Mode mode) {
   mesh.hear(2, naming(DhcpType::decline, phone(2), address(12)).frame());
 
   // Router 0 lends, borrows and is a witness. The old router names the peers of a phone that it has lost.
-  for (uint8_t number = 0; number < kRouters; ++number)
-    mesh.hear(number, Dhcp{.type = DhcpType::discover, .from = phone(30 + number)}.frame());
+  for (uint8_t number = 0; number < kRouters; ++number) {
+    const Mac mac = phone(30 + number);
+    mesh.hear(number, Dhcp{.type = DhcpType::discover, .from = mac}.frame());
+    // An offer that stayed open might be of an address that the story needs.
+    mesh.hear(number, Dhcp{.type = DhcpType::release, .from = mac, .ciaddr = address(9)}.frame());
+  }
   for (const uint8_t router : {4, 0}) {
     const Mac mac = phone(3);
     mesh.apply(router, {.kind = Step::Kind::station, .bytes = {mac.bytes.begin(), mac.bytes.end()}});
@@ -141,7 +145,8 @@ Recording record(Mode mode) {
   }
   mesh.link(0, 3, true);  // a new link, since the old one's session would just go on
   mesh.run_until(0, [](const Router& router) { return !router.conflicts().empty(); });
-  mesh.hear(0, request(20, 20));  // the loser's lease ends with its NAK
+  // Either may have lost, and its lease ends with its NAK.
+  for (const uint16_t number : {20, 21}) mesh.hear(0, request(number, 20));
   mesh.run_until(0, [](const Router& router) {
     return std::ranges::any_of(router.conflicts(), &ConflictView::settled);
   });
