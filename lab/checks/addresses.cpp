@@ -17,13 +17,8 @@ constexpr Duration kLookInterval = 500ms;
 // A router that does not know the lease may have set its address aside for another phone's DISCOVER.
 bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
   const auto open = [&](const Bid& bid) {
-    if (bid.sight->address != Ipv4{} || bid.t > due) return false;
-    const RouterIndex borrower = bid.sight->router;
-    if (inquiry.timeline.steady(borrower, request.router, request.t, due))
-      return request.t - kOfferLife < bid.t;
-    // Only that router can say that the offer was not taken up.
-    return request.t - kLoan < bid.t && (inquiry.timeline.together(borrower, request.router, bid.t, bid.t) ||
-                                         inquiry.timeline.together(borrower, request.router, due, due));
+    return bid.sight->address == Ipv4{} && request.t - kOfferLife < bid.t && bid.t <= due &&
+           inquiry.timeline.together(bid.sight->router, request.router, request.t, request.t);
   };
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
     if (phone != hold.phone && std::ranges::any_of(inquiry.ledger.bids(phone), open))

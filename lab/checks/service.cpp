@@ -15,6 +15,7 @@ constexpr ptrdiff_t kDeclines = 3;
 // An exchange that takes longer may have left an address with a router whose answer was lost. Silence is no
 // consent, so that router keeps it aside for minutes unless it can ask the borrower.
 constexpr Duration kPrompt = 1s;
+constexpr Duration kLoan = 4min;
 // A declined address is out of use for as long as its claim would have run and rested.
 constexpr Duration kQuarantineMargin = 12s;
 

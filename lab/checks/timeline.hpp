@@ -17,7 +17,6 @@ inline constexpr Duration kMergeLimit = 10s;
 inline constexpr Duration kLoopLimit = 1s;
 inline constexpr Duration kServeLimit = 10s;
 inline constexpr Duration kLongPause = 5s;
-inline constexpr Duration kLoan = 4min;  // an address stays set aside if its borrower cannot be asked
 inline constexpr size_t kQuorum = 10;
 
 // A link began or ceased to be usable, or its qualities changed. A router's fault is one for each of its

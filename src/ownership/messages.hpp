@@ -39,7 +39,7 @@ struct Loan {
     later,    // it is not ready
     refused,  // the address is taken, or it has none
     backed,   // `stamp` may be the claim's generation
-    lent,     // it only stands in for the owner, and the phone chose the address: generation 0
+    lent,     // the phone chose the address, whose owner or borrower is absent: generation 0
   };
 
   static constexpr Topic kTopic = Topic::loan;

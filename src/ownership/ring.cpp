@@ -67,6 +67,11 @@ std::optional<size_t> Ring::find(RouterId id) const {
   return std::nullopt;
 }
 
+bool Ring::absent(uint32_t hardware, Time now) const {
+  const auto seats = seats_of(hardware);
+  return !seats.empty() && seats[0].absent(now);
+}
+
 bool Ring::just_back(RouterId id, Time now) const {
   const auto index = find(id);
   return index && seats_[*index].back > now - kAbsentAfter;

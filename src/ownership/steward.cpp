@@ -62,21 +62,30 @@ void Steward::on_message(Environment& env, RouterId /*from*/, const Unused& unus
   end_loans(env, [&](const Lent& lent) { return reservation_of(lent.claim) == unused.loan; });
 }
 
-bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone, Stamp since) const {
+template <typename Counts>
+bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone, Counts counts) const {
   return env.keeps(Safeguard::reservation) && std::ranges::any_of(loans_, [&](const Lent& lent) {
-           return lent.claim.address == address && lent.claim.phone != phone && lent.claim.renewed >= since &&
-                  lent.claim.until > env.now();
+           const Claim& loan = lent.claim;
+           return loan.address == address && loan.phone != phone && loan.until > env.now() && counts(loan);
          });
 }
 
+bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone) const {
+  return reserved(env, address, phone, [](const Claim& /*loan*/) { return true; });
+}
+
+// A loan that a split has left behind must not hold up a phone that the far side has served. If the loan is
+// used, there are two leases whatever this steward says.
 bool Steward::may_lend(const Environment& env, Ipv4 address, const Borrow& borrow) const {
   const Mac phone = borrow.phone;
   const table::Standing standing = env.standing(phone, address);
-  // A loan that a split left behind must not hold up a phone that the far side has served. If that loan is
-  // used, there are two leases whatever this steward says.
-  if (standing.wins()) return borrow.in_use || !reserved(env, address, phone, standing.own->renewed);
-  return !reserved(env, address, phone) &&
-         (borrow.in_use ? may_keep(env, address, phone) : vacant(env, address, phone));
+  const auto later = [&](const Claim& loan) { return loan.renewed >= standing.own->renewed; };
+  const auto this_side = [&](const Claim& loan) {
+    return !env.ring().absent(reservation_of(loan).borrower, env.now());
+  };
+  if (standing.wins()) return borrow.in_use || !reserved(env, address, phone, later);
+  if (borrow.in_use) return !reserved(env, address, phone, this_side) && may_keep(env, address, phone);
+  return !reserved(env, address, phone) && vacant(env, address, phone);
 }
 
 std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade grade) const {
@@ -108,6 +117,7 @@ void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) 
     return env.send(from, Loan{borrow.ticket, Loan::Verdict::later});
   Loan refusal{borrow.ticket, Loan::Verdict::refused};
   if (borrow.address) {
+    if (reserved(env, *borrow.address, borrow.phone)) recall_a_loan(env, borrow.address);
     if (may_lend(env, *borrow.address, borrow)) return lend(env, from, borrow, *borrow.address);
   } else {
     // Routers may remember different absent seats, and so grade an address differently.
@@ -118,7 +128,7 @@ void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) 
     }
   }
   env.send(from, refusal);
-  if (borrow.address || (refusal.left == Grade::none && tight(env))) recall_a_loan(env, borrow.address);
+  if (!borrow.address && refusal.left == Grade::none && tight(env)) recall_a_loan(env, std::nullopt);
 }
 
 // One for each refusal, so that a crowd at a full pool only doubles its traffic.
@@ -151,8 +161,9 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
     return lent.claim.address == address && lent.verdict == Loan::Verdict::backed &&
            lent.claim.phone == borrow.phone;
   };
-  const bool backed = !borrow.address || env.ring().owner(address) == env.self() ||
-                      std::ranges::any_of(loans_, offered) || !env.keeps(Safeguard::generation_zero);
+  const bool sure = env.ring().owner(address) == env.self() && !reserved(env, address, borrow.phone);
+  const bool backed = !borrow.address || sure || std::ranges::any_of(loans_, offered) ||
+                      !env.keeps(Safeguard::generation_zero);
   const Lent& lent = loans_.emplace_back(
       Lent{.claim = loan_of(env, {address, borrow.phone, borrow.nonce, stamp, to.hardware()}),
            .borrower = to,

@@ -50,7 +50,10 @@ class Steward {
     auto fields() { return std::tie(to, offset); }
   };
 
-  bool reserved(const Environment& env, Ipv4 address, Mac phone, Stamp since = 0) const;
+  // For another phone.
+  bool reserved(const Environment& env, Ipv4 address, Mac phone) const;
+  template <typename Counts>
+  bool reserved(const Environment& env, Ipv4 address, Mac phone, Counts counts) const;
   bool may_lend(const Environment& env, Ipv4 address, const Borrow& borrow) const;
   std::optional<Ipv4> draw(Environment& env, const Borrow& borrow, Grade grade) const;
   void recall_a_loan(Environment& env, std::optional<Ipv4> address) const;

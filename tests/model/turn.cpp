@@ -123,6 +123,7 @@ void Turn::note_loan(const Loan& loan) {
 void Turn::send(RouterId to, const ownership::Message& message) {
   const auto* loan = std::get_if<Loan>(&message);
   if (loan != nullptr && loan->verdict >= Loan::Verdict::backed && borrow) note_loan(*loan);
+  if (loan != nullptr && loan->verdict == Loan::Verdict::lent) world_.history.stand_in_lent = true;
   if (std::holds_alternative<ownership::Recall>(message)) {
     if (world_.left.recalls == 0) return;
     --world_.left.recalls;

@@ -30,6 +30,21 @@ TEST_F(Steward, ARapidCommitThatHasWaitedMakesNoClaimUntilThePhoneAsksAgain) {
   EXPECT_EQ(posts[0].router->leases(asker.mac).size(), 1);
 }
 
+TEST_F(Steward, AnOfferBeyondACutDoesNotHoldUpAPhoneThatUsesTheAddress) {
+  // Some of these are borrowed from the routers beyond.
+  constexpr uint16_t kOffers = 8;
+  const auto wished = [](uint16_t number) { return address(7 + 8000 * number); };
+  for (uint16_t number = 0; number < kOffers; ++number) {
+    const Phone& gone = stranger(1 + number, wished(number));
+    send(gone, naming(DhcpType::discover, gone.mac, gone.address).frame());
+  }
+  run(1s);
+  cut(0);
+  run(3s);
+  for (uint16_t number = 0; number < kOffers; ++number)
+    EXPECT_EQ(join(11 + number, wished(number), 1).acks, 1);
+}
+
 TEST_F(Steward, AnOfferThatAPowerCutLeftOpenIsRecalled) {
   // At least two of these routers borrow from another.
   for (uint16_t at = 0; at < 3; ++at) {
