@@ -78,8 +78,9 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
   const auto left = lender_ ? left_.find(*lender_) : left_.end();
   const bool empty = left != left_.end() && left->second > grade_;
   if (lender_ && !borrow_.address && !among(passed_, *lender_) && !empty) return ask(lender_);
-  if (!env.keeps(Safeguard::absent_last) && env.ring().stood_in_for_by(env.self(), env.now()).size > 0)
-    grade_ = Grade::absent;
+  const bool stands_in = env.ring().stood_in_for_by(env.self(), env.now()).size > 0;
+  // From the best grade each time, since a merge or an ending may have brought some. Refusals are remembered.
+  grade_ = stands_in && !env.keeps(Safeguard::absent_last) ? Grade::absent : Grade::unused;
   for (;; grade_ = static_cast<Grade>(static_cast<int>(grade_) + 1)) {
     if (grade_ == Grade::unused && left_.size() >= kMostRefusals) continue;
     if (!among(passed_, env.self()) && ask(choose(env, wanted.phone, {env.self()}))) return true;
@@ -95,7 +96,6 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
     if (choose(env, wanted.phone, passed_)) return wait(false);
     if (grade_ == Grade::absent) break;
   }
-  grade_ = Grade::unused;
   give_back(env);
   return wait(env.ring().settled(env.now()));
 }
