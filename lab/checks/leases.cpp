@@ -25,15 +25,13 @@ void check_origins(Inquiry& inquiry, Ipv4 address) {
     // A run that starts from an earlier one's disks has not seen the requests behind those.
     if (first == nullptr || ledger.cloned(phone, first->t) || inquiry.record.survival.leases > 0) continue;
     const auto asks = [&](const Bid& bid) { return bid.t <= first->t && may_be_for(inquiry, bid, address); };
-    // A phone does not solicit when its prefix is withdrawn, so a loser's neighbour discovery stands for
-    // that.
-    const auto lost = [&](const TableEvent& event) {
+    // A loser solicits while its lease still runs, or its neighbour discovery stands for that.
+    const auto named = [&](const TableEvent& event) {
       return event.kind == EventKind::conflict && event.router == first->router && event.other == phone &&
-             event.t <= first->t && first->t < event.t + inquiry.timeline.serve_limit();
+             std::chrono::abs(first->t - event.t) < inquiry.timeline.serve_limit();
     };
-    if (std::ranges::any_of(ledger.bids(phone), asks) ||
-        (inquiry.scenario.ipv6 && std::ranges::any_of(inquiry.record.table_events, lost)))
-      continue;
+    const bool lost = inquiry.scenario.ipv6 && std::ranges::any_of(inquiry.record.table_events, named);
+    if (lost || std::ranges::any_of(ledger.bids(phone), asks)) continue;
     inquiry.violate(Check::lease_saved, first->t, "{} wrote a claim on {} that {} never asked for",
                     inquiry.router(first->router), to_string(address), inquiry.phone(phone));
   }
