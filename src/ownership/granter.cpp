@@ -154,8 +154,9 @@ void Granter::on_message(Environment& env, RouterId from, const Recall& recall) 
     return record.phone == loan.phone && record.renewed >= loan.stamp &&
            (record.nonce == loan.nonce || !record.ended());
   };
-  const bool used = busy(loan.phone) || env.saving(loan.address) ||
-                    std::ranges::any_of(env.claims_at(loan.address), follows);
+  const auto open = exchanges_.find(loan.phone);
+  const bool used = (open != exchanges_.end() && open->second.borrower.may_use(loan.nonce)) ||
+                    env.saving(loan.address) || std::ranges::any_of(env.claims_at(loan.address), follows);
   if (!used || !env.keeps(Safeguard::unused_only)) env.send(from, Unused{loan});
 }
 

@@ -68,12 +68,11 @@ struct Introduce {
 // An address that is set aside until the table has a record of that phone and nonce, with that stamp or
 // later.
 struct Reservation {
-  static constexpr uint32_t kNoBorrower = 1 << 24;
   Ipv4 address;
   Mac phone;
   uint16_t nonce = 0;
   Stamp stamp = 0;
-  uint32_t borrower = kNoBorrower;  // its hardware address
+  uint32_t borrower = 0;  // the hardware address of a router that has the claim, if there is one
   auto fields() { return std::tie(address, phone, nonce, stamp, borrower); }
   bool operator==(const Reservation&) const = default;
 };

@@ -27,14 +27,16 @@ void Ring::insert(const Seat& seat) {
 
 bool Ring::on_route(RouterId id, bool in_reach, Time now) {
   if (find(id).has_value() == in_reach) return false;
-  const bool back = std::ranges::any_of(seats_of(id.hardware()),
-                                        [&](const Seat& seat) { return seat.id == id && seat.absent(now); });
+  const bool back = absent(id.hardware(), now);
+  // One that has restarted meanwhile introduces itself, and cannot answer yet.
+  const bool ran_on = back && (seats_of(id.hardware())[0].id == id ||
+                               seats_of(id.hardware())[0].id == RouterId::first_of(id.hardware()));
   std::erase_if(seats_, [&](const Seat& seat) {
     return seat.id == id || (seat.id.hardware() == id.hardware() && !seat.in_reach());
   });
   if (in_reach || seats_of(id.hardware()).empty())
     insert({point_of(id.hardware()), id, in_reach ? kNever : now, back ? now : Time::min()});
-  return back;
+  return ran_on;
 }
 
 bool Ring::remember(uint32_t hardware, Time now) {

@@ -28,7 +28,7 @@ class Ring {
 
   Ring(Ipv4 first, uint32_t size, RouterId self);
 
-  // True if that run of the router is back from being absent.
+  // True if the router is back from being absent, and may have been running meanwhile.
   bool on_route(RouterId id, bool in_reach, Time now);
   // For a router that is known to exist. False if it has a seat already.
   bool remember(uint32_t hardware, Time now);

@@ -33,11 +33,11 @@ Claim loan_of(const Environment& env, const Reservation& reservation) {
           .nonce = reservation.nonce};
 }
 
-Reservation reservation_of(const Claim& record) {
-  const bool lent = record.state == Claim::State::lent;
-  return {record.address, record.phone, record.nonce, record.renewed,
-          lent ? record.ended_at : Reservation::kNoBorrower};
+Reservation reservation_of(const Claim& record, uint32_t borrower) {
+  return {record.address, record.phone, record.nonce, record.renewed, borrower};
 }
+
+Reservation reservation_of(const Claim& loan) { return reservation_of(loan, loan.ended_at); }
 
 }  // namespace
 
@@ -234,14 +234,15 @@ void Steward::on_message(Environment& env, RouterId from, const Introduce& intro
   uint32_t offset = introduce.offset;
   for (; offset < arc.size && welcome.reserved.size() < kPage; ++offset) {
     const Ipv4 address = ring.at(arc, offset);
-    const auto add = [&](const Claim& claim) {
-      if (welcome.reserved.size() < kPage + kPage / 4) welcome.reserved.push_back(reservation_of(claim));
+    const auto add = [&](const Reservation& reservation) {
+      if (welcome.reserved.size() < kPage + kPage / 4) welcome.reserved.push_back(reservation);
     };
     // An older claim has reached the newcomer by the flood.
     const auto winner = table::winner(env.claims_at(address), env.now());
-    if (winner && env.since(winner->renewed) < kLongestTransit) add(*winner);
+    if (winner && env.since(winner->renewed) < kLongestTransit)
+      add(reservation_of(*winner, env.self().hardware()));
     for (const Lent& lent : loans_) {
-      if (lent.claim.address == address && lent.claim.until > env.now()) add(lent.claim);
+      if (lent.claim.address == address && lent.claim.until > env.now()) add(reservation_of(lent.claim));
     }
   }
   if (offset < arc.size) welcome.next = offset;
