@@ -87,7 +87,7 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
     std::vector<RouterId> others = env.nearest_first();
     // One that is just back may not have heard yet of the router that stood in for it.
     for (const RouterId router : others) {
-      if (tight(env) && env.ring().just_back(router, env.now()) && !among(passed_, router))
+      if (small(env) && env.ring().just_back(router, env.now()) && !among(passed_, router))
         passed_.push_back(router);
     }
     std::erase_if(others, [&](RouterId router) { return among(passed_, router); });

@@ -195,9 +195,9 @@ void Steward::on_paused(Environment& env) {
   env.wake(std::nullopt, kLongestRetry);
 }
 
-// Only in a tight pool is a stand-in likely to have drawn the very address that is drawn here next.
+// In a large district every router would ask at once, and the answers would fill the link that has healed.
 void Steward::on_rejoined(Environment& env, RouterId other) {
-  if (!tight(env) || std::ranges::count(env.ring().predecessors(env.self(), kPredecessors), other) == 0)
+  if (!small(env) || std::ranges::count(env.ring().predecessors(env.self(), kPredecessors), other) == 0)
     return;
   open_ = repeated_ = false;
   std::erase_if(introductions_, [&](const Introduction& each) { return each.to == other; });

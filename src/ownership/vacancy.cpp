@@ -2,10 +2,11 @@
 
 namespace tidemesh::ownership {
 
-bool tight(const Environment& env) {
-  constexpr size_t kHeadroom = 4096;
-  return 2 * (env.records() + kHeadroom) > env.settings().pool.size();
-}
+constexpr size_t kHeadroom = 4096;
+
+bool small(const Environment& env) { return env.settings().pool.size() <= kHeadroom; }
+
+bool tight(const Environment& env) { return 2 * (env.records() + kHeadroom) > env.settings().pool.size(); }
 
 bool may_keep(const Environment& env, Ipv4 address, Mac phone) {
   // Only in a tight pool is the steward told when a phone that has released its lease asks for it again.

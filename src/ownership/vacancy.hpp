@@ -5,6 +5,8 @@
 // Which addresses the table shows to be free. A steward also knows what it has lent.
 namespace tidemesh::ownership {
 
+// Two routers that draw from one arc are likely to draw the same address.
+bool small(const Environment& env);
 // The pool is so small or so full that a released address may soon go to another phone.
 bool tight(const Environment& env);
 
