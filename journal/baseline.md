@@ -17,7 +17,7 @@ The first try was at 120 routers, on a 32-core AMD EPYC virtual machine, on the 
 The limit of 170 s was the benchmark's own. On 8 cores the baseline did finish seed 101, in 133 s, with a p99 of 87 ms
 and a share of 23%. But its warm-up ended with routers unready or residents unserved, so the run failed.
 
-The comparison was therefore made at 60 routers, and is in [docs/comparison.md](../docs/comparison.md#against-the-baseline).
+The comparison was therefore made at 60 routers, and is [summed up below](#against-020).
 Its daemon lacks fields that later ones report, so the lab must allow for that: for a while after 907f547 it could not read the baseline's tables.
 Three anchored runs (seeds 101 and 102 above, and 102 at 60 routers) failed `tables_equal`, on renewals made as the
 tables were read. That was the check's fault, and was fixed by 06ebceb.

@@ -64,7 +64,7 @@ Duration next_packet(const Inquiry& inquiry, PhoneIndex phone, Duration t) {
   return first;
 }
 
-// It greeted the gateway between two daemons, or greeted one that left nothing to the next.
+// The phone greeted the gateway between two daemons, or greeted one that left nothing to the next.
 bool greeting_lost(const Inquiry& inquiry, const Stay& stay, const Spell& spell, Duration greeted) {
   return greeted < spell.latest && (!inquiry.record.graceful || greeted >= spell.earliest ||
                                     inquiry.timeline.running_from(stay.router, greeted) == spell.booted);

@@ -28,7 +28,7 @@ void Advertiser::on_frame(const Frame& frame) {
   const auto held = authority_.hosted(mac);
   const auto use = authority_.use(mac);
   const auto known = phones_.find(mac);
-  // It has come back with a prefix from elsewhere.
+  // The phone has come back with a prefix from elsewhere.
   if (known != phones_.end() && frame.how == Sighting::arrival && frame.address && !barred)
     known->second.wanted_until = Time::min();
   // Only neighbour discovery stands for DHCP.

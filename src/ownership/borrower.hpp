@@ -18,7 +18,7 @@ class Borrower {
   bool put_off() const { return put_off_; }
   // That address, or any, has been asked for since the last timeout.
   bool waiting_for(std::optional<Ipv4> address) const { return waiting_ && borrow_.address == address; }
-  // It has a loan with that nonce, or has asked for one.
+  // The borrower has a loan with that nonce, or has asked for one.
   bool may_use(uint16_t nonce) const { return lender_ && borrow_.nonce == nonce; }
   bool awaits(RouterId from, Ticket ticket) const {
     return lender_ == from && borrow_.ticket == ticket && !loan_;

@@ -41,7 +41,7 @@ class Ring {
 
   bool in_reach(RouterId id) const { return find(id).has_value(); }
   bool absent(uint32_t hardware, Time now) const;
-  // It was absent, and has been in reach again for less than kAbsentAfter.
+  // The router was absent, and has been in reach again for less than kAbsentAfter.
   bool just_back(RouterId id, Time now) const;
   // The router in reach that has that hardware address, unless there are several.
   std::optional<RouterId> running(uint32_t hardware) const;

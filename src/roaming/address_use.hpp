@@ -35,7 +35,7 @@ class AddressUse {
   void note_alternative(Ipv4 lease);
 
   bool ipv6_only() const { return ipv6_ && !ipv4_; }
-  // It has said that it has no address, so it takes no route from a clone.
+  // The phone has said that it has no address, so it takes no route from a clone.
   bool unconfigured() const { return unconfigured_; }
   // Since it associated, it has sent from an address that it was not barred from.
   bool answered() const { return answered_; }

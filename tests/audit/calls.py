@@ -106,7 +106,7 @@ class Calls:
             try:
                 line.unanswered += word[:line.end.send(word)]
             except BlockingIOError:
-                pass  # It is still connecting.
+                pass  # The socket is still connecting.
             except OSError as error:
                 self._hang_up(port, str(error))
                 continue

@@ -190,7 +190,7 @@ class Crowd:
         self.loop.after(self.random.uniform(*(0.06, 1) if hurried else phone.stays_s), move)
 
     def _depart(self, phone: Phone, politely: bool = True) -> None:
-        if phone.router < 0:  # It has just been thrown off, and will be back.
+        if phone.router < 0:  # The phone has just been thrown off, and will be back.
             self.loop.after(0.5, lambda: self._depart(phone, politely))
             return
         if phone.bound and politely:

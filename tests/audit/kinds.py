@@ -91,7 +91,7 @@ class Ipv6Only(DualStack):
         self.send(discovery.solicit_gateway(self.number, discovery.ipv6_of(self.address)))
 
     def release(self) -> None:
-        """It has no way to."""
+        """IPv6 has no way to."""
 
     def _on_advert(self, advert: Advert) -> None:
         super()._on_advert(advert)

@@ -34,7 +34,7 @@ def _listen(listener: socket.socket, kind: int, port_at: int) -> None:
 
 
 class Tracer:
-    """It forks, so it must be made before any thread."""
+    """A tracer forks, so it must be made before any thread."""
 
     def __init__(self, routers: list[Router], now: Clock) -> None:
         self._now = now

@@ -117,7 +117,7 @@ class Inquiry:
                     and old.t <= seen and t < old.until + MERGE_S]
         # Its router has started since, and so has no sighting to show.
         tied = seen < woke + FLIGHT_S and any(woke < old.until for old in listings)
-        # It was heard on both sides of a split within a second, which their logical clocks cannot order.
+        # The phone was heard on both sides of a split within a second, which their clocks cannot order.
         close = any(old.router not in fragment and any(seen - 1 < sight.t <= old.t and sight.saw != "left"
                                                        for sight in self.holds.sights[hold.phone])
                     for old in listings)
