@@ -200,6 +200,7 @@ void Routes::set_next_hop(Anchor anchor, std::optional<NeighbourId> via) {
   route.resumes_trail = via && via == route.trail;
   route.trail = via ? std::nullopt : route.via;
   route.trail_broken = false;
+  route.repaired |= searches_.contains(anchor) || from_next_hop_.contains(anchor);
   route.via = via;
   listener_.on_next_hop_changed(anchor);
   if (via && installing_) context_.host.forwarding().route_anchor(anchor, speaker_.next_hop(*via));
@@ -251,6 +252,7 @@ void Routes::advertise(Anchor anchor) {
   }
   const Distance actual{offers.of(anchor).seqno, static_cast<uint16_t>(offers.metric(anchor))};
   Distance distance = route.distance;
+  route.repaired &= actual.seqno == distance.seqno;
   if (distance.retraction() || actual.seqno != distance.seqno ||
       worth_saying(distance.metric, actual.metric, !settled(anchor))) {
     distance = actual;
@@ -368,7 +370,8 @@ bool Routes::settled(Anchor anchor) const {
 std::vector<Anchor> Routes::nearest(size_t count) const {
   std::vector<std::pair<uint32_t, Anchor>> ranked;
   for (Anchor anchor = 1; anchor < end(); ++anchor) {
-    if (routes_[anchor].via) ranked.emplace_back(metric(anchor), anchor);
+    const Route& route = routes_[anchor];
+    if (route.via) ranked.emplace_back(metric(anchor) + (route.repaired ? babel::kInfinity : 0), anchor);
   }
   std::vector<Anchor> found(std::min(count, ranked.size()));
   std::ranges::partial_sort(ranked, ranked.begin() + found.size());

@@ -79,6 +79,7 @@ class Routes {
     std::optional<NeighbourId> trail;  // the last next hop, while packets still go there
     bool trail_broken = false;         // its link has failed since
     bool resumes_trail = false;
+    bool repaired = false;  // in this seqno, so its metric may be far below the true one
     bool advertised = false;
     bool in_review = false;
   };

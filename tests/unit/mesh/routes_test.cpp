@@ -54,6 +54,17 @@ TEST(Routes, NameTheNearestFirst) {
   EXPECT_EQ(mesh.nearest(100).size(), 5);
 }
 
+TEST(Routes, DoNotNameARouterBeyondACutAmongTheNearest) {
+  MeshNetwork net(30);
+  net.ring();
+  net.run(5s);
+  net.cut(0, 29);
+  net.run(3s);
+  ASSERT_TRUE(net.connected());
+  const std::vector<Anchor> nearest = net[0].mesh.nearest(9);
+  for (size_t i = 0; i < 9; ++i) EXPECT_EQ(net[0].mesh.id_of(nearest.at(i)), net.context(i + 1).id);
+}
+
 TEST(Routes, SpanOneHundredAndFortyPoorHops) {
   MeshNetwork net(141);
   net.line({.loss = 0.3});
