@@ -92,7 +92,8 @@ void check_ending(Inquiry& inquiry, const Hold& hold) {
   if (!inquiry.belongs(hold.address, ending.router) || ending.t + kRounding >= expiry_of(*hold.acks.back()))
     return;
   if (ending.saw == Saw::ack && discovered_anew(inquiry, hold, ending)) return;
-  if (beaten(inquiry, hold, ending.router, ending.asked, ending.t)) return;
+  if (beaten(inquiry, hold, ending.router, ending.asked, ending.t) || quarantined(inquiry, hold, ending))
+    return;
   inquiry.violate(Check::address_kept, ending.t,
                   "{} was {} by {}, with its lease running until t={:.0f} and no claim that may beat it",
                   inquiry.lease(hold),

@@ -225,6 +225,9 @@ void Granter::advance(Environment& env, Exchange& exchange) {
     exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
   if (standing.barred()) return refuse(env, exchange, standing);
+  // Something was using a declined address, and only a phone that renews it can be that.
+  if (request.kind == Kind::init_reboot && !standing.own && declined(env, *address))
+    return refuse(env, exchange, standing);
   if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
 
   const bool firm = renews_firm(env, request, standing);
@@ -249,14 +252,11 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
     address.reset();
   }
   if (exchange.borrower.waiting_for(address)) return;
-  // Something was using a declined address, and only a phone that renews it can be that.
-  const bool in_use =
-      request.kind == Kind::renewing || (request.kind == Kind::init_reboot && !declined(env, *address));
   const Borrow wanted{.ticket = ++next_ticket_,
                       .phone = request.phone,
                       .nonce = nonce_for(env, request, own),
                       .address = address,
-                      .in_use = in_use};
+                      .in_use = !request.has_no_lease()};
   if (address) return exchange.borrower.ask_steward(env, wanted);
   if (env.now() < full_until_) return env.wake(request.phone, full_until_ - env.now());
   if (exchange.borrower.ask_anyone(env, wanted)) return;

@@ -79,9 +79,11 @@ bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone) const {
 bool Steward::may_lend(const Environment& env, Ipv4 address, const Borrow& borrow) const {
   const Mac phone = borrow.phone;
   const table::Standing standing = env.standing(phone, address);
-  const auto later = [&](const Claim& loan) { return loan.renewed >= standing.own->renewed; };
   const auto this_side = [&](const Claim& loan) {
     return !env.ring().absent(reservation_of(loan).borrower, env.now());
+  };
+  const auto later = [&](const Claim& loan) {
+    return loan.renewed >= standing.own->renewed && this_side(loan);
   };
   if (standing.wins()) return borrow.in_use || !reserved(env, address, phone, later);
   if (borrow.in_use) return !reserved(env, address, phone, this_side) && may_keep(env, address, phone);
