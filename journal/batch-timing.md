@@ -117,6 +117,30 @@ of 25. They do slow the flood, but they are not the cause. One run each, on b1c8
 
 0.2.0 holds on both seeds, with 0 and 1 roams over 2 s, though its hard handovers are slower: 1.3 and 2.2 s at p99, against 0.33 and 1.5 s.
 
-A trace of seed 902 at 3fc9572, where 30 break, shows the place. A phone roams to router 856 at 25.3 s, just after the cut. About 540 routers have its location by 25.9 s. Another 35, behind
-router 85, get it at 28.4 s. Router 85 loses a neighbour at 25.3 s, moves 160 routes to router 89 at 26.1 s, and changes no route after 27.2 s, while other locations flow through it all along. So it is
-not waiting for a route. The next place to look is how long it takes to pull what it missed in those routers' logs from its new next hop.
+A trace of seed 902 showed 35 routers behind router 85 getting a location 3 s late. The second guess was that 85 was slow to pull what it had missed from its new next hop.
+That was wrong too: 85 had the location on time, and did not send it. There were three causes.
+
+**A rooftop that overdrew its budget.** Router 85 has 14 neighbours. An urgent batch goes to each by unicast, and 14 copies of a full one took 204 ms of the radio's budget.
+After the cut it sent five batches a second for 2.6 s, every one full of route changes, which go before news. 0.2.0 had no budget for the radio. A batch is now copied only
+if the budget covers it, and is multicast otherwise (20e2a85). Seed 902 then held.
+
+**Lazy locations.** The first guess was a cause after all, on seed 1011. A phone's old router could not turn its packets, so they waited for the flood, which took 2.2 s.
+Laziness also saves less than we thought at this size, where payload outweighs headers. These are the mean router's figures in `ferry --seed 902`, from 15 to 30 s:
+
+| Lazy news goes every | Batches a second | Its own frames' share of a 6 Mbit/s channel | Wake-ups a second | Lease known, max |
+|---|---|---|---|---|
+| 100 ms | 11.2 | 1.79% | 52.5 | 2.36 s |
+| 75 ms | 14.0 | 1.85% | 54.4 | 1.98 s |
+| 50 ms | 19.7 | 2.04% | 60.4 | 1.37 s |
+
+| Cure | `storm --seed 1011` | Lease known, max: seeds 1011, 903 |
+|---|---|---|
+| None | broken once | 2.38, 2.20 s |
+| A location is not lazy if its old router is out of reach (aff5642) | held | 1.72, 2.43 s |
+| **The lazy interval follows the district's span, like the other (98046ee)** | held | 1.26, 1.24 s |
+
+The second needs no flag, and also covers a handover that is lost. A district of up to 27 hops keeps the whole saving.
+
+**A link that the lab overfilled.** In seed 903 the storm leaves one link, which loses 30%, as the only way to 391 routers. For 2 s the probes from one uplink offer it twice what it
+carries. We first blamed the queue, for shutting out light flows; a count showed that it dropped only 3 to 8% of their packets. The phones in question had two series of probes each, and lost half of both.
+Now and then the thin series lost six in a row, and the check called that an outage, while the other was arriving ten times a second. The check now looks at both (18a6e1e).

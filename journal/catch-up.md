@@ -221,3 +221,39 @@ Pulling grants first at a start would shorten those by about a quarter, by our e
 
 `merge_route_flaps` counts any path that moves off healthy links within 10 s of a merge, and on a day the merge is not why. In four
 sparse days there were 14 such moves in the 194 s after merges, and 46 in the other 94 s.
+
+## Toward a merge in 3 s
+
+The runs are `generate split --seed 902 --cut-seconds 30`, with only the first 6,000 residents. All 15,000 new leases stay, and the time barely changes. A trace of the healed link
+and of every pull gave three parts:
+
+| Part | Takes | Why |
+|---|---|---|
+| Rows | 1.1 s | 23 kB of pages share the link with about 120 urgent batches a second, as the routes come back. |
+| Grants across the healed link | 1.2 s | 75 kB, at the 45% of the link that catch-up may use |
+| From there to the last router | 2 s | 32 hops at 45 ms, and a rooftop on the way took over a second more |
+
+| Design | Owners agree | Tables equal |
+|---|---|---|
+| Pulls at every hop | 4.3 s | 6.3 s |
+| No locations are pulled until all rows have come | 4.5 s | 6.0 s |
+| The same, and a router serves its neighbours in turn, grants first (9df7137) | 5.2 s | 8.5 s |
+| Pulled grants are announced in urgent batches | 4.0 s | 5.8 s |
+| Grants are multicast by every router | 4.3 s | 6.2 s |
+| Grants are multicast, but not by the routers at the healed link (e77697a) | 3.5 s | 5.8 s |
+| The same in urgent batches | 3.6 s | 5.7 s |
+| Pulls at every hop, with no radio budget to speak of | 4.0 s | 5.0 s |
+| **Multicast, with no radio budget to speak of** | 3.6 s | 4.6 s |
+
+These are single runs, and two of one design differed by up to 0.4 s. The last two rows raised the whole budget eightfold; 317f9f4 lifts it for catch-up alone.
+
+- Multicast lost in the first comparison above because it sent the backlog back across the healed link. One hop further on it cannot, and one copy serves all of a rooftop's neighbours.
+  With `--heal-links 50 --split-share 0.8` it took 2.2 s against 3.1, and the busiest link 27% against 26.
+- Serving in turn made things worse, because it gave the healed link a ninth of its router's radio budget. With 2,500 routers that budget stalled one direction for 4 s even without turns.
+- **The target is missed.** The bytes alone need 1.7 s of the healed link, and plain news needs 1.1 s to cross one half. It would take a larger share of that link, or rows that are fetched as a difference.
+
+### A merge in a tight pool
+
+`split --routers 2500 --phones 125000 --cut-seconds 30 --seed 1032` collapsed: 97% of a link went to control, and owners agreed after 33 s. We suspected the new multicast, but it was worse without.
+A count by type showed 200 kB a second of routed messages at each end of the healed link, and hardly a pull. 156,000 leases make a /14 pool tight, and there every
+steward asks for its arc back after a merge.

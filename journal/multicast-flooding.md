@@ -91,3 +91,21 @@ now carries it (43faf9d). News with no grant in it also goes half as often, and 
 
 Much of the gain goes to [checks on one-way traffic](failure-detection.md#watching-the-traffic-not-the-link). Both routers break `roam_reached` in that ferry,
 about 1,170 times each, for a reason that we have not traced.
+
+## Where the air goes at full size
+
+What the mean router sends in `ferry --seed 902` from 15 to 30 s, priced as on a 6 Mbit/s channel. A router hears about six others, so the target of 8% allows each about 1.1%.
+
+| | A second | Share of the air |
+|---|---|---|
+| News, once | 3.9 kB | 0.5% |
+| The last batch again | 2.7 kB | 0.4% |
+| Multicast frames' own costs; Hellos alone would need half | 19.5 frames | 0.6% |
+| Requests and repairs | 5.5 frames | 0.3% |
+| Everything else, by unicast | 8 frames | 0.3% |
+
+The flood is four fifths of it, and the target is missed. Batches half as often [save an eighth](batch-timing.md#a-pocket-that-heard-late), and break a promise. The news itself and
+the Hellos already take 0.8%, so no timing will do: fewer routers would have to relay. That was weighed again and not built. A router must have each location from its next hop, and must know
+that its other neighbours have it too, or every reroute would drop host routes.
+
+The busiest routers' air is mostly not the flood's. In `ferry --routers 200 --phones 6000 --channel-kbps 6000` the top twentieth sent 91 unicast frames a second, of which 44 were the pacer's echoes and 18 requests and repairs.

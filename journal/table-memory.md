@@ -113,3 +113,15 @@ prefetches of "Waiting less" may never have run. With `prefetch_memory()` (c2c0a
 
 Runs side by side differ by a few percent, so the profiles decided: the first took prefetching from 5.8% to 3.5%, and the second
 spent on decoding most of the 8 points that it saved. Skimming a batch is still a fifth of `churn`.
+
+## Decoding every neighbour's copy
+
+Callgrind counted the instructions under `Router::poll` and `on_mesh_packet`, in `ferry --routers 100 --phones 1500 --seconds 14 --seed 5`, warm-up included.
+
+| | Decoding runs | All of reading batches | The whole core |
+|---|---|---|---|
+| A call and two loads for each Rice code, and a MAC byte by byte | 1,009 M | 2,384 M | 7,359 M |
+| One load, inlined (984b2f8) | 762 M | 2,118 M | 7,095 M |
+
+Decoding was 14% of the core here, and 20% with 5,000 phones. A format that lets a reader skip old runs could save about two thirds of what is left, or 7% of the core.
+But most runs hold one record of 26 bits, so a length would add a fifth to the bytes, which are [the scarcer thing](multicast-flooding.md#where-the-air-goes-at-full-size). It was not built.

@@ -23,7 +23,7 @@ The wrong guess was that fewer requests would be enough. A rush starts 96 downlo
 Making the queues only when first needed also had a cost: a link's first burst went unshaped, and two system tests said so. So f2ef619 made them when the neighbour
 appears. Its one full-size run (85db57e) was far worse: links came up late, with 3.2 million packets challenged against 0.4, and routers served phones before the district had joined up.
 That made 2,175 duplicates, and broke every promise. The likely cause is that neighbours' MAC entries waited behind 1,200 root queues; the run also started twice as fast, so that is not proved.
-The queues are made when first needed again (2cea223). That run started nearly as fast, held every promise, and gave a p99 of 49 ms. The two tests fill the link first. **A router whose links come up slowly can still take itself for a whole district; that is open.**
+The queues are made when first needed again (2cea223). That run started nearly as fast, held every promise, and gave a p99 of 49 ms. The two tests fill the link first. A router now [waits for such links](first-start.md).
 
 The loop still waits up to 10 ms for the thread, so that a route is normally in the kernel before it is announced. Past that, a default route can lag what the router has
 said. The netlink back end has phones' routes in the kernel, so it keeps waiting. A pace is simply not sent while the thread is behind, which needs no queue and no rate limit.
