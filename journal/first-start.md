@@ -37,10 +37,10 @@ between 1 and 10 s. Each link is faulty until a random moment. Cells are duplica
 | Until then a link | The last works at | Before | With both signs (a4c1130) |
 |---|---|---|---|
 | Takes 1.5 s each way | 10 s | 646 | 0 |
-| Works one way | 10 s | 396 | 25 |
+| Works one way | 10 s | 396 | 22 |
 | Is silent | 10 s | 516 | 11 |
-| Takes 1.5 s each way | 20 s | 1,186 | 471 |
-| Is silent | 20 s | 1,125 | 992 |
+| Takes 1.5 s each way | 20 s | 1,186 | 239 |
+| Is silent | 20 s | 1,125 | 947 |
 
 The median router was ready after 8 to 10 s in the first four rows. With healthy links it is still 3.5 s. In the fourth row the links are up at 7 s, but routes
 then take 1.5 s a hop, and the 8 s run out. In the last, a third of the routers have heard nothing by 3.5 s. Every duplicate was settled as a conflict.
