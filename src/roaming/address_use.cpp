@@ -10,6 +10,7 @@ using table::Claim;
 // An address from an earlier visit says nothing against a lease that the phone has had since.
 void AddressUse::begin_visit(Time heard) {
   unconfigured_ = answered_ = ipv4_ = ipv6_ = false;
+  previous_.reset();
   const Addresses leases = won();
   if (!shown_ || leases.empty()) return;
   const Time renewed =
@@ -43,7 +44,7 @@ void AddressUse::on_granted(Ipv4 address) {
 
 void AddressUse::set(std::optional<Ipv4> address) {
   if ((address ? presumed() : shown_) != address) since_ = context_.now;
-  shown_ = address;
+  if (shown_ != address) previous_ = std::exchange(shown_, address);
   if (address) unconfigured_ = false;
   answered_ = address && (answered_ || !table_.standing(phone_, *address).barred());
 }
@@ -64,6 +65,11 @@ std::optional<Ipv4> AddressUse::presumed() const {
     if (record.live(context_.now) && (!latest || rank(record) > rank(*latest))) latest = record;
   }
   return latest ? std::optional(latest->address) : std::nullopt;
+}
+
+std::optional<Ipv4> AddressUse::fallback() const {
+  const bool taken = shown_ && table_.standing(phone_, *shown_).barred();
+  return taken && previous_ && table_.standing(phone_, *previous_).unclaimed() ? previous_ : std::nullopt;
 }
 
 Addresses AddressUse::won() const {

@@ -23,7 +23,9 @@ class AddressUse {
 
   // The last that it sent from or was given.
   std::optional<Ipv4> shown() const { return shown_; }
-  // That, or else the lease that was renewed last.
+  // The one before that, if the present one is taken and that one is free. Either may have been a stray.
+  std::optional<Ipv4> fallback() const;
+  // The one shown, or else the lease that was renewed last.
   std::optional<Ipv4> presumed() const;
   // The addresses that it wins. Those renewed last come first.
   Addresses won() const;
@@ -46,6 +48,7 @@ class AddressUse {
   const table::Table& table_;
   Mac phone_;
   std::optional<Ipv4> shown_;
+  std::optional<Ipv4> previous_;
   std::optional<Ipv4> alternative_;
   Time since_;
   bool unconfigured_ = false;

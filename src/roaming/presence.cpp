@@ -171,6 +171,8 @@ void Presence::probe_again(Mac phone, Duration interval) {
   // Linux would answer for a stray address as well.
   const bool in_doubt = !addresses.empty() && context_.now < station.use.since() + kAnswerWait;
   if (in_use && !in_doubt && std::ranges::count(addresses, *in_use) == 0) addresses.push_back(*in_use);
+  if (const auto fallback = station.use.fallback(); fallback && !routed_.contains({phone, *fallback}))
+    addresses.push_back(*fallback);
   for (const Ipv4 address : addresses) probe_once(phone, address);
   if (context_.now + interval <= station.probe_until)
     context_.after(station.probe, interval,

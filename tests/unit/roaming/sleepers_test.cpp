@@ -344,6 +344,17 @@ TEST_F(OnePhone, OneThatComesBackAskingIsNotThrownOffForTheAddressOfItsLastVisit
   EXPECT_TRUE(hosts(1, visitor));
 }
 
+TEST_F(OnePhone, AStrayPacketDoesNotHideAnAddressThatIsStillInDoubt) {
+  join(2, kOther, 1);
+  Phone& walker = stranger(2, address(9));
+  roam(walker, 2);
+  run(200ms);
+  send(walker, arp(1, walker.mac, kAddress, kGateway));
+  run(3s);
+  EXPECT_EQ(walker.thrown_off, 0);
+  EXPECT_TRUE(hosts(2, walker));
+}
+
 TEST_F(OnePhone, NorIsOneWhoseAddressWasTakenAfterItLeft) {
   Phone& visitor = stranger(2, kOther);
   roam(visitor, 1);
