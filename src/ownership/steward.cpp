@@ -39,6 +39,10 @@ Reservation reservation_of(const Claim& record, uint32_t borrower) {
 
 Reservation reservation_of(const Claim& loan) { return reservation_of(loan, loan.ended_at); }
 
+bool far_side(const Environment& env, const Claim& loan) {
+  return env.ring().absent(reservation_of(loan).borrower, env.now());
+}
+
 }  // namespace
 
 template <typename Over>
@@ -79,9 +83,7 @@ bool Steward::reserved(const Environment& env, Ipv4 address, Mac phone) const {
 bool Steward::may_lend(const Environment& env, Ipv4 address, const Borrow& borrow) const {
   const Mac phone = borrow.phone;
   const table::Standing standing = env.standing(phone, address);
-  const auto this_side = [&](const Claim& loan) {
-    return !env.ring().absent(reservation_of(loan).borrower, env.now());
-  };
+  const auto this_side = [&](const Claim& loan) { return !far_side(env, loan); };
   const auto later = [&](const Claim& loan) {
     return loan.renewed >= standing.own->renewed && this_side(loan);
   };
@@ -163,7 +165,8 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
     return lent.claim.address == address && lent.verdict == Loan::Verdict::backed &&
            lent.claim.phone == borrow.phone;
   };
-  const bool sure = env.ring().owner(address) == env.self() && !reserved(env, address, borrow.phone);
+  const bool sure = env.ring().owner(address) == env.self() &&
+                    !reserved(env, address, borrow.phone, std::bind_front(far_side, std::cref(env)));
   const bool backed = !borrow.address || sure || std::ranges::any_of(loans_, offered) ||
                       !env.keeps(Safeguard::generation_zero);
   const Lent& lent = loans_.emplace_back(
