@@ -527,3 +527,14 @@ def test_a_loser_that_was_thrown_off_and_left_holds_the_address_no_longer(thrown
     seen(*[Sight(53, 3, "deauth", 10, C)] * thrown_off, Sight(55, 2, "released", 5, C), ack(68, 4, 5, C, FIRM),
          without=71)(record)
     assert fails("lease_saved.no_second_grant", record) != thrown_off
+
+
+@pytest.mark.parametrize("strayed, talks", itertools.product([False, True], repeat=2))
+def test_a_phone_known_only_by_a_stray_packet_may_be_thrown_off(strayed: bool, talks: bool) -> None:
+    record = correct()
+    record.faults[-1:] = [Fault(t, what, router, disk=disk) for t, what, disk in
+                          [(31, "kill", "kept"), (32, "start", "empty")] for router in (10, 11)]
+    record.probes = [Probe(37.5, 1, INTERNET, 11, INTERNET, forbidden="as another", alias=D)] * strayed \
+        + [probe(38, 1, INTERNET, 11, INTERNET, False)] * talks
+    seen(Sight(41, 1, "deauth", 11, B))(record)
+    assert fails("address_kept.not_refused", record) != (strayed and not talks)

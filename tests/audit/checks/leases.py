@@ -138,8 +138,12 @@ def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
     # A loser may have its new address before the command to throw it off has reached the access point.
     lost = any(old.refused and old.end <= t < old.end + CLEARING_S and case.has_lost(old, router, old.end)
                for old in case.holds.of[hold.phone])
+    # A stray packet may be all that a router which started without the lease has seen of the phone.
+    strayed = bool(stays) and nameless(case, hold, stays[-1], t) and any(
+        probe.source == hold.phone and stays[-1].start < probe.t < t
+        for probes in case.borrowed.values() for probe in probes)
     # A station that has gone silent may only be asleep.
-    return crossed or lost or case.cloned(hold.phone, t) \
+    return crossed or lost or strayed or case.cloned(hold.phone, t) \
         or case.shares_credit(hold, router, t, case.record.lease_s)
 
 
