@@ -32,6 +32,7 @@ int run(int count, char** arguments) {
   budget("--releases", bounds.budget.releases);
   budget("--timeouts", bounds.budget.timeouts);
   budget("--recalls", bounds.budget.recalls);
+  budget("--rejoins", bounds.budget.rejoins);
   budget("--crashes", bounds.budget.crashes);
   budget("--lost-disks", bounds.budget.lost_disks);
   budget("--cuts", bounds.budget.cuts);

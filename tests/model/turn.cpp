@@ -67,6 +67,8 @@ void Turn::update_routes() {
   for (Index other = 0; other < kRouters; ++other) {
     const RouterId id = world_.routers[other]->id;
     if (!world_.joined(index_, other) || !router_->ring.on_route(id, true, now())) continue;
+    if (world_.left.rejoins == 0) continue;
+    --world_.left.rejoins;
     rules().steward.on_rejoined(*this, id);
     at_once_.emplace_back([this] { rules().steward.on_timeout(*this); });
   }

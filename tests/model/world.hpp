@@ -25,14 +25,15 @@ struct Budget {
   uint8_t releases = 0;
   uint8_t timeouts = 0;  // a short timer fires, however little time has passed
   uint8_t recalls = 0;   // a steward's Recall is not lost
+  uint8_t rejoins = 0;   // a steward asks a router that is back from a split. No invariant rests on that.
   uint8_t crashes = 0;
   uint8_t lost_disks = 0;  // a router that has crashed returns with an old or an empty disk
   uint8_t cuts = 0;        // a router is cut off, and may be joined again
   uint8_t waits = 0;       // seconds pass, while messages and news stand still
   uint8_t ages = 0;        // most of a lease passes, once news has reached every router that it can
   auto fields() {
-    return std::tie(requests, stale_requests, offers, releases, timeouts, recalls, crashes, lost_disks, cuts,
-                    waits, ages);
+    return std::tie(requests, stale_requests, offers, releases, timeouts, recalls, rejoins, crashes,
+                    lost_disks, cuts, waits, ages);
   }
 };
 
