@@ -96,8 +96,7 @@ void Handover::repeat(const Notice& notice, Duration interval) {
 }
 
 // In plain mode the notice turns no routes, so the packets would come straight back.
-void Handover::replay(const Notice& notice) {
-  const auto next_hop = mesh_.next_hop(notice.move.anchor);
+void Handover::replay(const Notice& notice, std::optional<mesh::NeighbourId> next_hop) {
   if (!next_hop || context_.settings.routes != RouteMode::anchored) return;
   const Departure departure{notice.phone, notice.move.address, notice.seen};
   context_.count("packets_replayed", context_.host.replay(departure, speaker_.next_hop(*next_hop)));
@@ -114,7 +113,7 @@ void Handover::pass_on(const Notice& notice, Location before) {
     // The phone has outrun the flood, and been at a third router in between.
     const bool moved_on = before.known() && before.anchor != kSelf && before.anchor != notice.move.anchor;
     if (!moved_on) {
-      replay(notice);
+      replay(notice, mesh_.next_hop(notice.move.anchor));
       return tell_origin(Topic::handed_over, notice.move, notice.move.version);
     }
     toward = before.anchor;
@@ -190,7 +189,11 @@ void Handover::on_handover(mesh::NeighbourId neighbour, Reader& in) {
   const Location before = table_.location(move->address);
   flood_.take(neighbour, move->anchor, run_);
   if (installed(*move)) return on_installed(notice, before);
-  if (notice.old_router) wait_for(notice, *notice.old_router);
+  if (!notice.old_router) return;
+  wait_for(notice, *notice.old_router);
+  // The neighbour that brought the notice has turned already, so the replay need not wait for the next hop.
+  if (notice.old_router == kSelf && before.anchor == kSelf && before.version < move->version)
+    replay(notice, neighbour);
 }
 
 void Handover::on_ask_installed(mesh::NeighbourId neighbour, Reader& in) {

@@ -70,7 +70,7 @@ class Handover {
   std::optional<mesh::NeighbourId> last_asker(Anchor new_router, Anchor old_router) const;
   void repeat(const Notice& notice, Duration interval);
   void on_installed(const Notice& notice, Location before);
-  void replay(const Notice& notice);
+  void replay(const Notice& notice, std::optional<mesh::NeighbourId> next_hop);
   void pass_on(const Notice& notice, Location before);
 
   Context& context_;
