@@ -62,12 +62,19 @@ uint32_t Netlink::port() const {
 
 void Netlink::queue(Request request) {
   const nlmsghdr* message = request.message();
-  if (queued_.size() + message->nlmsg_len > kBatchBytes) flush();
+  if (queued_.size() + message->nlmsg_len > kBatchBytes) hand_over();
   const auto* start = reinterpret_cast<const uint8_t*>(message);
   queued_.insert(queued_.end(), start, start + message->nlmsg_len);
 }
 
+// Each batch takes one of the thread's few places, so changes gather while it is behind.
 void Netlink::flush() {
+  if (queued_.empty()) return;
+  if (errands_) errands_->wait(kPatience);
+  if (!behind()) hand_over();
+}
+
+void Netlink::hand_over() {
   if (queued_.empty()) return;
   if (!errands_) return write(std::exchange(queued_, {}));
   errands_->add([this, requests = std::exchange(queued_, {})] { write(requests); });
@@ -75,7 +82,7 @@ void Netlink::flush() {
 }
 
 void Netlink::defer(std::function<void(const Attempt&)> job) {
-  flush();
+  hand_over();
   auto run = [this, work = std::move(job)] {
     work([this](Request request) { return exchange(request, nullptr); });
   };
@@ -84,7 +91,7 @@ void Netlink::defer(std::function<void(const Attempt&)> job) {
 }
 
 void Netlink::finish() {
-  flush();
+  hand_over();
   if (errands_) errands_->finish();
 }
 

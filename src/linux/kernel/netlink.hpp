@@ -131,6 +131,7 @@ class Netlink {
   }
 
  private:
+  void hand_over();
   void write(const Buffer& requests);
   void complain(int error);
   int exchange(Request& request, const Handler& each);
