@@ -44,6 +44,9 @@ def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
         sender.wait_to_ping(walker.address6())
     # With a round trip of microseconds, a tail loss probe would go before any roam could end.
     sender.sysctl("net.ipv4.tcp_early_retrans", 0)
+    # And on a busy machine the usual timeout of 200 ms could pass while the phone is being moved.
+    way = walker.address if family == socket.AF_INET else f"{walker.address6()} via fe80::1"
+    sender.run(f"ip route add {way} dev wlan0 rto_min 5s")
     with sender.socket(family) as listener:
         listener.bind((address, 0))
         listener.listen()

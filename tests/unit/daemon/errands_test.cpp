@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "linux/kernel/netlink.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -32,6 +34,22 @@ TEST(Errands, LosesNoJobWhenFullOrDestroyed) {
     for (size_t job = 0; job < 10 * Errands::kMaxJobs; ++job) errands.add([&] { ++done; });
   }
   EXPECT_EQ(done, 10 * Errands::kMaxJobs);
+}
+
+TEST(Errands, ChangesOfRouteGatherWhileTheKernelIsBusy) {
+  std::promise<void> lock;
+  Netlink netlink;
+  netlink.write_behind();
+  std::future_status waited{};
+  const std::future<void> released = lock.get_future();
+  netlink.defer([&](const Netlink::Attempt&) { waited = released.wait_for(std::chrono::seconds(20)); });
+  for (size_t change = 0; change < 4 * Errands::kMaxJobs; ++change) {
+    netlink.queue(Request(NLMSG_NOOP, 0, rtmsg{}));
+    netlink.flush();
+  }
+  lock.set_value();
+  netlink.finish();
+  EXPECT_EQ(waited, std::future_status::ready);
 }
 
 }  // namespace

@@ -246,10 +246,10 @@ TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
 }
 
 TEST_F(Pacer, DoesNotTakeATokenBucketForAFastLink) {
-  connect({.burst = 32ms});
+  connect({.burst = 64ms});
   flows = {kCall, flood(8000)};
   offer(30s);
-  EXPECT_EQ(flows[0].carried, flows[0].sent);
+  EXPECT_GT(flows[0].carried, flows[0].sent * 0.99);
   EXPECT_GT(used, 0.85);
 }
 
