@@ -7,7 +7,8 @@ namespace tidemesh::roaming {
 using access::Medium;
 using table::Claim;
 
-// An address from an earlier visit says nothing against a lease that the phone has had since.
+// For a phone with a lease, the table says more than its last visit does. The exception is an address on
+// credit that it used after that lease was last renewed.
 void AddressUse::begin_visit(Time heard) {
   unconfigured_ = answered_ = ipv4_ = ipv6_ = false;
   previous_.reset();
@@ -15,8 +16,7 @@ void AddressUse::begin_visit(Time heard) {
   if (!shown_ || leases.empty()) return;
   const Time renewed =
       context_.now - table_.clock().since(table_.standing(phone_, leases.front()).own->renewed);
-  const bool superseded = shown_ != leases.front() && renewed > heard;
-  if (superseded || table_.standing(phone_, *shown_).barred()) shown_.reset();
+  if (renewed > heard || !table_.standing(phone_, *shown_).unclaimed()) shown_.reset();
 }
 
 void AddressUse::on_connected() {
