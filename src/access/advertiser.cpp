@@ -210,12 +210,10 @@ void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held
 }
 
 // A DHCP client renews with half of its lease left, so only a phone without one gets down to two fifths.
-// With more left than a tentative lease ever has, the lease is a firm one.
 bool Advertiser::needs_renewal(Mac mac, const Held& held) const {
   if (authority_.use(mac).ipv4) return false;
   const Settings& settings = context_.settings;
-  const Seconds tentative = settings.tentative_lease();
-  return held.remaining <= (held.remaining > tentative ? settings.lease : tentative) * 2 / 5;
+  return held.remaining <= (held.firm ? settings.lease : settings.tentative_lease()) * 2 / 5;
 }
 
 void Advertiser::request(Phone& phone, const LeaseRequest& request) {

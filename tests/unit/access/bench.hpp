@@ -49,6 +49,7 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
   }
   void lease(Mac mac, Ipv4 leased, Seconds length = 1h) {
     holders[leased] = mac;
+    firm = length > context.settings.tentative_lease();
     hosting[mac] = {leased, context.now + length};
   }
 
@@ -83,11 +84,12 @@ class Bench : public testing::Test, public Server::Authority, public IdleHost {
     if (!hosting.contains(mac)) return std::nullopt;
     const auto [held, ends] = hosting.at(mac);
     if (ends <= context.now) return std::nullopt;
-    return Held{held, std::chrono::floor<Seconds>(ends - context.now)};
+    return Held{held, std::chrono::floor<Seconds>(ends - context.now), firm};
   }
 
   Use in_use;
   bool in_doubt = false;
+  bool firm = true;  // the last lease
   bool is_ready = true;
   std::optional<Ipv4> on_offer = address(7);
   std::map<Ipv4, Mac> holders;

@@ -103,8 +103,16 @@ TEST_F(NdTest, AnotherLeaseIsAdvertisedThoughThePhoneHasNotBeenHeardSinceItsGran
   EXPECT_THAT(prefixes_in(only(wait(0s))), testing::Contains(Advertised{8, 3600, 2700}));
 }
 
+TEST_F(NdTest, AFirmLeaseIsStillRenewedWithLessLeftThanATentativeOneHas) {
+  lease(phone(1), address(9));
+  wait(1h - 100s);
+  hear(solicit_router(phone(1)));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::renewing, address(9))));
+}
+
 TEST_F(NdTest, APhoneWithIpv4IsLeftToRenewByDhcp) {
-  lease(phone(1), address(9), 10s);
+  lease(phone(1), address(9));
+  wait(50min);
   in_use.ipv4 = true;
   hear(solicit_router(phone(1)));
   EXPECT_THAT(requests, IsEmpty());
