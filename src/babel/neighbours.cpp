@@ -323,14 +323,22 @@ void Neighbours::publish(Neighbour& neighbour) {
   if (!neighbour.open) observer_.on_closed(neighbour);
 }
 
+// A probe that waits for the budget looks like a silent neighbour, and many of those cut the budget further.
+// So a check that nothing forces is made only while half of the neighbours could still be probed.
+void Neighbours::doubt(Neighbour& neighbour, bool unanswered) {
+  const Airtime& airtime = neighbour.interface->airtime;
+  if (unanswered || airtime.affords(context_.now, Use::probes, kProbeSize, airtime.neighbours()))
+    neighbour.link.doubt(context_.now, unanswered);
+}
+
 void Neighbours::doubt(NeighbourId id, bool unanswered) {
-  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.doubt(context_.now, unanswered);
+  if (Neighbour* neighbour = by_id_.at(id)) doubt(*neighbour, unanswered);
 }
 
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
   context_.count("neighbour_alarms");
   const auto found = std::ranges::find(table_, to, &Neighbour::at);
-  if (found != table_.end()) found->link.doubt(context_.now, stopped);
+  if (found != table_.end()) doubt(*found, stopped);
 }
 
 bool Neighbours::meeting() const {

@@ -92,6 +92,7 @@ class Neighbours {
   void read_identity(Neighbour& neighbour, Time arrived, const Identity& identity);
   void notice_stall();
   void review(Interface& interface);
+  void doubt(Neighbour& neighbour, bool unanswered);
   void close(Neighbour& neighbour);
   void forget_if(const std::function<bool(const Neighbour&)>& unwanted);
   void publish(Neighbour& neighbour);
