@@ -98,5 +98,47 @@ It has no store, no real timers and no stations. The explorer and the audit foun
 
 The aim was half the code and 20 durations. The same files went from 3,277 lines to about 3,400, with 25 durations. `Presence` halved, but the ring, the introduction and typed messages are new.
 
-An expired firm lease on a disk that starts out of reach still beats a running tentative one at the merge. Ranking by stamps would mend that, and would let a tentative lease beat a running firm
+In this first version, an expired firm lease on a disk that starts out of reach beats a running tentative one at the merge. Ranking by stamps would mend that, and would let a tentative lease beat a running firm
 one from a side whose clock lags. A flag for records from a disk would mend it too, and is where 0.2.0's trouble began.
+
+## Clearing the explorer
+
+The first version of this rule failed 95 of 126,000 fresh seeds, a quarter from each mix. Each batch was sorted by kind, shrunk and traced, and the commonest cause mended first.
+About half the failures were the routers' presence logic, and one in five was a check that asked what no router can know. These were the rest.
+
+| Failure | Cause | Cure |
+|---|---|---|
+| Tables differ at the end, with no fault at all | Every hop added 250 ms to a lifetime. The table rounded it up to a millisecond, and the next send rounded that up to a tick. 56 hops outlasted the 10 s rest. | The reader rounds down to a millisecond. |
+| Tables differ after a power cut | See *Copies* below. | |
+| A pool is full with addresses unclaimed; a phone's own address is refused | Dead loans: a lost GiveBack, a restarted borrower or steward, a late copy of a question. On real daemons 5 to 16 of 253 addresses lay idle for minutes. | See *Recalls* below. |
+| No offer, for ever | Two routers remembered different absent seats, so one asked for a grade that the other did not have. | A refusal says which grade is left. That also saves two round trips at an empty lender. |
+| No offer for 6 to 9 s after a merge, or amid restarts | A search resumed at its last grade, found nothing there, and shut the router's other searches out for 0.5 s; 18 phones took turns. And it waited for a restarting router's unused addresses, which that would never lend. | Each step starts from the best grade, and "not ready" rules out only that one. |
+| No lease, for ever, in a crowd on slow links | A proof of ten needs two round trips, and ballots were forgotten after 5 s. | They are kept while a request waits on them. |
+| Seconds lost after one pause | The pause was measured as a round trip, and witnesses and introductions waited for that long. | A trip ends when its answer reaches the machine, and those retries are capped. |
+| Granted twice just after a merge | The owner lent what its stand-in was lending: 5 of 150 dice on one scenario. | It introduces itself again: 0 of 150. |
+| Sleepers deauthenticated, or not, by a wrong guess | A phone walked on during DHCP, and its first router saved a claim seconds later. | The offer waits for the confirmation, and a late rapid commit gets an offer. In `arrivals` at 300 routers (seed 7) the DHCP p99 went from 125 to 128 ms. |
+
+**Copies.** Disks bring one record back with different lifetimes, and only the copy from the highest router id is passed on.
+
+| Option | Outcome |
+|---|---|
+| The copy that stands keeps its own lifetime | Converges, and deletes code. But the property test showed that order then matters: the longer copy can supersede an earlier record, and then give way to one that is shorter than that. |
+| Keep both if they differ | Not built. After a power cut nearly half the table would be held twice. |
+| The longer one's publisher sends it again as a renewal | Fails. Routers pass the shorter on with the longer's lifetime, so the publisher never sees a difference. |
+| **Whichever router drops the longer sends it again** | Chosen. A power cut of 120 routers and 6,000 phones floods 9% more claims. |
+
+**Recalls.** The first try had the steward repeat its Loan, and the borrower give back any that it did not expect. That cannot cross a restart, which the audit showed to be the commonest case:
+a new run reuses tickets, and would take the loan for another phone's. So a recall names the loan itself, and the disk keeps the borrower. A borrower that is out of reach cannot be asked. Refusing the address
+to a phone that was already using it lost that phone its lease, so it gets generation 0, as with an absent owner.
+
+**Wrong guesses.**
+
+- The introduction after a merge first ran in every tight pool. At 2,500 routers its answers filled the healed link for 25 s. It is now only for pools of 4,096 or fewer.
+- A crowd at a full pool seemed to fill a thin link with questions, so one phone was made to ask for all. The link had been a quarter full, and 3 of 12 dice then failed where none had.
+- Asking only the nearest four lenders at first, and more after each refusal, bettered the median on slow links and not the worst case (16 to 18 s against 12 to 17). Lots are drawn among the nearest 96 addresses.
+
+**The two limits** are narrower, and neither is gone. A fragment that has run out cannot tell an absent owner from a slow one, so it must either leave phones unserved or risk a duplicate.
+A lease from an isolated disk is now ended by any router that saw it run out, which needs no flag and no comparison of clocks. Where no such router is left, nothing distinguishes it from a running one.
+
+**Still open.** A search asks one lender at a time. On a line of 30 slow links with a crowd, each refusal costs 12 s. Asking several at once would tie up several addresses for each phone, and was not tried.
+The code grew again, from 2,322 lines in `src/ownership` and `src/leasing` to 2,562.
