@@ -13,8 +13,8 @@ constexpr Duration kLinkWait = 900ms;
 
 }  // namespace
 
-void Witness::on_neighbour_up() {
-  ++neighbours_;
+void Witness::on_neighbour_up(babel::NeighbourId neighbour, RouterId id) {
+  neighbours_[neighbour] = id;
   for (auto& [number, search] : searches_) {
     search.tries = 0;
     context_.after(search.retry, kLinkWait / 8, [this, which = number] { ask(which); });
@@ -40,6 +40,23 @@ void Witness::start_again() {
   }
 }
 
+// Routers further off are for when the neighbours' disks fail, not for one lost packet. A neighbour whose
+// route was repaired need not rank among the nearest.
+std::vector<Anchor> Witness::candidates(size_t tries) const {
+  std::vector<Anchor> found = mesh_.nearest(kCandidates);
+  std::vector<Anchor> adjacent;
+  for (const auto& [neighbour, id] : neighbours_) {
+    const auto anchor = mesh_.find(id);
+    if (anchor && mesh_.next_hop(*anchor)) adjacent.push_back(*anchor);
+  }
+  if (tries < 2 * adjacent.size())
+    std::erase_if(found, [&](Anchor anchor) { return std::ranges::count(adjacent, anchor) == 0; });
+  for (const Anchor anchor : adjacent) {
+    if (found.size() < kCandidates && std::ranges::count(found, anchor) == 0) found.push_back(anchor);
+  }
+  return found;
+}
+
 void Witness::ask(uint32_t number) {
   Search& search = searches_.at(number);
   const Duration waited = context_.now - search.began;
@@ -47,11 +64,9 @@ void Witness::ask(uint32_t number) {
     context_.problem("no_witness", "no nearby router could save a lease, so it was not acknowledged");
     return finish(number, false);
   }
-  if (neighbours_ == 0 && waited >= kLinkWait) return finish(number, true);
-  // One at a time, since each copy costs a page of flash. Routers further off are for when the neighbours'
-  // disks fail, not for one lost packet.
-  const size_t circle = search.tries < 2 * neighbours_ ? std::min(neighbours_, kCandidates) : kCandidates;
-  const std::vector<Anchor> nearest = mesh_.nearest(circle);
+  if (neighbours_.empty() && waited >= kLinkWait) return finish(number, true);
+  // One at a time, since each copy costs a page of flash.
+  const std::vector<Anchor> nearest = candidates(search.tries);
   Duration wait = kLinkWait / 8;
   if (!nearest.empty()) {
     const Anchor witness = nearest[search.tries % nearest.size()];

@@ -32,9 +32,10 @@ class Witness {
   Witness(Context& context, table::Audit& audit, Store& store, mesh::Mesh& mesh)
       : context_(context), audit_(audit), store_(store), mesh_(mesh) {}
 
-  void on_neighbour_up();
-  void on_neighbour_down() {
-    if (--neighbours_ == 0) start_again();
+  void on_neighbour_up(babel::NeighbourId neighbour, RouterId id);
+  void on_neighbour_down(babel::NeighbourId neighbour) {
+    neighbours_.erase(neighbour);
+    if (neighbours_.empty()) start_again();
   }
 
   // Calls `done` later, unless too many searches are open: with true when another router has synced the
@@ -54,6 +55,7 @@ class Witness {
   };
 
   void start_again();
+  std::vector<Anchor> candidates(size_t tries) const;
   void ask(uint32_t number);
   void finish(uint32_t number, bool kept);
 
@@ -61,7 +63,7 @@ class Witness {
   table::Audit& audit_;
   Store& store_;
   mesh::Mesh& mesh_;
-  size_t neighbours_ = 0;
+  std::map<babel::NeighbourId, RouterId> neighbours_;
   std::map<uint32_t, Search> searches_;  // at most kMaxSearches
   uint32_t next_search_ = 0;
 };

@@ -133,13 +133,13 @@ Time Router::Parts::poll() {
 }
 
 void Router::Parts::on_neighbour_up(NeighbourId neighbour, RouterId id) {
-  witness.on_neighbour_up();
+  witness.on_neighbour_up(neighbour, id);
   mesh.on_neighbour_up(neighbour, id);
   admin.on_neighbour_up(neighbour, id);
 }
 
 void Router::Parts::on_neighbour_down(NeighbourId neighbour) {
-  witness.on_neighbour_down();
+  witness.on_neighbour_down(neighbour);
   admin.on_neighbour_down(neighbour);
   mesh.on_neighbour_down(neighbour);
 }
