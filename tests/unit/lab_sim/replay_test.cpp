@@ -10,7 +10,7 @@ namespace {
 // A sender that has seen packets out of order waits longer before each repair, at a roam or not.
 TEST(Replay, ThatIsOvertakenDoesNotSlowTcpsRepairs) {
   constexpr size_t kRoams = 200;
-  std::string lines;
+  std::string lines = "{\"router\": 3}\n{\"link\": [1, 3]}\n";
   for (const int phone : {2, 3}) lines += fmt::format("{{\"phone\": {}, \"at\": 3}}\n", phone);
   for (const int phone : {2, 3})
     lines += fmt::format("{{\"t\": 0, \"do\": \"download\", \"phone\": {}, \"seconds\": 99}}\n", phone);
@@ -18,7 +18,7 @@ TEST(Replay, ThatIsOvertakenDoesNotSlowTcpsRepairs) {
     lines += fmt::format("{{\"t\": {}, \"do\": \"roam\", \"phone\": {}, \"to\": {}}}\n", 2 + i * 0.47,
                          2 + i % 2, 2 + i / 2 % 2);
   }
-  const Scenario scenario = line_scenario(4, lines);
+  const Scenario scenario = line_scenario(3, lines);
   const Verdict verdict = check(scenario, simulate(scenario, {.threads = 1, .tail = 2s}));
   EXPECT_EQ(verdict.service.download_stall.values.size(), kRoams);
   EXPECT_LT(verdict.service.download_stall.percentile(0.5), 200ms);
