@@ -164,3 +164,33 @@ On a sparse district the lab's probes alone fill one link. `rush --routers 150 -
 | **It is dropped if that is over 150 ms** | 80 ms | 6 lost; downloads stall for up to 4 s |
 
 A wrong guess on the way: one multiplication was thought to make a random number of the clock. With steady flows it gave each the same draw for seconds.
+
+### A bulk lane that hardly moves
+
+On 1,200 real processes a roam in `rush` lost 6 probes, and a few broke `roam_reached`. The simulator and small real runs showed neither, so we suspected the kernel's lock and
+the lab's plumbing. But every large real run had used seed 901, and every simulated one another. Simulated, 901 loses 10 probes a roam and breaks the promise 9 times.
+
+Its ferry terminal lies behind one link that loses 26% of attempts, and the lab's probes alone are 2,700 packets a second there: all that it carries. Tracing each probe put
+three fifths of the losses at that router, and most of the rest on the way to it. The broken promises were not losses at all. A probe that overflowed into the bulk lane arrived up to 3.5 s late, because a queue of
+150 ms takes nine times as long while the sparse lane has eight ninths of the link. Drops now go by the expected wait (3918294). The seed then held, simulated and in three real runs.
+
+The lost probes remain, since the link is offered more than it carries. The other way in is about five hops longer, and the toll stops at six. `rush --seed 901 --phones 6000`, simulated:
+
+| Toll | Probes lost in a roam | Gap, p99 | Goodput | Control share |
+|---|---|---|---|---|
+| **Up to six hops** | 2.8 | 39 ms | 751 kbit/s | 4.8% |
+| Up to 19 | 3.4 | 39 ms | 757 kbit/s | 9.1% |
+| Up to 19, twice as fast, and only for lasting drops | 0.85 | 55 ms | 637 kbit/s | 9.5% |
+
+The last trades the main figure for this one, so neither patch was kept. On seed 905, 1,200 real daemons lose 0.003 probes a roam.
+
+### A token bucket, again
+
+While every link's first burst was briefly shaped, a call beside a flood lost over a tenth of its packets in 8 of 24 runs. The unshaped burst had been
+filling the bucket, and so hiding three faults (4c3202d, 45d205f):
+
+- The count of prompt echoes went on rising while the pace crept near its ceiling. Just past it, the pace went from 2.1 to 5.8 Mbit/s in 150 ms.
+- That overshoot became the ceiling, so the next climb raced past the true rate. The configured rate now always counts as one.
+- The kernel heard of a cut 50 ms late, or not at all while everything was dropped, and the first echo after a cut caused a second.
+
+The bucket then dropped nothing in 12 runs of 12. In the unit test's model, a bucket of 32 ms is now filled to 94%, from 98%.

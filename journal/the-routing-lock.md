@@ -28,6 +28,25 @@ The queues are made when first needed again (2cea223). That run started nearly a
 The loop still waits up to 10 ms for the thread, so that a route is normally in the kernel before it is announced. Past that, a default route can lag what the router has
 said. The netlink back end has phones' routes in the kernel, so it keeps waiting. A pace is simply not sent while the thread is behind, which needs no queue and no rate limit.
 
+## Proved: it is the number of requests
+
+The root queue is now made when the daemon takes up its interface, which costs one request for each router. Making a neighbour's classes at its first pace (45d205f)
+then looked cheap, since a class needs no pause of the device. It was not. That is five requests for each of 7,200 neighbours, while 1,200 daemons are still starting.
+
+| Full-size cold starts on a quiet machine | Outcome |
+|---|---|
+| Classes at the first pace (3918294), four runs | The district had not joined up when phones came. `lease_saved` broke 2,400 to 3,400 times, and the warm-up took two minutes. |
+| Classes when packets first wait (cf1c699), four runs | Every promise held. |
+
+So a link's first burst still passes unshaped, and the tests that need the queues fill the link first. A set of classes shared by all neighbours that
+have none would cost three requests a router; it was not built.
+
+Even in the good starts, up to 1,025 of the 1,200 daemons are asleep in the kernel at once, and the start takes 35 s. Each change of route took one of the thread's 64
+places, and a daemon that ran out of them stopped. Changes now gather while the thread is behind (79d70a4). The starts with and without that looked alike, with about
+40 daemons at most waiting on their own thread, so only its unit test shows a gain.
+
+The lock was also suspected of the lost probes and the slow roams in `rush`. It was [innocent](pacing.md#a-bulk-lane-that-hardly-moves).
+
 ## A second cause, found in the same profile
 
 During the collapse a third of all CPU time was in one `erase_if`. When a route to a router returned, `HostRoutes` looked through every address that it was holding back, for all
