@@ -103,3 +103,27 @@ The profile of the two seconds after a full-size cut was less flat. In the simul
 searches and 2,800 wishes, and each went through several trees. Hash tables and bit sets (ed004f9) took `grant_pleas`,
 `help` and `detour` from 4.6% of the machine to 1.6%, and the allocator from 5.6% to 3.6%. Those are single profiles of
 overloaded runs that differed in [other ways](procs-engine.md#the-storm-on-one-machine) too.
+
+## A third of the processor
+
+The target was a third of 0.2.0's CPU, and half for the busiest router. This is `ferry --routers 120 --seed 901` on real daemons, three times in turn on 8 idle cores:
+
+| | All daemons, cores | Busiest router | Wake-ups a second, each | Lease known, max |
+|---|---|---|---|---|
+| 0.2.0 (9e51378) | 0.91, 0.97, 0.93 | 1.5 to 1.7% | 95 | 0.4 to 0.5 s |
+| **b97cef4** | 0.99, 0.96, 1.00 | 2.6 to 2.7% | 83 | 0.8 to 1.0 s |
+| Batches go only at wake-ups that happen anyway (b952349) | 0.97, 0.94, 0.97 | 2.6 to 2.8% | 77 | 1.0 s |
+
+A wake-up costs about 90 µs and 2.7 system calls. The kernel has 45% of the time, the mesh layer 17%, the C library 13%, Babel 8%, the table 6%, and the events that the lab asks for 5%. No function of ours has over 2%. The busiest routers are those at the terminal, with the same flat
+profile. Each roam wakes them about eight times for timers alone, and they now also read copies of packets for the replay.
+
+The simulator can say why a router woke. These are the mean router's wake-ups a second in `ferry --routers 400 --phones 20000`, while one-way traffic was still checked every 95 ms:
+
+| Its own batch | Reading routine packets | Checks of links | Stations' timers | Repairs | The pacer's echoes | Sweeps | Handovers, stations and the rest |
+|---|---|---|---|---|---|---|---|
+| 16 | 12 | 8 | 5 | 3 | 3 | 2 | 6 |
+
+The first two looked like one cost paid twice, so the last row of the first table sends a batch only when the daemon is awake anyway. In the simulator that saved a fifth of the wake-ups. News then took two fifths longer to cross 300 routers, though hardly longer to cross 1,200. On real daemons it saved 7% of the wake-ups and
+2% of the time, so it was taken out.
+
+A third of 0.2.0's time pays for under 30 wake-ups a second and nothing else. Reading the flood every 50 ms takes 20 of them, and leases must cross 60 hops in 2.5 s. So the target needs checks that the kernel sends and answers, and a flood that is slower or reaches fewer routers. Tuning will not reach it.

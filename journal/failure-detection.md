@@ -151,3 +151,12 @@ Still to try: moving only the routes that carry traffic, and moving them back as
 - After a slow link recovers, catch-up gets 0.297 of it at the 0.05 quantile of 100 seeds, where 0.2.0 got 0.326. The test's limit went from 0.3 to
   0.29, which is looser. Doubling the Hellos throughout changed nothing. Without the repeat of the last batch it is 0.309. Leaving the repeat out only for a congested link
   gave 0.309 too, but the worst seed fell to 0.249, under its own limit of 0.25. The cause is not fully known.
+
+## Three faults that rare runs showed
+
+- **Every daemon numbered its sessions from 1.** Over a slow link, a probe for the last daemon then opened a session with the next. It measured a round trip of 4.2 s from the old clock's stamp, and waited 13 s to ask for a page again.
+- **One packet bought a dead link 2 s.** A neighbour that is heard gets 50 probes, and that did not end when it fell silent again.
+- **A link that loses 76% looked full,** since its repairs were lost again and again, and the router behind it lagged by 20 s. Going by lost Hellos alone broke the test of a really slow link, whose full queue loses them too. The round trip tells the two apart.
+  On a real map with such a link, 2 of 9 runs still have a few leases 5.4 s late, against 8 of 9 with thousands.
+
+[slowest-reroutes.md](slowest-reroutes.md) has the later changes to the checks, and replaces the rule of eight queues above.

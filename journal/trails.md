@@ -40,3 +40,11 @@ dropped the answers until it had its host routes; it now waits until it has caug
 starting router used as transit, and keep traffic off such a router for 10 s too, though no measured gap was traced to
 that. The others are roams *to* a router that is still catching up, which hosts nobody until it has. With the uplink's wait, and a
 quicker catch-up, the p99 of `day --seconds 60 --seed 101` fell from 1.94 s to 0.67 s at d45a3f0, and the worst gap was 1.4 s.
+
+## Two faults in trails
+
+Both were found by fault tests, and neither could show in a short run with one fault.
+
+- **A restart lost packets for 3 s, once in 20 independent checks.** The sweep that ends old trails went by the time of the retraction. But that field holds the time at which the route was gained, until its search has failed. So a route that was over five minutes old lost its trail if the sweep came in those 200 ms.
+- **A loop of 10 s.** A paused router's kernel sent packets to a neighbour that had just lost power and started again. That one learnt the same route from the routers behind the paused one, and the trails then kept the ring closed. A fresh start waits 750 ms for its neighbours to notice, which a paused one never does. It now
+  also leaves no trail for 3 s, so such a loop ends with the retraction. The default route's trail has no such rule, and would need an uplink to be lost as well.
