@@ -228,6 +228,18 @@ TEST(Neighbours, AnInterfaceGoesDownAndComesBackWhileAnotherWorks) {
   EXPECT_EQ(net[1].multicasts.size() + net[2].multicasts.size(), 2);
 }
 
+TEST(Neighbours, AHubDoesNotTakeItsOwnChecksForAFullChannel) {
+  Net net(61);
+  for (size_t i = 1; i < net.size(); ++i) net.link(0, i);
+  net.run(30s);
+  const uint64_t before = net.context(0).counters["babel_backoffs"];
+  for (size_t alarm = 0; alarm < 10'000; ++alarm) {
+    net[0].speaker.on_unanswered({0, address_of(1 + alarm % 60)}, false);
+    net.run(1ms);
+  }
+  EXPECT_EQ(net.context(0).counters["babel_backoffs"], before);
+}
+
 TEST(Neighbours, ACrowdedRadioHoldsItsLimitSteadily) {
   Net net(babel::kMaxNeighbours + 7);
   for (size_t i = 1; i < net.size(); ++i) net.link(0, i, {.loss = 0.3, .jitter = 20ms});
