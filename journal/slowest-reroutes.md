@@ -63,13 +63,24 @@ answered. Without that there were 2.5 a second among 400 routers, and they were 
 The independent check then showed that a false alarm could lose packets. We took that to be a route moving to a neighbour that lacked a recent location, which a unit test does show. A suspect link is now left by the rule for a
 stopping router (cd06704), which deleted a case. The two changes cost 11 ms of the day's mean and 18 of the storm's, and the pooled p99s stayed at 100 and 250 ms.
 
+**A hub was starved by its own checks.** On a real map with a router of 64 neighbours, checks every 45 ms overdrew the radio's budget. Those that waited for it counted as silent neighbours, which cut the budget further, and thousands of leases never spread.
+None of our generated districts has such a hub, and the explorer's 11,000 seeds had not shown it. A check is now made only while the budget has room (22c8f32).
+
 ## What is left at full size
 
-@FULL@
+The targets are met on the small districts, and missed on 1,200 routers, where ways round are longer and searches larger. These are the p99s, each of one run:
+
+| | Before (seed 902) | After (seeds 1201 to 1203, 1206, and 1301 to 1304) |
+|---|---|---|
+| Reroute on a day | 220 ms | 150, 150, 250 ms |
+| Reroute in a storm, which is the slowest of about 90 | 350 and 500 ms, at two commits | 200, 250, 300, 360, 420, 450, 700 ms |
+| Every roam in a storm | 168 and 176 ms | 59, 80, 95, 122, 161, 171, 180 ms |
+
+So the storm's median reroute fell from 120 to 100 ms, and its slowest is not shown to be any better.
 
 - **A day:** 8 of 250 samples were over 100 ms in seed 1203. Three needed the search of 8 hops, which begins 53 ms after the verdict and has four legs. Three met a dead router, at 120 to 140 ms, and two a late verdict. Only
   routes installed beforehand would mend the first kind, and on a long way round they are not feasible.
-- **A storm:** 9 of 97 were over 250 ms in seed 1201, which was the worst that we saw. All followed routers' deaths, with several searches for the same destination under way at once. A search for 1,000 routes is 21 kB on each link that it
+- **A storm:** 9 of 97 were over 250 ms in seed 1201. All nine followed routers' deaths, with several searches for the same destination under way at once. So did the 700 ms of seed 1301. A search for 1,000 routes is 21 kB on each link that it
   crosses, which is over 100 ms of that link. Naming all the routes behind a link in one entry would be the next design.
 
 ## Roams in a storm
@@ -87,7 +98,7 @@ Of the gaps over 100 ms in the storms, four in five were roams off a dead router
 Six hops and 30 were chosen (3b49f66). One roam in a hundred goes anywhere in the district, at 8 ms a hop, so the p99 has almost no room for anything else. In seed 1201 the 40 gaps over 100 ms were 25 off a dead
 router, 10 far, 3 reached and then cut off, and 2 others.
 
-Three of those eight small storms break `roam_reached`, up to 14 times. They sample as many roams as a full district, and after the cut the lab's probes offer one link more than its rate.
+Three or four of those eight small storms break `roam_reached`, up to 14 times. They sample as many roams as a full district, and after the cut the lab's probes offer one link more than its rate.
 
 ## Three traces
 
@@ -104,4 +115,4 @@ link that carried 988 routes set off a search of 8 hops. Holding that round back
 ## DHCP beside a cut
 
 With 1,500 phones joining in the 5 s after a cut of 300 routers, p99 was 62 to 67 ms on three seeds. The slow case is a way round that is long: discounts make the routers beyond the cut look nearest, and the lease waits for their answers. The scenario
-`join-beside-a-cut` took 150 ms on two seeds in three, and 350 to 610 on the rest. A repaired route now counts as the farthest until its next seqno (afcb0c2), and 30 seeds took 61 to 76 ms.
+`join-beside-a-cut` took 150 ms on two seeds in three, and 350 to 610 on the rest. A repaired route now counts as the farthest until its next seqno (afcb0c2), and 30 seeds took 61 to 76 ms. That also sent a lease's second copy past a neighbour whose route was repaired, which the explorer caught (253f558).
