@@ -71,7 +71,7 @@ void Quorum::call_ballot() {
 }
 
 void Quorum::on_message(RouterId from, const Confirm& confirm) {
-  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.ready()}));
+  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.informed()}));
 }
 
 Quorum::Spans Quorum::spans(uint32_t first) const {

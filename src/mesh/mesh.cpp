@@ -368,8 +368,7 @@ Duration Mesh::direct_timeout(NeighbourId neighbour, unsigned attempt) const {
 bool Mesh::meeting() const { return parts_->links.meeting(); }
 
 bool Mesh::awaits_link() const {
-  return std::ranges::any_of(parts_->links.opening(),
-                             [&](RouterId id) { return !next_hop(find(id).value_or(kMaxAnchors)); });
+  return std::ranges::any_of(parts_->links.opening(), [&](RouterId id) { return !find(id); });
 }
 
 // On a crowded channel, sessions go on opening for a minute. One that is complete speaks for all the routers

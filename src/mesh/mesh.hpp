@@ -113,7 +113,7 @@ class Mesh {
   bool joining() const;
   // A router has just begun to be heard, and may be about to become a neighbour.
   bool meeting() const;
-  // A router with no route hears this one and is heard by it, but their link has not come up.
+  // An unknown router hears this one and is heard by it, but their link has not come up.
   bool awaits_link() const;
 
   // These four are unicast, and may be lost. A direct message that mends the table counts as bulk.

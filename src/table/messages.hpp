@@ -61,7 +61,7 @@ struct Agreed {
   auto fields() { return std::tie(items); }
 };
 
-// Some router heard another that it had no route to, and was heard by it.
+// Some router heard another that was unknown to it, and was heard by it.
 struct Forming {
   static constexpr Topic kTopic = Topic::forming;
   Duration age{};

@@ -13,7 +13,9 @@ class Readiness {
 
   // The router has all that its neighbours have, so it may add what its disk holds, and host phones.
   bool caught_up() const { return stage_ != Stage::behind; }
-  // Other disks have had time to be read too, so it may grant, confirm and revoke.
+  // Other disks have had time to be read too, so it may confirm.
+  bool informed() const { return stage_ >= Stage::informed && !draining_; }
+  // Its district has joined up as well, so it may grant and revoke.
   bool ready() const { return stage_ == Stage::ready && !draining_; }
   // Ready, and not in the middle of a merge.
   bool settled() const { return ready() && in_step(); }
@@ -27,13 +29,17 @@ class Readiness {
   enum class Step : uint8_t { none, caught_up, ready };
   Step advance() {
     if (context_.now < due() || !in_step() || (!caught_up() && flood_.meeting())) return Step::none;
-    stage_ = caught_up() ? Stage::ready : Stage::caught_up;
-    return stage_ == Stage::ready ? Step::ready : Step::caught_up;
+    if (!caught_up()) {
+      stage_ = Stage::caught_up;
+      return Step::caught_up;
+    }
+    stage_ = context_.now < formation_.over_at() ? Stage::informed : Stage::ready;
+    return stage_ == Stage::ready ? Step::ready : Step::none;
   }
   Time next() const { return std::max(due(), context_.now + 100ms); }
 
  private:
-  enum class Stage : uint8_t { behind, caught_up, ready };
+  enum class Stage : uint8_t { behind, caught_up, informed, ready };
 
   static constexpr Duration kLinksUp = 1500ms;
   // After a power cut every router reads its disk at kLinksUp, and that must cross the district.
@@ -45,7 +51,8 @@ class Readiness {
   Time due() const {
     if (stage_ == Stage::ready) return kNever;
     if (stage_ == Stage::behind) return since_ + kLinksUp;
-    return std::max({since_ + kDisksHeard, catch_up_.last_pulled_claims() + kQuiet, formation_.over_at()});
+    const Time informed = std::max(since_ + kDisksHeard, catch_up_.last_pulled_claims() + kQuiet);
+    return stage_ == Stage::informed ? std::max(informed, formation_.over_at()) : informed;
   }
 
   const Context& context_;
