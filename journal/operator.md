@@ -94,21 +94,28 @@ was, and with no hostapd a silent one waited 10 to 15 s for its own ARP timer (8
 
 ## Real maps
 
-Three community meshes were imported with `generate WORKLOAD --topology FILE --phones 3000`, and simulated at 3918294: `day`, `ferry` and `storm`, on seeds 1 to 3.
+Three community meshes were imported with `generate WORKLOAD --topology FILE --phones 3000`, and simulated: `day`, `ferry` and `storm`, on seeds 1 to 3.
 The maps are their communities' own. Ninux Roma's is an example in OpenWISP's netjsongraph.js, and the two of Freifunk are from Moritz Warning's meshnet-lab. A model
 copied the Freifunk links into NetJSON, with qualities rounded to a percent, and of Bielefeld only the tunnels. None is kept here.
 
-| Map | Routers | Runs that broke a promise, as imported | Without the links above ETX 8 |
+Each cell counts the runs of 9 that broke a promise: at 3918294, and then at 22c8f32.
+
+| Map | Routers | As imported | Without the links above ETX 8 |
 |---|---|---|---|
-| Ninux Roma | 147 | 8 of 9, at the one router behind a link of ETX 17 | 0 of 9 |
-| Freifunk Leipzig | 235 | 3 of 9, all `day` | 0 of 9 |
+| Ninux Roma | 147 | 8, then 4: leases come late to the one router behind a link of ETX 17 | 0, then 0 |
+| Freifunk Leipzig | 235 | 3, then 4: outages of phones, and in one run a location that was wrong at the end | 0, then 1 |
 | Freifunk Bielefeld | 246 | Refused: its tunnel server has 244 links, and a router keeps 64 | |
 
-Behind Ninux's bad link, leases came up to 20 s late. That link loses a third of its unicast frames after retries, and the sender takes lost repairs for
-congestion, so it slows its catch-up to a sixteenth. A trial that ignored them while under half of the Hellos arrive broke 3 runs of 9, with 11 late leases where there had been
-thousands; Leipzig went from 3 to 4. It was not kept, since a full queue loses Hellos too, and that is when the slowing is needed.
+They found two faults that no generated district had.
+
+**Loss was taken for congestion.** Behind Ninux's bad link, leases came up to 20 s late. That link loses a third of its unicast frames after retries, and the sender
+took the lost repairs for a full queue, so it slowed to a sixteenth. It now does so only if the round trip has grown too (72a8423, b97cef4).
+
+**A hub starved itself.** Leipzig's tunnel server has exactly 64 neighbours. Once one-way traffic was checked every 45 ms, not 95, its probes overdrew their budget.
+A probe that waited looked like a silent neighbour, eight of those cut the budget, and so more waited: 896 cuts in a run, against 7. A neighbour that restarted had not caught
+up 50 s later, and all three `day` runs broke even without the bad links. Such a check is now skipped unless the budget has room (22c8f32). One of the three still has four outages of up to 3.5 s.
 
 ## The map at full size
 
 Until then the map had drawn 1,200 routers only from made-up rows. On 1,200 real daemons it showed a fault that those could not. The far side of a split had never been asked for its
-positions, so 550 routers stood in one row, three times as wide as the district. They now wrap within its width.
+positions, so 550 routers stood in one row, three times as wide as the district. They now wrap within its width. [The manual](../docs/operating.md#the-live-map) has a picture from a later run.
