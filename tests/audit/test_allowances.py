@@ -457,12 +457,12 @@ def test_only_a_connection_that_never_opened_may_time_out(echoes: list[float]) -
     assert fails("connections.unbroken", record) == bool(echoes)
 
 
-@pytest.mark.parametrize("read_at, excused", [(45, True), (40, False)])
-def test_addresses_that_rest_from_beyond_a_merge_may_fill_the_pool(read_at: int, excused: bool) -> None:
+@pytest.mark.parametrize("read_at, asked, excused", [(45, 51, True), (45, 49, True), (40, 51, False)])
+def test_addresses_that_rest_beyond_a_merge_may_fill_the_pool(read_at: int, asked: int, excused: bool) -> None:
     record = correct()
     rows = [Lease(f"100.64.0.{host}", 5, "released", False, 0, -1) for host in range(5, 255)]
     said(read_at, 11, rows)(record)
-    seen(*(Sight(t, 4, "asked", 3) for t in range(51, 59)))(record)
+    seen(*(Sight(t, 4, "asked", 3) for t in range(asked, 59)))(record)
     assert fails("small_fragment.served", record) != excused
 
 
@@ -538,3 +538,12 @@ def test_a_phone_known_only_by_a_stray_packet_may_be_thrown_off(strayed: bool, t
         + [probe(38, 1, INTERNET, 11, INTERNET, False)] * talks
     seen(Sight(41, 1, "deauth", 11, B))(record)
     assert fails("address_kept.not_refused", record) != (strayed and not talks)
+
+
+@pytest.mark.parametrize("lease_s", [19, 20])
+def test_no_answer_is_owed_for_a_lease_that_the_router_sees_run_out(lease_s: int) -> None:
+    record = promenade()
+    record.arps.clear()
+    seen(ack(12, 1, 2, D, lease_s), ack(29, 1, 11, D, FIRM), without=12)(record)
+    record.sights = [sight for sight in record.sights if sight.phone != 1 or not 13 < sight.t < 16]
+    assert fails("arp.answered", record) == (lease_s == 20)

@@ -272,7 +272,8 @@ def may_be_full(case: Inquiry, first: Sight, last: Sight) -> bool:
     if hold and case.known(last.router, hold, first.t) and not case.has_lost(hold, last.router, last.t):
         return False
     # No table lists an address that rests, and one may have begun to just before a merge.
+    epoch = case.truth.at(last.t)
     tables = case.readings(last.router, first.t - REST_S, last.t) + [
-        table for router in case.truth.at(first.t).fragment[last.router]
-        for table in case.readings(router, first.t - REST_S, first.t)]
+        table for router in epoch.fragment[last.router]
+        for table in case.readings(router, first.t - REST_S, max(first.t, epoch.merged[last.router]))]
     return case.record.pool_size - OFFERS <= len({row.address for table in tables for row in table.leases})
