@@ -466,8 +466,8 @@ def test_addresses_that_rest_beyond_a_merge_may_fill_the_pool(read_at: int, aske
     assert fails("small_fragment.served", record) != excused
 
 
-@pytest.mark.parametrize("paused", [8, 9])
-def test_a_clone_may_wait_for_its_twins_router_to_resume(paused: int) -> None:
+@pytest.mark.parametrize("paused", [1, 8, 9])
+def test_a_clone_may_wait_for_either_router_to_resume(paused: int) -> None:
     record = correct()
     record.twins = [Spell(62, 65, 0, 8)]
     record.faults += [Fault(65.5, "pause", paused), Fault(66.3, "resume", paused)]

@@ -100,7 +100,8 @@ class Inquiry:
         if not twin or not twin.t - FLIGHT_S < t < twin.until + MERGE_S:
             return False
         return t < twin.until + ROAM_S or self.slow(twin.until, twin.until + ROAM_S) or any(
-            epoch.fault[1:3] == ("resume", twin.router) for epoch in self.truth.during(twin.until, t)[1:])
+            epoch.fault[1:3] == ("resume", visit.router) for epoch in self.truth.during(twin.until, t)[1:]
+            for visit in self.visits(phone))
 
     def visits(self, phone: int) -> list[Stay]:
         """Where the phone or its twin stood."""
