@@ -25,7 +25,10 @@ void Conflicts::on_claims_changed(Ipv4 address) {
 
 void Conflicts::on_use(Mac phone, Ipv4 address) {
   const table::Standing standing = table_.standing(phone, address);
-  if (standing.barred()) report(address, standing.rival->phone, phone);
+  if (!standing.barred()) return;
+  // A claim that lapses changes the winner with no news, and a renewal may change it back.
+  reports_.erase({address, standing.rival->phone});
+  report(address, standing.rival->phone, phone);
 }
 
 void Conflicts::report(Ipv4 address, Mac winner, Mac loser) {
