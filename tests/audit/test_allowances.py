@@ -438,7 +438,7 @@ def test_a_solicitation_with_no_answer_may_leave_a_claim_on_any_address(kind: st
 @pytest.mark.parametrize("started, waited_s", itertools.product([61, 63], [9, 10]))
 def test_a_phone_may_wait_the_promised_time_for_a_router_that_starts(started: int, waited_s: int) -> None:
     record = correct()
-    record.faults += [Fault(60.5, "kill", 0), Fault(started, "start", 0)]
+    record.faults += [Fault(60.5, "kill", 0), Fault(started, "start", 0), Fault(66, "cut", 0, 1)]
     seen(*(Sight(62 + t, 4, "asked", 3) for t in range(waited_s + 1)))(record)
     assert fails("small_fragment.served", record) != (started == 63 and waited_s < 10)
 

@@ -259,8 +259,8 @@ def check_service(case: Inquiry) -> None:
         for asks in ([*run] for asking, run in itertools.groupby(sights, waiting) if asking):
             first, last = asks[0], asks[-1]
             # A router that has just started may be the one that hands out the address.
-            epoch = case.truth.at(last.t)
-            starting = any(epoch.woke[other] > first.t for other in epoch.fragment[last.router] - {last.router})
+            starting = any(epoch.woke[other] > first.t for epoch in case.truth.during(first.t, last.t)
+                           for other in epoch.fragment[last.router] - {last.router})
             limit = PROMISED_S if starting or case.slow(first.t, last.t) else SERVED_S
             served = case.truth.healthy_s(last.router, first.t, last.t) < limit
             case.require("small_fragment.served", served or may_be_full(case, first, last), first.t,
