@@ -171,7 +171,7 @@ On 1,200 real processes a roam in `rush` lost 6 probes, and a few broke `roam_re
 the lab's plumbing. But every large real run had used seed 901, and every simulated one another. Simulated, 901 loses 10 probes a roam and breaks the promise 9 times.
 
 Its ferry terminal lies behind one link that loses 26% of attempts, and the lab's probes alone are 2,700 packets a second there: all that it carries. Tracing each probe put
-three fifths of the losses at that router, and most of the rest on the way to it. The broken promises were not losses at all. A probe that overflowed into the bulk lane arrived up to 3.5 s late, because a queue of
+three quarters of the losses at that router, and most of the rest on the way to it. The broken promises were not losses at all. A probe that overflowed into the bulk lane arrived up to 3.5 s late, because a queue of
 150 ms takes nine times as long while the sparse lane has eight ninths of the link. Drops now go by the expected wait (3918294). The seed then held, simulated and in three real runs.
 
 The lost probes remain, since the link is offered more than it carries. The other way in is about five hops longer, and the toll stops at six. `rush --seed 901 --phones 6000`, simulated:

@@ -77,7 +77,7 @@ Six seeds of `rush --routers 150 --phones 1500`, simulated and pooled, p50 / p99
 | Dropped for 100 ms, and drops begin at a wait of 15 ms | 144 to 154 / 442 to 558 ms | 125 to 139 / 373 to 412 ms | 800 kbit/s |
 | Dropped for 100 ms, and downloads use ECN | 76 / 448 ms | 63 / 354 ms | 804 kbit/s |
 
-Repeats of the bold row gave a p99 of 468 to 674 ms, so only the medians tell the variants apart.
+Later commits gave the bold row a p99 of 533 and 674 ms, so only the medians tell the variants apart.
 
 The end marker was not built after all. There is no one turning point: each router on the notice's path turns the packets that it holds, and the flood later moves the
 turn again. Order would need a tunnel, and a data path through the daemon. The phone already puts packets in order, so it is enough that the sender does not
@@ -133,9 +133,9 @@ Every probe was traced in runs of 1,200 real daemons, on a quiet machine, before
 | Hard roams over 50 ms, of the 20 slowest in 2,000 | 18 | 10 |
 
 - **Hard roams** take half or more of the slowest 1%. The notice must go far, and the packets come back as far.
-- **A late notice.** In 16 of `ferry`'s 26 slowest ordinary roams, the replay was 25 to 43 ms getting to the next router. Two things do that: a question to the next hop,
+- **A late notice.** In 17 of `ferry`'s 26 slowest ordinary roams, the replay was 25 to 43 ms getting to the next router. Two things do that: a question to the next hop,
   and a notice that is lost in all four tries on a bad link, and waits for its repeat at 30 ms. Sending a new notice twice over links that deliver under 85% changed
   nothing on four small simulated seeds (p99 18 to 19 ms either way), and was not kept.
-- **The probes' own journey.** They start 80 ms before the association. On this seed the ferry's terminal is 10 to 16 hops from its uplink, so in 10 of `rush`'s 26 slowest the first had
+- **The probes' own journey.** They start 80 ms before the association. On this seed the ferry's terminal is 10 to 16 hops from its uplink, so in 12 of `rush`'s 26 slowest the first had
   not yet reached the old router. Starting them 8 ms a hop earlier removed those, and with the early replay gave 47 ms over every roam, from 56. But it changes the measure, and its
   load raised the lost probes from 8 to 13, so the lab is as it was.
