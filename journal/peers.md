@@ -100,3 +100,6 @@ Single runs of `rush --routers 15 --seconds 30`, side by side on one busy machin
 At 30 routers, babeld with 0.06 and 4 had 70% of roams over 2 s beside four other runs, and 1% alone, in a void run. Of six
 later runs there, five were void and one had 25%. Two runs at 60 were not void, and had 97%, with idle daemons and empty queues. That is how
 waiting for the kernel's routing lock looks, and other programs were using it, so they are left out of the data.
+
+On a quiet machine, babeld survived 30 routers with 0.06 and 4 in three runs of three. Hellos of 0.1 s were a little worse there (73 against 65 ms at the median). At 60 routers,
+0.1 s left about 90% of roams over 2 s in all three runs, two of them void. With **1 s** it was 2 to 3%, so that is the published setting.
