@@ -12,6 +12,12 @@ The short audit failed about one run in four. Reading one failure at a time had 
 | 4048199 | 13 of 25 (overloaded machines) | Lost probes; IPv6-only phones thrown off |
 | 4048199, with the first rules below | 16 of 28 | Lost probes, 9 |
 | cd33351 | 77 of 84 | No lost probe. Checks that asked what no router could know, and a phone judged by its last visit |
+| 1610735 | 76 of 84 | Those checks again, disk copies of a claim that disagreed, and phones that waited for an address |
+| c33045c | 80 of 84 | A declined address granted, by a fix made meanwhile; the wrong one of two on credit thrown off |
+| 51d9e5f | 102 of 105 | Requests left unanswered by a steward |
+| d17b2be | 105 of 105 | |
+
+The checks were corrected along the way too, each by someone who had not written the router; [that list](independent-check.md) says how. So part of the rise is theirs.
 
 The commonest kind was not about addresses at all: see [the routing lock](the-routing-lock.md#the-root-queue).
 
@@ -22,6 +28,7 @@ The commonest kind was not about addresses at all: see [the routing lock](the-ro
 - **A router that was starting withdrew prefixes** on the word of half a table.
 - **A phone was judged by its last visit.** An access point reports nothing when a station that it lists comes back, so the old address was still on file when its DHCP request came.
 - **A solicitation made claims for phones that have DHCP:** a second lease for one on credit, and renewals across a split, which then outlived the phone's release.
+- **A firm lease of a phone with no DHCP stopped being renewed** once it had less left than a tentative one's length, because the renewal guessed the kind from the time left.
 
 ## Options
 

@@ -118,8 +118,8 @@ void Borrower::on_loan(Environment& env, const Loan& loan) {
     left_[*lender_] = loan.left > grade_ ? loan.left : Grade::none;
   } else if (!among(passed_, *lender_)) {
     passed_.push_back(*lender_);
-    // It has most likely restarted, and will lend no unused address. In a rolling restart some router always
-    // has.
+    // The lender has most likely restarted, and will lend no unused address. In a rolling restart some router
+    // always has.
     if (grade_ == Grade::unused) left_.try_emplace(*lender_, Grade::spent);
   }
   waiting_ = false;
