@@ -104,7 +104,7 @@ one from a side whose clock lags. A flag for records from a disk would mend it t
 ## Clearing the explorer
 
 The first version of this rule failed 95 of 126,000 fresh seeds, a quarter from each mix. Each batch was sorted by kind, shrunk and traced, and the commonest cause mended first.
-About half the failures were the routers' presence logic, and one in five was a check that asked what no router can know. These were the rest.
+About half the failures were the routers' presence logic, and others were checks that asked what no router can know. These were the rest.
 
 | Failure | Cause | Cure |
 |---|---|---|
@@ -116,7 +116,7 @@ About half the failures were the routers' presence logic, and one in five was a 
 | No lease, for ever, in a crowd on slow links | A proof of ten needs two round trips, and ballots were forgotten after 5 s. | They are kept while a request waits on them. |
 | Seconds lost after one pause | The pause was measured as a round trip, and witnesses and introductions waited for that long. | A trip ends when its answer reaches the machine, and those retries are capped. |
 | Granted twice just after a merge | The owner lent what its stand-in was lending: 5 of 150 dice on one scenario. | It introduces itself again: 0 of 150. |
-| Sleepers deauthenticated, or not, by a wrong guess | A phone walked on during DHCP, and its first router saved a claim seconds later. | The offer waits for the confirmation, and a late rapid commit gets an offer. In `arrivals` at 300 routers (seed 7) the DHCP p99 went from 125 to 128 ms. |
+| Sleepers deauthenticated, or not, by a wrong guess | A phone walked on during DHCP, and its first router saved a claim seconds later. | The offer waits for the confirmation, and a late rapid commit gets an offer. In the simulator's full-size `arrivals` (seed 7, 35 s) that takes the DHCP p99 from 135 to 144 ms. |
 
 **Copies.** Disks bring one record back with different lifetimes, and only the copy from the highest router id is passed on.
 
@@ -140,5 +140,18 @@ to a phone that was already using it lost that phone its lease, so it gets gener
 **The two limits** are narrower, and neither is gone. A fragment that has run out cannot tell an absent owner from a slow one, so it must either leave phones unserved or risk a duplicate.
 A lease from an isolated disk is now ended by any router that saw it run out, which needs no flag and no comparison of clocks. Where no such router is left, nothing distinguishes it from a running one.
 
-**Still open.** A search asks one lender at a time. On a line of 30 slow links with a crowd, each refusal costs 12 s. Asking several at once would tie up several addresses for each phone, and was not tried.
+**The model** has recalls and introductions after a merge, each with a budget; without one, every search with a split outgrew its bound. An eleventh safeguard is that a borrower gives up only a loan that it has not used.
+These searches find no fault, on the rules as of 780de1c:
+
+| `tidemesh-model` | States |
+|---|---|
+| `--resident --requests 2 --crashes 1 --ages 2` | 266.1 million |
+| `--requests 2 --stale-requests 1 --cuts 1 --waits 1` | 146.5 million |
+| `--newcomer --requests 3` | 53.2 million |
+| `--resident --requests 2 --stale-requests 1 --releases 1 --waits 1` | 24.7 million |
+| `--requests 2 --stale-requests 1 --crashes 1 --lost-disks 1 --recalls 1` | 15.4 million |
+
+`--requests 2 --stale-requests 1 --crashes 1 --waits 1 --recalls 1` and `--apart --requests 3 --stale-requests 1` were stopped unfinished.
+
+**Still open.** One seed in 15,000 [fails](../docs/promises.md#known-failures), from one in 1,300. A search asks one lender at a time. On a line of 30 slow links with a crowd, each refusal costs 12 s. Asking several at once would tie up several addresses for each phone, and was not tried.
 The code grew again, from 2,322 lines in `src/ownership` and `src/leasing` to 2,562.
