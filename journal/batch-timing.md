@@ -85,6 +85,18 @@ the link's worst 5 s. Fewer urgent batches would meet the target, and slow the r
 | 706 | loses 28% | 3.0 | 2.8 | 0 | 5.8% |
 | 708 | has just come back, among failures | 1.9 | 2.8 | 2.1 | 6.8% |
 
+At 6298586 an ordinary day misses by more. These are `day --seconds 60 --seed 902`, one run each. The news itself is 2.4 kB a second on every link, and with
+headers, Hellos and probes a link carries 3 to 3.7% before anything fails.
+
+| Design | Busiest link | What else is on it |
+|---|---|---|
+| As built | 8.2% | The link was cut for 2.4 s. Every batch of that time was sent into the cut, and then again. |
+| Urgent batches by multicast | 6.5% | The same, on another link |
+| The last batch is not repeated | 6.6% | Route changes after a router's death, 1.7 kB a second, and their repairs |
+
+Neither reaches 5%, and the worst link is a different one each time, so these gains are within chance. Both were left as they were: the first
+[slows long repairs](local-repair.md#the-burst-after-a-cut), and the second [costs air](multicast-flooding.md#repeating-the-last-batch). Each was a change of one constant, and has no commit.
+
 ## Very large districts
 
 A new phone has no old router to turn its packets, so its claim must cross the whole district within `roam_reached`'s 2 s. With 5,000

@@ -256,4 +256,4 @@ These are single runs, and two of one design differed by up to 0.4 s. The last t
 
 `split --routers 2500 --phones 125000 --cut-seconds 30 --seed 1032` collapsed: 97% of a link went to control, and owners agreed after 33 s. We suspected the new multicast, but it was worse without.
 A count by type showed 200 kB a second of routed messages at each end of the healed link, and hardly a pull. 156,000 leases make a /14 pool tight, and there every
-steward asks for its arc back after a merge.
+steward asked for its arc back after a merge. With a /13 pool the same run held. That exchange is now only for small pools (62260a4), and the /14 holds too: owners agree in 6.8 s.

@@ -34,13 +34,13 @@ since routers with no news have not yet agreed on a clock.
 The district of `generate ferry --routers 200 --seed 1`, in the simulator, with a /17 pool. Every router starts at once with an empty disk, and 10,000 phones join
 between 1 and 10 s. Each link is faulty until a random moment. Cells are duplicates, from one run each.
 
-| Until then a link | The last works at | Before | With both signs (a4c1130) |
+| Until then a link | The last works at | Before | With both signs (1abf108) |
 |---|---|---|---|
 | Takes 1.5 s each way | 10 s | 646 | 0 |
-| Works one way | 10 s | 396 | 22 |
-| Is silent | 10 s | 516 | 11 |
-| Takes 1.5 s each way | 20 s | 1,186 | 239 |
-| Is silent | 20 s | 1,125 | 947 |
+| Works one way | 10 s | 396 | 26 |
+| Is silent | 10 s | 516 | 22 |
+| Takes 1.5 s each way | 20 s | 1,186 | 429 |
+| Is silent | 20 s | 1,125 | 845 |
 
 The median router was ready after 8 to 10 s in the first four rows. With healthy links it is still 3.5 s. In the fourth row the links are up at 7 s, but routes
 then take 1.5 s a hop, and the 8 s run out. In the last, a third of the routers have heard nothing by 3.5 s. Every duplicate was settled as a conflict.
@@ -51,4 +51,6 @@ The simulator has no link that loses only unicast, so the real fault is a unit t
 
 - The first Heard went with every IHU of a link that was not up. Each ordinary handshake then held the whole district for 2.5 s more. It now goes only after 0.5 s.
 - That made it arrive too late over the slowest links, just after the 2 s for an opening link had ended, and the fourth row read 658. An opening link is now a sign too.
+- Any router with no route was waited for. The explorer then found one that stalled every 3 s, lost its links each time, and was never ready. Only a router that has never been in reach counts now.
+- A waiting router confirmed no leases, so one that had lost its disk left its neighbours short of their ten. Confirming needs no ring, and no longer waits.
 - Slow processors alone hardly cause this. With 60 routers, each 3,000 times slower, there was one duplicate.
