@@ -156,3 +156,11 @@ The second needs no flag, and also covers a handover that is lost. A district of
 **A link that the lab overfilled.** In seed 903 the storm leaves one link, which loses 30%, as the only way to 391 routers. For 2 s the probes from one uplink offer it twice what it
 carries. We first blamed the queue, for shutting out light flows; a count showed that it dropped only 3 to 8% of their packets. The phones in question had two series of probes each, and lost half of both.
 Now and then the thin series lost six in a row, and the check called that an outage, while the other was arriving ten times a second. The check now looks at both (18a6e1e).
+
+With all three mended, `storm` held on seeds 902 and 1085, on 1081 with `--shape compact` and on 1082 with `--shape sparse` (1abf108), and on 903 (6298586).
+
+## Slow processors
+
+`arrivals --slow 40 --seed 1084` still breaks `roam_reached` 5 times in 20,000 (1abf108), and seed 1041 first breaks at a factor of 50. Each is a new phone, probed from a far router, whose
+outage ends just after its deadline. Leases then take up to 2.1 s to cross the district, against 1.2 s on quick routers, so the likely cause is the flood's time at each hop. The interval
+follows the district's length, but not its routers' lateness. No cure has been tried.
