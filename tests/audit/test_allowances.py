@@ -547,3 +547,13 @@ def test_no_answer_is_owed_for_a_lease_that_the_router_sees_run_out(lease_s: int
     seen(ack(12, 1, 2, D, lease_s), ack(29, 1, 11, D, FIRM), without=12)(record)
     record.sights = [sight for sight in record.sights if sight.phone != 1 or not 13 < sight.t < 16]
     assert fails("arp.answered", record) == (lease_s == 20)
+
+
+@pytest.mark.parametrize("declined_at, renewing, excused", [
+    (5, False, True), (5, True, False), (11, False, False)])
+def test_an_unknown_lease_may_be_refused_where_its_address_was_declined(declined_at: int, renewing: bool,
+                                                                        excused: bool) -> None:
+    record = correct()
+    seen(ack(35, 4, declined_at, D, FIRM), Sight(35.1, 4, "declined", declined_at, D),
+         ack(46, 5, 11, D, TENTATIVE), nak(48, 5, 5, D)._replace(bound=renewing))(record)
+    assert fails("conflict_settled.not_silent", record) != excused

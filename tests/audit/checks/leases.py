@@ -147,11 +147,22 @@ def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
         or case.shares_credit(hold, router, t, case.record.lease_s)
 
 
+def declined_there(case: Inquiry, hold: Hold, nak: Sight) -> bool:
+    """The phone asked afresh where its lease is unknown, and another has found the address in use."""
+    return not nak.bound and not case.known(nak.router, hold, nak.t) and any(
+        other.phone != hold.phone and other.ending and other.ending.saw == "declined"
+        and other.ending.t < nak.t < other.ending.t + case.record.lease_s + REST_S + ROUNDING_S
+        and case.truth.met(other.ending.router, nak.router, other.ending.t, nak.t) < math.inf
+        for other in case.holds.on[hold.address])
+
+
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
         refusals = [sight for sight in case.holds.sights[hold.phone] if sight.saw == "deauth"
                     and hold.start < sight.t < hold.end and not may_be_thrown_off(case, hold, sight)]
-        if hold.ending and hold.refused and (hold.ending.saw == "nak" or recognisable(case, hold, hold.ending)):
+        if hold.ending and hold.refused and (not declined_there(case, hold, hold.ending)
+                                             if hold.ending.saw == "nak"
+                                             else recognisable(case, hold, hold.ending)):
             refusals.append(hold.ending)
         case.verdict.checked["address_kept.not_refused"] += not refusals
         for refusal in refusals:
