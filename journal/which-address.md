@@ -16,6 +16,7 @@ The short audit failed about one run in four. Reading one failure at a time had 
 | c33045c | 80 of 84 | A declined address granted, by a fix made meanwhile; the wrong one of two on credit thrown off |
 | 51d9e5f | 102 of 105 | Requests left unanswered by a steward |
 | d17b2be | 105 of 105 | |
+| eba92a8 | 328 of 332 | Three checks that were too narrow, and one guess about a phone with no IPv4 that had sent nothing yet |
 
 The checks were corrected along the way too, each by someone who had not written the router; [that list](independent-check.md) says how. So part of the rise is theirs.
 
