@@ -206,6 +206,15 @@ def test_two_phones_whose_leases_are_unknown_are_made_to_ask_where_they_meet(riv
     assert fails("conflict_settled.not_silent", record) != excused
 
 
+@pytest.mark.parametrize("twin_at, excused", [(10, True), (5, False)])
+def test_the_second_of_them_may_be_a_twin(twin_at: int, excused: bool) -> None:
+    record = correct()
+    record.twins = [Spell(36, 45, 5, twin_at)]
+    seen(ack(35, 4, 2, D, TENTATIVE), ack(35, 5, 8, D, TENTATIVE), Sight(36, 4, "associated", 11),
+         Sight(37, 4, "deauth", 11, D))(record)
+    assert fails("conflict_settled.not_silent", record) != excused
+
+
 @pytest.mark.parametrize("asked, excused", [(64.5, True), (66.5, False)])
 def test_another_address_is_judged_from_when_the_phone_asked(asked: float, excused: bool) -> None:
     record = correct()

@@ -183,7 +183,7 @@ def made_to_ask(case: Inquiry, hold: Hold, refusal: Sight) -> bool:
     return refusal.saw == "deauth" and not case.known(judge, hold, t - ROAM_S) and any(
         rival.start < t < rival.end + ROAM_S and not case.known(judge, rival, t - ROAM_S)
         and any(stay.router in fragment and stay.start < t < stay.end + ROAM_S
-                for stay in case.holds.stays[rival.phone]) for rival in hold.rivals)
+                for stay in case.visits(rival.phone)) for rival in hold.rivals)
 
 
 def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
