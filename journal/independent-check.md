@@ -199,6 +199,7 @@ in 18 and 16 checks (seeds 101 and 102, seven acts), `restart.graceful` among th
 | That a loser who was thrown off, and left, still hold its address | It had been told |
 | That a silent IPv6-only phone be renewed where nobody knows its lease; that a loser's deauthentication come before its new lease; that a connection open though every SYN met an outage; that a clone lose no probe on a full link; that a location wait until a mend is noted | No router could |
 | That an unknown lease be kept where another phone has declined its address (changed after the last check, for a short run) | To that router it is a visitor, which must not get a declined address. An ACK would keep the lease, so this is **looser than the brief**. |
+| A conflict report where the second of two phones on credit is a twin (da64e2b, after the last check) | The twin looks like its phone having walked over, and both are then made to ask. A second reader accepted it. |
 | Too little of full links: the rate limit took the place of the router's own queues | It is now on a bridge between the routers |
 
 ## Old lease files
