@@ -139,3 +139,6 @@ Every probe was traced in runs of 1,200 real daemons, on a quiet machine, before
 - **The probes' own journey.** They start 80 ms before the association. On this seed the ferry's terminal is 10 to 16 hops from its uplink, so in 12 of `rush`'s 26 slowest the first had
   not yet reached the old router. Starting them 8 ms a hop earlier removed those, and with the early replay gave 47 ms over every roam, from 56. But it changes the measure, and its
   load raised the lost probes from 8 to 13, so the lab is as it was.
+
+The last runs, on three fresh seeds, gave a p99 of 85, 68 and 40 ms over every roam, and 35, 64 and 33 over ordinary ones. On the first, over 1% of the sampled roams were hard and slower than
+every ordinary one. Nothing that shortens a near roam can move that figure, and no design for far roams was tried.
