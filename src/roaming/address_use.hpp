@@ -25,7 +25,7 @@ class AddressUse {
   std::optional<Ipv4> shown() const { return shown_; }
   // The one before that, if the present one is taken and that one is free. Either may have been a stray.
   std::optional<Ipv4> fallback() const;
-  // The one shown, or else the lease that was renewed last.
+  // The one shown, or else a tentative lease that it has lost, or else the lease that was renewed last.
   std::optional<Ipv4> presumed() const;
   // The addresses that it wins. Those renewed last come first.
   Addresses won() const;
