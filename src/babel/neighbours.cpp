@@ -10,7 +10,7 @@ namespace {
 
 // Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
 // router skips those that it does not know.
-constexpr uint8_t kWireVersion = 3;
+constexpr uint8_t kWireVersion = 4;
 
 // Well under the time for which a router remembers a feasibility distance.
 constexpr Duration kSessionHold = 60s;
