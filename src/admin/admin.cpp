@@ -73,7 +73,7 @@ Health Admin::health() const {
   Health health{.version = installation.version,
                 .staged = installation.staged(),
                 .ready = status.ready,
-                .disk_failing = !status.disk_error.empty(),
+                .disk_failing = !status.disk_error.empty() || installation.disk_failing(),
                 .uplink = installation.has_uplink ? border.role() : UplinkRole::none,
                 .phones = static_cast<uint32_t>(status.phones)};
   std::ranges::transform(context_.settings.keys, std::back_inserter(health.keys), fingerprint);

@@ -20,6 +20,7 @@ class Admin final : Channels::Listener {
   struct Installation {
     std::string version;
     bool has_uplink = false;
+    std::function<bool()> disk_failing = [] { return false; };  // for a file other than the leases'
     std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
     std::function<std::string()> staged = [] { return std::string(); };
   };

@@ -76,7 +76,7 @@ Daemon::Daemon(std::string config_path, Config config)
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }),
       router_(config_.settings, *this, boot(), os::now()),
-      desk_(config_, hold_, router_, [this](Mac phone, bool banned) { enforce_ban(phone, banned); }) {
+      desk_(config_, hold_, router_, disk_, [this](Mac phone, bool banned) { enforce_ban(phone, banned); }) {
   if (const auto& prefix = config_.settings.management)
     interfaces_.set_management(admin::management_address(*prefix, hardware_of(identity_)));
   if (!config_.interfaces.access.empty()) {
@@ -90,6 +90,7 @@ Daemon::Daemon(std::string config_path, Config config)
   loop_.watch(signals_, [this] { on_signal(); });
   apply_config();
   drop_capabilities();
+  os::start_log();
   // The netlink back end's routes carry phones' packets, so each must be in place before it is announced.
   if (config_.forwarding == BackEnd::bpf) kernel_.netlink.write_behind();
 }
@@ -133,7 +134,9 @@ Time Daemon::poll() {
   replayer_.poll(now);
   supervisor_.poll(now);
   desk_.poll();
-  return std::min(due, control_.poll(now));
+  if (reload_wanted_ && !reloader_.busy()) reload();
+  due = std::min(due, control_.poll(now));
+  return std::min(due, disk_.poll(os::now()));
 }
 
 void Daemon::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
@@ -203,7 +206,10 @@ void Daemon::on_uplink(Upstream state) {
 void Daemon::on_signal() {
   signalfd_siginfo signal{};
   if (read(signals_.get(), &signal, sizeof signal) < 0) return;
-  if (signal.ssi_signo == SIGHUP) return reload();
+  if (signal.ssi_signo == SIGHUP) {
+    reload_wanted_ = true;
+    return;
+  }
   if (stop_at_ != kNever) {
     stop_at_ = os::now();  // a second signal does not wait
     return;
@@ -215,15 +221,19 @@ void Daemon::on_signal() {
 }
 
 void Daemon::reload() {
-  try {
-    Config fresh = hold_.read_config();
-    if (const auto key = needs_restart(config_, fresh)) {
-      throw ConfigError(fmt::format("{}: a change of {} needs a restart", config_path_, *key));
-    }
-    config_ = std::move(fresh);
-  } catch (const ConfigError& error) {
-    return os::log("{}; keeping the old settings", error.what());
-  }
+  reload_wanted_ = false;
+  const auto fresh = std::make_shared<Config>();
+  reloader_.start([this, fresh] { *fresh = hold_.read_config(); },
+                  [this, fresh](std::string error) {
+                    if (const auto key = error.empty() ? needs_restart(config_, *fresh) : std::nullopt)
+                      error = fmt::format("{}: a change of {} needs a restart", config_path_, *key);
+                    error.empty() ? take_config(std::move(*fresh))
+                                  : os::log("{}; keeping the old settings", error);
+                  });
+}
+
+void Daemon::take_config(Config fresh) {
+  config_ = std::move(fresh);
   router_.reconfigure(os::now(), config_.settings);
   apply_config();
   update_hostapd();
@@ -249,6 +259,7 @@ void Daemon::update_hostapd() {
 
 Json Daemon::status() {
   StatusView view = router_.status();
+  if (view.disk_error.empty()) view.disk_error = disk_.problem(os::now());
   for (const auto& [name, count] : kernel_.programs.counters()) view.counters[name] = count;
   view.counters.insert({{"kernel_refusals", kernel_.netlink.failures()},
                         {"unsent_mesh_packets", unsent_mesh_},

@@ -41,6 +41,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void enforce_ban(Mac phone, bool banned);
   void on_uplink(Upstream state);
   void reload();
+  void take_config(Config fresh);
   void apply_config();
   void update_hostapd();
   Json status();
@@ -54,6 +55,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   // kernel.
   os::DatagramSocket babel_port_;
   os::StoreFile store_;
+  os::Disk disk_{loop_};
   const Mac identity_;
   Control control_;
 
@@ -70,6 +72,8 @@ class Daemon final : Host, os::Interfaces::Listener {
   uint64_t unsent_access_ = 0;
   Supervisor supervisor_;
   Time stop_at_ = kNever;
+  os::Worker reloader_{loop_};
+  bool reload_wanted_ = false;
   Router router_;
   Desk desk_;
 };

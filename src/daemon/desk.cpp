@@ -25,17 +25,20 @@ const char* word_for(admin::Hop::Outcome outcome) {
 
 }  // namespace
 
-Desk::Desk(const Config& config, const Hold& hold, Router& router, std::function<void(Mac, bool)> enforce_ban)
+Desk::Desk(const Config& config, const Hold& hold, Router& router, os::Disk& disk,
+           std::function<void(Mac, bool)> enforce_ban)
     : config_(config),
       hold_(hold),
       router_(router),
+      disk_(disk),
       id_(router.status().id),
-      roster_(config.state_dir + "/routers", std::as_const(router).admin()),
+      roster_(disk, config.state_dir + "/routers", std::as_const(router).admin()),
       bans_(std::move(enforce_ban)) {
   admin::Admin::Installation& installation = admin().installation;
   installation.version = TIDEMESH_VERSION;
   installation.has_uplink = !config.interfaces.uplink.empty();
   installation.staged = [&hold] { return hold.staged(); };
+  installation.disk_failing = [&disk] { return !disk.problem(os::now()).empty(); };
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
@@ -72,7 +75,7 @@ void Desk::poll() {
     os::log_line(active_ ? "this border is now the active one" : "this border now stands by");
   if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision()) return;
   bans_.on_notices(state.notices);
-  os::try_to_save(notices_path(config_), state.notices.save());
+  disk_.save(notices_path(config_), state.notices.save());
 }
 
 void Desk::add_to_status(Json& status) const {

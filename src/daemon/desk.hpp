@@ -13,7 +13,7 @@ namespace tidemesh::shell {
 // The operator's requests that concern the whole district, and what this router keeps on disk for them.
 class Desk {
  public:
-  Desk(const Config& config, const Hold& hold, Router& router,
+  Desk(const Config& config, const Hold& hold, Router& router, os::Disk& disk,
        std::function<void(Mac phone, bool banned)> enforce_ban);
   ~Desk();
 
@@ -46,6 +46,7 @@ class Desk {
   const Config& config_;
   const Hold& hold_;
   Router& router_;
+  os::Disk& disk_;
   const RouterId id_;
   Roster roster_;
   Bans bans_;

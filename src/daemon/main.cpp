@@ -41,6 +41,7 @@ int run(Action action, const std::string& path, const std::string& label, char**
   switch (action) {
     case serve:
       held.enter(argv);
+      os::queue_log();
       return shell::Daemon(path, warned(held.read_config(), path)).run() ? kStartAgain : 0;
     case check:
       warned(shell::read_config(path), path);

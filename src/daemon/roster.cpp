@@ -38,8 +38,8 @@ Json text_or_null(const std::optional<WallTime>& time) { return time ? Json(to_t
 
 std::string short_id(uint32_t hardware) { return fmt::format("{:06x}", hardware); }
 
-void Roster::load() {
-  if (std::exchange(loaded_, true)) return;
+Roster::Roster(os::Disk& disk, std::string path, const admin::Admin& admin)
+    : disk_(disk), path_(std::move(path)), admin_(admin) {
   const std::string bytes = os::read_text_if_there(path_, 4 << 20);
   saved_ = std::hash<std::string>()(bytes);
   for (Reader in(os::bytes_of(bytes)); !in.empty();) {
@@ -59,11 +59,10 @@ void Roster::save() {
                          to_minutes(known.down_since)});
   }
   const size_t hash = std::hash<std::string>()({out.bytes().begin(), out.bytes().end()});
-  if (std::exchange(saved_, hash) != hash) os::try_to_save(path_, out.bytes());
+  if (std::exchange(saved_, hash) != hash) disk_.save(path_, out.take());
 }
 
 void Roster::absorb(const admin::DistrictView& view) {
-  load();
   if (std::exchange(absorbed_, view.finished) == view.finished) return;
   const WallTime asked = in_seconds(wall_time_of(view.asked));
   std::set<uint32_t> up = view.routed;

@@ -3,6 +3,7 @@
 #include "admin/admin.hpp"
 #include "daemon/json.hpp"
 #include "daemon/wall_time.hpp"
+#include "linux/io/disk.hpp"
 
 namespace tidemesh::shell {
 
@@ -28,7 +29,7 @@ class Roster {
     std::set<uint32_t> up;
   };
 
-  Roster(std::string path, const admin::Admin& admin) : path_(std::move(path)), admin_(admin) {}
+  Roster(os::Disk& disk, std::string path, const admin::Admin& admin);
 
   std::shared_ptr<const List> list();
   // Null if it is not known.
@@ -43,14 +44,13 @@ class Roster {
     std::optional<WallTime> down_since;
   };
 
-  void load();
   void save();
   void absorb(const admin::DistrictView& view);
   void note_losses(const admin::DistrictView& view, const std::set<uint32_t>& up);
 
+  os::Disk& disk_;
   const std::string path_;
   const admin::Admin& admin_;
-  bool loaded_ = false;
   std::map<uint32_t, Memory> memory_;
   size_t saved_ = 0;  // a hash of the file
   Time absorbed_ = Time::min();

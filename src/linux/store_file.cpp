@@ -1,7 +1,6 @@
 #include "linux/store_file.hpp"
 
 #include <fcntl.h>
-#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -19,10 +18,7 @@ std::pair<dev_t, ino_t> identity(const Fd& file) {
 }  // namespace
 
 StoreFile::StoreFile(EventLoop& loop, std::string folder, Handler on_saved)
-    : folder_(std::move(folder)),
-      path_(folder_ + "/leases"),
-      on_saved_(std::move(on_saved)),
-      done_(check(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot create an eventfd")) {
+    : folder_(std::move(folder)), path_(folder_ + "/leases"), on_saved_(std::move(on_saved)), writer_(loop) {
   try {
     lock_folder();
   } catch (const std::system_error& error) {
@@ -30,7 +26,6 @@ StoreFile::StoreFile(EventLoop& loop, std::string folder, Handler on_saved)
       throw std::runtime_error("another tidemeshd is using " + folder_);
     log_line(error.what());
   }
-  loop.watch(done_, [this] { on_done(); });
 }
 
 void StoreFile::lock_folder() {
@@ -55,22 +50,8 @@ Buffer StoreFile::read() {
 }
 
 void StoreFile::save(Bytes bytes, bool replace) {
-  // A thread takes its capabilities from its maker, so it must start after they are dropped.
-  if (!writer_) writer_.emplace();
-  writer_->add([this, copy = Buffer(bytes.begin(), bytes.end()), replace] {
-    try {
-      write(copy, replace);
-    } catch (const std::system_error& failure) {
-      error_ = failure.what();
-    }
-    eventfd_write(done_.get(), 1);
-  });
-}
-
-void StoreFile::on_done() {
-  eventfd_t count = 0;
-  if (eventfd_read(done_.get(), &count) < 0) return;
-  on_saved_(std::exchange(error_, {}));
+  writer_.start([this, copy = Buffer(bytes.begin(), bytes.end()), replace] { write(copy, replace); },
+                on_saved_);
 }
 
 void StoreFile::write(Bytes bytes, bool whole) {
@@ -95,19 +76,9 @@ void StoreFile::append(Bytes bytes) {
 }
 
 void StoreFile::replace(Bytes bytes) {
-  const std::string doing = "cannot write " + path_;
-  const std::string fresh = path_ + ".new";
-  try {
-    const Fd file(check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), doing));
-    write_all(file, bytes, doing);
-    check(fsync(file.get()), doing);
-    check(rename(fresh.c_str(), path_.c_str()), doing);
-  } catch (const std::system_error&) {
-    unlink(fresh.c_str());  // on a full disk, appends need the room
-    throw;
-  }
+  replace_file(path_, bytes);
   size_ = bytes.size();
-  check(fsync(lock_.get()), doing);
+  check(fsync(lock_.get()), "cannot write " + path_);
 }
 
 }  // namespace tidemesh::os

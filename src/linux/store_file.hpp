@@ -1,9 +1,6 @@
 #pragma once
 
-#include <optional>
-
-#include "linux/io/errands.hpp"
-#include "linux/io/event_loop.hpp"
+#include "linux/io/worker.hpp"
 
 namespace tidemesh::os {
 
@@ -25,20 +22,17 @@ class StoreFile {
   void write(Bytes bytes, bool whole);
   void append(Bytes bytes);
   void replace(Bytes bytes);
-  void on_done();
 
   const std::string folder_;
   const std::string path_;
   const Handler on_saved_;
-  const Fd done_;
 
   // The thread's, once it runs.
   Fd lock_;
   size_t size_ = 0;  // as far as the core knows
   bool unread_ = false;
-  std::string error_;  // the loop's from when done_ is signalled until the next save
 
-  std::optional<Errands> writer_;  // last, since its jobs use the rest
+  Worker writer_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os

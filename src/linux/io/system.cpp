@@ -57,25 +57,43 @@ void write_all(const Fd& file, Bytes bytes, std::string_view doing) {
   while (!bytes.empty()) bytes = bytes.subspan(check(write(file.get(), bytes.data(), bytes.size()), doing));
 }
 
-void try_to_save(const std::string& path, Bytes bytes) try {
+std::string folder_of(const std::string& path) {
+  const size_t slash = path.rfind('/');
+  return slash == std::string::npos ? "." : path.substr(0, std::max<size_t>(slash, 1));
+}
+
+void replace_file(const std::string& path, Bytes bytes, mode_t mode) {
   const std::string doing = "cannot write " + path;
   const std::string fresh = path + ".new";
-  write_all(Fd(check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), doing)), bytes,
-            doing);
-  check(rename(fresh.c_str(), path.c_str()), doing);
+  try {
+    const Fd file(check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), doing));
+    write_all(file, bytes, doing);
+    check(fsync(file.get()), doing);
+    check(rename(fresh.c_str(), path.c_str()), doing);
+  } catch (const std::system_error&) {
+    unlink(fresh.c_str());  // on a full disk, the lease file needs the room
+    throw;
+  }
+}
+
+void sync_folder(const std::string& path) {
+  const std::string doing = "cannot sync " + path;
+  check(fsync(Fd(check(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), doing)).get()), doing);
+}
+
+void save_durably(const std::string& path, Bytes bytes, mode_t mode) {
+  replace_file(path, bytes, mode);
+  sync_folder(folder_of(path));
+}
+
+void try_to_save(const std::string& path, Bytes bytes) try {
+  save_durably(path, bytes);
 } catch (const std::system_error& error) {
   log_line(error.what());
 }
 
 Time now() {
   return Time(std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
-}
-
-void log_line(std::string line) {
-  std::ranges::replace_if(
-      line, [](unsigned char c) { return c < ' '; }, '?');
-  line += '\n';
-  std::fputs(line.c_str(), stderr);
 }
 
 }  // namespace tidemesh::os

@@ -13,6 +13,7 @@
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"
+#include "linux/io/log.hpp"
 
 // Small wrappers round the C library.
 namespace tidemesh::os {
@@ -72,7 +73,13 @@ std::string read_text(const std::string& path);
 std::string read_text_if_there(const std::string& path, size_t limit = 1 << 20);
 // Its parents too, which anyone may enter.
 void make_folders(const std::string& path, mode_t mode);
-// Replaces the file all at once, but with no sync: it is for what can be learnt again. A failure is logged.
+std::string folder_of(const std::string& path);
+// Replaces the file all at once, with synced bytes. A power cut may undo that until the folder is synced.
+void replace_file(const std::string& path, Bytes bytes, mode_t mode = 0600);
+void sync_folder(const std::string& path);
+// Both of those. Like all that waits for a file, it is not for the event loop, which has Disk and Worker.
+void save_durably(const std::string& path, Bytes bytes, mode_t mode = 0600);
+// The same, but a failure is only logged.
 void try_to_save(const std::string& path, Bytes bytes);
 void write_all(const Fd& file, Bytes bytes, std::string_view doing);
 
@@ -82,13 +89,5 @@ inline Bytes bytes_of(std::string_view text) {
 
 // CLOCK_MONOTONIC.
 Time now();
-
-// Control characters are shown as '?', since names and errors come from outside.
-void log_line(std::string line);
-
-template <typename... Arguments>
-void log(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  log_line(fmt::format(format, std::forward<Arguments>(arguments)...));
-}
 
 }  // namespace tidemesh::os
