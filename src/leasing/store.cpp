@@ -13,6 +13,10 @@ constexpr size_t kMaxUnwritten = 4096;
 // The file is rewritten once it has this many more entries than twice those that matter.
 constexpr size_t kSlackEntries = 1024;
 constexpr Duration kLongestLaziness = 30s;
+// Far beyond a sync on worn flash, and soon enough for a phone to be served by other means in its 10 s.
+constexpr Seconds kLongestWrite = 5s;
+// After a failure, so that a quiet router learns that its disk is mended.
+constexpr Duration kRetryAfter = 10s;
 // An entry that starts with address 0 lists routers, in three bytes each.
 constexpr size_t kRoutersInEntry = 80;
 
@@ -103,11 +107,20 @@ void Store::keep(const Claim& record) {
 }
 
 void Store::save(const Claim& record, Done done) {
-  if (waiting_.size() >= kMaxUnwritten || kept_.size() >= kMaxKept) return context_.count("disk_queue_full");
+  if (waiting_.size() >= kMaxUnwritten || (kept_.size() >= kMaxKept && !keeps(record))) {
+    context_.problem("disk_queue_full", "the lease file has no room for more leases, so one was not saved");
+    refused_.push_back(std::move(done));
+    return context_.after(refusal_timer_, 0s, [this] {
+      for (const Done& each : std::exchange(refused_, {})) each(false);
+    });
+  }
   waiting_.emplace_back(record, std::move(done));
   // Waiting for the end of this batch of inputs lets them share one sync.
   write_within(0s);
 }
+
+// Others wait this long before they try again, so one slow write must not make it long.
+Duration Store::sync_time() const { return std::min<Duration>(sync_time_.timeout(), 1s); }
 
 bool Store::saving(Ipv4 address) const {
   const auto claims = [&](const auto& entry) { return entry.first.address == address; };
@@ -155,13 +168,13 @@ void Store::set_routers(std::span<const uint32_t> routers) {
 
 void Store::write_within(Duration delay) {
   write_by_ = std::min(write_by_, context_.now + delay);
-  if (!busy_) write_timer_.set(context_.timers, write_by_, [this] { write(); });
+  if (disk_ != Disk::busy) write_timer_.set(context_.timers, write_by_, [this] { write(); });
 }
 
 void Store::write() {
   write_by_ = kNever;
   syncing_ = std::exchange(waiting_, {});
-  if (foreign_) return on_saved(std::string(error_));
+  if (foreign_ || disk_ == Disk::overdue) return answer(std::string(error_));
   const bool replace = std::exchange(must_replace_, false) || written_ > 2 * kept_.size() + kSlackEntries;
   Writer file;
   if (replace) {
@@ -174,13 +187,27 @@ void Store::write() {
   for (const auto& [record, done] : syncing_) unwritten_.push_back(record);
   for (const Claim& record : unwritten_) encode(file, record);
   written_ += std::exchange(unwritten_, {}).size();
-  busy_ = true;
+  disk_ = Disk::busy;
   last_write_ = context_.now;
+  watch_write(kLongestWrite);
   context_.host.save(file.bytes(), replace);
 }
 
+// Second by second, since a pause of the whole router is not the disk's fault.
+void Store::watch_write(Seconds left) {
+  if (left > 0s) return context_.after(watch_timer_, 1s, [=, this] { watch_write(left - 1s); });
+  disk_ = Disk::overdue;
+  answer(fmt::format("a write has not finished in {} s", kLongestWrite.count()));
+}
+
 void Store::on_saved(std::string_view error) {
-  busy_ = false;
+  watch_timer_.cancel();
+  if (std::exchange(disk_, Disk::idle) == Disk::busy) return answer(error);
+  // The late write has records that were given up.
+  write_within(0s);
+}
+
+void Store::answer(std::string_view error) {
   error_ = error;
   // What failed is not kept: it was never acknowledged, and must not be written later.
   if (error.empty()) {
@@ -188,6 +215,7 @@ void Store::on_saved(std::string_view error) {
     for (const auto& [record, done] : syncing_) keep(record);
   } else {
     must_replace_ = true;
+    if (!foreign_) write_by_ = std::min(write_by_, context_.now + kRetryAfter);
     context_.problem("disk_errors", fmt::format("cannot save leases, so none is acknowledged: {}", error));
   }
   for (const auto& [record, done] : std::exchange(syncing_, {})) done(error.empty());

@@ -27,10 +27,9 @@ class Store {
   // A claim on the address is waiting for its sync.
   bool saving(Ipv4 address) const;
   // How long a write may take here, and so on a neighbour like this one.
-  Duration sync_time() const { return sync_time_.timeout(); }
+  Duration sync_time() const;
 
-  // Calls `done` later, once the record is synced or has failed to be. It is not called if too many are
-  // waiting.
+  // Calls `done` later, once the record is synced or has failed to be. A disk that hangs has failed.
   void save(const Claim& record, Done done);
   // These are not worth a page of flash each, so they wait a little for the next write.
   void note(const Claim& record);
@@ -47,6 +46,8 @@ class Store {
   void write_within(Duration delay);
   void write_lazily(const Claim& record);
   void write();
+  void watch_write(Seconds left);
+  void answer(std::string_view error);
   void prune();
 
   Context& context_;
@@ -57,7 +58,8 @@ class Store {
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
   std::vector<std::pair<Claim, Done>> waiting_;
   std::vector<std::pair<Claim, Done>> syncing_;
-  bool busy_ = false;
+  std::vector<Done> refused_;  // since the last poll
+  enum class Disk : uint8_t { idle, busy, overdue } disk_ = Disk::idle;
   // The file's tail may be torn, at a start or after a failure, so nothing is appended to it.
   bool must_replace_ = true;
   bool foreign_ = false;
@@ -67,6 +69,8 @@ class Store {
   RoundTrip sync_time_{10ms};
   std::string error_;
   Timer write_timer_;
+  Timer watch_timer_;
+  Timer refusal_timer_;
   Timer prune_timer_;
 };
 

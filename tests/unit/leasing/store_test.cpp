@@ -39,6 +39,11 @@ struct Life : test::RecordingHost {
     return saved == records.size();
   }
 
+  void run(Duration length) {
+    for (const Time end = context.now + length; context.now < end; context.now += 100ms)
+      context.timers.run(context.now);
+  }
+
   Buffer& file;
   Context context;
   Store store;
@@ -123,6 +128,83 @@ TEST(Store, AFailureIsReportedAndSpoilsNothing) {
   EXPECT_EQ(recalled[0].address, life.lease(0).address);
   EXPECT_EQ(recalled[1].address, life.lease(2).address);
   EXPECT_TRUE(later.problems.empty());
+}
+
+TEST(Store, AWriteThatHangsHasFailedAndSoDoAllBehindIt) {
+  Buffer disk;
+  Life life(disk);
+  std::vector<bool> answers;
+  const auto save = [&](uint32_t number) {
+    life.store.save(life.lease(number), [&](bool saved) { answers.push_back(saved); });
+    life.run(1s);
+  };
+  save(0);
+  save(1);
+  life.run(2s);
+  EXPECT_TRUE(answers.empty());
+  life.run(2s);
+  save(2);
+  EXPECT_EQ(answers, std::vector(3, false));
+  EXPECT_NE(life.store.error().find("has not finished"), std::string::npos);
+  EXPECT_EQ(life.syncs, 1) << "the disk takes one write at a time";
+
+  life.store.on_saved({});
+  ASSERT_TRUE(life.sync({life.lease(3)}));
+  EXPECT_EQ(life.store.error(), "");
+  EXPECT_EQ(Life(disk).store.recall().size(), 1U) << "what was given up must not stay on the disk";
+}
+
+TEST(Store, APauseOfTheRouterIsNoFaultOfItsDisk) {
+  Buffer disk;
+  Life life(disk);
+  life.store.save(life.lease(0), [](bool saved) { EXPECT_TRUE(saved); });
+  life.context.timers.run(life.context.now);
+  life.context.timers.run(life.context.now += 1min);
+  life.store.on_saved({});
+  EXPECT_TRUE(life.problems.empty());
+}
+
+TEST(Store, OneSlowWriteDoesNotSlowTheRetriesAfterIt) {
+  Buffer disk;
+  Life life(disk);
+  life.store.save(life.lease(0), [](bool) {});
+  life.run(4s);
+  life.store.on_saved({});
+  EXPECT_LE(life.store.sync_time(), 1s);
+}
+
+TEST(Store, AQuietRouterFindsThatItsDiskIsMended) {
+  Buffer disk;
+  Life life(disk);
+  life.error = "No space left on device";
+  EXPECT_FALSE(life.sync({life.lease(0)}));
+  life.error.clear();
+  life.run(11s);
+  ASSERT_EQ(life.syncs, 2);
+  life.store.on_saved({});
+  EXPECT_EQ(life.store.error(), "");
+}
+
+TEST(Store, AFullFileStillTakesRenewalsAndRefusesTheRestAloud) {
+  Buffer disk;
+  Life life(disk);
+  const auto lease = [&](uint32_t number) {
+    Claim record = life.lease(number % 1024);
+    record.nonce = number / 1024;
+    return record;
+  };
+  uint32_t next = 0;
+  while (next < 131072) {
+    std::vector<Claim> batch(4096);
+    for (Claim& record : batch) record = lease(next++);
+    ASSERT_TRUE(life.sync(batch));
+  }
+  EXPECT_TRUE(life.sync({lease(0)}));
+  std::optional<bool> answer;
+  life.store.save(lease(next), [&](bool saved) { answer = saved; });
+  life.run(1s);
+  EXPECT_EQ(answer, false);
+  EXPECT_EQ(life.problems.size(), 1U);
 }
 
 TEST(Store, TheFileStaysSmall) {
