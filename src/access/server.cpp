@@ -1,11 +1,12 @@
 #include "access/server.hpp"
 
 #include "access/advertiser.hpp"
+#include "access/recent_claims.hpp"
 
 namespace tidemesh::access {
 namespace {
 
-// After a pause, an old frame's sender has moved on. Its RELEASE could end a lease that it has since renewed.
+// After a pause, an old frame's sender has moved on.
 constexpr Duration kMaxFrameAge = 2s;
 
 Guard::Kind kind_of(const Frame& frame) {
@@ -18,6 +19,11 @@ Medium medium_of(const Frame& frame) {
   if (std::holds_alternative<DhcpMessage>(frame.message)) return Medium::dhcp;
   if (frame.source6) return Medium::ipv6;
   return frame.address ? Medium::ipv4 : Medium::link;
+}
+
+std::optional<Ipv4> given_up_by(const DhcpMessage& message) {
+  if (message.type == DhcpType::release) return message.ciaddr;
+  return message.type == DhcpType::decline ? message.requested : std::nullopt;
 }
 
 }  // namespace
@@ -47,7 +53,9 @@ class Server::Parts {
     // A renewal does no harm however late it is, and an iPhone's next try is a minute away.
     const bool renews = dhcp != nullptr && dhcp->type == DhcpType::request && dhcp->ciaddr &&
                         authority_.holder(*dhcp->ciaddr) == frame.phone;
-    if (context_.now - arrived > kMaxFrameAge && !renews) return context_.count("access_stale");
+    const auto given_up = dhcp != nullptr ? given_up_by(*dhcp) : std::nullopt;
+    if ((context_.now - arrived > kMaxFrameAge && !renews) || (given_up && claims_.since(arrived, *given_up)))
+      return context_.count("access_stale");
 
     if (dhcp != nullptr) {
       if (advertiser_) advertiser_->on_dhcp(frame.phone);
@@ -57,6 +65,7 @@ class Server::Parts {
     if (frame.source6 && advertiser_) on_ipv6(frame);
   }
 
+  void on_claimed(Ipv4 address) { claims_.add(address, context_.now); }
   Associations& associations() { return associations_; }
 
   void ask(Mac phone, Ipv4 address) {
@@ -106,6 +115,7 @@ class Server::Parts {
   Associations associations_;
   Guard guard_;
   DhcpServer dhcp_;
+  RecentClaims claims_;
   std::optional<Advertiser> advertiser_;
 };
 
@@ -114,6 +124,7 @@ Server::Server(Context& context, Authority& authority)
 Server::~Server() = default;
 
 void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, frame); }
+void Server::on_claimed(Ipv4 address) { parts_->on_claimed(address); }
 void Server::on_station(Mac phone, StationEvent event, Time arrived) {
   parts_->associations().on_station(phone, event, arrived);
 }

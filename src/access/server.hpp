@@ -76,6 +76,8 @@ class Server {
   ~Server();
 
   void on_frame(Time arrived, Bytes frame);
+  // A lease on the address, or a renewal, has entered the table.
+  void on_claimed(Ipv4 address);
   void on_station(Mac phone, StationEvent event, Time arrived);
   // Another router has taken over from this one as the phone's host, having seen it that long ago. Gives what
   // that router should be sent.

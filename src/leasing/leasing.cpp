@@ -36,7 +36,10 @@ void Leasing::on_caught_up() {
     ring_.remember(id.hardware(), context_.started);
   }
   const std::vector<Claim> disk = helpers_.store.recall();
-  for (const Claim& record : disk) table_.clock().observe(record.renewed);
+  // A loan keeps its borrower in place of an ending's stamp.
+  for (const Claim& record : disk)
+    table_.clock().observe(
+        std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
   ownership_.on_caught_up(*this, disk, restarted && !std::exchange(has_caught_up_, true));
 }
 
@@ -75,6 +78,7 @@ void Leasing::on_next_hop_changed(Anchor anchor) {
 void Leasing::on_claim_merged(const Claim& record) {
   const bool owned = readiness_.ready() && ring_.owner(record.address) == context_.id;
   if (owned || (record.ended() && helpers_.store.keeps(record))) helpers_.store.note(record);
+  if (!record.ended()) helpers_.server.on_claimed(record.address);
   ownership_.on_claim_merged(*this, record);
 }
 

@@ -350,8 +350,11 @@ void Granter::end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State
   }
 }
 
+// Each ending stays as long as its lease would have. A phone that has left many keeps its lease for its next
+// visit instead, so that its releases never use up the room for a new one.
 void Granter::on_release(Environment& env, Mac phone, Ipv4 address) {
   abandon(env, phone);
+  if (env.claims_of(phone).size() >= kMaxRecordsOfPhone / 2) return;
   end_claims(env, phone, address, Claim::State::released, table::kRest);
 }
 

@@ -29,7 +29,11 @@ struct AfterPowerCut : testing::Test, IdleHost {
     run(5s);
   }
 
-  void save(Bytes bytes, bool /*replace*/) override { written.assign(bytes.begin(), bytes.end()); }
+  void save(Bytes bytes, bool replace) override {
+    written.assign(bytes.begin(), bytes.end());
+    if (replace) disk.clear();
+    disk.insert(disk.end(), bytes.begin(), bytes.end());
+  }
 
   void deauthenticate(Mac /*phone*/) override { thrown_off_when_ready.push_back(router->status().ready); }
 
@@ -47,6 +51,7 @@ struct AfterPowerCut : testing::Test, IdleHost {
 
   Time now = Time{} + 1h;
   Buffer written;
+  Buffer disk;
   std::vector<bool> thrown_off_when_ready;
   std::optional<Router> router;
 };
@@ -77,6 +82,46 @@ TEST_F(AfterPowerCut, AGrantThatWasBeingSavedDoesNotBringBackADeclinedAddress) {
   lease_after(discover);
   EXPECT_TRUE(std::ranges::any_of(router->leases(phone(1)),
                                   [](const LeaseView& lease) { return lease.address != kLeased; }));
+}
+
+TEST_F(AfterPowerCut, AnEndingThatIsReadLateSparesTheLeaseThatCameAfterIt) {
+  for (const Dhcp& ending :
+       {Dhcp{.type = DhcpType::release, .ciaddr = kLeased}, naming(DhcpType::decline, phone(1), kLeased)}) {
+    const Time sent = now;
+    run(100ms);
+    router->on_access_frame(now, now, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
+    run(1200ms);
+    router->on_access_frame(now, sent, ending.frame());
+    run(2s);
+    EXPECT_TRUE(router->leases(kLeased, 1).at(0).holder);
+  }
+  EXPECT_FALSE(lease_after(Dhcp{.type = DhcpType::release, .ciaddr = kLeased}.frame()).holder);
+}
+
+TEST_F(AfterPowerCut, APhoneThatReleasesAtEveryVisitIsAlwaysServed) {
+  for (uint32_t visit = 1; visit <= 100; ++visit) {
+    router->on_access_frame(now, now,
+                            Dhcp{.type = DhcpType::discover, .xid = visit, .options = {{80, {}}}}.frame());
+    // Longer than a phone must wait between two new leases.
+    run(6s);
+    ASSERT_EQ(router->status().counters["dhcp_acks"], visit);
+    for (const LeaseView& lease : router->leases(phone(1))) {
+      if (lease.holder)
+        router->on_access_frame(now, now, Dhcp{.type = DhcpType::release, .ciaddr = lease.address}.frame());
+    }
+  }
+}
+
+// Phone 1 released its lease a quarter of an hour after its last renewal.
+TEST_F(AfterPowerCut, AReleasedAddressDoesNotRestAgain) {
+  run(15min);
+  router->on_access_frame(now, now, Dhcp{.type = DhcpType::release, .ciaddr = kLeased}.frame());
+  run(6s);
+  router.emplace(settings(false), *this, Boot{.disk = disk}, now);
+  run(4min);
+  router->on_access_frame(now, now, naming(DhcpType::request, phone(2), kLeased).frame());
+  run(3s);
+  EXPECT_EQ(router->status().counters["dhcp_acks"], 1U);
 }
 
 struct AfterPowerCutWithARival : AfterPowerCut {
