@@ -37,21 +37,35 @@ void Border::on_news() {
     context_.after(deciding_, kDecideAfter, [this] { decide(); });
 }
 
+std::string Border::encode(const Standing& standing) {
+  Writer out;
+  wire::put(out, standing);
+  wire::put(out, standing.contested);
+  return {out.bytes().begin(), out.bytes().end()};
+}
+
+std::optional<Border::Standing> Border::decode(const std::string& value) {
+  const Buffer bytes(value.begin(), value.end());
+  Reader in(bytes);
+  Standing standing;
+  wire::get(in, standing);
+  if (!in.empty()) wire::get(in, standing.contested);
+  return in.ok() ? std::optional(standing) : std::nullopt;
+}
+
 std::vector<Border::Standing> Border::standings() const {
   std::vector<Standing> all;
   for (const Notices::Record& record : notices_.starting_with(kKeyStart)) {
-    const Buffer bytes(record.value.begin(), record.value.end());
-    Reader in(bytes);
-    Standing other;
-    wire::get(in, other);
-    if (in.ok() && other.id != context_.id) all.push_back(other);
+    const std::optional<Standing> other = decode(record.value);
+    if (other && other->id != context_.id) all.push_back(*other);
   }
   return all;
 }
 
-bool Border::reaches(RouterId id) const {
+// One that is in reach is no earlier run of this router, even if it shares the lasting part of its id.
+bool Border::lives(RouterId id) const {
   const std::optional<Anchor> anchor = mesh_.find(id);
-  return anchor && mesh_.next_hop(*anchor);
+  return !context_.id.continues(id) && anchor && mesh_.next_hop(*anchor);
 }
 
 void Border::decide() {
@@ -59,21 +73,25 @@ void Border::decide() {
   own_.preference = *context_.settings.uplink_preference;
   bool best = true;
   bool relieved = false;
-  contested_ = false;
+  bool challenged = false;
+  own_.contested = false;
   for (const Standing& other : standings()) {
-    const bool earlier_self = other.id.hardware() == context_.id.hardware();
-    if (earlier_self) resuming_ = other.active;
-    if (earlier_self || !reaches(other.id)) continue;
-    contested_ |= other.active;
+    if (!lives(other.id)) {
+      if (other.id.hardware() == context_.id.hardware()) resuming_ = other.active;
+      continue;
+    }
+    own_.contested |= other.active;
+    challenged |= other.active && other.contested;
     relieved |= other.insists;
     best &= other.rank() < own_.rank();
   }
-  resuming_ &= !contested_;
-  own_.insists &= contested_;
+  resuming_ &= !own_.contested && !changed_role_;
+  own_.insists &= own_.contested;
   // The kernel still has the NAT state of a border whose daemon has only restarted.
-  if (own_.upstream != Upstream::down && std::exchange(resuming_, false)) return set_active(true);
-  // A border gives way only to one that is already serving, so that there is never none.
-  const bool wanted = own_.active ? best || !contested_ : best && own_.upstream != Upstream::down;
+  if (resuming_ && own_.upstream != Upstream::down) return set_active(true);
+  // A border gives way only to one that is already serving, so that there is never none, and that knows of
+  // it, since any other standing may be from before a split.
+  const bool wanted = own_.active ? best || !challenged : best && own_.upstream != Upstream::down;
   if (wanted == own_.active) {
     changing_.cancel();
   } else if (!wanted && relieved) {
@@ -92,6 +110,7 @@ bool Border::take_over() {
 
 void Border::set_active(bool active) {
   changing_.cancel();
+  changed_role_ = true;
   own_.active = active;
   own_.insists = active;
   own_.served = last_count_ = mesh_.reachable();
@@ -104,20 +123,29 @@ void Border::set_active(bool active) {
 // two counts is one from before the merge.
 void Border::count_served() {
   const size_t count = std::min(std::exchange(last_count_, mesh_.reachable()), mesh_.reachable());
-  if (!contested_ && (8 * count < 7 * own_.served || 7 * count > 8 * own_.served)) {
+  if (!own_.contested && (8 * count < 7 * own_.served || 7 * count > 8 * own_.served)) {
     own_.served = count;
     on_news();
   }
   context_.after(counting_, kCountEvery, [this] { count_served(); });
 }
 
+// A standing takes the place of an earlier run's. A living border with the same id keeps its own.
 void Border::publish() {
-  Writer out;
-  wire::put(out, own_);
-  const std::string key = fmt::format("{}{:06x}", kKeyStart, context_.id.hardware());
-  std::string value(out.bytes().begin(), out.bytes().end());
-  const std::vector<Notices::Record> posted = notices_.starting_with(key);
-  if (posted.empty() || posted.front().value != value) notices_.post(key, std::move(value));
+  std::string key = fmt::format("{}{:06x}", kKeyStart, context_.id.hardware());
+  const std::string value = encode(own_);
+  bool posted = false;
+  for (const Notices::Record& record : notices_.starting_with(key)) {
+    const std::optional<Standing> there = decode(record.value);
+    if (there && there->id != context_.id && lives(there->id)) {
+      if (record.key == key) key += '+';
+    } else if (record.key == key) {
+      posted = record.value == value;
+    } else {
+      notices_.post(record.key, "");
+    }
+  }
+  if (!posted) notices_.post(key, value);
 }
 
 UplinkRole Border::role() const {

@@ -35,15 +35,20 @@ class Border {
     Upstream upstream = Upstream::down;
     uint8_t preference = 0;
     bool active = false;
-    bool insists = false;  // it has just relieved a rival, which must give way even if it recovers
-    uint32_t served = 0;   // the routers in its fragment, before it met a rival
+    bool insists = false;    // it has just relieved a rival, which must give way even if it recovers
+    uint32_t served = 0;     // the routers in its fragment, before it met a rival
+    bool contested = false;  // it knows of an active rival in reach
 
+    // Those that release 0.3.0 saves too. The others follow them.
     auto fields() { return std::tie(id, upstream, preference, active, insists, served); }
     auto rank() const { return std::tuple(upstream, active, insists, active ? served : 0, preference, id); }
   };
 
+  static std::string encode(const Standing& standing);
+  static std::optional<Standing> decode(const std::string& value);
+
   std::vector<Standing> standings() const;
-  bool reaches(RouterId id) const;
+  bool lives(RouterId id) const;
   void decide();
   void set_active(bool active);
   void count_served();
@@ -55,8 +60,8 @@ class Border {
   const mesh::Mesh& mesh_;
   Notices& notices_;
   Standing own_;
-  bool resuming_ = false;  // it was active before it restarted, and nobody has relieved it
-  bool contested_ = false;
+  bool resuming_ = false;      // it was active before it restarted, and nobody has relieved it
+  bool changed_role_ = false;  // since it started, after which an earlier run counts for nothing
   size_t last_count_ = 0;
   Timer deciding_;
   Timer changing_;

@@ -30,6 +30,14 @@ constexpr uint16_t kMaxSeqnoLag = 1024;
 constexpr Duration kTrailLifetime = 60s;
 static_assert(2 * kTrailLifetime < Seconds(kSourceLifetime));
 
+uint32_t border_in(RouterId origin) { return origin.hardware() == kUplinks.hardware() ? origin.value : 0; }
+
+// Another border has other NAT state, and would reset the connections of the phones that were sent to it. So
+// a router keeps to its border for as long as it has a route there, which at a merge is until one stands by.
+bool changes_border(const Destination& destination, const Route& route) {
+  return route.border != 0 && destination.border != 0 && route.border != destination.border;
+}
+
 // Link costs are already smoothed, so a margin is all the hysteresis that selection needs.
 bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4 + than / 32 < than; }
 
@@ -141,13 +149,17 @@ void PrefixRoutes::on_update(const Neighbour& neighbour, const Update& update) {
   if (usable) {
     if (!route) route = &destination.routes.emplace_back();
     const Uptime hold = Duration(update.interval) * 7 / 2 / 1s + 1;
-    *route = {update.origin, update.distance, update.interval == kNoRefresh ? kForever : uptime() + hold,
-              neighbour.id};
+    const uint32_t border = update.prefix->length == 0 ? border_in(update.origin) : 0;
+    *route = {{update.origin.value - border},
+              update.distance,
+              update.interval == kNoRefresh ? kForever : uptime() + hold,
+              neighbour.id,
+              border};
   } else if (route) {
     destination.routes.erase(destination.routes.begin() + (route - destination.routes.data()));
   }
   select(*index);
-  if (usable && update.origin == kUplinks && destination.origin == kUplinks &&
+  if (usable && update.origin.hardware() == kUplinks.hardware() && destination.origin == kUplinks &&
       newer(update.distance.seqno, destination.advertised.seqno + kMaxSeqnoLag)) {
     on_seqno_request(neighbour.id, {*update.prefix, kUplinks, update.distance.seqno, kRequestHops});
   }
@@ -233,6 +245,8 @@ void PrefixRoutes::originate(Index index, uint16_t raise) {
   } else if (!uplink) {
     distance.seqno = context_.random.next();
   }
+  const std::optional<uint8_t> preference = uplink ? context_.settings.uplink_preference : std::nullopt;
+  destination.border = preference ? context_.id.hardware() << 8 | *preference : 0;
   advertise(index, origin, distance, relayed);
 }
 
@@ -257,7 +271,9 @@ void PrefixRoutes::select(Index index) {
   if (route) {
     const uint32_t metric =
         std::min<uint32_t>(metric_of(destination, *route) + (draining_ ? kDrainPenalty : 0), kInfinity - 1);
-    advertise(index, route->origin, {route->distance.seqno, static_cast<uint16_t>(metric)}, changed);
+    const bool other_border = std::exchange(destination.border, route->border) != route->border;
+    advertise(index, route->origin, {route->distance.seqno, static_cast<uint16_t>(metric)},
+              changed || other_border);
   } else {
     advertise(index, {}, {}, changed);
   }
@@ -275,6 +291,9 @@ uint32_t PrefixRoutes::metric_of(const Destination& destination, const Route& ro
 const Route* PrefixRoutes::choose(Destination& destination) const {
   const Route* best = nullptr;
   const Route* current = nullptr;
+  const auto badness = [&](const Route& route) {
+    return metric_of(destination, route) + (changes_border(destination, route) ? kInfinity : 0);
+  };
   for (const Route& route : destination.routes) {
     // An unfeasible update does not dislodge the selected route while its origin stays the same
     // (§3.5.3): the neighbour's feasibility distance is as low as when the route was chosen.
@@ -282,10 +301,10 @@ const Route* PrefixRoutes::choose(Destination& destination) const {
                           destination.next_hop == route.neighbour && destination.origin == route.origin;
     if (metric_of(destination, route) >= kInfinity || !(selected || destination.is_feasible(route))) continue;
     if (selected) current = &route;
-    if (!best || metric_of(destination, route) < metric_of(destination, *best)) best = &route;
+    if (!best || badness(route) < badness(*best)) best = &route;
   }
   if (!current) return best;
-  return clearly_less(metric_of(destination, *best), metric_of(destination, *current)) ? best : current;
+  return clearly_less(badness(*best), badness(*current)) ? best : current;
 }
 
 void PrefixRoutes::install(Destination& destination, const Route* route) {

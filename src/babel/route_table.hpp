@@ -22,6 +22,7 @@ struct Route {
   Distance distance;
   Uptime expires = kForever;
   NeighbourId neighbour = 0;
+  uint32_t border = 0;  // as Destination::border
 };
 
 inline constexpr Uptime kSourceLifetime = 180;
@@ -58,6 +59,9 @@ struct Destination {
   uint16_t in_flight = 0;  // updates that await an acknowledgment
   RouterId origin;         // as advertised, with the distance
   Distance advertised;
+  // Which of the borders that take turns a default route leads to, or last led to. 0 for any other uplink.
+  // Between tidemesh routers it travels in the low bits of the origin.
+  uint32_t border = 0;
   Time forwarded_at = Time::min();
   NeighbourSet told = 0;    // those that may hold a route through this router
   NeighbourSet dirty = 0;   // those that are owed an update

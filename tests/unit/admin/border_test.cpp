@@ -1,0 +1,142 @@
+#include "unit/admin/town.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+using testing::ElementsAre;
+
+// The preferred border is at one end of a street, and the standby at the other.
+class Borders : public testing::Test {
+ protected:
+  Borders() {
+    // The standby is ready first, and must not win by that.
+    for (const size_t border : {11, 0}) {
+      net_[border].admin.border.on_upstream(Upstream::working);
+      net_.run(3s);
+    }
+    net_.run(10s);
+  }
+
+  std::vector<size_t> active() {
+    std::vector<size_t> found;
+    for (const size_t border : {0, 11}) {
+      const auto own = [&](const RouteView& route) { return route.router == net_.context(border).id; };
+      if (net_.running(border) && std::ranges::any_of(net_[border].speaker.routes(), own))
+        found.push_back(border);
+    }
+    return found;
+  }
+  void expect_only(size_t border, Duration time) {
+    for (const Time end = net_.now() + time; net_.now() < end; net_.run(100ms))
+      ASSERT_THAT(active(), ElementsAre(border));
+  }
+  void restart(size_t border, const Settings& settings, const Buffer& disk) {
+    net_.start(border, settings);
+    net_[border].admin.notices.load(disk);
+    net_.run(2s);
+    net_[border].admin.border.on_upstream(Upstream::working);
+  }
+
+  AdminNet net_ = town(12, 1, 1, [](size_t router, Settings& settings) {
+    if (router == 0 || router == 11) settings.uplink_preference = router == 0 ? 200 : 100;
+  });
+};
+
+TEST_F(Borders, TheStandbyTakesOverAndStaysUntilItIsTold) {
+  expect_only(0, 10s);
+  const Settings settings = net_.context(0).settings;
+  const Buffer disk = net_[0].admin.notices.save();
+  net_.kill(0);
+  net_.run(7s);
+  restart(0, settings, disk);
+  expect_only(11, 30s);
+  restart(11, net_.context(11).settings, net_[11].admin.notices.save());
+  expect_only(11, 30s);
+  EXPECT_TRUE(net_[0].admin.border.take_over());
+  net_.run(3s);
+  expect_only(0, 30s);
+}
+
+TEST_F(Borders, ARestartOrABriefDoubtMovesNothing) {
+  restart(0, net_.context(0).settings, net_[0].admin.notices.save());
+  net_.run(500ms);
+  expect_only(0, 10s);
+  net_[0].admin.border.on_upstream(Upstream::doubtful);
+  expect_only(0, 3s);
+  net_[0].admin.border.on_upstream(Upstream::working);
+  expect_only(0, 10s);
+}
+
+TEST_F(Borders, ALastingDoubtMovesTheTrafficOnlyToAWorkingUplink) {
+  net_[11].admin.border.on_upstream(Upstream::down);
+  net_[0].admin.border.on_upstream(Upstream::doubtful);
+  expect_only(0, 20s);
+  net_[11].admin.border.on_upstream(Upstream::working);
+  net_.run(8s);
+  net_[0].admin.border.on_upstream(Upstream::working);
+  expect_only(11, 20s);
+}
+
+TEST_F(Borders, OneThatRecoversJustAsItIsRelievedStandsBy) {
+  net_[0].admin.border.on_upstream(Upstream::down);
+  ASSERT_TRUE(net_.run_until([&] { return net_.peek(11).admin.border.active(); }, 7s));
+  net_[0].admin.border.on_upstream(Upstream::working);
+  net_.run(500ms);
+  expect_only(11, 20s);
+}
+
+TEST_F(Borders, AfterASplitTheOneWithTheLargerSideStays) {
+  for (const auto& [link, winner] : {std::pair<size_t, size_t>{8, 0}, {1, 11}, {2, 11}, {9, 0}}) {
+    net_.cut(link, link + 1);
+    net_.run(70s);
+    EXPECT_THAT(active(), ElementsAre(0, 11));
+    net_.mend(link, link + 1);
+    net_.run(10s);
+    expect_only(winner, 20s);
+  }
+}
+
+TEST_F(Borders, OneWithAnEmptyDiskMeetsItsOwnOldStanding) {
+  net_.kill(11);
+  for (int i = 0; i < 9; ++i) net_[3].admin.notices.post("x", std::to_string(i));
+  net_.run(2s);
+  // Its standing is then later than any that an empty disk leads to.
+  restart(0, net_.context(0).settings, net_[0].admin.notices.save());
+  net_.run(5s);
+  net_.cut(0, 1);
+  restart(0, net_.context(0).settings, {});
+  net_.run(7s);
+  net_.mend(0, 1);
+  expect_only(0, 20s);
+  EXPECT_EQ(net_[0].admin.notices.save(), net_[10].admin.notices.save());
+}
+
+TEST_F(Borders, TwoWithOneIdChooseOneAndFallQuiet) {
+  net_.start(11, net_.context(11).settings, hardware_of(0));
+  net_.run(2s);
+  net_[11].admin.border.on_upstream(Upstream::working);
+  net_.run(10s);
+  const uint64_t bytes = admin_bytes(net_);
+  expect_only(0, 20s);
+  EXPECT_LT(admin_bytes(net_) - bytes, 500);
+  net_[0].admin.border.on_upstream(Upstream::down);
+  net_.run(8s);
+  expect_only(11, 20s);
+}
+
+TEST_F(Borders, ResumesFromTheStandingThatRelease030Saved) {
+  const Settings settings = net_.context(11).settings;
+  const RouterId id = net_.context(11).id;
+  net_.kill(0);
+  net_.cut(10, 11);
+  net_.start(11, settings);
+  Writer saved;
+  wire::put(saved, id);
+  saved.put(Buffer{2, 100, 1, 0, 12});  // working, its preference, active, not insisting, 12 routers
+  net_[11].admin.notices.post("B00000c", {saved.bytes().begin(), saved.bytes().end()});
+  net_[11].admin.border.on_upstream(Upstream::working);
+  EXPECT_TRUE(net_[11].admin.border.active());
+}
+
+}  // namespace
+}  // namespace tidemesh::test
