@@ -22,7 +22,7 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
                     [this](const Acquaintances::Entry& met) { installation.on_met(met); }),
       survey(context, speaker, mesh, channels_, acquaintances, [this] { return health(); }),
       tracer(context, speaker, mesh, channels_, [this](Ipv4 address) { return locate(address); }),
-      notices(channels_,
+      notices(context, channels_,
               [this] {
                 border.on_news();
                 switchover.on_notices();

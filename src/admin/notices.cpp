@@ -5,13 +5,45 @@
 namespace tidemesh::admin {
 namespace {
 
+// A file begins with this, and then its checksum. One of 0.3.0 begins with its checksum.
+constexpr uint32_t kFileMark = 0x746d6e32;  // "tmn2"
+
 uint32_t checksum(Bytes bytes) { return crc32(0, bytes.data(), bytes.size()); }
+
+bool checksum_holds(Reader& in) {
+  const uint32_t expected = in.u32();
+  return in.ok() && expected == checksum(Reader(in).rest());
+}
+
+// 0.3.0 kept a ban as a record: "b" and the MAC address, and then "!" and the note.
+void read_first_format(Reader& in, Notices::Records& out) {
+  while (!in.empty()) {
+    Notices::Record record;
+    wire::get(in, record);
+    Mac phone;
+    if (!record.key.starts_with('b') || record.key.size() != 1 + phone.bytes.size()) {
+      out.records.push_back(record);
+      continue;
+    }
+    std::ranges::copy(record.key.substr(1), phone.bytes.begin());
+    const BanList::News news = BanList::from_notice(
+        phone, record.stamp, record.value.empty() ? std::nullopt : std::optional(record.value.substr(1)));
+    std::ranges::copy(news.lifted, std::back_inserter(out.bans.lifted));
+    std::ranges::copy(news.bans, std::back_inserter(out.bans.bans));
+  }
+}
 
 }  // namespace
 
 void Notices::post(const std::string& key, std::string value) {
-  merge({{key, clock_ + 1, std::move(value)}}, std::nullopt);
+  merge({.records = {{key, clock_ + 1, std::move(value)}}}, std::nullopt);
 }
+
+void Notices::ban(Mac phone, const std::string& note) {
+  merge({.bans = bans_.to_ban(context_.id, phone, note)}, std::nullopt);
+}
+
+void Notices::unban(Mac phone) { merge({.bans = bans_.to_lift(phone)}, std::nullopt); }
 
 std::vector<Notices::Record> Notices::starting_with(std::string_view start) const {
   std::vector<Record> found;
@@ -22,50 +54,62 @@ std::vector<Notices::Record> Notices::starting_with(std::string_view start) cons
   return found;
 }
 
-void Notices::merge(const std::vector<Record>& records, std::optional<NeighbourId> from) {
-  const uint64_t before = revision_;
-  for (const Record& record : records) {
-    if (record.key.size() > kLongestKey || record.value.size() > kLongestValue) continue;
-    const auto [place, added] = records_.try_emplace(record.key, record);
-    Record& own = place->second;
-    if (!added && std::tie(record.stamp, record.value) <= std::tie(own.stamp, own.value)) continue;
-    own = record;
-    clock_ = std::max(clock_, record.stamp);
-    if (records_.size() > kMost) {
-      records_.erase(std::ranges::min_element(records_, {}, [](const auto& each) {
-        return std::pair(!each.second.value.empty(), each.second.stamp);
-      }));
-    }
-    if (!records_.contains(record.key)) continue;
-    ++revision_;
-    for (const NeighbourId neighbour : channels_.neighbours()) {
-      if (neighbour != from) owed_[neighbour].insert(record.key);
-    }
+bool Notices::take(const Record& record) {
+  if (record.key.size() > kLongestKey || record.value.size() > kLongestValue) return false;
+  const auto [place, added] = records_.try_emplace(record.key, record);
+  Record& own = place->second;
+  if (!added && std::tie(record.stamp, record.value) <= std::tie(own.stamp, own.value)) return false;
+  own = record;
+  clock_ = std::max(clock_, record.stamp);
+  if (records_.size() > kMost) {
+    records_.erase(std::ranges::min_element(records_, {}, [](const auto& each) {
+      return std::pair(!each.second.value.empty(), each.second.stamp);
+    }));
   }
-  if (revision_ == before) return;
-  for (const NeighbourId neighbour : channels_.neighbours()) on_idle(neighbour);
+  return records_.contains(record.key);
+}
+
+void Notices::merge(const Records& news, std::optional<NeighbourId> from) {
+  std::vector<std::string> keys;
+  for (const Record& record : news.records) {
+    if (take(record)) keys.push_back(record.key);
+  }
+  const std::vector<BanList::Span> names = bans_.merge(news.bans);
+  if (bans_.full() && !news.bans.bans.empty())
+    context_.problem("admin.bans_full", "the list of bans is full, so this router takes no more; lift some");
+  if (keys.empty() && names.empty()) return;
+  ++revision_;
+  for (const NeighbourId neighbour : channels_.neighbours()) {
+    if (neighbour == from) continue;
+    Owed& owed = owed_[neighbour];
+    owed.keys.insert(keys.begin(), keys.end());
+    for (const BanList::Span& span : names) {
+      owed.names.erase(owed.names.lower_bound(span.first), owed.names.upper_bound(span.end()));
+      owed.names.insert(span.first);
+    }
+    on_idle(neighbour);
+  }
   on_change_();
 }
 
 void Notices::on_idle(NeighbourId neighbour) {
   const auto owed = owed_.find(neighbour);
   if (owed == owed_.end() || !channels_.idle(neighbour)) return;
-  constexpr size_t kFraming = 7;
+  constexpr size_t kLargestItem = 96;
   Records news;
-  std::set<std::string>& keys = owed->second;
-  for (size_t size = 0;
-       !keys.empty() && size + kLongestKey + kLongestValue + 2 * kFraming < Channels::kMaxMessage;) {
+  auto& [keys, names] = owed->second;
+  const auto has_room = [&] { return encode(news).size() + kLargestItem < Channels::kMaxMessage; };
+  while (!keys.empty() && has_room()) {
     const auto record = records_.find(keys.extract(keys.begin()).value());
-    if (record == records_.end()) continue;
-    news.records.push_back(record->second);
-    size += record->first.size() + record->second.value.size() + kFraming;
+    if (record != records_.end()) news.records.push_back(record->second);
   }
-  if (keys.empty()) owed_.erase(owed);
+  while (!names.empty() && has_room()) bans_.describe(names.extract(names.begin()).value(), news.bans);
+  if (keys.empty() && names.empty()) owed_.erase(owed);
   channels_.send(neighbour, encode(news));
 }
 
 void Notices::on_neighbour_up(NeighbourId neighbour) {
-  if (!records_.empty()) channels_.send(neighbour, encode(Digest{sum()}));
+  if (!records_.empty() || !bans_.empty()) channels_.send(neighbour, encode(Digest{sum()}));
 }
 
 // Only one end may have seen the link come up, so an end that differs says so.
@@ -73,29 +117,40 @@ void Notices::on_message(NeighbourId from, const Digest& digest) {
   const uint32_t own = sum();
   if (digest.sum == own) return;
   if (!digest.answer) channels_.send(from, encode(Digest{own, true}));
-  for (const auto& [key, record] : records_) owed_[from].insert(key);
+  Owed& owed = owed_[from];
+  for (const auto& [key, record] : records_) owed.keys.insert(key);
+  const BanList::News all = bans_.all();
+  for (const BanList::Span& span : all.lifted) owed.names.insert(span.first);
+  for (const BanList::Ban& ban : all.bans) owed.names.insert(ban.name);
   on_idle(from);
 }
 
-void Notices::on_message(NeighbourId from, const Records& news) { merge(news.records, from); }
+void Notices::on_message(NeighbourId from, const Records& news) { merge(news, from); }
 
-uint32_t Notices::sum() const { return Reader(save()).u32(); }
+uint32_t Notices::sum() const { return static_cast<uint32_t>(Reader(save()).u64()); }
 
 Buffer Notices::save() const {
+  Records all{.bans = bans_.all()};
+  for (const auto& [key, record] : records_) all.records.push_back(record);
   Writer out;
-  out.u32(0);
-  for (const auto& [key, record] : records_) wire::put(out, record);
-  out.patch(0, checksum(out.bytes().subspan(4)), 4);
+  out.u32(kFileMark).u32(0);
+  wire::put(out, std::move(all));
+  out.patch(4, checksum(out.bytes().subspan(8)), 4);
   return out.take();
 }
 
-void Notices::load(Bytes saved) {
+bool Notices::load(Bytes saved) {
+  Records all;
   Reader in(saved);
-  const uint32_t expected = in.u32();
-  if (expected != checksum(saved.last(in.size()))) return;
-  std::vector<Record> records;
-  while (!in.empty()) wire::get(in, records.emplace_back());
-  if (in.ok()) merge(records, std::nullopt);
+  if (checksum_holds(in)) {
+    read_first_format(in, all);
+  } else if (in = Reader(saved); in.u32() == kFileMark && checksum_holds(in)) {
+    wire::get(in, all);
+  } else {
+    return saved.empty();
+  }
+  if (in.ok()) merge(all, std::nullopt);
+  return in.ok();
 }
 
 }  // namespace tidemesh::admin

@@ -2,12 +2,13 @@
 
 #include <set>
 
+#include "admin/ban_list.hpp"
 #include "admin/channels.hpp"
 
 namespace tidemesh::admin {
 
-// What the operator has decided for the whole district: a few small records that every router keeps. Of two
-// records with one key, the later wins. A district with none sends nothing.
+// What every router keeps for the whole district: the bans, and a few small records. Of two records with one
+// key, the one with the higher stamp wins. A district with neither sends nothing.
 class Notices {
  public:
   // Past this, the oldest withdrawn record is forgotten, or else the oldest.
@@ -30,22 +31,27 @@ class Notices {
   struct Records {
     static constexpr Topic kTopic = Topic::notices;
     std::vector<Record> records;
-    auto fields() { return std::tie(records); }
+    BanList::News bans;
+    auto fields() { return std::tie(records, bans); }
   };
   using Message = std::variant<Digest, Records>;
 
-  Notices(Channels& channels, std::function<void()> on_change)
-      : channels_(channels), on_change_(std::move(on_change)) {}
+  Notices(Context& context, Channels& channels, std::function<void()> on_change)
+      : context_(context), channels_(channels), on_change_(std::move(on_change)) {}
 
   void post(const std::string& key, std::string value);
   // Those not withdrawn, in order of key.
   std::vector<Record> starting_with(std::string_view start) const;
+  void ban(Mac phone, const std::string& note);
+  void unban(Mac phone);
+  const BanList& bans() const { return bans_; }
   // Rises with every change.
   uint64_t revision() const { return revision_; }
 
-  // For a disk. What is damaged is passed over, since the neighbours have it too.
+  // For a disk.
   Buffer save() const;
-  void load(Bytes saved);
+  // False if it is damaged. It is then passed over, and the neighbours fill the gap.
+  bool load(Bytes saved);
 
   void on_neighbour_up(NeighbourId neighbour);
   void on_neighbour_down(NeighbourId neighbour) { owed_.erase(neighbour); }
@@ -54,13 +60,21 @@ class Notices {
   void on_message(NeighbourId from, const Records& news);
 
  private:
-  void merge(const std::vector<Record>& records, std::optional<NeighbourId> from);
+  struct Owed {
+    std::set<std::string> keys;
+    std::set<BanList::Name> names;
+  };
+
+  bool take(const Record& record);
+  void merge(const Records& news, std::optional<NeighbourId> from);
   uint32_t sum() const;
 
+  Context& context_;
   Channels& channels_;
   const std::function<void()> on_change_;
   std::map<std::string, Record, std::less<>> records_;
-  std::map<NeighbourId, std::set<std::string>> owed_;  // keys
+  BanList bans_;
+  std::map<NeighbourId, Owed> owed_;
   uint32_t clock_ = 0;
   uint64_t revision_ = 0;
 };

@@ -32,6 +32,7 @@ void ask(const Options& options, const std::function<void(Json)>& each) {
     unread.append(block.data(), count);
     for (size_t end = 0; (end = unread.find('\n')) != std::string::npos; unread.erase(0, end + 1)) {
       Json line = Json::parse(unread.substr(0, end));
+      if (line.contains("unsaved")) throw std::runtime_error(line["error"]);
       if (line.contains("error")) throw std::invalid_argument(line["error"]);
       if (line.contains("end")) return;
       each(std::move(line));
@@ -39,6 +40,8 @@ void ask(const Options& options, const std::function<void(Json)>& each) {
   }
   throw std::runtime_error("tidemeshd closed the connection");
 }
+
+void flush_output() { os::check(std::fflush(stdout), "cannot write the answer"); }
 
 void print_event(const Json& line) {
   if (line.contains("dropped")) fmt::print("({} events were dropped)\n", line["dropped"].dump());
@@ -58,6 +61,7 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   } else {
     fmt::print("{}", ctl::format_answer(command, lines));
   }
+  flush_output();
   if ((command == "find" || command == "trace") && lines.empty())
     throw std::runtime_error("no lease is known for " + options.request["what"].get<std::string>());
   const bool failed = (command == "trace" && lines.back().at("outcome") != "delivers") ||
@@ -74,7 +78,7 @@ int run(Options options) {
   ask(options, [&](Json line) {
     if (command != "monitor") return lines.push_back(std::move(line));
     options.json ? fmt::print("{}\n", line.dump()) : print_event(line);
-    std::fflush(stdout);
+    flush_output();
   });
   return print_answer(options, lines);
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 namespace tidemesh::ctl {
 namespace {
 
@@ -21,16 +23,31 @@ std::string aligned(const std::vector<Row>& rows) {
   return text;
 }
 
+// Names and notes come from other routers, and must not drive the terminal or turn its text round.
+std::string harmless(const std::string& text) {
+  // Of the UTF-8 of each run of characters that do.
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kFirstAndLast{
+      {{{"\0", 1}, "\x1f"},
+       {"\x7f", "\xc2\x9f"},
+       {"\xe2\x80\x8e", "\xe2\x80\x8f"},
+       {"\xe2\x80\xa8", "\xe2\x80\xae"},
+       {"\xe2\x81\xa6", "\xe2\x81\xa9"}}};
+  std::string shown;
+  for (size_t at = 0, size = 0; at < text.size(); at += size) {
+    size = std::max(std::countl_one(static_cast<unsigned char>(text[at])), 1);
+    const std::string_view letter = std::string_view(text).substr(at, size);
+    const auto holds = [&](const auto& run) { return run.first <= letter && letter <= run.second; };
+    shown += std::ranges::any_of(kFirstAndLast, holds) ? "?" : letter;
+  }
+  return shown;
+}
+
 std::string cell(const Json& value) {
   if (value.is_null()) return "-";
   if (value.is_boolean()) return value ? "yes" : "no";
   if (value.is_object()) return cell(value.at("address")) + "%" + cell(value.at("name"));  // a next hop
   if (!value.is_string()) return value.dump();
-  // Names and notes come from other routers, and must not drive the terminal.
-  std::string text = value;
-  std::ranges::replace_if(
-      text, [](unsigned char c) { return c < ' '; }, '?');
-  return text;
+  return harmless(value);
 }
 
 // The name under the first key, or failing that the id under the second.
@@ -209,6 +226,9 @@ std::string format_found(const Json& lease) {
 std::string format_answer(const std::string& command, const std::vector<Json>& lines) {
   if (command == "status") return format_status(lines.at(0));
   if (command == "metrics") return lines.at(0).at("text");
+  if (command == "ban" && !lines.empty())
+    return "That phone was banned already, so only the note has changed. If a router that is out of reach "
+           "has lifted that ban, it ends when they meet.\n";
   if (command == "history") return format_history(lines.at(0));
   if (command == "switch") {
     return fmt::format(

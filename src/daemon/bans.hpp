@@ -4,12 +4,9 @@
 
 namespace tidemesh::shell {
 
-// The MAC addresses that are banned across the district, each a notice.
+// Checks the operator's bans and unbans, and has the district's bans enforced.
 class Bans {
  public:
-  // Half of the notices, which leaves room to remember bans that were lifted.
-  static constexpr size_t kMost = admin::Notices::kMost / 2;
-
   // `enforce` hears of each change.
   explicit Bans(std::function<void(Mac phone, bool banned)> enforce) : enforce_(std::move(enforce)) {}
 

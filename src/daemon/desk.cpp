@@ -7,6 +7,9 @@ namespace {
 
 // With its links, a router takes several lines.
 constexpr size_t kPageRouters = 16;
+constexpr size_t kLargestNotices = 4 << 20;
+// tidemeshctl waits 15 s for an answer, which may include a survey.
+constexpr Duration kSavedWithin = 8s;
 
 std::string notices_path(const Config& config) { return config.state_dir + "/notices"; }
 
@@ -42,7 +45,8 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::Disk& dis
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  admin().notices.load(os::bytes_of(os::read_text_if_there(notices_path(config))));
+  if (!admin().notices.load(os::bytes_of(os::read_text_if_there(notices_path(config), kLargestNotices))))
+    os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config));
   notices_seen_ = admin().notices.revision();
   bans_.on_notices(admin().notices);
   if (config.history == std::chrono::days(0)) return;
@@ -75,7 +79,23 @@ void Desk::poll() {
     os::log_line(active_ ? "this border is now the active one" : "this border now stands by");
   if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision()) return;
   bans_.on_notices(state.notices);
-  disk_.save(notices_path(config_), state.notices.save());
+  notices_saved_ = disk_.save(notices_path(config_), state.notices.save());
+}
+
+Reply Desk::once_saved(Answer answer) {
+  poll();
+  return Reply::later(
+      [this, answer = std::move(answer), saved = notices_saved_, asked = os::now()]() -> Answer {
+        if (saved()) return answer;
+        if (os::now() - asked < kSavedWithin) return nullptr;
+        const std::string problem = disk_.problem(os::now());
+        return once(line_of(
+            {{"error",
+              fmt::format(
+                  "the order is in force, but a power cut could undo it until this router has saved it: {}",
+                  problem.empty() ? "the disk is slow" : problem)},
+             {"unsaved", true}}));
+      });
 }
 
 void Desk::add_to_status(Json& status) const {
@@ -105,15 +125,17 @@ std::optional<Reply> Desk::on_request(const std::string& command, const Json& re
   if (command == "takeover") return Reply{take_over()};
   if (command == "switch") return order_switch(request);
   if (command == "bans") return Reply{list_bans()};
-  if (command == "ban") {
-    bans_.ban(admin().notices, mac_in(request), request.value("note", ""));
-  } else if (command == "unban") {
-    bans_.lift(admin().notices, mac_in(request));
-  } else {
-    return std::nullopt;
-  }
-  poll();
-  return Reply{once(std::string(kEnd))};
+  if (command == "ban") return ban(request);
+  if (command != "unban") return std::nullopt;
+  bans_.lift(admin().notices, mac_in(request));
+  return once_saved(once(std::string(kEnd)));
+}
+
+Reply Desk::ban(const Json& request) {
+  const Mac phone = mac_in(request);
+  const bool already = banned(phone);
+  bans_.ban(admin().notices, phone, request.value("note", ""));
+  return once_saved(already ? one_object({{"already", true}}) : once(std::string(kEnd)));
 }
 
 Reply Desk::surveyed(bool links, std::function<Answer()> make) {

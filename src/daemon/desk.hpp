@@ -33,11 +33,14 @@ class Desk {
  private:
   admin::Admin& admin() { return router_.admin(os::now()); }
   std::optional<Ipv4> address_in(const std::string& what) const;
+  // Holds the answer back until the notices, as they are now, are synced. If that fails, it says so instead.
+  Reply once_saved(Answer answer);
   Reply surveyed(bool links, std::function<Answer()> make);
   Answer routers();
   Answer topology();
   Reply trace(const std::string& what);
   Answer hops_of(const admin::Trace& trace, const LeaseView& lease);
+  Reply ban(const Json& request);
   Answer list_bans() const;
   Answer history(const Json& request);
   Answer take_over();
@@ -54,6 +57,7 @@ class Desk {
   bool ready_ = false;
   bool active_ = false;  // as a border, when last logged
   uint64_t notices_seen_ = 0;
+  os::Disk::Receipt notices_saved_ = [] { return true; };
 };
 
 }  // namespace tidemesh::shell
