@@ -4,8 +4,12 @@ project(tidemesh VERSION 0.3.0 LANGUAGES CXX)
 option(TIDEMESH_DAEMON "Build tidemeshd and tidemeshctl" ON)
 option(TIDEMESH_LAB "Build tidemesh-lab" ON)
 option(TIDEMESH_TESTS "Build the tests" ON)
+# The next three find faults, and their gains were not measured (journal/switches.md).
+# Off because a newer compiler's warnings would stop a user's build. CI turns it on.
 option(TIDEMESH_WERROR "Treat warnings as errors" OFF)
+# Off because it needs clang++ and makes slow programs. `./test fuzz` turns it on (journal/fuzzing.md).
 option(TIDEMESH_FUZZ "Build the fuzzers, with clang++ and sanitizers" OFF)
+# Off because the programs become slow and large. Turn it on to trace a crash, as `./test sanitized` does.
 set(TIDEMESH_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined")
 
 if(NOT CMAKE_BUILD_TYPE)

@@ -170,6 +170,9 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
   command.add_option("--jobs", options.jobs, "Seeds at a time; 0 is one for each core")
       ->check(CLI::Range(0, 1024));
   command.add_option("--most-routers", options.most_routers, "In one district")->check(CLI::Range(2, 80));
+  // Each of these three meets one kind of fault more often: --conflicts failed 7 seeds in 8,000 when the full
+  // mix passed 10,000, and the others' gains were not measured. Off so that old seeds keep their meaning;
+  // turn each on after a change to leases, presence or timers (journal/explorer.md).
   command.add_flag_callback(
       "--conflicts", [&options] { options.mix = Mix::conflicts; },
       "Draw tight pools, and only stories that make duplicates or disturb their settling");

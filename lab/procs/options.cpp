@@ -20,6 +20,8 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
       add("--machines", options.machines, "HOST:PORT of every machine that shares the run, with commas")
           ->delimiter(',')
           ->default_str("");
+  // Shows the real stack's stalls. Off because it cannot follow a phone to another machine, nor be compared
+  // with the simulator; turn it on to check the model (journal/loaded-lab.md).
   command.add_flag("--kernel-tcp", options.kernel_tcp, "Download with the kernel's TCP, and not the model")
       ->group(machines->get_group())
       ->excludes(machines);
@@ -29,6 +31,8 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
       ->check(CLI::Range(1, 3600));
   CLI::Option* state =
       add("--state", options.state, "Keep the routers' files in this folder, and really sync them");
+  // Shows that the check of a power cut can fail: it lost all of 68,504 leases. Off because it loses them;
+  // turn it on only for that control run (journal/several-machines.md).
   command
       .add_flag("--drop-syncs", options.drop_syncs, "Only pretend to sync, to show that --recover can fail")
       ->group(state->get_group())

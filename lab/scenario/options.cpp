@@ -25,6 +25,8 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   command.add_option("--topology", options.topology, "Your own district, as a NetJSON NetworkGraph")
       ->check(CLI::ExistingFile)
       ->excludes(routers, shape);
+  // Checks prefixes too. Off because a router has no `ipv6` by default; turn it on for a district that has.
+  // No gain was measured (journal/ipv6-leases.md).
   command.add_flag("--ipv6", options.ipv6, "Make the district dual-stack");
   command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
       ->check(CLI::Range(1, 100'000'000));

@@ -62,6 +62,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       .add_option("--full-probes", options.full_probes,
                   "Sampled roams at a time, for each uplink, whose probes do not slow once they arrive")
       ->capture_default_str();
+  // Halves a download's median stall at a roam, from 161 to 76 ms. Off because a district cannot choose it
+  // for its phones; turn it on to see those that use it (journal/replay.md).
   command.add_flag("--ecn", options.ecn, "Downloads use explicit congestion notification");
   add_trace_options(command, options);
 }

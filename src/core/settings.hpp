@@ -20,7 +20,10 @@ struct Pool {
   static constexpr uint32_t kMaxSize = 1 << 20;
 
   Prefix ipv4;
-  std::optional<Prefix> ipv6;  // holds at least size() /64s
+  // Gives each phone a /64 that roams with it, so it holds at least size() of them. Off because only the
+  // operator can know the prefix; turn it on when a provider routes one. No gain was measured
+  // (journal/ipv6-leases.md).
+  std::optional<Prefix> ipv6;
 
   uint32_t size() const { return std::min<uint64_t>(uint64_t{1} << (32 - ipv4.length), kMaxSize); }
   Ipv4 at(uint32_t index) const { return {ipv4.ipv4().value + index}; }
@@ -74,8 +77,12 @@ struct Settings {
   uint32_t link_kbps = 2000;  // control traffic is paced to a share of this
   std::string name;
   std::optional<Position> position;
-  std::optional<Prefix> management;          // an IPv6 /64 for the routers' own addresses
-  std::optional<uint8_t> uplink_preference;  // of a border that may stand by for another
+  // An IPv6 /64 in which every router can be reached. Off because each change of next hop then costs a
+  // netlink call, which was not timed; turn it on for SSH or metrics over the mesh (journal/operator.md).
+  std::optional<Prefix> management;
+  // Lets a border stand by for another, so that connections keep one public address. Off because one border
+  // has nobody to stand by for; turn it on at each of two that do their own NAT (journal/operator.md).
+  std::optional<uint8_t> uplink_preference;
 
   Seconds tentative_lease() const { return std::min<Seconds>(120s, lease / 2); }
 };

@@ -27,10 +27,20 @@ struct Config {
   os::UplinkCheck uplink_check;
   std::string state_dir = "/var/lib/tidemesh";
   std::string control_socket = "/run/tidemesh/control";
+  // Gives Prometheus the figures that alerts.yml needs. Off because it opens a port with no login; turn it on
+  // where a server collects them. Its cost was not measured (journal/switches.md).
   std::optional<Endpoint> metrics_listen;
+  // Gives a live map of the district. Off because it opens a port with no login, and its surveys take 1%
+  // of each link; turn it on at the operator's own router (journal/operator.md).
   std::optional<Endpoint> map_listen;
+  // Keeps phones from reaching each other. Off because calls between phones then fail; turn it on, on every
+  // router, if guests need only the internet. Nothing was measured (journal/switches.md).
   bool isolate_phones = false;
-  std::chrono::days history{};  // none by default
+  // Says who had an address at a time. Off because that is personal data, and writes a reckoned 2.7 MB a day
+  // or more; turn it on at one router with a real disk if complaints must be answered (journal/operator.md).
+  std::chrono::days history{};
+  // Logs each lease and move. Off because the log then shows where people walk; turn it on while tracing a
+  // fault. Its cost was not measured (journal/switches.md).
   bool log_movements = false;
   Duration drain = kUsualDrain;
 };
