@@ -53,11 +53,13 @@ class Reader {
   uint32_t u32() { return number(4); }
   uint64_t u64() { return number(8); }
   // LEB128, up to 32 bits.
-  uint32_t varint() {
-    uint32_t value = 0;
-    for (unsigned shift = 0; shift < 35; shift += 7) {
+  uint32_t varint() { return long_varint(5); }
+  // The same, of up to `most_bytes`.
+  uint64_t long_varint(unsigned most_bytes) {
+    uint64_t value = 0;
+    for (unsigned shift = 0; shift < 7 * most_bytes; shift += 7) {
       const uint8_t byte = u8();
-      value |= static_cast<uint32_t>(byte & 0x7f) << shift;
+      value |= static_cast<uint64_t>(byte & 0x7f) << shift;
       if (byte < 0x80) return value;
     }
     fail();
@@ -95,7 +97,8 @@ class Writer {
   Writer& u16(uint16_t value) { return number(value, 2); }
   Writer& u32(uint32_t value) { return number(value, 4); }
   Writer& u64(uint64_t value) { return number(value, 8); }
-  Writer& varint(uint32_t value) {
+  Writer& varint(uint32_t value) { return long_varint(value); }
+  Writer& long_varint(uint64_t value) {
     for (; value >= 0x80; value >>= 7) u8(value | 0x80);
     return u8(value);
   }

@@ -27,9 +27,12 @@ inline void put(Writer& out, Mac mac) { out.put(mac.bytes); }
 inline void put(Writer& out, RouterId id) { out.u64(id.value); }
 inline void put(Writer& out, Bytes bytes) { out.varint(bytes.size()).put(bytes); }
 inline void put(Writer& out, const std::string& text) { put(out, Bytes(Buffer(text.begin(), text.end()))); }
-// Whole milliseconds, rounded up, to at most 49 days.
+// Whole milliseconds, rounded up. The bytes hold 139 years, so any uptime fits, and no sum of times
+// overflows.
+inline constexpr unsigned kDurationBytes = 6;
 inline void put(Writer& out, Duration span) {
-  out.varint(std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(span).count(), 0, UINT32_MAX));
+  constexpr Duration kLongest = 1ms * ((int64_t{1} << 7 * kDurationBytes) - 1);
+  out.long_varint(std::chrono::ceil<std::chrono::milliseconds>(std::clamp(span, {}, kLongest)).count());
 }
 
 inline void get(Reader& in, Ipv4& address) { address = {in.u32()}; }
@@ -40,7 +43,9 @@ inline void get(Reader& in, std::string& text) {
   const Bytes bytes = in.take(in.varint());
   text.assign(bytes.begin(), bytes.end());
 }
-inline void get(Reader& in, Duration& span) { span = 1ms * in.varint(); }
+inline void get(Reader& in, Duration& span) {
+  span = 1ms * static_cast<int64_t>(in.long_varint(kDurationBytes));
+}
 template <std::unsigned_integral Number>
 void get(Reader& in, Number& number) {
   const uint32_t read = in.varint();

@@ -317,6 +317,8 @@ std::vector<RouterId> Mesh::known() const {
 
 void Mesh::define(Anchor anchor) { parts_->publisher.define(anchor); }
 
+bool Mesh::defined(Anchor anchor) const { return !parts_->publisher.retired(anchor); }
+
 std::optional<Anchor> Mesh::ours(NeighbourId neighbour, uint32_t theirs) const {
   const auto session = parts_->sessions.find(neighbour);
   return session == parts_->sessions.end() ? std::nullopt : session->second.translate(theirs);

@@ -38,6 +38,8 @@ class Mesh {
     // A row takes 20 bytes at most. A later release may add to its end.
     virtual void write_row(Anchor anchor, Writer& out) = 0;
     virtual void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) = 0;
+    // The neighbour is forgetting that router, so all that it said of it is void.
+    virtual void on_row_withdrawn(NeighbourId /*neighbour*/, Anchor /*anchor*/) {}
 
     struct News {
       size_t items = 0;  // in any steady unit
@@ -91,6 +93,7 @@ class Mesh {
   std::vector<RouterId> known() const;  // with a route or not
   // A batch may name an anchor by this router's number, once it has been defined.
   void define(Anchor anchor);
+  bool defined(Anchor anchor) const;
   // These turn a neighbour's number into this router's, and back. Nothing if the row is still to come.
   std::optional<Anchor> ours(NeighbourId neighbour, uint32_t theirs) const;
   std::optional<Anchor> theirs(NeighbourId neighbour, Anchor ours) const;

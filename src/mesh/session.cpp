@@ -184,6 +184,7 @@ void Session::undefine(Anchor theirs) {
   shared_.routes.on_update(neighbour_, *anchor, {});
   shared_.anchors.release(*anchor);
   dictionary_[theirs] = {};
+  shared_.listener.on_row_withdrawn(neighbour_, *anchor);
 }
 
 void Session::clear() {

@@ -222,10 +222,10 @@ void Handover::on_handed_over(Reader& in) {
   }
 }
 
-// A winner whose router has gone may be known to a few routers only, and then no flood will correct the
-// loser.
+// A winner whose router has gone may be known to a few routers only, and so may one that is being freed. No
+// flood will then correct the loser.
 void Handover::on_outdated(const Move& move, Location winner) {
-  const bool stranded = winner.anchor != kSelf && !mesh_.next_hop(winner.anchor);
+  const bool stranded = table_.overdue(winner) || (winner.anchor != kSelf && !mesh_.next_hop(winner.anchor));
   if (stranded && mesh_.next_hop(move.anchor) && complaints_.try_spend(context_.now)) {
     const bool own = mesh_.id_of(winner.anchor).hardware() == mesh_.id_of(move.anchor).hardware();
     tell_origin(own ? Topic::outdated_by_last_run : Topic::outdated, move, winner.version);

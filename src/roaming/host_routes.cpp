@@ -45,22 +45,10 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
   if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
 }
 
-// Claims outrun locations, since they take any path. A new phone is presumed to be at its granter: no
-// route is older than that one, so it is safe to install before the next hop has it.
-void HostRoutes::on_claim_merged(const table::Claim& record, Anchor origin) {
-  if (const auto found = provisional_.find(record.address); found != provisional_.end()) {
-    if (!table_.standing(found->second, record.address).barred()) return;
+void HostRoutes::on_claim_merged(const table::Claim& record) {
+  const auto found = provisional_.find(record.address);
+  if (found != provisional_.end() && table_.standing(found->second, record.address).barred())
     on_moved(record.address, table_.location(record.address));
-  }
-  if (!anchored() || table_.location(record.address).known()) return;
-  if (table_.just_granted(record) && origin != kSelf && table_.claims().at(record.address).size() == 1) {
-    return context_.host.forwarding().anchor_host(record.address, origin);
-  }
-  drop_presumed(record.address);
-}
-
-void HostRoutes::drop_presumed(Ipv4 address) {
-  if (anchored() && !table_.location(address).known()) context_.host.forwarding().drop_host(address);
 }
 
 bool HostRoutes::up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const {

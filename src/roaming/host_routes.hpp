@@ -10,7 +10,7 @@ namespace tidemesh::roaming {
 using table::Location;
 using table::Move;
 
-// Keeps the forwarding tables in step with the locations.
+// Keeps the forwarding tables in step with the locations. Nothing else sends an address to another router.
 //
 // In anchored mode an address is forwarded only to a next hop that has its version or a newer one. The
 // flood sees to that while next hops stay put; when one changes, what it does not vouch for is dropped
@@ -25,8 +25,7 @@ class HostRoutes {
   // Only plain routes can have one.
   bool has_other_origin(Ipv4 address) const { return speaker_.reaches(Prefix::of(address, 32)); }
 
-  void on_claim_merged(const table::Claim& record, Anchor origin);
-  void drop_presumed(Ipv4 address);
+  void on_claim_merged(const table::Claim& record);
   void on_moved(Ipv4 address, Location after);
 
   bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;

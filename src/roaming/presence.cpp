@@ -20,7 +20,7 @@ constexpr Duration kClockSkew = 750ms;
 // A merge is over within this time. A phone with no route is remembered as long, in case its lease is on the
 // way.
 constexpr Duration kMerge = 10s;
-// Routers free a location that has no lease when it is twice as old.
+// Routers keep a location that has no lease for at least twice as long.
 constexpr Duration kRepeatUnclaimed = 1min;
 constexpr uint8_t kMaxReclaims = 1;
 // Clones that keep asking for the gateway seem to arrive each time, but they also keep answering.
@@ -134,6 +134,17 @@ void Presence::on_granted(Mac phone, Ipv4 address) {
   if (routed_.contains({phone, address}) && table_.age(table_.location(address)) > kMerge / 5)
     announce(phone, station, address);
   review(phone, station);
+}
+
+// A phone that has left before its answer gets a location all the same. Otherwise that of the address's last
+// holder would stand for the whole lease, at the routers that had not yet freed it.
+void Presence::on_claim_published(const Claim& record) {
+  const auto found = stations_.find(record.phone);
+  if (found == stations_.end() || found->second.where.state != State::disconnected) return;
+  if (readiness_.caught_up() && !routed_.contains({record.phone, record.address}) &&
+      table_.standing(record.phone, record.address).wins() &&
+      heard_here_last(found->second.where, record.address))
+    announce(record.phone, found->second, record.address);
 }
 
 void Presence::on_given_up(Mac phone, Ipv4 address) {

@@ -35,6 +35,8 @@ class Presence : Contests::Stations {
   void on_granted(Mac phone, Ipv4 address);
   void on_given_up(Mac phone, Ipv4 address);
 
+  // By this router. on_claims_changed() follows.
+  void on_claim_published(const table::Claim& record);
   void on_claims_changed(const table::Claim& record);
   // Another router's location for the address has won. `version` is that location's.
   // `by_last_run`: the other is this router, before it started again.

@@ -202,13 +202,13 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
                          .firm = record.firm()});
   }
   leases.on_claim_merged(record);
-  routes.on_claim_merged(record, origin);
+  routes.on_claim_merged(record);
   conflicts.on_claims_changed(record.address);
+  if (origin == kSelf) presence.on_claim_published(record);
   presence.on_claims_changed(record);
 }
 
 void Router::Parts::on_claim_freed(const Claim& record) {
-  routes.drop_presumed(record.address);
   leases.on_claim_freed(record);
   if (record.ended() || table.standing(record.phone, record.address).own) return;
   context.host.report({.kind = EventKind::expired, .address = record.address, .phone = record.phone});

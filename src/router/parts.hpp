@@ -67,6 +67,10 @@ class Router::Parts final : babel::Speaker::Listener,
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) override {
     flood.read_row(neighbour, anchor, in);
   }
+  void on_row_withdrawn(NeighbourId neighbour, Anchor anchor) override {
+    flood.on_row_withdrawn(neighbour, anchor);
+    catch_up.on_offers_changed();
+  }
   News news() const override { return flood.news(); }
   void write_batch(Writer& out, size_t room) override { flood.write_batch(out, room); }
   void read_batch(NeighbourId neighbour, Reader& in, Duration age) override {

@@ -16,6 +16,7 @@ class CatchUp {
   CatchUp(Context& context, Table& table, Flood& flood, mesh::Mesh& mesh);
 
   void on_behind(LogId log, bool small);
+  void on_offers_changed() { worth_asking_ = true; }
   // Also when it is paused.
   void on_session_closed(NeighbourId neighbour);
   // Asks whether the neighbour has the same locations of that router, if it does not vouch for them.

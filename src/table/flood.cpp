@@ -134,6 +134,11 @@ void Flood::read_row(NeighbourId neighbour, Anchor anchor, Reader& in) {
   }
 }
 
+void Flood::on_row_withdrawn(NeighbourId neighbour, Anchor anchor) {
+  grown_to(heard_[neighbour], anchor) = {};
+  vouching_.withdraw(neighbour, anchor);
+}
+
 void Flood::queue(LogId log) {
   grown_to(progress_, log.origin);
   queues_[log.lane].origins.insert(log.origin);
@@ -166,6 +171,12 @@ bool Flood::write_run(RunWriter& writer, LogId log, bool records) {
 bool Flood::write_log(RunWriter& writer, LogId log) {
   Progress& progress = progress_[log.origin];
   const Mark mark = table_.mark(log);
+  // To name a dead router for its marks alone would make the neighbours remember it afresh, without end. If
+  // it is ever named, its row has them.
+  if (!mesh_.defined(log.origin) && !table_.has_records(log.origin)) {
+    progress.sent[log.lane] = mark;
+    return true;
+  }
   const bool wanted = std::ranges::any_of(open_, [&](NeighbourId n) { return heard(n, log) < mark; });
   if (!write_run(writer, log, wanted && !progress.mark_only[log.lane])) return false;
   if (progress.sent[log.lane] != mark) return false;

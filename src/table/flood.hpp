@@ -29,6 +29,7 @@ class Flood {
 
   void write_row(Anchor anchor, Writer& out) const;
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in);
+  void on_row_withdrawn(NeighbourId neighbour, Anchor anchor);
 
   void on_published(Lane lane) { queue({kSelf, lane}); }
   // Asks for the next batch to go early.

@@ -9,7 +9,7 @@ namespace tidemesh::table {
 struct Location {
   Stamp version = 0;
   Anchor anchor = kSelf;
-  uint16_t learnt = 0;  // seconds since this router started, wrapping
+  uint32_t learnt = 0;  // seconds since this router started
 
   bool known() const { return version != 0; }
 };

@@ -10,8 +10,6 @@ constexpr size_t kClaimSweepParts = 16;
 constexpr size_t kOriginsPerSweep = 3;
 constexpr size_t kEntriesAtOnce = 128;
 
-constexpr Duration kJustGranted = 3s;
-
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
 
@@ -32,22 +30,13 @@ Table::Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& 
       logs_(1),
       next_sweep_(context.now + kSweepInterval) {}
 
-uint16_t Table::uptime() const { return (context_.now - context_.started) / 1s; }
+uint32_t Table::uptime() const { return (context_.now - context_.started) / 1s; }
 
-Seconds Table::age(Location location) const {
-  return Seconds(static_cast<uint16_t>(uptime() - location.learnt));
-}
+Seconds Table::age(Location location) const { return Seconds(uptime() - location.learnt); }
 
-bool Table::just_granted(const Claim& record) const {
-  return !record.ended() && clock_.since(record.generation) < kJustGranted;
-}
-
-// Routers that have freed an address's last location forward toward its new granter, and would loop with one
-// that still followed it. The version tells its age, since a router that has restarted learnt it only lately.
-bool Table::outdates_location(const Claim& record, Anchor origin) const {
-  if (!just_granted(record)) return false;
-  const Location last = location(record.address);
-  return last.known() && last.anchor != origin && clock_.since(last.version) > kUnleasedLocationLife / 2;
+// The version tells its age, since a router that has restarted learnt it only lately.
+bool Table::overdue(Location location) const {
+  return clock_.since(location.version) > context_.settings.lease;
 }
 
 bool Table::beats(const Move& move, Location location) const {
@@ -161,7 +150,6 @@ void Table::add(LogId log, Mark seq, Claim record) {
   log_of(log).advance(seq);
   if (record.until <= context_.now) return;
   record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
-  if (outdates_location(record, log.origin)) free_if_unleased(record.address);
   make_room(log, 1);
   const ClaimList before = claims_.at(record.address);
   const bool stands = claims_.merge(record, log, seq);
@@ -253,18 +241,16 @@ void Table::forget(Anchor origin) {
   absences_.forget(origin);
 }
 
-void Table::free_if_unleased(Ipv4 address) {
-  if (!claims_.at(address).empty()) return;
-  const Location before = location(address);
-  locations_.erase(context_.settings.pool.index(address));
-  observer_.on_moved(address, before, {});
-}
-
+// Routers free a location at different times, and none that has is sent it again. So it must be one that
+// stands for nothing: a lease that is still to be heard of comes with a later location.
 void Table::free_unleased_locations(Anchor origin) {
   const std::vector<Move> moves = moves_after(origin, 0);
   for (const Move& move : moves) claims_.prefetch(move.address, Depth::item);
   for (const Move& move : moves) {
-    if (age(location(move.address)) >= kUnleasedLocationLife) free_if_unleased(move.address);
+    const Location last = location(move.address);
+    if (age(last) < kUnleasedLocationLife || !overdue(last) || !claims_.at(move.address).empty()) continue;
+    locations_.erase(context_.settings.pool.index(move.address));
+    observer_.on_moved(move.address, last, {});
   }
 }
 

@@ -33,7 +33,8 @@ class Table {
     return found != nullptr ? *found : Location{};
   }
   Seconds age(Location location) const;
-  bool just_granted(const Claim& record) const;
+  // Its router would have repeated it by now, if the phone had renewed there or were there on credit.
+  bool overdue(Location location) const;
 
   Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark() : 0; }
   // The locations at that anchor that are in force and come after `mark` in its log.
@@ -66,12 +67,11 @@ class Table {
   Time poll();
 
  private:
-  uint16_t uptime() const;
+  uint32_t uptime() const;
   Log& log_of(LogId log) { return logs_[log.origin][log.lane]; }
   const Log& log_of(LogId log) const { return logs_[log.origin][log.lane]; }
   Log::Entries entries_after(LogId log, Mark mark, size_t limit = SIZE_MAX) const;
   bool needed(Anchor origin, const Log::Entry& entry) const;
-  bool outdates_location(const Claim& record, Anchor origin) const;
   bool beats(const Move& move, Location location) const;
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);
@@ -79,7 +79,6 @@ class Table {
   void add(const Move& move);
   void add(LogId log, Mark seq, Claim record);
   void reconcile(const Claim& dropped, const Claim& standing);
-  void free_if_unleased(Ipv4 address);
   void free_unleased_locations(Anchor origin);
 
   Context& context_;

@@ -31,6 +31,7 @@ class Vouching {
   void note(NeighbourId neighbour, Anchor origin, const Run& run);
 
   void on_session_closed(NeighbourId neighbour) { by_[neighbour] = std::vector<Mark>(); }
+  void withdraw(NeighbourId neighbour, Anchor origin) { grown_to(by_[neighbour], origin) = 0; }
   void forget(Anchor origin);
 
  private:

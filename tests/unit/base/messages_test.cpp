@@ -34,6 +34,11 @@ std::optional<Table> read(Bytes bytes) {
 
 TEST(Messages, ComeBackAsTheyWereSent) { EXPECT_EQ(read(encode(sample())), Table(sample())); }
 
+TEST(Messages, CarryTheUptimeOfAnOldRouter) {
+  const Sample old{1, true, Ipv4{7}, {{{}, 50 * 24h}, {{}, 100 * 365 * 24h}}};
+  EXPECT_EQ(read(encode(old)), Table(old));
+}
+
 TEST(Messages, SkipFieldsOfALaterRelease) {
   EXPECT_EQ(read(Writer().put(encode(sample())).u64(1).bytes()), Table(sample()));
 }

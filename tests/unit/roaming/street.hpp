@@ -53,15 +53,23 @@ class Street : public testing::Test {
     }
     void deliver_host(Ipv4 address, Mac mac) override {
       delivered[address] = mac;
+      forwarded.erase(address);
       ++deliveries;
     }
-    void anchor_host(Ipv4 address, Anchor /*anchor*/) override { delivered.erase(address); }
-    void drop_host(Ipv4 address) override { delivered.erase(address); }
+    void anchor_host(Ipv4 address, Anchor /*anchor*/) override {
+      delivered.erase(address);
+      forwarded.insert(address);
+    }
+    void drop_host(Ipv4 address) override {
+      delivered.erase(address);
+      forwarded.erase(address);
+    }
 
     std::optional<Router> router;
     Buffer disk;
     bool saving = false;
     std::map<Ipv4, Mac> delivered;
+    std::set<Ipv4> forwarded;
     int deliveries = 0;
 
    private:
@@ -80,6 +88,7 @@ class Street : public testing::Test {
     Boot boot{.hardware = phone(1000 + index), .disk = post.disk};
     for (uint8_t& byte : boot.entropy) byte = random_.next();
     post.delivered.clear();
+    post.forwarded.clear();
     post.deliveries = 0;
     post.router.emplace(settings(ipv6_), post, boot, now_);
     post.router->on_interface(now_, 1, link_local(index));
@@ -87,6 +96,11 @@ class Street : public testing::Test {
   void cut_power() {
     packets_.clear();
     for (size_t index = 0; index < posts.size(); ++index) start(index);
+  }
+  // The routers sleep that long, and wake to find each other as they were.
+  void grow_older(Duration age) {
+    now_ += age;
+    run(20s);
   }
   // These name a link by the lower of its routers.
   void cut(size_t link) { cuts_.insert(link); }

@@ -70,6 +70,10 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) override {
     flood.read_row(neighbour, anchor, in);
   }
+  void on_row_withdrawn(NeighbourId neighbour, Anchor anchor) override {
+    flood.on_row_withdrawn(neighbour, anchor);
+    catch_up.on_offers_changed();
+  }
   News news() const override { return flood.news(); }
   void write_batch(Writer& out, size_t room) override { flood.write_batch(out, room); }
   void read_batch(NeighbourId neighbour, Reader& in, Duration age) override {
@@ -89,7 +93,10 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
   }
   void on_routed(RouterId, Reader&) override {}
   bool in_use(Anchor anchor) const override { return table.has_records(anchor); }
-  void on_forgotten(Anchor) override {}
+  void on_forgotten(Anchor anchor) override {
+    table.forget(anchor);
+    flood.forget(anchor);
+  }
 
   void on_claim_merged(const table::Claim&, Anchor) override {}
   void on_claim_freed(const table::Claim&) override {}

@@ -214,6 +214,7 @@ TEST(Table, ALaterMoveWinsWithoutHavingHeardOfTheEarlier) {
 
 TEST(Table, EverythingIsFreedInTime) {
   Replica replica;
+  replica.context.settings.lease = 60s;
   replica.lease(0, 60s);
   replica.table.publish_location(replica.address(0), 0);
   replica.run(61s);
@@ -340,23 +341,34 @@ TEST(Codec, RefusesAnAddressOutsideThePool) {
   EXPECT_FALSE(in.ok());
 }
 
-TEST(Table, FreesAnOldLocationWhenAnotherRouterGrantsItsAddress) {
+// A router that dropped it would differ from its next hop, which may not yet have swept the last claim away.
+TEST(Table, ANewGrantDropsNoLocation) {
   Replica host;
-  const Claim late = test::grant(host.table, host.context.now, kPhone, host.address(0));
-  for (const uint32_t number : {0, 1, 2}) host.table.publish_location(host.address(number), 0);
-  host.context.now += 2min;
-  host.table.publish_location(host.address(3), 0);
-  Replica restarted(host.context.now);
-  host.send(restarted, kLocations);
-  host.lease(1);
-  host.send(restarted, kGrants);
-  restarted.table.publish(late);
-  for (const uint32_t number : {2, 3}) restarted.lease(number);
-  const auto placed = [&](uint32_t number) { return restarted.table.location(host.address(number)).known(); };
-  EXPECT_TRUE(placed(0)) << "its claim was only late";
-  EXPECT_TRUE(placed(1)) << "its phone is at the granter";
-  EXPECT_FALSE(placed(2));
-  EXPECT_TRUE(placed(3)) << "no router can have freed it";
+  host.table.publish_location(host.address(0), 0);
+  Replica granter;
+  host.send(granter, kLocations);
+  granter.run(90s);
+  granter.lease(0);
+  EXPECT_TRUE(granter.table.location(host.address(0)).known());
+}
+
+// No location is sent twice, so one that was freed would be missing until the phone renewed.
+TEST(Table, ALocationWaitsALeaseLengthForItsClaim) {
+  Replica host;
+  host.table.publish_location(host.address(0), 0);
+  Replica cut_off;
+  host.send(cut_off, kLocations);
+  cut_off.run(59min);
+  EXPECT_TRUE(cut_off.table.location(host.address(0)).known());
+  cut_off.run(3min);
+  EXPECT_FALSE(cut_off.table.location(host.address(0)).known());
+}
+
+TEST(Table, TheAgeOfALocationDoesNotWrap) {
+  Replica replica;
+  replica.table.publish_location(replica.address(0), 0);
+  replica.context.now += 400 * 24h;
+  EXPECT_EQ(replica.table.age(replica.table.location(replica.address(0))), 400 * 24h);
 }
 
 }  // namespace

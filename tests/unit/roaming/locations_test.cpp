@@ -1,0 +1,47 @@
+#include "unit/roaming/street.hpp"
+
+namespace tidemesh::roaming::test {
+namespace {
+
+constexpr Ipv4 kAddress = address(7);
+
+struct Locations : Street {
+  std::optional<RouterId> located_by(size_t index) const {
+    const std::vector<LeaseView> leases = posts[index].router->leases(kAddress, 1);
+    if (leases.empty() || !leases[0].location) return std::nullopt;
+    return leases[0].location->router;
+  }
+  // The phone goes out of range while its claim is being saved.
+  void pass_by(Phone& walker, size_t at) {
+    walker.at = at;
+    walker.awake = false;
+    tell(at, walker, StationEvent::connected);
+    ask_for_lease(walker);
+    ASSERT_TRUE(run_until(3s, [&] { return posts[at].saving; }));
+    tell(at, walker, StationEvent::disconnected);
+  }
+};
+
+TEST_F(Locations, NoAddressIsForwardedWithoutOne) {
+  pass_by(stranger(1, kAddress), 2);
+  EXPECT_FALSE(run_until(5s, [&] { return posts[0].forwarded.contains(kAddress) && !located_by(0); }));
+  EXPECT_TRUE(located_by(0));
+}
+
+TEST_F(Locations, AGrantToAPhoneThatHasLeftReplacesTheLastHolders) {
+  const Phone& first = join(1, kAddress, 0);
+  send(first, Dhcp{.type = DhcpType::release, .ciaddr = kAddress}.frame());
+  run(3min);
+  Phone& second = stranger(2, kAddress);
+  pass_by(second, 2);
+  run(5s);
+  ASSERT_TRUE(lease(0, second).holder);
+  for (size_t index = 0; index < posts.size(); ++index) {
+    EXPECT_EQ(located_by(index), posts[2].router->status().id) << index;
+    EXPECT_FALSE(posts[index].delivered.contains(kAddress)) << index;
+  }
+  EXPECT_FALSE(posts[2].forwarded.contains(kAddress));
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming::test
