@@ -15,6 +15,7 @@ struct Packet {
   Address destination;
   __u32 payload;  // its offset, or 0 in a later fragment
   bool v6;
+  bool options;  // of IPv4
   __u8 protocol;
   __u8 ttl;
   __u16 start;  // the header's first two bytes, which hold the DSCP
@@ -30,7 +31,12 @@ struct Packet {
       payload = offset + sizeof header;
       protocol = header.nexthdr;
       ttl = header.hop_limit;
+      options = false;
       __builtin_memcpy(&start, &header, sizeof start);
+      if (__u16 fragment[4]; protocol == IPPROTO_FRAGMENT && load(frame, payload, fragment)) {
+        protocol = swapped(fragment[0]) >> 8;
+        payload = swapped(fragment[1]) >> 3 == 0 ? payload + sizeof fragment : 0;
+      }
       return true;
     }
     iphdr header;
@@ -38,10 +44,17 @@ struct Packet {
     source = {{0, 0, swapped(0xffffU), header.saddr}};
     destination = {{0, 0, swapped(0xffffU), header.daddr}};
     payload = (swapped(header.frag_off) & 0x1fff) == 0 ? offset + header.ihl * 4 : 0;
+    options = header.ihl * 4U > sizeof header;
     protocol = header.protocol;
     ttl = header.ttl;
     __builtin_memcpy(&start, &header, sizeof start);
     return true;
+  }
+
+  // It has no ports to judge by, and is of no use unless its packet's first fragment passes.
+  __attribute__((always_inline)) bool is_later_fragment() const {
+    return payload == 0 && (protocol == IPPROTO_UDP || protocol == IPPROTO_TCP ||
+                            protocol == (v6 ? IPPROTO_ICMPV6 : IPPROTO_ICMP));
   }
 
   // The source port above the destination port, or 0.

@@ -83,9 +83,27 @@ INLINE const MeshInterface* mesh_interface(__u32 index) {
   return nullptr;
 }
 
-INLINE __u32 header_length(__sk_buff* frame) {
+INLINE bool is_ethernet(__sk_buff* frame) {
   const MeshInterface* interface = mesh_interface(frame->ifindex);
-  return interface != nullptr ? interface->header : ETH_HLEN;
+  return interface == nullptr || interface->ethernet != 0;
+}
+
+// Where the packet starts in a tunnel's frame. Some kinds, such as GRE, leave their outer headers before it.
+INLINE __u32 offset_in_tunnel(__sk_buff* frame) {
+  constexpr __u32 kAllHeaders = 256;
+  __u16 start[3]{};
+  const auto read = [&]() __attribute__((always_inline)) {
+    return helper<BPF_FUNC_skb_load_bytes_relative>(frame, 0, start, sizeof start, BPF_HDR_START_NET) == 0;
+  };
+  if (!read()) {
+    const __u32 all = frame->len;
+    helper<BPF_FUNC_skb_pull_data>(frame, all < kAllHeaders ? all : kAllHeaders);
+    read();
+  }
+  const bool v6 = frame->protocol == swapped<__u16>(ETH_P_IPV6);
+  const __u32 length = swapped(start[v6 ? 2 : 1]) + (v6 ? sizeof(ipv6hdr) : 0);
+  // A merged packet of over 64 kB states no length.
+  return frame->len - length < kAllHeaders ? frame->len - length : 0;
 }
 
 INLINE Reach reach_of(const Address& address) {
@@ -94,38 +112,60 @@ INLINE Reach reach_of(const Address& address) {
   return reach != nullptr ? *reach : Reach::internet;
 }
 
+// What an allowed flow needs beside its own packets. Routers' errors, such as "packet too big", come from the
+// gateway's address, which no phone may send from.
+INLINE bool serves_a_flow(__sk_buff* frame, const Packet& packet) {
+  return packet.is_later_fragment() ||
+         (index_of(packet, packet.source) == kGateway && packet.is_icmp_error(frame));
+}
+
 INLINE bool suits_resolver(__sk_buff* frame, const Packet& packet) {
   const __u16 port = packet.port(frame);
-  return port == 53 || port == 853 || packet.is_ping(frame);
+  return port == 53 || port == 853 || packet.is_ping(frame) || serves_a_flow(frame, packet);
+}
+
+// A mesh interface may have a subnet of its own, so the interface alone does not tell.
+INLINE bool leads_into_mesh(const Way& way, bool to_phone) {
+  if (way.kind != Way::forwarded) return false;
+  if (way.interface == tables.hub) return true;
+  return mesh_interface(way.interface) != nullptr &&
+         (way.metric == kBabelMetric || way.metric == (to_phone ? kHostMetric : kFallbackMetric));
 }
 
 // A phone's packet may leave only for the mesh or another phone, or from a border for the internet. Routing
 // rules say much the same, but other programs remove those.
-INLINE int guard_way_out(__sk_buff* frame, const Packet& packet) {
-  const __u32 out = way_out(frame, packet);
-  if (out != kNotForwarded && (out == tables.hub || mesh_interface(out) != nullptr)) return kPass;
-  if (tables.uplink != 0 && index_of(packet, packet.destination) == kOutside) {
+INLINE int guard_way_out(__sk_buff* frame, const Packet& packet, const Way& way, bool to_phone) {
+  if (leads_into_mesh(way, to_phone)) return kPass;
+  if (tables.uplink != 0 && !to_phone) {
     const Reach reach = reach_of(packet.destination);
     if (reach == Reach::open || (reach == Reach::resolver && suits_resolver(frame, packet))) return kPass;
     if (reach != Reach::internet) return drop(private_network);
-    if (out == tables.uplink) return kPass;
+    if (way.interface == tables.uplink) return kPass;
   }
-  return out == kNotForwarded ? kPass : drop(wrong_way_out);
+  return way.kind == Way::refused ? kPass : drop(wrong_way_out);
 }
 
-// For a packet from a phone. Of the router itself, it may reach only the gateway's ping and the open ports.
-INLINE int guard_destination(__sk_buff* frame, const Packet& packet) {
-  if (to_management(packet)) return drop(management);
-  const __u32 index = index_of(packet, packet.destination);
-  if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr)
-    return guard_way_out(frame, packet);
-  if (index == kGateway && packet.is_ping(frame)) return kPass;
+// Of the router itself, a phone may reach only the gateway's ping and the open ports.
+INLINE int guard_router(__sk_buff* frame, const Packet& packet, bool to_gateway) {
+  if (to_gateway && packet.is_ping(frame)) return kPass;
+  if ((to_gateway || tables.open_ports[0] != 0) && serves_a_flow(frame, packet)) return kPass;
   const __u16 port = packet.port(frame);
   if (port == 0) return drop(management);
   for (const __u16 open : tables.open_ports) {
     if (open == port) return kPass;
   }
   return drop(management);
+}
+
+// For a packet from a phone.
+INLINE int guard_destination(__sk_buff* frame, const Packet& packet) {
+  if (to_management(packet)) return drop(management);
+  const __u32 index = index_of(packet, packet.destination);
+  if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr) {
+    const Way way = way_out(frame, packet);
+    if (way.kind != Way::maybe_local) return guard_way_out(frame, packet, way, index != kOutside);
+  }
+  return guard_router(frame, packet, index == kGateway);
 }
 
 INLINE bool is_control(__sk_buff* frame, const Packet& packet) {
@@ -217,7 +257,7 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);
   if (!packet.v6) {
     // Options could route it by source. Port 68 is another phone's DHCP client.
-    if (packet.payload > ETH_HLEN + sizeof(iphdr)) return drop(not_for_phones);
+    if (packet.options) return drop(not_for_phones);
     if (packet.protocol == IPPROTO_UDP && packet.port(frame) == 68) return drop(not_for_phones);
   }
   if (reports_hole_before_replay(frame, packet)) return drop(hole_before_replay);
@@ -248,9 +288,9 @@ INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
 }
 
 // Of the neighbour whose MAC address is at that offset of the frame.
-INLINE const __u8* place_of(__sk_buff* frame, __u32 header, __u64 offset) {
+INLINE const __u8* place_of(__sk_buff* frame, bool ethernet, __u64 offset) {
   HopKey key{.interface = frame->ifindex};
-  if (header != 0) helper<BPF_FUNC_skb_load_bytes>(frame, offset, key.mac, ETH_ALEN);
+  if (ethernet) helper<BPF_FUNC_skb_load_bytes>(frame, offset, key.mac, ETH_ALEN);
   return lookup<__u8>(&places, &key);
 }
 
@@ -261,19 +301,19 @@ INLINE void watch_sent(__u8 place, __u64 now) {
 
 extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   Packet packet;
-  const __u32 offset = header_length(frame);
-  if (!packet.read(frame, offset)) return kPass;
-  if (const __u8* place = place_of(frame, offset, ETH_ALEN)) {
+  const bool ethernet = is_ethernet(frame);
+  if (!packet.read(frame, ethernet ? ETH_HLEN : offset_in_tunnel(frame))) return kPass;
+  if (const __u8* place = place_of(frame, ethernet, ETH_ALEN)) {
     tables.watches[*place].on_heard(helper<BPF_FUNC_ktime_get_ns, __u64>(), !stays_on_link(packet));
   }
   if (index_of(packet, packet.source) != kOutside) return guard_destination(frame, packet);
-  if (packet.v6 && offset != 0 && packet.port(frame) == kBabelPort) note_sender(frame, packet);
+  if (packet.v6 && ethernet && packet.port(frame) == kBabelPort) note_sender(frame, packet);
   return kPass;
 }
 
 // Names the shaper's class for the packet. False if the packet is to be dropped.
-INLINE bool classify(__sk_buff* frame, const Packet& packet, __u32 header) {
-  const __u8* place = place_of(frame, header, 0);
+INLINE bool classify(__sk_buff* frame, const Packet& packet, bool ethernet) {
+  const __u8* place = place_of(frame, ethernet, 0);
   if (place == nullptr) return true;
   const __u32 sender = index_of(packet, packet.source);
   const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
@@ -298,17 +338,19 @@ INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 o
 // gone, so errors and private senders prove nothing.
 INLINE void count_reply(__sk_buff* frame, const Packet& packet) {
   if (tables.uplink == 0 || frame->ingress_ifindex != tables.uplink || packet.is_icmp_error(frame)) return;
-  if (reach_of(packet.source) == Reach::internet) __sync_fetch_and_add(&tables.uplink_replies, 1);
+  if (reach_of(packet.source) == Reach::internet)
+    __sync_fetch_and_add(packet.v6 ? &tables.uplink_replies[0] : &tables.uplink_replies[1], 1);
 }
 
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   Packet packet;
-  const __u32 offset = header_length(frame);
+  const bool ethernet = is_ethernet(frame);
+  const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (!packet.read(frame, offset) || stays_on_link(packet)) return kPass;
   const bool to_phone = index_of(packet, packet.destination) != kOutside;
   if (to_phone) count_reply(frame, packet);
   if (to_phone || index_of(packet, packet.source) != kOutside) limit_to_best_effort(frame, packet, offset);
-  if (!classify(frame, packet, offset)) return drop(over_pace);
+  if (!classify(frame, packet, ethernet)) return drop(over_pace);
   // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
   // under 32 are left for traceroute. The kernel has already taken one off.
   const __u32 from = frame->ingress_ifindex;

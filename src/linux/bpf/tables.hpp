@@ -21,6 +21,12 @@ inline constexpr __u32 kBans = 2048;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
 
+// The metrics of the daemon's routes through neighbours, by which the guards know them. The last is for the
+// router's own use of the mesh's default route, and is behind any that an operator or a DHCP client gives it.
+inline constexpr __u32 kHostMetric = 1024;
+inline constexpr __u32 kBabelMetric = 2048;
+inline constexpr __u32 kFallbackMetric = 2'000'000'000;
+
 // A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
 inline constexpr __u16 kLocal = 0x8000;
 
@@ -41,7 +47,7 @@ struct PrefixKey {
 
 struct MeshInterface {
   __u32 index;
-  __u32 header;  // the length of its link-layer header: 0 on a tunnel
+  __u32 ethernet;  // 0 on a tunnel that carries bare packets
 };
 
 struct Hop {
@@ -114,7 +120,7 @@ struct Tables {
   __u16 open_ports[kOpenPorts];
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
-  __u64 uplink_replies;
+  __u64 uplink_replies[2];  // IPv6, then IPv4
   Hop hops[kHops];  // the first stays empty
   Outlet outlets[kHops];
   Usage usage;

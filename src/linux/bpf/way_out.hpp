@@ -4,40 +4,63 @@
 
 namespace tidemesh::bpf {
 
-inline constexpr __u32 kNotForwarded = 0;
-inline constexpr __u32 kUnknownInterface = ~0U;
+// What the kernel's rules and routes will do with an arriving packet.
+struct Way {
+  enum Kind : __u32 {
+    // The kernel says only that it does not forward the packet, which may then be for the router itself.
+    maybe_local,
+    refused,
+    unknown,
+    forwarded,
+  };
 
-// Asks the kernel's rules and routes for the interface that an arriving packet will leave by.
-INLINE __u32 way_out(__sk_buff* frame, const Packet& packet) {
+  Kind kind;
+  __u32 interface;
+  // The route's metric, if its next hop is a link-local address, as those of the daemon's routes are.
+  __u32 metric;
+};
+
+INLINE Way look_up(__sk_buff* frame, const Packet& packet, const Address& source, __u64 flags) {
   constexpr __u8 kInet = 2;  // AF_INET and AF_INET6 are only in the C library's headers
   constexpr __u8 kInet6 = 10;
   bpf_fib_lookup route{
       .family = packet.v6 ? kInet6 : kInet, .l4_protocol = packet.protocol, .ifindex = frame->ifindex};
   if (packet.v6) {
-    __builtin_memcpy(route.ipv6_src, &packet.source, sizeof packet.source);
+    __builtin_memcpy(route.ipv6_src, &source, sizeof source);
     __builtin_memcpy(route.ipv6_dst, &packet.destination, sizeof packet.destination);
   } else {
-    route.ipv4_src = packet.source.words[3];
+    route.ipv4_src = source.words[3];
     route.ipv4_dst = packet.destination.words[3];
   }
-  auto result = helper<BPF_FUNC_fib_lookup>(frame, &route, sizeof route, 0);
-  // For IPv6 the helper stops at a throw route, where the kernel goes on to the main table.
-  if (packet.v6 && result == BPF_FIB_LKUP_RET_NOT_FWDED)
-    result = helper<BPF_FUNC_fib_lookup>(frame, &route, sizeof route, BPF_FIB_LOOKUP_DIRECT);
-  switch (result) {
+  switch (helper<BPF_FUNC_fib_lookup>(frame, &route, sizeof route, flags)) {
     case BPF_FIB_LKUP_RET_SUCCESS:
     case BPF_FIB_LKUP_RET_NO_NEIGH:
-    case BPF_FIB_LKUP_RET_FRAG_NEEDED:
-      return route.ifindex;
+    case BPF_FIB_LKUP_RET_FRAG_NEEDED: {
+      const bool link_local = route.family == kInet6 && route.ipv6_dst[0] == swapped(0xfe800000);
+      return {Way::forwarded, route.ifindex, link_local ? route.rt_metric : 0};
+    }
     case BPF_FIB_LKUP_RET_BLACKHOLE:
     case BPF_FIB_LKUP_RET_UNREACHABLE:
     case BPF_FIB_LKUP_RET_PROHIBIT:
+      return {Way::refused};
     case BPF_FIB_LKUP_RET_NOT_FWDED:
     case BPF_FIB_LKUP_RET_FWD_DISABLED:
-      return kNotForwarded;
+      return {Way::maybe_local};
     default:
-      return kUnknownInterface;
+      return {Way::unknown};
   }
+}
+
+INLINE Way way_out(__sk_buff* frame, const Packet& packet) {
+  const Way way = look_up(frame, packet, packet.source, 0);
+  if (!packet.v6 || way.kind != Way::maybe_local) return way;
+  // For IPv6 the helper gives one answer for a local address and for a throw route, after which the kernel
+  // goes on to the main table. A packet with no source meets no throw route, so only the local table can keep
+  // it from a route of the main table.
+  if (look_up(frame, packet, {}, 0).kind == Way::maybe_local &&
+      look_up(frame, packet, {}, BPF_FIB_LOOKUP_DIRECT).kind != Way::maybe_local)
+    return way;
+  return look_up(frame, packet, packet.source, BPF_FIB_LOOKUP_DIRECT);
 }
 
 }  // namespace tidemesh::bpf

@@ -200,7 +200,7 @@ void Interfaces::set_up_hub() {
 void Interfaces::list_mesh_links() {
   for (InterfaceId id = 0; id < mesh_.size(); ++id) {
     if (const Link* link = find(roles_.mesh[id]))
-      kernel_.programs.tables().mesh[id] = {static_cast<uint32_t>(link->index), link->mac ? ETH_HLEN : 0U};
+      kernel_.programs.tables().mesh[id] = {static_cast<uint32_t>(link->index), link->mac ? 1U : 0U};
   }
 }
 

@@ -165,15 +165,15 @@ void Routes::route_outside(const Prefix& prefix, const std::optional<NextHop>& v
 
 void Routes::forget_outside(const Prefix& prefix) {
   remove({prefix, RouteKey::babel, kPhonesTable});
-  remove({prefix});
+  remove({prefix, prefix.length == 0 ? RouteKey::fallback : RouteKey::babel});
   defaults_.erase(prefix);
 }
 
 // Left in the main table, it could send a family that the upstream lacks back and forth between two uplinks.
 void Routes::install_default(const Prefix& everything) {
   const std::optional<NextHop>& via = defaults_.at(everything);
-  if (uplink_ || !via) return remove({everything});
-  to_neighbour({everything}, via);
+  if (uplink_ || !via) return remove({everything, RouteKey::fallback});
+  to_neighbour({everything, RouteKey::fallback}, via);
 }
 
 void Routes::set_uplink(bool working) {

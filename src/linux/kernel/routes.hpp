@@ -15,7 +15,14 @@ inline constexpr Ipv6 kHubNeighbour{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 // Names one of our kernel routes.
 struct RouteKey {
   // Of routes to one prefix, the first of these wins.
-  enum Metric : uint32_t { first = 512, host = 1024, babel = 2048, uplink = 3072, last = 4096 };
+  enum Metric : uint32_t {
+    first = 512,
+    host = bpf::kHostMetric,
+    babel = bpf::kBabelMetric,
+    uplink = 3072,
+    last = 4096,
+    fallback = bpf::kFallbackMetric,
+  };
 
   Prefix prefix;
   Metric metric = babel;

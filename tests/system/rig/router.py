@@ -1,10 +1,11 @@
 """A node that runs tidemeshd."""
 
+import contextlib
 import json
 import os
 import signal
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 from .node import Argument, Node, Process
 from .waiting import wait_for
@@ -68,6 +69,14 @@ class Router(Node):
 
     def kill(self) -> None:
         self.daemon.stop(signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        self.daemon.send(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.daemon.send(signal.SIGCONT)
 
     def ctl(self, *words: str) -> Any:
         """The answer of `tidemeshctl --json`. The default socket serves, since /run is the node's own."""

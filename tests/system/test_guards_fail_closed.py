@@ -1,0 +1,146 @@
+"""The guards pass only what is known to be allowed, whatever else is set up on the router."""
+
+import contextlib
+import select
+import socket
+from typing import Iterator
+
+import pytest
+
+from rig import GATEWAY, Capture, Network, Node, Phone, Router, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+
+GATEWAY6 = "2001:db8:0:1::1"
+CLOSED, OPEN = 22, 8080
+
+back_ends = pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+
+
+def family_of(address: str) -> int:
+    return socket.AF_INET6 if ":" in address else socket.AF_INET
+
+
+@contextlib.contextmanager
+def listening(node: Node, address: str, port: int) -> Iterator[socket.socket]:
+    with node.socket(family_of(address), socket.SOCK_DGRAM) as service:
+        service.bind(("", port))
+        yield service
+
+
+def knock(phone: Phone, address: str, port: int, size: int = 5) -> None:
+    with phone.socket(family_of(address), socket.SOCK_DGRAM) as out:
+        out.sendto(bytes(size), (address, port))
+
+
+def heard(service: socket.socket, wait_s: float = 0) -> bool:
+    return bool(select.select([service], [], [], wait_s)[0])
+
+
+def assert_only_open_port(phone: Phone, node: Node, address: str, size: int = 5, port: int = OPEN) -> None:
+    with listening(node, address, CLOSED) as closed, listening(node, address, port) as opened:
+        def answered() -> bool:
+            knock(phone, address, CLOSED, size)
+            knock(phone, address, port, size)
+            return heard(opened, 0.2)
+
+        wait_for(f"port {port} of {address}", answered, timeout=15)
+        assert not heard(closed), f"a phone reached a closed port of {address}"
+
+
+def served_phone(net: Network, router: Router) -> Phone:
+    phone = net.phone(f"at-{router.name}", router)
+    phone.lease()
+    phone.address6()
+    phone.wait_to_ping(GATEWAY)
+    return phone
+
+
+def district(net: Network, **settings: object) -> tuple[Node, Router, Router]:
+    """The internet, a border and a lamppost, not yet started."""
+    server = add_internet(net)
+    settings.update(ipv6=POOL6, open_ports=[OPEN])
+    border, lamp = add_border(net, server, "border", 1, **settings), net.router("lamp", True, **settings)
+    net.link(border, lamp)
+    return server, border, lamp
+
+
+@back_ends
+@pytest.mark.parametrize("kind", ["cable", "vxlan"])
+def test_a_subnet_on_a_mesh_interface_is_no_part_of_the_mesh(net: Network, forwarding: str, kind: str) -> None:
+    _, border, lamp = district(net, forwarding=forwarding)
+    host = net.node("host")
+    net.wire(border, "eth1", host, "eth1")
+    interface = "eth1"
+    if kind == "vxlan":
+        interface = "vx0"
+        for node, own, far in [(border, 1, 2), (host, 2, 1)]:
+            node.run(f"ip address add 172.20.0.{own}/24 dev eth1")
+            node.run(f"ip link add vx0 up type vxlan id 1 remote 172.20.0.{far} dstport 4789")
+    border.mesh.append(interface)
+    # Private, public, and inside the pool.
+    subnets = [("10.9.0.", 24), ("192.0.2.", 24), ("100.67.255.", 24), ("fd00:9::", 64), ("2001:db8:eeee::", 64)]
+    for start, length in subnets:
+        border.run(f"ip address add {start}1/{length} dev {interface}")
+        host.run(f"ip address add {start}2/{length} dev {interface}")
+    # A route such as a router advertisement gives.
+    host.run(f"ip address add fe80::77/64 dev {interface}")
+    host.run("ip address add fd00:10::2/128 dev lo")
+    border.run(f"ip route add fd00:10::/64 via fe80::77 dev {interface}")
+    net.start(border, lamp)
+    phone, view = served_phone(net, lamp), Capture(host, interface)
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address)
+    for address in [f"{start}2" for start, _ in subnets] + ["fd00:10::2"]:
+        border.pings(address)  # so that nothing waits for a MAC address
+        phone.send_udp(phone.address6() if ":" in address else phone.address, address, b"refuse")
+    assert phone.pings(SERVER) and phone.pings(SERVER6)
+    assert not view.received(b"refuse")
+
+
+@back_ends
+def test_every_address_that_the_kernel_takes_for_its_own_is_guarded(net: Network, forwarding: str) -> None:
+    _, border, lamp = district(net, forwarding=forwarding)
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address)
+    for router in [border, lamp]:
+        router.kill()  # the guards must need no list of these
+    for router, number in [(lamp, 1), (border, 2)]:
+        router.run(f"ip address add 203.0.{112 + number}.1/24 dev lo")
+        router.run(f"ip route add local 2001:db8:ee0{number}::/64 dev lo")
+        router.run(f"ip address add 2001:db8:ef0{number}::1/128 dev lo")
+        for address in [f"203.0.{112 + number}.9", f"2001:db8:ee0{number}::9", f"2001:db8:ef0{number}::1"]:
+            assert_only_open_port(phone, router, address)
+    # With forwarding off, the kernel does not tell the guard where a packet would go.
+    lamp.sysctl("net.ipv4.conf.br-guest.forwarding", 0)
+    assert_only_open_port(phone, lamp, "203.0.113.9")
+
+
+def test_fragments_and_routers_errors_serve_allowed_flows_and_no_others(net: Network) -> None:
+    resolvers = ["10.0.0.53", "fd00:53::53"]
+    server, border, relay = district(net, dns=resolvers)
+    lamp = net.router("far", ipv6=POOL6)
+    link = net.link(relay, lamp)
+    relay.run(f"ip link set {link.a_interface} mtu 1280")
+    lamp.run(f"ip link set {link.b_interface} mtu 1280")
+    for address in resolvers:
+        server.run(f"ip address add {address} dev lo")
+    net.start(border, relay, lamp)
+    phone = served_phone(net, lamp)
+    services = [(server, address, 53) for address in resolvers]
+    services += [(border, address, OPEN) for address in ["198.51.100.1", "2001:db8:ffff::1"]]
+    for node, address, port in services:
+        # First, while the far end does not yet know of the narrow link.
+        with node.socket(family_of(address)) as listener, phone.socket(family_of(address)) as near:
+            listener.bind((address, port))
+            listener.listen()
+            near.settimeout(15)
+            near.connect((address, port))
+            with listener.accept()[0] as far:
+                far.send(bytes(4000))
+                assert near.recv(4000)
+        assert_only_open_port(phone, node, address, size=3000, port=port)
+        for each in ["-4", "-6"]:
+            for host in [node, phone]:
+                host.run(f"ip {each} route flush cache")
