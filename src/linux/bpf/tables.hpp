@@ -17,7 +17,7 @@ inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 256;
 inline constexpr __u32 kNetworks = 256;
-inline constexpr __u32 kBans = 2048;
+inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
 
@@ -121,7 +121,7 @@ struct Tables {
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
   __u64 uplink_replies[2];  // IPv6, then IPv4
-  Hop hops[kHops];  // the first stays empty
+  Hop hops[kHops];          // the first stays empty
   Outlet outlets[kHops];
   Usage usage;
   Watch watches[kHops];
