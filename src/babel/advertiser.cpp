@@ -210,7 +210,8 @@ void Advertiser::write_updates(Writer& out, size_t room, Batch& batch) {
       settled_(index);
       continue;
     }
-    if (finite && origin != destination.origin) write_router_id(out, origin.emplace(destination.origin));
+    const RouterId named{destination.origin.value + (neighbour_.tidemesh ? destination.border : 0)};
+    if (finite && origin != named) write_router_id(out, origin.emplace(named));
     write(out, Update{.prefix = destination.prefix,
                       .distance = finite ? destination.advertised : Distance{},
                       .interval = interval_});

@@ -124,6 +124,26 @@ TEST_F(Borders, TwoWithOneIdChooseOneAndFallQuiet) {
   expect_only(11, 20s);
 }
 
+TEST_F(Borders, AtAMergeNoRouterLeavesTheOneThatStays) {
+  for (const auto& [link, winner] : {std::pair<size_t, size_t>{0, 11}, {9, 0}, {2, 11}, {10, 0}}) {
+    net_.cut(link, link + 1);
+    net_.run(70s);
+    const auto routes_of_its_side = [&, link = link, winner = winner] {
+      std::vector<std::optional<NextHop>> hops;
+      for (size_t i = 1; i < 11; ++i) {
+        if ((i <= link) == (winner == 0)) hops.push_back(net_.host(i).prefixes.at({}));
+      }
+      return hops;
+    };
+    const auto before = routes_of_its_side();
+    net_.mend(link, link + 1);
+    EXPECT_FALSE(net_.run_until([&] { return routes_of_its_side() != before; }, 15s)) << link;
+    expect_only(winner, 1s);
+    for (size_t i = 0; i < net_.size(); ++i)
+      EXPECT_EQ(net_[i].admin.border.way_out(), Upstream::working) << i;
+  }
+}
+
 TEST_F(Borders, ResumesFromTheStandingThatRelease030Saved) {
   const Settings settings = net_.context(11).settings;
   const RouterId id = net_.context(11).id;
