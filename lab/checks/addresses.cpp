@@ -27,22 +27,9 @@ bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& reque
   return false;
 }
 
-// Something was using an address that another phone declined, and only a phone that renews it can be that.
-bool quarantined(const Inquiry& inquiry, const Hold& hold, const Sight& request) {
-  return request.asking == Asking::reboot && !knows(inquiry, request.router, hold, request.t) &&
-         std::ranges::any_of(inquiry.ledger.holds_of(hold.address), [&](const Hold* other) {
-           return other->ended_by(Saw::declined) && other->end <= request.t &&
-                  request.t < other->end + inquiry.scenario.lease + inquiry.timeline.merge_limit();
-         });
-}
-
-// A router must ask the one that hands out the address, if it does not know the lease or that is in its last
-// third.
+// A router must ask the one that hands out the address, if it does not know the lease.
 bool cut_from_steward(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
-  const Sight& last = *hold.acks.back();
-  const bool ending = expiry_of(last) - request.t < Duration(Seconds(last.lease_s)) / 3;
-  return (ending || !knows(inquiry, request.router, hold, request.t)) &&
-         inquiry.steward_may_fail(request, due);
+  return !knows(inquiry, request.router, hold, request.t) && inquiry.steward_may_fail(request, due);
 }
 
 // The router may act against the hold: a claim exists that may beat it, and the router has not said that it
@@ -60,7 +47,7 @@ const Sight* ignored_request(const Inquiry& inquiry, const Hold& hold) {
     const Duration due = inquiry.answer_due(*bid.sight, kTimeToAnswer + inquiry.timeline.slack());
     if (due < hold.end && inquiry.belongs(hold.address, bid.sight->router) &&
         !may_lose(inquiry, hold, bid.sight->router, due) &&
-        !may_lose(inquiry, hold, bid.sight->router, bid.t) && !quarantined(inquiry, hold, *bid.sight) &&
+        !may_lose(inquiry, hold, bid.sight->router, bid.t) &&
         !may_be_offered(inquiry, hold, *bid.sight, due) && !cut_from_steward(inquiry, hold, *bid.sight, due))
       return bid.sight;
   }
@@ -92,8 +79,7 @@ void check_ending(Inquiry& inquiry, const Hold& hold) {
   if (!inquiry.belongs(hold.address, ending.router) || ending.t + kRounding >= expiry_of(*hold.acks.back()))
     return;
   if (ending.saw == Saw::ack && discovered_anew(inquiry, hold, ending)) return;
-  if (beaten(inquiry, hold, ending.router, ending.asked, ending.t) || quarantined(inquiry, hold, ending))
-    return;
+  if (beaten(inquiry, hold, ending.router, ending.asked, ending.t)) return;
   inquiry.violate(Check::address_kept, ending.t,
                   "{} was {} by {}, with its lease running until t={:.0f} and no claim that may beat it",
                   inquiry.lease(hold),

@@ -7,8 +7,8 @@ namespace tidemesh::lab {
 namespace {
 
 // The phone's other requests for the address that may stand at the router which gave this ACK.
-std::vector<const Bid*> other_bids(const Inquiry& inquiry, const Sight& ack) {
-  auto bids = standing_bids(inquiry, ack.phone, ack.address, ack.router, ack.requested);
+std::vector<const Bid*> other_bids(const Inquiry& inquiry, const Sight& ack, Duration t) {
+  auto bids = standing_bids(inquiry, ack.phone, ack.address, ack.router, t);
   std::erase_if(bids, [&](const Bid* bid) { return bid->sight == &ack; });
   return bids;
 }
@@ -41,7 +41,11 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
   if (ack.t >= 0s) count_ack(inquiry, size < kQuorum, firm, before);
   if (ledger.cloned(ack.phone, ack.t)) return;
   if (firm) {
-    if (size < kQuorum && strength_of(inquiry, other_bids(inquiry, ack), ack.t) != Strength::firm) {
+    // A slow renewal may outlast the claim that it renews.
+    const auto renews_firm = [&](Duration t) {
+      return strength_of(inquiry, other_bids(inquiry, ack, t), ack.t) == Strength::firm;
+    };
+    if (size < kQuorum && !renews_firm(ack.requested) && !renews_firm(ack.asked)) {
       inquiry.violate(Check::small_fragment, ack.t, "{} gave {} a firm lease in a fragment of {}",
                       inquiry.router(ack.router), inquiry.lease(hold), size);
     }
@@ -56,18 +60,6 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
                     inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",
                     inquiry.lease(hold), size, to_seconds(ack.asked));
   }
-}
-
-// The router knows the phone's claim only as a tentative one, which it had before or has asked for since.
-bool may_seem_tentative(const Inquiry& inquiry, const Hold& hold, RouterIndex router, Duration t) {
-  const auto was = [&](const Sight* ack) { return !inquiry.ledger.firm(*ack); };
-  const auto said = [&](const TableEvent* event) {
-    return event->kind == EventKind::lease && event->phone == hold.phone && !event->firm && event->t <= t;
-  };
-  return !knows(inquiry, router, hold, t, true) &&
-         (inquiry.said.covers(hold.address)
-              ? std::ranges::any_of(inquiry.said.about(hold.address, router), said)
-              : std::ranges::any_of(hold.acks, was));
 }
 
 // A revocation is judged where it began. A NAK that follows one only passes it on.
@@ -86,9 +78,7 @@ void check_refusal(Inquiry& inquiry, const Hold& hold) {
       asked = bid.sight->asked;
   }
   const size_t size = inquiry.timeline.largest_size(router, asked, t);
-  if (size >= kQuorum || inquiry.ledger.cloned(hold.phone, t) ||
-      may_seem_tentative(inquiry, hold, router, t - 1us))
-    return;
+  if (size >= kQuorum || inquiry.ledger.cloned(hold.phone, t)) return;
   inquiry.violate(Check::small_fragment, t, "{} {} the firm lease of {} in a fragment of {}",
                   inquiry.router(router), revoked != nullptr ? "revoked" : "refused", inquiry.lease(hold),
                   size);

@@ -63,15 +63,6 @@ bool disputed(const Inquiry& inquiry, const Sight& request, Duration t) {
           std::ranges::any_of(inquiry.said.phones(request.address), another));
 }
 
-// The router holds a claim of the phone's, and may give it no other address while that one's steward is away.
-bool tied_to_steward(const Inquiry& inquiry, const Sight& request, Duration due) {
-  const auto holds = [&](const TableEvent& event) {
-    return event.kind == EventKind::lease && event.router == request.router && event.phone == request.phone &&
-           event.t <= due && request.t < event.t + inquiry.scenario.lease;
-  };
-  return inquiry.steward_may_fail(request, due) && std::ranges::any_of(inquiry.record.table_events, holds);
-}
-
 // Returns false if it is too soon to tell.
 bool explain(Inquiry& inquiry, const Sight& request, Duration due) {
   if (!may_be_full(inquiry, request, due)) {
@@ -118,9 +109,7 @@ void check_requests(Inquiry& inquiry, std::span<const Sight* const> requests, Du
       return request->t <= sent->t && sent->t + limit / 2 < due;
     };
     // A phone whose request for its own address goes unanswered may carry on with it.
-    if (due >= answered || std::ranges::count_if(requests, in_time) < kTries ||
-        tied_to_steward(inquiry, *request, due))
-      continue;
+    if (due >= answered || std::ranges::count_if(requests, in_time) < kTries) continue;
     if (inquiry.ledger.use_at(phone, due - 1us) == nullptr && explain(inquiry, *request, due)) return;
   }
 }

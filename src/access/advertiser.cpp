@@ -105,12 +105,6 @@ void Advertiser::on_hosting_changed(Mac mac) {
   schedule(mac, *phone, 0s);
 }
 
-std::optional<Ipv4> Advertiser::solicited_lease(Mac mac) const {
-  const auto found = phones_.find(mac);
-  const auto held = found != phones_.end() && found->second.solicited ? authority_.hosted(mac) : std::nullopt;
-  return held ? std::optional(held->address) : std::nullopt;
-}
-
 void Advertiser::probe(Mac mac) {
   // A phone that has only just roamed here has shown no address to solicit.
   const auto found = phones_.find(mac);
@@ -220,7 +214,6 @@ void Advertiser::request(Phone& phone, const LeaseRequest& request) {
   if (context_.now < phone.quiet_until || dhcp_.busy(request.phone)) return;
   phone.quiet_until = context_.now + kRetry;
   if (!guard_.admit_claim(request.phone, request.address)) return;
-  if (request.takes_any() && !request.address) phone.solicited = true;
   authority_.request(request);
 }
 

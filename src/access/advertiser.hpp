@@ -27,8 +27,6 @@ class Advertiser {
   void on_barred(Mac phone, Ipv4 address);
   void on_granted(Mac phone, Ipv4 address, Seconds lease);
   void on_hosting_changed(Mac phone);
-  // The phone's lease, if it was got here by a solicitation.
-  std::optional<Ipv4> solicited_lease(Mac phone) const;
   // Asks the phone whether it is here.
   void probe(Mac phone);
 
@@ -49,7 +47,6 @@ class Advertiser {
     Time wanted_until = Time::min();
     Time quiet_until = Time::min();  // no request before this
     bool unheard = false;            // since it was given a new lease here
-    bool solicited = false;          // a lease was requested for it
     Timer timer;
   };
 

@@ -13,7 +13,7 @@ constexpr Duration kExchangeLifetime = 16s;
 DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)
     : context_(context), authority_(authority), guard_(guard), next_sweep_(context.now) {}
 
-void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> solicited) {
+void DhcpServer::on_message(const DhcpMessage& message) {
   const Mac phone = message.chaddr;
   if (!busy(phone) && !guard_.admit_exchange(phone, named_by(message))) return;
   if (message.type != DhcpType::discover && message.server_id &&
@@ -26,7 +26,7 @@ void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> soli
       return pass_on(message, message.rapid_commit ? Kind::commit : Kind::discover,
                      if_leasable(message.requested));
     case DhcpType::request:
-      return on_request(message, solicited);
+      return on_request(message);
     case DhcpType::decline:
       return on_ending(message, if_leasable(message.requested));
     case DhcpType::release:
@@ -37,17 +37,16 @@ void DhcpServer::on_message(const DhcpMessage& message, std::optional<Ipv4> soli
   }
 }
 
-void DhcpServer::on_request(const DhcpMessage& message, std::optional<Ipv4> solicited) {
+void DhcpServer::on_request(const DhcpMessage& message) {
   // SELECTING and INIT-REBOOT name the address in an option, RENEWING and REBINDING in ciaddr.
   const auto address = message.requested ? message.requested : message.ciaddr;
   if (!address) return context_.count("access_bad_dhcp");
   Kind kind = message.server_id && !message.ciaddr ? Kind::selecting : Kind::init_reboot;
   if (address == message.ciaddr) kind = Kind::renewing;
-  // After a NAK it is offered the lease that it has.
-  const bool second_lease = solicited && kind != Kind::renewing && !authority_.holder(*address);
-  if (!if_leasable(address) || second_lease) {
+  // An address of the pool may be a lease from across a split, so only the granter refuses one.
+  if (!if_leasable(address)) {
     exchanges_.erase(message.chaddr);
-    context_.count(second_lease ? "dhcp_second_leases" : "dhcp_wrong_network");
+    context_.count("dhcp_wrong_network");
     return send(message, {.type = DhcpType::nak}, "dhcp_naks");
   }
   pass_on(message, kind, address);

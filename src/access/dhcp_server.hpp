@@ -17,8 +17,7 @@ class DhcpServer {
 
   DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
 
-  // `solicited`: the lease that the phone has already got through IPv6, without knowing its IPv4 address.
-  void on_message(const DhcpMessage& message, std::optional<Ipv4> solicited);
+  void on_message(const DhcpMessage& message);
   void offer(Mac phone, Ipv4 address);
   void grant(Mac phone, Ipv4 address, Seconds lease);
   // Gives the address that the phone said it had, if it did.
@@ -36,7 +35,7 @@ class DhcpServer {
     bool refused = false;
   };
 
-  void on_request(const DhcpMessage& message, std::optional<Ipv4> solicited);
+  void on_request(const DhcpMessage& message);
   void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
   void pass_on(const DhcpMessage& message, LeaseRequest::Kind kind, std::optional<Ipv4> address);
   bool remember(const DhcpMessage& message, const LeaseRequest& request);

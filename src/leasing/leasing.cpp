@@ -29,6 +29,12 @@ void Leasing::request(const access::LeaseRequest& request) {
   if (!ownership_.granter.on_request(*this, request)) context_.count("requests_over_limit");
 }
 
+void Leasing::on_station(Mac phone, StationEvent event) {
+  stays_.on_station(*this, phone, event);
+  // A new lease that the phone never hears of would make routers guess which of two it uses.
+  if (event == StationEvent::disconnected) ownership_.granter.on_disconnected(*this, phone);
+}
+
 void Leasing::on_caught_up() {
   bool restarted = false;
   for (const RouterId id : mesh_.known()) {
@@ -88,6 +94,10 @@ std::vector<RouterId> Leasing::nearest_first() const {
   return ids;
 }
 
+bool Leasing::still_tentative(const access::LeaseRequest& request) const {
+  return stays_.stayed(request, context_.now) || ring_.members().size() < Quorum::kRouters;
+}
+
 void Leasing::send(RouterId to, const Message& message) {
   if (to != context_.id) return mesh_.send_routed(to, encode(message));
   to_self_.push_back(message);
@@ -138,6 +148,7 @@ void Leasing::ack(Mac phone, Ipv4 address, Seconds lease) {
   assert(table_.standing(phone, address).lapses >= context_.now + lease);
   context_.count(lease == context_.settings.lease ? "acks_firm" : "acks_tentative");
   timers_.erase(phone);
+  stays_.on_ack(*this, phone, address, lease);
   on_granted_(phone, address);
   helpers_.server.grant(phone, address, lease);
 }

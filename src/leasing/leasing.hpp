@@ -3,6 +3,7 @@
 #include "access/server.hpp"
 #include "leasing/conflicts.hpp"
 #include "leasing/quorum.hpp"
+#include "leasing/stays.hpp"
 #include "leasing/witness.hpp"
 #include "ownership/ownership.hpp"
 
@@ -27,8 +28,7 @@ class Leasing final : ownership::Environment {
           Helpers helpers, OnGranted on_granted);
 
   void request(const access::LeaseRequest& request);
-  // A new lease that the phone never hears of would make routers guess which of two it uses.
-  void on_disconnected(Mac phone) { ownership_.granter.on_disconnected(*this, phone); }
+  void on_station(Mac phone, StationEvent event);
   void release(Mac phone, Ipv4 address) { ownership_.granter.on_release(*this, phone, address); }
   void decline(Mac phone, Ipv4 address) { ownership_.granter.on_decline(*this, phone, address); }
 
@@ -59,6 +59,7 @@ class Leasing final : ownership::Environment {
   std::vector<RouterId> nearest_first() const override;
   bool unlisted(Mac phone) const override { return helpers_.server.unlisted(phone); }
   bool saving(Ipv4 address) const override { return helpers_.store.saving(address); }
+  bool still_tentative(const access::LeaseRequest& request) const override;
   bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }
   uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
 
@@ -77,6 +78,10 @@ class Leasing final : ownership::Environment {
   void ack(Mac phone, Ipv4 address, Seconds lease) override;
   void nak(Mac phone) override { helpers_.server.refuse(phone); }
   void report_full() override;
+  void report_loans_full() override {
+    context_.problem("loans_full",
+                     "too many addresses are on loan to other routers, so this one lends no more");
+  }
   void report_barred(Mac phone, Ipv4 address) override { helpers_.conflicts.on_use(phone, address); }
 
   void save_ring();
@@ -89,6 +94,7 @@ class Leasing final : ownership::Environment {
   OnGranted on_granted_;
   ownership::Ring ring_;
   ownership::Ownership ownership_;
+  Stays stays_;
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's
   std::vector<Message> to_self_;                // two at most for each open exchange
   Timer to_self_timer_;

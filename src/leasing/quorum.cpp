@@ -25,7 +25,6 @@ constexpr Duration kPatience = 6s;
 }  // namespace
 
 void Quorum::confirm(Done done) {
-  if (waiting_.size() == kMaxWaiting) return;
   waiting_.push_back({context_.now, next_ballot_, std::move(done)});
   call_soon();
 }
@@ -47,7 +46,8 @@ void Quorum::call_ballot() {
   const Duration timeout =
       nearest.empty() ? 0s : mesh_.timeout(nearest[std::min(kOthers, nearest.size()) - 1], 0);
   const auto hopeless = [&](const Waiter& waiter) {
-    return !in_reach() || nearest.empty() || next_ballot_ - waiter.first_ballot >= kMaxBallots ||
+    return !in_reach() || nearest.empty() || waiting_.size() > kMaxWaiting ||
+           next_ballot_ - waiter.first_ballot >= kMaxBallots ||
            (context_.now >= waiter.since + kPatience + timeout &&
             spans(waiter.first_ballot).size() < kOthers);
   };

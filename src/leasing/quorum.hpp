@@ -34,7 +34,7 @@ class Quorum {
       : context_(context), readiness_(readiness), mesh_(mesh) {}
 
   bool in_reach() const { return mesh_.reachable() >= kRouters; }
-  // Calls `done` once, later, unless too many are waiting.
+  // Calls `done` once, later. If too many are waiting, the oldest are told that ten did not answer.
   void confirm(Done done);
 
   void on_message(RouterId from, const Confirm& confirm);
@@ -72,7 +72,7 @@ class Quorum {
   Context& context_;
   const table::Readiness& readiness_;
   mesh::Mesh& mesh_;
-  std::deque<Waiter> waiting_;  // at most kMaxWaiting
+  std::deque<Waiter> waiting_;  // at most kMaxWaiting after each ballot
   std::deque<Ballot> ballots_;  // the last kMaxBallots
   uint32_t next_ballot_ = 0;
   TokenBucket pace_{12, 4};  // requests that come together share a ballot, so a crowd cannot fill the links

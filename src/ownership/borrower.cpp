@@ -39,9 +39,10 @@ void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
   }
   waiting_ = true;
   env.send(to, borrow_);
-  // A crowd's repeats must not fill a thin link, so a long wait is not cut short.
-  env.wake(borrow_.phone,
-           std::max(std::min(env.timeout(to, attempts_), kLongestRetry), (env.now() - asked_) / 2));
+  // A crowd's repeats must not fill a thin link, so its long wait is not cut short. A phone that names an
+  // address has only seconds.
+  const Duration least = wanted.address ? 0s : (env.now() - asked_) / 2;
+  env.wake(borrow_.phone, std::max(std::min(env.timeout(to, attempts_), kLongestRetry), least));
 }
 
 void Borrower::ask_steward(Environment& env, const Borrow& wanted) {

@@ -37,7 +37,7 @@ class Borrower {
   void give_back(Environment& env);
   // The loan is of no use. Its lender would offer the same again until its table has caught up.
   void reject(Environment& env);
-  // The loan is in a claim now, and must not be given back.
+  // The loan is in a saved claim now, and must not be given back.
   void spend() { *this = {}; }
 
   auto fields() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "access/lease_request.hpp"
 #include "ownership/messages.hpp"
 #include "ownership/ring.hpp"
 
@@ -48,6 +49,8 @@ class Environment {
   virtual std::vector<RouterId> nearest_first() const = 0;  // the other routers in reach
   virtual bool unlisted(Mac phone) const = 0;               // by an access point that lists others
   virtual bool saving(Ipv4 address) const = 0;              // a record of it is on its way to the disk
+  // For a phone whose claim is tentative here: no fragment of ten can have promoted it unseen.
+  virtual bool still_tentative(const access::LeaseRequest& request) const = 0;
   virtual bool quorum_in_reach() const = 0;
   virtual uint32_t random(uint32_t bound) = 0;
 
@@ -70,6 +73,7 @@ class Environment {
   virtual void ack(Mac phone, Ipv4 address, Seconds lease) = 0;
   virtual void nak(Mac phone) = 0;
   virtual void report_full() = 0;
+  virtual void report_loans_full() = 0;
   virtual void report_barred(Mac phone, Ipv4 address) = 0;
 
   Duration since(Stamp earlier) const { return table::Ticks(int64_t{stamp()} - earlier); }

@@ -19,6 +19,11 @@ constexpr Duration kQuarantine = 10min;
 constexpr Duration kPrompt = 250ms;
 // Searching a whole pool is slow, so a failure is believed for this long.
 constexpr Duration kFullFor = 500ms;
+// A steward may be in reach and never answer: it is stopping, or keeps crashing. After this long a phone that
+// wins its address is renewed as if the steward were absent.
+constexpr Duration kWinnersPatience = 2s;
+// A wish waits for a stand-in too, and still leaves time to find another address.
+constexpr Duration kWishPatience = 4s;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -72,7 +77,8 @@ Granter::Exchange* Granter::find(Environment& env, Mac phone, std::optional<Tick
 void Granter::abandon(Environment& env, Mac phone) {
   const auto found = exchanges_.find(phone);
   if (found == exchanges_.end()) return;
-  found->second.borrower.give_back(env);
+  // A claim that is being saved may yet use the loan. If it fails to, the steward's recall finds that out.
+  if (!found->second.saving) found->second.borrower.give_back(env);
   exchanges_.erase(found);
 }
 
@@ -98,11 +104,15 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     return last.kind == request.kind && (request.takes_any() || last.address == request.address);
   };
   if (exchange == nullptr || !continues(*exchange)) {
+    // Some phones start a new transaction at each try.
+    const bool again = exchange != nullptr && exchange->request.address == request.address;
+    const Time awaited = again ? exchange->awaited : kNever;
     abandon(env, request.phone);
     if (exchanges_.size() >= kMaxExchanges && !make_room(env, request.phone)) return false;
     exchange = &exchanges_[request.phone];
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
+    exchange->awaited = awaited;
     env.wake(request.phone, kExchangeLife);
   }
   exchange->asked = env.now();
@@ -124,7 +134,8 @@ void Granter::on_ready(Environment& env) {
 
 void Granter::on_paused(Environment& env) {
   for (auto& [phone, exchange] : exchanges_) {
-    exchange.borrower.give_back(env);
+    if (!exchange.saving) exchange.borrower.give_back(env);
+    exchange.awaited = kNever;
     env.wake(phone, 0s);
   }
 }
@@ -143,6 +154,7 @@ void Granter::on_message(Environment& env, RouterId from, const Loan& loan) {
   Exchange* exchange = asked == exchanges_.end() ? nullptr : find(env, asked->first);
   if (exchange == nullptr) return;
   exchange->borrower.on_loan(env, loan);
+  if (loan.verdict != Loan::Verdict::later) exchange->awaited = kNever;
   advance(env, *exchange);
 }
 
@@ -163,14 +175,8 @@ void Granter::on_message(Environment& env, RouterId from, const Recall& recall) 
 void Granter::on_confirmed(Environment& env, Mac phone, Ticket ticket, bool by_ten) {
   Exchange* exchange = find(env, phone, ticket);
   if (exchange == nullptr) return;
-  exchange->quorum = by_ten ? Quorum::ten : Quorum::fewer;
+  exchange->confirmation.on_answer(env, by_ten);
   advance(env, *exchange);
-}
-
-void Granter::confirm(Environment& env, Exchange& exchange) {
-  if (exchange.quorum != Quorum::unasked) return;
-  exchange.quorum = env.quorum_in_reach() ? Quorum::asked : Quorum::fewer;
-  if (exchange.quorum == Quorum::asked) env.confirm(exchange.request.phone, exchange.ticket);
 }
 
 // A phone that takes any address gets one that it has, or else the one that it wishes for or had last.
@@ -185,6 +191,7 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
              return record.address == address && quarantines(env, record);
            });
   };
+  if (exchange.awaited <= env.now() - kWishPatience) exchange.wish_refused = true;
   const auto usable = [&](Ipv4 address) {
     return has(address) || (!exchange.wish_refused && vacant(env, address, request.phone));
   };
@@ -208,8 +215,9 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
 // Most renewals need no steward: their news has a third of a lease in which to reach it.
 bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const Standing& standing) {
   if (!standing.own) return true;
+  if (exchange.awaited <= env.now() - kWinnersPatience) return false;
   const Claim& own = *standing.own;
-  const bool promotes = own.generation == 0 && exchange.quorum != Quorum::fewer &&
+  const bool promotes = own.generation == 0 && !exchange.confirmation.by_fewer() &&
                         !exchange.borrower.put_off() && env.ring().owner_in_reach(own.address);
   const bool may_have_ended = standing.lapses - env.now() < length(env, own.firm()) / 3 ||
                               (exchange.request.has_no_lease() && tight(env));
@@ -225,15 +233,12 @@ void Granter::advance(Environment& env, Exchange& exchange) {
     exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
   if (standing.barred()) return refuse(env, exchange, standing);
-  // Something was using a declined address, and only a phone that renews it can be that.
-  if (request.kind == Kind::init_reboot && !standing.own && declined(env, *address))
-    return refuse(env, exchange, standing);
   if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
 
   const bool firm = renews_firm(env, request, standing);
-  if (!firm) confirm(env, exchange);
+  if (!firm) exchange.confirmation.ask(env, request.phone, exchange.ticket);
   if (!exchange.borrower.loan() && needs_loan(env, exchange, standing)) return borrow(env, exchange, address);
-  if (!firm && exchange.quorum == Quorum::asked) return;
+  if (!firm && !exchange.confirmation.fresh(env, request.phone, exchange.ticket)) return;
   // A phone that has walked on meanwhile would be left with a claim that it never heard of, and the district
   // could not tell which of its addresses it uses. One that is still here takes up an offer at once.
   const bool late = request.kind == Kind::commit && request.by_dhcp() && !standing.own &&
@@ -251,6 +256,8 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
     exchange.wish_refused = true;
     address.reset();
   }
+  if (address && !exchange.borrower.refused(*address))
+    exchange.awaited = std::min(exchange.awaited, env.now());
   if (exchange.borrower.waiting_for(address)) return;
   const Borrow wanted{.ticket = ++next_ticket_,
                       .phone = request.phone,
@@ -265,14 +272,14 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
 }
 
 // A lease that may be firm is refused only on the word of ten routers. With fewer the phone gets no answer,
-// and goes on to DISCOVER.
+// and goes on to DISCOVER. One that is tentative here may have been promoted across a split.
 void Granter::refuse(Environment& env, Exchange& exchange, const Standing& standing) {
   const LeaseRequest request = exchange.request;
   if (!request.has_no_lease()) env.report_barred(request.phone, *request.address);
-  const bool may_be_firm = standing.own ? standing.own->firm() : !request.has_no_lease();
-  if (may_be_firm) confirm(env, exchange);
-  if (may_be_firm && exchange.quorum == Quorum::asked) return;
-  const bool allowed = !may_be_firm || exchange.quorum == Quorum::ten;
+  const bool may_be_firm = (standing.own && standing.own->firm()) ||
+                           (!request.has_no_lease() && !(standing.own && env.still_tentative(request)));
+  if (may_be_firm && !exchange.confirmation.fresh(env, request.phone, exchange.ticket)) return;
+  const bool allowed = !may_be_firm || exchange.confirmation.by_ten(env);
   abandon(env, request.phone);
   if (!allowed) return;
   end_claims(env, request.phone, *request.address, Claim::State::revoked, table::kRest);
@@ -296,10 +303,10 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   // A made-up MAC address never renews, so a tight pool gets its address back soon.
   const bool unproven = request.has_no_lease() && tight(env) && env.unlisted(request.phone);
   const bool firm = renews_firm(env, request, standing) ||
-                    (exchange.quorum == Quorum::ten && record.generation != 0 && !unproven);
+                    (exchange.confirmation.by_ten(env) && record.generation != 0 && !unproven);
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
   record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
-  loan ? exchange.borrower.spend() : exchange.borrower.give_back(env);
+  if (!loan) exchange.borrower.give_back(env);
   exchange.saving = true;
   env.save(record, exchange.ticket);
 }
@@ -307,8 +314,12 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
 // A saved claim is a lease, whether or not its phone ever hears of it.
 void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved) {
   if (saved) env.publish(record);
-  if (find(env, record.phone, ticket) == nullptr) return;
-  saved ? env.witness(record, ticket) : abandon(env, record.phone);
+  Exchange* exchange = find(env, record.phone, ticket);
+  if (exchange == nullptr) return;
+  exchange->saving = saved;
+  if (!saved) return abandon(env, record.phone);
+  exchange->borrower.spend();
+  env.witness(record, ticket);
 }
 
 void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept) {
@@ -333,7 +344,7 @@ void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket,
 void Granter::acknowledge(Environment& env, Exchange& exchange, const Claim& record) {
   for (const Claim& other : env.claims_of(record.phone)) {
     const Standing standing = env.standing(record.phone, other.address);
-    if (standing.own && standing.barred() && (!standing.own->firm() || exchange.quorum == Quorum::ten))
+    if (standing.own && standing.barred() && (!standing.own->firm() || exchange.confirmation.by_ten(env)))
       end_claims(env, record.phone, other.address, Claim::State::revoked, table::kRest);
   }
   abandon(env, record.phone);

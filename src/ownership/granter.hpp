@@ -4,6 +4,7 @@
 
 #include "access/lease_request.hpp"
 #include "ownership/borrower.hpp"
+#include "ownership/confirmation.hpp"
 
 namespace tidemesh::ownership {
 
@@ -40,19 +41,19 @@ class Granter {
   auto fields() { return std::tie(exchanges_, next_ticket_, full_until_); }
 
  private:
-  enum class Quorum : uint8_t { unasked, asked, ten, fewer };
-
   struct Exchange {
     LeaseRequest request;
     Ticket ticket = 0;
     Time asked;  // most recently
     Borrower borrower;
-    Quorum quorum = Quorum::unasked;
+    Confirmation confirmation;
+    Time awaited = kNever;  // since when a steward has said neither yes nor no
     bool wish_refused = false;
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
     auto fields() {
-      return std::tie(request, ticket, asked, borrower, quorum, wish_refused, saving, saving_took);
+      return std::tie(request, ticket, asked, borrower, confirmation, awaited, wish_refused, saving,
+                      saving_took);
     }
   };
 
@@ -62,7 +63,6 @@ class Granter {
   static std::optional<Ipv4> address_for(Environment& env, Exchange& exchange);
   static bool needs_loan(const Environment& env, const Exchange& exchange, const table::Standing& standing);
   void borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> address);
-  static void confirm(Environment& env, Exchange& exchange);
   void refuse(Environment& env, Exchange& exchange, const table::Standing& standing);
   static void write(Environment& env, Exchange& exchange, Ipv4 address, const table::Standing& standing);
   void acknowledge(Environment& env, Exchange& exchange, const Claim& record);

@@ -1,5 +1,7 @@
 #include "ownership/steward.hpp"
 
+#include <map>
+
 #include "ownership/vacancy.hpp"
 
 namespace tidemesh::ownership {
@@ -8,6 +10,8 @@ namespace {
 // An arc is handed out twice only if its old steward has heard of none of this many newcomers and one more.
 constexpr size_t kPredecessors = 3;
 constexpr size_t kPage = 40;
+// Nearly every loan has been used or given back by then.
+constexpr Duration kUsualLoan = 20s;
 
 bool fulfils(const Claim& record, const Claim& loan) {
   return record.address == loan.address && record.phone == loan.phone && record.nonce == loan.nonce &&
@@ -117,7 +121,8 @@ void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) 
   end_loans(env, [](const Lent& /*lent*/) { return false; });
   if (borrow.address && !env.ring().contains(*borrow.address)) return;
   const bool mine = !borrow.address || env.ring().steward(*borrow.address, env.now()) == env.self();
-  if (!env.ready() || !open_ || !mine || loans_.size() >= kMaxLoans)
+  recall_overdue(env);
+  if (!env.ready() || !open_ || !mine || !make_room(env, 1))
     return env.send(from, Loan{borrow.ticket, Loan::Verdict::later});
   Loan refusal{borrow.ticket, Loan::Verdict::refused};
   if (borrow.address) {
@@ -149,6 +154,38 @@ void Steward::recall_a_loan(Environment& env, std::optional<Ipv4> address) const
   env.send(borrower, recall);
 }
 
+// A GiveBack may be lost, and a borrower may crash. Two are recalled for each that is asked for, so loans
+// that nobody will use cannot pile up.
+void Steward::recall_overdue(Environment& env) {
+  const auto borrower = [&](const Lent& lent) {
+    return env.ring().running(reservation_of(lent.claim).borrower);
+  };
+  const auto due = [&](const Lent& lent) {
+    return lent.overdue <= env.now() && borrower(lent) ? lent.overdue : kNever;
+  };
+  for (int recalled = 0; recalled < 2; ++recalled) {
+    const auto oldest = std::ranges::min_element(loans_, {}, due);
+    if (oldest == loans_.end() || due(*oldest) == kNever) return;
+    oldest->overdue = env.now() + kUsualLoan;
+    env.send(*borrower(*oldest), Recall{reservation_of(oldest->claim)});
+  }
+}
+
+// Of the loans that one borrower has had of an address for one phone, the latest keeps it just as well. A
+// recall cannot end the others once the phone has its lease.
+bool Steward::make_room(Environment& env, size_t more) {
+  if (loans_.size() + more <= kMaxLoans) return true;
+  const auto name = [](const Lent& lent) {
+    return std::tuple(lent.claim.address, lent.claim.phone, reservation_of(lent.claim).borrower);
+  };
+  std::map<std::tuple<Ipv4, Mac, uint32_t>, Stamp> latest;
+  for (const Lent& lent : loans_) latest[name(lent)] = std::max(latest[name(lent)], lent.claim.renewed);
+  end_loans(env, [&](const Lent& lent) { return lent.claim.renewed < latest.at(name(lent)); });
+  if (loans_.size() + more <= kMaxLoans) return true;
+  env.report_loans_full();
+  return false;
+}
+
 void Steward::Lent::tell(Environment& env) const {
   if (saved) env.send(borrower, Loan{ticket, verdict, claim.address, claim.renewed});
 }
@@ -174,7 +211,8 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
            .borrower = to,
            .ticket = borrow.ticket,
            .verdict = backed ? Loan::Verdict::backed : Loan::Verdict::lent,
-           .saved = false});
+           .saved = false,
+           .overdue = env.now() + kUsualLoan});
   // This router's own claim is on this disk before its ACK.
   if (to == env.self() || !env.keeps(Safeguard::saved_loan)) return on_saved(env, lent.claim);
   env.save_loan(lent.claim);
@@ -257,10 +295,12 @@ void Steward::on_message(Environment& env, RouterId from, const Introduce& intro
 void Steward::on_message(Environment& env, RouterId from, const Welcome& welcome) {
   const auto asked = std::ranges::find(introductions_, from, &Introduction::to);
   if (asked == introductions_.end() || asked->offset != welcome.offset) return;
-  if (loans_.size() + welcome.reserved.size() > kMaxLoans) return;
+  if (!make_room(env, welcome.reserved.size())) return;
   for (const Reservation& reservation : welcome.reserved) {
     const Claim loan = loan_of(env, reservation);
-    if (env.ring().contains(loan.address) && table::plausible(loan.renewed) && !fulfilled(env, loan))
+    const auto same = [&](const Lent& lent) { return reservation_of(lent.claim) == reservation; };
+    if (env.ring().contains(loan.address) && table::plausible(loan.renewed) && !fulfilled(env, loan) &&
+        std::ranges::none_of(loans_, same))
       loans_.push_back({.claim = loan});
   }
   env.remember_router(welcome.successor);

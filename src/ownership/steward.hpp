@@ -41,8 +41,9 @@ class Steward {
     Ticket ticket = 0;
     Loan::Verdict verdict = Loan::Verdict::later;
     bool saved = true;
+    Time overdue = Time::min();  // from when its borrower is asked about it
     void tell(Environment& env) const;
-    auto fields() { return std::tie(claim, borrower, ticket, verdict, saved); }
+    auto fields() { return std::tie(claim, borrower, ticket, verdict, saved, overdue); }
   };
   struct Introduction {
     RouterId to;
@@ -57,6 +58,8 @@ class Steward {
   bool may_lend(const Environment& env, Ipv4 address, const Borrow& borrow) const;
   std::optional<Ipv4> draw(Environment& env, const Borrow& borrow, Grade grade) const;
   void recall_a_loan(Environment& env, std::optional<Ipv4> address) const;
+  void recall_overdue(Environment& env);
+  bool make_room(Environment& env, size_t more);
   void lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 address);
   template <typename Over>
   void end_loans(Environment& env, Over over);

@@ -14,7 +14,9 @@ bool may_keep(const Environment& env, Ipv4 address, Mac phone) {
   return std::ranges::none_of(env.claims_at(address), [&](const Claim& record) {
     if (record.until <= env.now()) return false;
     if (record.phone == phone) return record.state == Claim::State::declined;
-    return record.live(env.now()) || (record.ended() && !tight(env) && env.since(record.ended_at) < rest);
+    // A phone does not come back for an address that it has declined.
+    const bool may_return = record.ended() && record.state != Claim::State::declined;
+    return record.live(env.now()) || (may_return && !tight(env) && env.since(record.ended_at) < rest);
   });
 }
 

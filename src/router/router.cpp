@@ -34,7 +34,7 @@ void Router::on_access_frame(Time now, Time arrived, Bytes frame) {
 void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
   Parts& parts = parts_->at(now);
   parts.server.on_station(phone, event, arrived);
-  if (event == StationEvent::disconnected) parts.leases.on_disconnected(phone);
+  parts.leases.on_station(phone, event);
   parts.presence.on_station(phone, event, arrived);
 }
 

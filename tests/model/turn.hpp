@@ -40,6 +40,7 @@ class Turn final : public ownership::Environment {
   std::vector<RouterId> nearest_first() const override { return ring().predecessors(self(), 2 * kRouters); }
   bool unlisted(Mac /*phone*/) const override { return false; }
   bool saving(Ipv4 address) const override;
+  bool still_tentative(const access::LeaseRequest& /*request*/) const override { return true; }
   bool quorum_in_reach() const override { return !nearest_first().empty(); }
   uint32_t random(uint32_t bound) override;
 
@@ -58,6 +59,7 @@ class Turn final : public ownership::Environment {
   void ack(Mac phone, Ipv4 address, Seconds lease) override;
   void nak(Mac phone) override;
   void report_full() override {}
+  void report_loans_full() override {}
   void report_barred(Mac /*phone*/, Ipv4 /*address*/) override {}
 
  private:

@@ -276,15 +276,14 @@ TEST_F(NdTest, LeavesADualStackPhoneToDhcp) {
   EXPECT_EQ(until_renewal(2000s), 2000s);
 }
 
-TEST_F(NdTest, RefusesALateRequestThatWouldMakeASecondLease) {
+TEST_F(NdTest, PassesOnALateRequestForALeaseThatIsUnknownHere) {
   hear(solicit_router(phone(1)));
   answer_for(1s);
   host(9);
   hear(naming(DhcpType::request, phone(1), address(5)).frame());
-  EXPECT_EQ(context.counters["dhcp_naks"], 1);
-  hear(naming(DhcpType::request, phone(1), address(9)).frame());
+  EXPECT_EQ(context.counters["dhcp_naks"], 0);
   EXPECT_THAT(requests,
-              ElementsAre(Asks(phone(1), Kind::commit), Asks(phone(1), Kind::init_reboot, address(9))));
+              ElementsAre(Asks(phone(1), Kind::commit), Asks(phone(1), Kind::init_reboot, address(5))));
 }
 
 TEST_F(NdTest, RenewsForAPhoneThatAnswersOnceDhcpWouldHave) {

@@ -1,20 +1,17 @@
 // Whole routers, whose stewards are asked for addresses that are not simply free.
 #include "../roaming/street.hpp"
-#include "ownership/environment.hpp"
 
 namespace tidemesh::roaming::test {
 namespace {
 
 using Steward = Street;
 
-TEST_F(Steward, OnlyAPhoneThatRenewsKeepsAnAddressThatAnotherHasDeclined) {
+TEST_F(Steward, APhoneThatNamesAnAddressKeepsItThoughAnotherHasDeclinedIt) {
   const Phone& first = join(1, address(7), 0);
   send(first, naming(DhcpType::decline, first.mac, first.address).frame());
-  run(ownership::kLongestTransit + 1s);
+  run(1s);
   const Phone& second = stranger(2, address(7));
   ask_for_lease(second);
-  EXPECT_FALSE(run_until(2s, [&] { return second.acks > 0; }));
-  send(second, Dhcp{.type = DhcpType::request, .from = second.mac, .ciaddr = second.address}.frame());
   EXPECT_TRUE(run_until(2s, [&] { return second.acks > 0; }));
 }
 

@@ -1,0 +1,39 @@
+#include "leasing/stays.hpp"
+
+namespace tidemesh::leasing {
+namespace {
+
+// A phone that is thrown off comes straight back.
+constexpr Duration kStraightBack = 3s;
+
+}  // namespace
+
+void Stays::on_ack(const ownership::Environment& env, Mac phone, Ipv4 address, Seconds lease) {
+  stays_.erase(phone);
+  if (lease == env.settings().lease) return;
+  if (stays_.size() == kMaxPhones)
+    std::erase_if(stays_, [&](const auto& entry) { return entry.second.until <= env.now(); });
+  if (stays_.size() < kMaxPhones) stays_[phone] = {address, env.now() + lease};
+}
+
+void Stays::on_station(const ownership::Environment& env, Mac phone, StationEvent event) {
+  const auto found = stays_.find(phone);
+  if (found == stays_.end() || found->second.thrown_off || event == StationEvent::listed) return;
+  Stay& stay = found->second;
+  if (event == StationEvent::disconnected && env.standing(phone, stay.address).barred()) {
+    stay = {stay.address, env.now() + kStraightBack, true};
+  } else {
+    stays_.erase(found);
+  }
+}
+
+// With no access point to say so, only its INIT-REBOOT shows that a phone has been away.
+bool Stays::stayed(const access::LeaseRequest& request, Time now) const {
+  const auto found = stays_.find(request.phone);
+  if (found == stays_.end()) return false;
+  const Stay& stay = found->second;
+  return stay.address == request.address && now < stay.until &&
+         (stay.thrown_off || request.kind == access::LeaseRequest::Kind::renewing);
+}
+
+}  // namespace tidemesh::leasing

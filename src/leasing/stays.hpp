@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "core/host.hpp"
+#include "ownership/environment.hpp"
+
+namespace tidemesh::leasing {
+
+// The phones that this router gave a tentative lease, and that have been nowhere else since. Any other phone
+// may have had its lease made firm across a split, whatever the table shows.
+class Stays {
+ public:
+  static constexpr size_t kMaxPhones = 1024;
+
+  void on_ack(const ownership::Environment& env, Mac phone, Ipv4 address, Seconds lease);
+  void on_station(const ownership::Environment& env, Mac phone, StationEvent event);
+
+  bool stayed(const access::LeaseRequest& request, Time now) const;
+
+ private:
+  struct Stay {
+    Ipv4 address;
+    Time until;
+    bool thrown_off = false;
+  };
+
+  std::map<Mac, Stay> stays_;  // at most kMaxPhones; one that is left out only waits longer for its NAK
+};
+
+}  // namespace tidemesh::leasing

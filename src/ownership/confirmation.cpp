@@ -1,0 +1,35 @@
+#include "ownership/confirmation.hpp"
+
+namespace tidemesh::ownership {
+namespace {
+
+// Time for a phone to take up an offer.
+constexpr Duration kShortestLife = 100ms;
+constexpr Duration kLongestLifeOfTen = 1s;
+
+}  // namespace
+
+void Confirmation::ask(Environment& env, Mac phone, Ticket ticket) {
+  if (state_ != State::unasked) return;
+  asked_ = env.now();
+  if (!env.quorum_in_reach()) return on_answer(env, false);
+  state_ = State::asked;
+  env.confirm(phone, ticket);
+}
+
+bool Confirmation::fresh(Environment& env, Mac phone, Ticket ticket) {
+  if (state_ != State::asked && (env.now() > good_until_ || env.quorum_in_reach() != routed_))
+    state_ = State::unasked;
+  ask(env, phone, ticket);
+  return state_ != State::asked;
+}
+
+// An answer is good for as long again as it took, since a second would be no newer by the time that it came.
+void Confirmation::on_answer(const Environment& env, bool by_ten) {
+  routed_ = env.quorum_in_reach();
+  state_ = by_ten && routed_ ? State::ten : State::fewer;
+  const Duration life = std::max(env.now() - asked_, kShortestLife);
+  good_until_ = env.now() + (by_ten ? std::min(life, kLongestLifeOfTen) : life);
+}
+
+}  // namespace tidemesh::ownership

@@ -1,0 +1,113 @@
+#include "counter.hpp"
+
+namespace tidemesh::ownership {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+struct Loans : Counter {
+  // As many as a steward keeps, all to the other router.
+  std::vector<Claim> full_disk(uint32_t addresses) const {
+    std::vector<Claim> disk;
+    for (uint32_t number = 0; number < Steward::kMaxLoans; ++number) {
+      disk.push_back({time + 1h, address_of(kSelf, number % addresses), number + 1, number + 1,
+                      kOther.hardware(), Mac{{6, 0, 0, 0, 9, 9}}, Claim::State::lent,
+                      static_cast<uint16_t>(number)});
+    }
+    return disk;
+  }
+  Loan::Verdict borrow(Ticket ticket) {
+    rules.on_message(*this, kOther, Borrow{.ticket = ticket, .phone = kPhone});
+    pass(0s);
+    return take<Loan>().at(0).verdict;
+  }
+  void hold_for(Duration left) {
+    claims.push_back({table::until_for(time, left), address_of(kOther), 7, 7, 0, kPhone, Claim::State::firm});
+  }
+};
+
+TEST_F(Loans, OneWhoseClaimCannotBeSavedIsGivenBack) {
+  start();
+  disk_works = false;
+  ask(Kind::init_reboot, address_of(kOther));
+  lend_as_asked();
+  pass(0s);
+  EXPECT_THAT(take<GiveBack>(), SizeIs(1));
+}
+
+TEST_F(Loans, OneWhoseClaimIsBeingSavedIsKeptThoughThePhoneStartsAgain) {
+  start();
+  ask(Kind::init_reboot, address_of(kOther));
+  lend_as_asked();
+  ask(Kind::init_reboot, address_of(kOther), 2);
+  EXPECT_THAT(take<GiveBack>(), IsEmpty());
+}
+
+TEST_F(Loans, OneThatIsNeitherUsedNorGivenBackIsRecalled) {
+  start();
+  borrow(1);
+  pass(1min);
+  borrow(2);
+  EXPECT_THAT(take<Recall>(), SizeIs(1));
+}
+
+TEST_F(Loans, AStewardThatStartsFullSaysSoAndRecallsThem) {
+  start(full_disk(Steward::kMaxLoans));
+  EXPECT_EQ(borrow(1), Loan::Verdict::later);
+  EXPECT_TRUE(loans_full);
+  for (const Recall& recall : take<Recall>()) rules.on_message(*this, kOther, Unused{recall.loan});
+  EXPECT_EQ(borrow(2), Loan::Verdict::backed);
+}
+
+TEST_F(Loans, RepeatsForOnePhoneMakeRoomWithNoWordFromTheirBorrower) {
+  start(full_disk(50));
+  EXPECT_EQ(borrow(1), Loan::Verdict::backed);
+  rules.on_message(*this, kOther, Borrow{.ticket = 2, .phone = kPhone, .address = address_of(kSelf, 49)});
+  EXPECT_EQ(take<Loan>().at(0).verdict, Loan::Verdict::refused);
+}
+
+TEST_F(Loans, AWinnerIsRenewedThoughItsStewardIsNeverReady) {
+  start();
+  hold_for(1min);
+  for (uint32_t second = 1; second <= 3 && acks.empty(); ++second) {
+    ask(Kind::renewing, address_of(kOther), second);
+    for (const Borrow& borrow : take<Borrow>()) rules.on_message(*this, kOther, Loan{borrow.ticket});
+    pass(1s);
+  }
+  EXPECT_THAT(acks, ElementsAre(1h));
+}
+
+TEST_F(Loans, AWinnerThatAsksOnceIsRenewedThoughItsStewardIsSilent) {
+  start();
+  hold_for(1min);
+  ask(Kind::renewing, address_of(kOther));
+  pass(1s);
+  EXPECT_THAT(acks, IsEmpty());
+  pass(2s);
+  EXPECT_THAT(acks, ElementsAre(1h));
+}
+
+TEST_F(Loans, AWinnerIsNotRenewedWhileItsStewardRefuses) {
+  start();
+  hold_for(1min);
+  ask(Kind::renewing, address_of(kOther));
+  for (int turn = 0; turn < 100; ++turn) {
+    for (const Borrow& borrow : take<Borrow>())
+      rules.on_message(*this, kOther, Loan{borrow.ticket, Loan::Verdict::refused});
+    pass(100ms);
+  }
+  EXPECT_THAT(acks, IsEmpty());
+}
+
+TEST_F(Loans, AWishIsDroppedIfItsStewardIsSilent) {
+  start();
+  ask(Kind::discover, address_of(kOther));
+  pass(6s);
+  ASSERT_FALSE(offers.empty());
+  EXPECT_EQ(seats.owner(offers[0]), kSelf);
+}
+
+}  // namespace
+}  // namespace tidemesh::ownership
