@@ -226,6 +226,13 @@ void PrefixRoutes::drain() {
   select_all();
 }
 
+void PrefixRoutes::vacate() {
+  table_.for_each([&](Index index) {
+    if (table_[index].installed != Installed::nothing)
+      context_.host.forwarding().forget_prefix(table_[index].prefix);
+  });
+}
+
 bool PrefixRoutes::reaches(const Prefix& prefix) const {
   const auto index = table_.find(prefix);
   return index && table_[*index].installed == Installed::route;

@@ -22,6 +22,7 @@ class PrefixRoutes {
   void announce(const Prefix& prefix, bool last_resort);
   void retract(const Prefix& prefix);
   void drain();
+  void vacate();
   bool reaches(const Prefix& prefix) const;
 
   void poll();

@@ -80,6 +80,8 @@ void Speaker::on_settings_changed() { parts_->neighbours.on_settings_changed(); 
 
 void Speaker::drain() { parts_->routes.drain(); }
 
+void Speaker::vacate() { parts_->routes.vacate(); }
+
 void Speaker::poll() {
   parts_->neighbours.poll();
   parts_->routes.poll();

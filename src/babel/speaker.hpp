@@ -50,6 +50,8 @@ class Speaker {
   void restore(const Preserved& preserved);
   void on_settings_changed();
   void drain();
+  // Takes its routes out of the forwarding tables. Nothing may be called after it.
+  void vacate();
 
   // Runs the timers.
   void poll();

@@ -106,6 +106,11 @@ class Host {
   virtual void save(Bytes bytes, bool replace) = 0;
 
   virtual void report(const Event& event) = 0;
+
+  // Of two routers whose ids have the same lasting part, the one with the higher title keeps it. The other is
+  // told, again and again, until the shell has put a router with another in its place.
+  virtual uint8_t title_to_id() const { return 0; }
+  virtual void give_up_id() {}
 };
 
 }  // namespace tidemesh

@@ -44,6 +44,7 @@ enum class Topic : uint8_t {
   recall = 56,
   unused,
   peers = 64,
+  namesake = 72,
   // The operator's; docs/admin.md lists their formats.
   parcel = 96,
   receipt,

@@ -80,6 +80,10 @@ void AccessPoints::deauthenticate(Mac phone) {
   for (Hostapd& socket : sockets_) socket.deauthenticate(phone);
 }
 
+void AccessPoints::list_again() {
+  for (const auto& [phone, station] : stations_) handler_(now(), phone, StationEvent::listed);
+}
+
 // A phone that changes band is reported gone from one socket, often after it has connected at another.
 void AccessPoints::on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) {
   const auto known = stations_.find(phone);

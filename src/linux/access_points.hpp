@@ -22,6 +22,8 @@ class AccessPoints final : Hostapd::Listener {
   void look_at(std::vector<std::string> paths, bool each);
   Time poll(Time now);
   void deauthenticate(Mac phone);
+  // Tells the handler of every station again, as listed.
+  void list_again();
 
   const std::list<Hostapd>& sockets() const { return sockets_; }
 

@@ -16,6 +16,7 @@ class StoreFile {
   Buffer read();
   // One at a time.
   void save(Bytes bytes, bool replace);
+  bool busy() const { return writer_.busy(); }
 
  private:
   void lock_folder();

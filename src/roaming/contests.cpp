@@ -49,11 +49,19 @@ void Contests::on_arrival(Mac phone) {
 // The other router that has the address's location, if it is in reach. It may have started again since.
 std::optional<Anchor> Contests::answers_for(Ipv4 address) const {
   const table::Location location = table_.location(address);
-  const auto latest =
-      location.known() ? latest_.find(mesh_.id_of(location.anchor).hardware()) : latest_.end();
-  if (latest == latest_.end()) return std::nullopt;
-  const auto anchor = mesh_.next_hop(location.anchor) ? location.anchor : mesh_.find(latest->second);
-  return anchor && mesh_.next_hop(*anchor) ? anchor : std::nullopt;
+  if (!location.known() || location.anchor == kSelf) return std::nullopt;
+  if (mesh_.next_hop(location.anchor)) return location.anchor;
+  const uint32_t hardware = mesh_.id_of(location.anchor).hardware();
+  const auto running = in_reach_.lower_bound(RouterId::first_of(hardware));
+  return running != in_reach_.end() && running->hardware() == hardware ? mesh_.find(*running) : std::nullopt;
+}
+
+void Contests::on_next_hop_changed(Anchor anchor) {
+  if (mesh_.next_hop(anchor)) {
+    in_reach_.insert(mesh_.id_of(anchor));
+  } else {
+    in_reach_.erase(mesh_.id_of(anchor));
+  }
 }
 
 void Contests::ask(Mac phone, Ipv4 address, bool clone) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/messages.hpp"
 #include "core/views.hpp"
@@ -66,7 +67,7 @@ class Contests {
   // Asks once, to learn whether another phone uses the address on credit too.
   void ask(Mac phone, Ipv4 address, bool clone = false);
 
-  void on_reached(Anchor anchor) { latest_[mesh_.id_of(anchor).hardware()] = mesh_.id_of(anchor); }
+  void on_next_hop_changed(Anchor anchor);
 
   void on_message(RouterId from, const AskHosting& ask);
   void on_message(RouterId from, const Hosting& hosting);
@@ -100,9 +101,9 @@ class Contests {
   const table::Table& table_;
   mesh::Mesh& mesh_;
   Stations& stations_;
-  std::map<Key, Contest> contests_;      // at most one for each address of each station
-  std::map<uint32_t, RouterId> latest_;  // by hardware, of the routers that have been in reach
-  std::map<Mac, Clone> clones_;          // at most kMaxClones
+  std::map<Key, Contest> contests_;  // at most one for each address of each station
+  std::set<RouterId> in_reach_;      // at most one for each anchor
+  std::map<Mac, Clone> clones_;      // at most kMaxClones
 };
 
 }  // namespace tidemesh::roaming

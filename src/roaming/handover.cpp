@@ -227,7 +227,8 @@ void Handover::on_handed_over(Reader& in) {
 void Handover::on_outdated(const Move& move, Location winner) {
   const bool stranded = table_.overdue(winner) || (winner.anchor != kSelf && !mesh_.next_hop(winner.anchor));
   if (stranded && mesh_.next_hop(move.anchor) && complaints_.try_spend(context_.now)) {
-    const bool own = mesh_.id_of(winner.anchor).hardware() == mesh_.id_of(move.anchor).hardware();
+    const bool own = !mesh_.next_hop(winner.anchor) &&
+                     mesh_.id_of(winner.anchor).hardware() == mesh_.id_of(move.anchor).hardware();
     tell_origin(own ? Topic::outdated_by_last_run : Topic::outdated, move, winner.version);
   }
 }

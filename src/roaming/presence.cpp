@@ -347,8 +347,10 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     announce(phone, station, address);
 }
 
+// One that is in reach is another router, which is about to take a new id.
 bool Presence::earlier_self(Anchor anchor) const {
-  return anchor != kSelf && mesh_.id_of(anchor).hardware() == context_.id.hardware();
+  return anchor != kSelf && mesh_.id_of(anchor).hardware() == context_.id.hardware() &&
+         !mesh_.next_hop(anchor);
 }
 
 // The earliest that the sighting behind a location can have been.
@@ -498,7 +500,7 @@ bool Presence::was_in_reach(Location location) const {
 void Presence::on_next_hop_changed(Anchor anchor) {
   std::optional<Time>& since = table::grown_to(reached_, anchor);
   since = mesh_.next_hop(anchor) ? std::optional(since.value_or(context_.now)) : std::nullopt;
-  if (since && anchor != kSelf) contests_.on_reached(anchor);
+  if (anchor != kSelf) contests_.on_next_hop_changed(anchor);
 }
 
 // The table does not cross stock Babel routers, but a route from another origin does.
@@ -525,7 +527,8 @@ void Presence::on_served_before(Mac phone, Ipv4 address) {
 void Presence::on_caught_up() {
   for (const RouterId id : mesh_.known()) {
     const Anchor anchor = *mesh_.find(id);
-    if (!earlier_self(anchor)) continue;
+    // A route to the last run may linger, and a probe does no harm.
+    if (anchor == kSelf || id.hardware() != context_.id.hardware()) continue;
     for (const Move& move : table_.moves_after(anchor, 0)) {
       if (const auto winner = table::winner(table_.claims().at(move.address), context_.now))
         station(winner->phone);

@@ -2,6 +2,7 @@
 
 #include "admin/admin.hpp"
 #include "leasing/leasing.hpp"
+#include "mesh/namesakes.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
 
@@ -23,6 +24,7 @@ class Router::Parts final : babel::Speaker::Listener,
   Context context;
   babel::Speaker speaker;
   mesh::Mesh mesh;
+  mesh::Namesakes namesakes{context, mesh};
   admin::Admin admin;
   access::Server server;
 

@@ -12,7 +12,7 @@ class Admin;
 
 // What a router is given when it starts.
 struct Boot {
-  Mac hardware;                       // of its first mesh interface; only names the router
+  Mac hardware;                       // only names the router
   std::array<uint8_t, 32> entropy{};  // fresh at every start
   Buffer disk;                        // the store's file, whatever state it is in
   std::optional<Preserved>
@@ -44,6 +44,9 @@ class Router {
   void reconfigure(Time now, const Settings& settings);
   // Starts a clean stop: neighbours route round this router, and it grants nothing more.
   void drain(Time now);
+  // Empties the forwarding tables, for another router that takes this one's place on the same host. Nothing
+  // may be called after it.
+  void vacate();
 
   // Does what is due, sends what the inputs caused, and says when to call again.
   Time poll(Time now);

@@ -2,7 +2,7 @@
 
 namespace tidemesh::os {
 
-Disk::~Disk() {
+void Disk::finish() {
   worker_.finish();
   for (auto& named : files_) {
     if (named.second.job) begin(named, now());

@@ -15,8 +15,9 @@ class Disk {
   using Receipt = std::function<bool()>;
 
   explicit Disk(EventLoop& loop) : worker_(loop) {}
+  ~Disk() { finish(); }
   // Tries once more what is left, and waits for it.
-  ~Disk();
+  void finish();
 
   // Replaces the file all at once. The path is the job's name.
   Receipt save(const std::string& path, Buffer bytes);

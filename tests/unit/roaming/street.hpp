@@ -65,6 +65,12 @@ class Street : public testing::Test {
       forwarded.erase(address);
     }
 
+    uint8_t title_to_id() const override { return title; }
+    void give_up_id() override { gave_up_id = true; }
+
+    std::optional<Mac> hardware;  // if it is not to have its own
+    uint8_t title = 0;
+    bool gave_up_id = false;
     std::optional<Router> router;
     Buffer disk;
     bool saving = false;
@@ -85,7 +91,7 @@ class Street : public testing::Test {
   // With its disk, and whether or not it was running.
   void start(size_t index) {
     Post& post = posts[index];
-    Boot boot{.hardware = phone(1000 + index), .disk = post.disk};
+    Boot boot{.hardware = post.hardware.value_or(phone(1000 + index)), .disk = post.disk};
     for (uint8_t& byte : boot.entropy) byte = random_.next();
     post.delivered.clear();
     post.forwarded.clear();
