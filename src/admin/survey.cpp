@@ -28,14 +28,22 @@ bool Survey::refresh(Time since, bool links) {
   const auto answered = [&] {
     return (view_.links || !links) && since <= std::max(stale_at_, view_.finished);
   };
-  if (!answered() && !coming_) {
-    coming_ = DistrictView{.asked = context_.now, .links = links};
-    spent_ = 0;
-    repeated_ = false;
-    context_.count("admin.surveys");
-    echo.ask(links, kLimit, [this](const std::vector<Buffer>& rows, size_t bytes) { on_rows(rows, bytes); });
-  }
+  if (!answered()) begin(links);
   return answered();
+}
+
+bool Survey::repeat(Time since) {
+  if (view_.asked < since) begin(false);
+  return view_.asked >= since;
+}
+
+void Survey::begin(bool links) {
+  if (coming_) return;
+  coming_ = DistrictView{.asked = context_.now, .links = links};
+  spent_ = 0;
+  repeated_ = false;
+  context_.count("admin.surveys");
+  echo.ask(links, kLimit, [this](const std::vector<Buffer>& rows, size_t bytes) { on_rows(rows, bytes); });
 }
 
 void Survey::on_rows(const std::vector<Buffer>& rows, size_t bytes) {

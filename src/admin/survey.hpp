@@ -29,6 +29,8 @@ class Survey {
 
   // Starts a survey if one is needed. False until view() has the answer to a request made at `since`.
   bool refresh(Time since, bool links);
+  // The same, but only a survey that began after the request will do.
+  bool repeat(Time since);
   const DistrictView& view() const { return view_; }
   // When this router lost its route to each of these. One may have come back with a new id.
   const boost::container::flat_map<uint32_t, Time>& lost() const { return lost_; }
@@ -39,6 +41,7 @@ class Survey {
   Echo echo;
 
  private:
+  void begin(bool links);
   std::vector<Buffer> own_rows(bool links) const;
   std::vector<Link> own_links() const;
   void on_rows(const std::vector<Buffer>& rows, size_t bytes);

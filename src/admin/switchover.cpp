@@ -1,11 +1,15 @@
 #include "admin/switchover.hpp"
 
+#include <fmt/format.h>
 #include <zlib.h>
 
 namespace tidemesh::admin {
 namespace {
 
-constexpr const char* kKey = "s";
+// It is the whole key of the one order that release 0.3.0 keeps.
+constexpr std::string_view kKeyStart = "s";
+// Hellos have room for one label, so the labels take turns.
+constexpr Duration kTurn = 1s;
 
 uint32_t hash_of(const std::string& label) {
   const Buffer bytes(label.begin(), label.end());
@@ -14,29 +18,36 @@ uint32_t hash_of(const std::string& label) {
 
 }  // namespace
 
-void Switchover::order(const std::string& label) { notices_.post(kKey, label); }
+void Switchover::order(const std::string& label) {
+  if (std::ranges::count(orders_, label, &Notices::Record::value) != 0) return;
+  if (orders_.size() >= kRemembered) notices_.post(std::string(orders_.back().key), "");
+  notices_.post(fmt::format("{}{:08x}", kKeyStart, hash_of(label)), label);
+}
 
-void Switchover::on_notices() {
-  const std::vector<Notices::Record> orders = notices_.starting_with(kKey);
-  if (orders.empty() || std::tie(orders[0].stamp, orders[0].value) == std::tie(order_.stamp, order_.value))
-    return;
-  order_ = orders[0];
-  context_.switch_ordered = hash_of(order_.value);
+void Switchover::set_staged(const std::string& label) {
+  staged_ = label;
+  due_ = false;
+  timer_.cancel();
   review();
 }
 
+void Switchover::on_notices() {
+  orders_ = notices_.starting_with(kKeyStart);
+  std::ranges::sort(orders_, std::greater(), &Notices::Record::stamp);
+  review();
+}
+
+void Switchover::poll() {
+  if (!orders_.empty())
+    context_.switch_ordered =
+        hash_of(orders_[(context_.now - context_.started) / kTurn % orders_.size()].value);
+  // The rest of the district has switched, and can no longer pass notices to this part of it.
+  if (!staged_.empty() && context_.switch_heard == hash_of(staged_)) order(staged_);
+}
+
 void Switchover::review() {
-  heard_ = context_.switch_heard;
-  const std::string label = staged_();
-  if (label.empty()) {
-    due_ = false;
-    timer_.cancel();
-  } else if (label != order_.value) {
-    // The rest of the district has switched, and can no longer pass notices to this part of it.
-    if (hash_of(label) == heard_) order(label);
-  } else if (timer_.due() == kNever) {
-    context_.after(timer_, kDelay, [this] { due_ = staged_() == order_.value; });
-  }
+  if (timer_.due() == kNever && std::ranges::count(orders_, staged_, &Notices::Record::value) != 0)
+    context_.after(timer_, kDelay, [this] { due_ = true; });
 }
 
 }  // namespace tidemesh::admin

@@ -4,32 +4,33 @@
 
 namespace tidemesh::admin {
 
-// Carries the order for all routers to switch to a change that has been staged, and says when this one's turn
-// has come.
+// Carries the orders for all routers to switch to a change that has been staged, and says when this one's
+// turn has come.
 class Switchover {
  public:
   // Time for the order to cross the district before any router stops passing it on.
   static constexpr Duration kDelay = 2s;
+  // A router may be off for several switches, and must then follow the one that it was staged for.
+  static constexpr size_t kRemembered = 8;
 
-  // `staged` gives the label of the change that this router is ready for, or nothing.
-  Switchover(Context& context, Notices& notices, std::function<std::string()> staged)
-      : context_(context), notices_(notices), staged_(std::move(staged)) {}
+  Switchover(Context& context, Notices& notices) : context_(context), notices_(notices) {}
 
+  // Does nothing if that order is known.
   void order(const std::string& label);
+  // The label of the change that this router is ready for, or nothing.
+  void set_staged(const std::string& label);
+  const std::string& staged() const { return staged_; }
   void on_notices();
-  void poll() {
-    if (context_.switch_heard != heard_) review();
-  }
-  // What is staged may have changed.
-  void review();
+  void poll();
   bool due() const { return due_; }
 
  private:
+  void review();
+
   Context& context_;
   Notices& notices_;
-  const std::function<std::string()> staged_;
-  Notices::Record order_;
-  uint32_t heard_ = 0;
+  std::string staged_;
+  std::vector<Notices::Record> orders_;  // the latest first
   Timer timer_;
   bool due_ = false;
 };

@@ -13,8 +13,9 @@ namespace tidemesh {
 struct StatusView {
   RouterId id;
   Duration uptime{};
-  bool ready = false;  // caught up: it grants, confirms and announces
-  size_t routers = 0;  // with a route, itself included
+  bool ready = false;        // caught up: it grants, confirms and announces
+  size_t routers = 0;        // with a route, itself included
+  size_t known_routers = 0;  // that have ever had one, by the lease file
   size_t neighbours = 0;
   size_t leases = 0;     // addresses with a live lease
   size_t phones = 0;     // hosted here

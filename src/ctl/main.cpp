@@ -1,7 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "ctl/tables.hpp"
-#include "linux/io/system.hpp"
+#include "daemon/client.hpp"
 
 namespace {
 
@@ -12,34 +12,6 @@ struct Options {
   bool json = false;
   Json request;
 };
-
-// Calls `each` with every line before the end. Throws std::invalid_argument if the request is refused.
-void ask(const Options& options, const std::function<void(Json)>& each) {
-  const os::Fd socket(os::check(::socket(AF_UNIX, SOCK_STREAM, 0), "cannot open a socket"));
-  const timeval patience{.tv_sec = 15};
-  os::set_option(socket, SOL_SOCKET, SO_SNDTIMEO, patience);
-  if (options.request["command"] != "monitor") os::set_option(socket, SOL_SOCKET, SO_RCVTIMEO, patience);
-  os::check(os::connect_to(socket, os::unix_address(options.socket)),
-            "cannot reach tidemeshd at " + options.socket);
-  os::write_all(socket,
-                os::bytes_of(options.request.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'),
-                "cannot ask tidemeshd");
-
-  std::string unread;
-  std::array<char, 16384> block;
-  while (const size_t count =
-             os::check(read(socket.get(), block.data(), block.size()), "tidemeshd does not answer")) {
-    unread.append(block.data(), count);
-    for (size_t end = 0; (end = unread.find('\n')) != std::string::npos; unread.erase(0, end + 1)) {
-      Json line = Json::parse(unread.substr(0, end));
-      if (line.contains("unsaved")) throw std::runtime_error(line["error"]);
-      if (line.contains("error")) throw std::invalid_argument(line["error"]);
-      if (line.contains("end")) return;
-      each(std::move(line));
-    }
-  }
-  throw std::runtime_error("tidemeshd closed the connection");
-}
 
 void flush_output() { os::check(std::fflush(stdout), "cannot write the answer"); }
 
@@ -75,7 +47,7 @@ int run(Options options) {
   if (!options.json && (command == "routes" || command == "leases" || command == "find"))
     options.request["names"] = true;
   std::vector<Json> lines;
-  ask(options, [&](Json line) {
+  shell::ask(shell::reach_daemon(options.socket), options.request, [&](Json line) {
     if (command != "monitor") return lines.push_back(std::move(line));
     options.json ? fmt::print("{}\n", line.dump()) : print_event(line);
     flush_output();

@@ -2,6 +2,7 @@
 
 #include <net/if.h>
 #include <sys/stat.h>
+#include <zlib.h>
 
 #include <charconv>
 
@@ -98,8 +99,8 @@ std::optional<Key> parse_key(std::string_view digits) {
   return key;
 }
 
-std::vector<Key> read_key_file(const Value& value) {
-  const std::string path = value.path();
+std::vector<Key> read_key_file(const Value& value, const std::string& copy) {
+  const std::string path = copy.empty() ? value.path() : copy;
   std::string text;
   try {
     text = read_saved_text(path);
@@ -124,10 +125,10 @@ std::vector<Key> read_key_file(const Value& value) {
   return keys;
 }
 
-void read_authentication(const ConfigFile& file, Settings& settings) {
+void read_authentication(const ConfigFile& file, const std::string& key_copy, Settings& settings) {
   const auto authentication = file.find("authentication");
   if (!authentication || authentication->flag()) {
-    settings.keys = read_key_file(file.require("key_file", R"("/etc/tidemesh/key")"));
+    settings.keys = read_key_file(file.require("key_file", R"("/etc/tidemesh/key")"), key_copy);
   } else if (const auto key_file = file.find("key_file")) {
     key_file->refuse("is not used while authentication = false; remove one of the two");
   }
@@ -184,9 +185,9 @@ void read_identity(const ConfigFile& file, Settings& settings) {
   }
 }
 
-Settings read_settings(const ConfigFile& file) {
+Settings read_settings(const ConfigFile& file, const std::string& key_copy) {
   Settings settings{.pool = read_pool(file)};
-  read_authentication(file, settings);
+  read_authentication(file, key_copy, settings);
   read_identity(file, settings);
   if (const auto value = file.find("routes")) {
     settings.routes = value->one_of({"plain", "anchored"}) == 0 ? RouteMode::plain : RouteMode::anchored;
@@ -296,11 +297,26 @@ Endpoint endpoint_in(const Value& value, const Settings& settings) {
   return {address, port};
 }
 
+// "::" takes the port at every address, and "0.0.0.0" at every IPv4 one.
+bool collide(const Endpoint& one, const Endpoint& other) {
+  const auto covers = [](const std::optional<Prefix>& wide, const std::optional<Prefix>& narrow) {
+    return wide == narrow || (wide && wide->bytes == Prefix{}.bytes && (!wide->v4 || (narrow && narrow->v4)));
+  };
+  return one.port == other.port && (covers(one.address, other.address) || covers(other.address, one.address));
+}
+
+uint32_t checksum_of(const std::string& path, const std::vector<Key>& keys) {
+  const std::string text = os::read_text_if_there(path);
+  uLong sum = crc32(0, os::bytes_of(text).data(), text.size());
+  for (const Key& key : keys) sum = crc32(sum, key.data(), key.size());
+  return sum;
+}
+
 }  // namespace
 
-Config read_config(const std::string& path, const std::string& original) {
+Config read_config(const std::string& path, const std::string& original, const std::string& key_copy) {
   const ConfigFile file(path, original.empty() ? path : original, kKeys);
-  Config config{.settings = read_settings(file),
+  Config config{.settings = read_settings(file, key_copy),
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};
   config.open_ports = read_open_ports(file, config.settings);
@@ -318,13 +334,19 @@ Config read_config(const std::string& path, const std::string& original) {
   if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
   if (const auto value = file.find("metrics_listen"))
     config.metrics_listen = endpoint_in(*value, config.settings);
-  if (const auto value = file.find("map_listen")) config.map_listen = endpoint_in(*value, config.settings);
+  if (const auto value = file.find("map_listen")) {
+    config.map_listen = endpoint_in(*value, config.settings);
+    if (config.metrics_listen && collide(*config.metrics_listen, *config.map_listen))
+      value->refuse("needs another port than metrics_listen");
+  }
   if (const auto value = file.find("isolate_phones")) config.isolate_phones = value->flag();
   if (const auto value = file.find("history_days"))
     config.history = std::chrono::days(value->number(0, 3660));
   if (const auto value = file.find("log_movements")) config.log_movements = value->flag();
   if (const auto value = file.find("drain_ms"))
     config.drain = std::chrono::milliseconds(value->number(0, 60'000));
+  if (const auto value = file.find("key_file")) config.key_file = value->path();
+  config.checksum = checksum_of(path, config.settings.keys);
   return config;
 }
 

@@ -43,6 +43,8 @@ struct Config {
   // fault. Its cost was not measured (journal/switches.md).
   bool log_movements = false;
   Duration drain = kUsualDrain;
+  std::string key_file;   // empty with no authentication
+  uint32_t checksum = 0;  // of the file and the keys, as they were read
 };
 
 // Its text is "FILE:LINE: cause".
@@ -50,8 +52,10 @@ struct ConfigError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// If the file is a copy, its relative paths start from beside the `original`.
-Config read_config(const std::string& path, const std::string& original = {});
+// If the file is a copy, its relative paths start from beside the `original`. A `key_copy` is read in place
+// of the key file.
+Config read_config(const std::string& path, const std::string& original = {},
+                   const std::string& key_copy = {});
 
 // What is allowed but is most likely a mistake, on this machine as it is now.
 std::vector<std::string> warnings_about(const Config& config);

@@ -119,7 +119,6 @@ bool Daemon::run() {
   kernel_.netlink.finish();
   if (!switchover.due()) return false;
   // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
-  os::log("switching to {}", hold_.staged());
   hold_.switch_over(config_);
   return stop_at_ == kNever;
 }
@@ -237,7 +236,6 @@ void Daemon::take_config(Config fresh) {
   router_.reconfigure(os::now(), config_.settings);
   apply_config();
   update_hostapd();
-  router_.admin(os::now()).switchover.review();
   os::log("reloaded {}", config_path_);
 }
 

@@ -1,6 +1,6 @@
 #include "daemon/desk.hpp"
 
-#include <fmt/ranges.h>
+#include "daemon/switch_order.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -40,7 +40,7 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::Disk& dis
   admin::Admin::Installation& installation = admin().installation;
   installation.version = TIDEMESH_VERSION;
   installation.has_uplink = !config.interfaces.uplink.empty();
-  installation.staged = [&hold] { return hold.staged(); };
+  installation.staged = [this] { return hold_.look().staged; };
   installation.disk_failing = [&disk] { return !disk.problem(os::now()).empty(); };
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
@@ -49,6 +49,9 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::Disk& dis
     os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config));
   notices_seen_ = admin().notices.revision();
   bans_.on_notices(admin().notices);
+  // The disk may have been too full for the order itself, and routers that missed it are still to follow.
+  if (const std::vector<std::string> spent = spent_labels(config); !spent.empty())
+    admin().switchover.order(spent.back());
   if (config.history == std::chrono::days(0)) return;
   history_.emplace(config.state_dir + "/history", config.history, config.settings.pool,
                    [this](Ipv4 first, uint32_t count) {
@@ -73,6 +76,8 @@ void Desk::on_event(const Event& event) {
 
 void Desk::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
+  if (const std::string staged = hold_.poll(os::now()).staged; staged != state.switchover.staged())
+    admin().switchover.set_staged(staged);
   if (history_ && ready_) history_->poll(wall_now());
   if (config_.settings.uplink_preference &&
       std::exchange(active_, state.border.active()) != state.border.active())
@@ -98,7 +103,7 @@ Reply Desk::once_saved(Answer answer) {
       });
 }
 
-void Desk::add_to_status(Json& status) const {
+void Desk::add_to_status(Json& status) {
   const admin::Admin& state = std::as_const(router_).admin();
   const std::optional<Prefix>& management = config_.settings.management;
   constexpr std::array kWaysOut{"none", "doubtful", "working"};
@@ -106,9 +111,10 @@ void Desk::add_to_status(Json& status) const {
   status["address"] = management ? Json(admin::management_address(*management, id_.hardware())) : Json();
   status["way_out"] = kWaysOut.at(static_cast<size_t>(state.border.way_out()));
   status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
-  status["held"] = hold_.held();
-  const std::string staged = hold_.staged();
-  status["staged"] = staged.empty() ? Json() : Json(staged);
+  const HoldWatch::State hold = hold_.look();
+  status["held"] = hold.held;
+  status["staged"] = hold.staged.empty() ? Json() : Json(hold.staged);
+  status["settings_checksum"] = config_.checksum;
   status["bans"] = bans_.all().size();
   status["history_error"] = history_ ? Json(history_->error()) : Json();
 }
@@ -123,7 +129,7 @@ std::optional<Reply> Desk::on_request(const std::string& command, const Json& re
   if (command == "trace") return trace(request.value("what", ""));
   if (command == "history") return Reply{history(request)};
   if (command == "takeover") return Reply{take_over()};
-  if (command == "switch") return order_switch(request);
+  if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
   if (command == "ban") return ban(request);
   if (command != "unban") return std::nullopt;
@@ -272,32 +278,10 @@ Answer Desk::take_over() {
   return once(std::string(kEnd));
 }
 
-Reply Desk::order_switch(const Json& request) {
-  const std::string label = request.value("what", "");
-  check_label(label);
-  return surveyed(false, [this, label, force = request.value("force", false)] {
-    size_t ready = 0;
-    size_t down = 0;
-    std::vector<std::string> unready;
-    const std::shared_ptr<const Roster::List> list = roster_.list();
-    for (const Roster::Entry& entry : list->entries) {
-      if (!entry.up) {
-        ++down;
-      } else if (entry.row.health && entry.row.health->staged == label) {
-        ++ready;
-      } else {
-        unready.push_back(entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name);
-      }
-    }
-    if (ready == 0 || (!unready.empty() && !force)) {
-      const std::span named(unready.data(), std::min<size_t>(unready.size(), 10));
-      return once(line_of(
-          {{"error", fmt::format("{} of {} routers have not staged {}, such as: {}. Stage it there, or add "
-                                 "--force to leave them behind",
-                                 unready.size(), ready + unready.size(), label, fmt::join(named, ", "))}}));
-    }
-    admin().switchover.order(label);
-    return one_object({{"switching", ready}, {"left_behind", unready.size()}, {"down", down}});
+Reply Desk::switch_all(const Json& request) {
+  return order_switch(request, router_, roster_, [this] {
+    poll();
+    return notices_saved_;
   });
 }
 

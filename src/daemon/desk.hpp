@@ -3,7 +3,7 @@
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
 #include "daemon/history.hpp"
-#include "daemon/hold.hpp"
+#include "daemon/hold_watch.hpp"
 #include "daemon/replies.hpp"
 #include "daemon/roster.hpp"
 #include "router/router.hpp"
@@ -28,7 +28,7 @@ class Desk {
   std::vector<LeaseView> find(const std::string& what) const;
   Json name_of(RouterId id);
   bool banned(Mac phone) const { return bans_.all().contains(phone); }
-  void add_to_status(Json& status) const;
+  void add_to_status(Json& status);
 
  private:
   admin::Admin& admin() { return router_.admin(os::now()); }
@@ -44,10 +44,10 @@ class Desk {
   Answer list_bans() const;
   Answer history(const Json& request);
   Answer take_over();
-  Reply order_switch(const Json& request);
+  Reply switch_all(const Json& request);
 
   const Config& config_;
-  const Hold& hold_;
+  HoldWatch hold_;
   Router& router_;
   os::Disk& disk_;
   const RouterId id_;

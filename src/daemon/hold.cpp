@@ -1,10 +1,10 @@
 #include "daemon/hold.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <fmt/ranges.h>
 
-#include <climits>
-
+#include "admin/switchover.hpp"
+#include "daemon/preflight.hpp"
+#include "linux/io/log.hpp"
 #include "linux/io/text.hpp"
 
 namespace tidemesh::shell {
@@ -14,53 +14,22 @@ constexpr const char* kSelf = "/proc/self/exe";
 constexpr size_t kLargestProgram = 256 << 20;
 constexpr size_t kLongestLabel = 32;
 
-std::string real_path(const std::string& path) {
-  std::array<char, PATH_MAX> real{};
-  if (realpath(path.c_str(), real.data()) == nullptr) os::fail(errno, "cannot find " + path);
-  return real.data();
+constexpr const char* kSettings = "/tidemesh.toml";
+constexpr const char* kKeys = "/key";
+// In the state folder. The hold has its next version ready, since the disk may be full by the switch.
+constexpr const char* kSpent = "/switched";
+
+bool exists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
+
+void save_keys(const std::string& path, const std::vector<Key>& keys) {
+  std::string text;
+  for (const Key& key : keys) text += fmt::format("{:02x}\n", fmt::join(key, ""));
+  os::save_durably(path, os::bytes_of(text));
 }
 
-// Empty if there is no such file.
-std::string version_of(const std::string& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) < 0) return {};
-  return fmt::format("{} {}.{}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-}
-
-// A router that loses power must find either all of a file or none.
-void save_durably(const std::string& path, Bytes bytes, mode_t mode) {
-  const std::string doing = "cannot write " + path;
-  const std::string fresh = path + ".new";
-  const os::Fd file(os::check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), doing));
-  try {
-    os::write_all(file, bytes, doing);
-    os::check(fsync(file.get()), doing);
-    os::check(rename(fresh.c_str(), path.c_str()), doing);
-  } catch (const std::system_error&) {
-    unlink(fresh.c_str());  // leases need the room
-    throw;
-  }
-  os::check(syncfs(file.get()), doing);
-}
-
-std::string spent_label_path(const Config& config) { return config.state_dir + "/switched"; }
-
-// A phone's addresses stay valid only if the new pools begin where the old ones did, and are no smaller.
-void refuse_lost_addresses(const Config& old, const Config& fresh) {
-  const auto grows = [](const Prefix& from, const Prefix& to) {
-    return to.bytes == from.bytes && to.length <= from.length;
-  };
-  const Pool& before = old.settings.pool;
-  const Pool& after = fresh.settings.pool;
-  const auto refuse = [](std::string_view key, const Prefix& prefix) {
-    throw ConfigError(
-        fmt::format("phones would lose their addresses: {} must begin where {} does, and be no smaller", key,
-                    to_string(prefix)));
-  };
-  if (!grows(before.ipv4, after.ipv4)) refuse("pool", before.ipv4);
-  if (before.ipv6 && !(after.ipv6 && after.ipv6->bytes == before.ipv6->bytes)) refuse("ipv6", *before.ipv6);
-  if (old.state_dir != fresh.state_dir)
-    throw ConfigError("phones would lose their addresses: state_dir has changed");
+void move_durably(const std::string& from, const std::string& to) {
+  os::check(rename(from.c_str(), to.c_str()), "cannot make " + to);
+  os::sync_folder(os::folder_of(to));
 }
 
 }  // namespace
@@ -72,61 +41,132 @@ void check_label(const std::string& label) {
         fmt::format("a label is 1 to {} letters, digits, dots, dashes and underscores", kLongestLabel));
 }
 
-bool Hold::held() const { return access(program().c_str(), F_OK) == 0; }
+std::vector<std::string> spent_labels(const Config& config) {
+  const std::string text = os::read_text_if_there(config.state_dir + kSpent);
+  std::vector<std::string> labels;
+  for (const std::string_view line : os::split(text, '\n')) {
+    if (!line.empty() && line.size() <= kLongestLabel) labels.emplace_back(line);
+  }
+  return labels;
+}
 
+bool Hold::held() const { return exists(program()); }
+
+// The link comes last, since that is what begins the hold.
 void Hold::begin(const Config& config) const {
   if (held())
     throw ConfigError("this router is held already; install the change and run --stage, or run --release");
+  const std::optional<Running> running = find_running(config);
+  if (running && (running->pool != config.settings.pool.ipv4 ||
+                  running->checksum.value_or(config.checksum) != config.checksum)) {
+    throw ConfigError(fmt::format(
+        "{} or its key file has changed since the daemon read it; put the old one back, or reload the daemon",
+        config_path_));
+  }
+  release();
   os::make_folders(config.state_dir + "/held", 0700);
-  unlink(folder_.c_str());
-  os::check(symlink(real_path(config.state_dir + "/held").c_str(), folder_.c_str()),
-            "cannot make " + folder_);
-  unlink((folder_ + "/staged").c_str());
-  save_durably(folder_ + "/tidemesh.toml", os::bytes_of(os::read_text(config_path_)), 0600);
-  save_durably(program(), os::read_file(kSelf, kLargestProgram), 0700);
+  const std::string place = os::real_path(config.state_dir + "/held");
+  const std::string copy = place + "/tidemeshd";
+  try {
+    for (const char* left : {"/staged", "/previous", kKeys}) unlink((place + left).c_str());
+    os::save_durably(place + kSettings, os::bytes_of(os::read_text(config_path_)));
+    if (!config.settings.keys.empty()) save_keys(place + kKeys, config.settings.keys);
+    const std::string source = running && !running->program.empty() ? running->program : kSelf;
+    os::save_durably(copy, os::read_file(source, kLargestProgram), 0700);
+    if (!runs(copy, {"--config", config_path_, "--check"}))
+      throw ConfigError(
+          fmt::format("the copy {} does not run with {}; is that disk mounted noexec?", copy, config_path_));
+    os::sync_folder(config.state_dir);
+    os::check(symlink(place.c_str(), folder_.c_str()), "cannot make " + folder_);
+  } catch (const std::exception&) {
+    unlink(copy.c_str());  // leases need the room
+    throw;
+  }
+  os::sync_folder(os::folder_of(folder_));
 }
 
 void Hold::stage(const Config& fresh, const std::string& label) const {
   check_label(label);
   if (!held()) throw ConfigError("this router is not held; run --hold before you install a change");
-  if (os::read_text_if_there(spent_label_path(fresh)) == label)
+  std::vector<std::string> spent = spent_labels(fresh);
+  if (std::ranges::count(spent, label) != 0)
     throw ConfigError(fmt::format(
-        "the last switch was to {}, so this router would switch at once; choose a new label", label));
-  refuse_lost_addresses(read_config(), fresh);
-  const std::string installed = real_path(kSelf);
-  save_durably(folder_ + "/staged",
-               os::bytes_of(fmt::format("{}\n{}\n{}\n{}", label, installed, version_of(installed),
-                                        version_of(config_path_))),
-               0600);
+        "an earlier switch was to {}, so this router would switch at once; choose a new label", label));
+  check_change(read_config(), fresh);
+  spent.push_back(label);
+  const auto kept = std::span(spent).last(std::min(spent.size(), admin::Switchover::kRemembered));
+  staging().erase();
+  os::save_durably(folder_ + kSpent, os::bytes_of(fmt::format("{}", fmt::join(kept, "\n"))));
+  staging().record(label, os::real_path(kSelf), fresh.key_file);
 }
 
-std::string Hold::staged() const {
-  const std::string text = os::read_text_if_there(folder_ + "/staged");
-  const std::vector<std::string_view> lines = os::split(text, '\n');
-  const bool unchanged = lines.size() == 4 && held() && lines[2] == version_of(std::string(lines[1])) &&
-                         lines[3] == version_of(config_path_);
-  return unchanged ? std::string(lines[0]) : "";
-}
-
+// A key file that keeps one of the held keys is a step in changing the key, and takes effect as ever. Any
+// other is part of the change. Its keys are added, so that this router can hear those that have switched.
 Config Hold::read_config() const {
-  return held() ? shell::read_config(folder_ + "/tidemesh.toml", config_path_)
-                : shell::read_config(config_path_);
+  if (!held()) return shell::read_config(config_path_);
+  const std::string settings = folder_ + kSettings;
+  if (!exists(folder_ + kKeys)) return shell::read_config(settings, config_path_);
+  Config config = shell::read_config(settings, config_path_, folder_ + kKeys);
+  std::vector<Key>& keys = config.settings.keys;
+  try {
+    Config present = shell::read_config(settings, config_path_);
+    const std::vector<Key>& installed = present.settings.keys;
+    if (std::ranges::find_first_of(installed, keys) == installed.end()) {
+      keys.insert(keys.end(), installed.begin(), installed.end());
+    } else if (installed != keys) {
+      config = present;
+      save_keys(folder_ + kKeys, installed);
+    }
+  } catch (const std::runtime_error& error) {
+    os::log("{}; this router is held, and has a copy of its keys", error.what());
+  }
+  return config;
 }
 
 void Hold::enter(char** argv) const {
-  if (!held() || real_path(program()) == real_path(kSelf)) return;
-  os::check(execv(program().c_str(), argv), "cannot run " + program());
+  if (!held() || os::real_path(program()) == os::real_path(kSelf)) return;
+  if (runs(program(), {"--version"})) execv(program().c_str(), argv);
+  os::log("cannot run {}, so the installed program takes its place", program());
 }
 
-// The program goes first, since that is what ends the hold.
+// The program goes first, since that is what ends the hold. Without the link, a backup cannot bring it back.
 void Hold::release() const {
   if (held()) os::check(unlink(program().c_str()), "cannot remove " + program());
-  for (const char* name : {"/tidemesh.toml", "/staged"}) unlink((folder_ + name).c_str());
+  remove_copies();
+}
+
+void Hold::remove_copies() const {
+  unlink(set_aside().c_str());
+  staging().erase();
+  for (const char* name : {kSettings, kKeys, kSpent}) unlink((folder_ + name).c_str());
+  if (exists(folder_)) os::sync_folder(folder_);
+  if (unlink(folder_.c_str()) == 0) os::sync_folder(os::folder_of(folder_));
 }
 
 void Hold::switch_over(const Config& config) const {
-  os::try_to_save(spent_label_path(config), os::bytes_of(staged()));
-  release();
+  const std::string label = staging().label();
+  if (label.empty()) return os::log("the staged change has been edited, so this router does not switch");
+  os::log("switching to {}", label);
+  if (!staging().thorough()) {
+    // Release 0.3.0 would never remove what was set aside.
+    release();
+    return os::try_to_save(config.state_dir + kSpent, os::bytes_of(label));
+  }
+  move_durably(program(), set_aside());
+  if (exists(folder_ + kSpent)) move_durably(folder_ + kSpent, config.state_dir + kSpent);
+}
+
+void Hold::on_started() const try {
+  if (exists(folder_) && !held()) remove_copies();
+} catch (const std::system_error& error) {
+  os::log_line(error.what());
+}
+
+bool Hold::fall_back() const {
+  if (!exists(set_aside())) return false;
+  staging().erase();
+  move_durably(set_aside(), program());
+  return true;
 }
 
 }  // namespace tidemesh::shell

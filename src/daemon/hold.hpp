@@ -1,14 +1,17 @@
 #pragma once
 
 #include "daemon/config.hpp"
+#include "daemon/staging.hpp"
 
 namespace tidemesh::shell {
 
-// Keeps a router on a copy of its program and configuration, through any restart, while the operator installs
-// new ones in the usual places. Switching is then only a matter of removing the copy.
+// Keeps a router on a copy of its program, configuration and keys, through any restart, while the operator
+// installs new ones in the usual places. Switching is then only a matter of setting the copy aside.
 //
 // The copy is in the state folder, which is all that the daemon may write. A link beside the configuration
 // leads there, so that the copy is found even while the new configuration cannot be read.
+//
+// All of this waits for files. The event loop has HoldWatch.
 class Hold {
  public:
   explicit Hold(std::string config_path)
@@ -22,20 +25,28 @@ class Hold {
   // The configuration that the daemon is to use.
   Config read_config() const;
 
-  // Becomes the held program, unless there is none or this is it.
+  // Becomes the held program, unless there is none, this is it, or it cannot run.
   void enter(char** argv) const;
-  // The label, unless the new program or configuration has changed since it was checked.
-  std::string staged() const;
+  Staging staging() const { return {folder_, config_path_}; }
   void release() const;
-  // Releases, and remembers that the label is spent.
+  // Ends the hold, if the change is still as it was checked, and remembers that the label is spent.
   void switch_over(const Config& config) const;
+  // The copies outlast a switch until one of these two says how the new daemon's start went. The second is
+  // false if there is nothing to go back to.
+  void on_started() const;
+  bool fall_back() const;
 
  private:
   std::string program() const { return folder_ + "/tidemeshd"; }
+  std::string set_aside() const { return folder_ + "/previous"; }
+  void remove_copies() const;
 
   const std::string config_path_;
   const std::string folder_;
 };
+
+// The labels of this router's last few switches, the latest last.
+std::vector<std::string> spent_labels(const Config& config);
 
 // Throws std::invalid_argument unless it is fit to be a label.
 void check_label(const std::string& label);

@@ -36,13 +36,26 @@ shell::Config warned(shell::Config config, const std::string& path) {
   return config;
 }
 
+int run_daemon(const shell::Hold& hold, const std::string& path) {
+  os::queue_log();
+  std::optional<shell::Daemon> daemon;
+  try {
+    daemon.emplace(path, warned(hold.read_config(), path));
+  } catch (const std::exception& error) {
+    if (!hold.fall_back()) throw;
+    os::log("{}; the change does not start, so this router goes back to its held copy", error.what());
+    return kStartAgain;
+  }
+  hold.on_started();
+  return daemon->run() ? kStartAgain : 0;
+}
+
 int run(Action action, const std::string& path, const std::string& label, char** argv) {
   const shell::Hold held(path);
   switch (action) {
     case serve:
       held.enter(argv);
-      os::queue_log();
-      return shell::Daemon(path, warned(held.read_config(), path)).run() ? kStartAgain : 0;
+      return run_daemon(held, path);
     case check:
       warned(shell::read_config(path), path);
       fmt::print("{} is valid{}\n", path, held.held() ? ", but is not used while this router is held" : "");

@@ -78,6 +78,7 @@ StatusView Router::status() const {
           .uptime = context.now - context.started,
           .ready = parts.readiness.ready(),
           .routers = parts.mesh.reachable(),
+          .known_routers = parts.store.routers().size(),
           .neighbours = static_cast<size_t>(std::ranges::count(neighbours(), true, &NeighbourView::up)),
           .leases = leases,
           .phones = parts.presence.hosted(),

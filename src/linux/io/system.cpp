@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <climits>
 #include <cstdio>
 
 namespace tidemesh::os {
@@ -60,6 +61,12 @@ void write_all(const Fd& file, Bytes bytes, std::string_view doing) {
 std::string folder_of(const std::string& path) {
   const size_t slash = path.rfind('/');
   return slash == std::string::npos ? "." : path.substr(0, std::max<size_t>(slash, 1));
+}
+
+std::string real_path(const std::string& path) {
+  std::array<char, PATH_MAX> real{};
+  if (realpath(path.c_str(), real.data()) == nullptr) fail(errno, "cannot find " + path);
+  return real.data();
 }
 
 void replace_file(const std::string& path, Bytes bytes, mode_t mode) {

@@ -74,6 +74,8 @@ std::string read_text_if_there(const std::string& path, size_t limit = 1 << 20);
 // Its parents too, which anyone may enter.
 void make_folders(const std::string& path, mode_t mode);
 std::string folder_of(const std::string& path);
+// Absolute, and with no links.
+std::string real_path(const std::string& path);
 // Replaces the file all at once, with synced bytes. A power cut may undo that until the folder is synced.
 void replace_file(const std::string& path, Bytes bytes, mode_t mode = 0600);
 void sync_folder(const std::string& path);

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "daemon/hold.hpp"
+#include "linux/io/errands.hpp"
+
+namespace tidemesh::shell {
+
+// Tells the event loop how the hold stands. A thread reads the files.
+class HoldWatch {
+ public:
+  struct State {
+    bool held = false;
+    std::string staged;  // the label of the change that is ready, or nothing
+  };
+
+  explicit HoldWatch(const Hold& hold) : hold_(hold), staging_(hold.staging()), state_(read()) {}
+
+  // As the files are now, unless they are slow to read.
+  State look();
+  // As they were a second or so ago. It starts the thread, so capabilities must have been dropped.
+  State poll(Time now);
+
+ private:
+  State read();
+  void begin(Time now);
+  State last(Time now) const;
+
+  const Hold& hold_;
+  Staging staging_;
+  mutable std::mutex mutex_;  // for the next two
+  State state_;
+  bool slow_ = false;
+  Time begun_;
+  std::optional<os::Errands> thread_;  // last, since its jobs use the rest
+};
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,104 @@
+#include "daemon/preflight.hpp"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <climits>
+
+#include "admin/management.hpp"
+#include "daemon/client.hpp"
+#include "linux/io/stream_server.hpp"
+#include "linux/mesh_socket.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+// It can be read even if a package has since taken its place.
+std::string program_behind(const os::Fd& socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return {};
+  const std::string path = fmt::format("/proc/{}/exe", peer.pid);
+  std::array<char, PATH_MAX> target{};
+  const bool seen = readlink(path.c_str(), target.data(), target.size() - 1) > 0;
+  return seen && std::string_view(target.data()).find("/tidemeshd") != std::string_view::npos ? path : "";
+}
+
+bool babel_port_taken() try {
+  os::bind_babel_port();
+  return false;
+} catch (const std::runtime_error&) {
+  return true;
+}
+
+// A phone's addresses stay valid only if the new pools begin where the old ones did, and are no smaller.
+void refuse_lost_addresses(const Pool& before, const Pool& after) {
+  const auto refuse = [](std::string_view key, const Prefix& prefix) {
+    throw ConfigError(
+        fmt::format("phones would lose their addresses: {} must begin where {} does, and be no smaller", key,
+                    to_string(prefix)));
+  };
+  if (after.ipv4.bytes != before.ipv4.bytes || after.ipv4.length > before.ipv4.length)
+    refuse("pool", before.ipv4);
+  if (before.ipv6 && !(after.ipv6 && after.ipv6->bytes == before.ipv6->bytes)) refuse("ipv6", *before.ipv6);
+}
+
+void refuse_taken_ports(const Config& held, const Config& fresh) {
+  for (const std::optional<Endpoint>& at : {fresh.metrics_listen, fresh.map_listen}) {
+    const auto is_ours = [&](const std::optional<Endpoint>& old) { return old && old->port == at->port; };
+    if (!at || is_ours(held.metrics_listen) || is_ours(held.map_listen)) continue;
+    // Any address of the management prefix shows a program that listens at all of them.
+    const Prefix address = at->address ? *at->address : *fresh.settings.management;
+    try {
+      os::listen_at_port(address, at->port);
+    } catch (const std::system_error& error) {
+      throw ConfigError(fmt::format("the daemon could not start after the switch: {}", error.what()));
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<Running> find_running(const Config& config) {
+  os::Fd socket;
+  try {
+    socket = reach_daemon(config.control_socket);
+  } catch (const std::system_error& error) {
+    if (!babel_port_taken()) return std::nullopt;
+    throw ConfigError(fmt::format("a daemon runs, but not with these settings: {}", error.what()));
+  }
+  Running running{.program = program_behind(socket)};
+  ask(socket, {{"command", "status"}}, [&](const Json& status) {
+    running.pool = parse_prefix(status.at("pool").get<std::string>()).value();
+    if (status.contains("settings_checksum")) running.checksum = status["settings_checksum"].get<uint32_t>();
+  });
+  return running;
+}
+
+bool runs(const std::string& program, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), program);
+  std::vector<char*> argv(arguments.size() + 1);
+  std::ranges::transform(arguments, argv.begin(), [](std::string& each) { return each.data(); });
+  posix_spawn_file_actions_t quiet;
+  posix_spawn_file_actions_init(&quiet);
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
+    posix_spawn_file_actions_addopen(&quiet, output, "/dev/null", O_WRONLY, 0);
+  pid_t child = 0;
+  const int error = posix_spawn(&child, program.c_str(), &quiet, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&quiet);
+  int status = 0;
+  return error == 0 && waitpid(child, &status, 0) == child && status == 0;
+}
+
+void check_change(const Config& held, const Config& fresh) {
+  refuse_lost_addresses(held.settings.pool, fresh.settings.pool);
+  // Release 0.3.0 holds a file that has been edited already.
+  if (const std::optional<Running> running = find_running(held))
+    refuse_lost_addresses({running->pool}, fresh.settings.pool);
+  if (held.state_dir != fresh.state_dir)
+    throw ConfigError("phones would lose their addresses: state_dir has changed");
+  refuse_taken_ports(held, fresh);
+}
+
+}  // namespace tidemesh::shell

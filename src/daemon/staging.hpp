@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+namespace tidemesh::shell {
+
+// The record, in a hold's folder, of the files that --stage has checked. It is for one thread at a time.
+class Staging {
+ public:
+  Staging(std::string folder, std::string config_path)
+      : folder_(std::move(folder)), config_path_(std::move(config_path)) {}
+
+  // `key_file` may be empty.
+  void record(const std::string& label, const std::string& program, const std::string& key_file) const;
+  // The label, unless one of the files has changed since.
+  std::string label();
+  // False if it was release 0.3.0 that staged the change.
+  bool thorough() const;
+  void erase() const;
+
+ private:
+  std::string checks_of(const std::string& staged) const;
+  bool unchanged(const std::string& line);
+
+  const std::string folder_;
+  const std::string config_path_;
+  // How the program stood when it was last read, which takes long, and its digest.
+  std::pair<std::string, std::string> last_read_;
+};
+
+}  // namespace tidemesh::shell

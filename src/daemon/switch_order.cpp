@@ -1,0 +1,80 @@
+#include "daemon/switch_order.hpp"
+
+#include <fmt/ranges.h>
+
+#include "daemon/hold.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+struct Census {
+  size_t ready = 0;
+  size_t down = 0;
+  std::vector<std::string> unready;  // names
+
+  size_t up() const { return ready + unready.size(); }
+};
+
+Census take_census(const Roster::List& list, const StatusView& status, const std::string& label) {
+  Census census;
+  for (const Roster::Entry& entry : list.entries) {
+    if (!entry.up) {
+      ++census.down;
+    } else if (entry.row.health && entry.row.health->staged == label) {
+      ++census.ready;
+    } else {
+      census.unready.push_back(entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name);
+    }
+  }
+  census.down = std::max(census.down, status.known_routers - std::min(status.known_routers, census.up()));
+  return census;
+}
+
+// An order spreads to routers that are out of reach now, so it must rest on the word of most of the district.
+std::string objection(const Census& census, const StatusView& status, const std::string& label, bool force) {
+  if (!force && !status.ready)
+    return "this router is still catching up, and may not know all the others. Try again, or add --force";
+  if (census.ready == 0 || (!census.unready.empty() && !force)) {
+    const std::span named(census.unready.data(), std::min<size_t>(census.unready.size(), 10));
+    return fmt::format(
+        "{} of {} routers have not staged {}, such as: {}. Stage it there, or add --force to leave them "
+        "behind",
+        census.unready.size(), census.up(), label, fmt::join(named, ", "));
+  }
+  if (force || census.up() > census.down) return {};
+  return fmt::format(
+      "{} of the {} routers that this one knows are out of reach, and may not have staged {}. Ask where most "
+      "of "
+      "them are, or add --force",
+      census.down, census.down + census.up(), label);
+}
+
+}  // namespace
+
+Reply order_switch(const Json& request, Router& router, Roster& roster,
+                   std::function<os::Disk::Receipt()> save_notices) {
+  const std::string label = request.value("what", "");
+  check_label(label);
+  return Reply::later([&router, &roster, label, save_notices = std::move(save_notices),
+                       force = request.value("force", false), asked = os::now(),
+                       ordered = std::function<Answer()>()]() mutable -> Answer {
+    if (ordered) return ordered();
+    admin::Admin& admin = router.admin(os::now());
+    if (!admin.survey.repeat(asked)) return nullptr;
+    const StatusView status = router.status();
+    const Census census = take_census(*roster.list(), status, label);
+    if (const std::string error = objection(census, status, label, force); !error.empty())
+      return once(line_of({{"error", error}}));
+    admin.switchover.order(label);
+    // The daemon is about to stop, and then saves the label even on a full disk.
+    ordered = [census, saved = save_notices(),
+               latest = os::now() + admin::Switchover::kDelay / 2]() -> Answer {
+      if (!saved() && os::now() < latest) return nullptr;
+      return one_object(
+          {{"switching", census.ready}, {"left_behind", census.unready.size()}, {"down", census.down}});
+    };
+    return nullptr;
+  });
+}
+
+}  // namespace tidemesh::shell
