@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 #include <ctime>
+#include <filesystem>
 
 #include "base/random.hpp"
 #include "linux/kernel/interfaces.hpp"
@@ -32,8 +33,9 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
     throw std::runtime_error("cannot make a veth pair");
   }
   const Pool pool{.ipv4 = *parse_prefix("100.64.0.0/14")};
+  const std::string undo = std::filesystem::temp_directory_path() / fmt::format("bench-{}.undo", getpid());
   os::EventLoop loop;
-  os::Kernel kernel(pool, "/dev/null", make);
+  os::Kernel kernel(pool, undo, make);
   Links links(kernel.next_hops);
   os::Interfaces interfaces({.mesh = {"mesh0"}}, loop, kernel, links);
   kernel.forwarding->take_over();
@@ -41,6 +43,8 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
     loop.wait(kNever);
     loop.run_handlers();
   }
+
+  while (kernel.routes.comparing()) kernel.routes.compare_more();
 
   const auto micros_each = [&](uint32_t count, const std::function<void(uint32_t)>& change) {
     const std::clock_t start = std::clock();
@@ -65,16 +69,32 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
   const double fill = micros_each(kHosts, move_host) * kHosts / 1000;
   const double host = micros_each(2 * kHosts, move_host);
   const double anchor = micros_each(5 * kAnchors, move_anchor);
-  const double repair = micros_each(1, [&](uint32_t) { kernel.forwarding->repair(); }) / 1000;
+  const os::Netlink::Batch written = kernel.netlink.progress().done;
+  os::Listing listing{.after = written};
+  const double list = micros_each(1, [&](uint32_t) {
+    listing.read(kernel.netlink);
+    listing.routes = os::read_routes(kernel.netlink);
+  });
+  double step = micros_each(1, [&](uint32_t) { kernel.routes.compare(std::move(listing)); });
+  double compare = step;
+  while (kernel.routes.comparing()) {
+    const double one = micros_each(1, [&](uint32_t) { kernel.routes.compare_more(); });
+    compare += one;
+    step = std::max(step, one);
+  }
+  std::filesystem::remove(undo);
+  if (kernel.netlink.progress().done != written)
+    throw std::runtime_error("the comparison found a difference");
   if (kernel.netlink.failures() != 0) throw std::runtime_error("the kernel refused some changes");
-  fmt::print("{:8} {:9.1f} ms {:9.3f} us {:11.3f} us {:13.1f} ms\n", name, fill, host, anchor, repair);
+  fmt::print("{:8} {:9.1f} ms {:9.3f} us {:11.3f} us {:7.2f} ms {:7.2f} ms {:9.2f} ms\n", name, fill, host,
+             anchor, list / 1000, compare / 1000, step / 1000);
 }
 
 }  // namespace
 
 int main() try {
-  fmt::print("CPU time {:>12} {:>12} {:>14} {:>16}\n", "60,000 hosts", "move a host", "move an anchor",
-             "interface flaps");
+  fmt::print("CPU time {:>12} {:>12} {:>14} {:>10} {:>10} {:>12}\n", "60,000 hosts", "move a host",
+             "move an anchor", "list", "compare", "longest step");
   measure("bpf", os::make_bpf_forwarding);
   measure("netlink", os::make_netlink_forwarding);
   return 0;

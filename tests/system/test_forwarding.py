@@ -1,11 +1,9 @@
 """What the kernel does with phones' packets, under each back end."""
 
 import contextlib
-import fcntl
 import os
 import select
 import signal
-import struct
 from dataclasses import dataclass
 from typing import Any, Iterator
 
@@ -61,28 +59,17 @@ def add_upstream(net: Network, router: Router) -> Capture:
 @contextlib.contextmanager
 def tunnel(a: Router, b: Router, mtu: int) -> Iterator[None]:
     """A mesh link with no link-layer header, like WireGuard's."""
-    set_interface, tun_with_bare_packets = 0x400454CA, 0x1001
-    ends = []
-    for router in [a, b]:
-        with router.inside():
-            ends.append(os.open("/dev/net/tun", os.O_RDWR))
-        fcntl.ioctl(ends[-1], set_interface, struct.pack("16sH22x", b"tun0", tun_with_bare_packets))
-        router.run(f"ip link set tun0 mtu {mtu} addrgenmode none")
-        router.mesh.append("tun0")
-    for router in [a, b]:
-        router.run("ip link set tun0 up")
-
     def carry() -> None:
         for end in select.select(ends, [], [], 0.1)[0]:
             with contextlib.suppress(OSError):
                 os.write(ends[1 - ends.index(end)], os.read(end, 2000))
 
-    try:
+    with a.tun("tun0") as at_a, b.tun("tun0") as at_b:
+        ends = [at_a, at_b]
+        for router in [a, b]:
+            router.run(f"ip link set tun0 mtu {mtu} up")
         with repeating(carry):
             yield
-    finally:
-        for end in ends:
-            os.close(end)
 
 
 def test_a_narrow_tunnel_carries_phones_and_tells_them_its_size(net: Network, mode: dict[str, Any]) -> None:

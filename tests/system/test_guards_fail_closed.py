@@ -1,6 +1,7 @@
 """The guards pass only what is known to be allowed, whatever else is set up on the router."""
 
 import contextlib
+import json
 import select
 import socket
 from typing import Iterator
@@ -115,6 +116,69 @@ def test_every_address_that_the_kernel_takes_for_its_own_is_guarded(net: Network
     # With forwarding off, the kernel does not tell the guard where a packet would go.
     lamp.sysctl("net.ipv4.conf.br-guest.forwarding", 0)
     assert_only_open_port(phone, lamp, "203.0.113.9")
+
+
+def replace_queue(router: Router, interface: str, *filters: str) -> None:
+    """As a shaper's script does. The daemon sees only the outcome."""
+    with router.paused():
+        router.run(f"tc qdisc delete dev {interface} clsact")
+        router.run(f"tc qdisc add dev {interface} ingress")
+        for priority in filters:
+            router.run(f"tc filter add dev {interface} ingress priority {priority} u32 match u32 0 0 flowid :1")
+
+
+def first_filter(router: Router, interface: str) -> str:
+    return router.run(f"tc filter show dev {interface} ingress").partition("\n")[0]
+
+
+def enabled(router: Router, interface: str) -> bool:
+    return "UP" in json.loads(router.run(f"ip -json link show {interface}"))[0]["flags"]
+
+
+@back_ends
+@pytest.mark.parametrize("filters", [[], ["10"]], ids=["empty", "with-a-filter"])
+def test_the_guard_goes_first_on_another_programs_queue(net: Network, forwarding: str, filters: list[str]) -> None:
+    _, border, lamp = district(net, forwarding=forwarding)
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    replace_queue(lamp, "br-guest", *filters)
+    wait_for("the guard", lambda: " bpf " in first_filter(lamp, "br-guest"), timeout=10)
+    for address in [GATEWAY, GATEWAY6]:
+        assert_only_open_port(phone, lamp, address)
+    assert lamp.run("tc filter show dev br-guest ingress").count("match") == len(filters)
+    lamp.stop()
+    lamp.run(*lamp.program, "--clean", "--config", lamp.configure())
+    assert "bpf" not in lamp.run("tc filter show dev br-guest ingress")
+
+
+@pytest.mark.parametrize("interface", ["br-guest", "wlan0", "to-border"])
+def test_an_interface_that_cannot_be_guarded_is_down_until_it_can(net: Network, interface: str) -> None:
+    _, border, lamp = district(net)
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    replace_queue(lamp, interface, "1")
+    wait_for("the interface to go down", lambda: not enabled(lamp, interface), timeout=10)
+    lamp.daemon.wait_for_output(f"{interface} is kept down")
+    lamp.run(f"ip link set {interface} up")
+    wait_for("it to go down again", lambda: not enabled(lamp, interface), timeout=10)
+    lamp.kill()
+    lamp.start()
+    lamp.wait_ready()
+    assert not enabled(lamp, interface)
+    lamp.run(f"tc qdisc delete dev {interface} ingress")
+    phone.wait_to_ping(SERVER)
+    assert_only_open_port(phone, lamp, GATEWAY)
+
+
+def test_a_mesh_interface_with_no_egress_side_is_guarded_and_not_used(net: Network) -> None:
+    _, border, lamp = district(net)
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    replace_queue(border, "to-lamp")
+    border.daemon.wait_for_output("to-lamp is down", timeout=10)
+    assert " bpf " in first_filter(border, "to-lamp") and enabled(border, "to-lamp")
+    border.run("tc qdisc delete dev to-lamp ingress")
+    phone.wait_to_ping(SERVER)
 
 
 def test_fragments_and_routers_errors_serve_allowed_flows_and_no_others(net: Network) -> None:

@@ -45,9 +45,9 @@ void KernelForwarding::forget_prefix(const Prefix& prefix) {
 }
 
 void KernelForwarding::take_over() {
+  if (std::exchange(taken_over_, true)) return;
   parts_.restart_file.take_over();
-  taken_over_ = true;
-  parts_.programs.take_over(read_links(parts_.netlink));
+  parts_.filters.take_over(parts_.netlink);
   parts_.routes.take_over();
 }
 

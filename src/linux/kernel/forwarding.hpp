@@ -1,9 +1,9 @@
 #pragma once
 
+#include "linux/kernel/filters.hpp"
 #include "linux/kernel/restart_file.hpp"
 #include "linux/kernel/routes.hpp"
 #include "linux/kernel/shaper.hpp"
-#include "linux/kernel/undo.hpp"
 
 namespace tidemesh::os {
 
@@ -17,7 +17,7 @@ class KernelForwarding : public Forwarding {
     Programs& programs;
     NextHops& next_hops;
     Routes& routes;
-    Undo& undo;
+    Filters& filters;
     RestartFile& restart_file;
   };
 
@@ -36,8 +36,8 @@ class KernelForwarding : public Forwarding {
   void pace(const NextHop& to, uint32_t ns_per_byte) final;
   Traffic traffic(const NextHop& to) final;
 
-  // An interface has gone down or come up, and the kernel may have removed what pointed at it.
-  virtual void repair() {}
+  bool in_charge() const { return taken_over_; }
+  virtual bool uses_nexthop_objects() const { return false; }
 
  protected:
   explicit KernelForwarding(const Parts& parts) : parts_(parts), hosts_(parts.programs.hosts()) {}

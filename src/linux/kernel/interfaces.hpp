@@ -1,21 +1,14 @@
 #pragma once
 
-#include "linux/kernel/kernel.hpp"
-#include "linux/kernel/removals.hpp"
+#include "linux/io/worker.hpp"
+#include "linux/kernel/interface_setup.hpp"
+#include "linux/kernel/notices.hpp"
 
 namespace tidemesh::os {
 
-// Which interface does what. An empty name means none.
-struct Roles {
-  std::vector<std::string> mesh;
-  std::string access;
-  std::string uplink;
-};
-
-// The gateway's routable IPv6 address: ::1 in the /64 of its IPv4 address.
-Ipv6 gateway6(const Pool& pool);
-
-// Follows the interfaces as they come and go, and sets each up for its role.
+// Keeps the kernel as it is wanted, by comparing the two after any notice or refusal, and every few seconds.
+// A thread sets up the interfaces and lists the rest, since each of those waits for the kernel's routing
+// lock.
 class Interfaces {
  public:
   class Listener {
@@ -28,54 +21,57 @@ class Interfaces {
   };
 
   Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& listener);
-  static void remove_hub(Netlink& netlink);
+  static void remove_hub(Netlink& netlink) { netlink.attempt(remove_link(kHubName)); }
 
-  // The listener hears nothing before the first call.
+  // The listener hears nothing before the first call, which waits for the first look.
   Time poll(Time now);
 
   // Gives the hub this address, and keeps phones from its whole /64.
   void set_management(const Ipv6& address);
 
-  const Link* find(const std::string& name) const;
+  const Link* find(const std::string& name) const { return find_link(state_.links, name); }
   // The access interface, once it is guarded, or 0.
-  int access() const { return access_; }
+  int access() const { return state_.access; }
   // The access interface and its bridge ports.
   std::vector<std::string> access_names() const;
 
  private:
-  void on_notices();
-  void on_removal();
-  void reconcile();
-  void restore();
-  void set_up_hub();
-  void list_mesh_links();
-  void set_up_mesh(InterfaceId interface);
-  void guard_access();
-  void set_up_access();
-  void set_up_uplink();
-  void guard_own_addresses();
-  Ipv6 link_local(const Link& link);
-  bool has_address(const Link& link, const Prefix& address) const;
-  void ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length);
+  // What the thread is given, and fills in.
+  struct Look {
+    Notices::Breaks breaks;
+    std::optional<Prefix> management;
+    bool in_charge = false;
+    InterfaceSetup::Outcome outcome;
+    Listing listing;
+    Duration cost{};  // of listing the routes
+  };
+
+  void doubt(bool urgent);
+  Time routes_due() const;
+  Time look_due() const;
+  void start_look(Time now);
+  void on_look(Look& look, const std::string& error);
+  void follow(InterfaceState state, const Notices::Breaks& breaks);
+  void report_drift(bool drifted);
 
   const Roles roles_;
   Kernel& kernel_;
   Listener& listener_;
-  Netlink notices_;
-  Removals removals_;
+  Notices notices_;
+  Netlink netlink_;  // the thread's, as is the next
+  InterfaceSetup setup_;
 
-  std::vector<Link> links_;
-  std::vector<LinkAddress> addresses_;
-  std::set<int> went_down_;  // since the last look
-  std::vector<std::optional<MeshLink>> mesh_;
+  InterfaceState state_;
   std::optional<Prefix> management_;
-  int hub_ = 0;
-  int access_ = 0;
-  std::set<int> ports_;   // of the access bridge, once guarded
-  bool removed_ = false;  // something of ours, by another program
-  Time restored_;
+  uint64_t refusals_ = 0;
+  std::optional<Time> looked_;  // when the last look began
   Time due_;
+  Time routes_listed_;
+  Duration listing_cost_{};
+  bool routes_doubted_ = true;
+  Time quiet_until_;
   std::string last_errors_;
+  Worker worker_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os

@@ -9,22 +9,21 @@ namespace tidemesh::os {
 struct Kernel {
   using MakeForwarding = std::unique_ptr<KernelForwarding>(const KernelForwarding::Parts&);
 
-  Kernel(const Pool& district, const std::string& undo_path, MakeForwarding& make_forwarding,
+  Kernel(const Pool& district, std::string undo_file, MakeForwarding& make_forwarding,
          const std::string& restart_path = {})
       : pool(district),
-        programs(pool, netlink),
-        undo(undo_path, netlink),
+        undo_path(std::move(undo_file)),
+        programs(pool),
         restart_file(restart_path, netlink),
         next_hops(netlink, programs),
         routes(netlink, next_hops, pool),
-        forwarding(make_forwarding({pool, netlink, programs, next_hops, routes, undo, restart_file})) {
-    routes.start();
-  }
+        forwarding(make_forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file})) {}
 
   const Pool pool;
+  const std::string undo_path;
   Netlink netlink;
   Programs programs;
-  Undo undo;
+  Filters filters;
   RestartFile restart_file;
   NextHops next_hops;
   Routes routes;

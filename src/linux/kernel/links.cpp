@@ -69,7 +69,36 @@ std::vector<LinkAddress> read_addresses(Netlink& netlink) {
   return addresses;
 }
 
+std::vector<Neighbour> read_neighbours(Netlink& netlink) {
+  std::vector<Neighbour> ours;
+  const auto add = [&](const ndmsg& header, const Attributes& attributes) {
+    if (attributes.get<uint8_t>(NDA_PROTOCOL) == kProtocol)
+      ours.push_back({header.ndm_ifindex, attributes.get<Ipv6>(NDA_DST), attributes.get<Mac>(NDA_LLADDR)});
+  };
+  netlink.dump<ndmsg>(RTM_GETNEIGH, add, {.ndm_family = AF_INET6});
+  return ours;
+}
+
+const Link* find_link(const std::vector<Link>& links, const std::string& name) {
+  const auto found = std::ranges::find(links, name, &Link::name);
+  return found == links.end() ? nullptr : &*found;
+}
+
+bool has_address(const std::vector<LinkAddress>& addresses, int link, const Prefix& address) {
+  return std::ranges::any_of(
+      addresses, [&](const LinkAddress& each) { return each.link == link && each.address == address; });
+}
+
 Request change_link(int index) { return {RTM_NEWLINK, 0, ifinfomsg{.ifi_index = index}}; }
+
+Request enable_link(int index, bool enabled) {
+  return {RTM_NEWLINK, 0,
+          ifinfomsg{.ifi_index = index, .ifi_flags = enabled ? unsigned{IFF_UP} : 0U, .ifi_change = IFF_UP}};
+}
+
+Request remove_link(const std::string& name) {
+  return Request(RTM_DELLINK, 0, ifinfomsg{}).text(IFLA_IFNAME, name);
+}
 
 Request isolate_port(int index, bool isolated) {
   return Request(RTM_SETLINK, 0, ifinfomsg{.ifi_family = AF_BRIDGE, .ifi_index = index})
@@ -92,18 +121,6 @@ Request add_neighbour(int link, const Ipv6& address, const Mac& mac) {
 
 Request remove_neighbour(int link, const Ipv6& address) {
   return neighbour_request(RTM_DELNEIGH, 0, link, address);
-}
-
-void remove_our_neighbours(Netlink& netlink, const NeighbourTest& kept) {
-  std::vector<std::pair<int, Ipv6>> ours;
-  netlink.dump<ndmsg>(RTM_GETNEIGH, [&](const ndmsg& header, const Attributes& attributes) {
-    if (attributes.get<uint8_t>(NDA_PROTOCOL) != kProtocol) return;
-    ours.emplace_back(header.ndm_ifindex, attributes.get<Ipv6>(NDA_DST));
-  });
-  for (const auto& [link, address] : ours) {
-    if (!kept(link, address)) netlink.queue(remove_neighbour(link, address));
-  }
-  netlink.flush();
 }
 
 }  // namespace tidemesh::os

@@ -28,11 +28,24 @@ struct LinkAddress {
   bool tentative = false;
 };
 
+// One of our permanent entries.
+struct Neighbour {
+  int link = 0;
+  Ipv6 address;
+  Mac mac;
+  bool operator==(const Neighbour&) const = default;
+};
+
 bool is_up(const ifinfomsg& link);
 std::vector<Link> read_links(Netlink& netlink);
 std::vector<LinkAddress> read_addresses(Netlink& netlink);
+std::vector<Neighbour> read_neighbours(Netlink& netlink);
+const Link* find_link(const std::vector<Link>& links, const std::string& name);
+bool has_address(const std::vector<LinkAddress>& addresses, int link, const Prefix& address);
 
 Request change_link(int index);
+Request enable_link(int index, bool enabled);
+Request remove_link(const std::string& name);
 Request isolate_port(int index, bool isolated);
 // A further address for which the interface accepts frames.
 Request add_mac(int index, const Mac& mac);
@@ -44,7 +57,5 @@ Request remove_address(const LinkAddress& address);
 // A permanent entry, so that the kernel never asks for it.
 Request add_neighbour(int link, const Ipv6& address, const Mac& mac);
 Request remove_neighbour(int link, const Ipv6& address);
-using NeighbourTest = std::function<bool(int link, const Ipv6& address)>;
-void remove_our_neighbours(Netlink& netlink, const NeighbourTest& kept);
 
 }  // namespace tidemesh::os

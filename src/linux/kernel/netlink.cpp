@@ -60,11 +60,17 @@ uint32_t Netlink::port() const {
   return own.nl_pid;
 }
 
-void Netlink::queue(Request request) {
+Netlink::Batch Netlink::queue(Request request) {
   const nlmsghdr* message = request.message();
   if (queued_.size() + message->nlmsg_len > kBatchBytes) hand_over();
   const auto* start = reinterpret_cast<const uint8_t*>(message);
   queued_.insert(queued_.end(), start, start + message->nlmsg_len);
+  return gathering_;
+}
+
+Netlink::Progress Netlink::progress() const {
+  const std::lock_guard lock(mutex_);
+  return progress_;
 }
 
 // Each batch takes one of the thread's few places, so changes gather while it is behind.
@@ -76,8 +82,9 @@ void Netlink::flush() {
 
 void Netlink::hand_over() {
   if (queued_.empty()) return;
-  if (!errands_) return write(std::exchange(queued_, {}));
-  errands_->add([this, requests = std::exchange(queued_, {})] { write(requests); });
+  const Batch batch = gathering_++;
+  if (!errands_) return write(std::exchange(queued_, {}), batch);
+  errands_->add([this, batch, requests = std::exchange(queued_, {})] { write(requests, batch); });
   errands_->wait(kPatience);
 }
 
@@ -95,12 +102,19 @@ void Netlink::finish() {
   if (errands_) errands_->finish();
 }
 
-void Netlink::write(const Buffer& requests) {
-  if (send(fd_.get(), requests.data(), requests.size(), 0) < 0) return complain(errno);
-  drain([this](const nlmsghdr& message) {
-    // What was to be removed may have gone with its interface.
-    if (const int error = error_in(message); error != ESRCH && error != ENOENT) complain(error);
+void Netlink::write(const Buffer& requests, Batch batch) {
+  int refusal = send(fd_.get(), requests.data(), requests.size(), 0) < 0 ? errno : 0;
+  const bool whole = drain([&](const nlmsghdr& message) {
+    // What was to be removed may have gone with its interface, and a rule may be there already.
+    if (const int error = error_in(message); error != ESRCH && error != ENOENT && error != EEXIST)
+      refusal = error;
   });
+  if (!whole && refusal == 0) refusal = ENOBUFS;
+  {
+    const std::lock_guard lock(mutex_);
+    progress_ = {batch, refusal != 0 ? batch : progress_.refused};
+  }
+  if (refusal != 0) complain(refusal);
 }
 
 void Netlink::complain(int error) {

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "base/address.hpp"
 #include "linux/io/errands.hpp"
@@ -81,8 +82,16 @@ class Netlink {
   // The sender that the kernel names in its notices of this socket's changes.
   uint32_t port() const;
 
+  // Queued requests go to the kernel in batches, which are numbered from 1.
+  using Batch = uint64_t;
+  struct Progress {
+    Batch done = 0;
+    Batch refused = 0;  // the last of which a request may have failed
+  };
+
   // Queued requests are done in order, by flush() at the latest. A failure is logged and counted.
-  void queue(Request request);
+  Batch queue(Request request);
+  Progress progress() const;
   void flush();
   uint64_t failures() const { return failures_; }
 
@@ -111,8 +120,9 @@ class Netlink {
   }
   // False if the table changed meanwhile, so that entries may have been missed or given twice.
   template <typename Header>
-  bool dump(uint16_t type, const std::function<void(const Header&, const Attributes&)>& each) {
-    const int error = query(Request(type, NLM_F_DUMP, Header{}), each);
+  bool dump(uint16_t type, const std::function<void(const Header&, const Attributes&)>& each,
+            const Header& which = {}) {
+    const int error = query(Request(type, NLM_F_DUMP, which), each);
     if (error != 0 && error != EINTR) fail(error, "cannot ask the kernel");
     return error == 0;
   }
@@ -132,12 +142,15 @@ class Netlink {
 
  private:
   void hand_over();
-  void write(const Buffer& requests);
+  void write(const Buffer& requests, Batch batch);
   void complain(int error);
   int exchange(Request& request, const Handler& each);
 
   Fd fd_;
   Buffer queued_;
+  Batch gathering_ = 1;
+  mutable std::mutex mutex_;  // for the next
+  Progress progress_;
   std::atomic<uint32_t> failures_ = 0;
   Time next_complaint_;
   std::unique_ptr<Errands> errands_;  // last, since its jobs use the rest

@@ -29,6 +29,15 @@ bool NextHops::knows(int link, const Ipv6& address) const {
   return interface && std::ranges::count(entries_, NextHop{*interface, address}, &Entry::hop) != 0;
 }
 
+void NextHops::compare(const std::vector<Neighbour>& listed) {
+  for (const Entry& entry : entries_) {
+    const std::optional<MeshLink>& own = link(entry.hop.interface);
+    if (own && entry.mac &&
+        std::ranges::count(listed, Neighbour{own->index, entry.hop.address, *entry.mac}) == 0)
+      netlink_.queue(add_neighbour(own->index, entry.hop.address, *entry.mac));
+  }
+}
+
 void NextHops::on_heard(const NextHop& from, Time when) {
   const auto found = std::ranges::find(entries_, from, &Entry::hop);
   if (found == entries_.end()) return;

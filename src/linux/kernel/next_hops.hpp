@@ -27,6 +27,9 @@ class NextHops {
 
   bool knows(int link, const Ipv6& address) const;
 
+  // Gives the kernel again each neighbour that it does not list.
+  void compare(const std::vector<Neighbour>& listed);
+
   void on_heard(const NextHop& from, Time when);
   // Makes the neighbour ready to be sent to.
   void prepare(const NextHop& to) { find_or_add(to); }

@@ -3,7 +3,6 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <fcntl.h>
-#include <linux/pkt_sched.h>
 #include <sys/mman.h>
 
 #include <cstdio>
@@ -24,10 +23,6 @@ extern "C" __attribute__((visibility("hidden"))) const uint8_t tidemesh_bpf_star
 namespace tidemesh::os {
 namespace {
 
-// Names our filters, so that a later daemon finds them.
-constexpr uint32_t kHandle = 116;
-constexpr uint32_t kPriority = 116;
-
 constexpr size_t kShownWarnings = 8;  // the last lines, which have the verifier's reason
 
 Fd keep(int fd) { return Fd(check(fcntl(fd, F_DUPFD_CLOEXEC, 0), "cannot keep a BPF descriptor")); }
@@ -38,38 +33,13 @@ std::shared_ptr<void> share(const Fd& array, size_t size) {
   return {memory, [size](void* start) { munmap(start, size); }};
 }
 
-// libbpf wants the padding of its options clear too.
-template <typename Options>
-void reset(Options& options) {
-  std::memset(&options, 0, sizeof options);
-  options.sz = sizeof options;
-}
-
-struct Filter {
-  Filter(int link, bpf_tc_attach_point side) {
-    reset(hook);
-    hook.ifindex = link;
-    hook.attach_point = side;
-    reset(options);
-    options.handle = kHandle;
-    options.priority = kPriority;
-  }
-
-  bpf_tc_hook hook;
-  bpf_tc_opts options;
-};
-
-void add_filter(Netlink& netlink, const Fd& program, int link, bpf_tc_attach_point side, bool replace) {
-  // A clsact queue that is there already will do. bpf_tc_hook_create would also accept an ingress queue,
-  // which has no egress side.
-  const tcmsg queue{.tcm_ifindex = link, .tcm_handle = TC_H_MAJ(TC_H_CLSACT), .tcm_parent = TC_H_CLSACT};
-  netlink.require(Request(RTM_NEWQDISC, NLM_F_CREATE, queue).text(TCA_KIND, "clsact"),
-                  "cannot add a clsact queue (is sch_ingress missing, or an ingress queue in its place?)");
-  Filter filter(link, side);
-  filter.options.prog_fd = program.get();
-  filter.options.flags = replace ? BPF_TC_F_REPLACE : 0;
-  if (bpf_tc_attach(&filter.hook, &filter.options) < 0 && errno != EEXIST)
-    fail(errno, "cannot attach a BPF program");
+Program keep_program(const bpf_object* object, const char* name) {
+  Fd fd = keep(bpf_program__fd(bpf_object__find_program_by_name(object, name)));
+  bpf_prog_info info;
+  std::memset(&info, 0, sizeof info);  // the kernel wants the padding clear too
+  uint32_t size = sizeof info;
+  check(bpf_obj_get_info_by_fd(fd.get(), &info, &size), "cannot name a BPF program");
+  return {name, std::move(fd), info.id};
 }
 
 bpf::PrefixKey key_of(const Prefix& prefix) {
@@ -118,7 +88,7 @@ void load(bpf_object* object) {
 
 }  // namespace
 
-Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
+Programs::Programs(const Pool& pool) {
   libbpf_set_print(nullptr);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(tidemesh_bpf_start, tidemesh_bpf_end - tidemesh_bpf_start, nullptr),
@@ -142,65 +112,20 @@ Programs::Programs(const Pool& pool, Netlink& netlink) : netlink_(netlink) {
   alerts_ = map("alerts");
   tables_ = share(tables_map_, sizeof(bpf::Tables));
   hosts_ = share(hosts_map_, hosts_bytes);
-  const auto program = [&](const char* name) {
-    return keep(bpf_program__fd(bpf_object__find_program_by_name(object.get(), name)));
-  };
+  const auto program = [&](const char* name) { return keep_program(object.get(), name); };
   copy_access_ = program("copy_access");
   copy_delivered_ = program("copy_delivered");
-  access_in_ = program("access_in");
-  port_in_ = program("port_in");
-  mesh_in_ = program("mesh_in");
-  mesh_out_ = program("mesh_out");
-  hub_out_ = program("hub_out");
+  access_in = program("access_in");
+  port_in = program("port_in");
+  mesh_in = program("mesh_in");
+  mesh_out = program("mesh_out");
+  hub_out = program("hub_out");
 
   tables().pool = pool.at(0).value;
   tables().size = pool.size();
   if (pool.ipv6) tables().pool6 = Reader(pool.ipv6->bytes).u64();
   std::ranges::copy(kGatewayMac.bytes, tables().gateway_mac);
   set_networks(networks_behind_border({}, {}));
-}
-
-void Programs::attach(const Fd& program, int link, Side side) {
-  // The daemon needs mesh_in from the start, to learn its neighbours' MAC addresses, and it uses no host
-  // route.
-  add_filter(netlink_, program, link, side == Side::ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS,
-             in_charge_ || &program == &mesh_in_);
-  attached_[{link, side}] = &program;
-}
-
-void Programs::attach_mesh(int link) {
-  attach(mesh_in_, link, Side::ingress);
-  attach(mesh_out_, link, Side::egress);
-}
-
-void Programs::attach_access(int link) { attach(access_in_, link, Side::ingress); }
-
-void Programs::attach_port(int link) { attach(port_in_, link, Side::ingress); }
-
-void Programs::attach_hub(int link) { attach(hub_out_, link, Side::egress); }
-
-bool Programs::attached_to(int link) const {
-  return attached_.contains({link, Side::ingress}) || attached_.contains({link, Side::egress});
-}
-
-void Programs::take_over(const std::vector<Link>& links) {
-  in_charge_ = true;
-  restore(links);
-}
-
-void Programs::restore(const std::vector<Link>& links) {
-  std::erase_if(attached_, [&](const auto& each) {
-    return std::ranges::count(links, each.first.first, &Link::index) == 0;
-  });
-  for (const auto& [place, program] : attached_) attach(*program, place.first, place.second);
-}
-
-void Programs::detach(int link) {
-  libbpf_set_print(nullptr);  // most interfaces have a filter on one side only
-  for (const bpf_tc_attach_point side : {BPF_TC_INGRESS, BPF_TC_EGRESS}) {
-    const Filter filter(link, side);
-    bpf_tc_detach(&filter.hook, &filter.options);
-  }
 }
 
 std::map<std::string_view, uint64_t> Programs::counters() {

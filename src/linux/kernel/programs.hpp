@@ -7,29 +7,25 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "linux/kernel/links.hpp"
+#include "linux/io/system.hpp"
 #include "linux/kernel/networks.hpp"
 
 namespace tidemesh::os {
 
+struct Program {
+  const char* name = nullptr;
+  Fd fd;
+  uint32_t id = 0;  // by which the kernel lists it
+};
+
 // The BPF programs and their tables. Once attached, they outlive the daemon.
 class Programs {
  public:
-  Programs(const Pool& pool, Netlink& netlink);
+  explicit Programs(const Pool& pool);
 
-  // What an earlier daemon attached stays until take_over(), which replaces it with no gap.
-  void take_over(const std::vector<Link>& links);
-  void attach_mesh(int link);
-  void attach_access(int link);
-  void attach_port(int link);  // of an access bridge
-  void attach_hub(int link);
-  bool attached_to(int link) const;
-  // Attaches them again, to those links that still exist.
-  void restore(const std::vector<Link>& links);
-  static void detach(int link);
-  const Fd& access_filter() const { return copy_access_; }
+  const Fd& access_filter() const { return copy_access_.fd; }
   const Fd& alerts() const { return alerts_; }
-  const Fd& delivery_filter() const { return copy_delivered_; }
+  const Fd& delivery_filter() const { return copy_delivered_.fd; }
 
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
   // One entry for each address of the pool.
@@ -38,6 +34,7 @@ class Programs {
   void set_prefix(const Prefix& prefix, std::optional<uint8_t> hop);
   // Names the place in Tables::outlets for frames to that neighbour, or forgets it.
   void set_place(const bpf::HopKey& key, std::optional<uint8_t> place);
+  // Only InterfaceSetup's thread calls this one.
   void set_own_addresses(const std::set<Prefix>& addresses);
   // Only for a change.
   void set_banned(Mac phone, bool banned);
@@ -48,12 +45,14 @@ class Programs {
   // That count, and those of the packets dropped for each reason.
   std::map<std::string_view, uint64_t> counters();
 
+  // For Filters.
+  Program access_in;
+  Program port_in;  // of an access bridge
+  Program mesh_in;
+  Program mesh_out;
+  Program hub_out;
+
  private:
-  enum class Side : uint8_t { ingress, egress };
-
-  void attach(const Fd& program, int link, Side side);
-
-  Netlink& netlink_;
   // The lab finds the tables' size through their descriptors, so those of the two arrays stay open too.
   Fd tables_map_;
   Fd hosts_map_;
@@ -65,15 +64,8 @@ class Programs {
   Fd alerts_;
   std::shared_ptr<void> tables_;
   std::shared_ptr<void> hosts_;
-  Fd copy_access_;
-  Fd copy_delivered_;
-  Fd access_in_;
-  Fd port_in_;
-  Fd mesh_in_;
-  Fd mesh_out_;
-  Fd hub_out_;
-  std::map<std::pair<int, Side>, const Fd*> attached_;
-  bool in_charge_ = false;
+  Program copy_access_;
+  Program copy_delivered_;
   std::set<Prefix> own_;
   Networks known_networks_;
 };

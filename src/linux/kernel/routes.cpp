@@ -1,159 +1,118 @@
 #include "linux/kernel/routes.hpp"
 
-#include <linux/fib_rules.h>
-#include <linux/nexthop.h>
-
 namespace tidemesh::os {
 namespace {
 
-constexpr uint8_t kPhonesTable = kProtocol;
-constexpr uint32_t kRulePriority = 11600;
+constexpr size_t kComparedAtOnce = 512;
 
 Prefix everything_like(const Prefix& prefix) { return {.v4 = prefix.v4}; }
 
-RouteKey uplink_key(const Prefix& pool) { return {everything_like(pool), RouteKey::uplink, kPhonesTable}; }
-
-Request route_request(const RouteKey& key, uint8_t type) {
-  const bool adding = type != RTN_UNSPEC;
-  const rtmsg header{.rtm_family = family_of(key.prefix),
-                     .rtm_dst_len = key.prefix.length,
-                     .rtm_table = key.table,
-                     .rtm_protocol = kProtocol,
-                     .rtm_scope = static_cast<uint8_t>(adding ? RT_SCOPE_UNIVERSE : RT_SCOPE_NOWHERE),
-                     .rtm_type = type};
-  return Request(adding ? RTM_NEWROUTE : RTM_DELROUTE, adding ? kReplace : 0, header)
-      .bytes(RTA_DST, address_of(key.prefix))
-      .number(RTA_PRIORITY, key.metric);
-}
-
-Request removal(const RouteKey& key) { return route_request(key, RTN_UNSPEC); }
-
-Request route_via(const RouteKey& key, int link, const Ipv6& gateway) {
-  Request request = route_request(key, RTN_UNICAST).number(RTA_OIF, link);
-  if (!key.prefix.v4) return request.bytes(RTA_GATEWAY, gateway.bytes);
-  struct Via {
-    sa_family_t family;
-    Ipv6 address;
-  };
-  return request.number(RTA_VIA, Via{AF_INET6, gateway});
-}
-
-Request rule_request(uint16_t type, uint16_t flags, const Prefix& from) {
-  const fib_rule_hdr header{
-      .family = family_of(from), .src_len = from.length, .table = kPhonesTable, .action = FR_ACT_TO_TBL};
-  return Request(type, flags, header)
-      .bytes(FRA_SRC, address_of(from))
-      .number(FRA_PRIORITY, kRulePriority)
-      .number(FRA_PROTOCOL, kProtocol);
-}
-
-void remove_all_but(Netlink& netlink, const std::set<RouteKey>& kept_routes,
-                    const std::vector<Prefix>& kept_rules, const NeighbourTest& kept_neighbours) {
-  std::vector<RouteKey> routes;
-  netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& header, const Attributes& attributes) {
-    if (header.rtm_protocol != kProtocol) return;
-    const RouteKey key{attributes.prefix(RTA_DST, header.rtm_family, header.rtm_dst_len),
-                       attributes.get<RouteKey::Metric>(RTA_PRIORITY), header.rtm_table};
-    if (!kept_routes.contains(key)) routes.push_back(key);
-  });
-  for (const RouteKey& key : routes) netlink.queue(removal(key));
-
-  std::vector<Request> others;
-  netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
-    if (attributes.get<uint8_t>(FRA_PROTOCOL) != kProtocol) return;
-    const Prefix from = attributes.prefix(FRA_SRC, header.family, header.src_len);
-    if (std::ranges::count(kept_rules, from) == 0) others.push_back(rule_request(RTM_DELRULE, 0, from));
-  });
-  netlink.dump<nhmsg>(RTM_GETNEXTHOP, [&](const nhmsg& header, const Attributes& attributes) {
-    if (header.nh_protocol != kProtocol) return;
-    others.push_back(Request(RTM_DELNEXTHOP, 0, nhmsg{}).number(NHA_ID, attributes.get<uint32_t>(NHA_ID)));
-  });
-  for (const Request& request : others) netlink.queue(request);
-  remove_our_neighbours(netlink, kept_neighbours);
-}
-
 }  // namespace
+
+void Listing::read(Netlink& netlink) {
+  rules = read_rules(netlink);
+  objects = read_nexthop_objects(netlink);
+  neighbours = read_neighbours(netlink);
+}
 
 Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
     : netlink_(netlink), next_hops_(next_hops), pools_{pool.ipv4} {
   if (pool.ipv6) pools_.push_back(*pool.ipv6);
+  const auto add = [&](const RouteKey& key, uint8_t type) {
+    netlink_.require(set_route(key, {type}), "cannot add a route for " + to_string(key.prefix));
+    set_at_once(key, type);
+  };
+  for (const Prefix& each : pools_) {
+    add({each, RouteKey::last}, RTN_BLACKHOLE);  // in case the hub is missing
+    add({each, RouteKey::first, kPhonesTable}, RTN_THROW);
+    add({everything_like(each), RouteKey::last, kPhonesTable}, RTN_UNREACHABLE);
+    const int error = netlink_.attempt(add_rule(each));
+    if (error != 0 && error != EEXIST) fail(error, "cannot add a routing rule");
+  }
 }
 
 void Routes::take_over() {
   in_charge_ = true;
-  restore();
-  std::set<RouteKey> kept = close_pool();
-  for (const auto& [key, via] : to_neighbours_) kept.insert(key);
-  for (const Prefix& pool : pools_) {
-    kept.insert({pool, RouteKey::first});
-    if (uplink_) kept.insert(uplink_key(pool));
+  for (auto& [id, wanted] : objects_) write(wanted, set_nexthop_object(id, way_of(wanted.target)));
+  for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(wanted.target)));
+  netlink_.finish();
+  Listing listing{.after = netlink_.progress().done, .routes = read_routes(netlink_)};
+  listing.read(netlink_);
+  for (const auto& [link, address, mac] : listing.neighbours) {
+    const bool multicast = !address.link_local() && next_hops_.interface_at(link);
+    if (link != hub_ && !multicast && !next_hops_.knows(link, address))
+      netlink_.queue(remove_neighbour(link, address));
   }
-  remove_all_but(netlink_, kept, pools_, [this](int link, const Ipv6& address) {
-    return link == hub_ || next_hops_.knows(link, address) ||
-           (!address.link_local() && next_hops_.interface_at(link));
-  });
-}
-
-void Routes::change(const Request& request) {
-  if (in_charge_) netlink_.queue(request);
-}
-
-void Routes::restore() {
-  close_pool();
-  set_hub(hub_);
-  for (const auto& [key, via] : to_neighbours_) to_neighbour(key, via);
-  set_uplink(uplink_);
-}
-
-// Gives the routes that it adds.
-std::set<RouteKey> Routes::close_pool() {
-  std::set<RouteKey> kept;
-  const auto add = [&](const RouteKey& key, uint8_t type) {
-    netlink_.require(route_request(key, type), "cannot add a route for " + to_string(key.prefix));
-    kept.insert(key);
-  };
-  for (const Prefix& pool : pools_) {
-    add({pool, RouteKey::last}, RTN_BLACKHOLE);  // in case the hub is missing
-    add({pool, RouteKey::first, kPhonesTable}, RTN_THROW);
-    add({everything_like(pool), RouteKey::last, kPhonesTable}, RTN_UNREACHABLE);
-    const int error = netlink_.attempt(rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, pool));
-    if (error != 0 && error != EEXIST) fail(error, "cannot add a routing rule");
-  }
-  return kept;
+  compare(std::move(listing));
+  while (comparing()) compare_more();
+  netlink_.flush();
 }
 
 void Routes::remove_all(Netlink& netlink) {
-  remove_all_but(netlink, {}, {}, [](int, const Ipv6&) { return false; });
+  for (const ListedRoute& route : read_routes(netlink)) netlink.queue(set_route(route.key, {}));
+  for (const Prefix& from : read_rules(netlink)) netlink.queue(remove_rule(from));
+  for (const auto& [id, way] : read_nexthop_objects(netlink)) netlink.queue(set_nexthop_object(id, {}));
+  for (const Neighbour& each : read_neighbours(netlink))
+    netlink.queue(remove_neighbour(each.link, each.address));
+  netlink.flush();
 }
 
 void Routes::set_hub(int index) {
-  hub_ = index;
-  netlink_.require(add_neighbour(hub_, kHubNeighbour, kGatewayMac), "cannot add the hub's neighbour");
-  for (const Prefix& pool : pools_) {
-    netlink_.require(route_via({pool, RouteKey::first}, hub_, kHubNeighbour), "cannot route the pool");
-  }
+  if (std::exchange(hub_, index) == index || index == 0) return;
+  netlink_.queue(add_neighbour(hub_, kHubNeighbour, kGatewayMac));
+  for (const Prefix& pool : pools_) set_at_once({pool, RouteKey::first}, Hub{});
 }
 
 bool Routes::in_pool(const Prefix& prefix) const {
   return std::ranges::any_of(pools_, [&](const Prefix& pool) { return pool.contains(prefix); });
 }
 
-void Routes::to_hub(const RouteKey& key) { change(route_via(key, hub_, kHubNeighbour)); }
-
-void Routes::to_nexthop_object(const RouteKey& key, uint32_t id) {
-  change(route_request(key, RTN_UNICAST).number(RTA_NH_ID, id));
+Routes::Target Routes::through(const std::optional<NextHop>& via) {
+  if (!via) return RTN_BLACKHOLE;
+  next_hops_.route_through(via);
+  return *via;
 }
 
-void Routes::to_neighbour(const RouteKey& key, const std::optional<NextHop>& via) {
-  to_neighbours_[key] = via;
-  if (!via || !next_hops_.link(via->interface)) return change(route_request(key, RTN_BLACKHOLE));
-  next_hops_.route_through(via);
-  change(route_via(key, next_hops_.link(via->interface)->index, via->address));
+Way Routes::way_of(const Target& target) const {
+  if (const int* type = std::get_if<int>(&target)) return {static_cast<uint8_t>(*type)};
+  if (const auto* id = std::get_if<ObjectId>(&target))
+    return {.type = RTN_UNICAST, .object = static_cast<uint32_t>(*id)};
+  if (const auto* via = std::get_if<NextHop>(&target)) {
+    const std::optional<MeshLink>& link = next_hops_.link(via->interface);
+    return link ? Way{RTN_UNICAST, link->index, via->address} : Way{RTN_BLACKHOLE};
+  }
+  return hub_ != 0 ? Way{RTN_UNICAST, hub_, kHubNeighbour} : Way{RTN_BLACKHOLE};
+}
+
+void Routes::write(Wanted& wanted, const Request& request) {
+  wanted.written = netlink_.queue(request);
+  wanted.seen = false;
+}
+
+void Routes::set(const RouteKey& key, const Target& target) {
+  Wanted& wanted = routes_[key];
+  if (std::exchange(wanted.target, target) != target && in_charge_)
+    write(wanted, set_route(key, way_of(target)));
+}
+
+// For a route that every daemon has alike.
+void Routes::set_at_once(const RouteKey& key, const Target& target) {
+  write(routes_[key] = {target}, set_route(key, way_of(target)));
 }
 
 void Routes::remove(const RouteKey& key) {
-  to_neighbours_.erase(key);
-  change(removal(key));
+  if (!in_charge_) routes_.erase(key);
+  if (routes_.contains(key)) set(key, RTN_UNSPEC);
+}
+
+void Routes::to_nexthop_object(const RouteKey& key, uint32_t id) {
+  if (!objects_.contains(id)) set_object(id, std::nullopt);
+  set(key, ObjectId{id});
+}
+
+void Routes::set_object(uint32_t id, const std::optional<NextHop>& via) {
+  Wanted& wanted = objects_[id] = {through(via)};
+  if (in_charge_) write(wanted, set_nexthop_object(id, way_of(wanted.target)));
 }
 
 void Routes::route_outside(const Prefix& prefix, const std::optional<NextHop>& via) {
@@ -180,8 +139,84 @@ void Routes::set_uplink(bool working) {
   uplink_ = working;
   for (const auto& [everything, via] : defaults_) install_default(everything);
   for (const Prefix& pool : pools_) {
-    const RouteKey key = uplink_key(pool);
-    change(working ? route_request(key, RTN_THROW) : removal(key));
+    const RouteKey key{everything_like(pool), RouteKey::uplink, kPhonesTable};
+    working ? set(key, RTN_THROW) : remove(key);
+  }
+}
+
+// A refusal does not say which change it was, so it puts all those in doubt that no listing has shown.
+bool Routes::lags(const Prefix& prefix) {
+  netlink_.flush();
+  const auto [done, refused] = netlink_.progress();
+  for (auto each = routes_.lower_bound({prefix, {}, 0});
+       each != routes_.end() && each->first.prefix == prefix; ++each) {
+    const Wanted& wanted = each->second;
+    if (!wanted.seen && (wanted.written > done || wanted.written <= refused)) return true;
+  }
+  return false;
+}
+
+// A listing says nothing of what has been written since it began.
+bool Routes::differs(Wanted& wanted, const Way& found, Netlink::Batch listed_after) {
+  if (wanted.written == 0 || wanted.written > listed_after) return false;
+  const Way way = way_of(wanted.target);
+  // What goes with a link that is down is no news.
+  const bool follows_link = std::holds_alternative<NextHop>(wanted.target) &&
+                            (way.type == RTN_BLACKHOLE || found.type == RTN_BLACKHOLE);
+  drifted_ |= wanted.seen && way != found && !follows_link;
+  wanted.seen = way == found;
+  return !wanted.seen;
+}
+
+void Routes::compare(Listing listing) {
+  compare_rules(listing.rules);
+  compare_objects(listing);
+  if (hub_ != 0 && std::ranges::count(listing.neighbours, Neighbour{hub_, kHubNeighbour, kGatewayMac}) == 0)
+    netlink_.queue(add_neighbour(hub_, kHubNeighbour, kGatewayMac));
+  next_hops_.compare(listing.neighbours);
+  if (listing.routes) listed_ = Comparison{std::move(*listing.routes), listing.after};
+}
+
+void Routes::compare_rules(const std::vector<Prefix>& rules) {
+  for (const Prefix& pool : pools_) {
+    if (std::ranges::count(rules, pool) != 0) continue;
+    netlink_.queue(add_rule(pool));
+    drifted_ = true;
+  }
+  for (const Prefix& from : rules) {
+    if (in_charge_ && std::ranges::count(pools_, from) == 0) netlink_.queue(remove_rule(from));
+  }
+}
+
+void Routes::compare_objects(const Listing& listing) {
+  for (auto& [id, wanted] : objects_) {
+    const auto found = listing.objects.find(id);
+    if (differs(wanted, found != listing.objects.end() ? found->second : Way{}, listing.after))
+      write(wanted, set_nexthop_object(id, way_of(wanted.target)));
+  }
+  for (const auto& [id, way] : listing.objects) {
+    if (in_charge_ && !objects_.contains(id)) netlink_.queue(set_nexthop_object(id, {}));
+  }
+}
+
+// Walks both tables in the order of their keys.
+void Routes::compare_more() {
+  auto& [routes, after, done] = listed_.value();
+  auto listed = done ? std::ranges::upper_bound(routes, *done, {}, &ListedRoute::key) : routes.begin();
+  auto ours = done ? routes_.upper_bound(*done) : routes_.begin();
+  for (size_t count = 0; count < kComparedAtOnce; ++count) {
+    const bool more_listed = listed != routes.end();
+    if (ours == routes_.end() && !more_listed) return listed_.reset();
+    if (ours == routes_.end() || (more_listed && listed->key < ours->first)) {
+      done = listed++->key;
+      if (in_charge_) netlink_.queue(set_route(*done, {}));
+      continue;
+    }
+    auto& [key, wanted] = *ours;
+    done = key;
+    if (differs(wanted, more_listed && listed->key == key ? listed++->way : Way{}, after))
+      write(wanted, set_route(key, way_of(wanted.target)));
+    ours = wanted.seen && wanted.target == Target(RTN_UNSPEC) ? routes_.erase(ours) : std::next(ours);
   }
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <map>
-#include <set>
+#include <variant>
 
 #include "core/settings.hpp"
 #include "linux/kernel/next_hops.hpp"
+#include "linux/kernel/routing_tables.hpp"
 
 namespace tidemesh::os {
 
@@ -12,46 +12,38 @@ namespace tidemesh::os {
 inline constexpr const char* kHubName = "tidemesh0";
 inline constexpr Ipv6 kHubNeighbour{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2}};
 
-// Names one of our kernel routes.
-struct RouteKey {
-  // Of routes to one prefix, the first of these wins.
-  enum Metric : uint32_t {
-    first = 512,
-    host = bpf::kHostMetric,
-    babel = bpf::kBabelMetric,
-    uplink = 3072,
-    last = 4096,
-    fallback = bpf::kFallbackMetric,
-  };
+// What the kernel had of ours. Any thread may read it, with a socket of its own.
+struct Listing {
+  void read(Netlink& netlink);
 
-  Prefix prefix;
-  Metric metric = babel;
-  uint8_t table = RT_TABLE_MAIN;
-  auto operator<=>(const RouteKey&) const = default;
+  Netlink::Batch after = 0;  // what had been done before the reading began
+  std::vector<Prefix> rules;
+  std::map<uint32_t, Way> objects;
+  std::vector<Neighbour> neighbours;
+  std::optional<std::vector<ListedRoute>> routes;  // which may be many, and are read apart
 };
 
-// Our routes in the kernel. Packets from the pool look in a table of their own, so that they follow Babel
-// and never a default route that the operator keeps for the router itself.
+// The routes, rules and nexthop objects that the kernel should have. Packets from the pool look in a table of
+// their own, so that they follow Babel and never a default route that the operator keeps for the router
+// itself.
 class Routes {
  public:
-  Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool);
-
   // Closes the pool. An earlier daemon's other routes stay as they are until take_over(), which puts this
   // one's in their place.
-  void start() { close_pool(); }
+  Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool);
   void take_over();
-  // Installs its rules and routes again, but for those of to_hub and to_nexthop_object.
-  void restore();
   static void remove_all(Netlink& netlink);
   void set_hub(int index);
 
   // Whether it is the pool or a part of it.
   bool in_pool(const Prefix& prefix) const;
 
-  void to_hub(const RouteKey& key);
+  void to_hub(const RouteKey& key) { set(key, Hub{}); }
+  // One that was never set drops.
   void to_nexthop_object(const RouteKey& key, uint32_t id);
-  // No next hop drops, silently.
-  void to_neighbour(const RouteKey& key, const std::optional<NextHop>& via);
+  // For these two, no next hop drops, silently.
+  void to_neighbour(const RouteKey& key, const std::optional<NextHop>& via) { set(key, through(via)); }
+  void set_object(uint32_t id, const std::optional<NextHop>& via);
   void remove(const RouteKey& key);
 
   // Babel's routes outside the pool.
@@ -59,10 +51,42 @@ class Routes {
   void forget_outside(const Prefix& prefix);
   // While the uplink has a default route, phones take that unless Babel has installed one.
   void set_uplink(bool working);
+  // Phones' packets for the prefix follow the main table from now on.
+  void throw_to_main(const Prefix& prefix) { set({prefix, RouteKey::first, kPhonesTable}, RTN_THROW); }
+
+  // Whether the kernel may not yet have made the last change to the prefix's routes, or has refused it.
+  bool lags(const Prefix& prefix);
+
+  // Puts right whatever differs. The listing's routes are left for compare_more(), which does as many as take
+  // about a millisecond, and no other routes may be given while comparing().
+  void compare(Listing listing);
+  bool comparing() const { return listed_.has_value(); }
+  void compare_more();
+  // Whether, since the last call, something that the kernel had was found changed or gone.
+  bool take_drift() { return std::exchange(drifted_, false); }
 
  private:
-  std::set<RouteKey> close_pool();
-  void change(const Request& request);
+  struct Hub {
+    bool operator==(const Hub&) const = default;
+  };
+  enum class ObjectId : uint32_t {};
+  // The first is a type of route that needs no next hop, or RTN_UNSPEC for a route that is being removed.
+  using Target = std::variant<int, Hub, NextHop, ObjectId>;
+
+  struct Wanted {
+    Target target = RTN_UNSPEC;
+    bool seen = false;           // in the kernel, since it was written
+    Netlink::Batch written = 0;  // 0 while it waits for take_over()
+  };
+
+  Target through(const std::optional<NextHop>& via);
+  Way way_of(const Target& target) const;
+  void set(const RouteKey& key, const Target& target);
+  void set_at_once(const RouteKey& key, const Target& target);
+  void write(Wanted& wanted, const Request& request);
+  bool differs(Wanted& wanted, const Way& found, Netlink::Batch listed_after);
+  void compare_rules(const std::vector<Prefix>& rules);
+  void compare_objects(const Listing& listing);
   void install_default(const Prefix& everything);
 
   Netlink& netlink_;
@@ -71,8 +95,19 @@ class Routes {
   int hub_ = 0;
   bool in_charge_ = false;
   bool uplink_ = false;
+  bool drifted_ = false;
   std::map<Prefix, std::optional<NextHop>> defaults_;
-  std::map<RouteKey, std::optional<NextHop>> to_neighbours_;
+  // The core's routes bound these. A removed route stays until a listing lacks it.
+  std::map<RouteKey, Wanted> routes_;
+  std::map<uint32_t, Wanted> objects_;
+
+  // The routes that are being compared.
+  struct Comparison {
+    std::vector<ListedRoute> routes;
+    Netlink::Batch after = 0;
+    std::optional<RouteKey> done;  // the last key
+  };
+  std::optional<Comparison> listed_;
 };
 
 }  // namespace tidemesh::os

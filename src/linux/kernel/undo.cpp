@@ -2,12 +2,17 @@
 
 #include <fcntl.h>
 
+#include <cstdio>
+
 #include "linux/io/text.hpp"
-#include "linux/kernel/programs.hpp"
+#include "linux/kernel/filters.hpp"
 #include "linux/kernel/shaper.hpp"
 
 namespace tidemesh::os {
 namespace {
+
+// Release 0.3.0 lets its file grow with each new address of a tunnel.
+constexpr size_t kLongestFile = 64 << 20;
 
 std::string sysctl_path(const std::string& name) { return "/proc/sys/net/" + name; }
 
@@ -21,8 +26,7 @@ void write_sysctl(const std::string& name, const std::string& value) {
 std::string read_sysctl(const std::string& name) { return std::string(trim(read_text(sysctl_path(name)))); }
 
 Undo::Undo(std::string path, Netlink& netlink) : path_(std::move(path)), netlink_(netlink) {
-  if (access(path_.c_str(), F_OK) != 0) return;
-  const std::string text = read_text(path_);
+  const std::string text = read_text_if_there(path_, kLongestFile);
   for (const std::string_view line : split(text, '\n')) {
     const std::vector<std::string_view> words = split(line, ' ');
     if (words.size() == 3)
@@ -30,85 +34,116 @@ Undo::Undo(std::string path, Netlink& netlink) : path_(std::move(path)), netlink
   }
 }
 
-void Undo::note(const Entry& entry) {
-  const bool known = std::ranges::any_of(entries_, [&](const Entry& old) {
+// The file is not synced: a power cut undoes the changes too.
+void Undo::save() const {
+  std::string text;
+  for (const Entry& entry : entries_)
+    text += fmt::format("{} {} {}\n", entry.kind, entry.subject, entry.value);
+  try {
+    const std::string doing = "cannot write " + path_;
+    const std::string fresh = path_ + ".new";
+    write_all(Fd(check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), doing)),
+              bytes_of(text), doing);
+    check(std::rename(fresh.c_str(), path_.c_str()), doing);
+  } catch (const std::system_error& error) {
+    log("{}; --clean may miss something", error.what());
+  }
+}
+
+// Notes the old value before the change is made. Gives `differs`.
+bool Undo::want(Entry entry, bool differs) {
+  const auto known = std::ranges::find_if(entries_, [&](const Entry& old) {
     return old.kind == entry.kind && old.subject == entry.subject &&
            (entry.kind != "address" || old.value == entry.value);
   });
-  if (known) return;
-  entries_.push_back(entry);
-  try {
-    const std::string doing = "cannot write " + path_;
-    const Fd file(check(open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), doing));
-    write_all(file, bytes_of(fmt::format("{} {} {}\n", entry.kind, entry.subject, entry.value)), doing);
-  } catch (const std::system_error& error) {
-    log("{}; --clean will miss {}", error.what(), entry.subject);
+  if (known != entries_.end()) {
+    known->wanted = true;
+  } else if (differs) {
+    entries_.emplace_back(std::move(entry)).wanted = true;
+    save();
   }
+  return differs;
 }
 
-void Undo::set_sysctl(const std::string& name, const std::string& value) {
+bool Undo::set_sysctl(const std::string& name, const std::string& value) {
   const std::string old = read_sysctl(name);
-  if (old == value) return;
-  note({"sysctl", name, old});
+  if (!want({"sysctl", name, old}, old != value)) return false;
   write_sysctl(name, value);
+  return true;
 }
 
 void Undo::set_mac(const Link& link, const Mac& mac) {
-  if (link.mac == mac) return;
-  note({"mac", link.name, to_string(link.mac.value())});
-  netlink_.require(change_link(link.index).bytes(IFLA_ADDRESS, mac.bytes), "cannot set the MAC address");
+  if (want({"mac", link.name, to_string(link.mac.value())}, link.mac != mac))
+    netlink_.require(change_link(link.index).bytes(IFLA_ADDRESS, mac.bytes), "cannot set the MAC address");
 }
 
 void Undo::add_mac(const Link& link, const Mac& mac) {
-  if (link.mac == mac) return;
-  note({"second_mac", link.name, to_string(mac)});
-  netlink_.require(os::add_mac(link.index, mac), "cannot add the MAC address " + to_string(mac));
+  if (want({"second_mac", link.name, to_string(mac)}, link.mac != mac))
+    netlink_.require(os::add_mac(link.index, mac), "cannot add the MAC address " + to_string(mac));
 }
 
 void Undo::isolate(const Link& port) {
-  if (port.isolated) return;
-  note({"isolated", port.name, "0"});
-  netlink_.require(isolate_port(port.index, true), "cannot isolate the port " + port.name);
+  if (want({"isolated", port.name, "0"}, !port.isolated))
+    netlink_.require(isolate_port(port.index, true), "cannot isolate the port " + port.name);
+}
+
+void Undo::keep_down(const Link& link) {
+  if (want({"down", link.name, "0"}, link.enabled))
+    netlink_.require(enable_link(link.index, false), "cannot take " + link.name + " down");
 }
 
 void Undo::add_address(const Link& link, const LinkAddress& address) {
-  note({"address", link.name, to_string(address.address)});
+  want({"address", link.name, to_string(address.address)}, true);
   netlink_.require(os::add_address(address), "cannot add the address " + to_string(address.address));
 }
 
-void Undo::note_programs(const Link& link) { note({"programs", link.name, "0"}); }
+void Undo::keep_address(const Link& link, const Prefix& address) {
+  want({"address", link.name, to_string(address)}, false);
+}
 
-void Undo::restore(const Entry& entry, const Link& link) {
+void Undo::note_programs(const Link& link) { want({"programs", link.name, "0"}, true); }
+
+void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkAddress>& addresses) {
+  if (entry.kind == "sysctl" && access(sysctl_path(entry.subject).c_str(), F_OK) == 0)
+    write_sysctl(entry.subject, entry.value);
+  if (link == nullptr) return;
   if (entry.kind == "programs") {
-    Programs::detach(link.index);
-    Shaper::remove(netlink_, link.index);
+    Filters::detach(netlink_, link->index);
+    Shaper::remove(netlink_, link->index);
   }
-  if (entry.kind == "isolated") netlink_.queue(isolate_port(link.index, false));
-  if (const auto mac = parse_mac(entry.value); mac && entry.kind == "mac") {
-    netlink_.queue(change_link(link.index).bytes(IFLA_ADDRESS, mac->bytes));
-  }
-  if (const auto mac = parse_mac(entry.value); mac && entry.kind == "second_mac") {
-    netlink_.queue(remove_mac(link.index, *mac));
-  }
+  if (entry.kind == "down") netlink_.attempt(enable_link(link->index, true));
+  if (entry.kind == "isolated") netlink_.attempt(isolate_port(link->index, false));
+  if (const auto mac = parse_mac(entry.value); mac && entry.kind == "mac")
+    netlink_.attempt(change_link(link->index).bytes(IFLA_ADDRESS, mac->bytes));
+  if (const auto mac = parse_mac(entry.value); mac && entry.kind == "second_mac")
+    netlink_.attempt(remove_mac(link->index, *mac));
   if (entry.kind != "address") return;
-  for (const LinkAddress& address : read_addresses(netlink_)) {
-    if (address.link == link.index && address.address == parse_prefix(entry.value)) {
-      netlink_.queue(remove_address(address));
-    }
+  for (const LinkAddress& address : addresses) {
+    if (address.link == link->index && address.address == parse_prefix(entry.value))
+      netlink_.attempt(remove_address(address));
   }
 }
 
-void Undo::restore() {
-  const std::vector<Link> links = read_links(netlink_);
-  for (; !entries_.empty(); entries_.pop_back()) {
-    const Entry& entry = entries_.back();
-    if (entry.kind == "sysctl") {
-      if (access(sysctl_path(entry.subject).c_str(), F_OK) == 0) write_sysctl(entry.subject, entry.value);
-    } else if (const auto link = std::ranges::find(links, entry.subject, &Link::name); link != links.end()) {
-      restore(entry, *link);
+void Undo::sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses, bool all) {
+  std::vector<Entry> kept;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    const Link* link = find_link(links, entry->subject);
+    const bool gone = entry->kind == "address" &&
+                      (link == nullptr ||
+                       !has_address(addresses, link->index, parse_prefix(entry->value).value_or(Prefix{})));
+    if (std::exchange(entry->wanted, false) || !(all || gone || entry->kind == "down")) {
+      kept.push_back(*entry);
+    } else {
+      restore(*entry, link, addresses);
     }
-    netlink_.flush();
   }
+  if (kept.size() == entries_.size()) return;
+  entries_.assign(kept.rbegin(), kept.rend());
+  save();
+}
+
+void Undo::restore() {
+  sweep(read_links(netlink_), read_addresses(netlink_), true);
   unlink(path_.c_str());
 }
 

@@ -12,15 +12,21 @@ class Undo {
  public:
   Undo(std::string path, Netlink& netlink);
 
-  // `name` is a path under /proc/sys/net.
-  void set_sysctl(const std::string& name, const std::string& value);
+  // Each of these says that the setting is still wanted, and changes it only if it differs.
+  // `name` is a path under /proc/sys/net. True if it differed.
+  bool set_sysctl(const std::string& name, const std::string& value);
   void set_mac(const Link& link, const Mac& mac);
   void add_mac(const Link& link, const Mac& mac);
   void isolate(const Link& port);
+  void keep_down(const Link& link);
   void add_address(const Link& link, const LinkAddress& address);
+  void keep_address(const Link& link, const Prefix& address);  // which the link has
   void note_programs(const Link& link);
 
-  // Puts everything back, newest first, and removes the file.
+  // Puts back what has not been asked for since the last call, which bounds the list. Unless `all`, it only
+  // brings interfaces up, and forgets addresses that have gone.
+  void sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses, bool all);
+  // With nothing asked for, puts everything back, newest first, and removes the file.
   void restore();
 
  private:
@@ -28,10 +34,12 @@ class Undo {
     std::string kind;
     std::string subject;
     std::string value;
+    bool wanted = false;
   };
 
-  void note(const Entry& entry);
-  void restore(const Entry& entry, const Link& link);
+  bool want(Entry entry, bool differs);
+  void restore(const Entry& entry, const Link* link, const std::vector<LinkAddress>& addresses);
+  void save() const;
 
   std::string path_;
   Netlink& netlink_;

@@ -102,6 +102,10 @@ class Network:
             node.run(f"ip link set dev {interface} up")
         return Link(a, a_interface, b, b_interface)
 
+    def move(self, interface: str, source: Node, target: Node) -> None:
+        with source.inside():
+            subprocess.run(["ip", "link", "set", interface, "netns", str(target.pid)], check=True)
+
     def _plug(self, node: Node, interface: str, bridge: str, port: str) -> Link:
         link = self.wire(node, interface, self.air, port)
         self.air.run(f"ip link set dev {port} master {bridge}")

@@ -1,9 +1,11 @@
 """A node that runs tidemeshd."""
 
 import contextlib
+import fcntl
 import json
 import os
 import signal
+import struct
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -77,6 +79,20 @@ class Router(Node):
             yield
         finally:
             self.daemon.send(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def tun(self, name: str) -> Iterator[int]:
+        """A mesh interface with no link-layer header or address, like WireGuard's. Gives its far end."""
+        set_interface, tun_with_bare_packets = 0x400454CA, 0x1001
+        with self.inside():
+            end = os.open("/dev/net/tun", os.O_RDWR)
+        try:
+            fcntl.ioctl(end, set_interface, struct.pack("16sH22x", name.encode(), tun_with_bare_packets))
+            self.run(f"ip link set {name} addrgenmode none")
+            self.mesh.append(name)
+            yield end
+        finally:
+            os.close(end)
 
     def ctl(self, *words: str) -> Any:
         """The answer of `tidemeshctl --json`. The default socket serves, since /run is the node's own."""

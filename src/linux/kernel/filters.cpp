@@ -1,0 +1,120 @@
+#include "linux/kernel/filters.hpp"
+
+#include <arpa/inet.h>
+#include <linux/if_ether.h>
+#include <linux/pkt_cls.h>
+#include <linux/pkt_sched.h>
+
+namespace tidemesh::os {
+namespace {
+
+using Side = Filters::Side;
+
+// Names our filters, so that a later daemon finds them.
+constexpr uint32_t kHandle = 116;
+constexpr uint32_t kUsualPriority = 116;
+
+struct Filter {
+  uint32_t priority;
+  uint32_t program;  // its id, or 0 if the filter is not ours
+};
+
+// An ingress queue answers for both sides with its one list of filters.
+tcmsg place_of(int link, Side side) {
+  return {.tcm_ifindex = link,
+          .tcm_parent = TC_H_MAKE(TC_H_CLSACT, side == Side::ingress ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS)};
+}
+
+Request filter_request(uint16_t type, uint16_t flags, tcmsg place, uint32_t priority) {
+  place.tcm_handle = kHandle;
+  place.tcm_info = TC_H_MAKE(priority << 16, htons(ETH_P_ALL));
+  return Request(type, flags, place).text(TCA_KIND, "bpf");
+}
+
+// In the order in which they run.
+std::vector<Filter> read_filters(Netlink& netlink, const tcmsg& place) {
+  std::vector<Filter> filters;
+  const auto add = [&](const tcmsg& filter, const Attributes& attributes) {
+    if (filter.tcm_handle == 0 || attributes.get<uint32_t>(TCA_CHAIN) != 0) return;
+    const bool ours = filter.tcm_handle == kHandle && attributes.text(TCA_KIND) == "bpf";
+    filters.push_back(
+        {filter.tcm_info >> 16, ours ? attributes.nested(TCA_OPTIONS).get<uint32_t>(TCA_BPF_ID) : 0});
+  };
+  netlink.dump<tcmsg>(RTM_GETTFILTER, add, place);
+  return filters;
+}
+
+void remove_ours(Netlink& netlink, const tcmsg& place, const std::vector<Filter>& filters,
+                 uint32_t kept = 0) {
+  for (const auto& [priority, program] : filters) {
+    if (program != 0 && priority != kept) netlink.attempt(filter_request(RTM_DELTFILTER, 0, place, priority));
+  }
+}
+
+// A clsact queue that is there already will do. So will an ingress queue, for the one side that it has.
+void ensure_queue(Netlink& netlink, int link, Side side) {
+  const tcmsg place{.tcm_ifindex = link, .tcm_handle = TC_H_MAJ(TC_H_CLSACT), .tcm_parent = TC_H_CLSACT};
+  const int error =
+      netlink.attempt(Request(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, place).text(TCA_KIND, "clsact"));
+  if (error != 0 && error != EEXIST) fail(error, "cannot add a clsact queue (is sch_ingress missing?)");
+  if (error == 0 || side == Side::ingress) return;
+  bool clsact = false;
+  netlink.dump<tcmsg>(RTM_GETQDISC, [&](const tcmsg& queue, const Attributes& attributes) {
+    clsact |= queue.tcm_ifindex == link && attributes.text(TCA_KIND) == "clsact";
+  });
+  if (!clsact) fail(EEXIST, "cannot add a clsact queue, since an ingress queue has its place");
+}
+
+}  // namespace
+
+bool Filters::attach(Netlink& netlink, int link, Side side, const Program& program) {
+  const tcmsg place = place_of(link, side);
+  const std::vector<Filter> filters = read_filters(netlink, place);
+  if (!filters.empty() && filters.front().program == program.id) return false;
+  ensure_queue(netlink, link, side);
+  uint32_t priority = kUsualPriority;
+  if (!filters.empty())
+    priority = std::min(priority, filters.front().priority - (filters.front().program == 0 ? 1 : 0));
+  if (priority == 0) fail(EBUSY, "cannot attach a BPF program before another program's filter of priority 1");
+  netlink.require(filter_request(RTM_NEWTFILTER, kReplace, place, priority)
+                      .nest(TCA_OPTIONS,
+                            [&](Request& options) {
+                              options.number(TCA_BPF_FD, program.fd.get())
+                                  .text(TCA_BPF_NAME, fmt::format("{}:[{}]", program.name, program.id))
+                                  .number<uint32_t>(TCA_BPF_FLAGS, TCA_BPF_FLAG_ACT_DIRECT);
+                            }),
+                  "cannot attach a BPF program");
+  remove_ours(netlink, place, filters, priority);
+  return true;
+}
+
+bool Filters::attach_in_turn(Netlink& netlink, int link, Side side, const Program& program) {
+  const std::lock_guard lock(mutex_);
+  if (!in_charge_) {
+    const std::vector<Filter> filters = read_filters(netlink, place_of(link, side));
+    if (!filters.empty() && filters.front().program != 0) {
+      waiting_[{link, side}] = &program;
+      return false;
+    }
+  }
+  return attach(netlink, link, side, program);
+}
+
+void Filters::take_over(Netlink& netlink) {
+  const std::lock_guard lock(mutex_);
+  in_charge_ = true;
+  for (const auto& [place, program] : std::exchange(waiting_, {})) {
+    try {
+      attach(netlink, place.first, place.second, *program);
+    } catch (const std::system_error& error) {
+      log_line(error.what());  // the next look at the interfaces deals with it
+    }
+  }
+}
+
+void Filters::detach(Netlink& netlink, int link) {
+  for (const Side side : {Side::ingress, Side::egress})
+    remove_ours(netlink, place_of(link, side), read_filters(netlink, place_of(link, side)));
+}
+
+}  // namespace tidemesh::os

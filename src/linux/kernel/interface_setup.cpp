@@ -1,0 +1,302 @@
+#include "linux/kernel/interface_setup.hpp"
+
+#include <linux/if.h>
+#include <linux/if_ether.h>
+#include <sys/random.h>
+
+namespace tidemesh::os {
+namespace {
+
+using Side = Filters::Side;
+
+bool is_link_local(const Prefix& address) { return Prefix::of(kGatewayLinkLocal, 64).contains(address); }
+
+// Modified EUI-64, as the kernel makes it, or random on a tunnel.
+Ipv6 make_link_local(const Link& link) {
+  Ipv6 address = kGatewayLinkLocal;
+  if (link.mac) {
+    const auto& mac = link.mac->bytes;
+    std::ranges::copy(std::array<uint8_t, 8>{static_cast<uint8_t>(mac[0] ^ 2), mac[1], mac[2], 0xff, 0xfe,
+                                             mac[3], mac[4], mac[5]},
+                      &address.bytes[8]);
+  } else {
+    check(getrandom(&address.bytes[8], 8, 0), "cannot get random bytes");
+  }
+  return address;
+}
+
+void require_ethernet(const Link& link) {
+  if (!link.mac) fail(EINVAL, link.name + " is not an Ethernet interface");
+}
+
+}  // namespace
+
+Ipv6 gateway6(const Pool& pool) {
+  Ipv6 address{pool.subnet_of(pool.gateway()).bytes};
+  address.bytes.back() = 1;
+  return address;
+}
+
+InterfaceSetup::InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netlink)
+    : roles_(roles),
+      kernel_(kernel),
+      netlink_(netlink),
+      undo_(kernel.undo_path, netlink),
+      outcome_{{read_links(netlink), std::vector<std::optional<MeshLink>>(roles.mesh.size())}},
+      addresses_(read_addresses(netlink)) {
+  if (const Link* access = find(roles_.access)) require_ethernet(*access);
+  set_up_hub();
+  guard_own_addresses();
+}
+
+InterfaceSetup::Outcome InterfaceSetup::look(const std::optional<Prefix>& management, bool in_charge) {
+  const std::vector<std::optional<MeshLink>> before = state().mesh;
+  outcome_ = {{read_links(netlink_), std::vector<std::optional<MeshLink>>(roles_.mesh.size())}};
+  addresses_ = read_addresses(netlink_);
+  set_up_before_ = std::exchange(set_up_, {});
+  attempt(kHubName, [&] {
+    set_up_hub();
+    if (management) ensure_address(require(kHubName), *management, 128);
+  });
+  // The guards must stand before the kernel forwards.
+  attempt("guard", [&] { guard_own_addresses(); });
+  list_mesh_links();
+  attempt(roles_.access, [&] { guard_access(); });
+  publish(kernel_.programs.tables().access, state().access);
+  attempt("forwarding", [&] { set_up_forwarding(); });
+  attempt(roles_.access, [&] { set_up_access(); });
+  attempt(roles_.uplink, [&] { set_up_uplink(); });
+  for (InterfaceId id = 0; id < before.size(); ++id) {
+    if (const Link* link = find(roles_.mesh[id]))
+      attempt(link->name, [&] { outcome_.state.mesh[id] = set_up_mesh(*link, before[id]); });
+  }
+  // After an error, something that is wanted may not have been asked for.
+  attempt("undoing", [&] { undo_.sweep(state().links, addresses_, in_charge && outcome_.errors.empty()); });
+  return outcome_;
+}
+
+// An interface can vanish at any step. That must not hold up the others.
+void InterfaceSetup::attempt(std::string_view name, const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const std::system_error& error) {
+    outcome_.errors += fmt::format("{}{}: {}", outcome_.errors.empty() ? "" : "; ", name, error.what());
+  }
+}
+
+const Link& InterfaceSetup::require(const std::string& name) const {
+  const Link* link = find(name);
+  if (link == nullptr) fail(ENODEV, name);
+  return *link;
+}
+
+void InterfaceSetup::note_change(int link, bool changed) {
+  set_up_.insert(link);
+  outcome_.drifted |= changed && set_up_before_.contains(link);
+}
+
+void InterfaceSetup::set(const Link& link, std::string_view family, std::string_view name,
+                         const char* value) {
+  note_change(link.index, undo_.set_sysctl(fmt::format("{}/conf/{}/{}", family, link.name, name), value));
+}
+
+void InterfaceSetup::ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length) {
+  const LinkAddress wanted{link.index, address, subnet_length};
+  has_address(addresses_, link.index, address) ? undo_.keep_address(link, address)
+                                               : undo_.add_address(link, wanted);
+}
+
+// The hub is a bridge with no ports, because not every kernel has dummy devices.
+void InterfaceSetup::make_hub() {
+  netlink_.require(Request(RTM_NEWLINK, NLM_F_CREATE,
+                           ifinfomsg{.ifi_flags = IFF_NOARP, .ifi_change = IFF_NOARP | IFF_MULTICAST})
+                       .text(IFLA_IFNAME, kHubName)
+                       .nest(IFLA_LINKINFO,
+                             [](Request& info) {
+                               info.text(IFLA_INFO_KIND, "bridge").nest(IFLA_INFO_DATA, [](Request& bridge) {
+                                 bridge.number<uint8_t>(IFLA_BR_MCAST_SNOOPING, 0);
+                               });
+                             }),
+                   fmt::format("cannot create {}", kHubName));
+  outcome_.state.links = read_links(netlink_);
+  // A new MAC address takes such a bridge's carrier away for good. udev gives none to an interface whose
+  // address was set, even to the one that it had.
+  const Link& hub = require(kHubName);
+  netlink_.require(change_link(hub.index).bytes(IFLA_ADDRESS, hub.mac.value_or(Mac{}).bytes),
+                   "cannot set the MAC address");
+}
+
+void InterfaceSetup::set_up_hub() {
+  const Link* found = find(kHubName);
+  // For IPv4, no setting of the hub's own overrides this one.
+  const bool ignored = found != nullptr && found->enabled && !found->up &&
+                       read_sysctl("ipv4/conf/all/ignore_routes_with_linkdown") != "0";
+  if (ignored) netlink_.require(remove_link(kHubName), "cannot remove the hub");
+  if (found == nullptr || ignored) make_hub();
+  const Link& hub = require(kHubName);
+  // The kernel checks a packet's size before the program picks its interface.
+  uint32_t mtu = ETH_DATA_LEN;
+  for (const Link& link : state().links) {
+    if (link.name != roles_.access && std::ranges::count(roles_.mesh, link.name) == 0) continue;
+    mtu = std::clamp<uint32_t>(link.mtu, 1280, mtu);
+  }
+  if (hub.mtu != mtu) netlink_.require(change_link(hub.index).number(IFLA_MTU, mtu), "cannot set the MTU");
+  if (const std::string mark = kernel_.restart_file.mark(); hub.alias != mark)
+    netlink_.require(change_link(hub.index).text(IFLA_IFALIAS, mark), "cannot mark the hub");
+
+  publish(kernel_.programs.tables().hub, hub.index);
+  note_change(hub.index,
+              kernel_.filters.attach_in_turn(netlink_, hub.index, Side::egress, kernel_.programs.hub_out));
+  set(hub, "ipv6", "addr_gen_mode", "1");
+  set(hub, "ipv6", "disable_ipv6", "0");
+  for (const char* family : {"ipv4", "ipv6"}) set(hub, family, "ignore_routes_with_linkdown", "0");
+  if (!hub.enabled) netlink_.require(enable_link(hub.index, true), "cannot bring the hub up");
+  outcome_.state.hub = hub.index;
+  // ICMPv6 errors, such as "packet too big", need a source that can be routed.
+  if (kernel_.pool.ipv6) ensure_address(hub, Prefix::of(gateway6(kernel_.pool), 128), 128);
+}
+
+void InterfaceSetup::guard_own_addresses() {
+  std::set<Prefix> own;
+  for (const LinkAddress& each : addresses_) {
+    const Prefix& address = each.address;
+    if (is_link_local(address)) continue;
+    own.insert(address);
+    // The kernel also takes a subnet's broadcast address, or its routers' anycast address.
+    if (address.v4 && each.subnet_length < 31) {
+      own.insert(Prefix::of(Ipv4{address.ipv4().value | ~0U >> each.subnet_length}, 32));
+    } else if (!address.v4 && each.subnet_length < 127) {
+      own.insert(Prefix::of(Ipv6{Prefix::of(Ipv6{address.bytes}, each.subnet_length).bytes}, 128));
+    }
+  }
+  kernel_.programs.set_own_addresses(own);
+}
+
+// The guard on one mesh interface lets packets leave only by those that it knows, so all are listed first.
+void InterfaceSetup::list_mesh_links() {
+  for (InterfaceId id = 0; id < roles_.mesh.size(); ++id) {
+    const Link* link = find(roles_.mesh[id]);
+    bpf::MeshInterface& listed = kernel_.programs.tables().mesh[id];
+    if (link != nullptr) publish(listed.ethernet, link->mac ? 1 : 0);
+    publish(listed.index, link != nullptr ? link->index : 0);
+  }
+}
+
+// An interface that cannot be guarded must carry no phone, and only one that is down carries none.
+void InterfaceSetup::guard(const Link& link, const std::function<bool()>& attach) {
+  undo_.note_programs(link);
+  try {
+    note_change(link.index, attach());
+  } catch (const std::system_error& error) {
+    undo_.keep_down(link);
+    throw std::system_error(error.code(), link.name + " is kept down while it has no guard: " + error.what());
+  }
+}
+
+void InterfaceSetup::guard_access() {
+  const Link* link = find(roles_.access);
+  if (link == nullptr) return;
+  require_ethernet(*link);
+  for (const Link& port : state().links) {
+    if (port.bridge == link->index) attempt(link->name, [&] { guard_port(port); });
+  }
+  guard(*link, [&] {
+    return kernel_.filters.attach_in_turn(netlink_, link->index, Side::ingress, kernel_.programs.access_in);
+  });
+  // A radio's own address is its BSSID, which must differ from router to router.
+  link->is_bridge ? undo_.set_mac(*link, kGatewayMac) : undo_.add_mac(*link, kGatewayMac);
+  outcome_.state.access = link->index;
+}
+
+void InterfaceSetup::guard_port(const Link& port) {
+  guard(port, [&] {
+    undo_.isolate(port);  // frames from one port to another would pass no guard
+    return kernel_.filters.attach_in_turn(netlink_, port.index, Side::ingress, kernel_.programs.port_in);
+  });
+}
+
+void InterfaceSetup::set_up_forwarding() {
+  // Forwarding turns router advertisements off at 1, and the uplink must keep the routes that it learnt.
+  if (const Link* uplink = find(roles_.uplink);
+      uplink != nullptr && read_sysctl("ipv6/conf/" + uplink->name + "/accept_ra") != "0")
+    set(*uplink, "ipv6", "accept_ra", "2");
+  const Link all{.name = "all"};
+  set(all, "ipv4", "rp_filter", "0");
+  set(all, "ipv4", "send_redirects", "0");
+  set(all, "ipv6", "forwarding", "1");
+  // Or each change of a nexthop object walks the whole table, to announce the routes that use it.
+  if (kernel_.forwarding->uses_nexthop_objects())
+    note_change(0, undo_.set_sysctl("ipv4/nexthop_compat_mode", "0"));
+}
+
+// Paths are not symmetric, and a packet may leave by the interface that it came in on. An interface with no
+// role, or no guard yet, must not forward IPv4.
+void InterfaceSetup::forward_any_path(const Link& link) {
+  set(link, "ipv4", "rp_filter", "0");
+  set(link, "ipv4", "send_redirects", "0");
+  set(link, "ipv4", "forwarding", "1");
+}
+
+// Only once forwarding is on. If it comes on just after an IPv6 address is added, the kernel joins the
+// subnet's anycast address twice, and never leaves it.
+void InterfaceSetup::set_up_access() {
+  if (state().access == 0) return;
+  const Link& link = require(roles_.access);
+  forward_any_path(link);
+  set(link, "ipv6", "forwarding", "1");
+  set(link, "ipv6", "disable_ipv6", "0");
+  ensure_address(link, Prefix::of(kernel_.pool.gateway(), 32), 32);
+  // The kernel never speaks from this one, but joins its multicast group.
+  if (kernel_.pool.ipv6 && link.up) ensure_address(link, Prefix::of(kGatewayLinkLocal, 128), 64);
+}
+
+void InterfaceSetup::set_up_uplink() {
+  const Link* link = find(roles_.uplink);
+  publish(kernel_.programs.tables().uplink, link != nullptr ? link->index : 0);
+  if (link != nullptr) forward_any_path(*link);
+}
+
+std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std::optional<MeshLink>& before) {
+  // The daemon needs mesh_in from the start, to learn its neighbours' MAC addresses, and it uses no host
+  // route.
+  guard(link, [&] { return Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.mesh_in); });
+  note_change(link.index,
+              kernel_.filters.attach_in_turn(netlink_, link.index, Side::egress, kernel_.programs.mesh_out));
+  forward_any_path(link);
+  // ICMP errors from other routers come from the gateway's address, which is ours too.
+  set(link, "ipv4", "accept_local", "1");
+  set(link, "ipv6", "forwarding", "1");
+  set(link, "ipv6", "accept_dad", "0");
+  set(link, "ipv6", "disable_ipv6", "0");
+  for (const LinkAddress& each : addresses_) {
+    if (each.link == link.index && is_link_local(each.address)) undo_.keep_address(link, each.address);
+  }
+  if (!link.up) return std::nullopt;
+  if (!before || before->index != link.index) Shaper::attach(netlink_, link.index);
+  return MeshLink{link.index, link.mac, link_local(link, before)};
+}
+
+// The daemon does not wait for duplicate address detection, which takes a second or two.
+Ipv6 InterfaceSetup::link_local(const Link& link, const std::optional<MeshLink>& before) {
+  const auto in_use = [&](const LinkAddress& each) {
+    return before && each.link == link.index && each.address.bytes == before->address.bytes &&
+           !each.tentative;
+  };
+  if (std::ranges::any_of(addresses_, in_use)) return before.value().address;
+  std::optional<LinkAddress> tentative;
+  for (const LinkAddress& address : read_addresses(netlink_)) {
+    if (address.link != link.index || !is_link_local(address.address)) continue;
+    if (!address.tentative) return {address.address.bytes};
+    tentative = address;
+  }
+  if (tentative) {
+    netlink_.require(remove_address(*tentative), "cannot renew the link-local address");
+    netlink_.require(add_address(*tentative), "cannot renew the link-local address");
+    return {tentative->address.bytes};
+  }
+  const Ipv6 address = make_link_local(link);
+  undo_.add_address(link, {link.index, Prefix::of(address, 128), 64});
+  return address;
+}
+
+}  // namespace tidemesh::os

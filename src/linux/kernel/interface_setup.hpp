@@ -1,0 +1,76 @@
+#pragma once
+
+#include "linux/kernel/kernel.hpp"
+#include "linux/kernel/undo.hpp"
+
+namespace tidemesh::os {
+
+// Which interface does what. An empty name means none.
+struct Roles {
+  std::vector<std::string> mesh;
+  std::string access;
+  std::string uplink;
+};
+
+// The gateway's routable IPv6 address: ::1 in the /64 of its IPv4 address.
+Ipv6 gateway6(const Pool& pool);
+
+// The interfaces, as a look left them.
+struct InterfaceState {
+  std::vector<Link> links;
+  // Those that are guarded and ready for use. An index is otherwise 0.
+  std::vector<std::optional<MeshLink>> mesh;
+  int hub = 0;
+  int access = 0;
+};
+
+// Compares each interface with what its role needs, and changes what differs: the hub, filters, sysctls and
+// addresses. That waits for the kernel's routing lock and for the undo file, so it is not for the event loop.
+class InterfaceSetup {
+ public:
+  struct Outcome {
+    InterfaceState state;
+    std::string errors;
+    bool drifted = false;  // something that the last look had set up was changed or gone
+  };
+
+  // Makes the hub, or throws.
+  InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netlink);
+
+  const InterfaceState& state() const { return outcome_.state; }
+  // Once `in_charge`, it also undoes what is no longer wanted, whichever run set that up.
+  Outcome look(const std::optional<Prefix>& management, bool in_charge);
+
+ private:
+  void attempt(std::string_view name, const std::function<void()>& step);
+  void set_up_hub();
+  void make_hub();
+  void guard_own_addresses();
+  void list_mesh_links();
+  void guard(const Link& link, const std::function<bool()>& attach);
+  void guard_access();
+  void guard_port(const Link& port);
+  void set_up_forwarding();
+  void set_up_access();
+  void set_up_uplink();
+  std::optional<MeshLink> set_up_mesh(const Link& link, const std::optional<MeshLink>& before);
+  Ipv6 link_local(const Link& link, const std::optional<MeshLink>& before);
+  void forward_any_path(const Link& link);
+  void set(const Link& link, std::string_view family, std::string_view name, const char* value);
+  void note_change(int link, bool changed);
+  void ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length);
+  const Link* find(const std::string& name) const { return find_link(state().links, name); }
+  const Link& require(const std::string& name) const;
+
+  const Roles& roles_;
+  Kernel& kernel_;
+  Netlink& netlink_;
+  Undo undo_;
+  Outcome outcome_;
+  std::vector<LinkAddress> addresses_;
+  // The interfaces that this look and the last have set up. 0 stands for all.
+  std::set<int> set_up_;
+  std::set<int> set_up_before_;
+};
+
+}  // namespace tidemesh::os

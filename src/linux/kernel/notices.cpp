@@ -1,0 +1,53 @@
+#include "linux/kernel/notices.hpp"
+
+#include <arpa/inet.h>
+#include <linux/filter.h>
+
+#include "linux/kernel/links.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+constexpr size_t kMaxBreaks = 1024;
+
+constexpr unsigned group(rtnetlink_groups number) { return 1U << (number - 1); }
+
+// The netlink back end changes a thousand routes a second, and must not wake itself for each.
+void ignore_sender(const Fd& socket, uint32_t port) {
+  std::array<sock_filter, 4> program{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(nlmsghdr, nlmsg_pid)),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(port), 1, 0),
+                                      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
+  set_option(socket, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{program.size(), program.data()});
+}
+
+}  // namespace
+
+Notices::Notices(EventLoop& loop, const Netlink& own, std::function<void(bool)> on_notice)
+    : on_notice_(std::move(on_notice)),
+      of_links_(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR),
+      of_others_(group(RTNLGRP_IPV4_ROUTE) | group(RTNLGRP_IPV6_ROUTE) | group(RTNLGRP_IPV4_RULE) |
+                 group(RTNLGRP_IPV6_RULE) | group(RTNLGRP_NEXTHOP) | group(RTNLGRP_TC) |
+                 group(RTNLGRP_IPV4_NETCONF) | group(RTNLGRP_IPV6_NETCONF)) {
+  ignore_sender(of_others_.fd(), own.port());
+  loop.watch(of_links_.fd(), [this] {
+    if (!of_links_.drain([this](const nlmsghdr& notice) { on_link_notice(notice); })) breaks_.unknown = true;
+    on_notice_(true);
+  });
+  loop.watch(of_others_.fd(), [this] {
+    of_others_.drain([](const nlmsghdr&) {});
+    on_notice_(false);
+  });
+}
+
+void Notices::on_link_notice(const nlmsghdr& notice) {
+  if (notice.nlmsg_type != RTM_NEWLINK && notice.nlmsg_type != RTM_DELLINK) return;
+  if (breaks_.down.size() == kMaxBreaks) breaks_ = {.unknown = true};
+  Netlink::split<ifinfomsg>(notice, [&](const ifinfomsg& link, const Attributes&) {
+    // A bridge says the same of a port that only leaves it.
+    const bool gone = notice.nlmsg_type == RTM_DELLINK && link.ifi_family != AF_BRIDGE;
+    if (gone) breaks_.gone.insert(link.ifi_index);
+    if (gone || !is_up(link)) breaks_.down.insert(link.ifi_index);
+  });
+}
+
+}  // namespace tidemesh::os

@@ -1,0 +1,100 @@
+#include "linux/kernel/routing_tables.hpp"
+
+#include <linux/fib_rules.h>
+#include <linux/nexthop.h>
+
+namespace tidemesh::os {
+namespace {
+
+constexpr uint32_t kRulePriority = 11600;
+
+// An IPv4 route's IPv6 gateway.
+struct Via {
+  sa_family_t family;
+  Ipv6 address;
+};
+
+Request rule_request(uint16_t type, uint16_t flags, const Prefix& from) {
+  const fib_rule_hdr header{
+      .family = family_of(from), .src_len = from.length, .table = kPhonesTable, .action = FR_ACT_TO_TBL};
+  return Request(type, flags, header)
+      .bytes(FRA_SRC, address_of(from))
+      .number(FRA_PRIORITY, kRulePriority)
+      .number(FRA_PROTOCOL, kProtocol);
+}
+
+Way way_of(const rtmsg& route, const Attributes& attributes) {
+  // The kernel shows such a route with its object's type, and an IPv6 route that refuses with `lo`.
+  if (const auto object = attributes.get<uint32_t>(RTA_NH_ID)) return {.type = RTN_UNICAST, .object = object};
+  if (route.rtm_type != RTN_UNICAST) return {route.rtm_type};
+  return {
+      RTN_UNICAST, attributes.get<int>(RTA_OIF),
+      route.rtm_family == AF_INET ? attributes.get<Via>(RTA_VIA).address : attributes.get<Ipv6>(RTA_GATEWAY)};
+}
+
+}  // namespace
+
+Request set_route(const RouteKey& key, const Way& way) {
+  const bool adding = way.type != RTN_UNSPEC;
+  const rtmsg header{.rtm_family = family_of(key.prefix),
+                     .rtm_dst_len = key.prefix.length,
+                     .rtm_table = key.table,
+                     .rtm_protocol = kProtocol,
+                     .rtm_scope = static_cast<uint8_t>(adding ? RT_SCOPE_UNIVERSE : RT_SCOPE_NOWHERE),
+                     .rtm_type = way.type};
+  Request request(adding ? RTM_NEWROUTE : RTM_DELROUTE, adding ? kReplace : 0, header);
+  request.bytes(RTA_DST, address_of(key.prefix)).number(RTA_PRIORITY, key.metric);
+  if (way.type != RTN_UNICAST) return request;
+  if (way.object != 0) return request.number(RTA_NH_ID, way.object);
+  request.number(RTA_OIF, way.link);
+  return key.prefix.v4 ? request.number(RTA_VIA, Via{AF_INET6, way.gateway})
+                       : request.bytes(RTA_GATEWAY, way.gateway.bytes);
+}
+
+Request set_nexthop_object(uint32_t id, const Way& way) {
+  if (way.type == RTN_UNSPEC) return Request(RTM_DELNEXTHOP, 0, nhmsg{}).number(NHA_ID, id);
+  Request request(RTM_NEWNEXTHOP, kReplace, nhmsg{.nh_family = AF_INET6, .nh_protocol = kProtocol});
+  request.number(NHA_ID, id);
+  if (way.type != RTN_UNICAST) return request.bytes(NHA_BLACKHOLE, {});
+  return request.number(NHA_OIF, way.link).bytes(NHA_GATEWAY, way.gateway.bytes);
+}
+
+Request add_rule(const Prefix& from) { return rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, from); }
+
+Request remove_rule(const Prefix& from) { return rule_request(RTM_DELRULE, 0, from); }
+
+std::vector<ListedRoute> read_routes(Netlink& netlink) {
+  std::vector<ListedRoute> routes;
+  netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& route, const Attributes& attributes) {
+    // A clone only remembers a path's MTU.
+    if (route.rtm_protocol != kProtocol || (route.rtm_flags & RTM_F_CLONED) != 0) return;
+    routes.push_back({{attributes.prefix(RTA_DST, route.rtm_family, route.rtm_dst_len),
+                       attributes.get<RouteKey::Metric>(RTA_PRIORITY), route.rtm_table},
+                      way_of(route, attributes)});
+  });
+  std::ranges::sort(routes, {}, &ListedRoute::key);
+  routes.erase(std::ranges::unique(routes, {}, &ListedRoute::key).begin(), routes.end());
+  return routes;
+}
+
+std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink) {
+  std::map<uint32_t, Way> objects;
+  netlink.dump<nhmsg>(RTM_GETNEXTHOP, [&](const nhmsg& header, const Attributes& attributes) {
+    if (header.nh_protocol != kProtocol) return;
+    const int link = attributes.get<int>(NHA_OIF);
+    objects[attributes.get<uint32_t>(NHA_ID)] =
+        link != 0 ? Way{RTN_UNICAST, link, attributes.get<Ipv6>(NHA_GATEWAY)} : Way{RTN_BLACKHOLE};
+  });
+  return objects;
+}
+
+std::vector<Prefix> read_rules(Netlink& netlink) {
+  std::vector<Prefix> rules;
+  netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
+    if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol)
+      rules.push_back(attributes.prefix(FRA_SRC, header.family, header.src_len));
+  });
+  return rules;
+}
+
+}  // namespace tidemesh::os

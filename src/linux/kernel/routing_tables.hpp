@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "linux/bpf/tables.hpp"
+#include "linux/kernel/netlink.hpp"
+
+// The kernel's routes, rules and nexthop objects, as far as they are ours.
+namespace tidemesh::os {
+
+inline constexpr uint8_t kPhonesTable = kProtocol;
+
+// Names a route.
+struct RouteKey {
+  // Of routes to one prefix, the first of these wins.
+  enum Metric : uint32_t {
+    first = 512,
+    host = bpf::kHostMetric,
+    babel = bpf::kBabelMetric,
+    uplink = 3072,
+    last = 4096,
+    fallback = bpf::kFallbackMetric,
+  };
+
+  Prefix prefix;
+  Metric metric = babel;
+  uint8_t table = RT_TABLE_MAIN;
+  auto operator<=>(const RouteKey&) const = default;
+};
+
+// What a route or a nexthop object does with packets. The default is that there is none.
+struct Way {
+  uint8_t type = RTN_UNSPEC;
+  int link = 0;
+  Ipv6 gateway;
+  uint32_t object = 0;  // in place of those two
+  bool operator==(const Way&) const = default;
+};
+
+struct ListedRoute {
+  RouteKey key;
+  Way way;
+};
+
+// These two add, replace or remove.
+Request set_route(const RouteKey& key, const Way& way);
+Request set_nexthop_object(uint32_t id, const Way& way);
+// The rule that sends packets from there to the phones' table. To add one that exists does nothing.
+Request add_rule(const Prefix& from);
+Request remove_rule(const Prefix& from);
+
+// In the order of their keys, each of which comes once.
+std::vector<ListedRoute> read_routes(Netlink& netlink);
+std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink);
+std::vector<Prefix> read_rules(Netlink& netlink);
+
+}  // namespace tidemesh::os
