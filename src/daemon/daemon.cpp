@@ -8,14 +8,15 @@
 
 #include <csignal>
 
-#include "daemon/identity.hpp"
-
 namespace tidemesh::shell {
 namespace {
 
 std::string undo_path(const Config& config) { return config.control_socket + ".undo"; }
 
-uint32_t hardware_of(Mac identity) { return RouterId{identity.number() << 40}.hardware(); }
+std::vector<os::Link> all_links() {
+  os::Netlink netlink;
+  return os::read_links(netlink);
+}
 
 std::string restart_path(const Config& config) { return config.control_socket + ".restart"; }
 
@@ -59,34 +60,30 @@ Daemon::Daemon(std::string config_path, Config config)
       signals_(take_signals()),
       babel_port_(os::bind_babel_port()),
       store_(loop_, config_.state_dir,
-             [this](std::string_view error) { router_.on_saved(os::now(), error); }),
-      identity_(lasting_identity(config_)),
-      control_(loop_, config_, hardware_of(identity_)),
+             [this](std::string_view error) { router_->on_saved(os::now(), error); }),
+      identity_(config_.state_dir, config_.interfaces.mesh, all_links(), disk_),
+      control_(std::in_place, loop_, config_, identity_.hardware()),
       kernel_(config_.settings.pool, undo_path(config_),
               config_.forwarding == BackEnd::bpf ? os::make_bpf_forwarding : os::make_netlink_forwarding,
               restarts_gracefully(config_) ? restart_path(config_) : ""),
       interfaces_(config_.interfaces, loop_, kernel_, *this),
       mesh_(babel_port_, loop_, kernel_.netlink, kernel_.next_hops,
             [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
-              router_.on_mesh_packet(os::now(), arrived, from.interface, from.address, to, packet);
+              router_->on_mesh_packet(os::now(), arrived, from.interface, from.address, to, packet);
             }),
       alerts_(loop_, kernel_.programs, kernel_.next_hops,
-              [this](const NextHop& to, bool stopped) { router_.on_unanswered(os::now(), to, stopped); }),
+              [this](const NextHop& to, bool stopped) { router_->on_unanswered(os::now(), to, stopped); }),
       access_points_(
           loop_, config_.control_socket + ".h",
-          [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }),
-      router_(config_.settings, *this, boot(), os::now()),
-      desk_(config_, hold_, router_, disk_, [this](Mac phone, bool banned) { enforce_ban(phone, banned); }) {
-  if (const auto& prefix = config_.settings.management)
-    interfaces_.set_management(admin::management_address(*prefix, hardware_of(identity_)));
+          [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
+  make_router();
   if (!config_.interfaces.access.empty()) {
     access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {
-      router_.on_access_frame(os::now(), frame.arrived, frame.bytes);
+      router_->on_access_frame(os::now(), frame.arrived, frame.bytes);
     });
   }
   if (!config_.interfaces.uplink.empty())
     uplink_.emplace(loop_, [this](Upstream state) { on_uplink(state); });
-  control_.serve({&router_, &desk_, [this] { return status(); }});
   loop_.watch(signals_, [this] { on_signal(); });
   apply_config();
   drop_capabilities();
@@ -95,29 +92,73 @@ Daemon::Daemon(std::string config_path, Config config)
   if (config_.forwarding == BackEnd::bpf) kernel_.netlink.write_behind();
 }
 
+void Daemon::make_router() {
+  hardware_ = identity_.hardware();
+  router_.emplace(config_.settings, static_cast<Host&>(*this), boot(), os::now());
+  desk_.emplace(config_, hold_, *router_, disk_,
+                [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
+  control_->serve({&*router_, &*desk_, [this] { return status(); }});
+  if (const auto& prefix = config_.settings.management)
+    interfaces_.set_management(admin::management_address(*prefix, hardware_));
+}
+
+// The new id must be on the disk first. That also shows that the disk answers, which the next router needs.
+void Daemon::follow_identity(Time now) {
+  if (!identity_.saved() || stop_at_ != kNever) return;
+  if (id_outdated() && replace_at_ == kNever) {
+    router_->drain(now);
+    replace_at_ = now + config_.drain;
+  } else if (now >= replace_at_ && !store_.busy()) {
+    replace_at_ = kNever;
+    replace_router();
+  }
+}
+
+// This is a restart in all but the process, which no longer has the capabilities to start itself again.
+void Daemon::replace_router() {
+  control_.reset();
+  desk_.reset();
+  router_->vacate();
+  disk_.finish();
+  control_.emplace(loop_, config_, identity_.hardware());
+  make_router();
+  os::log("started again as router {}", to_string(router_->status().id));
+  for (InterfaceId interface = 0; interface < config_.interfaces.mesh.size(); ++interface) {
+    if (const auto& link = kernel_.next_hops.link(interface))
+      router_->on_interface(os::now(), interface, link->address);
+  }
+  if (uplink_) router_->on_uplink(os::now(), uplink_->state());
+  access_points_.list_again();
+}
+
+void Daemon::give_up_id() {
+  if (!id_outdated()) identity_.give_up();
+}
+
 Boot Daemon::boot() {
-  Boot boot{.hardware = identity_, .disk = store_.read(), .preserved = kernel_.restart_file.found()};
+  Boot boot{.hardware = identity_.mac(), .disk = store_.read(), .preserved = kernel_.restart_file.found()};
   os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
   return boot;
 }
 
 bool Daemon::run() {
   os::log("tidemeshd {} started as {}, router {}", TIDEMESH_VERSION, config_.settings.name,
-          to_string(router_.status().id));
+          to_string(router_->status().id));
   if (config_.settings.keys.empty()) os::log("authentication is off: anyone in range can join the mesh");
   for (const std::string& name : config_.interfaces.mesh) {
     if (const os::Link* link = interfaces_.find(name); link == nullptr || !link->up)
       os::log("waiting for {}", name);
   }
   if (hold_.held()) os::log("this router is held: it runs a copy of its program and settings");
-  const admin::Switchover& switchover = std::as_const(router_).admin().switchover;
+  const auto switching = [this] { return std::as_const(*router_).admin().switchover.due(); };
   do {
     loop_.wait(poll());
     mesh_.read_routine();
     loop_.run_handlers();
-  } while (os::now() < stop_at_ && !switchover.due());
+    follow_identity(os::now());
+  } while (os::now() < stop_at_ && !switching());
   kernel_.netlink.finish();
-  if (!switchover.due()) return false;
+  if (!switching()) return false;
   // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
   hold_.switch_over(config_);
   return stop_at_ == kNever;
@@ -128,13 +169,13 @@ Time Daemon::poll() {
   Time due = std::min({stop_at_, now + kRoutineWait, interfaces_.poll(now)});
   if (uplink_) due = std::min(due, uplink_->poll(now, kernel_.programs.uplink_replies()));
   due = std::min(due, access_points_.poll(now));
-  due = std::min(due, router_.poll(os::now()));
+  due = std::min(due, router_->poll(os::now()));
   kernel_.netlink.flush();
   replayer_.poll(now);
   supervisor_.poll(now);
-  desk_.poll();
+  desk_->poll();
   if (reload_wanted_ && !reloader_.busy()) reload();
-  due = std::min(due, control_.poll(now));
+  due = std::min(due, control_->poll(now));
   return std::min(due, disk_.poll(os::now()));
 }
 
@@ -150,8 +191,8 @@ void Daemon::send_access(Bytes frame) {
 void Daemon::deauthenticate(Mac phone) { access_points_.deauthenticate(phone); }
 
 void Daemon::on_station(Time arrived, Mac phone, StationEvent event) {
-  if (event != StationEvent::disconnected && desk_.banned(phone)) return deauthenticate(phone);
-  router_.on_station(os::now(), arrived, phone, event);
+  if (event != StationEvent::disconnected && desk_->banned(phone)) return deauthenticate(phone);
+  router_->on_station(os::now(), arrived, phone, event);
 }
 
 void Daemon::enforce_ban(Mac phone, bool banned) {
@@ -160,12 +201,12 @@ void Daemon::enforce_ban(Mac phone, bool banned) {
 }
 
 void Daemon::report(const Event& event) {
-  control_.publish(event);
+  control_->publish(event);
   const bool about_phone = event.kind >= EventKind::lease && event.kind <= EventKind::clone;
   if (event.kind == EventKind::problem) {
     os::log("{}", event.detail);
   } else if (!about_phone || config_.log_movements) {
-    os::log_line(describe_event(control_.named(event)));
+    os::log_line(describe_event(control_->named(event)));
   } else if (event.kind == EventKind::conflict) {
     os::log("conflict over {}", to_string(event.address));
   }
@@ -174,10 +215,15 @@ void Daemon::report(const Event& event) {
 void Daemon::on_mesh_link(InterfaceId interface, const std::optional<os::MeshLink>& link) {
   os::log("{} is {}", config_.interfaces.mesh[interface], link ? "up" : "down");
   mesh_.set_link(interface, link);
-  router_.on_interface(os::now(), interface, link ? std::optional(link->address) : std::nullopt);
+  router_->on_interface(os::now(), interface, link ? std::optional(link->address) : std::nullopt);
 }
 
 void Daemon::on_links() {
+  std::vector<os::Link> mesh;
+  for (const std::string& name : config_.interfaces.mesh) {
+    if (const os::Link* link = interfaces_.find(name)) mesh.push_back(*link);
+  }
+  identity_.on_links(mesh);
   if (access_) {
     access_->set_link(interfaces_.access());
     replayer_.set_link(interfaces_.access());
@@ -198,7 +244,7 @@ void Daemon::on_uplink(Upstream state) {
   os::log("the uplink {} {}", config_.interfaces.uplink, kNews.at(static_cast<size_t>(state)));
   // A route is never announced while the kernel would send its packets back into the mesh.
   if (state != Upstream::down) kernel_.routes.set_uplink(true);
-  router_.on_uplink(os::now(), state);
+  router_->on_uplink(os::now(), state);
   if (state == Upstream::down) kernel_.routes.set_uplink(false);
 }
 
@@ -214,8 +260,8 @@ void Daemon::on_signal() {
     return;
   }
   os::log("stopping");
-  router_.drain(os::now());
-  router_.poll(os::now());
+  router_->drain(os::now());
+  router_->poll(os::now());
   stop_at_ = os::now() + config_.drain;
 }
 
@@ -233,7 +279,7 @@ void Daemon::reload() {
 
 void Daemon::take_config(Config fresh) {
   config_ = std::move(fresh);
-  router_.reconfigure(os::now(), config_.settings);
+  router_->reconfigure(os::now(), config_.settings);
   apply_config();
   update_hostapd();
   os::log("reloaded {}", config_path_);
@@ -256,7 +302,7 @@ void Daemon::update_hostapd() {
 }
 
 Json Daemon::status() {
-  StatusView view = router_.status();
+  StatusView view = router_->status();
   if (view.disk_error.empty()) view.disk_error = disk_.problem(os::now());
   for (const auto& [name, count] : kernel_.programs.counters()) view.counters[name] = count;
   view.counters.insert({{"kernel_refusals", kernel_.netlink.failures()},
@@ -266,7 +312,7 @@ Json Daemon::status() {
   status["version"] = TIDEMESH_VERSION;
   status["pool"] = config_.settings.pool.ipv4;
   status["pool_size"] = config_.settings.pool.size() - 3;
-  desk_.add_to_status(status);
+  desk_->add_to_status(status);
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
   status["forwarding"] = config_.forwarding == BackEnd::bpf ? "bpf" : "netlink";
   status["uplink"] = uplink_ ? Json(uplink_->state() == Upstream::working) : Json();

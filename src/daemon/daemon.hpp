@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/control.hpp"
+#include "daemon/identity.hpp"
 #include "daemon/supervisor.hpp"
 #include "linux/access_points.hpp"
 #include "linux/access_socket.hpp"
@@ -30,11 +31,17 @@ class Daemon final : Host, os::Interfaces::Listener {
   void expect_replay(Ipv4 address) override { replayer_.expect(address); }
   void save(Bytes bytes, bool replace) override { store_.save(bytes, replace); }
   void report(const Event& event) override;
+  uint8_t title_to_id() const override { return id_outdated() ? 0 : identity_.title(); }
+  void give_up_id() override;
 
   void on_mesh_link(InterfaceId interface, const std::optional<os::MeshLink>& link) override;
   void on_links() override;
 
   Boot boot();
+  void make_router();
+  bool id_outdated() const { return identity_.hardware() != hardware_; }
+  void follow_identity(Time now);
+  void replace_router();
   Time poll();
   void on_signal();
   void on_station(Time arrived, Mac phone, StationEvent event);
@@ -56,8 +63,8 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::DatagramSocket babel_port_;
   os::StoreFile store_;
   os::Disk disk_{loop_};
-  const Mac identity_;
-  Control control_;
+  Identity identity_;
+  std::optional<Control> control_;
 
   os::Kernel kernel_;
   os::Interfaces interfaces_;
@@ -74,8 +81,11 @@ class Daemon final : Host, os::Interfaces::Listener {
   Time stop_at_ = kNever;
   os::Worker reloader_{loop_};
   bool reload_wanted_ = false;
-  Router router_;
-  Desk desk_;
+  // These and the control socket are made anew when the identity changes, and are never empty otherwise.
+  std::optional<Router> router_;
+  std::optional<Desk> desk_;
+  uint32_t hardware_ = 0;  // of the router
+  Time replace_at_ = kNever;
 };
 
 // Undoes what a daemon with this configuration set up.

@@ -7,32 +7,105 @@
 namespace tidemesh::shell {
 namespace {
 
-std::optional<Mac> first_mesh_mac(const Config& config) {
-  os::Netlink netlink;
-  const std::vector<os::Link> links = os::read_links(netlink);
-  const auto link = std::ranges::find(links, config.interfaces.mesh.front(), &os::Link::name);
-  return link == links.end() ? std::nullopt : link->mac;
+constexpr uint8_t kLocallyAdministered = 0x02;
+
+// Linux makes up any other anew at each boot, as for a tunnel, so a change in it shows nothing.
+bool from_maker(Mac mac) { return (mac.bytes[0] & kLocallyAdministered) == 0; }
+
+Mac random_mac() {
+  Mac mac;
+  os::check(getrandom(mac.bytes.data(), sizeof mac, 0), "cannot get random bytes");
+  return mac;
 }
 
 }  // namespace
 
-// The file has the identity, and then the interface's MAC address as last seen. If that has changed, the disk
-// was copied to another router, which must not pass for the first.
-Mac lasting_identity(const Config& config) {
-  const std::string path = config.state_dir + "/identity";
-  const std::string saved = os::read_text_if_there(path);
-  const std::vector<std::string_view> lines = os::split(saved, '\n');
-  std::optional<Mac> identity = parse_mac(os::trim(lines[0]));
-  const std::optional<Mac> seen = lines.size() > 1 ? parse_mac(os::trim(lines[1])) : std::nullopt;
-  const std::optional<Mac> present = first_mesh_mac(config);
-  if (identity && (!present || present == seen)) return *identity;
+// The file has the identity, and then a line for each mesh interface: its MAC address and its name. A line
+// with no name is about the first.
+Identity::Identity(const std::string& state_dir, std::vector<std::string> mesh,
+                   const std::vector<os::Link>& links, os::Disk& disk)
+    : path_(state_dir + "/identity"), mesh_(std::move(mesh)), disk_(disk) {
+  const std::string text = os::read_text_if_there(path_);
+  const std::vector<std::string_view> lines = os::split(text, '\n');
+  for (const std::string_view line : std::span(lines).subspan(1)) {
+    const std::vector<std::string_view> words = os::split(os::trim(line), ' ');
+    if (const auto mac = parse_mac(words[0]))
+      recorded_[words.size() > 1 ? std::string(words[1]) : mesh_.front()] = *mac;
+  }
+  const std::optional<Mac> kept = parse_mac(os::trim(lines[0]));
+  had_file_ = kept.has_value();
+  look_at(links);
+  if (!kept) {
+    become(first_or_random());
+    return;
+  }
+  mac_ = *kept;
+  on_links(links);
+}
 
-  if (!identity || seen) identity = present;
-  if (!identity)
-    os::check(getrandom(identity.emplace().bytes.data(), sizeof(Mac), 0), "cannot get random bytes");
-  os::try_to_save(
-      path, os::bytes_of(fmt::format("{}\n{}\n", to_string(*identity), present ? to_string(*present) : "")));
-  return *identity;
+void Identity::look_at(const std::vector<os::Link>& links) {
+  present_.clear();
+  for (const os::Link& link : links) {
+    if (link.mac && std::ranges::count(mesh_, link.name) > 0) present_[link.name] = *link.mac;
+  }
+}
+
+bool Identity::at_home() const {
+  return std::ranges::any_of(recorded_, [&](const auto& then) {
+    return std::ranges::count(present_, then.second, &Macs::value_type::second) > 0;
+  });
+}
+
+// An interface that is still to appear may yet show that this is the same machine.
+bool Identity::moved() const {
+  bool replaced = false;
+  for (const std::string& name : mesh_) {
+    const auto now = present_.find(name);
+    if (now == present_.end()) return false;
+    const auto then = recorded_.find(name);
+    replaced |= then != recorded_.end() && from_maker(then->second) && from_maker(now->second);
+  }
+  return replaced && !at_home();
+}
+
+Mac Identity::first_or_random() const {
+  const auto first = present_.find(mesh_.front());
+  return first != present_.end() ? first->second : random_mac();
+}
+
+void Identity::on_links(const std::vector<os::Link>& links) {
+  look_at(links);
+  if (moved()) return become(first_or_random());
+  // A copy that recorded its own interfaces would pass for the first machine.
+  if (!recorded_.empty() && !at_home()) return;
+  Macs fresh;
+  for (const std::string& name : mesh_) {
+    const auto then = recorded_.find(name);
+    const auto now = present_.find(name);
+    // A made-up address is noted once, or each boot would cost a write.
+    if (now != present_.end() &&
+        (then == recorded_.end() || from_maker(now->second) ||
+         std::ranges::count(recorded_, now->second, &Macs::value_type::second) > 0)) {
+      fresh.insert(*now);
+    } else if (then != recorded_.end()) {
+      fresh.insert(*then);
+    }
+  }
+  if (std::exchange(recorded_, fresh) != fresh) save();
+}
+
+void Identity::give_up() { become(random_mac()); }
+
+void Identity::become(Mac mac) {
+  mac_ = mac;
+  recorded_ = present_;
+  save();
+}
+
+void Identity::save() {
+  std::string text = to_string(mac_) + "\n";
+  for (const auto& [name, mac] : recorded_) text += fmt::format("{} {}\n", to_string(mac), name);
+  saved_ = disk_.save(path_, Buffer(text.begin(), text.end()));
 }
 
 }  // namespace tidemesh::shell
