@@ -41,11 +41,9 @@ void Leasing::on_caught_up() {
     restarted = restarted || (id != context_.id && id.hardware() == context_.id.hardware());
     ring_.remember(id.hardware(), context_.started);
   }
-  const std::vector<Claim> disk = helpers_.store.recall();
-  // A loan keeps its borrower in place of an ending's stamp.
-  for (const Claim& record : disk)
-    table_.clock().observe(
-        std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
+  std::vector<Claim> disk = helpers_.store.recall();
+  table_.resume(disk);
+  for (Claim& record : disk) record = table_.dated(record);
   ownership_.on_caught_up(*this, disk, restarted && !std::exchange(has_caught_up_, true));
 }
 

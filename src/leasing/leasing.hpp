@@ -38,7 +38,6 @@ class Leasing final : ownership::Environment {
   void on_late(Duration late);
   void on_next_hop_changed(Anchor anchor);
   void on_claim_merged(const Claim& record);
-  void on_claim_freed(const Claim& record) { ownership_.on_claim_freed(record); }
   void on_message(RouterId from, const Message& message) { ownership_.on_message(*this, from, message); }
 
  private:

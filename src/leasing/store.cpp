@@ -32,8 +32,8 @@ void encode_routers(Writer& file, const std::set<uint32_t>& routers) {
 
 }  // namespace
 
-Store::Store(Context& context, Bytes file)
-    : context_(context), epoch_(context.now), last_write_(context.now) {
+Store::Store(Context& context, const table::Clock& clock, Bytes file)
+    : context_(context), clock_(clock), epoch_(context.now), last_write_(context.now) {
   load(file);
   for (const auto& [key, record] : kept_) recalled_.push_back(record);
   prune();
@@ -68,6 +68,9 @@ void Store::load(Bytes file) {
     if (!in.empty()) record.nonce = in.u8();
     if (!in.empty()) record.nonce |= in.u8() << 8;
     if (record.ended()) record.ended_at = in.empty() ? record.renewed : in.u32();
+    // 0.3.0 wrote no deadline.
+    if (!record.ended() && !in.empty())
+      record.deadline = {static_cast<table::Era>(in.number(table::kEraBits / 8)), in.u32()};
     if (!in.ok() || record.state > Claim::State::lent ||
         !table::well_formed(record, context_.settings.pool)) {
       context_.count("disk_entries_ignored");
@@ -92,7 +95,13 @@ void Store::encode(Writer& file, const Claim& record) const {
   entry.u8(static_cast<uint8_t>(record.state));
   entry.u32(std::chrono::floor<Seconds>(context_.now - epoch_).count());
   entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count()).u8(record.nonce).u8(record.nonce >> 8);
-  if (record.ended()) entry.u32(record.ended_at);
+  if (record.ended()) {
+    entry.u32(record.ended_at);
+  } else {
+    const table::Reading deadline =
+        record.deadline.era != 0 ? record.deadline : clock_.reading_at(record.until);
+    entry.number(deadline.era, table::kEraBits / 8).u32(deadline.stamp);
+  }
   store::write_entry(file, entry.bytes());
 }
 
@@ -101,9 +110,8 @@ void Store::keep(const Claim& record) {
   Claim& kept = kept_.try_emplace(record.name(), record).first->second;
   if (kept.state == Claim::State::lent) kept = record;
   if (record.state == Claim::State::lent) return;
-  const Time until = std::max(kept.until, record.until);
-  if (compare_records(record, kept) > 0) kept = record;
-  kept.until = until;
+  const Claim other = compare_records(record, kept) > 0 ? std::exchange(kept, record) : record;
+  kept.outlast(other);
 }
 
 void Store::save(const Claim& record, Done done) {

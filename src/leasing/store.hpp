@@ -12,12 +12,13 @@ namespace tidemesh::leasing {
 using table::Claim;
 
 // What a router keeps on its disk: the claims that it granted, witnessed or owns, its loans, and the ring.
-// Time stands still in the file while the router is down, so downtime never shortens a lease.
+// Time stands still in the file while the router is down, so downtime never shortens a lease. Each lease
+// also has its deadline by the table's clock, which other routers keep running.
 class Store {
  public:
   using Done = std::function<void(bool saved)>;
 
-  Store(Context& context, Bytes file);
+  Store(Context& context, const table::Clock& clock, Bytes file);
 
   // What the file held at the start. Given once.
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
@@ -51,6 +52,7 @@ class Store {
   void prune();
 
   Context& context_;
+  const table::Clock& clock_;
   Time epoch_;                         // when the file's clock read zero
   std::map<Claim::Name, Claim> kept_;  // at most kMaxKept
   std::set<uint32_t> routers_;         // at most Ring::kMaxSeats

@@ -10,19 +10,15 @@ namespace tidemesh::ownership {
 struct Ownership {
   Granter granter;
   Steward steward;
-  // The last kRemembered records that were freed here, but for tentative ones.
-  std::vector<Claim> freed;
-  static constexpr size_t kRemembered = 512;
 
   // `disk` is what the router had saved, and `restarted` is as for the Steward.
   void on_caught_up(Environment& env, std::span<const Claim> disk, bool restarted);
   void on_ready(Environment& env);
-  void on_claim_merged(Environment& env, const Claim& record);
-  void on_claim_freed(const Claim& record);
+  void on_claim_merged(Environment& env, const Claim& record) { steward.on_claim_merged(env, record); }
   void on_message(Environment& env, RouterId from, const Message& message);
   void on_timeout(Environment& env, std::optional<Mac> phone);
 
-  auto fields() { return std::tie(granter, steward, freed); }
+  auto fields() { return std::tie(granter, steward); }
 };
 
 }  // namespace tidemesh::ownership

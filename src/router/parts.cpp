@@ -43,7 +43,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       formation(context, flood, mesh),
       readiness(context, flood, catch_up, formation),
       audit(context, table, flood, readiness, mesh),
-      store(context, boot.disk),
+      store(context, table.clock(), boot.disk),
       quorum(context, readiness, mesh),
       witness(context, audit, store, mesh),
       conflicts(context, table),
@@ -209,7 +209,6 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
 }
 
 void Router::Parts::on_claim_freed(const Claim& record) {
-  leases.on_claim_freed(record);
   if (record.ended() || table.standing(record.phone, record.address).own) return;
   context.host.report({.kind = EventKind::expired, .address = record.address, .phone = record.phone});
   presence.on_claims_changed(record);

@@ -12,6 +12,13 @@ void keep_better(std::optional<Claim>& best, const Claim& claim) {
 
 }  // namespace
 
+void Claim::outlast(const Claim& other) {
+  until = std::max(until, other.until);
+  deadline = deadline.era == other.deadline.era
+                 ? Reading{deadline.era, std::max(deadline.stamp, other.deadline.stamp)}
+                 : Reading{};
+}
+
 bool well_formed(const Claim& record, const Pool& pool) {
   return pool.leasable(record.address) && plausible(record.renewed) && record.generation <= record.renewed &&
          record.nonce < 1 << Claim::kNonceBits;
@@ -25,6 +32,10 @@ bool supersedes(const Claim& later, const Claim& earlier) {
   if (later.address != earlier.address || later.phone != earlier.phone) return false;
   if (later.generation != earlier.generation || compare_records(later, earlier) <= 0) return false;
   if (earlier.firm() && later.state == Claim::State::tentative) return false;
+  // It may turn out to be over, and must not take a running lease with it.
+  if (later.deadline.era != 0 &&
+      (later.deadline.era != earlier.deadline.era || later.deadline.stamp < earlier.deadline.stamp))
+    return false;
   // A phone that reconnects by DISCOVER would otherwise leave a record behind each time.
   if (later.nonce != earlier.nonce) return !earlier.ended() && later.until >= earlier.until + kClearlyLater;
   return later.ended() || (!earlier.ended() && later.until >= earlier.until);

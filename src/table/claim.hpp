@@ -30,12 +30,17 @@ struct Claim {
   State state = State::tentative;
   // Drawn afresh at each DISCOVER, so that a release which is still on its way cannot end the new lease.
   uint16_t nonce = 0;
+  // Time stands still on a disk, so a lease that comes from one has an `until` that may be far too late. This
+  // is the true one, by the clock that saved it. It is dropped once that clock is heard again.
+  Reading deadline;
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
   bool ended() const { return state > State::firm; }
   Time lapses() const { return until - kRest; }
   bool live(Time now) const { return !ended() && now < lapses(); }
+  // Makes it last as long as the other too.
+  void outlast(const Claim& other);
   using Name = std::tuple<Ipv4, Mac, Stamp, uint16_t>;
   Name name() const { return {address, phone, generation, nonce}; }
   bool same_claim(const Claim& other) const { return name() == other.name(); }

@@ -80,24 +80,38 @@ void Claims::erase_extras(uint32_t index, Unwanted unwanted) {
   if (records->empty()) extras_.erase(index);
 }
 
-// Only one copy of a record is kept, and it lasts as long as the longest: a phone may have been told of that.
-Claim Claims::share_life(uint32_t index, Claim record) {
-  if (const auto packed = packed_.at(index); packed && copies(packed->claim, record)) {
-    if (packed->claim.until < record.until) packed_.prolong(index, record.until);
-    record.until = std::max(record.until, packed->claim.until);
-  }
+void Claims::set_life(const Claim& record) {
+  const uint32_t index = pool_.index(record.address);
+  if (const auto packed = packed_.at(index); packed && copies(packed->claim, record))
+    packed_.set_life(index, record);
   if (auto* extras = extras_.find(index)) {
     for (Logged& extra : *extras) {
-      if (copies(extra.claim, record))
-        record.until = extra.claim.until = std::max(record.until, extra.claim.until);
+      if (!copies(extra.claim, record)) continue;
+      extra.claim.until = record.until;
+      extra.claim.deadline = record.deadline;
     }
+  }
+  sweep_by(index, record.until);
+}
+
+// Only one copy of a record is kept, and it lasts as long as the longest: a phone may have been told of that.
+Claim Claims::share_life(Claim record) {
+  for (const Claim& held : at(record.address)) {
+    if (!copies(held, record)) continue;
+    record.outlast(held);
+    set_life(record);
   }
   return record;
 }
 
+void Claims::sweep_by(uint32_t index, Time until) {
+  Time& first_spent = first_spent_[index / Extras::kGroupSize / kGroupsPerBlock];
+  first_spent = std::min(first_spent, until);
+}
+
 bool Claims::merge(const Claim& record, LogId log, Mark seq) {
   const uint32_t index = pool_.index(record.address);
-  const Logged fresh{.claim = share_life(index, record), .log = log, .seq = seq};
+  const Logged fresh{.claim = share_life(record), .log = log, .seq = seq};
   bool superseded = false;
   const auto gives_way = [&](const Logged& held) {
     if (!replaces(held, fresh)) return replaces(fresh, held);
@@ -117,8 +131,7 @@ bool Claims::merge(const Claim& record, LogId log, Mark seq) {
     extra_phones_.emplace(record.phone, record.address);
   }
   ++size_;
-  Time& first_spent = first_spent_[index / Extras::kGroupSize / kGroupsPerBlock];
-  first_spent = std::min(first_spent, fresh.claim.until);
+  sweep_by(index, fresh.claim.until);
   return true;
 }
 

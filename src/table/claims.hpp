@@ -31,6 +31,9 @@ class Claims {
   // must be in the pool.
   bool merge(const Claim& record, LogId log, Mark seq);
 
+  // Gives the copy of that record which is held its `until` and `deadline`.
+  void set_life(const Claim& record);
+
   void prefetch(Ipv4 address, Depth depth) const {
     packed_.prefetch(pool_.index(address), depth);
     if (depth == Depth::group) extras_.prefetch(pool_.index(address), depth);
@@ -59,7 +62,8 @@ class Claims {
     });
   }
   std::span<const Logged> extras_at(uint32_t index) const;
-  Claim share_life(uint32_t index, Claim record);
+  Claim share_life(Claim record);
+  void sweep_by(uint32_t index, Time until);
   bool replaces(const Logged& a, const Logged& b) const;
   template <typename Unwanted>
   void erase_extras(uint32_t index, Unwanted unwanted);

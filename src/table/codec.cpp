@@ -4,21 +4,23 @@
 
 namespace tidemesh::table {
 
-Codec::Codec(const Context& context, Stamp reading)
+Codec::Codec(const Context& context, Reading reading)
     : pool_(context.settings.pool),
       now_(context.now),
-      reading_(reading),
+      reading_(reading.stamp),
+      era_(reading.era),
       address_bits_(std::bit_width(pool_.size() - 1)) {}
 
 Codec Codec::start_writing(const Context& context, const Clock& clock, Writer& out) {
-  out.varint(clock.now());
-  return {context, clock.now()};
+  out.varint(clock.now()).number(clock.era(), kEraBits / 8);
+  return {context, {clock.era(), clock.now()}};
 }
 
 Codec Codec::start_reading(const Context& context, Reader& in) {
-  const Stamp reading = in.varint();
-  if (!plausible(reading)) in.fail();
-  return {context, reading};
+  const Stamp stamp = in.varint();
+  const auto era = static_cast<Era>(in.number(kEraBits / 8));
+  if (!plausible(stamp) || era == 0) in.fail();
+  return {context, {era, stamp}};
 }
 
 void Codec::write_address(Writer& out, Ipv4 address) const {

@@ -34,13 +34,13 @@ struct Run {
 // A read that meets a bad value fails the Reader.
 class Codec {
  public:
-  static constexpr size_t kMaxRecordSize = 37;
+  static constexpr size_t kMaxRecordSize = 48;
 
   static Codec start_writing(const Context& context, const Clock& clock, Writer& out);
   static Codec start_reading(const Context& context, Reader& in);
   // The lifetimes in a message that has waited this long have been running meanwhile.
   void backdate(Duration age) { now_ -= age; }
-  Stamp reading() const { return reading_; }
+  Reading reading() const { return {era_, reading_}; }
 
   void write_address(Writer& out, Ipv4 address) const;
   Ipv4 read_address(Reader& in) const;
@@ -56,11 +56,12 @@ class Codec {
   friend class RunWriter;
   friend class RunReader;
 
-  Codec(const Context& context, Stamp reading);
+  Codec(const Context& context, Reading reading);
 
   const Pool& pool_;
   Time now_;
   Stamp reading_;
+  Era era_;
   int address_bits_;
 };
 

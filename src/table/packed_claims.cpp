@@ -14,6 +14,7 @@ PackedClaims::PackedClaims(const Pool& pool, Time now)
     : first_(pool.at(0)),
       slots_(pool.size()),
       endings_(pool.size()),
+      deadlines_(pool.size()),
       chains_(std::bit_ceil(pool.size() / kAddressesPerChain)),
       earliest_(now),
       swept_(now) {}
@@ -27,6 +28,7 @@ PackedClaims::Slot PackedClaims::pack(const Logged& record) {
           .next = 0,
           .state = static_cast<uint64_t>(claim.state),
           .tag = record.seq,
+          .has_deadline = 0,
           .renewed = claim.renewed,
           .held = claim.renewed - claim.generation,
           .nonce = claim.nonce};
@@ -49,6 +51,7 @@ Logged PackedClaims::unpack(uint32_t index, const Slot& slot, Stamp ended_at) co
 Logged PackedClaims::unpack(uint32_t index, const Slot& slot) const {
   Logged record = unpack(index, slot, 0);
   if (record.claim.ended()) record.claim.ended_at = *endings_.find(index);
+  if (slot.has_deadline) record.claim.deadline = *deadlines_.find(index);
   return record;
 }
 
@@ -72,7 +75,9 @@ bool PackedClaims::put(const Logged& record) {
   const uint32_t index = claim.address.value - first_.value;
   Slot packed = pack(record);
   const Stamp ended_at = claim.ended() ? claim.ended_at : 0;
-  if (index == 0 || claim.until < swept_ || unpack(index, packed, ended_at).claim != claim) return false;
+  Claim unpacked = unpack(index, packed, ended_at).claim;
+  unpacked.deadline = claim.deadline;
+  if (index == 0 || claim.until < swept_ || unpacked != claim) return false;
 
   const Slot* before = slots_.find(index);
   if (before != nullptr && before->phone == packed.phone) {
@@ -86,8 +91,20 @@ bool PackedClaims::put(const Logged& record) {
   } else if (before != nullptr && static_cast<Claim::State>(before->state) > Claim::State::firm) {
     endings_.erase(index);
   }
+  packed.has_deadline = before != nullptr && before->has_deadline;
   slots_[index] = packed;
+  set_deadline(index, claim.deadline);
   return true;
+}
+
+void PackedClaims::set_deadline(uint32_t index, Reading deadline) {
+  Slot& slot = *slots_.find(index);
+  if (deadline.era != 0) {
+    deadlines_[index] = deadline;
+  } else if (slot.has_deadline) {
+    deadlines_.erase(index);
+  }
+  slot.has_deadline = deadline.era != 0;
 }
 
 void PackedClaims::unchain(uint32_t index, const Slot& slot) {
@@ -101,12 +118,15 @@ void PackedClaims::unchain(uint32_t index, const Slot& slot) {
   earlier->next = slot.next;
 }
 
-void PackedClaims::prolong(uint32_t index, Time until) {
-  slots_.find(index)->until = milliseconds(std::min<Time>(until, earliest_ + 1ms * ((1 << kTimeBits) - 1)));
+void PackedClaims::set_life(uint32_t index, const Claim& record) {
+  slots_.find(index)->until =
+      milliseconds(std::clamp<Time>(record.until, swept_, earliest_ + 1ms * ((1 << kTimeBits) - 1)));
+  set_deadline(index, record.deadline);
 }
 
 void PackedClaims::erase(uint32_t index) {
   unchain(index, *slots_.find(index));
+  set_deadline(index, {});
   slots_.erase(index);
   endings_.erase(index);
 }

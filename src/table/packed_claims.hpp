@@ -34,7 +34,8 @@ class PackedClaims {
 
   // Takes the place of the address's record. If it does not fit, nothing changes and the result is false.
   bool put(const Logged& record);
-  void prolong(uint32_t index, Time until);
+  // Gives the address's record the `until` and `deadline` of that one.
+  void set_life(uint32_t index, const Claim& record);
   void erase(uint32_t index);
   // Times are kept in whole milliseconds, modulo 12 days. Each call says that the records which were spent at
   // the time of the one before have been erased.
@@ -56,6 +57,7 @@ class PackedClaims {
     uint64_t next : 20;  // the next address in its phone's chain; the pool's first is nobody's, and ends it
     uint64_t state : 3;
     uint64_t tag : kTagBits;
+    uint64_t has_deadline : 1;
 
     uint64_t renewed : 32;
     uint64_t held : 20;  // ticks from the generation to the renewal
@@ -68,11 +70,13 @@ class PackedClaims {
   Logged unpack(uint32_t index, const Slot& slot) const;
   size_t chain_of(uint64_t phone) const { return mix(phone) & (chains_.size() - 1); }
   size_t chain_of(Mac phone) const { return chain_of(phone.number()); }
+  void set_deadline(uint32_t index, Reading deadline);
   void unchain(uint32_t index, const Slot& slot);
 
   Ipv4 first_;
   SparseArray<Slot> slots_;
-  SparseArray<Stamp> endings_;    // Claim::ended_at
+  SparseArray<Stamp> endings_;  // Claim::ended_at
+  SparseArray<Reading> deadlines_;
   std::vector<uint32_t> chains_;  // by a hash of the phone
   Time earliest_;                 // that a record here is spent
   Time swept_;

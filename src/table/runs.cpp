@@ -9,13 +9,14 @@ constexpr int kLaneBits = 2;
 constexpr int kMacBits = 48;
 constexpr int kSumBits = 32;
 
-constexpr int kFlagBits = 5;
+constexpr int kFlagBits = 6;
 constexpr uint8_t kStateMask = 0x07;
 constexpr uint8_t kRenewed = 0x08;
 constexpr uint8_t kBrief = 0x10;
+constexpr uint8_t kHasDeadline = 0x20;
 
 uint8_t flags_of(const Claim& claim, const Claims* shared) {
-  const uint8_t flags = static_cast<uint8_t>(claim.state);
+  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.deadline.era != 0 ? kHasDeadline : 0);
   const auto youngest = shared != nullptr ? shared->youngest(claim.address) : std::nullopt;
   if (youngest && youngest->same_claim(claim)) return flags | kBrief;
   return flags | (claim.renewed != claim.generation ? kRenewed : 0);
@@ -104,6 +105,21 @@ void RunWriter::write_claim(const Claim& claim, const Claims* shared) {
   }
   if ((flags & kRenewed) != 0) bits_.number(claim.renewed - claim.generation, forecast_.held);
   if (claim.ended()) bits_.number(claim.ended_at - claim.renewed, forecast_.held);
+  if ((flags & kHasDeadline) != 0) write_deadline(claim);
+}
+
+void RunWriter::write_deadline(const Claim& claim) {
+  const bool changed = std::exchange(forecast_.era, claim.deadline.era) != claim.deadline.era;
+  bits_.put(changed ? 1 << kEraBits | forecast_.era : 0, changed ? 1 + kEraBits : 1);
+  const uint32_t term = claim.deadline.stamp - claim.renewed;
+  bits_.number(zigzag(term - std::exchange(forecast_.true_term, term)), forecast_.term_change);
+}
+
+Reading RunReader::read_deadline(Stamp renewed) {
+  if (bits_.bit()) forecast_.era = bits_.take(kEraBits);
+  if (forecast_.era == 0) bits_.fail();
+  forecast_.true_term += unzigzag(bits_.number(forecast_.term_change));
+  return {forecast_.era, checked(renewed + forecast_.true_term)};
 }
 
 Claim RunReader::read_claim(const Run::Record& sighting) {
@@ -126,6 +142,7 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
   if ((flags & kRenewed) != 0) claim.generation = claim.renewed - bits_.number(forecast_.held);
   if (claim.generation > claim.renewed) bits_.fail();
   if (claim.ended()) claim.ended_at = checked(claim.renewed + bits_.number(forecast_.held));
+  if ((flags & kHasDeadline) != 0) claim.deadline = read_deadline(claim.renewed);
   return claim;
 }
 

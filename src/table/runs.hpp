@@ -9,7 +9,9 @@ namespace tidemesh::table {
 struct Forecast {
   uint32_t after = 0;  // one more than the last anchor, or 0 before the first
   uint32_t term = (1h + kMargin + kRest) / Ticks(1);
-  Stamp stamp = 0;  // of the last record of this run, or 0 before the first
+  Stamp stamp = 0;            // of the last record of this run, or 0 before the first
+  Era era = 0;                // of the last deadline
+  uint32_t true_term = term;  // from the renewal to that deadline
   Lane lane = kGrants;
   uint8_t flags = static_cast<uint8_t>(Claim::State::firm);
 
@@ -46,6 +48,7 @@ class RunWriter {
  private:
   void write_name(Anchor origin, Lane lane);
   void write_stretch(const Run& run, std::span<const Run::Record> records, Mark to, Options options);
+  void write_deadline(const Claim& claim);
   void write_sighting(Ipv4 address, Stamp stamp);
 
   const Codec* codec_;
@@ -75,6 +78,7 @@ class RunReader {
   bool read_records(Run& run, uint32_t count, bool skips, const Claims* shared);
   Run::Record read_sighting();
   Claim read_claim(const Run::Record& sighting);
+  Reading read_deadline(Stamp renewed);
   Stamp checked(Stamp stamp);
 
   const Codec* codec_;

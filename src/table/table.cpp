@@ -10,6 +10,9 @@ constexpr size_t kClaimSweepParts = 16;
 constexpr size_t kOriginsPerSweep = 3;
 constexpr size_t kEntriesAtOnce = 128;
 
+// A clock is behind its era's by the delay of the path that it hears it over.
+constexpr Duration kClockLag = 3s;
+
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
 
@@ -46,8 +49,40 @@ bool Table::beats(const Move& move, Location location) const {
 
 Codec Table::start_reading(Reader& in) {
   const Codec codec = Codec::start_reading(context_, in);
+  const Era before = clock_.era();
   if (in.ok()) clock_.observe(codec.reading());
+  if (clock_.era() != before) date_claims();
   return codec;
+}
+
+void Table::resume(std::span<const Claim> disk) {
+  // A loan keeps its borrower in place of an ending's stamp.
+  for (const Claim& record : disk)
+    clock_.resume(std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
+}
+
+Claim Table::dated(Claim record) const {
+  if (record.ended()) record.deadline = {};
+  if (record.deadline.era != clock_.era()) return record;
+  record.until = std::min(record.until, clock_.time_of(std::exchange(record.deadline, {}).stamp) + kClockLag);
+  return record;
+}
+
+// A fragment that started alone from its disks has met the clock that they were written by.
+void Table::date_claims() {
+  std::vector<Claim> undated;
+  claims_.for_each([&](const Claim& record) {
+    if (record.deadline.era == clock_.era()) undated.push_back(record);
+  });
+  for (Claim record : undated) {
+    claims_.set_life(dated(record));
+    const Location place = location(record.address);
+    if (!context_.settings.pool.ipv6 || !place.known() || place.anchor != kSelf) continue;
+    // This router may have advertised the prefix for all the time that the disk gave it.
+    ++record.renewed;
+    record.deadline = {};
+    publish(record);
+  }
 }
 
 Log::Entries Table::entries_after(LogId log, Mark mark, size_t limit) const {
@@ -148,6 +183,7 @@ void Table::add(LogId log, Mark seq, Claim record) {
     return context_.problem("table_full", "the lease table is full, and a record was dropped");
   }
   log_of(log).advance(seq);
+  record = dated(record);
   if (record.until <= context_.now) return;
   record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
   make_room(log, 1);
@@ -163,16 +199,9 @@ void Table::add(LogId log, Mark seq, Claim record) {
 
 // Two copies of one record differ in lifetime when one has been on a disk, and only one is passed on.
 void Table::reconcile(const Claim& dropped, const Claim& standing) {
-  Claim longer =
-      std::max(dropped, standing, [](const Claim& a, const Claim& b) { return a.until < b.until; });
-  if (std::chrono::abs(dropped.until - standing.until) <= kMargin || !longer.live(context_.now)) return;
-  // Either copy covers what DHCP told the phone, but a prefix may have been advertised by the longer.
-  if (!context_.settings.pool.ipv6 && !(dropped.live(context_.now) && standing.live(context_.now))) {
-    longer.state = Claim::State::released;
-    longer.ended_at = std::max(clock_.now(), longer.renewed);
-    return publish(longer);
-  }
-  if (longer == standing) return;
+  if (dropped.until <= standing.until + kMargin || !dropped.live(context_.now)) return;
+  Claim longer = dropped;
+  longer.outlast(standing);
   // The routers that have the shorter need a later record. The margin lets that supersede the longer too.
   ++longer.renewed;
   longer.until += kMargin;

@@ -23,8 +23,11 @@ class Table {
 
   Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& observer);
 
-  Clock& clock() { return clock_; }
   const Clock& clock() const { return clock_; }
+  // Takes the clock up from the stamps of what was on the disk.
+  void resume(std::span<const Claim> disk);
+  // With its true lifetime, if the clock of its deadline is this one.
+  Claim dated(Claim record) const;
   Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
@@ -78,6 +81,7 @@ class Table {
   void make_room(LogId log, size_t entries);
   void add(const Move& move);
   void add(LogId log, Mark seq, Claim record);
+  void date_claims();
   void reconcile(const Claim& dropped, const Claim& standing);
   void free_unleased_locations(Anchor origin);
 

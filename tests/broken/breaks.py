@@ -48,8 +48,8 @@ BREAKS = [
           "bool superseded = false;",
           "OLD if (BROKEN && log.origin != kSelf && record.address.value % 2) return false;"),
     Break("shorten_flooded_leases", "lease_known", "ends it before", "reordering", "table/claims.cpp",
-          "const Logged fresh{.claim = share_life(index, record),",
-          "Claim cut = share_life(index, record); if (BROKEN && log.origin > 8) cut.until -= 10min;"
+          "const Logged fresh{.claim = share_life(record),",
+          "Claim cut = share_life(record); if (BROKEN && log.origin > 8) cut.until -= 10min;"
           " const Logged fresh{.claim = cut,"),
     Break("refuse_a_reconnection", "address_kept", "was refused", "restart-kept-disk", "ownership/granter.cpp",
           "const bool firm = renews_firm(env, request, standing);",

@@ -120,9 +120,6 @@ void pass(World& world, const Bounds& bounds, Duration time) {
   for (Index index = 0; index < kRouters; ++index) {
     Turn turn(world, bounds, index);
     table::ClaimList& table = turn.router().table;
-    for (const Claim& record : table) {
-      if (record.until <= world.now) turn.rules().on_claim_freed(record);
-    }
     table.erase(
         std::remove_if(table.begin(), table.end(), [&](const Claim& c) { return c.until <= world.now; }),
         table.end());

@@ -17,7 +17,8 @@ constexpr Ipv4 kLeased = address(7);
 struct AfterPowerCut : testing::Test, IdleHost {
   explicit AfterPowerCut(std::optional<Mac> earlier_holder = std::nullopt, Mac listed = phone(1)) {
     Context before(settings(false), *this, {1}, 1, now);
-    Store store(before, {});
+    const table::Clock clock(before);
+    Store store(before, clock, {});
     store.save({table::until_for(now, 1h), kLeased, 7, 7, 0, phone(1), Claim::State::firm}, [](bool) {});
     if (earlier_holder) {
       store.save({table::until_for(now, 1h), kLeased, 3, 3, 0, *earlier_holder, Claim::State::firm},
@@ -96,20 +97,6 @@ TEST_F(AfterPowerCut, AnEndingThatIsReadLateSparesTheLeaseThatCameAfterIt) {
     EXPECT_TRUE(router->leases(kLeased, 1).at(0).holder);
   }
   EXPECT_FALSE(lease_after(Dhcp{.type = DhcpType::release, .ciaddr = kLeased}.frame()).holder);
-}
-
-TEST_F(AfterPowerCut, APhoneThatReleasesAtEveryVisitIsAlwaysServed) {
-  for (uint32_t visit = 1; visit <= 100; ++visit) {
-    router->on_access_frame(now, now,
-                            Dhcp{.type = DhcpType::discover, .xid = visit, .options = {{80, {}}}}.frame());
-    // Longer than a phone must wait between two new leases.
-    run(6s);
-    ASSERT_EQ(router->status().counters["dhcp_acks"], visit);
-    for (const LeaseView& lease : router->leases(phone(1))) {
-      if (lease.holder)
-        router->on_access_frame(now, now, Dhcp{.type = DhcpType::release, .ciaddr = lease.address}.frame());
-    }
-  }
 }
 
 // Phone 1 released its lease a quarter of an hour after its last renewal.

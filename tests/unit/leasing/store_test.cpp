@@ -10,7 +10,7 @@ namespace {
 // One life of a router, on a file that outlasts it.
 struct Life : test::RecordingHost {
   explicit Life(Buffer& disk, Time start = Time{} + 1h)
-      : file(disk), context(test::default_settings(), *this, {1}, 1, start), store(context, disk) {}
+      : file(disk), context(test::default_settings(), *this, {1}, 1, start), store(context, clock, disk) {}
 
   void save(Bytes bytes, bool replace) override {
     if (replace && error.empty()) file.clear();
@@ -46,6 +46,7 @@ struct Life : test::RecordingHost {
 
   Buffer& file;
   Context context;
+  table::Clock clock{context};
   Store store;
   std::string error;
   int syncs = 0;
@@ -90,6 +91,20 @@ TEST(Store, OpensAFileOfTheFirstRelease) {
     EXPECT_EQ(recalled[i].state, states[i]);
     EXPECT_EQ(recalled[i].until, table::until_for(life.context.now, left[i]));
   }
+}
+
+TEST(Store, ADeadlineIsThatOfTheClockWhichFirstSavedIt) {
+  Buffer disk;
+  Life life(disk);
+  ASSERT_TRUE(life.sync({life.lease(0)}));
+  const table::Reading deadline = life.clock.reading_at(life.lease(0).until);
+  Life second(disk, Time{} + 500h);
+  second.clock.resume(1'000'000);
+  ASSERT_TRUE(second.sync({second.lease(1)}));
+  const std::vector<Claim> recalled = Life(disk).store.recall();
+  EXPECT_EQ(recalled.at(0).deadline, deadline);
+  EXPECT_EQ(recalled.at(1).deadline.era, second.clock.era());
+  EXPECT_NE(deadline.era, second.clock.era());
 }
 
 TEST(Store, ClaimsThatDifferOnlyInTheirNonceAreBothKept) {

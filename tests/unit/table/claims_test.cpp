@@ -158,6 +158,7 @@ TEST(Claims, EveryRecordComesBackExactlyWhetherItPacksOrNot) {
     record.renewed += random.below(40'000'000);
     record.nonce = random.below(1 << Claim::kNonceBits);
     record.ended_at = record.ended() ? record.renewed + 1 : 0;
+    if (!record.ended() && seq % 3 == 0) record.deadline = {1 + seq % 7, record.renewed + 1};
     model.push_back({record, {static_cast<Anchor>(random.below(kMaxAnchors)), kLanes[seq % 2 * 2]}, seq});
     ASSERT_TRUE(claims.merge(record, model.back().log, seq));
 

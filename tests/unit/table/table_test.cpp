@@ -13,8 +13,8 @@ constexpr Mac kPhone{{2, 0, 0, 0, 0, 1}};
 
 // One router's table. In every replica, anchor 1 is the replica that records are copied from.
 struct Replica : Table::Observer {
-  explicit Replica(Time start = Time{} + 1h)
-      : context(test::default_settings(), host, {5}, 1, start),
+  explicit Replica(Time start = Time{} + 1h, RouterId id = {5})
+      : context(test::default_settings(), host, id, 1, start),
         table(
             context, [](Anchor anchor) { return RouterId{anchor}; }, *this) {}
 
@@ -117,16 +117,76 @@ TEST(Table, TheLongerCopyReachesARouterWhoseShorterOneDisplacedIt) {
   EXPECT_GT(running.table.standing(kPhone, running.address(0)).lapses, running.context.now + 200s);
 }
 
-TEST(Table, ACopyThatHasRunOutEndsOneFromADisk) {
+// `running` grants a lease of 100 s, and `restarted` reads it from its disk some time later.
+struct Deadline : testing::Test {
+  Deadline() {
+    running.run(1h);
+    running.lease(0, 100s);
+    saved = running.table.claims().at(running.address(0))[0];
+    saved.deadline = running.table.clock().reading_at(saved.until);
+  }
+  void restart_after(Duration outage) {
+    running.run(outage);
+    saved.until = until_for(restarted.context.now, 100s);
+    restarted.table.resume(std::span(&saved, 1));
+    restarted.table.publish(saved);
+  }
+  void merge() {
+    running.lease(1);
+    restarted.send(running, kGrants);
+    running.send(restarted, kGrants);
+  }
+  static Duration left(const Replica& at) {
+    const Standing standing = at.table.standing(kPhone, at.address(0));
+    return standing.own ? standing.lapses - at.context.now : 0s;
+  }
+
   Replica running;
-  Replica restarted;
-  running.lease(0, 10s);
-  running.run(15s);
-  restarted.lease(0, 200s);
-  restarted.send(running, kGrants);
-  running.send(restarted, kGrants);
-  for (const Replica* each : {&running, &restarted})
-    EXPECT_TRUE(each->table.standing(kPhone, each->address(0)).unclaimed());
+  Replica restarted{Time{} + 9h, {6}};
+  Claim saved;
+};
+
+TEST_F(Deadline, ALeaseThatHasRunOutIsDroppedOnBothSides) {
+  for (const Duration outage : {107s, 1000s}) {
+    restart_after(outage);
+    merge();
+    EXPECT_EQ(left(running), 0s);
+    EXPECT_EQ(left(restarted), 0s);
+  }
+}
+
+TEST_F(Deadline, ALeaseThatStillRunsKeepsItsTrueTime) {
+  restart_after(60s);
+  EXPECT_GT(left(restarted), 100s);
+  merge();
+  for (const Replica* each : {&running, &restarted}) {
+    EXPECT_GE(left(*each), 40s + kMargin);
+    EXPECT_LT(left(*each), 50s);
+  }
+}
+
+TEST_F(Deadline, AClockOfAnotherEraProvesNothing) {
+  restart_after(1000s);
+  Replica stranger(Time{} + 5h, {7});
+  stranger.run(3h);
+  stranger.lease(1);
+  restarted.send(stranger, kGrants);
+  stranger.send(restarted, kGrants);
+  EXPECT_GT(left(stranger), 100s);
+  EXPECT_GT(left(restarted), 100s);
+}
+
+TEST_F(Deadline, ARecordFromADiskTakesNoRunningRenewalWithIt) {
+  saved.renewed += 40;
+  restart_after(1000s);
+  Claim lagging = saved;
+  lagging.renewed -= 20;
+  lagging.until -= 30s;
+  lagging.deadline = {};
+  restarted.table.publish(lagging);
+  merge();
+  EXPECT_GT(left(running), 70s);
+  EXPECT_GT(left(restarted), 70s);
 }
 
 TEST(Table, OnlyWhatStillStandsIsSent) {

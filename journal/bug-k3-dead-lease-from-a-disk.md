@@ -1,0 +1,24 @@
+# K3: a dead firm lease came back from a disk, and beat a running one
+
+**Found by** the audit and the explorer, and shown on real daemons by the promises tester (a model).
+
+**How it showed.** A router was off while a firm lease on its disk was released or ran out. It came back, and the phone that now had the
+address tentatively was refused.
+
+**Cause.** Time stands still on a disk. The only cure was a list of the last 512 records that each router had freed, which is under a minute of a real district,
+and which itself ended running leases ([N2](bug-n2-stamps-taken-for-time.md)).
+
+**Fix.** The routers that stayed up do know how long it has been. So the table's clock now has an *era*, which names one unbroken run: it spreads with the
+readings, and a jump to a stamp from a disk begins a new one. Each lease on a disk has its deadline in the era of the clock that saved it, and carries it
+through the table. Any router whose clock is of that era gives the record its true lifetime, as it arrives or when the router joins the era. So nothing is ended and nothing
+races: the dead record is dropped at the first router of the running side. A record with such a deadline supersedes only those whose deadline is in the same era and no later, so it
+cannot take a running lease with it.
+
+**What is left.** If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
+district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer
+lifetime, since it may have advertised it. Clocks of one era that are cut off from each other drift, and the margin for that and for slow paths is 5 s.
+
+**Cost.** 3 bytes in each message of the table, 7 in each lease on the disk (35 before), and 8 of memory for each lease from a disk until it is renewed. The file is still
+version 1, and 0.3.0 reads it.
+
+**Tests.** The scenario `dead-lease-from-two-disks-that-start-alone`, and the `Deadline` tests in `tests/unit/table`.

@@ -1,0 +1,18 @@
+# N4: a hung disk showed as healthy, and cost phones elsewhere their leases
+
+**Found by** the leases and stress testers (each a model), apart.
+
+**How it showed.** One router's syncs did not return. It said `ready` with no disk error, and firm leases in its arc ran out at healthy
+routers, since it never answered a borrower.
+
+**Cause.** A write had no deadline, and a steward answers only when its loan's save has ended.
+
+**Fix.** A write that has taken 5 s has failed, and so does each save behind it, at once, until the disk answers. The file is then
+replaced, since it may hold what was given up. The 5 s are counted second by second, so that a pause of the whole router is not blamed
+on its disk. After any failure the file is tried again every 10 s, so a quiet router's `DISK` clears by itself. Renewals also no longer
+depend on the steward: see K26.
+
+**Cost.** A disk that needs over 5 s for every sync now acknowledges nothing, and says so. Before, it did so slowly.
+
+**Tests.** `Store.AWriteThatHangsHasFailedAndSoDoAllBehindIt` and `Store.AQuietRouterFindsThatItsDiskIsMended`.
+`Store.APauseOfTheRouterIsNoFaultOfItsDisk` guards the fix itself, and passes without it.
