@@ -154,6 +154,7 @@ void Router::Parts::on_session_closed(NeighbourId neighbour) {
 }
 
 void Router::Parts::on_next_hop_changed(Anchor anchor) {
+  namesakes.on_next_hop_changed(anchor);
   routes.on_next_hop_changed(anchor);
   flood.on_next_hop_changed(anchor);
   leases.on_next_hop_changed(anchor);
@@ -188,7 +189,7 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
   if (topic == Topic::outdated || topic == Topic::outdated_by_last_run)
     return handover.on_outdated(in, topic != Topic::outdated);
   const auto takes = [&](auto&... parts) { return (dispatch(parts, from, topic, in) || ...); };
-  if (!takes(quorum, witness, leases, presence.contests(), server))
+  if (!takes(quorum, witness, leases, presence.contests(), server, namesakes))
     context.count(in.ok() ? "unknown_messages" : "malformed_messages");
 }
 

@@ -1,0 +1,23 @@
+# N19: two routers with one id fought over a phone without end
+
+**Found by** the leases, routing and outside testers (models), on real daemons.
+
+**How it showed.** Two routers' MAC addresses ended in the same three bytes, as happens in one district in 24. A phone walked from one to the other, and
+its route then changed hands about 120 times a second. Each move replayed its packets, and the links filled.
+
+**Cause.** A router took any location with its own three bytes for that of its last run, which is no rival, and announced above it at once.
+
+**Fix.**
+- A router that is in reach is never an earlier run. That alone ends the fight.
+- Such routers send each other a message. No earlier run can, since it never knew the new id. The one with the worse title saves a random id, drains,
+  and starts again from its own disk.
+
+The daemon does that within its process. It cannot execute itself again, having dropped the capabilities that a start needs. Exiting with 75, as after
+a switch, would have been less code, but would stop a daemon that no service manager watches.
+
+**Cost.** The router that gives way is out of service for as long as a restart that is not graceful, and gets a new management address. While its disk cannot
+be written it keeps the id, and `routers` says so. With a metrics or map port under 1024 it cannot listen again, and exits for the service manager to start it.
+
+**Tests.** `Namesakes.*` in `tests/unit/roaming/`, and `tests/system/test_identity.py`.
+
+**What failed.** At first a copy that had given way kept arguing, under its old id, with the better title of its new one. The first machine then gave way too.
