@@ -124,7 +124,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (context_.now - arrived > kLongStall) return context_.count("babel_stale");
   const auto envelope = open_envelope(packet);
   if (!envelope) return context_.count("babel_malformed");
-  if (!check_mac(from, to, *envelope)) return;
+  if (!check_mac(from, to, *envelope)) return overhear_switch(from, to, *envelope);
   lateness_.on_late(context_.now, context_.now - arrived - (multicast ? kRoutineWait : 0s));
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
@@ -175,6 +175,20 @@ bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& 
     note_stranger(from, "babel_bad_mac", "different key");
   }
   return false;
+}
+
+// A switch may change the MAC's algorithm, or bring in keys, and a router that missed it must still hear of
+// it. A replay can only repeat an order that was given.
+void Neighbours::overhear_switch(const NextHop& from, const Ipv6& to, const Envelope& envelope) {
+  if (to != kAllRouters) return;
+  const auto tlvs = parse_body(envelope.body);
+  const Switched* switched = tlvs ? babel::find<Switched>(*tlvs) : nullptr;
+  if (!switched) return;
+  Settings changed{.keys = context_.settings.keys};
+  if (context_.settings.mac_algorithm == changed.mac_algorithm)
+    changed.mac_algorithm = MacAlgorithm::hmac_sha256;
+  if (changed.keys.empty() || authentic(changed, from.address, to, envelope))
+    context_.switch_heard = switched->change;
 }
 
 void Neighbours::note_stranger(const NextHop& at, std::string_view counter, std::string_view note) {
@@ -498,7 +512,8 @@ void Neighbours::flush_multicast(Interface& interface) {
   const auto left_behind = [&](const Neighbour& other) {
     return !other.foreign.empty() && now < other.last_packet + 5s;
   };
-  if (context_.switch_ordered != 0 && std::ranges::any_of(table_, left_behind))
+  const bool stranger = !strangers_.empty() && now < strangers_.back().heard + 5s;
+  if (context_.switch_ordered != 0 && (stranger || std::ranges::any_of(table_, left_behind)))
     write(chunk, Switched{context_.switch_ordered});
   // An IHU never travels without the identity, so no tidemesh router takes this one for a stock router.
   if (!chunk.empty()) {

@@ -1,0 +1,48 @@
+"""The operator's and the service manager's parts in a switch."""
+
+import os
+import shutil
+import time
+
+from .router import BUILD, Router
+
+SMALL, WIDE = "100.64.0.0/22", "100.64.0.0/14"
+START_AGAIN = 75
+
+
+def install(router: Router) -> None:
+    """A fresh file in the program's place, as a package manager leaves it."""
+    router.program = [router.folder / "tidemeshd"]
+    shutil.copy(BUILD / "tidemeshd", router.folder / "fresh")
+    os.rename(router.folder / "fresh", router.folder / "tidemeshd")
+
+
+def tidemeshd(router: Router, *options: str) -> str:
+    """Returns the refusal, if there is one."""
+    done = router.attempt(*router.program, "--config", router.folder / "tidemesh.toml", *options)
+    return done.stderr if done.returncode != 0 else ""
+
+
+def start_as_it_is(router: Router) -> None:
+    router.launch(router.folder / "tidemesh.toml")
+
+
+def stage_a_wider_pool(router: Router) -> None:
+    assert tidemeshd(router, "--hold") == ""
+    install(router)
+    router.configure(pool=WIDE)
+    assert tidemeshd(router, "--stage", "wider") == ""
+
+
+def restart_after_switch(*routers: Router) -> None:
+    assert [router.daemon.wait() for router in routers] == [START_AGAIN] * len(routers)
+    time.sleep(1)  # RestartSec
+    for router in routers:
+        start_as_it_is(router)
+
+
+def running(router: Router) -> tuple[str, str]:
+    """Its pool and its program."""
+    router.wait_ready()
+    program = os.path.relpath(os.readlink(f"/proc/{router.daemon.pid}/exe"), router.folder)
+    return router.ctl("status")["pool"], program

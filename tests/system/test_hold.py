@@ -1,0 +1,199 @@
+"""No hold, stage or switch strands a router or splits the district. The test plays the service manager."""
+
+import os
+import shutil
+import socket
+
+import pytest
+
+from rig import BUILD, KEY, Network, Router, holds_for, wait_for
+from rig.switching import (SMALL, WIDE, install, restart_after_switch, running, stage_a_wider_pool,
+                           start_as_it_is, tidemeshd)
+
+HELD = "state/held/tidemeshd"
+OTHER_KEY = "c3" * 32
+
+
+def started(net: Network, count: int, **settings: object) -> list[Router]:
+    routers = net.line(count, pool=SMALL, **settings)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    return routers
+
+
+def refusal_to_switch(router: Router, *words: str) -> str:
+    done = router.attempt(BUILD / "tidemeshctl", "switch", *words)
+    assert done.returncode == 2, done.stdout
+    return done.stderr
+
+
+def crash(router: Router) -> None:
+    router.kill()
+    start_as_it_is(router)
+
+
+def test_a_copy_that_cannot_run_neither_holds_nor_stops_a_router(net: Network) -> None:
+    router, _ = net.line(2, pool=SMALL)
+    install(router)
+    state = router.folder / "state"
+    state.mkdir()
+    router.run("mount", "-t", "tmpfs", "-o", "noexec", "tmpfs", state)
+    net.start(router)
+    assert "noexec" in tidemeshd(router, "--hold") and not router.ctl("status")["held"]
+
+    router.run("mount", "-o", "remount,exec", state)
+    stage_a_wider_pool(router)
+    router.run("mount", "-o", "remount,noexec", state)
+    crash(router)
+    assert running(router) == (SMALL, "tidemeshd")
+
+
+def test_what_is_held_is_what_runs(net: Network) -> None:
+    router, _ = started(net, 2)
+    router.configure(pool="10.0.0.0/16")
+    assert "has changed since the daemon read it" in tidemeshd(router, "--hold")
+    router.configure(pool=SMALL, control_socket="/run/elsewhere")
+    assert "not with these settings" in tidemeshd(router, "--hold")
+    router.configure(control_socket=None)
+
+    install(router)
+    with open(router.folder / "tidemeshd", "ab") as newer:
+        newer.write(b"a later release")
+    assert tidemeshd(router, "--hold") == ""
+    assert (router.folder / HELD).stat().st_size == (BUILD / "tidemeshd").stat().st_size
+
+    # As release 0.3.0 leaves it, if the file is edited before the hold.
+    shutil.copy(router.configure(pool="10.0.0.0/16"), router.folder / "state/held/tidemesh.toml")
+    assert "would lose their addresses" in tidemeshd(router, "--stage", "moved")
+
+
+def test_a_held_router_keeps_its_key_and_can_still_change_it(net: Network) -> None:
+    router, other = started(net, 2)
+    assert tidemeshd(router, "--hold") == ""
+    for change in [lambda: router.write("key", OTHER_KEY), (router.folder / "key").unlink]:
+        change()
+        crash(router)
+        net.settle(router, other)
+
+    for keys in [[KEY, OTHER_KEY], [OTHER_KEY]]:
+        for each in [router, other]:
+            each.write("key", "\n".join(keys))
+            each.reload()
+        wait_for(f"each to have {len(keys)} keys",
+                 lambda: [len(row["keys"] or []) for row in other.ctl("routers")] == [len(keys)] * 2)
+    crash(router)
+    net.settle(router, other)
+    assert [len(row["keys"]) for row in router.ctl("routers")] == [1, 1]
+
+
+def test_any_change_to_a_staged_file_is_noticed(net: Network) -> None:
+    router, _ = started(net, 2)
+    stage_a_wider_pool(router)
+    for name, place in [("tidemesh.toml", 12), ("key", 0), ("tidemeshd", 9)]:
+        path = router.folder / name
+        before, original = path.stat(), path.read_bytes()
+        for content, staged in [(original[:place] + b"7" + original[place + 1:], None), (original, "wider")]:
+            path.unlink()
+            path.write_bytes(content)
+            path.chmod(before.st_mode)
+            os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+            wait_for(f"{name} to make it {staged}", lambda: router.ctl("status")["staged"] == staged)
+
+
+def test_a_change_that_cannot_start_is_refused_or_undone(net: Network) -> None:
+    router, _ = started(net, 2, metrics_listen="127.0.0.1:9641")
+    assert tidemeshd(router, "--hold") == ""
+    for clash in ["127.0.0.1:9641", "0.0.0.0:9641", "[::]:9641"]:
+        router.configure(map_listen=clash)
+        assert "another port" in tidemeshd(router, "--stage", "map")
+    router.configure(map_listen="127.0.0.1:9642", pool=WIDE)
+    with router.socket(socket.AF_INET, socket.SOCK_STREAM) as squatter:
+        assert tidemeshd(router, "--stage", "map") == ""
+        squatter.bind(("127.0.0.1", 9642))
+        squatter.listen()
+        assert "could not start" in tidemeshd(router, "--stage", "map")
+        router.ctl("switch", "map", "--force")
+        restart_after_switch(router)
+        restart_after_switch(router)
+        assert running(router) == (SMALL, HELD)
+        holds_for("it does not try again", router.daemon.running, 4)
+
+
+def test_a_backup_does_not_bring_the_hold_back(net: Network) -> None:
+    router, _ = started(net, 2)
+    state, backup = router.folder / "state", router.folder / "backup"
+    stage_a_wider_pool(router)
+    shutil.copytree(state, backup)
+    router.ctl("switch", "wider", "--force")
+    restart_after_switch(router)
+    assert running(router) == (WIDE, "tidemeshd") and not any((state / "held").iterdir())
+    router.stop()
+    shutil.copytree(backup, state, dirs_exist_ok=True)
+    start_as_it_is(router)
+    assert running(router) == (WIDE, "tidemeshd")
+
+
+def test_switch_asks_again_however_fresh_the_last_survey(net: Network) -> None:
+    routers = started(net, 5, link_kbps=64)  # so that a survey is used again for long
+    for router in routers:
+        stage_a_wider_pool(router)
+    assert {row["staged"] for row in routers[0].ctl("routers")} == {"wider"}
+    routers[3].configure(lease_s=900)
+    assert "such as: r3" in refusal_to_switch(routers[0], "wider")
+
+
+def test_switch_is_refused_where_most_of_the_district_is_out_of_reach(net: Network) -> None:
+    desk, *_ = started(net, 4)
+    stage_a_wider_pool(desk)
+    wait_for("the others to be on its disk", lambda: (desk.folder / "state/leases").stat().st_size > 0)
+    desk.stop()
+    net.cut_off(desk)
+    start_as_it_is(desk)
+    wait_for("it to answer", lambda: desk.attempt(BUILD / "tidemeshctl", "status").returncode == 0)
+    assert "--force" in refusal_to_switch(desk, "wider")
+    desk.wait_ready()
+    assert "3 of the 4 routers" in refusal_to_switch(desk, "wider")
+
+
+@pytest.mark.parametrize("change", [{}, {"mac_algorithm": "hmac-sha256"}], ids=["pool", "mac"])
+def test_a_router_that_missed_two_switches_follows_the_first(net: Network, change: dict[str, object]) -> None:
+    *district, late = routers = started(net, 3)
+    for router in routers:
+        assert tidemeshd(router, "--hold") == ""
+        router.configure(pool=WIDE, **change)
+        assert tidemeshd(router, "--stage", "first") == ""
+    late.kill()
+    wait_for("it to be missed", lambda: district[0].number("routers") == 2)
+    for label in ["first", "second"]:
+        district[0].ctl("switch", label)
+        restart_after_switch(*district)
+        net.settle(*district)
+        for router in district:
+            assert tidemeshd(router, "--hold") == "" and "new label" in tidemeshd(router, "--stage", "first")
+            assert tidemeshd(router, "--stage=second" if label == "first" else "--release") == ""
+    start_as_it_is(late)
+    restart_after_switch(late)
+    net.settle(*routers)
+
+
+def test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_later(net: Network) -> None:
+    *district, late = routers = net.line(3, pool=SMALL)
+    for router in routers:
+        install(router)
+        (router.folder / "state").mkdir()
+        size = 2 * (BUILD / "tidemeshd").stat().st_size
+        router.run("mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", router.folder / "state")
+    net.start(*routers)
+    for router in district:
+        stage_a_wider_pool(router)
+        router.attempt("dd", "if=/dev/zero", f"of={router.folder}/state/filler")
+    district[0].ctl("switch", "wider", "--force")
+    late.kill()
+    restart_after_switch(*district)
+    late.run("rm", "-f", late.folder / "state/notices")
+    start_as_it_is(late)
+    late.daemon.wait_for_output("different pool")
+    stage_a_wider_pool(late)
+    restart_after_switch(late)
+    net.settle(*routers)
