@@ -22,7 +22,8 @@ constexpr Duration kWaitPerRouter = 10ms;
 // After a retraction, the neighbours' routes are probably about to go too.
 constexpr Duration kRequestDelay = 200ms;
 constexpr Duration kRequestRetry = 250ms;
-constexpr uint8_t kMaxRequestDoublings = 5;
+// A request is lost whenever a session on its way starts again, and the route is down until the next.
+constexpr uint8_t kMaxRequestDoublings = 3;
 
 // A discount goes this much further than asked, which meets the same search when it comes from further off.
 constexpr int kSlack = 12;

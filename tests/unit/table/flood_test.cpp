@@ -132,13 +132,14 @@ void crowd(TableNetwork& net, uint32_t roams) {
   }
 }
 
-TEST(Flood, LocationsGoRoundALinkThatIsTooSlow) {
-  TableNetwork net(3);
+// A thousand roams a second need about 30 kbit/s.
+TEST_P(Overload, LocationsGoRoundALinkThatIsTooSlow) {
+  TableNetwork net(3, GetParam());
   net.link(0, 1);
   net.link(1, 2);
   net.link(0, 2);
   net.run(5s);
-  net.wire(0, 2).kbps = 40;
+  net.wire(0, 2).kbps = 25;
   crowd(net, 10'000);
   net.run(300ms);
   EXPECT_TRUE(net.settled(10'000));
