@@ -32,15 +32,28 @@ void KernelForwarding::set_host(Ipv4 address, uint16_t entry) {
   parts_.restart_file.preserve_delivery(old % bpf::kPhones);
 }
 
+void KernelForwarding::set_management(const Prefix& subnet) {
+  management_ = subnet;
+  parts_.routes.to_hub({subnet, RouteKey::first});
+  parts_.routes.throw_to_main(subnet);
+}
+
+bool KernelForwarding::is_inside(const Prefix& prefix) const {
+  return parts_.routes.in_pool(prefix) ||
+         (management_ && prefix != *management_ && management_->contains(prefix));
+}
+
 void KernelForwarding::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {
-  if (!parts_.routes.in_pool(prefix)) return parts_.routes.route_outside(prefix, via);
+  if (!is_inside(prefix)) return parts_.routes.route_outside(prefix, via);
   // The whole pool is not inside the pool, and a part of a phone's /64 must not beat its host route.
-  if (prefix == parts_.pool.ipv4 || prefix == parts_.pool.ipv6 || prefix.length > 64) return;
+  if (prefix == parts_.pool.ipv4 || prefix == parts_.pool.ipv6 ||
+      (prefix.length > 64 && parts_.routes.in_pool(prefix)))
+    return;
   route_inside(prefix, via);
 }
 
 void KernelForwarding::forget_prefix(const Prefix& prefix) {
-  if (!parts_.routes.in_pool(prefix)) return parts_.routes.forget_outside(prefix);
+  if (!is_inside(prefix)) return parts_.routes.forget_outside(prefix);
   forget_inside(prefix);
 }
 

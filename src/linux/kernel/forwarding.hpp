@@ -26,6 +26,7 @@ class KernelForwarding : public Forwarding {
   void drop_host(Ipv4 address) final { set_host(address, 0); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) final;
   void forget_prefix(const Prefix& prefix) final;
+  bool lags(const Prefix& prefix) final { return parts_.routes.lags(prefix); }
   void preserve(Anchor anchor, const Preserved::Source& source) final {
     parts_.restart_file.preserve(anchor, source);
   }
@@ -36,6 +37,9 @@ class KernelForwarding : public Forwarding {
   void pace(const NextHop& to, uint32_t ns_per_byte) final;
   Traffic traffic(const NextHop& to) final;
 
+  // Routes to the routers' addresses follow the anchors, whose updates wait for no kernel route. So they are
+  // kept as the pool's are.
+  void set_management(const Prefix& subnet);
   bool in_charge() const { return taken_over_; }
   virtual bool uses_nexthop_objects() const { return false; }
 
@@ -50,11 +54,13 @@ class KernelForwarding : public Forwarding {
   Parts parts_;
 
  private:
+  bool is_inside(const Prefix& prefix) const;
   void shape(const NextHop& to);
   void set_host(Ipv4 address, uint16_t entry);
 
   uint16_t* hosts_;
   Shaper shaper_{parts_.netlink};
+  std::optional<Prefix> management_;
   bool taken_over_ = false;
   uint32_t last_phone_ = 0;
   bool overflowed_ = false;

@@ -35,6 +35,7 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
 
 void Interfaces::set_management(const Ipv6& address) {
   kernel_.programs.tables().management = Reader(address.bytes).u64();
+  kernel_.forwarding->set_management(Prefix::of(address, 64));
   management_ = Prefix::of(address, 128);
   due_ = {};
 }

@@ -1,0 +1,58 @@
+"""A router whose kernel is slow to take changes, as when a driver holds the routing lock."""
+
+import contextlib
+import ctypes
+import os
+from pathlib import Path
+from typing import Iterator
+
+from rig import Network, Router, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+ANY_THREAD = 0x40000000
+
+
+@contextlib.contextmanager
+def only_the_event_loop_runs(router: Router) -> Iterator[None]:
+    """The real lock is the whole machine's, so this stops the threads that would wait for it."""
+    ptrace, pid = ctypes.CDLL(None).ptrace, router.daemon.pid
+    threads = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir() if int(task.name) != pid]
+    for thread in threads:
+        # One that sleeps holds no lock of the daemon's own.
+        wait_for("a thread to sleep", lambda: ") S " in Path(f"/proc/{pid}/task/{thread}/stat").read_text())
+        assert ptrace(PTRACE_SEIZE, thread, None, None) == ptrace(PTRACE_INTERRUPT, thread, None, None) == 0
+        os.waitpid(thread, ANY_THREAD)
+    try:
+        yield
+    finally:
+        for thread in threads:
+            ptrace(PTRACE_DETACH, thread, None, None)
+
+
+def test_no_route_is_advertised_before_the_kernel_has_it(net: Network) -> None:
+    settings = {"ipv6": POOL6, "management": "fd5e:7a1d:e000::/64"}
+    border = add_border(net, add_internet(net), "border", 1, **settings)
+    first, slow, third, fourth = lamps = net.line(4, 0, **settings)
+    direct = net.link(border, first)
+    net.link(fourth, border)
+    net.start(border, *lamps)
+    phone = net.phone("phone", first)
+    phone.lease()
+    phone.address6()
+
+    def ways(router: Router) -> str:
+        return "".join(router.run(f"ip {family} route show default table 116") for family in ["-4", "-6"])
+
+    wait_for("each to take its nearest way",
+             lambda: ways(slow).count("to-r0") == ways(third).count("to-r3") == 2, timeout=40)
+    office = wait_for("the border's address",
+                      lambda: [row["address"] for row in first.ctl("routers") if row["name"] == "border"])[0]
+    with only_the_event_loop_runs(slow):
+        direct.cut()
+        first.wait_to_ping(office, timeout=10)  # which needs no change of the kernel's routes
+        slow.run("ip address add 192.0.2.1/32 dev lo")  # a notice, which must not make the loop wait
+        holds_for("no two routers send to each other",
+                  lambda: "to-r1" not in ways(first) and "to-r0" in ways(slow) and slow.ctl("status"), 3)
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address)
