@@ -144,6 +144,11 @@ void Routes::set_uplink(bool working) {
   }
 }
 
+void Routes::throw_to_main(const Prefix& prefix) {
+  set_at_once({prefix, RouteKey::first, kPhonesTable}, RTN_THROW);
+  netlink_.flush();
+}
+
 // A refusal does not say which change it was, so it puts all those in doubt that no listing has shown.
 bool Routes::lags(const Prefix& prefix) {
   netlink_.flush();

@@ -51,8 +51,8 @@ class Routes {
   void forget_outside(const Prefix& prefix);
   // While the uplink has a default route, phones take that unless Babel has installed one.
   void set_uplink(bool working);
-  // Phones' packets for the prefix follow the main table from now on.
-  void throw_to_main(const Prefix& prefix) { set({prefix, RouteKey::first, kPhonesTable}, RTN_THROW); }
+  // Phones' packets for the prefix follow the main table from now on, also before take_over().
+  void throw_to_main(const Prefix& prefix);
 
   // Whether the kernel may not yet have made the last change to the prefix's routes, or has refused it.
   bool lags(const Prefix& prefix);
