@@ -14,8 +14,8 @@ constexpr Duration kCountEvery = 4s;
 
 }  // namespace
 
-void Border::on_upstream(Upstream state) {
-  own_.upstream = state;
+void Border::on_upstream(Upstreams states) {
+  own_.upstream = states;
   if (!context_.settings.uplink_preference) own_.active = true;
   announce();
   if (context_.settings.uplink_preference) decide();
@@ -24,8 +24,8 @@ void Border::on_upstream(Upstream state) {
 void Border::announce() {
   for (const bool v4 : {true, false}) {
     if (!v4 && !context_.settings.pool.ipv6) continue;
-    if (own_.active && own_.upstream != Upstream::down) {
-      speaker_.announce({.v4 = v4}, own_.upstream == Upstream::doubtful);
+    if (own_.active && own_.upstream.of(v4) != Upstream::down) {
+      speaker_.announce({.v4 = v4}, own_.upstream.of(v4) == Upstream::doubtful);
     } else {
       speaker_.retract({.v4 = v4});
     }
@@ -41,6 +41,7 @@ std::string Border::encode(const Standing& standing) {
   Writer out;
   wire::put(out, standing);
   wire::put(out, standing.contested);
+  wire::put(out, standing.upstream.v6);
   return {out.bytes().begin(), out.bytes().end()};
 }
 
@@ -49,7 +50,11 @@ std::optional<Border::Standing> Border::decode(const std::string& value) {
   Reader in(bytes);
   Standing standing;
   wire::get(in, standing);
-  if (!in.empty()) wire::get(in, standing.contested);
+  standing.upstream.v6 = standing.upstream.v4;
+  if (!in.empty()) {
+    wire::get(in, standing.contested);
+    wire::get(in, standing.upstream.v6);
+  }
   return in.ok() ? std::optional(standing) : std::nullopt;
 }
 
@@ -88,10 +93,10 @@ void Border::decide() {
   resuming_ &= !own_.contested && !changed_role_;
   own_.insists &= own_.contested;
   // The kernel still has the NAT state of a border whose daemon has only restarted.
-  if (resuming_ && own_.upstream != Upstream::down) return set_active(true);
+  if (resuming_ && own_.upstream.best() != Upstream::down) return set_active(true);
   // A border gives way only to one that is already serving, so that there is never none, and that knows of
   // it, since any other standing may be from before a split.
-  const bool wanted = own_.active ? best || !challenged : best && own_.upstream != Upstream::down;
+  const bool wanted = own_.active ? best || !challenged : best && own_.upstream.best() != Upstream::down;
   if (wanted == own_.active) {
     changing_.cancel();
   } else if (!wanted && relieved) {
@@ -103,7 +108,12 @@ void Border::decide() {
 }
 
 bool Border::take_over() {
-  if (!context_.settings.uplink_preference || own_.upstream != Upstream::working) return false;
+  const auto better = [&](const Standing& other) {
+    return lives(other.id) && other.upstream > own_.upstream;
+  };
+  if (!context_.settings.uplink_preference || own_.upstream.best() != Upstream::working ||
+      std::ranges::any_of(standings(), better))
+    return false;
   set_active(true);
   return true;
 }
@@ -149,16 +159,19 @@ void Border::publish() {
 }
 
 UplinkRole Border::role() const {
-  if (own_.upstream == Upstream::down) return UplinkRole::down;
-  if (own_.upstream == Upstream::doubtful) return UplinkRole::doubtful;
+  if (own_.upstream.best() == Upstream::down) return UplinkRole::down;
+  if (own_.upstream.worst() != Upstream::working) return UplinkRole::doubtful;
   return own_.active ? UplinkRole::working : UplinkRole::standby;
 }
 
-Upstream Border::way_out() const {
+Upstreams Border::ways_out() const {
   const std::vector<RouteView> routes = speaker_.routes();
-  const auto route = std::ranges::find(routes, Prefix{}, &RouteView::prefix);
-  if (route == routes.end() || route->metric == babel::kInfinity) return Upstream::down;
-  return route->metric >= babel::kLastResort ? Upstream::doubtful : Upstream::working;
+  const auto way = [&](bool v4) {
+    const auto route = std::ranges::find(routes, Prefix{.v4 = v4}, &RouteView::prefix);
+    if (route == routes.end() || route->metric == babel::kInfinity) return Upstream::down;
+    return route->metric >= babel::kLastResort ? Upstream::doubtful : Upstream::working;
+  };
+  return {way(true), way(!context_.settings.pool.ipv6)};
 }
 
 }  // namespace tidemesh::admin

@@ -2,6 +2,7 @@
 
 #include "admin/notices.hpp"
 #include "admin/rows.hpp"
+#include "core/upstreams.hpp"
 
 namespace tidemesh::admin {
 
@@ -17,22 +18,25 @@ class Border {
   Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices)
       : context_(context), speaker_(speaker), mesh_(mesh), notices_(notices) {}
 
-  void on_upstream(Upstream state);
+  void on_upstream(Upstreams states);
   // A notice, or a route to some router, has changed.
   void on_news();
-  // The operator moves the district's traffic here. False unless this is a border whose uplink works.
+  // The operator moves the district's traffic here. False unless this is a border whose uplink works, and
+  // is as good as any other's.
   bool take_over();
 
   bool active() const { return own_.active; }
+  Upstreams upstream() const { return own_.upstream; }
   UplinkRole role() const;
-  // Of the default route that phones here would take.
-  Upstream way_out() const;
+  // Of the default routes that phones here would take.
+  Upstreams ways_out() const;
+  Upstream way_out() const { return ways_out().worst(); }
 
  private:
   // What each border tells the others.
   struct Standing {
     RouterId id;
-    Upstream upstream = Upstream::down;
+    Upstreams upstream;
     uint8_t preference = 0;
     bool active = false;
     bool insists = false;    // it has just relieved a rival, which must give way even if it recovers
@@ -40,7 +44,7 @@ class Border {
     bool contested = false;  // it knows of an active rival in reach
 
     // Those that release 0.3.0 saves too. The others follow them.
-    auto fields() { return std::tie(id, upstream, preference, active, insists, served); }
+    auto fields() { return std::tie(id, upstream.v4, preference, active, insists, served); }
     auto rank() const { return std::tuple(upstream, active, insists, active ? served : 0, preference, id); }
   };
 

@@ -82,9 +82,12 @@ Router::Parts& Router::Parts::at(Time now) {
 }
 
 // Answers come back by the uplink that a phone's packets left by, so it must have its host routes first.
-void Router::Parts::on_uplink(Upstream state) {
-  upstream_ = state;
-  if (state == Upstream::down || readiness.caught_up()) admin.border.on_upstream(state);
+void Router::Parts::on_uplink(Upstreams states) {
+  upstream_ = states;
+  if (readiness.caught_up()) return admin.border.on_upstream(states);
+  const Upstreams told = admin.border.upstream();
+  const Upstreams no_better{std::min(states.v4, told.v4), std::min(states.v6, told.v6)};
+  if (no_better != told) admin.border.on_upstream(no_better);
 }
 
 // Nothing is sent before the end of poll(), so the new tables are in effect when the neighbours hear of them.

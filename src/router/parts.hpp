@@ -19,7 +19,7 @@ class Router::Parts final : babel::Speaker::Listener,
   // Every input begins with this.
   Parts& at(Time now);
   Time poll();
-  void on_uplink(Upstream state);
+  void on_uplink(Upstreams states);
 
   Context context;
   babel::Speaker speaker;
@@ -133,7 +133,7 @@ class Router::Parts final : babel::Speaker::Listener,
 
   std::map<Ipv4, Mac> served_before_;  // by the last daemon, during a graceful restart
   Time due_;
-  Upstream upstream_ = Upstream::down;
+  Upstreams upstream_;
 };
 
 }  // namespace tidemesh

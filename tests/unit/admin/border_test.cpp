@@ -144,6 +144,26 @@ TEST_F(Borders, AtAMergeNoRouterLeavesTheOneThatStays) {
   }
 }
 
+TEST(BorderFamilies, EachIsAnnouncedByItselfAndIpv4CountsFirst) {
+  using enum Upstream;
+  AdminNet net = town(3, 1, 1, [](size_t router, Settings& settings) {
+    settings.pool.ipv6 = parse_prefix("2001:db8::/46");
+    if (router != 1) settings.uplink_preference = router == 0 ? 200 : 100;
+  });
+  const auto ways_out_with = [&](Upstreams first, Upstreams second) {
+    net[0].admin.border.on_upstream(first);
+    net[2].admin.border.on_upstream(second);
+    net.run(10s);
+    EXPECT_NE(net[0].admin.border.active(), net[2].admin.border.active());
+    return net[1].admin.border.ways_out();
+  };
+  EXPECT_EQ(ways_out_with({down, working}, {down, down}), (Upstreams{down, working}));
+  EXPECT_EQ(ways_out_with({down, working}, {working, down}), (Upstreams{working, down}));
+  EXPECT_FALSE(net[0].admin.border.take_over());
+  EXPECT_EQ(ways_out_with({working, doubtful}, {working, down}), (Upstreams{working, doubtful}));
+  EXPECT_EQ(ways_out_with({working, doubtful}, {working, working}), (Upstreams{working, working}));
+}
+
 TEST_F(Borders, ResumesFromTheStandingThatRelease030Saved) {
   const Settings settings = net_.context(11).settings;
   const RouterId id = net_.context(11).id;

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/host.hpp"
+
+namespace tidemesh {
+
+// The way to the internet in each family. In a district with no IPv6, both are IPv4's.
+struct Upstreams {
+  Upstreams(Upstream both = Upstream::down) : v4(both), v6(both) {}
+  Upstreams(Upstream by_ipv4, Upstream by_ipv6) : v4(by_ipv4), v6(by_ipv6) {}
+
+  Upstream of(bool is_v4) const { return is_v4 ? v4 : v6; }
+  Upstream best() const { return std::max(v4, v6); }
+  Upstream worst() const { return std::min(v4, v6); }
+  auto operator<=>(const Upstreams&) const = default;
+
+  Upstream v4;
+  Upstream v6;
+};
+
+}  // namespace tidemesh
