@@ -27,6 +27,7 @@ class Acquaintances {
     std::string name;
     std::optional<Position> position;
     Time lost = kNever;
+    Time one_link_lost = kNever;  // while another still works
   };
 
   Acquaintances(Context& context, Channels& channels, std::function<void(const Entry&)> on_met)
@@ -36,6 +37,13 @@ class Acquaintances {
   // Called once the channel is closed.
   void on_neighbour_down(RouterId id);
   void on_message(NeighbourId from, const Introduction& introduction);
+
+  // One that was lost before this run began.
+  void remember(const Entry& entry);
+  // This router's position has changed.
+  void on_moved();
+  // Rises with each that is heard.
+  uint64_t introductions() const { return introductions_; }
 
   // By RouterId::hardware.
   const std::map<uint32_t, Entry>& all() const { return entries_; }
@@ -48,6 +56,8 @@ class Acquaintances {
   const std::function<void(const Entry&)> on_met_;
   std::map<uint32_t, Entry> entries_;
   std::bitset<babel::kMaxNeighbours> introduced_;  // since the link came up
+  uint64_t introductions_ = 0;
+  bool moved_ = false;
 };
 
 }  // namespace tidemesh::admin

@@ -21,7 +21,9 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
       acquaintances(context, channels_,
                     [this](const Acquaintances::Entry& met) { installation.on_met(met); }),
       survey(context, speaker, mesh, channels_, acquaintances, [this] { return health(); }),
-      tracer(context, speaker, mesh, channels_, [this](Ipv4 address) { return locate(address); }),
+      tracer(
+          context, speaker, mesh, channels_, [this](Ipv4 address) { return locate(address); },
+          [this](Ipv4 address) { return delivers(address); }),
       notices(context, channels_,
               [this] {
                 border.on_news();
@@ -83,6 +85,14 @@ Health Admin::health() const {
 std::optional<LocationView> Admin::locate(Ipv4 address) const {
   const std::vector<LeaseView> leases = views.leases(address);
   return leases.empty() ? std::nullopt : leases.front().location;
+}
+
+// A location stays where a phone was last seen, so it does not show that the phone is still there.
+bool Admin::delivers(Ipv4 address) const {
+  const auto hosted = [&](const LeaseView& lease) {
+    return lease.holder && views.hosts(lease.phone, address);
+  };
+  return installation.access_up() && std::ranges::any_of(views.leases(address), hosted);
 }
 
 std::optional<RouterId> Admin::router_at(const NextHop& hop) const {

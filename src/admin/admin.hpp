@@ -11,15 +11,20 @@ namespace tidemesh::admin {
 // What lets an operator run the district from any one router. docs/admin.md describes its messages.
 class Admin final : Channels::Listener {
  public:
-  // How to ask the rest of the router, which happens only when an operator asks.
+  // How to ask the rest of the router, which happens only for an operator's question or history.
   struct Views {
     std::function<StatusView()> status;
     std::function<std::vector<LeaseView>(Ipv4)> leases;
+    std::function<bool()> settled;              // ready, and behind no neighbour
+    std::function<std::set<uint32_t>()> seats;  // the routers in the lease file
+    std::function<bool(Ipv4)> located;
+    std::function<bool(Mac, Ipv4)> hosts = [](Mac, Ipv4) { return true; };
   };
   // What only the shell knows.
   struct Installation {
     std::string version;
     bool has_uplink = false;
+    std::function<bool()> access_up = [] { return true; };
     std::function<bool()> disk_failing = [] { return false; };  // for a file other than the leases'
     std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
     std::function<std::string()> staged = [] { return std::string(); };
@@ -44,6 +49,7 @@ class Admin final : Channels::Listener {
   void on_parcel(NeighbourId from, Bytes message) override;
   void on_idle(NeighbourId neighbour) override;
   std::optional<LocationView> locate(Ipv4 address) const;
+  bool delivers(Ipv4 address) const;
 
   Context& context_;
   const babel::Speaker& speaker_;

@@ -14,7 +14,7 @@ class BanList {
   // No more phones are banned at a router that knows of this many. A merge may bring more.
   static constexpr size_t kMostPhones = 1024;
   // Past this, a neighbour's ban is not taken.
-  static constexpr size_t kMostBans = 2048;
+  static constexpr size_t kMostBans = 8192;
   // Past this, the span that changed longest ago is forgotten.
   static constexpr size_t kMostSpans = 16384;
   static constexpr size_t kLongestNote = 63;

@@ -66,7 +66,9 @@ void Echo::on_message(NeighbourId from, const Answer& answer) {
   if (known == waves_.end() || !known->second.awaited.test(from)) return;
   Wave& wave = known->second;
   wave.bytes += answer.page.size() + kFrameHeaders;
-  if (wave.rows.size() < kMaxRows) std::ranges::move(unpack_rows(answer.page), std::back_inserter(wave.rows));
+  size_t held = 0;
+  for (const auto& [number, each] : waves_) held += each.rows.size();
+  if (held < kMaxRows) std::ranges::move(unpack_rows(answer.page), std::back_inserter(wave.rows));
   if (answer.last) wave.awaited.reset(from);
   advance(answer.wave);
 }

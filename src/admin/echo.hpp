@@ -12,8 +12,8 @@ namespace tidemesh::admin {
 // it, so the rows share frames and compress together.
 class Echo {
  public:
-  static constexpr size_t kMaxWaves = 8;               // at once; a router gives no rows to a ninth
-  static constexpr size_t kMaxRows = 2 * kMaxAnchors;  // held for each
+  static constexpr size_t kMaxWaves = 48;               // at once; a router gives no rows to another
+  static constexpr size_t kMaxRows = 16 * kMaxAnchors;  // held for all of them
 
   struct Question {
     static constexpr Topic kTopic = Topic::question;
@@ -66,7 +66,7 @@ class Echo {
   const OwnRows own_rows_;
   std::map<uint32_t, Wave> waves_;
   // A link that has just come up can bring a question again.
-  boost::circular_buffer<uint32_t> ended_{64};
+  boost::circular_buffer<uint32_t> ended_{4 * kMaxWaves};
 };
 
 }  // namespace tidemesh::admin

@@ -1,19 +1,9 @@
 #include "admin/notices.hpp"
 
-#include <zlib.h>
+#include "core/sealed.hpp"
 
 namespace tidemesh::admin {
 namespace {
-
-// A file begins with this, and then its checksum. One of 0.3.0 begins with its checksum.
-constexpr uint32_t kFileMark = 0x746d6e32;  // "tmn2"
-
-uint32_t checksum(Bytes bytes) { return crc32(0, bytes.data(), bytes.size()); }
-
-bool checksum_holds(Reader& in) {
-  const uint32_t expected = in.u32();
-  return in.ok() && expected == checksum(Reader(in).rest());
-}
 
 // 0.3.0 kept a ban as a record: "b" and the MAC address, and then "!" and the note.
 void read_first_format(Reader& in, Notices::Records& out) {
@@ -127,28 +117,26 @@ void Notices::on_message(NeighbourId from, const Digest& digest) {
 
 void Notices::on_message(NeighbourId from, const Records& news) { merge(news, from); }
 
-uint32_t Notices::sum() const { return static_cast<uint32_t>(Reader(save()).u64()); }
+Buffer Notices::save() const { return seal(contents()); }
 
-Buffer Notices::save() const {
+uint32_t Notices::sum() const { return checksum(contents()); }
+
+Buffer Notices::contents() const {
   Records all{.bans = bans_.all()};
   for (const auto& [key, record] : records_) all.records.push_back(record);
   Writer out;
-  out.u32(kFileMark).u32(0);
   wire::put(out, std::move(all));
-  out.patch(4, checksum(out.bytes().subspan(8)), 4);
   return out.take();
 }
 
+// A file of 0.3.0 has a checksum but no mark.
 bool Notices::load(Bytes saved) {
+  const std::optional<Bytes> sealed = unseal(saved);
+  const std::optional<Bytes> contents = sealed ? sealed : checked(saved);
+  if (!contents) return saved.empty();
   Records all;
-  Reader in(saved);
-  if (checksum_holds(in)) {
-    read_first_format(in, all);
-  } else if (in = Reader(saved); in.u32() == kFileMark && checksum_holds(in)) {
-    wire::get(in, all);
-  } else {
-    return saved.empty();
-  }
+  Reader in(*contents);
+  sealed ? wire::get(in, all) : read_first_format(in, all);
   if (in.ok()) merge(all, std::nullopt);
   return in.ok();
 }

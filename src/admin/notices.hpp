@@ -68,6 +68,7 @@ class Notices {
   bool take(const Record& record);
   void merge(const Records& news, std::optional<NeighbourId> from);
   uint32_t sum() const;
+  Buffer contents() const;
 
   Context& context_;
   Channels& channels_;

@@ -50,6 +50,7 @@ void Survey::on_rows(const std::vector<Buffer>& rows, size_t bytes) {
   DistrictView& view = *coming_;
   spent_ += bytes;
   view.routed = routed();
+  view.runs = runs();
   // Two routers may share the id, and must then both be seen.
   std::set<std::pair<uint32_t, std::string>> earlier;
   for (const Row& row : view.rows) {
@@ -75,11 +76,17 @@ void Survey::on_rows(const std::vector<Buffer>& rows, size_t bytes) {
   view_ = *std::exchange(coming_, std::nullopt);
 }
 
-std::set<uint32_t> Survey::routed() const {
-  std::set<uint32_t> all{context_.id.hardware()};
+std::set<RouterId> Survey::runs() const {
+  std::set<RouterId> all{context_.id};
   for (const RouterId id : mesh_.known()) {
-    if (id != context_.id && mesh_.next_hop(*mesh_.find(id))) all.insert(id.hardware());
+    if (id != context_.id && mesh_.next_hop(*mesh_.find(id))) all.insert(id);
   }
+  return all;
+}
+
+std::set<uint32_t> Survey::routed() const {
+  std::set<uint32_t> all;
+  for (const RouterId id : runs()) all.insert(all.end(), id.hardware());
   return all;
 }
 
@@ -115,7 +122,8 @@ std::vector<Link> Survey::own_links() const {
       links.push_back({peer, percent_of(view->rxcost), percent_of(view->txcost)});
   }
   for (const auto& [peer, known] : acquaintances_.all()) {
-    const bool failed = known.lost != kNever && context_.now - known.lost < kFailedLinkShown;
+    const Time lost = known.lost != kNever ? known.lost : known.one_link_lost;
+    const bool failed = lost != kNever && context_.now - lost < kFailedLinkShown;
     if (self < peer && failed && links.size() < babel::kMaxNeighbours) links.push_back({peer});
   }
   return links;

@@ -15,6 +15,7 @@ struct DistrictView {
   bool links = false;         // whether the rows have links and positions
   std::vector<Row> rows;      // a router that is down has one from each neighbour that remembers it
   std::set<uint32_t> routed;  // with a route from here, whether or not they answered
+  std::set<RouterId> runs;    // the same, by their whole ids
 };
 
 // Asks every router about itself, when the operator wants to know.
@@ -34,7 +35,9 @@ class Survey {
   const DistrictView& view() const { return view_; }
   // When this router lost its route to each of these. One may have come back with a new id.
   const boost::container::flat_map<uint32_t, Time>& lost() const { return lost_; }
+  // Those with a route. A router that is restarting may have two runs.
   std::set<uint32_t> routed() const;
+  std::set<RouterId> runs() const;
 
   void on_next_hop_changed(Anchor anchor);
 

@@ -38,7 +38,9 @@ Hop Tracer::follow(Probe probe) {
   const std::optional<LocationView> location = locate_(probe.address);
   if (!location) return hop;
   hop.next = location->router.hardware();
-  hop.outcome = location->here ? Hop::Outcome::delivers : Hop::Outcome::no_route;
+  hop.outcome = Hop::Outcome::no_route;
+  if (location->here)
+    hop.outcome = delivers_(probe.address) ? Hop::Outcome::delivers : Hop::Outcome::phone_gone;
   if (location->here || !location->via) return hop;
   hop.outcome = Hop::Outcome::stock_neighbour;
   for (const NeighbourId neighbour : channels_.neighbours()) {

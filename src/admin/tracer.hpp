@@ -6,7 +6,7 @@ namespace tidemesh::admin {
 
 // What one router on the way does with packets for a phone.
 struct Hop {
-  enum class Outcome : uint8_t { forwards, delivers, no_route, unknown_phone, stock_neighbour };
+  enum class Outcome : uint8_t { forwards, delivers, no_route, unknown_phone, stock_neighbour, phone_gone };
 
   uint32_t hardware = 0;
   std::string name;
@@ -50,8 +50,13 @@ class Tracer {
   using Locate = std::function<std::optional<LocationView>(Ipv4)>;
 
   Tracer(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh, Channels& channels,
-         Locate locate)
-      : context_(context), speaker_(speaker), mesh_(mesh), channels_(channels), locate_(std::move(locate)) {}
+         Locate locate, std::function<bool(Ipv4)> delivers)
+      : context_(context),
+        speaker_(speaker),
+        mesh_(mesh),
+        channels_(channels),
+        locate_(std::move(locate)),
+        delivers_(std::move(delivers)) {}
 
   // The result fills in as reports come. It is finished at once if too many traces are running.
   std::shared_ptr<const Trace> start(Ipv4 address);
@@ -77,6 +82,7 @@ class Tracer {
   const mesh::Mesh& mesh_;
   Channels& channels_;
   const Locate locate_;
+  const std::function<bool(Ipv4)> delivers_;
   std::map<uint32_t, Running> running_;
   uint32_t next_number_ = 0;
 };

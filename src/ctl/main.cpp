@@ -36,7 +36,9 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   flush_output();
   if ((command == "find" || command == "trace") && lines.empty())
     throw std::runtime_error("no lease is known for " + options.request["what"].get<std::string>());
-  const bool failed = (command == "trace" && lines.back().at("outcome") != "delivers") ||
+  const auto holds = [](const Json& lease) { return lease.at("holder") == true; };
+  const bool failed = (command == "find" && std::ranges::none_of(lines, holds)) ||
+                      (command == "trace" && lines.back().at("outcome") != "delivers") ||
                       (command == "history" && lines.at(0).at("phone").is_null());
   return failed ? 1 : 0;
 }

@@ -101,7 +101,8 @@ Row router_row(const Json& line) {
   std::string note = line.at("shares_id") ? "another router has this id" : "";
   if (line.at("state") == "up" && line.at("ready") != true)
     note = line.at("ready").is_null() ? "did not answer" : "catching up";
-  const bool only_seen = line.at("state") == "down" && line.at("since").is_null();
+  const bool only_seen =
+      line.at("state") == "down" && line.at("since").is_null() && !line.at("last_seen").is_null();
   return {
       cell(line.at("name")),    cell(line.at("id")),
       cell(line.at("state")),   only_seen ? "after " + cell(line.at("last_seen")) : cell(line.at("since")),
@@ -116,6 +117,7 @@ Row hop_row(const Json& line) {
       {"forwards", "forwards to {next}"},
       {"delivers", "delivers to {address} ({phone})"},
       {"banned", "FAILS: {phone} is here, but banned"},
+      {"phone_gone", "FAILS: {phone} was last here, but has left, or the access interface is down"},
       {"no_route", "FAILS: no route to {next}, where the phone was last"},
       {"unknown_phone", "FAILS: does not know where {address} is"},
       {"loop", "FAILS: a loop, on to {next} again"},
@@ -133,10 +135,17 @@ Row ban_row(const Json& line) { return {cell(line.at("phone")), cell(line.at("no
 
 std::string format_history(const Json& line) {
   const std::string at = fmt::format("{} at {}", cell(line.at("address")), cell(line.at("time")));
-  if (!line.at("recorded")) return fmt::format("This router has no record of {}.\n", at);
-  if (line.at("phone").is_null()) return fmt::format("Nobody had {}.\n", at);
-  return fmt::format("{} had {}: from {} or earlier{}.\n", cell(line.at("phone")), at, cell(line.at("from")),
-                     line.at("until").is_null() ? "" : ", until " + cell(line.at("until")));
+  const bool certain = line.at("recorded");
+  if (!certain && line.at("doubt").is_null()) return fmt::format("This router has no record of {}.\n", at);
+  const Json& phone = line.at(certain ? "phone" : "likely");
+  const std::string stay = fmt::format("from {} or earlier{}", cell(line.at("from")),
+                                       line.at("until").is_null() ? "" : ", until " + cell(line.at("until")));
+  if (certain && phone.is_null()) return fmt::format("Nobody had {}.\n", at);
+  if (certain) return fmt::format("{} had {}: {}.\n", cell(phone), at, stay);
+  const std::string likely =
+      fmt::format(" As far as this router knew, {} had the lease: {}.", cell(phone), stay);
+  return fmt::format("NOT CERTAIN for {}: {}.{}\n", at, cell(line.at("doubt")),
+                     phone.is_null() ? "" : likely);
 }
 
 std::string format_status(const Json& status) {

@@ -28,7 +28,7 @@ inline void ask(const os::Fd& socket, const Json& request, const std::function<v
     unread.append(block.data(), count);
     for (size_t end = 0; (end = unread.find('\n')) != std::string::npos; unread.erase(0, end + 1)) {
       Json line = Json::parse(unread.substr(0, end));
-      if (line.contains("unsaved")) throw std::runtime_error(line["error"]);
+      if (line.contains("failed")) throw std::runtime_error(line["error"]);
       if (line.contains("error")) throw std::invalid_argument(line["error"]);
       if (line.contains("end")) return;
       each(std::move(line));

@@ -95,8 +95,9 @@ Daemon::Daemon(std::string config_path, Config config)
 void Daemon::make_router() {
   hardware_ = identity_.hardware();
   router_.emplace(config_.settings, static_cast<Host&>(*this), boot(), os::now());
-  desk_.emplace(config_, hold_, *router_, disk_,
+  desk_.emplace(config_, hold_, *router_, loop_, disk_,
                 [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
+  router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
   control_->serve({&*router_, &*desk_, [this] { return status(); }});
   if (const auto& prefix = config_.settings.management)
     interfaces_.set_management(admin::management_address(*prefix, hardware_));
@@ -173,7 +174,7 @@ Time Daemon::poll() {
   kernel_.netlink.flush();
   replayer_.poll(now);
   supervisor_.poll(now);
-  desk_->poll();
+  due = std::min(due, desk_->poll());
   if (reload_wanted_ && !reloader_.busy()) reload();
   due = std::min(due, control_->poll(now));
   return std::min(due, disk_.poll(os::now()));

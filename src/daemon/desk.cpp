@@ -21,14 +21,14 @@ Mac mac_in(const Json& request) {
 }
 
 const char* word_for(admin::Hop::Outcome outcome) {
-  constexpr std::array kWords{"forwards",      "delivers",        "no_route",
-                              "unknown_phone", "stock_neighbour", "unknown"};
+  constexpr std::array kWords{"forwards",        "delivers",   "no_route", "unknown_phone",
+                              "stock_neighbour", "phone_gone", "unknown"};
   return kWords[std::min(static_cast<size_t>(outcome), kWords.size() - 1)];
 }
 
 }  // namespace
 
-Desk::Desk(const Config& config, const Hold& hold, Router& router, os::Disk& disk,
+Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop& loop, os::Disk& disk,
            std::function<void(Mac, bool)> enforce_ban)
     : config_(config),
       hold_(hold),
@@ -36,6 +36,7 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::Disk& dis
       disk_(disk),
       id_(router.status().id),
       roster_(disk, config.state_dir + "/routers", std::as_const(router).admin()),
+      past_neighbours_(disk, config.state_dir + "/neighbours", admin().acquaintances),
       bans_(std::move(enforce_ban)) {
   admin::Admin::Installation& installation = admin().installation;
   installation.version = TIDEMESH_VERSION;
@@ -52,43 +53,46 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::Disk& dis
   // The disk may have been too full for the order itself, and routers that missed it are still to follow.
   if (const std::vector<std::string> spent = spent_labels(config); !spent.empty())
     admin().switchover.order(spent.back());
-  if (config.history == std::chrono::days(0)) return;
-  history_.emplace(config.state_dir + "/history", config.history, config.settings.pool,
-                   [this](Ipv4 first, uint32_t count) {
-                     std::vector<std::pair<Ipv4, Mac>> holders;
-                     for (const LeaseView& lease : router_.leases(first, count)) {
-                       if (lease.holder) holders.emplace_back(lease.address, lease.phone);
-                     }
-                     return holders;
-                   });
+  const std::string folder = config.state_dir + "/history";
+  if (config.history == std::chrono::days(0)) {
+    disk.add(folder, [folder] { HistoryFiles(folder, {}).remove_all(); });
+  } else {
+    history_.emplace(loop, folder, config.history, config.settings.pool, router,
+                     [this] { return why_unheard(); });
+  }
 }
 
-Desk::~Desk() {
-  if (history_) history_->flush(wall_now());
+std::string Desk::why_unheard() const {
+  if (const size_t missing = roster_.out_of_reach(); missing != 0)
+    return fmt::format("{} {} out of reach", missing, missing == 1 ? "router was" : "routers were");
+  return std::as_const(router_).admin().views.settled() ? "" : "this router was catching up, or stopping";
 }
 
 void Desk::on_event(const Event& event) {
-  ready_ |= event.kind == EventKind::ready;
-  if (history_ && ready_ && event.kind != EventKind::location &&
-      config_.settings.pool.leasable(event.address))
-    history_->touch(event.address);
+  if (history_) history_->on_event(event);
 }
 
-void Desk::poll() {
+Time Desk::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
   if (const std::string staged = hold_.poll(os::now()).staged; staged != state.switchover.staged())
     admin().switchover.set_staged(staged);
-  if (history_ && ready_) history_->poll(wall_now());
+  past_neighbours_.poll(os::now());
   if (config_.settings.uplink_preference &&
       std::exchange(active_, state.border.active()) != state.border.active())
     os::log_line(active_ ? "this border is now the active one" : "this border now stands by");
+  save_notices();
+  return history_ ? history_->poll(os::now()) : kNever;
+}
+
+void Desk::save_notices() {
+  const admin::Admin& state = std::as_const(router_).admin();
   if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision()) return;
   bans_.on_notices(state.notices);
   notices_saved_ = disk_.save(notices_path(config_), state.notices.save());
 }
 
 Reply Desk::once_saved(Answer answer) {
-  poll();
+  save_notices();
   return Reply::later(
       [this, answer = std::move(answer), saved = notices_saved_, asked = os::now()]() -> Answer {
         if (saved()) return answer;
@@ -99,7 +103,7 @@ Reply Desk::once_saved(Answer answer) {
               fmt::format(
                   "the order is in force, but a power cut could undo it until this router has saved it: {}",
                   problem.empty() ? "the disk is slow" : problem)},
-             {"unsaved", true}}));
+             {"failed", true}}));
       });
 }
 
@@ -127,7 +131,7 @@ std::optional<Reply> Desk::on_request(const std::string& command, const Json& re
   if (command == "routers") return surveyed(false, [this] { return routers(); });
   if (command == "topology") return surveyed(true, [this] { return topology(); });
   if (command == "trace") return trace(request.value("what", ""));
-  if (command == "history") return Reply{history(request)};
+  if (command == "history") return history(request);
   if (command == "takeover") return Reply{take_over()};
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
@@ -150,7 +154,7 @@ Reply Desk::surveyed(bool links, std::function<Answer()> make) {
 }
 
 Reply Desk::with_names(const Reply& reply) {
-  if (!reply.answer || reply.endless || roster_.names_all_in_reach()) return reply;
+  if (!reply.answer || reply.endless || roster_.names_all_in_reach(id_.hardware())) return reply;
   return surveyed(false, [answer = reply.answer] { return answer; });
 }
 
@@ -225,7 +229,9 @@ Answer Desk::hops_of(const admin::Trace& trace, const LeaseView& lease) {
   for (const auto& [distance, hop] : trace.hops) {
     using enum admin::Hop::Outcome;
     Json& line = add(distance, hop.hardware, hop.name,
-                     hop.outcome == delivers && banned(lease.phone) ? "banned" : word_for(hop.outcome));
+                     (hop.outcome == delivers || hop.outcome == phone_gone) && banned(lease.phone)
+                         ? "banned"
+                         : word_for(hop.outcome));
     if (hop.outcome != forwards && hop.outcome != no_route) continue;
     const auto after = trace.hops.find(distance + 1);
     line["next"] = short_id(hop.next);
@@ -249,27 +255,16 @@ Answer Desk::list_bans() const {
   });
 }
 
-Answer Desk::history(const Json& request) {
+Reply Desk::history(const Json& request) {
   if (!history_)
     throw std::invalid_argument("this router keeps no history; set history_days on one that should");
   const std::string what = request.value("what", "");
   const std::optional<Ipv4> address = parse_mac(what) ? std::nullopt : address_in(what);
   if (!address) throw std::invalid_argument(fmt::format(R"("{}" is not a phone's IP address)", what));
-  const WallTime now = wall_now();
-  const std::optional<WallTime> time =
-      request.contains("time") ? parse_wall_time(request.value("time", "")) : now;
+  if (!request.contains("time")) return history_->ask(*address, std::nullopt);
+  const std::optional<WallTime> time = parse_wall_time(request.value("time", ""));
   if (!time) throw std::invalid_argument("a time looks like 2027-01-05T14:03:00Z or 2027-01-05 15:03+01:00");
-  const auto search = std::make_shared<History::Search>(history_->search(*address, *time, now));
-  return [search, address = *address, time = *time](std::string& out) {
-    if (search->step()) return true;
-    const bool held = search->recorded && search->phone;
-    return one_object({{"address", address},
-                       {"time", to_text(time)},
-                       {"recorded", search->recorded},
-                       {"phone", held ? Json(*search->phone) : Json()},
-                       {"from", held ? Json(to_text(search->from)) : Json()},
-                       {"until", held && search->until ? Json(to_text(*search->until)) : Json()}})(out);
-  };
+  return history_->ask(*address, time);
 }
 
 Answer Desk::take_over() {

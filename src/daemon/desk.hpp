@@ -4,6 +4,7 @@
 #include "daemon/config.hpp"
 #include "daemon/history.hpp"
 #include "daemon/hold_watch.hpp"
+#include "daemon/past_neighbours.hpp"
 #include "daemon/replies.hpp"
 #include "daemon/roster.hpp"
 #include "router/router.hpp"
@@ -13,16 +14,15 @@ namespace tidemesh::shell {
 // The operator's requests that concern the whole district, and what this router keeps on disk for them.
 class Desk {
  public:
-  Desk(const Config& config, const Hold& hold, Router& router, os::Disk& disk,
+  Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop& loop, os::Disk& disk,
        std::function<void(Mac phone, bool banned)> enforce_ban);
-  ~Desk();
 
   // Nothing if the command is not the desk's. A bad request throws std::invalid_argument.
   std::optional<Reply> on_request(const std::string& command, const Json& request);
   // Holds a reply back until the routers that it may mention have names.
   Reply with_names(const Reply& reply);
   void on_event(const Event& event);
-  void poll();
+  Time poll();
 
   // For an IPv4 address, IPv6 address or MAC address.
   std::vector<LeaseView> find(const std::string& what) const;
@@ -42,7 +42,9 @@ class Desk {
   Answer hops_of(const admin::Trace& trace, const LeaseView& lease);
   Reply ban(const Json& request);
   Answer list_bans() const;
-  Answer history(const Json& request);
+  Reply history(const Json& request);
+  std::string why_unheard() const;
+  void save_notices();
   Answer take_over();
   Reply switch_all(const Json& request);
 
@@ -52,9 +54,9 @@ class Desk {
   os::Disk& disk_;
   const RouterId id_;
   Roster roster_;
+  PastNeighbours past_neighbours_;
   Bans bans_;
   std::optional<History> history_;
-  bool ready_ = false;
   bool active_ = false;  // as a border, when last logged
   uint64_t notices_seen_ = 0;
   os::Disk::Receipt notices_saved_ = [] { return true; };

@@ -1,143 +1,137 @@
 #include "daemon/history.hpp"
 
-#include <dirent.h>
-#include <fcntl.h>
-
+#include "admin/admin.hpp"
+#include "linux/io/disk.hpp"
 #include "linux/io/text.hpp"
 
-// A line is "TIME ADDRESS MAC", with "-" for a MAC address when nobody holds it. "TIME" alone says that all
-// is recorded up to then.
 namespace tidemesh::shell {
 namespace {
 
-constexpr auto kFileLength = 24h;
-// A crash loses this much, which is then reported as not recorded.
-constexpr auto kWriteEvery = 10s;
-constexpr uint32_t kAddressesAtOnce = 4096;
-constexpr size_t kMostUnwritten = 64 << 10;
+// A question may take the first half. Batches take the rest, so that questions cannot break the record.
+constexpr size_t kMostJobs = 64;
+// tidemeshctl waits 15 s.
+constexpr Duration kAnswerWithin = 14s;
+
+std::string boot_id(const Router& router) {
+  const std::string id(os::trim(os::read_text_if_there("/proc/sys/kernel/random/boot_id")));
+  return id.empty() ? to_string(router.status().id) : id;
+}
+
+std::vector<Recorder::Sight> look(const Router& router, Ipv4 first, uint32_t count) {
+  std::map<Ipv4, Recorder::Sight> leased;
+  for (const LeaseView& lease : router.leases(first, count)) {
+    if (lease.state != LeaseView::State::firm && lease.state != LeaseView::State::tentative) continue;
+    Recorder::Sight& sight = leased.try_emplace(lease.address, Recorder::Sight{lease.address}).first->second;
+    sight.use.others |= !lease.holder;
+    if (!lease.holder) continue;
+    sight.use.phone = lease.phone;
+    sight.remaining = lease.remaining;
+  }
+  std::vector<Recorder::Sight> sights;
+  for (Ipv4 address = first; address.value - first.value < count; ++address.value) {
+    if (const auto found = leased.find(address); found != leased.end()) {
+      sights.push_back(found->second);
+    } else if (router.admin().views.located(address)) {
+      sights.push_back({address, {.others = true}});
+    }
+  }
+  return sights;
+}
+
+// Scripts take `phone` for the truth, so a name that is in doubt goes under another key.
+Json to_json(Ipv4 address, WallTime time, const HistoryFiles::Answer& answer) {
+  const bool certain = answer.covered && answer.doubt.empty();
+  const Json phone = answer.phone ? Json(*answer.phone) : Json();
+  return {{"address", address},
+          {"time", to_text(time)},
+          {"recorded", certain},
+          {"phone", certain ? phone : Json()},
+          {"doubt", answer.doubt.empty() ? Json() : Json(answer.doubt)},
+          {"likely", certain ? Json() : phone},
+          {"from", answer.phone ? Json(to_text(answer.from)) : Json()},
+          {"until", answer.phone && answer.until ? Json(to_text(*answer.until)) : Json()}};
+}
 
 }  // namespace
 
-History::History(std::string folder, std::chrono::days retention, const Pool& pool, Holders holders)
-    : folder_(std::move(folder)), retention_(retention), pool_(pool), holders_(std::move(holders)) {}
+History::History(os::EventLoop& loop, std::string folder, std::chrono::days retention, const Pool& pool,
+                 const Router& router, std::function<std::string()> trouble)
+    : retention_(retention),
+      pool_(pool),
+      files_(std::move(folder), boot_id(router)),
+      recorder_(
+          pool,
+          {[&router](Ipv4 first, uint32_t count) { return look(router, first, count); }, std::move(trouble)},
+          [this](HistoryFiles::Batch batch) { write(std::move(batch)); }),
+      worker_(loop) {}
 
-std::map<WallTime, std::string> History::files() const {
-  std::map<WallTime, std::string> found;
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(folder_.c_str()), closedir);
-  while (const dirent* entry = folder ? readdir(folder.get()) : nullptr) {
-    if (const auto begun = parse_wall_time(entry->d_name)) found[*begun] = folder_ + "/" + entry->d_name;
+History::~History() {
+  if (ready_) recorder_.flush(os::now(), wall_now());
+  for (start_next(); worker_.busy(); start_next()) worker_.finish();
+}
+
+void History::on_event(const Event& event) {
+  ready_ |= event.kind == EventKind::ready;
+  if (ready_ && pool_.leasable(event.address))
+    recorder_.touch(event.address, event.kind == EventKind::location);
+}
+
+Time History::poll(Time now) {
+  const Time due = ready_ ? recorder_.poll(os::now(), wall_now()) : kNever;
+  if (now >= tidy_at_ && jobs_.empty()) {
+    tidy_at_ = now + 30min;
+    jobs_.push_back({[this] { files_.remove_old(retention_, wall_now()); },
+                     [](const std::string& error) {
+                       if (!error.empty()) os::log_line(error);
+                     }});
   }
-  return found;
+  start_next();
+  return due;
 }
 
-void History::begin_file(WallTime now) {
-  for (const auto& [begun, path] : files()) {
-    if (begun + kFileLength + retention_ <= now) unlink(path.c_str());
-  }
-  begun_ = written_ = now;
-  known_.clear();
-  unwritten_.clear();
-  listed_ = 0;
-  os::make_folders(folder_, 0700);
-  const std::string path = folder_ + "/" + to_text(now);
-  file_ = os::Fd(os::check(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
-                           "cannot write in " + folder_));
+void History::write(HistoryFiles::Batch batch) {
+  if (jobs_.size() >= kMostJobs) return recorder_.on_lost();
+  const bool opens = batch.opening.has_value();
+  jobs_.push_back({[this, batch = std::move(batch)] { files_.write(batch); },
+                   [this, opens](const std::string& error) {
+                     if (!error.empty()) recorder_.on_lost();
+                     // What was queued behind a failure has nothing to add.
+                     if (!opens && !error_.empty()) return;
+                     if (std::exchange(error_, error) != error && !error.empty())
+                       os::log("{}; history is not being kept", error);
+                   }});
 }
 
-void History::poll(WallTime now) try {
-  // The clock may be set at any time, and a file must not seem to cover a leap.
-  const WallTime last = std::exchange(polled_, now);
-  const bool leapt = now < last || now > last + 1min;
-  if (file_ && (leapt || now >= begun_ + kFileLength)) {
-    write(leapt ? last : now);
-    file_ = {};
-  }
-  if (!file_ && !leapt && !error_.empty() && now < begun_ + kWriteEvery) return touched_.clear();
-  if (!file_) begin_file(now);
-  if (listed_) {
-    const uint32_t count = std::min(kAddressesAtOnce, pool_.size() - *listed_);
-    update(pool_.at(*listed_), count, begun_);
-    if ((*listed_ += count) == pool_.size()) listed_.reset();
-  } else {
-    for (const Ipv4 address : std::exchange(touched_, {})) update(address, 1, now);
-  }
-  if (now >= written_ + kWriteEvery || unwritten_.size() > kMostUnwritten) write(now);
-} catch (const std::system_error& error) {
-  // A file with a hole in it would give wrong answers, so a new one is begun.
-  if (std::exchange(error_, error.what()) != error.what()) os::log("{}; history is not being kept", error_);
-  file_ = {};
-  begun_ = now;
+void History::start_next() {
+  if (worker_.busy() || jobs_.empty()) return;
+  busy_since_ = os::now();
+  worker_.start(std::move(jobs_.front().work), std::move(jobs_.front().done));
+  jobs_.pop_front();
 }
 
-void History::update(Ipv4 first, uint32_t count, WallTime now) {
-  const std::string time = to_text(now);
-  const std::vector<std::pair<Ipv4, Mac>> holders = holders_(first, count);
-  for (const auto& [address, phone] : holders) {
-    const auto [place, added] = known_.try_emplace(address.value, phone);
-    if (added || std::exchange(place->second, phone) != phone)
-      unwritten_ += fmt::format("{} {} {}\n", time, to_string(address), to_string(phone));
-  }
-  if (count == 1 && holders.empty() && known_.erase(first.value) != 0)
-    unwritten_ += fmt::format("{} {} -\n", time, to_string(first));
+Reply History::ask(Ipv4 address, std::optional<WallTime> asked) {
+  const WallTime now = wall_now();
+  const WallTime time = asked.value_or(now);
+  if (time < now - retention_) return one_object(to_json(address, time, {}));
+  const Answer too_slow =
+      once(line_of({{"error", "this router's disk is too slow to answer"}, {"failed", true}}));
+  if (jobs_.size() >= kMostJobs / 2) return too_slow;
+  if (ready_) recorder_.flush(os::now(), now);
+  const auto found = std::make_shared<HistoryFiles::Answer>();
+  const auto answer = std::make_shared<Answer>();
+  jobs_.push_back({[=, this] { *found = files_.search(address, time, now); },
+                   [=](const std::string& error) {
+                     *answer = error.empty() ? one_object(to_json(address, time, *found))
+                                             : once(line_of({{"error", error}, {"failed", true}}));
+                   }});
+  start_next();
+  return Reply::later(
+      [=, limit = os::now() + kAnswerWithin] { return *answer || os::now() < limit ? *answer : too_slow; });
 }
 
-void History::write(WallTime now) {
-  if (!listed_) unwritten_ += to_text(now) + '\n';
-  written_ = now;
-  os::write_all(file_, os::bytes_of(std::exchange(unwritten_, {})), "cannot write in " + folder_);
-  error_.clear();
-}
-
-void History::flush(WallTime now) {
-  if (!file_) return;
-  do {
-    written_ = {};
-    poll(now);
-  } while (file_ && (listed_ || !touched_.empty()));
-}
-
-History::Search History::search(Ipv4 address, WallTime time, WallTime now) {
-  flush(now);
-  Search search;
-  search.address_ = to_string(address);
-  search.wanted_ = time;
-  const std::map<WallTime, std::string> all = files();
-  const auto after = all.upper_bound(time);
-  if (after == all.begin() || time < now - retention_) return search;
-  search.file_ = os::Fd(open(std::prev(after)->second.c_str(), O_RDONLY | O_CLOEXEC));
-  return search;
-}
-
-bool History::Search::step() {
-  const size_t kept = unread_.size();
-  unread_.resize(kept + (64 << 10));
-  const ssize_t count = file_ ? read(file_.get(), &unread_[kept], unread_.size() - kept) : 0;
-  if (count <= 0) return false;
-  unread_.resize(kept + count);
-  const std::vector<std::string_view> lines = os::split(unread_, '\n');
-  if (!std::all_of(lines.begin(), lines.end() - 1, [this](std::string_view line) { return read_line(line); }))
-    return false;
-  // A power cut can leave a long run of zeros.
-  unread_ = std::string(lines.back().substr(0, 128));
-  return true;
-}
-
-bool History::Search::read_line(std::string_view line) {
-  const size_t space = std::min(line.find(' '), line.size());
-  const std::string_view rest = line.substr(std::min(space + 1, line.size()));
-  const bool ours = rest.starts_with(address_) && rest.substr(address_.size()).starts_with(' ');
-  const std::optional<WallTime> time =
-      ours || rest.empty() ? parse_wall_time(line.substr(0, space)) : std::nullopt;
-  if (!time) return true;
-  recorded |= *time > wanted_ || (!ours && *time == wanted_);
-  if (!ours) return true;
-  if (*time > wanted_) {
-    until = time;
-    return false;
-  }
-  phone = parse_mac(rest.substr(address_.size() + 1));
-  from = *time;
-  return true;
+std::string History::error() const {
+  const Duration waited = worker_.busy() ? os::now() - busy_since_ : 0s;
+  return waited < os::Disk::kOverdue ? error_ : fmt::format("the disk has taken {} s so far", waited / 1s);
 }
 
 }  // namespace tidemesh::shell

@@ -1,74 +1,49 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
-#include <set>
+#include <deque>
 
-#include "core/settings.hpp"
-#include "daemon/wall_time.hpp"
-#include "linux/io/system.hpp"
+#include "daemon/recorder.hpp"
+#include "daemon/replies.hpp"
+#include "linux/io/worker.hpp"
+#include "router/router.hpp"
 
 namespace tidemesh::shell {
 
-// Records which phone held each address, and when. Each file is named by its first moment, and begins with
-// every holder at that moment, so that one file answers a question and old ones can simply be removed.
+// Records which phone held each address and when, and answers from that record. A thread does its reading and
+// writing.
 class History {
  public:
-  // The holders among `count` addresses from `first`.
-  using Holders = std::function<std::vector<std::pair<Ipv4, Mac>>(Ipv4 first, uint32_t count)>;
+  // `trouble` is as in Recorder::Source.
+  History(os::EventLoop& loop, std::string folder, std::chrono::days retention, const Pool& pool,
+          const Router& router, std::function<std::string()> trouble);
+  // Writes what is left.
+  ~History();
 
-  History(std::string folder, std::chrono::days retention, const Pool& pool, Holders holders);
-
-  // Its holder may have changed.
-  void touch(Ipv4 address) { touched_.insert(address); }
-  // Recording begins with the first call, which should wait until the router has caught up.
-  void poll(WallTime now);
-  // Notes that all was recorded up to now.
-  void flush(WallTime now);
-  const std::string& error() const { return error_; }
-
-  // Reads one file, a part at a time.
-  class Search {
-   public:
-    // False once the fields below are final.
-    bool step();
-
-    bool recorded = false;  // this router was recording at that time
-    std::optional<Mac> phone;
-    WallTime from;  // this may be the start of the file, so the phone may have had the address before
-    std::optional<WallTime> until;
-
-   private:
-    friend class History;
-    // False when no later line matters.
-    bool read_line(std::string_view line);
-
-    os::Fd file_;
-    std::string unread_;
-    std::string address_;
-    WallTime wanted_;
-  };
-  Search search(Ipv4 address, WallTime time, WallTime now);
+  void on_event(const Event& event);
+  Time poll(Time now);
+  // With no time, it is the present.
+  Reply ask(Ipv4 address, std::optional<WallTime> time);
+  std::string error() const;
 
  private:
-  void begin_file(WallTime now);
-  void update(Ipv4 first, uint32_t count, WallTime now);
-  void write(WallTime now);
-  std::map<WallTime, std::string> files() const;
+  struct Job {
+    os::Worker::Job work;
+    os::Worker::Done done;
+  };
 
-  const std::string folder_;
+  void write(HistoryFiles::Batch batch);
+  void start_next();
+
   const std::chrono::days retention_;
   const Pool pool_;
-  const Holders holders_;
-  boost::unordered_flat_map<uint32_t, Mac> known_;  // as the file has them
-  std::set<Ipv4> touched_;
-  os::Fd file_;
-  std::string unwritten_;
-  std::optional<uint32_t> listed_;  // how much of the pool, until the file's opening list is whole
-  WallTime begun_;
-  WallTime written_;
-  WallTime polled_;
+  HistoryFiles files_;  // the thread's
+  Recorder recorder_;
+  bool ready_ = false;
+  Time tidy_at_;
   std::string error_;
+  std::deque<Job> jobs_;  // at most kMostJobs
+  Time busy_since_;
+  os::Worker worker_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::shell

@@ -14,24 +14,6 @@ constexpr double kDeadEtx = 4096;
 
 WallTime in_seconds(WallTime time) { return std::chrono::floor<Seconds>(time); }
 
-// A router as the file has it. Times are minutes since 1970, or 0.
-struct Saved {
-  uint32_t hardware = 0;
-  std::string name;
-  std::optional<Position> position;
-  uint32_t last_seen = 0;
-  uint32_t down_since = 0;
-  auto fields() { return std::tie(hardware, name, position, last_seen, down_since); }
-};
-
-uint32_t to_minutes(const std::optional<WallTime>& time) {
-  return time ? time->time_since_epoch() / 1min : 0;
-}
-
-std::optional<WallTime> from_minutes(uint32_t minutes) {
-  return minutes == 0 ? std::nullopt : std::optional(WallTime(1min * minutes));
-}
-
 Json text_or_null(const std::optional<WallTime>& time) { return time ? Json(to_text(*time)) : Json(); }
 
 }  // namespace
@@ -39,28 +21,7 @@ Json text_or_null(const std::optional<WallTime>& time) { return time ? Json(to_t
 std::string short_id(uint32_t hardware) { return fmt::format("{:06x}", hardware); }
 
 Roster::Roster(os::Disk& disk, std::string path, const admin::Admin& admin)
-    : disk_(disk), path_(std::move(path)), admin_(admin) {
-  const std::string bytes = os::read_text_if_there(path_, 4 << 20);
-  saved_ = std::hash<std::string>()(bytes);
-  for (Reader in(os::bytes_of(bytes)); !in.empty();) {
-    Saved saved;
-    wire::get(in, saved);
-    if (in.ok())
-      memory_[saved.hardware] = {saved.name, saved.position, from_minutes(saved.last_seen),
-                                 from_minutes(saved.down_since)};
-  }
-}
-
-// Only the day of a sighting is kept, so that a map that is left open does not wear out the flash.
-void Roster::save() {
-  Writer out;
-  for (const auto& [hardware, known] : memory_) {
-    wire::put(out, Saved{hardware, known.name, known.position, to_minutes(known.last_seen) / 1440 * 1440,
-                         to_minutes(known.down_since)});
-  }
-  const size_t hash = std::hash<std::string>()({out.bytes().begin(), out.bytes().end()});
-  if (std::exchange(saved_, hash) != hash) disk_.save(path_, out.take());
-}
+    : file_(disk, std::move(path)), admin_(admin), memory_(file_.load()) {}
 
 void Roster::absorb(const admin::DistrictView& view) {
   if (std::exchange(absorbed_, view.finished) == view.finished) return;
@@ -82,7 +43,7 @@ void Roster::absorb(const admin::DistrictView& view) {
     return !last || asked - *last > admin::Acquaintances::kRemembered ||
            (memory_.size() > kMaxAnchors && !up.contains(each.first));
   });
-  save();
+  file_.save(memory_);
 }
 
 // A neighbour knows best when a router fell silent, and this router next best, by when it lost the route.
@@ -128,6 +89,11 @@ std::shared_ptr<const Roster::List> Roster::list() {
         .hardware = hardware, .name = known.name, .position = known.position, .links = last_links[hardware]};
     list->entries.push_back({row, view.routed.contains(hardware), known.down_since, known.last_seen});
   }
+  // The lease file has the ids of routers that nobody here has been asked about.
+  for (const uint32_t hardware : admin_.views.seats()) {
+    if (list->ids.insert(hardware).second)
+      list->entries.push_back({{.hardware = hardware}, view.routed.contains(hardware)});
+  }
   for (const Entry& entry : list->entries) {
     if (entry.up) list->up.insert(entry.row.hardware);
   }
@@ -136,17 +102,46 @@ std::shared_ptr<const Roster::List> Roster::list() {
   return list;
 }
 
+// A router that is no longer a neighbour may have been moved and renamed.
 Json Roster::name_of(uint32_t hardware) {
   const auto met = admin_.acquaintances.all().find(hardware);
-  if (met != admin_.acquaintances.all().end()) return met->second.name;
+  const bool acquainted = met != admin_.acquaintances.all().end();
+  if (acquainted && met->second.lost == kNever) return met->second.name;
   absorb(admin_.survey.view());
   const auto known = memory_.find(hardware);
-  return known == memory_.end() || known->second.name.empty() ? Json() : Json(known->second.name);
+  if (known != memory_.end() && !known->second.name.empty()) return known->second.name;
+  return acquainted ? Json(met->second.name) : Json();
 }
 
-bool Roster::names_all_in_reach() {
-  return std::ranges::none_of(admin_.survey.routed(),
-                              [&](uint32_t hardware) { return name_of(hardware).is_null(); });
+// A name changes only at a start.
+bool Roster::names_all_in_reach(uint32_t self) {
+  const std::set<RouterId>& surveyed = admin_.survey.view().runs;
+  return std::ranges::all_of(admin_.survey.runs(), [&](RouterId run) {
+    const auto met = admin_.acquaintances.all().find(run.hardware());
+    const bool introduced =
+        met != admin_.acquaintances.all().end() && met->second.id == run && met->second.lost == kNever;
+    return introduced || run.hardware() == self ||
+           (surveyed.contains(run) && !name_of(run.hardware()).is_null());
+  });
+}
+
+// A router that has been silent for a day is taken to be dead, unless it is this one that is in the smaller
+// part.
+size_t Roster::out_of_reach() const {
+  std::set<uint32_t> lately = admin_.views.seats();
+  std::set<uint32_t> ever = lately;
+  const auto add = [&, now = os::now()](uint32_t hardware, Time lost) {
+    if (lost == kNever || lost < now - admin::Acquaintances::kRemembered) return;
+    ever.insert(hardware);
+    if (lost > now - 24h) lately.insert(hardware);
+  };
+  for (const auto& [hardware, lost] : admin_.survey.lost()) add(hardware, lost);
+  for (const auto& [hardware, known] : admin_.acquaintances.all()) add(hardware, known.lost);
+  const std::set<uint32_t> routed = admin_.survey.routed();
+  const auto missing = [&](const std::set<uint32_t>& routers) -> size_t {
+    return std::ranges::count_if(routers, [&](uint32_t hardware) { return !routed.contains(hardware); });
+  };
+  return missing(ever) >= routed.size() ? missing(ever) : missing(lately);
 }
 
 Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management) {

@@ -2,8 +2,7 @@
 
 #include "admin/admin.hpp"
 #include "daemon/json.hpp"
-#include "daemon/wall_time.hpp"
-#include "linux/io/disk.hpp"
+#include "daemon/router_file.hpp"
 
 namespace tidemesh::shell {
 
@@ -34,25 +33,17 @@ class Roster {
   std::shared_ptr<const List> list();
   // Null if it is not known.
   Json name_of(uint32_t hardware);
-  bool names_all_in_reach();
+  bool names_all_in_reach(uint32_t self);
+  // How many routers may be running where this one cannot hear them.
+  size_t out_of_reach() const;
 
  private:
-  struct Memory {
-    std::string name;
-    std::optional<Position> position;
-    std::optional<WallTime> last_seen;
-    std::optional<WallTime> down_since;
-  };
-
-  void save();
   void absorb(const admin::DistrictView& view);
   void note_losses(const admin::DistrictView& view, const std::set<uint32_t>& up);
 
-  os::Disk& disk_;
-  const std::string path_;
+  RouterFile file_;
   const admin::Admin& admin_;
-  std::map<uint32_t, Memory> memory_;
-  size_t saved_ = 0;  // a hash of the file
+  RouterFile::Entries memory_;
   Time absorbed_ = Time::min();
 };
 

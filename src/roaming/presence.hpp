@@ -53,6 +53,7 @@ class Presence : Contests::Stations {
   Contests& contests() { return contests_; }
   const Contests& contests() const { return contests_; }
   size_t hosted() const { return routed_.size(); }
+  bool hosts(Mac phone, Ipv4 address) const { return routed_.contains({phone, address}); }
   // The phone is known to use an address that is routed to it, so a frame from another address is a stray.
   bool has_own_address(Mac phone) const;
   // The address that the phone seems to use, if it is routed here.

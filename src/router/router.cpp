@@ -9,7 +9,13 @@ namespace tidemesh {
 
 Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
     : parts_(std::make_unique<Parts>(std::move(settings), host, boot, now)) {
-  parts_->admin.views = {[this] { return status(); }, [this](Ipv4 address) { return leases(address, 1); }};
+  parts_->admin.views = {
+      .status = [this] { return status(); },
+      .leases = [this](Ipv4 address) { return leases(address, 1); },
+      .settled = [this] { return parts_->readiness.settled(); },
+      .seats = [this] { return parts_->store.routers(); },
+      .located = [this](Ipv4 address) { return parts_->table.location(address).known(); },
+      .hosts = [this](Mac phone, Ipv4 address) { return parts_->presence.hosts(phone, address); }};
 }
 
 Router::~Router() = default;
@@ -48,6 +54,7 @@ void Router::reconfigure(Time now, const Settings& settings) {
   parts.context.settings.pool = old.pool;
   parts.context.settings.routes = old.routes;
   parts.speaker.on_settings_changed();
+  if (settings.position != old.position) parts.admin.acquaintances.on_moved();
 }
 
 void Router::drain(Time now) {
@@ -77,7 +84,7 @@ StatusView Router::status() const {
   return {.id = context.id,
           .uptime = context.now - context.started,
           .ready = parts.readiness.ready(),
-          .routers = parts.mesh.reachable(),
+          .routers = parts.admin.survey.routed().size(),
           .known_routers = parts.store.routers().size(),
           .neighbours = static_cast<size_t>(std::ranges::count(neighbours(), true, &NeighbourView::up)),
           .leases = leases,

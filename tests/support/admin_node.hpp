@@ -40,7 +40,7 @@ class AdminNode final : babel::Speaker::Listener, mesh::Mesh::Listener {
     const std::optional<Anchor> anchor = mesh.find(*phone_at);
     if (const auto next = anchor ? mesh.next_hop(*anchor) : std::nullopt)
       location.via = speaker.next_hop(*next);
-    return {{.location = location}};
+    return {{.holder = true, .location = location}};
   }
 
   void on_neighbour_up(NeighbourId neighbour, RouterId id) override {

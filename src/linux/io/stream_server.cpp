@@ -13,6 +13,7 @@ constexpr size_t kMaxConnections = 16;
 constexpr int kBacklog = 128;
 constexpr size_t kMaxRequest = 4096;
 constexpr Duration kRequestTime = 5s;
+constexpr Duration kRest = 200ms;
 // For a client that has stopped reading a list.
 constexpr Duration kPartTime = 60s;
 
@@ -31,7 +32,14 @@ StreamServer::StreamServer(EventLoop& loop, Fd listener, std::string_view termin
 
 void StreamServer::accept() {
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket) return;
+  if (!socket) {
+    // With no descriptor or memory to spare, the client stays in the queue and would wake the loop without
+    // end.
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    loop_.set_events(listener_, 0);
+    rest_until_ = now() + kRest;
+    return;
+  }
   const auto connection = connections_.insert(connections_.end(), {std::move(socket), now() + kRequestTime});
   loop_.watch(connection->socket, [this, connection] { serve(connection, false); });
   // The others wait in the kernel's queue.
@@ -100,7 +108,11 @@ void StreamServer::wake() {
 }
 
 Time StreamServer::poll(Time now) {
-  Time due = kNever;
+  if (now >= rest_until_) {
+    rest_until_ = kNever;
+    if (connections_.size() < kMaxConnections) loop_.set_events(listener_, EPOLLIN);
+  }
+  Time due = rest_until_;
   for (auto next = connections_.begin(); next != connections_.end();) {
     const auto connection = next++;
     const bool awaiting = connection->reply && !connection->reply->answer;

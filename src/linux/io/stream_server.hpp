@@ -59,6 +59,7 @@ class StreamServer {
   const std::string_view terminator_;
   const Handler handler_;
   std::list<Connection> connections_;
+  Time rest_until_ = kNever;  // of the listener
 };
 
 // For the daemon's user only. Takes the place of a socket that a killed daemon left.

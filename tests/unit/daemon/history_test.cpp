@@ -1,5 +1,4 @@
-#include "daemon/history.hpp"
-
+#include "daemon/recorder.hpp"
 #include "unit/daemon/folder.hpp"
 
 namespace tidemesh::shell {
@@ -22,32 +21,68 @@ TEST(WallTime, ReadsTimesAsPeopleWriteThem) {
 
 class HistoryTest : public FolderTest {
  protected:
-  void start() {
-    history_.emplace(folder_ + "history", std::chrono::days(2), Pool{*parse_prefix("100.64.0.0/18")},
-                     [this](Ipv4 first, uint32_t count) {
-                       std::vector<std::pair<Ipv4, Mac>> found;
-                       if (holder_ && kAddress.value - first.value < count)
-                         found.emplace_back(kAddress, *holder_);
-                       return found;
-                     });
+  // The daemon, and with a new `boot` its machine too.
+  void start(const std::string& boot = "first") {
+    files_.emplace(folder_ + "history", boot);
+    const auto look = [this](Ipv4 first, uint32_t count) {
+      const bool leased = holder_ && uptime_ < lapses_;
+      std::vector<Recorder::Sight> found;
+      if ((leased || routed_) && kAddress.value - first.value < count) {
+        found.push_back({kAddress,
+                         {leased ? holder_ : std::nullopt, !leased || rival_},
+                         std::chrono::floor<Seconds>(lapses_ - uptime_)});
+      }
+      return found;
+    };
+    recorder_.emplace(Pool{*parse_prefix("100.64.0.0/18")},
+                      Recorder::Source{look, [this] { return trouble_; }},
+                      [this](const HistoryFiles::Batch& batch) {
+                        try {
+                          files_->write(batch);
+                          error_.clear();
+                        } catch (const std::system_error& error) {
+                          error_ = error.what();
+                          recorder_->on_lost();
+                        }
+                      });
+    while (recorder_->poll(uptime_, now_) == uptime_) {
+    }
   }
-  void run(std::chrono::seconds time) {
-    for (const WallTime end = now_ + time; now_ < end; now_ += 5s) history_->poll(now_);
+  void pass(Seconds time) {
+    now_ += time;
+    uptime_ += time;
+  }
+  // Gives the time half way through.
+  WallTime run(Seconds time) {
+    for (const Time end = uptime_ + time; uptime_ < end; pass(1s)) {
+      recorder_->poll(uptime_, now_);
+      if (uptime_.time_since_epoch() % 30min == 0s) files_->remove_old(kRetention, now_);
+    }
+    return now_ - time / 2;
   }
   void give_to(std::optional<Mac> phone) {
     holder_ = phone;
-    history_->touch(kAddress);
+    recorder_->touch(kAddress, false);
   }
   std::string who(WallTime time) {
-    History::Search search = history_->search(kAddress, time, now_);
-    while (search.step()) {
-    }
-    return !search.recorded ? "unknown" : search.phone ? to_string(*search.phone) : "nobody";
+    recorder_->flush(uptime_, now_);
+    const HistoryFiles::Answer answer = files_->search(kAddress, time, now_);
+    if (!answer.covered) return "unknown";
+    return !answer.doubt.empty() ? "not certain" : answer.phone ? to_string(*answer.phone) : "nobody";
   }
+  std::string first_file() const { return "history/" + to_text(kNoon) + ".2"; }
 
+  static constexpr std::chrono::days kRetention{2};
   WallTime now_ = kNoon;
+  Time uptime_{1h};
   std::optional<Mac> holder_ = kAnn;
-  std::optional<History> history_;
+  Time lapses_{100000h};
+  bool routed_ = false;
+  bool rival_ = false;
+  std::string trouble_;
+  std::string error_;
+  std::optional<HistoryFiles> files_;
+  std::optional<Recorder> recorder_;
 };
 
 TEST_F(HistoryTest, AnswersAcrossDaysAndForgetsWhatIsTooOld) {
@@ -64,19 +99,20 @@ TEST_F(HistoryTest, AnswersAcrossDaysAndForgetsWhatIsTooOld) {
   EXPECT_EQ(who(now_ + 1s), "unknown");
   run(70h);
   EXPECT_EQ(who(now_ - 47h), to_string(kBob));
-  EXPECT_EQ(who(now_ - 49h), "unknown");
-  EXPECT_FALSE(std::filesystem::exists(folder_ + "history/" + to_text(kNoon + 24h)));
+  EXPECT_EQ(who(kNoon + 1h), "unknown");
+  EXPECT_FALSE(std::filesystem::exists(folder_ + first_file()));
 }
 
 TEST_F(HistoryTest, NeverGuessesAcrossACrashOrALeapOfTheClock) {
   start();
   run(1h);
-  now_ += 1h;
-  start();
+  pass(1h);
+  start("second");
   run(1h);
   now_ += 1h;
   run(1h);
-  for (const auto after : {30min, 150min, 270min}) EXPECT_EQ(who(kNoon + after), to_string(kAnn));
+  for (const auto after : {30min, 270min}) EXPECT_EQ(who(kNoon + after), to_string(kAnn));
+  EXPECT_EQ(who(kNoon + 150min), "not certain");
   for (const auto after : {90min, 210min}) EXPECT_EQ(who(kNoon + after), "unknown");
 }
 
@@ -84,12 +120,158 @@ TEST_F(HistoryTest, SaysWhenItCannotWriteAndThenCarriesOn) {
   write("history", "a file in the folder's place");
   start();
   run(1min);
-  EXPECT_NE(history_->error(), "");
+  EXPECT_NE(error_, "");
   std::filesystem::remove(folder_ + "history");
   run(1min);
-  EXPECT_EQ(history_->error(), "");
+  EXPECT_EQ(error_, "");
   EXPECT_EQ(who(kNoon + 30s), "unknown");
   EXPECT_EQ(who(kNoon + 100s), to_string(kAnn));
+}
+
+TEST_F(HistoryTest, IsNotCertainWhileCutOffNorUntilTheTablesHaveMerged) {
+  start();
+  const WallTime before = run(1min);
+  trouble_ = "1 router was out of reach";
+  const WallTime cut_off = run(25h);
+  trouble_.clear();
+  const WallTime merging = run(8s);
+  give_to(kBob);
+  const WallTime after = run(1min);
+  EXPECT_EQ(who(before), to_string(kAnn));
+  for (const WallTime time : {cut_off, merging - 1min, merging}) EXPECT_EQ(who(time), "not certain");
+  EXPECT_EQ(files_->search(kAddress, cut_off, now_).phone, kAnn);
+  EXPECT_EQ(who(after), to_string(kBob));
+}
+
+TEST_F(HistoryTest, IsNotCertainOfAPauseOrOfAStartOutOfReach) {
+  trouble_ = "1 router was out of reach";
+  start();
+  run(1s);
+  trouble_.clear();
+  const WallTime well = run(1min);
+  pass(20s);
+  give_to(kBob);
+  run(1min);
+  EXPECT_EQ(who(kNoon), "not certain");
+  EXPECT_EQ(who(well), to_string(kAnn));
+  EXPECT_EQ(who(well + 45s), "not certain");
+}
+
+TEST_F(HistoryTest, DoesNotSayNobodyWhileNewsMayBeOnItsWay) {
+  holder_.reset();
+  start();
+  const WallTime free = run(1min);
+  give_to(kAnn);
+  run(1min);
+  give_to(std::nullopt);
+  run(1min);
+  trouble_ = "1 router was out of reach";
+  run(1min);
+  EXPECT_EQ(who(free), "nobody");
+  EXPECT_EQ(who(kNoon + 57s), "not certain");
+  EXPECT_EQ(who(kNoon + 150s), "nobody");
+  EXPECT_EQ(who(kNoon + 175s), "not certain");
+}
+
+TEST_F(HistoryTest, EndsALeaseWhenItRunsOutAndNoticesStationsWithNone) {
+  lapses_ = uptime_ + 1min;
+  routed_ = true;
+  start();
+  run(2min);
+  routed_ = false;
+  const WallTime gone = run(1min);
+  routed_ = true;
+  recorder_->touch(kAddress, true);
+  const WallTime squatted = run(1min);
+  EXPECT_EQ(who(kNoon + 59s), to_string(kAnn));
+  EXPECT_EQ(who(kNoon + 61s), "nobody");
+  EXPECT_EQ(who(kNoon + 90s), "not certain");
+  EXPECT_EQ(who(gone), "nobody");
+  EXPECT_EQ(who(squatted), "not certain");
+}
+
+TEST_F(HistoryTest, IsNotCertainWhileTwoPhonesHaveLeases) {
+  start();
+  run(1min);
+  rival_ = true;
+  give_to(kAnn);
+  const WallTime both = run(1min);
+  rival_ = false;
+  EXPECT_EQ(who(run(1min)), to_string(kAnn));
+  EXPECT_EQ(who(both), "not certain");
+}
+
+TEST_F(HistoryTest, ABootWithAnOldTimeDoesNotRewriteThePast) {
+  start();
+  const WallTime anns = run(1h);
+  give_to(kBob);
+  run(1min);
+  now_ -= 50min;
+  start("second");
+  run(2h);
+  EXPECT_EQ(who(anns), "not certain");
+  now_ += 3h;
+  run(1min);
+  EXPECT_EQ(who(anns), to_string(kAnn));
+  EXPECT_EQ(who(kNoon + 2h), "not certain");
+}
+
+TEST_F(HistoryTest, ASmallStepOfTheClockLeavesInDoubtOnlyWhatIsNearAChange) {
+  start();
+  const WallTime anns = run(1h);
+  give_to(kBob);
+  run(1h);
+  now_ -= 30s;
+  run(1min);
+  EXPECT_EQ(who(anns), to_string(kAnn));
+  for (const auto after : {-20s, 20s}) EXPECT_EQ(who(kNoon + 1h + after), "not certain");
+}
+
+TEST_F(HistoryTest, AClockThatIsFarOutErasesNothing) {
+  start();
+  const WallTime anns = run(30h);
+  for (const auto error : {8760h, -8760h, 8790h}) {
+    now_ += error;
+    run(3h);
+    now_ -= error;
+    run(1min);
+    EXPECT_EQ(who(anns), to_string(kAnn));
+  }
+  run(100h);
+  EXPECT_LE(std::distance(std::filesystem::directory_iterator(folder_ + "history"), {}), 5);
+}
+
+TEST_F(HistoryTest, NoFlippedBitGivesAWrongAnswer) {
+  start();
+  const WallTime anns = run(20s);
+  give_to(std::nullopt);
+  const WallTime nobodys = run(20s);
+  give_to(kBob);
+  const WallTime bobs = run(20s);
+  EXPECT_EQ(who(nobodys), "nobody");
+  const std::string whole = os::read_text(folder_ + first_file());
+  for (size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    std::string damaged = whole;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
+    write(first_file(), damaged);
+    for (const auto& [time, phone] :
+         std::map<WallTime, std::optional<Mac>>{{anns, kAnn}, {nobodys, {}}, {bobs, kBob}}) {
+      const HistoryFiles::Answer answer = files_->search(kAddress, time, now_);
+      ASSERT_TRUE(!answer.covered || !answer.doubt.empty() || answer.phone == phone) << damaged;
+    }
+  }
+}
+
+TEST_F(HistoryTest, ReadsAFileOfTheFirstFormat) {
+  start();
+  write("history/2027-01-05T10:00:00.136Z",
+        "2027-01-05T10:00:00.136Z 100.64.0.9 02:00:00:00:00:01\n2027-01-05T10:00:10.136Z\n"
+        "2027-01-05T10:20:00Z 100.64.0.9 -\n2027-01-05T10:40:00Z 100.64.0.9 02:00:00:00:00:02\n"
+        "2027-01-05T10:41:00Z 100.64.0.90 -\n2027-01-05T11:00:00Z\n");
+  EXPECT_EQ(who(kNoon - 110min), to_string(kAnn));
+  EXPECT_EQ(who(kNoon - 90min), "nobody");
+  EXPECT_EQ(who(kNoon - 70min), to_string(kBob));
+  EXPECT_EQ(who(kNoon - 50min), "unknown");
 }
 
 }  // namespace

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "base/address.hpp"
+#include "daemon/wall_time.hpp"
+#include "linux/io/system.hpp"
+
+namespace tidemesh::shell {
+
+// What the history says of an address.
+struct Use {
+  std::optional<Mac> phone;
+  bool others = false;  // a rival, or a station with no lease, may be using it
+  bool operator==(const Use&) const = default;
+};
+
+// The history on disk. Each file is named by its first moment, and begins with every address in use at that
+// moment, so that one file answers a question and old ones can simply be removed. All of this waits for the
+// disk.
+class HistoryFiles {
+ public:
+  // A file lasts no longer than this.
+  static constexpr auto kLength = 24h;
+
+  struct Opening {
+    WallTime begun;
+    // The same moment by the machine's own clock, which shows later whether the time of day was set since.
+    Time uptime;
+    std::vector<std::pair<Ipv4, Use>> uses;
+  };
+  // Continues the last one with no gap, unless it opens a file.
+  struct Batch {
+    std::optional<Opening> opening;
+    std::string lines;
+    WallTime until;
+  };
+  struct Answer {
+    bool covered = false;
+    std::string doubt;  // why it may be wrong, or nothing
+    std::optional<Mac> phone;
+    WallTime from;  // this may be the start of the file, so the phone may have had the address before
+    std::optional<WallTime> until;
+  };
+
+  // `boot` is the same for as long as the machine's own clock runs on.
+  HistoryFiles(std::string folder, std::string boot) : folder_(std::move(folder)), boot_(std::move(boot)) {}
+
+  static std::string line(WallTime time, Ipv4 address, const Use& use);
+  // From then on nothing is certain, for that reason. With none, all is certain again.
+  static std::string line(WallTime time, std::string_view doubt);
+
+  // After a failure, so does each batch fail until one opens a file.
+  void write(const Batch& batch);
+  // All that was recorded until `now` must have been written.
+  Answer search(Ipv4 address, WallTime time, WallTime now) const;
+  void remove_old(std::chrono::days retention, WallTime now) const;
+  void remove_all() const;
+
+ private:
+  struct File;
+
+  std::vector<File> files() const;
+  void begin(const Opening& opening);
+  void append(const std::string& lines, WallTime until);
+
+  const std::string folder_;
+  const std::string boot_;
+  os::Fd file_;
+};
+
+}  // namespace tidemesh::shell

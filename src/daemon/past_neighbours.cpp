@@ -1,0 +1,37 @@
+#include "daemon/past_neighbours.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+// Links come and go all day, which must not wear out the flash.
+constexpr Duration kLossesEvery = 1h;
+// At a start, the neighbours are met within this time of each other.
+constexpr Duration kIntroductionsEvery = 2s;
+
+}  // namespace
+
+// One that was there at the last save has been gone since this start, for all that is known.
+PastNeighbours::PastNeighbours(os::Disk& disk, std::string path, admin::Acquaintances& acquaintances)
+    : file_(disk, std::move(path)), acquaintances_(acquaintances), saved_at_(os::now()) {
+  const WallTime wall = wall_now();
+  for (const auto& [hardware, known] : file_.load()) {
+    const Duration gone = std::max<Duration>(wall - known.down_since.value_or(wall), 0s);
+    acquaintances.remember({RouterId::first_of(hardware), known.name, known.position, saved_at_ - gone});
+  }
+}
+
+void PastNeighbours::poll(Time now) {
+  const bool met = introductions_ != acquaintances_.introductions();
+  if (now < saved_at_ + (met ? kIntroductionsEvery : kLossesEvery)) return;
+  saved_at_ = now;
+  introductions_ = acquaintances_.introductions();
+  RouterFile::Entries entries;
+  for (const auto& [hardware, known] : acquaintances_.all()) {
+    entries[hardware] = {known.name, known.position};
+    // The file has whole minutes, and the two clocks must not round differently each time.
+    if (known.lost != kNever) entries[hardware].down_since = wall_time_of(known.lost) + 1s;
+  }
+  file_.save(entries);
+}
+
+}  // namespace tidemesh::shell

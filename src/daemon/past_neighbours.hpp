@@ -1,0 +1,23 @@
+#pragma once
+
+#include "admin/acquaintances.hpp"
+#include "daemon/router_file.hpp"
+
+namespace tidemesh::shell {
+
+// Keeps this router's acquaintances on disk, so that one that does not come back from a power cut is missed.
+class PastNeighbours {
+ public:
+  // Gives `acquaintances` those of the last run.
+  PastNeighbours(os::Disk& disk, std::string path, admin::Acquaintances& acquaintances);
+
+  void poll(Time now);
+
+ private:
+  RouterFile file_;
+  const admin::Acquaintances& acquaintances_;
+  uint64_t introductions_ = 0;  // when last saved
+  Time saved_at_;
+};
+
+}  // namespace tidemesh::shell

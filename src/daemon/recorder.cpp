@@ -1,0 +1,124 @@
+#include "daemon/recorder.hpp"
+
+#include "table/claim.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+// A crash loses this much, which is then reported as not recorded.
+constexpr Duration kWriteEvery = 10s;
+constexpr uint32_t kAddressesAtOnce = 4096;
+constexpr size_t kMostUnwritten = 64 << 10;
+// A route that is being repaired, or a batch that is sent again, costs less than this.
+constexpr Duration kHarmless = 2s;
+
+}  // namespace
+
+void Recorder::touch(Ipv4 address, bool moved) {
+  const auto known = known_.find(address.value);
+  if (!moved || known == known_.end() || !known->second.use.phone) touched_[address] |= moved;
+}
+
+Time Recorder::poll(Time now, WallTime wall) {
+  if (listed_ < pool_.size()) {
+    const uint32_t count = std::min(kAddressesAtOnce, pool_.size() - listed_);
+    for (const Sight& sight : source_.look(pool_.at(listed_), count)) update(sight, true, now);
+    if ((listed_ += count) < pool_.size()) return now;
+    polled_ = now;
+    // Nothing is harmless that has lasted since the start.
+    troubled_since_ = now - kHarmless;
+  }
+  if (now - std::exchange(polled_, now) > kHarmless) {
+    settled_at_ = now + kSettle;
+    set_doubt("this router was paused");
+  }
+  // The clock may be set at any time, and a file must not seem to cover a leap.
+  const bool leapt = abs(wall - begun_ - (now - opened_)) >= 1s;
+  const bool over = now >= opened_ + HistoryFiles::kLength || (lost_ && now >= write_at_);
+  if (!batch_ || leapt || over) open(now, wall);
+  batch_->until = std::max(batch_->until, wall);
+
+  if (now >= look_at_) look_round(now);
+  for (const auto& [address, moved] : std::exchange(touched_, {})) {
+    const std::vector<Sight> sights = source_.look(address, 1);
+    update(sights.empty() ? Sight{address} : sights.front(), moved, now);
+  }
+  if (now >= write_at_ || batch_->lines.size() > kMostUnwritten) write(now);
+  return look_at_;
+}
+
+void Recorder::flush(Time now, WallTime wall) {
+  look_at_ = now;
+  poll(now, wall);
+  if (batch_) write(now);
+}
+
+void Recorder::look_round(Time now) {
+  look_at_ = now + kLookEvery;
+  for (const auto& [address, known] : known_) {
+    if (known.check <= now) touched_.try_emplace({address}, false);
+  }
+  judge(source_.trouble(), now);
+}
+
+void Recorder::judge(std::string trouble, Time now) {
+  if (trouble.empty()) {
+    troubled_since_ = kNever;
+    if (now >= settled_at_) set_doubt({});
+    return;
+  }
+  troubled_since_ = std::min(troubled_since_, now);
+  if (now - troubled_since_ < kHarmless) return;
+  settled_at_ = now + kSettle;
+  set_doubt(std::move(trouble));
+}
+
+void Recorder::set_doubt(std::string doubt) {
+  if (doubt == doubt_) return;
+  doubt_ = std::move(doubt);
+  if (batch_) batch_->lines += HistoryFiles::line(batch_->until, doubt_);
+}
+
+void Recorder::update(const Sight& sight, bool moved, Time now) {
+  Known& known = known_[sight.address.value];
+  Known fresh{sight.use, now + (sight.use.others ? 1s : sight.remaining)};
+  // A route outlasts its lease. One that is new, or is still there when the address is free again, has a
+  // user.
+  if (!sight.use.phone && sight.use.others) {
+    if (known.use.phone) {
+      fresh = {{}, now + table::kRest};
+    } else if (!moved && now < known.check) {
+      fresh = known;
+    } else {
+      fresh.check = now + table::kRest;
+    }
+  }
+  if (std::exchange(known, fresh).use != fresh.use && batch_)
+    batch_->lines += HistoryFiles::line(batch_->until, sight.address, fresh.use);
+  if (sight.use == Use{}) known_.erase(sight.address.value);
+}
+
+void Recorder::open(Time now, WallTime wall) {
+  if (batch_) {
+    batch_->until =
+        std::max(batch_->until, begun_ + std::chrono::floor<std::chrono::milliseconds>(now - opened_));
+    write(now);
+  }
+  HistoryFiles::Opening opening{wall, now};
+  for (const auto& [address, known] : known_) {
+    if (known.use != Use{}) opening.uses.emplace_back(Ipv4{address}, known.use);
+  }
+  batch_ = {std::move(opening), doubt_.empty() ? "" : HistoryFiles::line(wall, doubt_), wall};
+  begun_ = wall;
+  opened_ = look_at_ = write_at_ = now;
+  lost_ = false;
+}
+
+void Recorder::write(Time now) {
+  HistoryFiles::Batch batch = std::exchange(*batch_, {.until = batch_->until});
+  if (lost_) return;
+  write_at_ = now + kWriteEvery;
+  write_(std::move(batch));
+}
+
+}  // namespace tidemesh::shell

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "core/settings.hpp"
+#include "daemon/history_files.hpp"
+
+namespace tidemesh::shell {
+
+// Turns what the router knows into the history's lines, and marks the times in which it could not know.
+class Recorder {
+ public:
+  static constexpr Duration kLookEvery = 500ms;
+  // Tables agree this long after a merge.
+  static constexpr Duration kSettle = 10s;
+
+  struct Sight {
+    Ipv4 address;
+    Use use;
+    Seconds remaining{};  // of the phone's lease
+  };
+  struct Source {
+    // Of `count` addresses from `first`, those with a lease. Also those with only a route, as `others`.
+    std::function<std::vector<Sight>(Ipv4 first, uint32_t count)> look;
+    // Why news of a lease may not reach this router now, or nothing.
+    std::function<std::string()> trouble;
+  };
+
+  Recorder(const Pool& pool, Source source, std::function<void(HistoryFiles::Batch)> write)
+      : pool_(pool), source_(std::move(source)), write_(std::move(write)) {}
+
+  // A lease on it has changed, or only its route.
+  void touch(Ipv4 address, bool moved);
+  // Recording begins with the first call, which should wait until the router has caught up.
+  Time poll(Time now, WallTime wall);
+  // Writes all that is recorded up to now.
+  void flush(Time now, WallTime wall);
+  // A batch was lost, so the next must open a file.
+  void on_lost() { lost_ = true; }
+
+ private:
+  struct Known {
+    Use use;
+    Time check;  // no event says that a lease has run out, or a route has gone
+  };
+
+  void update(const Sight& sight, bool moved, Time now);
+  void look_round(Time now);
+  void judge(std::string trouble, Time now);
+  void set_doubt(std::string doubt);
+  void open(Time now, WallTime wall);
+  void write(Time now);
+
+  const Pool pool_;
+  const Source source_;
+  const std::function<void(HistoryFiles::Batch)> write_;
+  boost::unordered_flat_map<uint32_t, Known> known_;  // by address, as the file has them
+  std::map<Ipv4, bool> touched_;
+  uint32_t listed_ = 0;  // how much of the pool has been looked at, before the first file
+
+  std::optional<HistoryFiles::Batch> batch_;  // its `until` is the time of the last poll
+  bool lost_ = false;
+  WallTime begun_;
+  Time opened_;
+  Time polled_;
+  Time look_at_;
+  Time write_at_;
+
+  std::string doubt_;
+  Time troubled_since_ = kNever;
+  Time settled_at_;
+};
+
+}  // namespace tidemesh::shell

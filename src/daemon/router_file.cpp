@@ -1,0 +1,59 @@
+#include "daemon/router_file.hpp"
+
+#include "core/messages.hpp"
+#include "core/sealed.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+// A router as the file has it. Times are minutes since 1970, or 0.
+struct Saved {
+  uint32_t hardware = 0;
+  std::string name;
+  std::optional<Position> position;
+  uint32_t last_seen = 0;
+  uint32_t down_since = 0;
+  auto fields() { return std::tie(hardware, name, position, last_seen, down_since); }
+};
+
+uint32_t to_minutes(const std::optional<WallTime>& time) {
+  return time ? time->time_since_epoch() / 1min : 0;
+}
+
+std::optional<WallTime> from_minutes(uint32_t minutes) {
+  return minutes == 0 ? std::nullopt : std::optional(WallTime(1min * minutes));
+}
+
+}  // namespace
+
+// A file of 0.3.0 has the same contents with no seal.
+RouterFile::Entries RouterFile::load() {
+  const std::string text = os::read_text_if_there(path_, 4 << 20);
+  const Bytes contents = unseal(os::bytes_of(text)).value_or(os::bytes_of(text));
+  Entries entries;
+  for (Reader in(contents); !in.empty();) {
+    Saved saved;
+    wire::get(in, saved);
+    if (!in.ok() || saved.name.size() > kLongestName) {
+      os::log("{} is damaged, and is passed over", path_);
+      return {};
+    }
+    entries[saved.hardware] = {saved.name, saved.position, from_minutes(saved.last_seen),
+                               from_minutes(saved.down_since)};
+  }
+  saved_ = checksum(contents);
+  return entries;
+}
+
+// Only the day of a sighting is kept, so that a map that is left open does not wear out the flash.
+void RouterFile::save(const Entries& entries) {
+  Writer out;
+  for (const auto& [hardware, known] : entries) {
+    wire::put(out, Saved{hardware, known.name, known.position, to_minutes(known.last_seen) / 1440 * 1440,
+                         to_minutes(known.down_since)});
+  }
+  const uint32_t sum = checksum(out.bytes());
+  if (std::exchange(saved_, sum) != sum) disk_.save(path_, seal(out.bytes()));
+}
+
+}  // namespace tidemesh::shell

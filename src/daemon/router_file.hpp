@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "core/settings.hpp"
+#include "daemon/wall_time.hpp"
+#include "linux/io/disk.hpp"
+
+namespace tidemesh::shell {
+
+// A list of routers on disk.
+class RouterFile {
+ public:
+  struct Entry {
+    std::string name;
+    std::optional<Position> position;
+    std::optional<WallTime> last_seen;
+    std::optional<WallTime> down_since;
+  };
+  using Entries = std::map<uint32_t, Entry>;  // by RouterId::hardware
+
+  RouterFile(os::Disk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
+
+  // Empty if it is damaged. It waits for the disk, so it is for the start.
+  Entries load();
+  // Only if the file would change.
+  void save(const Entries& entries);
+
+ private:
+  os::Disk& disk_;
+  const std::string path_;
+  uint32_t saved_ = 0;  // the contents' checksum
+};
+
+}  // namespace tidemesh::shell
