@@ -18,4 +18,4 @@ in the batches that it skips. By then the router was asking only every 8 s.
 ## A test that was replaced
 
 The same bytes failed `Flood.LocationsGoRoundALinkThatIsTooSlow`. Its link of 40 kbit/s could nearly carry the load, so the route often had no need to move: before the change it failed on
-45 of 60 other seeds, always on the next hop and never on the locations. It now has a link of 25 kbit/s, the same assertions, and ten seeds. It passed on 96 of 96.
+45 of 60 other seeds, always on the next hop and never on the locations. It now has a link of 25 kbit/s, the same assertions, and ten seeds. It passed on 160 of 160.
