@@ -144,8 +144,11 @@ void Machine::start(Disk disk) {
     daemon_ = std::make_unique<Router>(settings_, static_cast<Host&>(*this), boot, daemon_clock());
     if (radio_up_) daemon_->on_interface(daemon_clock(), kRadio, link_local(radio_mac(index_)));
     if (kernel_.uplink()) daemon_->on_uplink(daemon_clock(), Upstream::working);
-    for (const Mac phone : world_.stations(index_))
-      daemon_->on_station(daemon_clock(), clock(), phone, StationEvent::listed);
+    for (const Mac phone : world_.stations(index_)) {
+      // hostapd gives whole seconds.
+      const Duration listed_for = std::chrono::ceil<Seconds>(now_ - world_.listed_since(index_, phone));
+      daemon_->on_station(daemon_clock(), clock() - listed_for, phone, StationEvent::listed);
+    }
   });
 }
 

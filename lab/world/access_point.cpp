@@ -12,13 +12,14 @@ constexpr Duration kToRouter = 100us;
 std::vector<Mac> AccessPoint::stations() const {
   std::vector<Mac> macs;
   macs.reserve(listed_.size());
-  for (const auto& [mac, until] : listed_) macs.push_back(mac);
+  for (const auto& [mac, listing] : listed_) macs.push_back(mac);
   return macs;
 }
 
 bool AccessPoint::associate(Phone& phone) {
   associated_.emplace(phone.mac(), &phone);
-  const bool news = listed_.insert_or_assign(phone.mac(), kNever).second;
+  const auto [entry, news] = listed_.try_emplace(phone.mac(), Listing{.since = site_.shard().now()});
+  entry->second.until = kNever;
   if (news) report(phone.mac(), true);
   return news;
 }
@@ -29,13 +30,13 @@ void AccessPoint::leave(Phone& phone, Duration noticed) {
   associated_.erase(entry);
   if (associated_.contains(phone.mac())) return;
   const Time until = site_.shard().now() + noticed;
-  listed_[phone.mac()] = until;
+  listed_[phone.mac()].until = until;
   site_.post(until, letters::StationTimeout{phone.mac()});
 }
 
 void AccessPoint::on_timeout(Mac mac) {
   const auto station = listed_.find(mac);
-  if (station == listed_.end() || station->second > site_.shard().now()) return;
+  if (station == listed_.end() || station->second.until > site_.shard().now()) return;
   listed_.erase(station);
   report(mac, false);
 }

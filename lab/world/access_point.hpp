@@ -20,6 +20,7 @@ class AccessPoint {
   explicit AccessPoint(Site& site) : site_(site) {}
 
   std::vector<Mac> stations() const;
+  Time listed_since(Mac mac) const { return listed_.at(mac).since; }
 
   // False if it still listed the station, and so reports nothing.
   bool associate(Phone& phone);
@@ -33,10 +34,15 @@ class AccessPoint {
   void to_phones(Bytes frame);
 
  private:
+  struct Listing {
+    Time since;
+    Time until;
+  };
+
   void report(Mac mac, bool connected);
 
   Site& site_;
-  std::map<Mac, Time> listed_;             // and until when
+  std::map<Mac, Listing> listed_;
   std::multimap<Mac, Phone*> associated_;  // clones share a key
 };
 

@@ -67,6 +67,10 @@ std::vector<Mac> World::stations(RouterIndex router) const {
   return parts_->shard_of(router).site(router).access_point().stations();
 }
 
+Time World::listed_since(RouterIndex router, Mac station) const {
+  return parts_->shard_of(router).site(router).access_point().listed_since(station);
+}
+
 void World::report(Time now, RouterIndex router, const Event& event) {
   parts_->site(now, router).report(event);
 }

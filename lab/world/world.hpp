@@ -85,6 +85,7 @@ class World {
   // These two are hostapd's DEAUTHENTICATE and its list of stations.
   void deauthenticate(Time now, RouterIndex router, Mac phone);
   std::vector<Mac> stations(RouterIndex router) const;
+  Time listed_since(RouterIndex router, Mac station) const;
   // Drops the events that are outside the sample. The warm-up waits for each router's `ready`, so for a
   // daemon that has no such event the engine reports one.
   void report(Time now, RouterIndex router, const Event& event);

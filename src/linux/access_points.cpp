@@ -81,7 +81,7 @@ void AccessPoints::deauthenticate(Mac phone) {
 }
 
 void AccessPoints::list_again() {
-  for (const auto& [phone, station] : stations_) handler_(now(), phone, StationEvent::listed);
+  for (const auto& [phone, station] : stations_) handler_(station.associated, phone, StationEvent::listed);
 }
 
 // A phone that changes band is reported gone from one socket, often after it has connected at another.
@@ -92,7 +92,7 @@ void AccessPoints::on_station(const Hostapd& from, Time arrived, Mac phone, Stat
   if (event == StationEvent::disconnected) {
     stations_.erase(phone);
   } else if (known != stations_.end() || stations_.size() < kMaxStations) {
-    stations_[phone] = {&from, arrived};
+    stations_[phone] = {&from, event == StationEvent::listed ? now() : arrived, arrived};
   }
   handler_(arrived, phone, event);
 }

@@ -31,6 +31,7 @@ class AccessPoints final : Hostapd::Listener {
   struct Station {
     const Hostapd* at = nullptr;
     Time reported;
+    Time associated;
   };
 
   void on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) override;

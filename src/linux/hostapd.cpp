@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <charconv>
 #include <cstring>
 
 #include "linux/io/text.hpp"
@@ -16,6 +17,18 @@ constexpr int kMissedPings = 3;
 constexpr Duration kRelist = 30s;
 constexpr size_t kMaxUnsent = 1024;
 constexpr int kMaxStations = 2007;  // 802.11's limit
+
+// The earliest that the station can have associated, since hostapd rounds its seconds down.
+Time associated(Time arrived, const std::vector<std::string_view>& lines) {
+  constexpr std::string_view kKey = "connected_time=";
+  for (const std::string_view line : lines) {
+    uint32_t seconds = 0;
+    if (line.starts_with(kKey) &&
+        std::from_chars(line.data() + kKey.size(), line.data() + line.size(), seconds).ec == std::errc{})
+      return arrived - Seconds(seconds) - 1s;
+  }
+  return Time::min();
+}
 
 }  // namespace
 
@@ -125,7 +138,7 @@ void Hostapd::on_listing(Time arrived, std::string_view text) {
   const bool authorized = std::ranges::any_of(lines, [](std::string_view line) {
     return line.starts_with("flags=") && line.find("[AUTHORIZED]") != std::string_view::npos;
   });
-  if (authorized) listener_.on_station(*this, arrived, *station, StationEvent::listed);
+  if (authorized) listener_.on_station(*this, associated(arrived, lines), *station, StationEvent::listed);
   if (++listed_ < kMaxStations) send("STA-NEXT " + to_string(*station));
 }
 

@@ -55,10 +55,9 @@ void AddressUse::note_alternative(Ipv4 lease) {
 
 std::optional<Ipv4> AddressUse::presumed() const {
   if (shown_) return shown_;
-  // A tentative claim that has lost goes first: the phone must be told, and its next ACK ends that claim.
+  // A guess must cost a phone nothing, so a lease that it has lost counts only if it wins none.
   const auto rank = [&](const Claim& record) {
-    return std::tuple(!record.firm() && table_.standing(phone_, record.address).barred(), record.renewed,
-                      record.until);
+    return std::tuple(table_.standing(phone_, record.address).wins(), record.renewed, record.until);
   };
   std::optional<Claim> latest;
   for (const Claim& record : table_.claims().of(phone_)) {
@@ -81,6 +80,27 @@ Addresses AddressUse::won() const {
       addresses.push_back(record.address);
   }
   return addresses;
+}
+
+bool AddressUse::has_several() const {
+  const table::ClaimList records = table_.claims().of(phone_);
+  return std::ranges::any_of(records, [&](const Claim& record) {
+    return record.live(context_.now) && record.address != presumed();
+  });
+}
+
+Time AddressUse::next_lapse() const {
+  Addresses addresses;
+  if (shown_) addresses.push_back(*shown_);
+  for (const Claim& record : table_.claims().of(phone_)) addresses.push_back(record.address);
+  Time next = kNever;
+  for (const Ipv4 address : addresses) {
+    if (!table_.standing(phone_, address).rival) continue;
+    for (const Claim& record : table_.claims().at(address)) {
+      if (record.live(context_.now)) next = std::min(next, record.lapses());
+    }
+  }
+  return next;
 }
 
 access::Server::Authority::Use AddressUse::summary() const {

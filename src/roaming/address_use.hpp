@@ -25,10 +25,14 @@ class AddressUse {
   std::optional<Ipv4> shown() const { return shown_; }
   // The one before that, if the present one is taken and that one is free. Either may have been a stray.
   std::optional<Ipv4> fallback() const;
-  // The one shown, or else a tentative lease that it has lost, or else the lease that was renewed last.
+  // The one shown, or else the lease that was renewed last, of those that it wins if there are any.
   std::optional<Ipv4> presumed() const;
   // The addresses that it wins. Those renewed last come first.
   Addresses won() const;
+  // It has a lease besides the presumed one.
+  bool has_several() const;
+  // When time alone may next change the winner of one of its addresses. No record marks that moment.
+  Time next_lapse() const;
   access::Server::Authority::Use summary() const;
 
   // When the present doubt began: at a new address, an association, or news of a lease that it might use

@@ -17,7 +17,8 @@ class Evictions {
   void evict(Mac phone, Time heard);
   // The phone has asked for a lease as a phone does that has just connected.
   void on_asking(Mac phone) { entries_[phone].asked = context_.now; }
-  bool evicted(Mac phone) const { return entries_.contains(phone) && entries_.at(phone).times > 0; }
+  // It had no address when it asked, and has one now, perhaps from another router.
+  void on_configured(Mac phone) { entries_[phone].asked = Time::min(); }
   void forget(Mac phone) { entries_.erase(phone); }
 
  private:

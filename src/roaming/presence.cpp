@@ -74,6 +74,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   // An access point reports nothing when a station that it lists comes back.
   if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
   where.heard = std::max(where.heard, arrived);
+  if (medium == Medium::ipv4 && station.use.unconfigured()) evictions_.on_configured(phone);
   station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
   if (where.displaced < context_.now - kMerge) where.echoes = 0;
@@ -111,6 +112,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
   } else if (event == StationEvent::listed) {
     if (was_listed || !routed(phone).empty()) return;
+    station.where.associated = arrived;
     station.where.state = State::displaced;
     probe(phone, 0s);
   } else if (station.where.may_be_here()) {
@@ -257,6 +259,8 @@ void Presence::review_within(Mac phone, Station& station, Duration delay) {
 void Presence::review(Mac phone, Station& station) {
   review_within(phone, station, routed(phone).empty() ? kMerge : kRepeatUnclaimed);
   if (!readiness_.caught_up()) return;
+  if (const Time lapse = station.use.next_lapse(); lapse != kNever)
+    review_within(phone, station, lapse - context_.now);
   const Whereabouts& where = station.where;
   const bool leaving = where.state == State::disconnected && context_.now < station.probe_until;
   if (leaving) review_within(phone, station, station.probe_until - context_.now);
@@ -279,13 +283,13 @@ void Presence::review(Mac phone, Station& station) {
 }
 
 // Told the prefix of a lease that it is not using, a phone would change to it. So a guess is advertised only
-// to a phone that is awake, and has had time to say otherwise.
+// when the phone has had time to say otherwise, and a choice among several only when it is awake.
 void Presence::welcome(Mac phone, Station& station) {
   const auto address = address_hosted(phone);
   const std::pair news(address, address && !on_credit(*address));
   const bool guess = address && address != station.use.shown();
   const Duration doubt = station.use.since() + kAnswerWait - context_.now;
-  if (guess && station.where.heard <= station.use.since()) {
+  if (guess && station.where.heard <= station.use.since() && station.use.has_several()) {
     probe_once(phone, *address);
     review_within(phone, station, kMerge);
   } else if (guess && doubt > 0s) {
@@ -323,8 +327,6 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
   }
   if (standing.barred()) {
     if (!station.where.may_be_here()) return;
-    // A guess is good for one eviction. After that the phone has been told of the lease that it wins.
-    if (!station.use.shown() && !entitled.empty() && evictions_.evicted(phone)) return;
     // One that solicits with no address is told by the advertisement.
     if (!station.use.shown() && station.use.ipv6_only()) return;
     // The lease that it really uses may be among those still to come.
@@ -389,6 +391,10 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
     if (both_awake || later) on_credit_shared(*other, address);
     if (both_awake || !later) return on_credit_shared(phone, address);
   }
+  // An entry in a list is a sighting only if it is the latest: the phone may have left since, unreported.
+  if (const Location last = table_.location(address);
+      last.known() && where.associated > earliest(last.version) + 2 * kClockSkew)
+    where.heard = std::max(where.heard, where.associated);
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);
   if (where.displaced < context_.now - kMerge) where.reclaims = 0;
@@ -487,7 +493,8 @@ void Presence::on_displaced(Ipv4 address, table::Stamp version, bool by_last_run
                         table_.clock().since(standing.own->generation) > kMerge;
   const bool roam = informed && table_.claims().at(address).size() == 1 &&
                     table_.clock().since(version) < 4 * kClockSkew &&
-                    stations_.at(phone).where.heard < earliest(version);
+                    // Each hop of the way puts that router's clock further behind.
+                    stations_.at(phone).where.heard < earliest(version) - mesh_.timeout(current.anchor, 0);
   displace(address, version, roam ? State::elsewhere : State::displaced);
   if (standing.unclaimed()) contests_.ask(phone, address);
 }

@@ -15,12 +15,13 @@ struct Whereabouts {
   };
 
   State state = State::elsewhere;
-  bool listed = false;           // by its access point
-  Time heard = Time::min();      // a frame or an association
-  Time displaced = Time::min();  // when it last lost its route
-  Ipv4 lost;                     // the address of that route
-  table::Stamp beaten = 0;       // the version of the location that took it
-  uint8_t reclaims = 0;          // routes taken back since it last arrived
+  bool listed = false;            // by its access point
+  Time associated = Time::min();  // by that list, if it says
+  Time heard = Time::min();       // a frame or an association
+  Time displaced = Time::min();   // when it last lost its route
+  Ipv4 lost;                      // the address of that route
+  table::Stamp beaten = 0;        // the version of the location that took it
+  uint8_t reclaims = 0;           // routes taken back since it last arrived
   uint8_t echoes = 0;  // times that it has answered just after losing its route, since it associated
   Time echoed = Time::min();
   Anchor came_from = kSelf;  // by the table, when it last arrived

@@ -32,7 +32,7 @@ struct ControlSocket {
     if (!request.starts_with("STA-")) return request == "PING" ? "PONG\n" : "OK\n";
     if (!can_list) return "UNKNOWN COMMAND\n";
     const auto next = stations.upper_bound(parse_mac(request.substr(9)).value_or(Mac{}));
-    return next == stations.end() ? "" : to_string(*next) + "\nflags=[AUTH][ASSOC][AUTHORIZED]\n";
+    return next == stations.end() ? "" : to_string(*next) + "\nflags=[AUTH][ASSOC][AUTHORIZED]\n" + details;
   }
   void say(std::string_view text) {
     sendto(socket.get(), text.data(), text.size(), 0, address(), sizeof client);
@@ -43,6 +43,7 @@ struct ControlSocket {
   Fd socket = open_socket(AF_UNIX, SOCK_DGRAM);
   sockaddr_un client{};
   std::set<Mac> stations;
+  std::string details;  // of each
   bool can_list = true;
 };
 
@@ -73,9 +74,12 @@ class AccessPointsTest : public LoopTest {
 
   std::list<ControlSocket> servers_;
   Reports reports_;
+  Time arrived_;  // of the last
   Time clock_ = now();
-  AccessPoints points_{loop_, folder_ + "own",
-                       [this](Time, Mac phone, StationEvent event) { reports_.emplace_back(phone, event); }};
+  AccessPoints points_{loop_, folder_ + "own", [this](Time arrived, Mac phone, StationEvent event) {
+                         reports_.emplace_back(phone, event);
+                         arrived_ = arrived;
+                       }};
 };
 
 TEST_F(AccessPointsTest, EachLinkOfAWiFi7AccessPointIsHeardAsItAppears) {
@@ -96,6 +100,18 @@ TEST_F(AccessPointsTest, AHandshakeIsAnArrival) {
   run();
   radio.tell("EAPOL-4WAY-HS-COMPLETED", kPhone);
   EXPECT_THAT(run(), ElementsAre(Pair(kPhone, connected)));
+}
+
+TEST_F(AccessPointsTest, AListedStationIsDatedByItsAssociation) {
+  ControlSocket& radio = start("wlan0");
+  radio.stations = {kPhone};
+  radio.details = "inactive_msec=20\nconnected_time=100\n";
+  const Time before = now();
+  EXPECT_THAT(run(), ElementsAre(Pair(kPhone, listed)));
+  EXPECT_TRUE(before - 101s <= arrived_ && arrived_ <= now() - 101s);
+  radio.details = "connected_time=-1\n";
+  run(31);
+  EXPECT_EQ(arrived_, Time::min());
 }
 
 TEST_F(AccessPointsTest, APhoneThatChangesBandHasNotLeft) {

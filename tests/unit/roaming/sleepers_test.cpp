@@ -99,6 +99,27 @@ TEST_F(OnePhone, ARestartedRouterThatListsItTakesTheRouteFromOneThatItLeft) {
   EXPECT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
 }
 
+TEST_F(OnePhone, ARouterThatItCameToInARestartTakesTheRouteThoughItSleeps) {
+  guest.awake = false;
+  run(10s);
+  guest.at = 1;
+  start(1);
+  list(1, guest, 2s);
+  EXPECT_TRUE(run_until(2s, [&] { return hosts(1, guest); }));
+  run(2s);
+  EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest) || !hosts(1, guest); }));
+}
+
+TEST_F(OnePhone, AnAssociationFromBeforeItsLocationTakesNoRouteInASplit) {
+  run(12s);
+  roam(guest, 2);
+  run(30s);
+  split();
+  start(0);
+  list(0, guest, 45s);
+  EXPECT_FALSE(run_until(10s, [&] { return hosts(0, guest); }));
+}
+
 TEST_F(OnePhone, ARouterThatDiedJustAfterItsAckTakesTheRouteFromADeadRouter) {
   run(10s);
   posts[0].router.reset();
@@ -268,7 +289,7 @@ TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeases) {
   EXPECT_TRUE(hosts(1, guest, kAddress) && hosts(1, guest, kOther));
 }
 
-TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffThoughItIsAsleep) {
+TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne) {
   split();
   join(3, kOther, 0);
   join(2, address(9), 2);
@@ -277,16 +298,30 @@ TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffThoughItIsAsleep) {
   mend(1);
   run(10s);
   ASSERT_FALSE(lease(1, loser).holder);
-  loser.deauthentications = 0;
+  loser.thrown_off = 0;
   roam(loser, 1);
-  EXPECT_TRUE(run_until(1s, [&] { return loser.deauthentications > 0; }));
+  EXPECT_FALSE(run_until(10s, [&] { return loser.thrown_off > 0; }));
+  EXPECT_TRUE(hosts(1, loser, address(9)));
+  greet(loser);
+  EXPECT_TRUE(run_until(1s, [&] { return loser.thrown_off > 0; }));
 }
 
 struct DualStack : OnePhone {
   DualStack() : OnePhone(true) {}
 };
 
+TEST_F(DualStack, ASleepersOnlyPrefixIsAdvertised) {
+  guest.awake = false;
+  roam(guest, 1);
+  guest.advertisements = 0;
+  EXPECT_TRUE(run_until(1s, [&] { return guest.advertisements > 0; }));
+}
+
 TEST_F(DualStack, AGuessedPrefixIsAdvertisedOnlyOnceThePhoneIsAwake) {
+  split();
+  join(1, kOther, 2);
+  mend(1);
+  run(5s);
   guest.awake = false;
   roam(guest, 1);
   guest.advertisements = 0;

@@ -138,7 +138,11 @@ class Street : public testing::Test {
     posts[from.at].router->on_access_frame(now_, now_, frame);
   }
   void tell(size_t index, const Phone& of, StationEvent event) {
-    posts[index].router->on_station(now_, now_, of.mac, event);
+    posts[index].router->on_station(now_, event == StationEvent::listed ? Time::min() : now_, of.mac, event);
+  }
+  // As an access point does that says how long ago the station associated.
+  void list(size_t index, const Phone& of, Duration ago) {
+    posts[index].router->on_station(now_, now_ - ago, of.mac, StationEvent::listed);
   }
 
   bool hosts(size_t index, const Phone& guest) const { return hosts(index, guest, guest.address); }

@@ -1,0 +1,15 @@
+# K14: a phone was thrown off on a guess
+
+**Found by** the audit, which it failed by chance in CI. The explorer found the same in `--sleepers` 53661048 (K5), and the promises tester (a model) showed it on real daemons.
+
+**How it showed.** A phone had lost an address across a split, and had worked at another since. After the merge it roamed and said nothing, and its new router
+deauthenticated it for the address that it had given up.
+
+**Cause.** A router guessed that a silent phone used a tentative lease that it had lost, in preference to one that it won, so that it would be told once.
+
+**Fix.** The guess prefers a lease that the phone wins. So only what a phone has shown, or a lease with no alternative, gets it thrown off. The rule that a guess is good
+for one eviction is gone.
+
+**Cost.** A sleeper that does use the lost address, and also wins an older one, gets nothing after a silent roam until it speaks. A router sees the same in both cases.
+
+**Tests.** `OnePhone.ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne`, and the scenario `found-sleeper-thrown-off-on-a-guess`.

@@ -1,0 +1,14 @@
+# N48: a sleeper's packets went for minutes to the router that it had left
+
+**Found by** the promises and routing testers (models), on real daemons.
+
+**How it showed.** A phone walked to a router whose daemon was restarting, and slept. Both access points listed it, and the old router kept its route until its own dropped it.
+
+**Cause.** A station that was only listed had no time of sighting, so it never won against a router that had once heard it.
+
+**Fix.** hostapd's list says how long ago each station associated. That counts as a sighting if it is later than the address's location. An earlier one stays a mere entry, which
+takes no route in a split. The simulator's access points give that time too.
+
+**Cost.** None. It needs `connected_time` in hostapd's answer, and an association about 2 s or more after the old router's last location.
+
+**Tests.** `OnePhone.ARouterThatItCameToInARestartTakesTheRouteThoughItSleeps` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`.
