@@ -55,7 +55,8 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
                     inquiry.router(ack.router), inquiry.lease(hold));
   } else if (ack.t >= 0s && inquiry.has_quorum(ack.router, ack.asked, ack.t)) {
     const bool fresh = chosen_by_router(inquiry, hold, ack);
-    if (!fresh && !inquiry.all_in_reach(ack)) return;
+    const bool renews = knows(inquiry, ack.router, hold, ack.asked) && !inquiry.contested(hold, ack.t);
+    if (!fresh && !renews && !inquiry.all_in_reach(ack)) return;
     inquiry.violate(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
                     inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",
                     inquiry.lease(hold), size, to_seconds(ack.asked));

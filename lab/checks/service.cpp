@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "checks/claims.hpp"
-#include "core/settings.hpp"
+#include "checks/share.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -19,10 +19,10 @@ constexpr Duration kLoan = 4min;
 // A declined address is out of use for as long as its claim would have run and rested.
 constexpr Duration kQuarantineMargin = 12s;
 
-// Other phones may have claims or offers on every address.
+// Other phones may have claims or offers on every address that the fragment may hand out.
 bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
-  const auto size = static_cast<size_t>(Pool{inquiry.scenario.pool_of(request.router)}.size()) - 3;
-  if (inquiry.ledger.all_holds().size() + 2 * inquiry.scenario.phones.size() < size) return false;
+  const Share share(inquiry, request.router, request.t, due);
+  if (inquiry.ledger.all_holds().size() + 2 * inquiry.scenario.phones.size() < share.size()) return false;
   std::set<Ipv4> named;
   size_t unnamed = 0;
   for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
@@ -42,14 +42,14 @@ bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
            !may_stand(inquiry, bid, request.router, due)))
         continue;
       if (sight.address != Ipv4{}) {
-        named.insert(sight.address);
+        if (share.contains(sight.address)) named.insert(sight.address);
       } else if (phone != request.phone && (last == nullptr || last->router != sight.router)) {
         ++unnamed;
         last = &sight;
       }
     }
   }
-  return named.size() + unnamed >= size;
+  return named.size() + unnamed >= share.size();
 }
 
 // The phone named an address that another has asked for, and so may have to wait and start again.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "scenario/district.hpp"
 #include "scenario/truth.hpp"
 
@@ -52,6 +54,14 @@ class Stage {
     add(std::move(step));
   }
 
+  // A side keeps to its own addresses for longer than a run lasts, unless it has never heard of the other. So
+  // a story that is after duplicates often has its border down from the beginning.
+  void part(Duration t, const std::vector<LinkIndex>& border) {
+    change(t, Verb::cut, border);
+    if (std::exchange(parted_, true) || random_.chance(0.4)) return;
+    for (const LinkIndex link : border) scenario_.links[link].up = false;
+  }
+
   void take_down(Duration t, const Routers& routers) {
     using enum Disk;
     add({.t = t, .verb = Verb::kill, .power = random_.chance(0.7), .routers = routers});
@@ -65,6 +75,7 @@ class Stage {
   Scenario& scenario_;
   Random& random_;
   const Truth map_;  // made before there are steps, and only asked for edges
+  bool parted_ = false;
 };
 
 }  // namespace tidemesh::lab

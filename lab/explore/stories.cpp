@@ -213,7 +213,7 @@ class Storyteller : Stage {
     const Routers side = routers_around(scenario_, any_router(), std::clamp<int64_t>(size, 1, all - 1));
     std::vector<LinkIndex> border = border_of(scenario_, side);
     if (border.empty()) return;
-    change(t, Verb::cut, border);
+    part(t, border);
     const Duration length = random_.chance(0.3) ? brief(3s) : between(2s, 25s);
     const auto either = [&] { return random_.chance(0.5) ? pick(side, random_) : any_router(); };
     for (uint64_t joins = random_.below(12); joins > 0; --joins) newcomer(t + brief(length), either());
@@ -238,7 +238,7 @@ class Storyteller : Stage {
     const std::vector<LinkIndex> border = border_of(scenario_, side);
     if (border.empty()) return;
     const Duration length = between(2s, 20s);
-    change(t, Verb::cut, border);
+    part(t, border);
     change(t + length, Verb::mend, random_.chance(0.5) ? border : std::vector{pick(border, random_)});
     for (uint64_t phones = 2 + random_.below(6); phones > 0; --phones) {
       bool inside = random_.chance(0.5);
@@ -263,7 +263,7 @@ class Storyteller : Stage {
     const Routers half = routers_around(scenario_, pick(std::array<size_t, 2>{0, all - 1}, random_), all / 2);
     const std::vector<LinkIndex> border = border_of(scenario_, half);
     if (border.empty()) return;
-    change(t, Verb::cut, border);
+    part(t, border);
     const LinkIndex bridge = pick(border, random_);
     const std::array<RouterIndex, 2> ends = scenario_.links[bridge].ends;
     for (int joins = 0; joins < 10; ++joins) newcomer(t + between(1s, 2s), ends[joins % 2]);

@@ -9,6 +9,7 @@ namespace {
 
 // Routers that start together then cost one write.
 constexpr Duration kRingSettles = 1s;
+constexpr Duration kReviewEvery = 2s;
 
 }  // namespace
 
@@ -22,6 +23,13 @@ Leasing::Leasing(Context& context, table::Table& table, const table::Readiness& 
       on_granted_(std::move(on_granted)),
       ring_(context.settings.pool.first_leasable(), context.settings.pool.leasable_count(), context.id) {
   for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.now);
+  if (helpers_.store.routers().contains(context_.id.hardware()))
+    agreed_size_ = helpers_.store.agreed_size().value_or(ring_.size());
+  if (agreed_size_ != 0 && agreed_size_ < ring_.size()) ring_.on_grown(agreed_size_);
+}
+
+void Leasing::on_former_owner(uint32_t hardware) {
+  if (agreed_size_ == 0) ring_.on_former_owner(hardware, context_.now);
 }
 
 void Leasing::request(const access::LeaseRequest& request) {
@@ -51,8 +59,9 @@ void Leasing::on_ready() {
   table_.claims().for_each([&](const Claim& record) {
     if (ring_.owner(record.address) == context_.id) helpers_.store.note(record);
   });
-  save_ring();
+  ring_.review_former_owners(context_.now);
   ownership_.on_ready(*this);
+  save_ring();
 }
 
 void Leasing::on_late(Duration late) {
@@ -63,8 +72,11 @@ void Leasing::on_late(Duration late) {
 
 void Leasing::save_ring() {
   ring_.forget_long_absent(context_.now);
-  helpers_.store.set_routers(ring_.members());
-  context_.after(ring_timer_, ownership::Ring::kForgottenAfter / 24, [this] { save_ring(); });
+  if (readiness_.settled() && ring_.review_former_owners(context_.now) && ownership_.steward.open())
+    agreed_size_ = ring_.size();
+  helpers_.store.set_ring(ring_.members(), agreed_size_);
+  const Duration wait = agreed_size_ == ring_.size() ? ownership::Ring::kForgottenAfter / 24 : kReviewEvery;
+  context_.after(ring_timer_, wait, [this] { save_ring(); });
 }
 
 void Leasing::on_next_hop_changed(Anchor anchor) {
@@ -94,6 +106,13 @@ std::vector<RouterId> Leasing::nearest_first() const {
 
 bool Leasing::still_tentative(const access::LeaseRequest& request) const {
   return stays_.stayed(request, context_.now) || ring_.members().size() < Quorum::kRouters;
+}
+
+// Routes come before claims, and it takes a moment to hear that this router is behind.
+bool Leasing::merging() const {
+  const Duration lately =
+      helpers_.quorum.behind() ? ownership::kLongestTransit : ownership::Ring::kAbsentAfter;
+  return ring_.present_since(context_.now - lately) < Quorum::kRouters;
 }
 
 void Leasing::send(RouterId to, const Message& message) {

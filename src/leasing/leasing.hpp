@@ -60,6 +60,7 @@ class Leasing final : ownership::Environment {
   bool saving(Ipv4 address) const override { return helpers_.store.saving(address); }
   bool still_tentative(const access::LeaseRequest& request) const override;
   bool quorum_in_reach() const override { return helpers_.quorum.in_reach(); }
+  bool merging() const override;
   uint32_t random(uint32_t bound) override { return context_.random.below(bound); }
 
   void send(RouterId to, const Message& message) override;
@@ -71,6 +72,7 @@ class Leasing final : ownership::Environment {
   void save_loan(const Claim& loan) override;
   void forget_loan(const Claim& loan) override { helpers_.store.forget_loan(loan); }
   void remember_router(uint32_t hardware) override { ring_.remember(hardware, context_.now); }
+  void on_former_owner(uint32_t hardware) override;
   void publish(const Claim& record) override { table_.publish(record); }
 
   void offer(Mac phone, Ipv4 address) override { helpers_.server.offer(phone, address); }
@@ -92,6 +94,7 @@ class Leasing final : ownership::Environment {
   Helpers helpers_;
   OnGranted on_granted_;
   ownership::Ring ring_;
+  uint32_t agreed_size_ = 0;  // as the Store has it
   ownership::Ownership ownership_;
   Stays stays_;
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's

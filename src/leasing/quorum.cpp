@@ -29,6 +29,10 @@ void Quorum::confirm(Done done) {
   call_soon();
 }
 
+bool Quorum::behind() const {
+  return !readiness_.settled() || heard_behind_ > context_.now - ownership::kLongestRetry;
+}
+
 void Quorum::call_soon() {
   const Time due = pace_.ready_at(context_.now, 1);
   if (due < timer_.due()) timer_.set(context_.timers, due, [this] { call_ballot(); });
@@ -71,7 +75,7 @@ void Quorum::call_ballot() {
 }
 
 void Quorum::on_message(RouterId from, const Confirm& confirm) {
-  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.informed()}));
+  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.informed(), !readiness_.settled()}));
 }
 
 Quorum::Spans Quorum::spans(uint32_t first) const {
@@ -101,6 +105,7 @@ void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
   const auto ballot = std::ranges::find(ballots_, confirmed.ballot, &Ballot::number);
   const auto anchor = mesh_.find(from);
   if (ballot == ballots_.end() || !anchor || ballot->answers.size() == kMostAsked) return;
+  if (confirmed.behind) heard_behind_ = context_.now;
   if (!confirmed.ready) {
     const bool too_few = mesh_.reachable() < kRouters + ++ballot->unready;
     while (too_few && !waiting_.empty() && waiting_.front().first_ballot <= confirmed.ballot)

@@ -19,8 +19,11 @@ constexpr Seconds kLongestWrite = 5s;
 constexpr Duration kRetryAfter = 10s;
 // An entry that starts with address 0 lists routers, in three bytes each.
 constexpr size_t kRoutersInEntry = 80;
+// One that starts with this has the ring's agreed size.
+constexpr Ipv4 kSizeEntry{1};
 
-void encode_routers(Writer& file, const std::set<uint32_t>& routers) {
+void encode_ring(Writer& file, const std::set<uint32_t>& routers, std::optional<uint32_t> agreed_size) {
+  if (agreed_size) store::write_entry(file, Writer().u32(kSizeEntry.value).u32(*agreed_size).bytes());
   for (auto next = routers.begin(); next != routers.end();) {
     Writer entry;
     entry.u32(0);
@@ -56,6 +59,10 @@ void Store::load(Bytes file) {
     Claim record{.address = {in.u32()}};
     if (in.ok() && record.address == Ipv4{}) {
       while (in.size() >= 3 && routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(in.number(3));
+      continue;
+    }
+    if (record.address == kSizeEntry) {
+      agreed_size_ = in.u32();
       continue;
     }
     record.generation = in.u32();
@@ -166,9 +173,10 @@ void Store::write_lazily(const Claim& record) {
   write_within(std::min<Duration>(kLongestLaziness, context_.settings.lease / 4));
 }
 
-void Store::set_routers(std::span<const uint32_t> routers) {
+void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size) {
   std::set<uint32_t> now(routers.begin(), routers.end());
-  if (now == routers_) return;
+  if (now == routers_ && agreed_size == agreed_size_) return;
+  agreed_size_ = agreed_size;
   routers_ = std::move(now);
   must_replace_ = true;
   write_within(0s);
@@ -187,7 +195,7 @@ void Store::write() {
   Writer file;
   if (replace) {
     store::write_header(file);
-    encode_routers(file, routers_);
+    encode_ring(file, routers_, agreed_size_);
     unwritten_.clear();
     for (const auto& [key, record] : kept_) unwritten_.push_back(record);
     written_ = 0;

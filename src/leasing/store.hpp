@@ -23,6 +23,9 @@ class Store {
   // What the file held at the start. Given once.
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
   const std::set<uint32_t>& routers() const { return routers_; }
+  // The size of the pool when the ring was last the same on every router; 0 if it never was. 0.3.0 saved
+  // none.
+  std::optional<uint32_t> agreed_size() const { return agreed_size_; }
   const std::string& error() const { return error_; }
   bool keeps(const Claim& record) const { return kept_.contains(record.name()); }
   // A claim on the address is waiting for its sync.
@@ -35,7 +38,7 @@ class Store {
   // These are not worth a page of flash each, so they wait a little for the next write.
   void note(const Claim& record);
   void forget_loan(Claim loan);
-  void set_routers(std::span<const uint32_t> routers);
+  void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size);
 
   void on_saved(std::string_view error);
 
@@ -56,6 +59,7 @@ class Store {
   Time epoch_;                         // when the file's clock read zero
   std::map<Claim::Name, Claim> kept_;  // at most kMaxKept
   std::set<uint32_t> routers_;         // at most Ring::kMaxSeats
+  std::optional<uint32_t> agreed_size_;
   std::vector<Claim> recalled_;
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
   std::vector<std::pair<Claim, Done>> waiting_;

@@ -11,6 +11,8 @@ namespace tidemesh::ownership {
 class Borrower {
  public:
   const std::optional<Loan>& loan() const { return loan_; }
+  // The lender chose the loan's address.
+  bool drawn() const { return loan_ && !borrow_.address; }
   uint16_t nonce() const { return borrow_.nonce; }
   // The steward of the given address has refused it, since the last timeout.
   bool refused(Ipv4 address) const { return refused_ && borrow_.address == address; }

@@ -22,9 +22,9 @@ enum class Safeguard : uint8_t {
   wariness,         // a router that has restarted uses its own arc last
   consultation,     // a renewal that may cross an ending goes through the steward
   fresh_nonce,      // a DISCOVER makes a claim that no earlier release names
-  generation_zero,  // a stand-in does not back an address that the phone chose
+  generation_zero,  // a stand-in backs no address
   last_look,        // the winner is judged again just before the ACK
-  absent_last,      // absent routers' addresses go last
+  absent_last,      // absent routers' addresses go last, and only after minutes
 };
 
 // All that the ownership rules know of their router, and all that they do to it. The router and the model
@@ -52,6 +52,8 @@ class Environment {
   // For a phone whose claim is tentative here: no fragment of ten can have promoted it unseen.
   virtual bool still_tentative(const access::LeaseRequest& request) const = 0;
   virtual bool quorum_in_reach() const = 0;
+  // Its fragment has only just come to have ten routers, and the others' leases are still on their way.
+  virtual bool merging() const = 0;
   virtual uint32_t random(uint32_t bound) = 0;
 
   // A message may be lost, repeated or delayed for any time. One to self() is only delayed.
@@ -67,6 +69,7 @@ class Environment {
   virtual void save_loan(const Claim& loan) = 0;
   virtual void forget_loan(const Claim& loan) = 0;
   virtual void remember_router(uint32_t hardware) = 0;
+  virtual void on_former_owner(uint32_t hardware) = 0;  // of this router's arc, if the router is new
   virtual void publish(const Claim& record) = 0;
 
   virtual void offer(Mac phone, Ipv4 address) = 0;

@@ -302,8 +302,11 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
   }
   // A made-up MAC address never renews, so a tight pool gets its address back soon.
   const bool unproven = request.has_no_lease() && tight(env) && env.unlisted(request.phone);
+  // A phone that names an address which no owner backs starts tentatively, in case another has it nearby.
+  const bool on_trust = record.generation == 0 && !exchange.borrower.drawn() &&
+                        (!standing.own || exchange.borrower.refused(address));
   const bool firm = renews_firm(env, request, standing) ||
-                    (exchange.confirmation.by_ten(env) && record.generation != 0 && !unproven);
+                    (exchange.confirmation.by_ten(env) && !env.merging() && !on_trust && !unproven);
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
   record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
   if (!loan) exchange.borrower.give_back(env);

@@ -17,7 +17,7 @@ using Ticket = uint32_t;
 enum class Grade : uint8_t {
   unused,  // no record or location is left of them
   spent,   // their last lease has ended, or their owner has just restarted
-  absent,  // their owner is out of reach
+  absent,  // their owner, or former owner, has been out of reach for minutes
   none,
 };
 
@@ -39,7 +39,7 @@ struct Loan {
     later,    // it is not ready
     refused,  // the address is taken, or it has none
     backed,   // `stamp` may be the claim's generation
-    lent,     // the phone chose the address, whose owner or borrower is absent: generation 0
+    lent,     // a router that is out of reach may have handed it out too: generation 0
   };
 
   static constexpr Topic kTopic = Topic::loan;
@@ -99,7 +99,8 @@ struct Welcome {
   std::optional<uint32_t> next;  // the offset of another page
   uint32_t successor = 0;        // the router that ends the arc, which an empty disk has forgotten
   std::vector<Reservation> reserved;
-  auto fields() { return std::tie(offset, next, successor, reserved); }
+  std::optional<uint32_t> former_owner;  // out of reach, and had the arc if the newcomer has never run before
+  auto fields() { return std::tie(offset, next, successor, reserved, former_owner); }
 };
 
 using Message = std::variant<Borrow, Loan, GiveBack, Introduce, Welcome, Recall, Unused>;

@@ -5,8 +5,14 @@
 #include "base/random.hpp"
 
 namespace tidemesh::ownership {
+namespace {
 
-Ring::Ring(Ipv4 first, uint32_t size, RouterId self) : first_(first), size_(size) {
+// A merge brings the other side's leases within this time.
+constexpr Duration kMerged = 10s;
+
+}  // namespace
+
+Ring::Ring(Ipv4 first, uint32_t size, RouterId self) : first_(first), size_(size), self_(self) {
   seats_.push_back({point_of(self.hardware()), self});
 }
 
@@ -57,6 +63,54 @@ std::vector<uint32_t> Ring::members() const {
   return found;
 }
 
+void Ring::on_grown(uint32_t former_size) {
+  Ring before(first_, former_size, self_);
+  for (const uint32_t hardware : members()) before.remember(hardware, {});
+  for (size_t index = 0; index < before.seats_.size(); ++index) {
+    const uint32_t hardware = before.seats_[index].id.hardware();
+    const Arc arc = before.between(index, index + 1);
+    const uint32_t end = arc.first + arc.size;
+    if (running(hardware)) continue;
+    former_.push_back({hardware, arc.first, std::min(end, former_size)});
+    if (end > former_size) former_.push_back({hardware, 0, end - former_size});
+  }
+}
+
+void Ring::on_former_owner(uint32_t hardware, Time now) {
+  remember(hardware, now);
+  const FormerOwner former{.hardware = hardware, .of_own_arc = true};
+  if (!seats_of(hardware).empty() && std::ranges::count(former_, former) == 0) former_.push_back(former);
+}
+
+std::optional<uint32_t> Ring::former_owner(RouterId id) const {
+  const auto index = find(id);
+  if (!index) return std::nullopt;
+  const Seat& before = seats_[(*index + seats_.size() - 1) % seats_.size()];
+  if (!before.in_reach()) return before.id.hardware();
+  // This router may be new too, and be passing on a part of an arc that was not its to give.
+  const auto former = std::ranges::find_if(
+      former_, [&](const FormerOwner& each) { return each.had(seats_[*index].point, true); });
+  return before.id == self_ && former != former_.end() ? std::optional(former->hardware) : std::nullopt;
+}
+
+bool Ring::review_former_owners(Time now) {
+  std::erase_if(former_, [&](const FormerOwner& former) {
+    const auto seats = seats_of(former.hardware);
+    return seats.empty() || (seats[0].in_reach() && seats[0].back <= now - kMerged);
+  });
+  return former_.empty();
+}
+
+std::optional<Time> Ring::shared_since(Ipv4 address) const {
+  const Seat& owner = seats_[seat_of(address)];
+  std::optional<Time> since = owner.in_reach() ? std::nullopt : std::optional(owner.left);
+  for (const FormerOwner& former : former_) {
+    if (!former.had(address.value - first_.value, owner.id == self_)) continue;
+    for (const Seat& seat : seats_of(former.hardware)) since = std::max(since.value_or(seat.left), seat.left);
+  }
+  return since;
+}
+
 size_t Ring::seat_of(Ipv4 address) const {
   const auto after = std::ranges::upper_bound(seats_, address.value - first_.value, {}, &Seat::point);
   return (after - seats_.begin() + seats_.size() - 1) % seats_.size();
@@ -77,6 +131,11 @@ bool Ring::absent(uint32_t hardware, Time now) const {
 bool Ring::just_back(RouterId id, Time now) const {
   const auto index = find(id);
   return index && seats_[*index].back > now - kAbsentAfter;
+}
+
+size_t Ring::present_since(Time then) const {
+  return std::ranges::count_if(seats_,
+                               [&](const Seat& seat) { return seat.in_reach() && seat.back <= then; });
 }
 
 std::optional<RouterId> Ring::running(uint32_t hardware) const {

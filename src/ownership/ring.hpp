@@ -35,6 +35,20 @@ class Ring {
   void forget_long_absent(Time now);
   std::vector<uint32_t> members() const;
 
+  // Arcs move when a router is added or the pool grows, and a router that is out of reach has not heard. It
+  // is the *former owner* of addresses that it still takes for its own.
+  void on_grown(uint32_t former_size);
+  // This router is new, and that one had its arc.
+  void on_former_owner(uint32_t hardware, Time now);
+  // For a router that has introduced itself, in case it is new.
+  std::optional<uint32_t> former_owner(RouterId id) const;
+  // Forgets the former owners that have been back for long enough to have told of their leases. The table
+  // must be in step. True if none is left.
+  bool review_former_owners(Time now);
+  // Nothing if no other router may be handing the address out unseen. Otherwise when the last of them went
+  // out of reach, or kNever if it has only just come back.
+  std::optional<Time> shared_since(Ipv4 address) const;
+
   uint32_t size() const { return size_; }
   bool contains(Ipv4 address) const { return address.value - first_.value < size_; }
   Ipv4 at(Arc arc, uint32_t offset) const { return {first_.value + (arc.first + offset) % size_}; }
@@ -43,6 +57,8 @@ class Ring {
   bool absent(uint32_t hardware, Time now) const;
   // The router was absent, and has been in reach again for less than kAbsentAfter.
   bool just_back(RouterId id, Time now) const;
+  // The routers in reach that have not been absent since then.
+  size_t present_since(Time then) const;
   // The router in reach that has that hardware address, unless there are several.
   std::optional<RouterId> running(uint32_t hardware) const;
   RouterId owner(Ipv4 address) const { return seats_[seat_of(address)].id; }
@@ -59,7 +75,7 @@ class Ring {
   std::vector<RouterId> predecessors(RouterId id, size_t count) const;
   uint32_t successor(RouterId id) const;
 
-  auto fields() { return std::tie(seats_); }
+  auto fields() { return std::tie(seats_, former_); }
 
  private:
   struct Seat {
@@ -74,6 +90,17 @@ class Ring {
     auto operator<=>(const Seat&) const = default;
   };
 
+  struct FormerOwner {
+    uint32_t hardware = 0;
+    uint32_t first = 0;  // offsets into the pool, with no going round
+    uint32_t end = 0;
+    bool of_own_arc = false;  // wherever that ends now
+
+    bool had(uint32_t offset, bool own) const { return of_own_arc ? own : first <= offset && offset < end; }
+    auto fields() { return std::tie(hardware, first, end, of_own_arc); }
+    bool operator==(const FormerOwner&) const = default;
+  };
+
   uint32_t point_of(uint32_t hardware) const;
   std::span<const Seat> seats_of(uint32_t hardware) const;
   size_t seat_of(Ipv4 address) const;
@@ -84,8 +111,10 @@ class Ring {
 
   Ipv4 first_;
   uint32_t size_;
+  RouterId self_;
   // In order. A router has one seat, and a second while the route to its earlier run is dying.
   std::vector<Seat> seats_;
+  std::vector<FormerOwner> former_;  // at most three for each seat
 };
 
 }  // namespace tidemesh::ownership

@@ -10,6 +10,8 @@ namespace {
 // An arc is handed out twice only if its old steward has heard of none of this many newcomers and one more.
 constexpr size_t kPredecessors = 3;
 constexpr size_t kPage = 40;
+// The routes to the rest of a fragment follow the first within this time.
+constexpr Duration kRoutesSpread = 1s;
 // Nearly every loan has been used or given back by then.
 constexpr Duration kUsualLoan = 20s;
 
@@ -101,7 +103,7 @@ std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade 
   // A phone that walks on in the middle of an exchange must not tie up a second address.
   for (const Lent& lent : loans_) {
     const Ipv4 address = lent.claim.address;
-    if (lent.claim.phone == phone && env.ring().owner(address) == env.self() &&
+    if (lent.claim.phone == phone && env.ring().owner(address) == env.self() && may_draw(env, address) &&
         may_lend(env, address, borrow))
       return address;
   }
@@ -122,7 +124,7 @@ void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) 
   if (borrow.address && !env.ring().contains(*borrow.address)) return;
   const bool mine = !borrow.address || env.ring().steward(*borrow.address, env.now()) == env.self();
   recall_overdue(env);
-  if (!env.ready() || !open_ || !mine || !make_room(env, 1))
+  if (!env.ready() || !open_ || !mine || awaits_stand_in(env, borrow) || !make_room(env, 1))
     return env.send(from, Loan{borrow.ticket, Loan::Verdict::later});
   Loan refusal{borrow.ticket, Loan::Verdict::refused};
   if (borrow.address) {
@@ -196,16 +198,14 @@ void Steward::lend(Environment& env, RouterId to, const Borrow& borrow, Ipv4 add
   for (const Lent& lent : loans_) {
     if (lent.claim.address == address) stamp = std::max(stamp, lent.claim.renewed + 1);
   }
-  // A stale phone may name an address that the absent owner has given to another. One that was offered it has
-  // not chosen it.
+  // An absent owner may have given the address to another phone, unless it is the one that offered it.
   const auto offered = [&](const Lent& lent) {
     return lent.claim.address == address && lent.verdict == Loan::Verdict::backed &&
            lent.claim.phone == borrow.phone;
   };
-  const bool sure = env.ring().owner(address) == env.self() &&
+  const bool sure = !env.ring().shared_since(address) &&
                     !reserved(env, address, borrow.phone, std::bind_front(far_side, std::cref(env)));
-  const bool backed = !borrow.address || sure || std::ranges::any_of(loans_, offered) ||
-                      !env.keeps(Safeguard::generation_zero);
+  const bool backed = sure || std::ranges::any_of(loans_, offered) || !env.keeps(Safeguard::generation_zero);
   const Lent& lent = loans_.emplace_back(
       Lent{.claim = loan_of(env, {address, borrow.phone, borrow.nonce, stamp, to.hardware()}),
            .borrower = to,
@@ -238,20 +238,33 @@ void Steward::on_paused(Environment& env) {
   env.wake(std::nullopt, kLongestRetry);
 }
 
-// In a large district every router would ask at once, and the answers would fill the link that has healed.
+// In a large district every router would ask at once, and the answers would fill the link that has healed. So
+// there it asks only when a phone names an address.
 void Steward::on_rejoined(Environment& env, RouterId other) {
-  if (!small(env) || std::ranges::count(env.ring().predecessors(env.self(), kPredecessors), other) == 0)
-    return;
-  open_ = repeated_ = false;
+  // The gap keeps a stream of returning routers from holding phones up for ever.
+  if (env.now() - 2 * kRoutesSpread > merging_until_) merging_until_ = env.now() + kRoutesSpread;
+  if (std::ranges::count(env.ring().predecessors(env.self(), kPredecessors), other) == 0) return;
+  rejoined_ = true;
+  repeated_ = false;
   std::erase_if(introductions_, [&](const Introduction& each) { return each.to == other; });
+  if (!small(env)) return;
+  open_ = false;
   env.wake(std::nullopt, 0s);
+}
+
+// Until a stand-in has a route to this router, it lends the addresses that phones name.
+bool Steward::awaits_stand_in(Environment& env, const Borrow& borrow) {
+  if (!borrow.address || env.standing(borrow.phone, *borrow.address).wins()) return false;
+  if (env.now() < merging_until_) return true;
+  introduce(env, false);
+  return rejoined_;
 }
 
 void Steward::on_timeout(Environment& env) { introduce(env, true); }
 
 // The predecessors are worked out afresh each time, so one that dies is not waited for.
 void Steward::introduce(Environment& env, bool again) {
-  if (open_) return;
+  if (open_ && !rejoined_) return;
   std::optional<Duration> wait;
   for (const RouterId to :
        env.ring().predecessors(env.self(), env.keeps(Safeguard::introduction) ? kPredecessors : 0)) {
@@ -265,15 +278,17 @@ void Steward::introduce(Environment& env, bool again) {
   repeated_ = repeated_ || again;
   if (wait) return env.wake(std::nullopt, *wait);
   open_ = env.ready();
-  if (open_) introductions_ = {};
+  if (!open_) return;
+  rejoined_ = false;
+  introductions_ = {};
 }
 
 void Steward::on_message(Environment& env, RouterId from, const Introduce& introduce) {
   const Ring& ring = env.ring();
   if (!env.caught_up() || !ring.in_reach(from)) return;
-  Ring::Arc arc = ring.owned_by(from);
-  arc.size += ring.stood_in_for_by(from, env.now()).size;
-  Welcome welcome{.offset = introduce.offset, .successor = ring.successor(from)};
+  const Ring::Arc arc = arc_of(env, from, Grade::absent);
+  Welcome welcome{
+      .offset = introduce.offset, .successor = ring.successor(from), .former_owner = ring.former_owner(from)};
   uint32_t offset = introduce.offset;
   for (; offset < arc.size && welcome.reserved.size() < kPage; ++offset) {
     const Ipv4 address = ring.at(arc, offset);
@@ -304,6 +319,7 @@ void Steward::on_message(Environment& env, RouterId from, const Welcome& welcome
       loans_.push_back({.claim = loan});
   }
   env.remember_router(welcome.successor);
+  if (welcome.former_owner) env.on_former_owner(*welcome.former_owner);
   asked->offset = welcome.next;
   if (welcome.next) env.send(from, Introduce{*welcome.next});
   introduce(env, false);

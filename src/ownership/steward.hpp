@@ -18,7 +18,7 @@ class Steward {
   void on_caught_up(Environment& env, bool restarted);
   // Another router may have stood in for this one, which must take its arc back as after a start.
   void on_paused(Environment& env);
-  // The same goes for one that is back from across a split.
+  // The same goes for one that is back from across a split, though in a large pool only for named addresses.
   void on_rejoined(Environment& env, RouterId other);
   // Also for when the router becomes ready.
   void on_timeout(Environment& env);
@@ -32,7 +32,10 @@ class Steward {
   void on_saved(Environment& env, const Claim& loan);
   void on_claim_merged(Environment& env, const Claim& record);
 
-  auto fields() { return std::tie(loans_, introductions_, repeated_, open_, wary_until_); }
+  bool open() const { return open_; }
+  auto fields() {
+    return std::tie(loans_, introductions_, repeated_, open_, rejoined_, merging_until_, wary_until_);
+  }
 
  private:
   struct Lent {
@@ -64,11 +67,14 @@ class Steward {
   template <typename Over>
   void end_loans(Environment& env, Over over);
   void introduce(Environment& env, bool again);
+  bool awaits_stand_in(Environment& env, const Borrow& borrow);
 
   std::vector<Lent> loans_;                  // at most kMaxLoans
   std::vector<Introduction> introductions_;  // until it is open; at most one for each router
   bool repeated_ = false;  // the wait doubles only once, since this router hands out nothing meanwhile
   bool open_ = false;
+  bool rejoined_ = false;  // it is open, but has yet to hear which named addresses a stand-in lent
+  Time merging_until_ = Time::min();
   Time wary_until_ = Time::min();
 };
 

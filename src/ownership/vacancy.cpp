@@ -29,13 +29,23 @@ bool vacant(const Environment& env, Ipv4 address, Mac phone) {
   return may_keep(env, address, phone) && std::ranges::none_of(env.claims_at(address), rests);
 }
 
+// A router that seems absent may only be behind a slow link.
+bool may_draw(const Environment& env, Ipv4 address) {
+  const auto since = env.ring().shared_since(address);
+  return !since || *since <= env.now() - kLongestTransit || !env.keeps(Safeguard::absent_last);
+}
+
 bool vacant(const Environment& env, Ipv4 address, Mac phone, Grade grade) {
+  if (env.ring().shared_since(address).has_value() != (grade == Grade::absent) || !may_draw(env, address))
+    return false;
   if (grade == Grade::unused) return env.claims_at(address).empty() && !env.located(address);
   return vacant(env, address, phone);
 }
 
 Ring::Arc arc_of(const Environment& env, RouterId router, Grade grade) {
-  return grade == Grade::absent ? env.ring().stood_in_for_by(router, env.now()) : env.ring().owned_by(router);
+  Ring::Arc arc = env.ring().owned_by(router);
+  if (grade == Grade::absent) arc.size += env.ring().stood_in_for_by(router, env.now()).size;
+  return arc;
 }
 
 }  // namespace tidemesh::ownership

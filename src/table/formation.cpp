@@ -15,9 +15,14 @@ constexpr Duration kLongestOpening = 3min;
 void Formation::poll() {
   if (!watching_) return;
   const Time now = context_.now;
-  if (mesh_.meeting() || mesh_.reachable() > most_reached_) grew_ = now;
+  const bool grew = mesh_.reachable() > most_reached_;
+  if (mesh_.meeting() || grew) grew_ = now;
   most_reached_ = std::max(most_reached_, mesh_.reachable());
-  if (mesh_.awaits_link()) link_awaited_ = now;
+  const bool opening = mesh_.meeting() && now < context_.started + kLongestGrowth;
+  joining_since_ = opening || mesh_.joining() ? std::min(joining_since_, now) : kNever;
+  // Once a link has been late, the routes over it may be too, and so may those over each link beyond.
+  const bool late = link_awaited_ != Time::min();
+  if (mesh_.awaits_link() || joining_since_ < now - kTellingGap || (late && grew)) link_awaited_ = now;
   if (link_awaited_ < told_ + kTellingGap) return;
   told_ = link_awaited_;
   for (const NeighbourId neighbour : flood_.neighbours())
@@ -32,8 +37,11 @@ void Formation::on_message(NeighbourId neighbour, const Forming& forming) {
 
 Time Formation::over_at() const {
   if (!watching_) return Time::min();
+  Duration slowest{};
+  for (const NeighbourId neighbour : flood_.neighbours())
+    slowest = std::max(slowest, mesh_.round_trip(neighbour).smoothed());
   return std::max(std::min(grew_ + kQuiet, context_.started + kLongestGrowth),
-                  std::min(link_awaited_ + kQuiet, context_.started + kLongestOpening));
+                  std::min(link_awaited_ + kQuiet + 2 * slowest, context_.started + kLongestOpening));
 }
 
 }  // namespace tidemesh::table

@@ -28,6 +28,7 @@ class Formation {
   bool watching_ = false;
   size_t most_reached_ = 1;
   Time grew_ = Time::min();
+  Time joining_since_ = kNever;      // a link is opening, or its routes have yet to come
   Time link_awaited_ = Time::min();  // last, by any router in reach
   Time told_ = Time::min();          // the last of those that the neighbours have been told of
 };

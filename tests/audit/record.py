@@ -168,6 +168,7 @@ class Record:
     lag_s: float = 0  # the longest that the phones were kept waiting by this machine
     backed_up: float = math.inf  # when the old disks were copied
     uplinks: list[int] = field(default_factory=list)
+    hardware: list[int] = field(default_factory=list)  # the part of each router's id that gives its seat
     kinds: list[str] = field(default_factory=list)  # of each phone
     logs: list[Logged] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)

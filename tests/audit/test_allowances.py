@@ -7,6 +7,7 @@ import pytest
 from .checks import judge
 from .record import INTERNET, Advert, Call, Fault, Lease, Probe, Record, Sight, Spell
 from .samples import A, B, C, D, E, FIRM, TENTATIVE, ack, correct, firm_row, nak, probe, promenade, said, seen
+from .share import share_of
 
 
 def fails(check: str, record: Record) -> bool:
@@ -558,11 +559,19 @@ def test_no_answer_is_owed_for_a_lease_that_the_router_sees_run_out(lease_s: int
     assert fails("arp.answered", record) == (lease_s == 20)
 
 
-@pytest.mark.parametrize("declined_at, renewing, excused", [
-    (5, False, True), (5, True, False), (11, False, False)])
-def test_an_unknown_lease_may_be_refused_where_its_address_was_declined(declined_at: int, renewing: bool,
-                                                                        excused: bool) -> None:
+@pytest.mark.parametrize("declined_at, renewing", [(5, False), (5, True), (11, False)])
+def test_an_unknown_lease_is_not_refused_where_its_address_was_declined(declined_at: int, renewing: bool) -> None:
     record = correct()
     seen(ack(35, 4, declined_at, D, FIRM), Sight(35.1, 4, "declined", declined_at, D),
          ack(46, 5, 11, D, TENTATIVE), nak(48, 5, 5, D)._replace(bound=renewing))(record)
-    assert fails("conflict_settled.not_silent", record) != excused
+    assert fails("conflict_settled.not_silent", record)
+
+
+@pytest.mark.parametrize("own_left", [3, 4])
+def test_a_fragment_is_full_when_its_own_addresses_are_taken(own_left: int) -> None:
+    record = correct()
+    record.hardware = [*range(12)]
+    own = sorted(share_of(record, frozenset({10, 11}), set()) - {A, B, C})
+    said(33, 11, [Lease(address, 5, "released", False, 0, -1) for address in own[own_left:]])(record)
+    seen(*(Sight(t, 4, "asked", 11) for t in range(33, 41)))(record)
+    assert fails("small_fragment.served", record) == (own_left > 3)

@@ -97,7 +97,7 @@ BREAKS = [
           "firm-lease-walks-into-a-small-fragment", "ownership/granter.cpp",
           "const bool allowed =", "OLD BROKEN ||"),
     Break("never_promote", "small_fragment", "did not promote", "promotion", "ownership/granter.cpp",
-          "record.generation != 0 &&", "OLD !(BROKEN && standing.own) &&"),
+          "!on_trust &&", "OLD !(BROKEN && standing.own) &&"),
     Break("serve_nobody_new", "small_fragment", "in vain", "lone-router", "ownership/granter.cpp",
           REFUSES, "if (BROKEN && !standing.own && !env.quorum_in_reach()) return; OLD"),
     Break("drop_flooded_locations", "tables_equal", "version", "reordering", "table/table.cpp",

@@ -22,6 +22,7 @@ holds(release --resident --roomy --requests 2 --releases 1)
 holds(expiry --resident --requests 2 --stale-requests 1 --ages 2)
 holds(expiry_on_a_disk --resident --requests 1 --crashes 1 --ages 2)
 holds(split --apart --requests 2 --stale-requests 1)
+holds(long_split --apart --requests 2 --ages 1)
 holds(merge --apart --requests 2 --rejoins 1)
 
 function(fails_without safeguard)

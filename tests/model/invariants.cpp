@@ -38,11 +38,12 @@ const char* fault_in_lease(const World& world, Index index, bool agreed) {
     const auto& theirs = world.phones[other].lease;
     if (theirs && theirs->address == lease.address) return "6: one fragment has granted an address twice";
   }
-  // Only a grant that was made in ignorance of it, on the far side of a split, may take a firm lease.
-  const bool safe = !history.stand_in_drew && !history.aged_apart && !history.disk_lost;
+  // Only a grant that was made in ignorance of it may take a firm lease that its owner has backed.
+  const bool safe = !history.aged_apart && !history.disk_lost;
   for (const auto& router : world.routers) {
     const table::Standing standing(records_at(*router, lease.address), mac_of(index), world.now);
-    if (safe && lease.firm && standing.own && standing.own->firm() && standing.barred())
+    if (safe && lease.firm && standing.own && standing.own->firm() && standing.own->generation != 0 &&
+        standing.barred())
       return "4: a running firm lease is beaten";
     const bool lost = !one_fragment && standing.rival;
     if (agreed && (lease.witnessed || !history.disk_lost) && !lost && standing.lapses < lease.until)

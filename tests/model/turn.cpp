@@ -109,7 +109,9 @@ void Turn::note_loan(const Loan& loan) {
   const bool absent =
       number != index_ && (history.ever_started >> number & 1) != 0 && !ring().owner_in_reach(loan.address);
   history.stand_in_lent |= absent;
-  history.stand_in_drew |= absent && !borrow->second.address;
+  if (absent && !borrow->second.address &&
+      ring().shared_since(loan.address) > now() - ownership::kLongestTransit)
+    world_.fault = "7: an address was drawn whose owner may only be slow";
   history.forgetful_lent |= history.disk_lost && router_->restarted &&
                             (borrow->second.address || borrow->second.grade != ownership::Grade::unused);
   // Router n owns address n.

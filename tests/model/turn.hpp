@@ -42,6 +42,7 @@ class Turn final : public ownership::Environment {
   bool saving(Ipv4 address) const override;
   bool still_tentative(const access::LeaseRequest& /*request*/) const override { return true; }
   bool quorum_in_reach() const override { return !nearest_first().empty(); }
+  bool merging() const override { return false; }
   uint32_t random(uint32_t bound) override;
 
   void send(RouterId to, const ownership::Message& message) override;
@@ -53,6 +54,9 @@ class Turn final : public ownership::Environment {
   void save_loan(const Claim& loan) override;
   void forget_loan(const Claim& loan) override;
   void remember_router(uint32_t hardware) override { router_->ring.remember(hardware, now()); }
+  void on_former_owner(uint32_t hardware) override {
+    if (!router_->restarted) router_->ring.on_former_owner(hardware, now());
+  }
   void publish(const Claim& record) override;
 
   void offer(Mac phone, Ipv4 address) override;

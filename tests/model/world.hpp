@@ -100,14 +100,12 @@ struct History {
   bool split = false;
   bool aged_apart = false;     // a lease may have run out on one side of a split, or on a disk
   bool stand_in_lent = false;  // an absent owner's address went out, for want of any other
-  bool stand_in_drew = false;
   bool disk_lost = false;
   bool forgetful_lent = false;  // so did one whose owner or last borrower had lost its disk
   uint8_t ever_lent = 0;        // a bit for each address
   uint8_t ever_started = 0;     // and for each router
   auto fields() {
-    return std::tie(split, aged_apart, stand_in_lent, stand_in_drew, disk_lost, forgetful_lent, ever_lent,
-                    ever_started);
+    return std::tie(split, aged_apart, stand_in_lent, disk_lost, forgetful_lent, ever_lent, ever_started);
   }
 };
 

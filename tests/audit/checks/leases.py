@@ -6,6 +6,7 @@ import math
 from ..claims import ROUNDING_S
 from ..holds import Hold, Stay
 from ..record import Sight
+from ..share import share_of
 from ..truth import MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
 from .reach import nameless
@@ -96,9 +97,11 @@ def check_declines(case: Inquiry) -> None:
             continue
         rest = decline._replace(lease_s=min(DECLINED_S, case.record.lease_s))
         later = [hold for hold in case.holds.on[decline.address] if hold.end > decline.t]
-        # A phone that was given it across a split may ask for it again.
+        # A phone that was given it across a split may ask for it again, and no router can tell it from
+        # another that names it.
         apart = {hold.phone for hold in later
-                 if not case.truth.must_know(hold.acks[0].router, rest, hold.start)}
+                 if (hold.phone != declined.phone and brought(case, hold.acks[0]))
+                 or not case.truth.must_know(hold.acks[0].router, rest, hold.start)}
         early = [hold for hold in later if hold.phone not in apart]
         case.require("dhcp.declined_rests", not early, decline.t,
                      f"{declined} declined, and it went to phones {[hold.phone for hold in early]}")
@@ -147,22 +150,11 @@ def may_be_thrown_off(case: Inquiry, hold: Hold, deauth: Sight) -> bool:
         or case.shares_credit(hold, router, t, case.record.lease_s)
 
 
-def declined_there(case: Inquiry, hold: Hold, nak: Sight) -> bool:
-    """The phone asked afresh where its lease is unknown, and another has found the address in use."""
-    return not nak.bound and not case.known(nak.router, hold, nak.t) and any(
-        other.phone != hold.phone and other.ending and other.ending.saw == "declined"
-        and other.ending.t < nak.t < other.ending.t + case.record.lease_s + REST_S + ROUNDING_S
-        and case.truth.met(other.ending.router, nak.router, other.ending.t, nak.t) < math.inf
-        for other in case.holds.on[hold.address])
-
-
 def check_endings(case: Inquiry) -> None:
     for hold in case.holds.all:
         refusals = [sight for sight in case.holds.sights[hold.phone] if sight.saw == "deauth"
                     and hold.start < sight.t < hold.end and not may_be_thrown_off(case, hold, sight)]
-        if hold.ending and hold.refused and (not declined_there(case, hold, hold.ending)
-                                             if hold.ending.saw == "nak"
-                                             else recognisable(case, hold, hold.ending)):
+        if hold.ending and hold.refused and (hold.ending.saw == "nak" or recognisable(case, hold, hold.ending)):
             refusals.append(hold.ending)
         case.verdict.checked["address_kept.not_refused"] += not refusals
         for refusal in refusals:
@@ -212,7 +204,7 @@ def check_refusal(case: Inquiry, hold: Hold, refusal: Sight) -> None:
 
 
 def check_naks(case: Inquiry) -> None:
-    """A small fragment refuses no lease that may be firm. Only a claim that it holds as tentative cannot be."""
+    """A small fragment refuses only a claim that it holds as tentative, and that is so at the phone too."""
     for nak in (sight for sight in case.record.sights if sight.saw == "nak"):
         hold = next((hold for hold in case.holds.of[nak.phone] if hold.ending is nak), None)
         if not (hold.by_dhcp if hold else nak.named == nak.address) \
@@ -221,7 +213,7 @@ def check_naks(case: Inquiry) -> None:
         tentative = any(not own.may_be_firm and nak.t < own.lasts_until(nak.t) + ASKING_S
                         for own in case.claims.of(nak.address, nak.phone, nak.t))
         case.require("small_fragment.firm_not_revoked",
-                     tentative and not (hold and case.known_firm(nak.router, hold, nak.t)), nak.t,
+                     tentative and not (hold and case.firm(hold.acks[-1])), nak.t,
                      f"router {nak.router} sent phone {nak.phone} a NAK for {nak.address} among fewer than ten")
 
 
@@ -287,4 +279,9 @@ def may_be_full(case: Inquiry, first: Sight, last: Sight) -> bool:
     tables = case.readings(last.router, first.t - REST_S, last.t) + [
         table for router in epoch.fragment[last.router]
         for table in case.readings(router, first.t - REST_S, max(first.t, epoch.merged[last.router]))]
-    return case.record.pool_size - OFFERS <= len({row.address for table in tables for row in table.leases})
+    # It leaves alone the addresses of routers that are out of reach.
+    stayed = frozenset.intersection(*(each.fragment[last.router] or epoch.fragment[last.router]
+                                      for each in case.truth.during(first.t, last.t)))
+    wiped = {fault.router for fault in case.record.faults if fault.disk == "empty" and fault.t < last.t}
+    taken = {row.address for table in tables for row in table.leases}
+    return len(share_of(case.record, stayed, wiped) - taken) <= OFFERS

@@ -272,9 +272,10 @@ TEST(Store, KeepsTheRing) {
   Life life(disk);
   std::vector<uint32_t> routers;
   for (uint32_t i = 0; i < 1200; ++i) routers.push_back(i * 13001);
-  life.store.set_routers(routers);
+  life.store.set_ring(routers, 509);
   ASSERT_TRUE(life.sync({life.lease(0)}));
   EXPECT_TRUE(std::ranges::equal(Life(disk).store.routers(), routers));
+  EXPECT_EQ(Life(disk).store.agreed_size(), 509U);
 }
 
 TEST(Store, TheEndOfALoanDoesNotEndTheClaimThatFollowedIt) {

@@ -77,6 +77,7 @@ class Counter : public testing::Test, public Environment {
   bool saving(Ipv4 /*address*/) const override { return false; }
   bool still_tentative(const LeaseRequest& /*request*/) const override { return false; }
   bool quorum_in_reach() const override { return routes_to_ten; }
+  bool merging() const override { return in_a_merge; }
   uint32_t random(uint32_t bound) override { return ++draws % bound; }
 
   void send(RouterId to, const Message& message) override {
@@ -97,6 +98,7 @@ class Counter : public testing::Test, public Environment {
   }
   void forget_loan(const Claim& /*loan*/) override {}
   void remember_router(uint32_t hardware) override { seats.remember(hardware, time); }
+  void on_former_owner(uint32_t hardware) override { seats.on_former_owner(hardware, time); }
   void publish(const Claim& record) override { claims.push_back(record); }
   void offer(Mac /*phone*/, Ipv4 address) override { offers.push_back(address); }
   void ack(Mac /*phone*/, Ipv4 /*address*/, Seconds lease) override { acks.push_back(lease); }
@@ -111,6 +113,7 @@ class Counter : public testing::Test, public Environment {
   Ownership rules;
   std::vector<Claim> claims;
   bool routes_to_ten = false;
+  bool in_a_merge = false;
   bool disk_works = true;
 
   std::vector<Message> sent;
