@@ -12,6 +12,9 @@ replaced, since it may hold what was given up. The 5 s are counted second by sec
 on its disk. After any failure the file is tried again every 10 s, so a quiet router's `DISK` clears by itself. Renewals also no longer
 depend on the steward: see K26.
 
+At first nothing showed until the 5 s were over. The tester's script then still failed: the phones were served in 4 s, and it looked at `status` at once.
+Since borrowers give up after 2 s, the write now shows from then on.
+
 **Cost.** A disk that needs over 5 s for every sync now acknowledges nothing, and says so. Before, it did so slowly.
 
 **Tests.** `Store.AWriteThatHangsHasFailedAndSoDoAllBehindIt` and `Store.AQuietRouterFindsThatItsDiskIsMended`.

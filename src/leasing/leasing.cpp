@@ -95,7 +95,14 @@ void Leasing::on_claim_merged(const Claim& record) {
   const bool owned = readiness_.ready() && ring_.owner(record.address) == context_.id;
   if (owned || (record.ended() && helpers_.store.keeps(record))) helpers_.store.note(record);
   if (!record.ended()) helpers_.server.on_claimed(record.address);
+  if (const table::Location place = table_.location(record.address); place.known() && place.anchor == kSelf)
+    on_hosted(record.address);
   ownership_.on_claim_merged(*this, record);
+}
+
+// The phone may be far from every disk that has its lease, and this side may lose power in a split.
+void Leasing::on_hosted(Ipv4 address) {
+  if (const auto lease = table::winner(claims_at(address), context_.now)) helpers_.store.note_soon(*lease);
 }
 
 std::vector<RouterId> Leasing::nearest_first() const {

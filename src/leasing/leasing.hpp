@@ -37,6 +37,8 @@ class Leasing final : ownership::Environment {
   // The router has been called this much later than it asked to be.
   void on_late(Duration late);
   void on_next_hop_changed(Anchor anchor);
+  // A phone at that address has come to this router.
+  void on_hosted(Ipv4 address);
   void on_claim_merged(const Claim& record);
   void on_message(RouterId from, const Message& message) { ownership_.on_message(*this, from, message); }
 

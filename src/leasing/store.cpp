@@ -13,8 +13,11 @@ constexpr size_t kMaxUnwritten = 4096;
 // The file is rewritten once it has this many more entries than twice those that matter.
 constexpr size_t kSlackEntries = 1024;
 constexpr Duration kLongestLaziness = 30s;
+constexpr Duration kSoon = table::kRest / 2;
 // Far beyond a sync on worn flash, and soon enough for a phone to be served by other means in its 10 s.
 constexpr Seconds kLongestWrite = 5s;
+// Borrowers give a steward up after this long, so from then on the operator is shown why.
+constexpr Seconds kSlowWrite = 2s;
 // After a failure, so that a quiet router learns that its disk is mended.
 constexpr Duration kRetryAfter = 10s;
 // An entry that starts with address 0 lists routers, in three bytes each.
@@ -142,13 +145,22 @@ bool Store::saving(Ipv4 address) const {
   return std::ranges::any_of(waiting_, claims) || std::ranges::any_of(syncing_, claims);
 }
 
-void Store::note(const Claim& record) {
-  if (!keeps(record) && kept_.size() >= kMaxKept / 2) return;
-  if (keeps(record) && copies(kept_.at(record.name()), record)) return;
+bool Store::add_note(const Claim& record) {
+  if (!keeps(record) && kept_.size() >= kMaxKept / 2) return false;
+  if (keeps(record) && copies(kept_.at(record.name()), record)) return false;
   keep(record);
   write_lazily(record);
-  // Before the address can go to another phone, or a power cut would bring this lease back against that one.
-  if (record.ended()) write_within(table::kRest / 2);
+  return true;
+}
+
+// An ending is written before the address can go to another phone, or a power cut would bring its lease back
+// against that one.
+void Store::note(const Claim& record) {
+  if (add_note(record) && record.ended()) write_within(kSoon);
+}
+
+void Store::note_soon(const Claim& record) {
+  if (add_note(record) || !unwritten_.empty()) write_within(kSoon);
 }
 
 bool Store::erase_loan(const Claim& loan) {
@@ -205,15 +217,16 @@ void Store::write() {
   written_ += std::exchange(unwritten_, {}).size();
   disk_ = Disk::busy;
   last_write_ = context_.now;
-  watch_write(kLongestWrite);
+  watch_write(0s);
   context_.host.save(file.bytes(), replace);
 }
 
 // Second by second, since a pause of the whole router is not the disk's fault.
-void Store::watch_write(Seconds left) {
-  if (left > 0s) return context_.after(watch_timer_, 1s, [=, this] { watch_write(left - 1s); });
+void Store::watch_write(Seconds taken) {
+  if (taken >= kSlowWrite) error_ = fmt::format("a write has not finished in {} s", taken.count());
+  if (taken < kLongestWrite) return context_.after(watch_timer_, 1s, [=, this] { watch_write(taken + 1s); });
   disk_ = Disk::overdue;
-  answer(fmt::format("a write has not finished in {} s", kLongestWrite.count()));
+  answer(std::string(error_));
 }
 
 void Store::on_saved(std::string_view error) {

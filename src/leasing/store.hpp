@@ -11,9 +11,9 @@ namespace tidemesh::leasing {
 
 using table::Claim;
 
-// What a router keeps on its disk: the claims that it granted, witnessed or owns, its loans, and the ring.
-// Time stands still in the file while the router is down, so downtime never shortens a lease. Each lease
-// also has its deadline by the table's clock, which other routers keep running.
+// What a router keeps on its disk: the claims that it granted, witnessed, owns or hosts, its loans, and the
+// ring. Time stands still in the file while the router is down, so downtime never shortens a lease. Each
+// lease also has its deadline by the table's clock, which other routers keep running.
 class Store {
  public:
   using Done = std::function<void(bool saved)>;
@@ -37,6 +37,8 @@ class Store {
   void save(const Claim& record, Done done);
   // These are not worth a page of flash each, so they wait a little for the next write.
   void note(const Claim& record);
+  // The same, but within 5 s.
+  void note_soon(const Claim& record);
   void forget_loan(Claim loan);
   void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size);
 
@@ -45,12 +47,13 @@ class Store {
  private:
   void load(Bytes file);
   void keep(const Claim& record);
+  bool add_note(const Claim& record);
   bool erase_loan(const Claim& loan);
   void encode(Writer& file, const Claim& record) const;
   void write_within(Duration delay);
   void write_lazily(const Claim& record);
   void write();
-  void watch_write(Seconds left);
+  void watch_write(Seconds taken);
   void answer(std::string_view error);
   void prune();
 

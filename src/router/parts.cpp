@@ -223,6 +223,7 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
   if (before.known() && before.anchor == kSelf && !ours)
     presence.on_displaced(address, after.version, after.known() && presence.earlier_self(after.anchor));
   routes.on_moved(address, after);
+  if (ours) leases.on_hosted(address);
   if (!after.known()) return;
   if (before.known() && before.anchor == kSelf && !ours) {
     // With a rival, or from across a split, the location may be another station's.

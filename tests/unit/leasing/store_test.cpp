@@ -157,6 +157,7 @@ TEST(Store, AWriteThatHangsHasFailedAndSoDoAllBehindIt) {
   save(1);
   life.run(2s);
   EXPECT_TRUE(answers.empty());
+  EXPECT_NE(life.store.error(), "");
   life.run(2s);
   save(2);
   EXPECT_EQ(answers, std::vector(3, false));

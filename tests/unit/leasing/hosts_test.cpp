@@ -1,0 +1,29 @@
+#include "unit/roaming/street.hpp"
+
+namespace tidemesh::roaming::test {
+namespace {
+
+struct SideOfASplit : Street {
+  SideOfASplit() : Street(12) {}
+};
+
+TEST_F(SideOfASplit, RemembersThePhonesThatStandInItAfterAPowerCut) {
+  // From all over the pool, so that most have their owner across the cut too.
+  std::vector<Phone*> walkers;
+  for (uint16_t number = 1; number <= 8; ++number)
+    walkers.push_back(&join(number, address(number * 8000), 0));
+  for (Phone* walker : walkers) roam(*walker, 11);
+  run(5500ms);
+  cut(9);
+  cut_power();
+  run(5s);
+  for (const Phone* walker : walkers) {
+    const std::vector<LeaseView> known = posts[11].router->leases(walker->mac);
+    ASSERT_EQ(known.size(), 1U);
+    EXPECT_EQ(known[0].address, walker->address);
+    EXPECT_EQ(known[0].state, LeaseView::State::firm);
+  }
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming::test
