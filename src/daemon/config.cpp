@@ -139,7 +139,8 @@ void read_authentication(const ConfigFile& file, const std::string& key_copy, Se
 }
 
 // A phone looks for a resolver on its own link by ARP or neighbour discovery, which only the gateway answers.
-Prefix resolver_in(const Value& value, const Pool& pool) {
+Prefix resolver_in(const Value& value, const Settings& settings) {
+  const Pool& pool = settings.pool;
   const Prefix resolver = address_in(value);
   const auto refuse = [&](std::string_view why) {
     value.refuse(fmt::format("phones cannot reach {}: {}", value.text(), why));
@@ -147,6 +148,8 @@ Prefix resolver_in(const Value& value, const Pool& pool) {
   if (!resolver.v4 && !pool.ipv6) refuse("they have no IPv6 without the key ipv6");
   if (reserved_overlap(resolver) || parse_prefix("169.254.0.0/16")->contains(resolver))
     refuse("no router forwards to such an address");
+  if (settings.management && settings.management->contains(resolver))
+    refuse("it is a management address, which is closed to them");
   const Prefix gateway = resolver.v4 ? Prefix::of(pool.gateway(), 32) : Prefix::of(os::gateway6(pool), 128);
   if (resolver != gateway && (resolver.v4 ? pool.ipv4 : *pool.ipv6).contains(resolver)) {
     refuse(fmt::format("it is one of their own addresses. For a resolver on each router, name {}",
@@ -197,7 +200,7 @@ Settings read_settings(const ConfigFile& file, const std::string& key_copy) {
   if (const auto value = file.find("link_kbps")) settings.link_kbps = value->number(64, 100'000'000);
   if (const auto value = file.find("dns")) {
     for (const Value& item : value->list(8)) {
-      const Prefix resolver = resolver_in(item, settings.pool);
+      const Prefix resolver = resolver_in(item, settings);
       resolver.v4 ? settings.dns.push_back(resolver.ipv4()) : settings.dns6.push_back({resolver.bytes});
     }
   }
@@ -317,6 +320,7 @@ uint32_t checksum_of(const std::string& path, const std::vector<Key>& keys) {
 Config read_config(const std::string& path, const std::string& original, const std::string& key_copy) {
   const ConfigFile file(path, original.empty() ? path : original, kKeys);
   Config config{.settings = read_settings(file, key_copy),
+                .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};
   config.open_ports = read_open_ports(file, config.settings);
@@ -362,7 +366,7 @@ std::vector<std::string> warnings_about(const Config& config) {
 }
 
 std::optional<std::string_view> needs_restart(const Config& old, const Config& fresh) {
-  if (old.settings.name != fresh.settings.name) return "name";
+  if (old.settings.name != fresh.settings.name && (old.named || fresh.named)) return "name";
   if (old.settings.management != fresh.settings.management) return "management";
   if (old.settings.uplink_preference != fresh.settings.uplink_preference) return "uplink_preference";
   if (old.settings.pool.ipv4 != fresh.settings.pool.ipv4) return "pool";

@@ -19,6 +19,7 @@ struct Endpoint {
 // docs/configuration.md explains each.
 struct Config {
   Settings settings;
+  bool named = false;  // by the file, and not after the host
   os::Roles interfaces;
   BackEnd forwarding{};
   std::vector<uint16_t> open_ports;

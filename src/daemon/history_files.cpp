@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <zlib.h>
 
 #include <charconv>
@@ -201,6 +202,11 @@ std::vector<HistoryFiles::File> HistoryFiles::files() const {
 
 void HistoryFiles::write(const Batch& batch) try {
   if (batch.opening) begin(*batch.opening);
+  // A disk that was mounted since may hide it, or a backup have taken its place.
+  struct stat named {};
+  struct stat own {};
+  if (stat(path_.c_str(), &named) < 0 || fstat(file_.get(), &own) < 0 || named.st_ino != own.st_ino)
+    os::fail(ESTALE, "cannot go on with " + path_);
   append(batch.lines, batch.until);
 } catch (const std::system_error&) {
   file_ = {};  // a file with a hole in it would give wrong answers
@@ -211,9 +217,9 @@ void HistoryFiles::write(const Batch& batch) try {
 // else a power cut takes is reported as not recorded.
 void HistoryFiles::begin(const Opening& opening) {
   const std::string doing = "cannot write in " + folder_;
-  const std::string path = fmt::format("{}/{}{}", folder_, to_text(opening.begun), kEnding);
+  path_ = fmt::format("{}/{}{}", folder_, to_text(opening.begun), kEnding);
   os::make_folders(folder_, 0700);
-  file_ = os::Fd(os::check(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), doing));
+  file_ = os::Fd(os::check(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), doing));
   try {
     append(fmt::format("boot {} {}\n", boot_, opening.uptime.time_since_epoch() / 1ms), opening.begun - 1ms);
     os::check(fsync(file_.get()), doing);
@@ -225,7 +231,7 @@ void HistoryFiles::begin(const Opening& opening) {
     }
     append(lines, opening.begun - 1ms);
   } catch (const std::system_error&) {
-    unlink(path.c_str());  // on a full disk, the lease file needs the room
+    unlink(path_.c_str());  // on a full disk, the lease file needs the room
     throw;
   }
 }

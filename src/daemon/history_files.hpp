@@ -66,6 +66,7 @@ class HistoryFiles {
 
   const std::string folder_;
   const std::string boot_;
+  std::string path_;  // of the file being written
   os::Fd file_;
 };
 

@@ -25,22 +25,32 @@ Mac random_mac() {
 Identity::Identity(const std::string& state_dir, std::vector<std::string> mesh,
                    const std::vector<os::Link>& links, os::Disk& disk)
     : path_(state_dir + "/identity"), mesh_(std::move(mesh)), disk_(disk) {
-  const std::string text = os::read_text_if_there(path_);
+  look_at(links);
+  load(disk_.read(path_, 1 << 20));
+  had_file_ ? review() : become(first_or_random());
+}
+
+void Identity::poll() {
+  const std::optional<Buffer> found = disk_.found(path_);
+  if (!found) return;
+  load(*found);
+  review();
+  save();
+}
+
+void Identity::load(Bytes file) {
+  const std::string text(file.begin(), file.end());
   const std::vector<std::string_view> lines = os::split(text, '\n');
+  const std::optional<Mac> kept = parse_mac(os::trim(lines[0]));
+  if (!kept) return;
+  had_file_ = true;
+  mac_ = *kept;
+  recorded_.clear();
   for (const std::string_view line : std::span(lines).subspan(1)) {
     const std::vector<std::string_view> words = os::split(os::trim(line), ' ');
     if (const auto mac = parse_mac(words[0]))
       recorded_[words.size() > 1 ? std::string(words[1]) : mesh_.front()] = *mac;
   }
-  const std::optional<Mac> kept = parse_mac(os::trim(lines[0]));
-  had_file_ = kept.has_value();
-  look_at(links);
-  if (!kept) {
-    become(first_or_random());
-    return;
-  }
-  mac_ = *kept;
-  on_links(links);
 }
 
 void Identity::look_at(const std::vector<os::Link>& links) {
@@ -75,6 +85,10 @@ Mac Identity::first_or_random() const {
 
 void Identity::on_links(const std::vector<os::Link>& links) {
   look_at(links);
+  review();
+}
+
+void Identity::review() {
   if (moved()) return become(first_or_random());
   // A copy that recorded its own interfaces would pass for the first machine.
   if (!recorded_.empty() && !at_home()) return;

@@ -26,10 +26,14 @@ class Identity {
 
   void on_links(const std::vector<os::Link>& links);
   void give_up();
+  // Takes the identity from a file that has replaced this one's, as on a disk that was mounted late.
+  void poll();
 
  private:
   using Macs = std::map<std::string, Mac>;  // of mesh interfaces, by name
 
+  void load(Bytes file);
+  void review();
   void look_at(const std::vector<os::Link>& links);
   bool at_home() const;
   bool moved() const;

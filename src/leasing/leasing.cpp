@@ -49,6 +49,8 @@ void Leasing::on_caught_up() {
     restarted = restarted || (id != context_.id && id.hardware() == context_.id.hardware());
     ring_.remember(id.hardware(), context_.started);
   }
+  // The lease file may have come since the start.
+  for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.started);
   std::vector<Claim> disk = helpers_.store.recall();
   table_.resume(disk);
   for (Claim& record : disk) record = table_.dated(record);

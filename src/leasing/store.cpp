@@ -45,6 +45,23 @@ Store::Store(Context& context, const table::Clock& clock, Bytes file)
   prune();
 }
 
+// The two files have different clocks.
+void Store::absorb(Bytes file) {
+  Store other(context_, clock_, file);
+  foreign_ = other.foreign_;
+  if (foreign_) error_ = other.error_;
+  for (const Claim& record : other.recall()) {
+    if (kept_.size() >= kMaxKept && !keeps(record)) continue;
+    keep(record);
+    if (recalled_.size() < kMaxKept) recalled_.push_back(kept_.at(record.name()));
+  }
+  for (const uint32_t hardware : other.routers_) {
+    if (routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(hardware);
+  }
+  must_replace_ = true;
+  write_within(0s);
+}
+
 void Store::load(Bytes file) {
   const store::Contents contents = store::read(file);
   if (contents.newer_format) {

@@ -20,8 +20,10 @@ class Store {
 
   Store(Context& context, const table::Clock& clock, Bytes file);
 
-  // What the file held at the start. Given once.
+  // What the file held when it was read. Given once.
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
+  // Another file has taken the place of this one, or none. What it holds is added, and is there to recall.
+  void absorb(Bytes file);
   const std::set<uint32_t>& routers() const { return routers_; }
   // The size of the pool when the ring was last the same on every router; 0 if it never was. 0.3.0 saved
   // none.

@@ -1,12 +1,17 @@
 #include "linux/access_points.hpp"
 
+#include <fmt/ranges.h>
+
 #include <filesystem>
+
+#include "linux/io/text.hpp"
 
 namespace tidemesh::os {
 namespace {
 
 constexpr Duration kSearch = 1s;
 constexpr size_t kMaxLinks = 15;  // 802.11be's limit
+constexpr size_t kMaxExpected = 64;
 
 // A Wi-Fi 7 access point has a socket PATH_linkN for each of its links. Only those send events, although PATH
 // itself accepts ATTACH.
@@ -32,21 +37,42 @@ AccessPoints::AccessPoints(EventLoop& loop, std::string own_prefix, Handler hand
     : loop_(loop), own_prefix_(std::move(own_prefix)), handler_(std::move(handler)) {}
 
 void AccessPoints::look_at(std::vector<std::string> paths, bool each) {
-  auto before = std::exchange(paths_, {});
-  for (const std::string& path : paths) paths_[path] = each || before[path];
+  paths_ = {paths.begin(), paths.end()};
+  each_ = each;
   likeliest_ = paths.empty() ? "" : paths.front();
   next_search_ = {};
 }
 
-// A socket that is missing is kept on the list if the operator named it, or it was there before, or there is
-// no other, so that its absence is logged and shown.
+void AccessPoints::remember_in(Disk& disk, const std::string& path) {
+  const std::string text = read_text_if_there(path);
+  for (const std::string_view line : split(text, '\n')) {
+    const bool fit = line.starts_with('/') && line.size() < sizeof(sockaddr_un::sun_path);
+    if (fit && expected_.size() < kMaxExpected) expected_.emplace(line);
+  }
+  save_ = [this, &disk, path] {
+    const std::string lines = fmt::format("{}\n", fmt::join(expected_, "\n"));
+    disk.save(path, Buffer(lines.begin(), lines.end()));
+  };
+}
+
+void AccessPoints::forget_others() {
+  if (std::erase_if(expected_, [&](const std::string& path) { return each_ || !paths_.contains(path); }) != 0)
+    save_();
+}
+
+// A socket that is missing is kept on the list if the operator named it, or it was there before, even if its
+// port has left the bridge, or there is no other, so that its absence is logged and shown.
 std::vector<std::string> AccessPoints::wanted_paths() {
   std::vector<std::string> wanted;
-  for (auto& [path, expected] : paths_) {
+  std::set<std::string> paths = paths_;
+  if (!each_) paths.insert(expected_.begin(), expected_.end());
+  for (const std::string& path : paths) {
     const std::vector<std::string> found = sockets_at(path);
-    if (found.empty() && expected) wanted.push_back(path);
+    if (found.empty() && (each_ || expected_.contains(path))) wanted.push_back(path);
+    // A radio that has left the bridge and still runs is another network's.
+    if (!paths_.contains(path)) continue;
     wanted.insert(wanted.end(), found.begin(), found.end());
-    expected = expected || !found.empty();
+    if (!found.empty() && !each_ && expected_.size() < kMaxExpected && expected_.insert(path).second) save_();
   }
   if (wanted.empty() && !paths_.empty()) wanted.push_back(likeliest_);
   return wanted;

@@ -2,8 +2,10 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "linux/hostapd.hpp"
+#include "linux/io/disk.hpp"
 
 namespace tidemesh::os {
 
@@ -20,6 +22,11 @@ class AccessPoints final : Hostapd::Listener {
   // If `each` is false, one of the paths is enough, and the first is the likeliest: a bridge and its wired
   // ports have no hostapd.
   void look_at(std::vector<std::string> paths, bool each);
+  // Keeps in that file where sockets have been found, so that a radio that is dead at a start is missed too.
+  // It waits to read the file.
+  void remember_in(Disk& disk, const std::string& path);
+  // Stops expecting sockets that are not among the last paths given.
+  void forget_others();
   Time poll(Time now);
   void deauthenticate(Mac phone);
   // Tells the handler of every station again, as listed.
@@ -43,7 +50,10 @@ class AccessPoints final : Hostapd::Listener {
   EventLoop& loop_;
   const std::string own_prefix_;
   const Handler handler_;
-  std::map<std::string, bool> paths_;  // and whether a socket is expected there
+  std::set<std::string> paths_;
+  bool each_ = false;
+  std::set<std::string> expected_;  // at most kMaxExpected
+  std::function<void()> save_ = [] {};
   std::string likeliest_;
   std::list<Hostapd> sockets_;
   std::map<Mac, Station> stations_;

@@ -37,7 +37,7 @@ Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, Listen
 
 Hostapd::~Hostapd() { close(); }
 
-void Hostapd::open() {
+void Hostapd::open() try {
   DatagramSocket socket(AF_UNIX, SOCK_DGRAM);
   if (connect_to(socket.fd(), unix_address(path_)) < 0) return complain(std::strerror(errno));
   unlink(own_path_.c_str());
@@ -52,6 +52,9 @@ void Hostapd::open() {
                  {reinterpret_cast<const char*>(datagram.bytes.data()), datagram.bytes.size()});
     });
   });
+} catch (const std::system_error& error) {
+  socket_.reset();
+  complain(error.what());
 }
 
 void Hostapd::close() {

@@ -5,9 +5,22 @@ namespace tidemesh::os {
 void Disk::finish() {
   worker_.finish();
   for (auto& named : files_) {
-    if (named.second.job) begin(named, now());
+    if (named.second.job && !named.second.found) begin(named, now());
     worker_.finish();
   }
+}
+
+Buffer Disk::read(const std::string& path, size_t limit) {
+  worker_.finish();
+  File& file = files_[path];
+  file.found.reset();
+  return file.watched.emplace(path, limit).read();
+}
+
+std::optional<Buffer> Disk::found(const std::string& path) {
+  File& file = files_[path];
+  if (file.found) file.job = nullptr;
+  return std::exchange(file.found, std::nullopt);
 }
 
 Disk::Receipt Disk::save(const std::string& path, Buffer bytes) {
@@ -24,11 +37,13 @@ Disk::Receipt Disk::add(const std::string& name, Worker::Job job) {
   return [&file, number = ++file.asked] { return file.done >= number; };
 }
 
+Time Disk::due(const Files::value_type& named) {
+  const File& file = named.second;
+  return (file.job || file.watched) && !file.found ? file.due : kNever;
+}
+
 Time Disk::poll(Time now) {
   if (worker_.busy()) return kNever;
-  const auto due = [](const Files::value_type& named) {
-    return named.second.job ? named.second.due : kNever;
-  };
   const auto next = std::ranges::min_element(files_, {}, due);
   if (next == files_.end()) return kNever;
   if (due(*next) > now) return due(*next);
@@ -40,11 +55,17 @@ void Disk::begin(Files::value_type& named, Time now) {
   File& file = named.second;
   running_ = named.first;
   begun_ = now;
-  worker_.start(file.job, [&file, number = file.asked](const std::string& error) {
+  const auto found = std::make_shared<std::optional<Buffer>>();
+  const auto work = [&watched = file.watched, job = file.job, found] {
+    if (!watched) return job();
+    *found = job ? watched->write(job) : watched->look();
+  };
+  worker_.start(work, [&file, found, number = file.job ? file.asked : file.done](const std::string& error) {
     if (std::exchange(file.error, error) != error && !error.empty()) log("{}; trying again", error);
-    file.due = os::now() + (error.empty() ? 0s : kRetry);
-    if (error.empty()) file.done = number;
+    file.found = std::move(*found);
+    if (error.empty() && !file.found) file.done = number;
     if (file.done == file.asked) file.job = nullptr;
+    file.due = os::now() + (!error.empty() ? kRetry : file.job ? 0s : WatchedFile::kLookEvery);
   });
 }
 

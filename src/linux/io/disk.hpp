@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/io/watched_file.hpp"
 #include "linux/io/worker.hpp"
 
 namespace tidemesh::os {
@@ -19,6 +20,12 @@ class Disk {
   // Tries once more what is left, and waits for it.
   void finish();
 
+  // Waits for the disk, so it is for the start. From then on the file is watched: if another takes its place,
+  // nothing is saved there until found() has given that, and a new save has come.
+  Buffer read(const std::string& path, size_t limit);
+  // Empty if the file has gone.
+  std::optional<Buffer> found(const std::string& path);
+
   // Replaces the file all at once. The path is the job's name.
   Receipt save(const std::string& path, Buffer bytes);
   // The job runs on another thread, so it must own what it uses. It throws if it fails, and is then run
@@ -36,9 +43,12 @@ class Disk {
     uint64_t done = 0;
     Time due;
     std::string error;
+    std::optional<WatchedFile> watched;  // the thread's
+    std::optional<Buffer> found;
   };
   using Files = std::map<std::string, File>;
 
+  static Time due(const Files::value_type& named);
   void begin(Files::value_type& named, Time now);
 
   Files files_;

@@ -82,6 +82,30 @@ class AccessPointsTest : public LoopTest {
                        }};
 };
 
+TEST_F(AccessPointsTest, ARadioThatHasDiedIsMissedAfterItsPortGoesAndAfterARestart) {
+  start("wlan0");
+  start("wlan1");
+  Disk disk(loop_);
+  points_.remember_in(disk, folder_ + "radios");
+  run();
+  servers_.pop_back();
+  std::filesystem::remove(folder_ + "wlan1");
+  points_.look_at({folder_ + "wlan0", folder_ + "br0"}, false);
+  run(10);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached"), Pair("wlan1", HasSubstr("No such file"))));
+
+  disk.finish();
+  AccessPoints restarted(loop_, folder_ + "next", [](Time, Mac, StationEvent) {});
+  restarted.remember_in(disk, folder_ + "radios");
+  restarted.look_at({folder_ + "wlan0", folder_ + "br0"}, false);
+  restarted.poll(clock_);
+  EXPECT_EQ(restarted.sockets().size(), 2U);
+
+  points_.forget_others();
+  run(2);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
+}
+
 TEST_F(AccessPointsTest, EachLinkOfAWiFi7AccessPointIsHeardAsItAppears) {
   start("wlan0");
   ControlSocket& first = start("wlan0_link0");

@@ -173,6 +173,7 @@ TEST_F(ConfigTest, RefusesAResolverThatPhonesCannotReach) {
   for (const std::string resolver : {"100.64.0.1", "10.0.0.53", "2001:db8:0:1::1", "fd00::53"})
     EXPECT_EQ(error_in(start + resolver + "']"), "accepted");
   EXPECT_THAT(error_in(kSmallest + "dns = ['fd00::53']"), HasSubstr("no IPv6"));
+  EXPECT_THAT(error_in(start + "fd5e::53']\nmanagement = 'fd5e::/64'"), HasSubstr("management address"));
 }
 
 TEST_F(ConfigTest, AKeyOfVeryManyPartsIsAnError) {
@@ -195,6 +196,13 @@ TEST_F(ConfigTest, SaysWhichChangeNeedsARestart) {
   const Config old = read(kSmallest);
   EXPECT_EQ(needs_restart(old, read(kSmallest + "lease_s = 60\nhostapd = []")), std::nullopt);
   EXPECT_EQ(needs_restart(old, read(kSmallest + "access = 'br0'")), "access");
+}
+
+TEST_F(ConfigTest, ANewHostNameDoesNotStopAReload) {
+  Config old = read(kSmallest);
+  old.settings.name = "what-the-host-was-called";
+  EXPECT_EQ(needs_restart(old, read(kSmallest)), std::nullopt);
+  EXPECT_EQ(needs_restart(old, read(kSmallest + "name = 'pier'")), "name");
 }
 
 }  // namespace

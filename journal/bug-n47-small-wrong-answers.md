@@ -1,0 +1,17 @@
+# Smaller wrong answers
+
+**Found by** the operator tester (a model).
+
+| What showed | Cause | Fix | Test |
+|---|---|---|---|
+| `find` gave a router's old name | A past neighbour's name came first, and none was ever asked for again | Only a present neighbour's does. A run that no survey has seen causes one | `test_district_memory.py` |
+| A dead router was mapped at its old position | Neighbours were told once | They are told again at a reload that moves it | The same |
+| `topology` lacked a failed link | Losses were kept by router, and only in memory | The loss of one of two links is kept, and neighbours are saved | The same |
+| With over eight surveys at once, routers "did not answer" | The bound | 48, which share the old bound on rows. A 49th still gets no rows | The same |
+| A restarting router counted twice | Runs were counted | Routers are | The same |
+| No reload after the host was renamed | The default name was compared | Only a name from the file is | `config_test.cpp` |
+| `dns` could be a management address | No check | It is refused | The same |
+| The history stayed after `history_days = 0` | Nothing removed it | It is removed at the start | `test_history.py` |
+| `tidemeshctl` exited 0 on a full disk; a note could drive the terminal | No flush; only C0 controls were hidden | It exits 1; C1 and direction controls are hidden too | `test_saved_orders.py` |
+
+**Not fixed.** `topology` still waits for a running `routers` survey before its own.
