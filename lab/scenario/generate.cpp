@@ -173,13 +173,26 @@ class Workloads {
     schedule(10s, {.verb = Verb::kill, .routers = {terminal_[1]}});
     schedule(18s, {.verb = Verb::start, .routers = {terminal_[1]}});
     divide(28s, 42s, 12s, phones_ / 5);
+    for (Duration t = 32s; t < 39s; t += 500ms) clash(t);
     long_flows(1s, scenario_.length);
-    // A tight pool, so that the two sides grant some addresses twice.
-    const int bits = std::bit_width(phones_ + phones_ / 3 + options_.departed + 15);
-    scenario_.pool = Prefix::of(scenario_.pool.ipv4(), 32 - bits);
   }
 
  private:
+  // A new phone comes to one side of the split, and then a phone that still remembers its address to the
+  // other.
+  void clash(Duration t) {
+    const std::vector<LinkIndex> cut = find_cut(scenario_, options_.split_share, options_.heal_links);
+    if (cut.empty()) return;
+    const std::array<RouterIndex, 2> ends = scenario_.links[pick(cut, random_)].ends;
+    crowd_.at(t, [=, this] {
+      crowd_.arrive(ends[0]);
+      crowd_.at(t + 1s, [=, this, first = scenario_.steps.back().phone] {
+        crowd_.arrive(ends[1]);
+        scenario_.steps.back().address_of = first;
+      });
+    });
+  }
+
   // The routers round a spot on the waterfront: one in twenty, nearest first.
   std::vector<RouterIndex> find_terminal() {
     const auto [west, east] = std::ranges::minmax(scenario_.routers, {}, &RouterSpec::x);
@@ -350,8 +363,7 @@ Scenario generate(const GenerateOptions& options) {
   const uint32_t phones = options.phones.value_or(scenario.routers.size() * workload->phones_per_router);
   Workloads(scenario, options, phones, random).play(workload->script);
   // The usual pool is widened rather than filled beyond three quarters.
-  while (options.workload != "demo" && scenario.pool.length > 12 &&
-         scenario.phones.size() > Pool{scenario.pool}.size() / 4 * 3) {
+  while (scenario.pool.length > 12 && scenario.phones.size() > Pool{scenario.pool}.size() / 4 * 3) {
     --scenario.pool.length;
   }
   if (options.ipv6)
