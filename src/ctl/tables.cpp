@@ -161,7 +161,14 @@ std::string format_status(const Json& status) {
   const std::map<Json, std::string> ways_out{{"working", "yes"},
                                              {"doubtful", "DOUBTFUL: no uplink's provider answers"},
                                              {"none", "NONE: phones here cannot reach the internet"}};
-  rows.push_back({"way out", ways_out.at(status.at("way_out"))});
+  const Json by_ipv4 = status.value("way_out_ipv4", status.at("way_out"));
+  const Json by_ipv6 = status.value("way_out_ipv6", Json());
+  if (by_ipv6.is_null() || by_ipv6 == by_ipv4) {
+    rows.push_back({"way out", ways_out.at(by_ipv4)});
+  } else {
+    rows.push_back({"way out, IPv4", ways_out.at(by_ipv4)});
+    rows.push_back({"way out, IPv6", ways_out.at(by_ipv6)});
+  }
   if (!status.at("uplink_state").is_null()) rows.push_back({"upstream", cell(status.at("uplink_state"))});
   if (status.at("held"))
     rows.push_back({"held", status.at("staged").is_null() ? "yes, with nothing staged"

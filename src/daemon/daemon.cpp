@@ -82,8 +82,13 @@ Daemon::Daemon(std::string config_path, Config config)
       router_->on_access_frame(os::now(), frame.arrived, frame.bytes);
     });
   }
-  if (!config_.interfaces.uplink.empty())
-    uplink_.emplace(loop_, [this](Upstream state) { on_uplink(state); });
+  if (!config_.interfaces.uplink.empty()) {
+    for (const bool v4 : {true, false}) kernel_.routes.throw_to_main(os::far_away(v4));
+    uplink_.emplace(
+        loop_, config_.interfaces.uplink, config_.settings.pool,
+        [this](bool v4) { return kernel_.programs.uplink_replies(v4); },
+        [this](Upstreams states) { on_uplink(states); });
+  }
   loop_.watch(signals_, [this] { on_signal(); });
   apply_config();
   drop_capabilities();
@@ -128,7 +133,7 @@ void Daemon::replace_router() {
     if (const auto& link = kernel_.next_hops.link(interface))
       router_->on_interface(os::now(), interface, link->address);
   }
-  if (uplink_) router_->on_uplink(os::now(), uplink_->state());
+  if (uplink_) router_->on_uplink(os::now(), uplink_->states());
   access_points_.list_again();
 }
 
@@ -168,7 +173,7 @@ bool Daemon::run() {
 Time Daemon::poll() {
   const Time now = os::now();
   Time due = std::min({stop_at_, now + kRoutineWait, interfaces_.poll(now)});
-  if (uplink_) due = std::min(due, uplink_->poll(now, kernel_.programs.uplink_replies()));
+  if (uplink_) due = std::min(due, uplink_->poll(now));
   due = std::min(due, access_points_.poll(now));
   due = std::min(due, router_->poll(os::now()));
   kernel_.netlink.flush();
@@ -240,13 +245,12 @@ void Daemon::on_links() {
   update_hostapd();
 }
 
-void Daemon::on_uplink(Upstream state) {
-  constexpr std::array kNews{"has failed", "does not answer, and is used only as a last resort", "works"};
-  os::log("the uplink {} {}", config_.interfaces.uplink, kNews.at(static_cast<size_t>(state)));
+void Daemon::on_uplink(Upstreams states) {
   // A route is never announced while the kernel would send its packets back into the mesh.
-  if (state != Upstream::down) kernel_.routes.set_uplink(true);
-  router_->on_uplink(os::now(), state);
-  if (state == Upstream::down) kernel_.routes.set_uplink(false);
+  const bool usable = states.best() != Upstream::down;
+  if (usable) kernel_.routes.set_uplink(true);
+  router_->on_uplink(os::now(), states);
+  if (!usable) kernel_.routes.set_uplink(false);
 }
 
 void Daemon::on_signal() {
@@ -287,7 +291,7 @@ void Daemon::take_config(Config fresh) {
 }
 
 void Daemon::apply_config() {
-  if (uplink_) uplink_->configure(config_.uplink_check);
+  if (uplink_) uplink_->configure(config_.uplink_check, config_.open_prefixes);
   kernel_.programs.set_networks(os::networks_behind_border(config_.settings, config_.open_prefixes));
   kernel_.programs.tables().isolate_phones = config_.isolate_phones ? 1 : 0;
   const std::span ports(kernel_.programs.tables().open_ports);
@@ -316,7 +320,7 @@ Json Daemon::status() {
   desk_->add_to_status(status);
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
   status["forwarding"] = config_.forwarding == BackEnd::bpf ? "bpf" : "netlink";
-  status["uplink"] = uplink_ ? Json(uplink_->state() == Upstream::working) : Json();
+  status["uplink"] = uplink_ ? Json(uplink_->states().worst() == Upstream::working) : Json();
   const auto add_interface = [&](const std::string& name, const char* role) {
     const os::Link* link = interfaces_.find(name);
     if (!name.empty())

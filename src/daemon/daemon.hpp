@@ -46,7 +46,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void on_signal();
   void on_station(Time arrived, Mac phone, StationEvent event);
   void enforce_ban(Mac phone, bool banned);
-  void on_uplink(Upstream state);
+  void on_uplink(Upstreams states);
   void reload();
   void take_config(Config fresh);
   void apply_config();

@@ -113,7 +113,11 @@ void Desk::add_to_status(Json& status) {
   constexpr std::array kWaysOut{"none", "doubtful", "working"};
   status["name"] = config_.settings.name;
   status["address"] = management ? Json(admin::management_address(*management, id_.hardware())) : Json();
-  status["way_out"] = kWaysOut.at(static_cast<size_t>(state.border.way_out()));
+  const auto word_of = [&](Upstream way) { return kWaysOut.at(static_cast<size_t>(way)); };
+  const Upstreams ways = state.border.ways_out();
+  status["way_out"] = word_of(state.border.way_out());
+  status["way_out_ipv4"] = word_of(ways.v4);
+  status["way_out_ipv6"] = config_.settings.pool.ipv6 ? Json(word_of(ways.v6)) : Json();
   status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
   const HoldWatch::State hold = hold_.look();
   status["held"] = hold.held;
@@ -269,7 +273,8 @@ Reply Desk::history(const Json& request) {
 
 Answer Desk::take_over() {
   if (!admin().border.take_over())
-    throw std::invalid_argument("only a router with uplink_preference, whose uplink works, can take over");
+    throw std::invalid_argument(
+        "only a router with uplink_preference, whose uplink works as well as any other's, can take over");
   return once(std::string(kEnd));
 }
 

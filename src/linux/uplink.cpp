@@ -4,6 +4,8 @@
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 
+#include "linux/io/log.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -12,16 +14,24 @@ constexpr uint16_t kOldestEcho = 4;
 // From linux/icmp.h, which cannot be included beside the C library's headers.
 constexpr int kIcmpFilter = 1;
 
-// Addresses that only a default route should cover. They are looked up, and nothing is sent to them.
-const std::array kFarAway{Prefix::of(Ipv4{0xc0586301}, 32), Prefix::of(Ipv6{{0x20, 0x00}}, 128)};
+const char* name_of(const Prefix& family) { return family.v4 ? "IPv4" : "IPv6"; }
 
 }  // namespace
 
-Uplink::Uplink(EventLoop& loop, std::function<void(Upstream)> on_change)
-    : on_change_(std::move(on_change)),
+Uplink::Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<uint64_t(bool)> replies,
+               std::function<void(Upstreams)> on_change)
+    : name_(std::move(name)),
+      replies_(std::move(replies)),
+      on_change_(std::move(on_change)),
       icmp_(AF_INET, SOCK_RAW, IPPROTO_ICMP),
-      icmp6_(AF_INET6, SOCK_RAW, IPPROTO_ICMPV6),
-      identifier_(now().time_since_epoch().count()) {
+      icmp6_(AF_INET6, SOCK_RAW, IPPROTO_ICMPV6) {
+  uint16_t identifier = now().time_since_epoch().count();
+  families_.push_back({Prefix::of(pool.first_leasable(), 32), identifier});
+  if (pool.ipv6) {
+    Ipv6 phone{pool.subnet_of(pool.first_leasable()).bytes};
+    phone.bytes.back() = 1;
+    families_.push_back({Prefix::of(phone, 128), ++identifier});
+  }
   set_option(icmp_.fd(), SOL_RAW, kIcmpFilter, ~(1U << ICMP_ECHOREPLY));
   icmp6_filter filter;
   ICMP6_FILTER_SETBLOCKALL(&filter);
@@ -35,78 +45,119 @@ Uplink::Uplink(EventLoop& loop, std::function<void(Upstream)> on_change)
   }
 }
 
+void Uplink::configure(UplinkCheck check, std::vector<Prefix> open) {
+  check_ = std::move(check);
+  open_ = std::move(open);
+}
+
 void Uplink::set_link(int index) {
-  if (std::exchange(link_, index) != index) due_ = {};
+  if (std::exchange(link_, index) == index) return;
+  for (Family& family : families_) family.due = {};
 }
 
-std::optional<Uplink::DefaultRoute> Uplink::default_route() {
-  std::optional<DefaultRoute> found;
-  for (const Prefix& address : kFarAway) {
-    if (found || link_ == 0) break;
-    const rtmsg header{
-        .rtm_family = family_of(address), .rtm_dst_len = address.length, .rtm_flags = RTM_F_FIB_MATCH};
-    netlink_.query<rtmsg>(
-        Request(RTM_GETROUTE, 0, header).bytes(RTA_DST, address_of(address)).number(RTA_OIF, link_),
-        [&](const rtmsg& route, const Attributes& attributes) {
-          if (route.rtm_type != RTN_UNICAST || route.rtm_protocol == kProtocol) return;
-          found.emplace();
-          if (attributes.bytes(RTA_GATEWAY).empty()) return;
-          found->gateway = attributes.prefix(RTA_GATEWAY, route.rtm_family, address.length);
-        });
-  }
-  return found;
-}
-
-Time Uplink::poll(Time now, uint64_t replies) {
-  if (now < due_) return due_;
-  due_ = now + check_.interval;
-  const std::optional<DefaultRoute> route = default_route();
-  if (std::exchange(replies_, replies) != replies) verdict_.on_proof();
-  verdict_.on_round(route.has_value());
-  ++round_;
-  if (static_cast<uint16_t>(round_ - answered_) > kOldestEcho) answered_ = round_ - kOldestEcho;
-  if (route && check_.ping && !check_.targets.empty()) {
-    for (const Prefix& target : check_.targets) ping(target);
-  } else if (route && check_.ping && route->gateway) {
-    ping(*route->gateway);
-  } else {
-    verdict_.on_proof();
+Time Uplink::poll(Time now) {
+  for (Family& family : families_) {
+    if (now < family.due) continue;
+    run_round(family);
+    // However seldom it is checked, one lost ping must not outlast a standby's patience.
+    family.due = now + (family.verdict.on_trial() ? std::min(check_.interval, UplinkCheck{}.interval)
+                                                  : check_.interval);
   }
   tell();
-  return due_;
+  return std::ranges::min_element(families_, {}, &Family::due)->due;
+}
+
+void Uplink::run_round(Family& family) {
+  const bool v4 = family.phone.v4;
+  std::vector<Exit> exits = link_ == 0 ? std::vector<Exit>() : exits_for(netlink_, family.phone, link_);
+  const bool open =
+      std::ranges::any_of(open_, [&](const Prefix& each) { return each.contains(far_away(v4)); });
+  family.leaks = !open && std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; }) != 0;
+  if (const uint64_t replies = replies_(v4); std::exchange(family.replies, replies) != replies)
+    family.verdict.on_proof();
+  family.verdict.on_round(!exits.empty());
+  ++family.round;
+  if (static_cast<uint16_t>(family.round - family.answered) > kOldestEcho)
+    family.answered = family.round - kOldestEcho;
+  std::string_view remark;
+  if (!check_.ping) {
+    family.verdict.on_proof();
+  } else if (!exits.empty() && !ping_all(family, exits)) {
+    remark = "names no gateway to ping, so it is judged only by its traffic; set uplink_check";
+    const Tally tally = tally_of(netlink_, exits.front().link);
+    if (family.conversation.on_round(tally.sent, tally.received)) family.verdict.on_proof();
+  }
+  note(family, family.leaks ? "leaves by another interface, where phones' packets are dropped" : remark);
+}
+
+// A family that has no targets of its own goes by the other's.
+bool Uplink::ping_all(const Family& family, const std::vector<Exit>& exits) {
+  const bool has_own = std::ranges::count(check_.targets, family.phone.v4, &Prefix::v4) != 0;
+  for (const Prefix& target : check_.targets) {
+    if (!has_own || target.v4 == family.phone.v4) ping(family, target, has_own ? exits.front().link : link_);
+  }
+  if (!check_.targets.empty()) return true;
+  bool any = false;
+  for (const Exit& exit : exits) {
+    if (exit.gateway) ping(family, *exit.gateway, exit.link);
+    any |= exit.gateway.has_value();
+  }
+  return any;
 }
 
 // A ping names its interface, so that it never goes through the mesh.
-void Uplink::ping(const Prefix& target) {
+void Uplink::ping(const Family& family, const Prefix& target, int link) {
   Writer echo;
-  echo.u8(target.v4 ? ICMP_ECHO : ICMP6_ECHO_REQUEST).u8(0).u16(0).u16(identifier_).u16(round_);
+  echo.u8(target.v4 ? ICMP_ECHO : ICMP6_ECHO_REQUEST).u8(0).u16(0).u16(family.identifier).u16(family.round);
   if (!target.v4) {
     const sockaddr_in6 to{.sin6_family = AF_INET6, .sin6_addr = std::bit_cast<in6_addr>(target.bytes)};
-    send_from(icmp6_.fd(), in6_pktinfo{.ipi6_ifindex = static_cast<unsigned>(link_)}, to, echo.bytes());
+    send_from(icmp6_.fd(), in6_pktinfo{.ipi6_ifindex = static_cast<unsigned>(link)}, to, echo.bytes());
     return;
   }
-  const uint32_t sum = (ICMP_ECHO << 8) + identifier_ + round_;
+  const uint32_t sum = (ICMP_ECHO << 8) + family.identifier + family.round;
   echo.patch(2, 0xffff - sum % 0xffff, 2);
   const sockaddr_in to{.sin_family = AF_INET, .sin_addr = {htonl(target.ipv4().value)}};
-  send_from(icmp_.fd(), in_pktinfo{.ipi_ifindex = link_}, to, echo.bytes());
+  send_from(icmp_.fd(), in_pktinfo{.ipi_ifindex = link}, to, echo.bytes());
 }
 
 void Uplink::on_icmp(bool v4, Bytes packet) {
   Reader reader(packet);
   if (v4) reader.take((reader.u8() & 0x0f) * 4 - 1);
   reader.take(4);
-  const uint16_t identifier = reader.u16();
+  const auto family = std::ranges::find(families_, reader.u16(), &Family::identifier);
   const uint16_t round = reader.u16();
-  const uint16_t age = round_ - round;
-  const uint16_t missed = round_ - answered_;
-  if (!reader.ok() || identifier != identifier_ || age >= missed || link_ == 0) return;
-  answered_ = round;
-  verdict_.on_echo();
+  if (!reader.ok() || family == families_.end() || link_ == 0) return;
+  const uint16_t age = family->round - round;
+  const uint16_t missed = family->round - family->answered;
+  if (age >= missed) return;
+  family->answered = round;
+  family->verdict.on_echo();
   tell();
 }
 
+void Uplink::note(Family& family, std::string_view text) const {
+  if (std::exchange(family.note, text) != text && !text.empty())
+    log("the default route for {} {}", name_of(family.phone), text);
+}
+
 void Uplink::tell() {
-  if (std::exchange(told_, verdict_.state()) != verdict_.state()) on_change_(told_);
+  constexpr std::array kNews{"has failed", "does not answer, and is used only as a last resort", "works"};
+  const auto state_of = [](const Family& family) {
+    return std::min(family.verdict.state(), family.leaks ? Upstream::doubtful : Upstream::working);
+  };
+  const Upstreams states{state_of(families_.front()), state_of(families_.back())};
+  const Upstreams before = std::exchange(told_, states);
+  if (states == before) return;
+  for (const Family& family : families_) {
+    const Upstream state = states.of(family.phone.v4);
+    const Upstream was = before.of(family.phone.v4);
+    const bool untried = was == Upstream::down && state == Upstream::doubtful && !family.leaks;
+    if (state != was) {
+      log("the uplink {} {} for {}", name_, untried ? "has a route" : kNews.at(static_cast<size_t>(state)),
+          name_of(family.phone));
+    }
+  }
+  on_change_(states);
 }
 
 }  // namespace tidemesh::os

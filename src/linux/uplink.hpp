@@ -1,55 +1,68 @@
 #pragma once
 
-#include <optional>
-
+#include "core/settings.hpp"
+#include "core/upstreams.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
-#include "linux/kernel/netlink.hpp"
+#include "linux/uplink_route.hpp"
 #include "linux/uplink_verdict.hpp"
 
 namespace tidemesh::os {
 
 struct UplinkCheck {
   bool ping = true;
-  std::vector<Prefix> targets;  // single addresses; none means the default route's gateway
+  std::vector<Prefix> targets;  // single addresses; none means the default route's gateways
   Duration interval = 150ms;
 };
 
-// Finds out whether the upstream works: it has a default route, and answers pings or phones.
+// Finds out, for each family that phones have, whether the upstream works: their packets would leave by it,
+// and it answers pings or phones.
 class Uplink {
  public:
-  Uplink(EventLoop& loop, std::function<void(Upstream)> on_change);
+  // `replies` counts the packets of a family that have come from the internet for phones.
+  Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<uint64_t(bool v4)> replies,
+         std::function<void(Upstreams)> on_change);
 
-  void configure(UplinkCheck check) { check_ = std::move(check); }
+  // Phones may reach the `open` prefixes by any interface.
+  void configure(UplinkCheck check, std::vector<Prefix> open);
   // 0 while it is down or gone.
   void set_link(int index);
-  // `replies` counts the packets that have come from the internet for phones.
-  Time poll(Time now, uint64_t replies);
-  Upstream state() const { return told_; }
+  Time poll(Time now);
+  Upstreams states() const { return told_; }
 
  private:
-  struct DefaultRoute {
-    std::optional<Prefix> gateway;  // none on a point-to-point link
+  struct Family {
+    Prefix phone;  // any phone's address
+    uint16_t identifier = 0;
+    UplinkVerdict verdict;
+    Conversation conversation;
+    bool leaks = false;  // some of its packets would be dropped, since they would leave by another interface
+    std::string_view note;  // as last logged
+    uint16_t round = 0;
+    uint16_t answered = 0;  // the last round that was
+    uint64_t replies = 0;
+    Time due;
   };
 
-  std::optional<DefaultRoute> default_route();
-  void ping(const Prefix& target);
+  void run_round(Family& family);
+  // False if there is nothing to ping.
+  bool ping_all(const Family& family, const std::vector<Exit>& exits);
+  void ping(const Family& family, const Prefix& target, int link);
   void on_icmp(bool v4, Bytes packet);
+  void note(Family& family, std::string_view text) const;
   void tell();
 
   Netlink netlink_;  // its own, so that a lookup waits for no change
-  const std::function<void(Upstream)> on_change_;
+  const std::string name_;
+  const std::function<uint64_t(bool)> replies_;
+  const std::function<void(Upstreams)> on_change_;
   DatagramSocket icmp_;
   DatagramSocket icmp6_;
   UplinkCheck check_;
+  std::vector<Prefix> open_;
   int link_ = 0;
-  UplinkVerdict verdict_;
-  Upstream told_ = Upstream::down;
-  const uint16_t identifier_;
-  uint16_t round_ = 0;
-  uint16_t answered_ = 0;  // the last round that was
-  uint64_t replies_ = 0;
-  Time due_;
+  std::vector<Family> families_;  // IPv4 first
+  Upstreams told_;
 };
 
 }  // namespace tidemesh::os

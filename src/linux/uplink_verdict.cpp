@@ -1,36 +1,42 @@
 #include "linux/uplink_verdict.hpp"
 
+#include <utility>
+
 namespace tidemesh::os {
 namespace {
 
 constexpr uint32_t kMisses = 4;
 constexpr uint32_t kMostMisses = 32;
 // After a failure, so that a flapping upstream does not draw the traffic back each time.
-constexpr uint32_t kSuccessesToReturn = 8;
+constexpr uint32_t kProbation = 8;
 
 }  // namespace
 
 // The median, because one long gap is an outage and not a habit.
 uint32_t UplinkVerdict::patience() const {
-  auto sorted = gaps_;
+  if (gaps_.empty()) return kMisses;
+  std::vector<uint32_t> sorted(gaps_.begin(), gaps_.end());
   std::ranges::sort(sorted);
-  return std::clamp(2 * sorted[sorted.size() / 2] + 1, kMisses, kMostMisses);
+  return std::clamp(2 * sorted[(sorted.size() - 1) / 2] + 1, kMisses, kMostMisses);
 }
 
 void UplinkVerdict::on_round(bool routed) {
+  const auto count = [](uint32_t rounds) { return std::min(rounds + 1, kMostMisses); };
   const bool missing = silent_ >= patience();
-  silent_ = routed ? std::min(silent_ + 1, kMostMisses) : 0;
-  since_echo_ = std::min(since_echo_ + 1, kMostMisses);
-  if (routed && !missing) return;
-  if (state_ == Upstream::working) successes_needed_ = kSuccessesToReturn;
-  successes_ = 0;
+  routed_ = routed ? count(routed_) : 0;
+  silent_ = routed ? count(silent_) : 0;
+  since_echo_ = routed && since_echo_ ? std::optional(count(*since_echo_)) : std::nullopt;
+  alive_ = routed && !missing && alive_ != 0 ? count(alive_) : 0;
+  if (routed && !missing && state_ != Upstream::down) return;
+  if (state_ == Upstream::working) probation_ = kProbation;
+  // With a route it is in use at once, as a last resort, since phones' replies can prove no uplink that is
+  // not.
   state_ = routed ? Upstream::doubtful : Upstream::down;
 }
 
 void UplinkVerdict::on_echo() {
-  if (since_echo_ == 0) return;
-  std::shift_left(gaps_.begin(), gaps_.end(), 1);
-  gaps_.back() = since_echo_;
+  if (since_echo_ == 0U) return;
+  if (since_echo_) gaps_.push_back(*since_echo_);
   since_echo_ = 0;
   on_proof();
 }
@@ -38,7 +44,19 @@ void UplinkVerdict::on_echo() {
 void UplinkVerdict::on_proof() {
   if (silent_ == 0) return;
   silent_ = 0;
-  if (state_ != Upstream::working && ++successes_ >= successes_needed_) state_ = Upstream::working;
+  alive_ = std::max(alive_, 1U);
+  if (alive_ >= probation_) state_ = Upstream::working;
+}
+
+bool UplinkVerdict::on_trial() const { return state_ != Upstream::working && routed_ < kMostMisses; }
+
+bool Conversation::on_round(uint64_t sent, uint64_t received) {
+  const bool spoke = std::exchange(sent_, sent) != sent;
+  idle_ = spoke ? 0 : std::min(idle_ + 1, kMostMisses);
+  if (spoke) unanswered_ = std::min(unanswered_ + 1, kMisses);
+  // A stray packet now and then needs no answer.
+  if (std::exchange(received_, received) != received || idle_ == kMostMisses) unanswered_ = 0;
+  return unanswered_ < kMisses;
 }
 
 }  // namespace tidemesh::os

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <boost/circular_buffer.hpp>
 
 #include "core/host.hpp"
 
@@ -15,17 +15,33 @@ class UplinkVerdict {
   // Phones have had replies from the internet, or the route is all that is asked for.
   void on_proof();
   Upstream state() const { return state_; }
+  // It has no route, or one that has only just come and has yet to prove itself.
+  bool on_trial() const;
 
  private:
   uint32_t patience() const;
 
   Upstream state_ = Upstream::down;
-  uint32_t silent_ = 0;      // rounds since any sign of life
-  uint32_t since_echo_ = 0;  // and since an answer to a ping
+  uint32_t routed_ = 0;                 // rounds since it had no route
+  uint32_t silent_ = 0;                 // since any sign of life
+  std::optional<uint32_t> since_echo_;  // since an answer to a ping
   // The rounds between the last few answers, which show a gateway that rations them.
-  std::array<uint32_t, 5> gaps_{};
-  uint32_t successes_ = 0;
-  uint32_t successes_needed_ = 1;
+  boost::circular_buffer<uint32_t> gaps_{5};
+  uint32_t alive_ = 0;  // rounds since the first sign of life that followed a silence
+  uint32_t probation_ = 1;
+};
+
+// Judges a link with nothing to ping, by whether anything comes in while packets keep going out.
+class Conversation {
+ public:
+  // Ends a round, given the link's counts of packets. False while it is talked to and says nothing.
+  bool on_round(uint64_t sent, uint64_t received);
+
+ private:
+  uint64_t sent_ = 0;
+  uint64_t received_ = 0;
+  uint32_t unanswered_ = 0;  // rounds in which something went out, since anything came in
+  uint32_t idle_ = 0;        // rounds since anything went out
 };
 
 }  // namespace tidemesh::os

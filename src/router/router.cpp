@@ -46,7 +46,7 @@ void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
 
 void Router::on_saved(Time now, std::string_view error) { parts_->at(now).store.on_saved(error); }
 
-void Router::on_uplink(Time now, Upstream state) { parts_->at(now).on_uplink(state); }
+void Router::on_uplink(Time now, Upstreams states) { parts_->at(now).on_uplink(states); }
 
 void Router::reconfigure(Time now, const Settings& settings) {
   Parts& parts = parts_->at(now);

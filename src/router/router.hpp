@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/upstreams.hpp"
 #include "core/views.hpp"
 
 namespace tidemesh {
@@ -40,7 +41,7 @@ class Router {
   void on_station(Time now, Time arrived, Mac phone, StationEvent event);
   // Answers Host::save. An empty `error` means that the bytes are synced.
   void on_saved(Time now, std::string_view error);
-  void on_uplink(Time now, Upstream state);
+  void on_uplink(Time now, Upstreams states);
   // Takes new keys, lease length, resolvers, portal and link rate. The pool and route mode cannot change.
   void reconfigure(Time now, const Settings& settings);
   // Starts a clean stop: neighbours route round this router, and it grants nothing more.

@@ -49,5 +49,30 @@ TEST(UplinkVerdict, LearnsThatAGatewayRationsItsAnswers) {
   EXPECT_LT(run(verdict, 100, 0), 15);
 }
 
+TEST(UplinkVerdict, ARouteThatReturnsIsUsedAtOnceAndSoonTrustedThoughAnswersAreRationed) {
+  UplinkVerdict verdict;
+  run(verdict, 98, 7);
+  verdict.on_round(false);
+  verdict.on_round(true);
+  EXPECT_EQ(verdict.state(), Upstream::doubtful);
+  run(verdict, 21, 7);
+  EXPECT_EQ(run(verdict, 70, 7), 70);
+}
+
+// A standby takes over after 33 rounds of doubt.
+TEST(UplinkVerdict, AtAStartARationIsLearntBeforeAStandbyWouldTakeOver) {
+  UplinkVerdict verdict;
+  EXPECT_GT(run(verdict, 70, 7), 50);
+}
+
+TEST(Conversation, OnlyPacketsThatKeepGoingUnansweredAreAFailure) {
+  Conversation link;
+  uint64_t sent = 0;
+  for (int round = 0; round < 1000; ++round) EXPECT_TRUE(link.on_round(round % 50 == 0 ? ++sent : sent, 0));
+  for (int round = 0; round < 30; ++round) link.on_round(round % 7 == 0 ? ++sent : sent, 0);
+  EXPECT_FALSE(link.on_round(sent, 0));
+  EXPECT_TRUE(link.on_round(++sent, 1));
+}
+
 }  // namespace
 }  // namespace tidemesh::os

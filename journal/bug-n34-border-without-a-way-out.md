@@ -1,0 +1,19 @@
+# N34: a border with no way out says `working`
+
+**Found by** the clients, routing, outside and operator testers (models), each by itself, on real daemons.
+
+**How it showed.** The active border lost its IPv4 default route and kept its IPv6 one, or gained a better default route on another interface, or its provider fell silent behind a
+route with no single gateway. No phone had internet, every gauge was healthy, and the standby never took over.
+
+**Cause.** One verdict stood for both families, and a route of either would do. The lookup named the uplink, so it was not the one that phones' packets get. Only `RTA_GATEWAY` was
+read, and a route without it counted as proof.
+
+**Fix.** Each family has its own lookup, pings, count of replies, verdict and announcement, and borders rank by IPv4 and then IPv6. The lookup is that of a forwarded packet with a phone's
+source, so the operator's own rules count. The phones' table throws the one address that is looked up, so a standby gets the same answer as it would when active. Gateways are read from
+several next hops, from `RTA_VIA`, and from nexthop objects and their groups. With nothing to ping, the log says so, and the link is doubted if packets keep going out and none comes in.
+
+**Cost.** Twice the lookups and pings in a district with `ipv6`. There, a border with no IPv6 route now makes `way_out` `none`, and loses to a standby that has one.
+
+**Tests.** `tests/system/test_way_out.py`, `BorderFamilies` and `Conversation`.
+
+**Still open.** One answering gateway vouches for all of a route's next hops. With nothing to ping, any packet that comes in counts as an answer, and an idle link is trusted.

@@ -1,0 +1,140 @@
+"""A border is judged, in each family, by the route that a phone's packet would take.
+
+    server - main - lamp - spare - (server again)
+"""
+
+from dataclasses import dataclass
+
+import pytest
+
+from rig import Link, Network, Node, Phone, Router, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+
+FAR = "203.0.113.7"  # beyond the provider's gateway
+SECOND_GATEWAY = "198.51.100.20"
+
+
+@dataclass
+class District:
+    server: Node
+    main: Router
+    spare: Router
+    lamp: Router
+
+    def roles(self) -> list[str]:
+        return [border.ctl("status")["uplink_state"] for border in [self.main, self.spare]]
+
+    def start(self, net: Network) -> Phone:
+        net.start(self.main, self.spare, self.lamp)
+        wait_for("the main border to be chosen", lambda: self.roles() == ["working", "standby"])
+        phone = net.phone("phone", self.lamp)
+        phone.lease(renew=True)
+        phone.wait_to_ping(FAR)
+        return phone
+
+
+def two_borders(net: Network, **settings: object) -> District:
+    server = add_internet(net)
+    server.run(f"ip address add {FAR}/32 dev lo")
+    server.run(f"ip address add {SECOND_GATEWAY}/24 dev eth0")
+    district = District(server, add_border(net, server, "main", 1, uplink_preference=200, **settings),
+                        add_border(net, server, "spare", 3, uplink_preference=100, **settings),
+                        net.router("lamp", True, **settings))
+    net.link(district.main, district.lamp)
+    net.link(district.spare, district.lamp)
+    return district
+
+
+def add_office(net: Network, border: Router) -> None:
+    """A network of the border's own, whose router is 10.7.0.1 and fd07::1."""
+    office = net.node("office")
+    net.wire(border, "lan0", office, "eth0")
+    for node, interface, number in [(office, "eth0", 1), (border, "lan0", 2)]:
+        node.run(f"ip address add 10.7.0.{number}/24 dev {interface}")
+        node.run(f"ip address add fd07::{number}/64 dev {interface} nodad")
+
+
+def ways_out(router: Router) -> tuple[str, str, str]:
+    status = router.ctl("status")
+    return status["way_out"], status["way_out_ipv4"], status["way_out_ipv6"]
+
+
+@pytest.mark.parametrize("fault", [
+    ["ip -4 route delete default"],
+    ["ip -4 route delete default", f"ip route add default via {SERVER} metric 300",
+     "ip route add default via 10.7.0.1 metric 20"],
+    ["ip route add default via 10.7.0.1 table 7", "ip rule add from 100.64.0.0/14 lookup 7 priority 20000"],
+], ids=["lost", "outbid", "diverted"])
+def test_the_standby_takes_over_when_phones_have_no_ipv4_route(net: Network, fault: list[str]) -> None:
+    district = two_borders(net)
+    add_office(net, district.main)
+    phone = district.start(net)
+    for command in fault:
+        district.main.run(command)
+    wait_for("the takeover", lambda: district.roles() == ["down", "working"])
+    phone.wait_to_ping(FAR)
+    holds_for("the main border stays down", lambda: district.roles() == ["down", "working"], 2)
+
+
+@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+def test_each_family_has_its_own_way_out(net: Network, forwarding: str) -> None:
+    server = add_internet(net)
+    border = add_border(net, server, ipv6=POOL6, forwarding=forwarding)
+    lamp = net.router("lamp", ipv6=POOL6, forwarding=forwarding)
+    net.link(border, lamp)
+    add_office(net, border)
+    net.start(border, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.address6()
+
+    def wait_for_ways(*wanted: str) -> None:
+        wait_for(f"the ways out to be {wanted}", lambda: ways_out(lamp) == wanted)
+
+    wait_for_ways("working", "working", "working")
+    border.run("ip -6 route add default via fd07::1 metric 20")
+    wait_for_ways("none", "working", "none")
+    assert phone.pings(SERVER) and not border.ctl("status")["uplink"]
+    border.reload(open_prefixes=["2000::/3"])  # as for a tunnel beside the uplink
+    wait_for_ways("working", "working", "working")
+    border.run("ip -6 route delete default via fd07::1 metric 20")
+    border.run("ip -4 route delete default")
+    wait_for_ways("none", "none", "working")
+    phone.wait_to_ping(SERVER6)
+
+    # Replies in one family say nothing of the other.
+    server.nft("add table ip provider\n"
+               "add chain ip provider in { type filter hook input priority 0; policy drop; }")
+    border.run(f"ip route add default via {SERVER}")
+    phone.spawn("ping", "ping", "-i0.05", SERVER6)
+    wait_for_ways("doubtful", "doubtful", "working")
+    holds_for("IPv4 stays in doubt", lambda: ways_out(lamp)[1] == "doubtful", 3)
+
+
+@pytest.mark.parametrize("route", [
+    [f"ip route replace default nexthop via {SERVER} nexthop via {SECOND_GATEWAY}"],
+    [f"ip -4 route replace default via inet6 {SERVER6} dev wan0"],
+    [f"ip nexthop add id 90001 via {SERVER} dev wan0", f"ip nexthop add id 90002 via {SECOND_GATEWAY} dev wan0",
+     "ip nexthop add id 90003 group 90001/90002", "ip route replace default nhid 90003"],
+    ["ip route replace default dev wan0"],
+], ids=["several-hops", "other-family", "object", "no-gateway"])
+def test_a_silent_provider_is_noticed_whatever_the_form_of_the_route(net: Network, route: list[str]) -> None:
+    district = two_borders(net, forwarding="netlink")  # which hides the next hops of an object from its routes
+    for command in route:
+        district.main.run(command)
+    phone = district.start(net)
+    holds_for("an idle uplink is trusted", lambda: district.roles() == ["working", "standby"], 2)
+    phone.spawn("traffic", "ping", "-i0.1", FAR)
+    Link(district.main, "wan0", district.server, "main").cut()
+    wait_for("the takeover", lambda: district.roles() == ["doubtful", "working"])
+    phone.wait_to_ping(FAR)
+
+
+def test_a_rule_that_sends_phones_to_the_uplink_is_followed(net: Network) -> None:
+    district = two_borders(net)
+    add_office(net, district.main)
+    for command in ["ip route replace default via 10.7.0.1", f"ip route add default via {SERVER} table 7",
+                    "ip rule add from 100.64.0.0/14 lookup 7 priority 20000",
+                    "ip rule add to 100.64.0.0/14 lookup main priority 19999"]:
+        district.main.run(command)
+    district.start(net)
