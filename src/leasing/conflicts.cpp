@@ -33,12 +33,18 @@ void Conflicts::on_use(Mac phone, Ipv4 address) {
 
 void Conflicts::report(Ipv4 address, Mac winner, Mac loser) {
   const auto known = reports_.find({address, loser});
-  if (known != reports_.end() && known->second.winner == winner) return;
-  if (reports_.size() == kMaxConflicts) {
+  const auto claim = table_.standing(loser, address).own;
+  const auto lost = claim ? std::optional(claim->name()) : std::nullopt;
+  if (known != reports_.end() && known->second.winner == winner) {
+    // The same two phones may clash again, over a new claim.
+    if (!known->second.lost) known->second.lost = lost;
+    if (!lost || lost == known->second.lost) return;
+  }
+  if (known == reports_.end() && reports_.size() == kMaxConflicts) {
     reports_.erase(
         std::ranges::min_element(reports_, {}, [](const auto& entry) { return entry.second.since; }));
   }
-  reports_[{address, loser}] = {winner, context_.now};
+  reports_[{address, loser}] = {winner, context_.now, lost};
   context_.count("conflicts");
   context_.host.report({.kind = EventKind::conflict, .address = address, .phone = winner, .other = loser});
 }

@@ -20,6 +20,7 @@ class Conflicts {
   struct Report {
     Mac winner;
     Time since;
+    std::optional<table::Claim::Name> lost;  // the loser's claim, once that is known
   };
 
   void report(Ipv4 address, Mac winner, Mac loser);

@@ -95,8 +95,8 @@ void Leasing::on_next_hop_changed(Anchor anchor) {
 // lost power.
 void Leasing::on_claim_merged(const Claim& record) {
   const bool owned = readiness_.ready() && ring_.owner(record.address) == context_.id;
-  if (owned || (record.ended() && helpers_.store.keeps(record))) helpers_.store.note(record);
-  if (!record.ended()) helpers_.server.on_claimed(record.address);
+  if (owned) helpers_.store.note(record);
+  record.ended() ? helpers_.store.note_ending(record) : helpers_.server.on_claimed(record.address);
   if (const table::Location place = table_.location(record.address); place.known() && place.anchor == kSelf)
     on_hosted(record.address);
   ownership_.on_claim_merged(*this, record);

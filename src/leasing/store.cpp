@@ -137,7 +137,10 @@ void Store::keep(const Claim& record) {
   Claim& kept = kept_.try_emplace(record.name(), record).first->second;
   if (kept.state == Claim::State::lent) kept = record;
   if (record.state == Claim::State::lent) return;
-  const Claim other = compare_records(record, kept) > 0 ? std::exchange(kept, record) : record;
+  // As in the table, a renewal from a side that knew the claim only as tentative leaves it firm.
+  const bool ranks_differ = !record.ended() && !kept.ended() && record.firm() != kept.firm();
+  const bool replaces = ranks_differ ? record.firm() : compare_records(record, kept) > 0;
+  const Claim other = replaces ? std::exchange(kept, record) : record;
   kept.outlast(other);
 }
 
@@ -174,6 +177,26 @@ bool Store::add_note(const Claim& record) {
 // against that one.
 void Store::note(const Claim& record) {
   if (add_note(record) && record.ended()) write_within(kSoon);
+}
+
+// One that the phone left behind by a DISCOVER has no ending of its own in the table, and a restart makes it
+// seem too long for this one to supersede.
+void Store::note_ending(const Claim& ending) {
+  std::vector<Claim> ended;
+  for (auto next = kept_.lower_bound({ending.address, ending.phone, ending.generation, 0});
+       next != kept_.end() &&
+       next->first < Claim::Name{ending.address, ending.phone, ending.generation + 1, 0};
+       ++next) {
+    Claim record = next->second;
+    if (record.same_claim(ending)) {
+      ended.push_back(ending);
+    } else if (supersedes(ending, record)) {
+      record.state = ending.state;
+      record.ended_at = ending.ended_at;
+      ended.push_back(record);
+    }
+  }
+  for (const Claim& record : ended) note(record);
 }
 
 void Store::note_soon(const Claim& record) {

@@ -41,6 +41,8 @@ class Store {
   void note(const Claim& record);
   // The same, but within 5 s.
   void note_soon(const Claim& record);
+  // Only if it ends something that is kept.
+  void note_ending(const Claim& ending);
   void forget_loan(Claim loan);
   void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size);
 

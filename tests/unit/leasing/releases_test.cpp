@@ -22,5 +22,21 @@ TEST_F(Releases, APhoneThatReleasesAtEveryVisitIsAlwaysServed) {
   }
 }
 
+TEST_F(Releases, ALeaseStaysReleasedWhenItsFirstGranterStartsAgainAlone) {
+  Phone& guest = join(1, address(500), 0);
+  run(31s);
+  guest.at = 7;
+  send(guest, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
+  ASSERT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
+  send(guest, Dhcp{.type = DhcpType::release, .ciaddr = guest.address}.frame());
+  run(10s);
+  cut(0);
+  start(0);
+  run(5s);
+  mend(0);
+  run(10s);
+  for (const LeaseView& view : posts[5].router->leases(guest.mac)) EXPECT_FALSE(view.holder);
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test

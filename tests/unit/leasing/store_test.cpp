@@ -248,6 +248,33 @@ TEST(Store, AReleaseRidesWithTheNextWrite) {
   EXPECT_TRUE(Life(disk).store.recall().front().ended());
 }
 
+TEST(Store, AReleaseAlsoEndsWhatThePhoneLeftBehindByADiscover) {
+  Buffer disk;
+  Life life(disk);
+  ASSERT_TRUE(life.sync({life.lease(0)}));
+  life.context.now += 31s;
+  Claim ending = life.lease(0);
+  ending.nonce = 77;
+  ending.renewed = ending.ended_at = 200;
+  ending.state = Claim::State::released;
+  life.store.note_ending(ending);
+  life.run(6s);
+  EXPECT_EQ(Life(disk).store.recall().at(0).state, Claim::State::released);
+}
+
+TEST(Store, ATentativeRenewalLeavesAFirmLeaseFirm) {
+  for (const bool firm_first : {true, false}) {
+    Buffer disk;
+    Life life(disk);
+    Claim tentative = life.lease(0, 2min);
+    tentative.renewed += 100;
+    tentative.state = Claim::State::tentative;
+    ASSERT_TRUE(life.sync(firm_first ? std::vector{life.lease(0), tentative}
+                                     : std::vector{tentative, life.lease(0)}));
+    EXPECT_TRUE(Life(disk).store.recall().at(0).firm());
+  }
+}
+
 TEST(Store, ALoanIsKeptUntilItEnds) {
   Buffer disk;
   Life life(disk);
