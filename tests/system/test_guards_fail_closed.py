@@ -208,3 +208,58 @@ def test_fragments_and_routers_errors_serve_allowed_flows_and_no_others(net: Net
         for each in ["-4", "-6"]:
             for host in [node, phone]:
                 host.run(f"ip {each} route flush cache")
+
+
+def test_a_resolver_on_the_borders_lan_can_answer_and_do_nothing_else(net: Network) -> None:
+    resolvers = {"192.168.1.": 24, "192.0.2.": 24, "fd00:2::": 64, "2001:db8:eeee::": 64}
+    server, border, lamp = district(net, dns=[f"{start}53" for start in resolvers])
+    lan = net.node("lan")
+    net.wire(border, "lan0", lan, "eth0")
+    for start, length in resolvers.items():
+        border.run(f"ip address add {start}1/{length} dev lan0")
+        lan.run(f"ip address add {start}53/{length} dev eth0")
+        lan.attempt(f"ip route add default via {start}1")
+    lan.run("ip address add 192.168.1.54/24 dev eth0")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    for start in resolvers:
+        phone.wait_to_ping(f"{start}53")
+        assert_only_open_port(phone, lan, f"{start}53", port=53)
+    views = [Capture(phone), Capture(server, "eth0")]
+    for source, port, destination, payload in [
+            ("192.168.1.53", 54, phone.address, b"refuse"), ("192.168.1.54", 53, phone.address, b"refuse"),
+            ("192.168.1.53", 53, SERVER, b"refuse"), ("192.168.1.53", 53, phone.address, b"answer")]:
+        with lan.socket(kind=socket.SOCK_DGRAM) as out:
+            out.bind((source, port))
+            out.sendto(payload, (destination, 9))
+    views[0].wait_for(b"answer")
+    assert not [view for view in views if view.received(b"refuse")] and lan.pings("192.168.1.1")
+    border.reload(dns=[])
+    wait_for("the interface to be given back", lambda: not first_filter(border, "lan0"))
+    assert border.run("sysctl -n net.ipv4.conf.lan0.forwarding") == "0\n"
+
+
+@pytest.mark.parametrize("access", [True, False])
+def test_errors_about_phones_packets_take_no_default_route_of_the_routers_own(net: Network, access: bool) -> None:
+    server = add_internet(net)
+    border, relay, lamp = add_border(net, server), net.router("relay", access), net.router("lamp")
+    net.link(border, relay)
+    net.link(relay, lamp)
+    provider = net.node("provider")
+    net.wire(relay, "wan0", provider, "eth0")
+    provider.run("ip address add 192.168.1.1/24 dev eth0")
+    for command in ["link set to-lamp mtu 1400", "address add 192.168.1.2/24 dev wan0",
+                    "route add default via 192.168.1.1", "address add 172.20.0.1/24 dev to-border"]:
+        relay.run(f"ip {command}")
+    net.start(border, relay, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.wait_to_ping(SERVER)
+    with server.socket() as listener, phone.socket() as near:
+        listener.bind((SERVER, 80))
+        listener.listen()
+        near.settimeout(15)
+        near.connect((SERVER, 80))
+        with listener.accept()[0] as far:
+            far.send(bytes(4000))
+            assert near.recv(4000)

@@ -17,7 +17,7 @@ def kernel_state(router: Router) -> list[str]:
     commands = [f"ip {family} {what}" for family in ["-4", "-6"]
                 for what in ["rule", "route show table all proto 116"]]
     commands += ["ip nexthop", "ip -6 neighbour show nud permanent to fe80::/10",
-                 "ip -brief address show tidemesh0", "ip -4 -brief address show br-guest",
+                 "ip -brief address show tidemesh0", "ip -4 -brief address",
                  r"sysctl -a -r net.ipv..conf.(to-|br-|all).*\\.(rp_filter|forwarding|accept_local)$"]
     return sorted(line for command in commands for line in router.run(command).splitlines())
 
@@ -48,9 +48,9 @@ def street(net: Network, **settings: object) -> Street:
     return made
 
 
-def address_for_a_moment(interface: str) -> list[str]:
+def lose_addresses(interface: str) -> list[str]:
     """With an interface's last IPv4 address go its IPv4 routes, and nothing says so."""
-    return [f"ip address {verb} 192.0.2.1/32 dev {interface}" for verb in ["add", "delete"]]
+    return [f"ip address add 192.0.2.1/32 dev {interface}", f"ip -4 address flush dev {interface}"]
 
 
 @pytest.mark.parametrize("routes, forwarding", MODES)
@@ -58,7 +58,7 @@ def test_whatever_differs_is_put_right(net: Network, routes: str, forwarding: st
     made = street(net, routes=routes, forwarding=forwarding)
     lamp, whole = made.lamp, kernel_state(made.lamp)
     changes = [
-        *map(address_for_a_moment, ["to-border", "to-r1", "tidemesh0"]),
+        *map(lose_addresses, ["to-border", "to-r1", "tidemesh0"]),
         ["ip link set lo down", "ip link set lo up"],
         ["sysctl net.ipv4.conf.to-border.rp_filter=2"],
         ["sysctl net.ipv4.conf.all.rp_filter=1"],
@@ -80,7 +80,7 @@ def test_whatever_differs_is_put_right(net: Network, routes: str, forwarding: st
         with lamp.paused():
             for command in commands:
                 lamp.run(command)
-            assert kernel_state(lamp) != whole or "192.0.2.1" in commands[0], commands
+            assert kernel_state(lamp) != whole, commands
         wait_for(f"the undoing of {commands}", lambda: kernel_state(lamp) == whole, timeout=15)
     made.wait_until_connected()
 
@@ -120,7 +120,7 @@ def test_what_an_earlier_run_set_up_goes_unless_this_one_wants_it(net: Network) 
     middle.start(management="fd5e:7a1d:f000::/64", access=None)
     wait_for("the old address to go", lambda: "fd5e:7a1d:e000:" not in middle.run("ip address"), timeout=15)
     assert "fd5e:7a1d:f000:" in middle.run("ip address")
-    wait_for("the gateway's address to go", lambda: GATEWAY not in middle.run("ip address"))
+    wait_for("the gateway's address to go", lambda: GATEWAY not in middle.run("ip address show br-guest"))
     for interface, used in [("to-r0", True), ("to-r2", False), ("br-guest", False), ("wlan0", False)]:
         wait_for(f"the filter and settings of {interface}", lambda: (
             "bpf" in middle.run(f"tc filter show dev {interface} ingress"),
@@ -136,7 +136,7 @@ def test_a_tunnel_that_keeps_flapping_leaves_one_address_to_undo(net: Network) -
             wait_for("a link-local address", lambda: "fe80" in router.run("ip address show tun0"))
             router.run("ip link set tun0 down")
         wait_for("the old addresses to be forgotten", lambda: len(
-            re.findall("^address tun0", router.run("cat /run/tidemesh/control.undo"), re.M)) <= 1, timeout=10)
+            re.findall("^address tun0 fe80", router.run("cat /run/tidemesh/control.undo"), re.M)) <= 1, timeout=10)
 
 
 def test_a_tunnels_own_packets_keep_to_the_routers_own_default_route(net: Network) -> None:

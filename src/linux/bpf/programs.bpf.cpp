@@ -112,6 +112,14 @@ INLINE Reach reach_of(const Address& address) {
   return reach != nullptr ? *reach : Reach::internet;
 }
 
+INLINE bool is_open(Reach reach) { return reach == Reach::open || reach == Reach::public_portal; }
+
+INLINE bool is_resolver(Reach reach) { return reach == Reach::resolver || reach == Reach::public_resolver; }
+
+INLINE bool is_internet(Reach reach) { return reach == Reach::internet || reach >= Reach::public_resolver; }
+
+INLINE bool is_dns(__u16 port) { return port == 53 || port == 853; }
+
 // What an allowed flow needs beside its own packets. Routers' errors, such as "packet too big", come from the
 // gateway's address, which no phone may send from.
 INLINE bool serves_a_flow(__sk_buff* frame, const Packet& packet) {
@@ -120,8 +128,7 @@ INLINE bool serves_a_flow(__sk_buff* frame, const Packet& packet) {
 }
 
 INLINE bool suits_resolver(__sk_buff* frame, const Packet& packet) {
-  const __u16 port = packet.port(frame);
-  return port == 53 || port == 853 || packet.is_ping(frame) || serves_a_flow(frame, packet);
+  return is_dns(packet.port(frame)) || packet.is_ping(frame) || serves_a_flow(frame, packet);
 }
 
 // A mesh interface may have a subnet of its own, so the interface alone does not tell.
@@ -138,8 +145,8 @@ INLINE int guard_way_out(__sk_buff* frame, const Packet& packet, const Way& way,
   if (leads_into_mesh(way, to_phone)) return kPass;
   if (tables.uplink != 0 && !to_phone) {
     const Reach reach = reach_of(packet.destination);
-    if (reach == Reach::open || (reach == Reach::resolver && suits_resolver(frame, packet))) return kPass;
-    if (reach != Reach::internet) return drop(private_network);
+    if (is_open(reach) || (is_resolver(reach) && suits_resolver(frame, packet))) return kPass;
+    if (!is_internet(reach)) return drop(private_network);
     if (way.interface == tables.uplink) return kPass;
   }
   return way.kind == Way::refused ? kPass : drop(wrong_way_out);
@@ -279,6 +286,21 @@ extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
   return arp || tagged || packet.read(frame, ETH_HLEN) ? drop(not_for_phones) : kPass;
 }
 
+// For a border's interface that forwards IPv4 only so that the hosts which phones may reach there can answer.
+extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
+  Packet packet;
+  if (!packet.read(frame, ETH_HLEN) || packet.v6) return kPass;
+  // A VLAN's frames are another interface's. Those of VLAN 0 only carry a priority.
+  if (frame->vlan_present != 0 && (frame->vlan_tci & 0xfff) != 0) return kPass;
+  if (index_of(packet, packet.destination) != kOutside) {
+    const Reach reach = reach_of(packet.source);
+    const bool answers_question = is_dns(packet.ports(frame) >> 16) || packet.is_later_fragment() ||
+                                  (packet.protocol == IPPROTO_ICMP && !packet.is_ping(frame));
+    if (is_open(reach) || (is_resolver(reach) && answers_question)) return kPass;
+  }
+  return way_out(frame, packet).kind == Way::maybe_local ? kPass : drop(wrong_way_out);
+}
+
 INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
   Sender& sender = tables.senders[sender_slot(frame->ifindex, packet.source)];
   const __u64 mac = mac_at(frame, ETH_ALEN);
@@ -338,7 +360,7 @@ INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 o
 // gone, so errors and private senders prove nothing.
 INLINE void count_reply(__sk_buff* frame, const Packet& packet) {
   if (tables.uplink == 0 || frame->ingress_ifindex != tables.uplink || packet.is_icmp_error(frame)) return;
-  if (reach_of(packet.source) == Reach::internet)
+  if (is_internet(reach_of(packet.source)))
     __sync_fetch_and_add(packet.v6 ? &tables.uplink_replies[0] : &tables.uplink_replies[1], 1);
 }
 

@@ -84,6 +84,9 @@ enum class Reach : __u8 {
   closed,
   resolver,  // DNS and ping
   open,      // all of it, through any interface
+  // As those two, and a part of the internet as well.
+  public_resolver,
+  public_portal,
 };
 
 // docs/forwarding.md explains each, under the name that Programs::counters gives it.

@@ -49,14 +49,14 @@ InterfaceSetup::InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netl
   guard_own_addresses();
 }
 
-InterfaceSetup::Outcome InterfaceSetup::look(const std::optional<Prefix>& management, bool in_charge) {
+InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   const std::vector<std::optional<MeshLink>> before = state().mesh;
   outcome_ = {{read_links(netlink_), std::vector<std::optional<MeshLink>>(roles_.mesh.size())}};
   addresses_ = read_addresses(netlink_);
   set_up_before_ = std::exchange(set_up_, {});
   attempt(kHubName, [&] {
     set_up_hub();
-    if (management) ensure_address(require(kHubName), *management, 128);
+    if (wishes.management) ensure_address(require(kHubName), *wishes.management, 128);
   });
   // The guards must stand before the kernel forwards.
   attempt("guard", [&] { guard_own_addresses(); });
@@ -70,8 +70,13 @@ InterfaceSetup::Outcome InterfaceSetup::look(const std::optional<Prefix>& manage
     if (const Link* link = find(roles_.mesh[id]))
       attempt(link->name, [&] { outcome_.state.mesh[id] = set_up_mesh(*link, before[id]); });
   }
+  const std::set<int> lans = links_to(wishes.networks);
+  for (const Link& link : state().links) {
+    if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
+  }
   // After an error, something that is wanted may not have been asked for.
-  attempt("undoing", [&] { undo_.sweep(state().links, addresses_, in_charge && outcome_.errors.empty()); });
+  attempt("undoing",
+          [&] { undo_.sweep(state().links, addresses_, wishes.in_charge && outcome_.errors.empty()); });
   return outcome_;
 }
 
@@ -100,8 +105,10 @@ void InterfaceSetup::set(const Link& link, std::string_view family, std::string_
   note_change(link.index, undo_.set_sysctl(fmt::format("{}/conf/{}/{}", family, link.name, name), value));
 }
 
-void InterfaceSetup::ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length) {
-  const LinkAddress wanted{link.index, address, subnet_length};
+void InterfaceSetup::ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length,
+                                    uint8_t scope) {
+  const LinkAddress wanted{
+      .link = link.index, .address = address, .subnet_length = subnet_length, .scope = scope};
   has_address(addresses_, link.index, address) ? undo_.keep_address(link, address)
                                                : undo_.add_address(link, wanted);
 }
@@ -224,6 +231,7 @@ void InterfaceSetup::set_up_forwarding() {
   set(all, "ipv4", "rp_filter", "0");
   set(all, "ipv4", "send_redirects", "0");
   set(all, "ipv6", "forwarding", "1");
+  note_change(0, undo_.set_sysctl("ipv4/icmp_errors_use_inbound_ifaddr", "1"));
   // Or each change of a nexthop object walks the whole table, to announce the routes that use it.
   if (kernel_.forwarding->uses_nexthop_objects())
     note_change(0, undo_.set_sysctl("ipv4/nexthop_compat_mode", "0"));
@@ -256,6 +264,53 @@ void InterfaceSetup::set_up_uplink() {
   if (link != nullptr) forward_any_path(*link);
 }
 
+// The interfaces with no role behind which a border has IPv4 hosts that phones may reach.
+std::set<int> InterfaceSetup::links_to(const Networks& networks) {
+  std::set<int> links;
+  if (roles_.uplink.empty()) return links;
+  for (const auto& [prefix, reach] : networks) {
+    if (!prefix.v4 || reach == bpf::Reach::internet || reach == bpf::Reach::closed) continue;
+    links.insert(
+        link_toward(netlink_, Prefix::of(Ipv4{prefix.ipv4().value + (prefix.length < 32 ? 1 : 0)}, 32)));
+    for (const LinkAddress& own : addresses_) {
+      if (prefix.contains(own.address)) links.insert(own.link);
+    }
+  }
+  for (const Link& link : state().links) {
+    const bool has_role = link.name == kHubName || link.name == roles_.access || link.name == roles_.uplink ||
+                          std::ranges::count(roles_.mesh, link.name) != 0;
+    if (has_role || link.name == "lo") links.erase(link.index);
+  }
+  return links;
+}
+
+// An interface on which the operator has turned forwarding on is left as it is.
+void InterfaceSetup::let_answers_in(const Link& link) {
+  const std::string forwarding = "ipv4/conf/" + link.name + "/forwarding";
+  if (!link.mac || read_sysctl("ipv4/conf/all/forwarding") != "0") return;
+  if (read_sysctl(forwarding) != "0" && !undo_.has_changed_sysctl(forwarding)) return;
+  undo_.note_programs(link);
+  try {
+    Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
+  } catch (const std::system_error&) {
+    undo_.set_sysctl(forwarding, "0");
+    throw;
+  }
+  undo_.set_sysctl(forwarding, "1");
+}
+
+// An error about a packet that came in by the mesh then has a source in the pool. So it follows the phones'
+// table, and no default route of the router's own. An address of link scope is picked first for that, and
+// never for the router's other packets. A provider's gateway that has the same address needs it more.
+void InterfaceSetup::send_errors_from_gateway(const Link& link) {
+  const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
+  const bool taken = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
+    return own.address.v4 && own.address != gateway &&
+           Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway);
+  });
+  if (!taken) ensure_address(link, gateway, 32, RT_SCOPE_LINK);
+}
+
 std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std::optional<MeshLink>& before) {
   // The daemon needs mesh_in from the start, to learn its neighbours' MAC addresses, and it uses no host
   // route.
@@ -265,6 +320,7 @@ std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std:
   forward_any_path(link);
   // ICMP errors from other routers come from the gateway's address, which is ours too.
   set(link, "ipv4", "accept_local", "1");
+  send_errors_from_gateway(link);
   set(link, "ipv6", "forwarding", "1");
   set(link, "ipv6", "accept_dad", "0");
   set(link, "ipv6", "disable_ipv6", "0");

@@ -34,12 +34,18 @@ class InterfaceSetup {
     bool drifted = false;  // something that the last look had set up was changed or gone
   };
 
+  // What may change while the daemon runs.
+  struct Wishes {
+    std::optional<Prefix> management;
+    Networks networks;
+    bool in_charge = false;  // so that what is no longer wanted is undone, whichever run set that up
+  };
+
   // Makes the hub, or throws.
   InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netlink);
 
   const InterfaceState& state() const { return outcome_.state; }
-  // Once `in_charge`, it also undoes what is no longer wanted, whichever run set that up.
-  Outcome look(const std::optional<Prefix>& management, bool in_charge);
+  Outcome look(const Wishes& wishes);
 
  private:
   void attempt(std::string_view name, const std::function<void()>& step);
@@ -53,12 +59,16 @@ class InterfaceSetup {
   void set_up_forwarding();
   void set_up_access();
   void set_up_uplink();
+  std::set<int> links_to(const Networks& networks);
+  void let_answers_in(const Link& link);
+  void send_errors_from_gateway(const Link& link);
   std::optional<MeshLink> set_up_mesh(const Link& link, const std::optional<MeshLink>& before);
   Ipv6 link_local(const Link& link, const std::optional<MeshLink>& before);
   void forward_any_path(const Link& link);
   void set(const Link& link, std::string_view family, std::string_view name, const char* value);
   void note_change(int link, bool changed);
-  void ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length);
+  void ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length,
+                      uint8_t scope = RT_SCOPE_UNIVERSE);
   const Link* find(const std::string& name) const { return find_link(state().links, name); }
   const Link& require(const std::string& name) const;
 

@@ -40,6 +40,11 @@ void Interfaces::set_management(const Ipv6& address) {
   due_ = {};
 }
 
+void Interfaces::set_networks(const Networks& networks) {
+  kernel_.programs.set_networks(networks);
+  due_ = {};
+}
+
 std::vector<std::string> Interfaces::access_names() const {
   std::vector<std::string> names;
   for (const Link& link : state_.links) {
@@ -81,8 +86,8 @@ Time Interfaces::poll(Time now) {
 }
 
 void Interfaces::start_look(Time now) {
-  const auto look =
-      std::make_shared<Look>(Look{notices_.take_breaks(), management_, kernel_.forwarding->in_charge()});
+  const auto look = std::make_shared<Look>(Look{
+      notices_.take_breaks(), {management_, kernel_.programs.networks(), kernel_.forwarding->in_charge()}});
   look->listing.after = kernel_.netlink.progress().done;
   if (now >= routes_due()) {
     look->listing.routes.emplace();
@@ -93,7 +98,7 @@ void Interfaces::start_look(Time now) {
   due_ = now + kLookInterval;
   worker_.start(
       [this, look] {
-        look->outcome = setup_.look(look->management, look->in_charge);
+        look->outcome = setup_.look(look->wishes);
         look->listing.read(netlink_);
         if (!look->listing.routes) return;
         const Duration before = thread_time();

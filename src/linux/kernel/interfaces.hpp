@@ -29,6 +29,9 @@ class Interfaces {
   // Gives the hub this address, and keeps phones from its whole /64.
   void set_management(const Ipv6& address);
 
+  // What phones may reach behind a border.
+  void set_networks(const Networks& networks);
+
   const Link* find(const std::string& name) const { return find_link(state_.links, name); }
   // The access interface, once it is guarded, or 0.
   int access() const { return state_.access; }
@@ -39,8 +42,7 @@ class Interfaces {
   // What the thread is given, and fills in.
   struct Look {
     Notices::Breaks breaks;
-    std::optional<Prefix> management;
-    bool in_charge = false;
+    InterfaceSetup::Wishes wishes;
     InterfaceSetup::Outcome outcome;
     Listing listing;
     Duration cost{};  // of listing the routes

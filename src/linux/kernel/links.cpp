@@ -10,6 +10,7 @@ Request address_request(uint16_t type, uint16_t flags, const LinkAddress& addres
   const ifaddrmsg header{.ifa_family = family_of(address.address),
                          .ifa_prefixlen = address.subnet_length,
                          .ifa_flags = IFA_F_NODAD,
+                         .ifa_scope = address.scope,
                          .ifa_index = static_cast<uint32_t>(address.link)};
   return Request(type, flags, header).bytes(IFA_LOCAL, address_of(address.address));
 }

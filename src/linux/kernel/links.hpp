@@ -26,6 +26,7 @@ struct LinkAddress {
   Prefix address;  // of full length
   uint8_t subnet_length = 0;
   bool tentative = false;
+  uint8_t scope = RT_SCOPE_UNIVERSE;
 };
 
 // One of our permanent entries.

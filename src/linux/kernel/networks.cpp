@@ -33,13 +33,14 @@ Networks networks_behind_border(const Settings& settings, const std::vector<Pref
   Networks networks{{Prefix{.v4 = true}, bpf::Reach::internet}};
   for (const char* range : kPrivate) networks[*parse_prefix(range)] = bpf::Reach::closed;
 
-  // A public resolver or portal is part of the internet, and needs no entry.
-  const auto allow = [&](const Prefix& address, bpf::Reach reach) {
-    if (is_private(address)) networks[address] = reach;
+  // One with a public address may be on the border's LAN too.
+  const auto allow_resolver = [&](const Prefix& address) {
+    networks[address] = is_private(address) ? bpf::Reach::resolver : bpf::Reach::public_resolver;
   };
-  for (const Ipv4 resolver : settings.dns) allow(Prefix::of(resolver, 32), bpf::Reach::resolver);
-  for (const Ipv6& resolver : settings.dns6) allow(Prefix::of(resolver, 128), bpf::Reach::resolver);
-  if (const auto portal = address_in(settings.portal)) allow(*portal, bpf::Reach::open);
+  for (const Ipv4 resolver : settings.dns) allow_resolver(Prefix::of(resolver, 32));
+  for (const Ipv6& resolver : settings.dns6) allow_resolver(Prefix::of(resolver, 128));
+  if (const auto portal = address_in(settings.portal))
+    networks[*portal] = is_private(*portal) ? bpf::Reach::open : bpf::Reach::public_portal;
 
   for (const Prefix& prefix : open) {
     std::erase_if(networks, [&](const auto& each) { return prefix.contains(each.first); });

@@ -120,6 +120,7 @@ Programs::Programs(const Pool& pool) {
   mesh_in = program("mesh_in");
   mesh_out = program("mesh_out");
   hub_out = program("hub_out");
+  lan_in = program("lan_in");
 
   tables().pool = pool.at(0).value;
   tables().size = pool.size();

@@ -39,6 +39,7 @@ class Programs {
   // Only for a change.
   void set_banned(Mac phone, bool banned);
   void set_networks(const Networks& networks);
+  const Networks& networks() const { return known_networks_; }
   // Packets that have come in by the uplink, from the internet, for phones. Only a change has meaning.
   uint64_t uplink_replies(bool v4) { return tables().uplink_replies[v4 ? 1 : 0]; }
   uint64_t uplink_replies() { return uplink_replies(false) + uplink_replies(true); }
@@ -51,6 +52,7 @@ class Programs {
   Program mesh_in;
   Program mesh_out;
   Program hub_out;
+  Program lan_in;
 
  private:
   // The lab finds the tables' size through their descriptors, so those of the two arrays stay open too.

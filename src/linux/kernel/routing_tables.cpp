@@ -97,4 +97,14 @@ std::vector<Prefix> read_rules(Netlink& netlink) {
   return rules;
 }
 
+int link_toward(Netlink& netlink, const Prefix& address) {
+  int link = 0;
+  const rtmsg header{.rtm_family = family_of(address), .rtm_dst_len = address.length};
+  netlink.query<rtmsg>(Request(RTM_GETROUTE, 0, header).bytes(RTA_DST, address_of(address)),
+                       [&](const rtmsg& route, const Attributes& attributes) {
+                         if (route.rtm_type == RTN_UNICAST) link = attributes.get<int>(RTA_OIF);
+                       });
+  return link;
+}
+
 }  // namespace tidemesh::os

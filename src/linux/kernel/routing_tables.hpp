@@ -54,5 +54,7 @@ Request remove_rule(const Prefix& from);
 std::vector<ListedRoute> read_routes(Netlink& netlink);
 std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink);
 std::vector<Prefix> read_rules(Netlink& netlink);
+// The interface by which the router's own packets for that address leave, or 0.
+int link_toward(Netlink& netlink, const Prefix& address);
 
 }  // namespace tidemesh::os

@@ -72,6 +72,11 @@ bool Undo::set_sysctl(const std::string& name, const std::string& value) {
   return true;
 }
 
+bool Undo::has_changed_sysctl(const std::string& name) const {
+  return std::ranges::any_of(
+      entries_, [&](const Entry& entry) { return entry.kind == "sysctl" && entry.subject == name; });
+}
+
 void Undo::set_mac(const Link& link, const Mac& mac) {
   if (want({"mac", link.name, to_string(link.mac.value())}, link.mac != mac))
     netlink_.require(change_link(link.index).bytes(IFLA_ADDRESS, mac.bytes), "cannot set the MAC address");
