@@ -255,6 +255,7 @@ def test_errors_about_phones_packets_take_no_default_route_of_the_routers_own(ne
     phone = net.phone("phone", lamp)
     phone.lease()
     phone.wait_to_ping(SERVER)
+    errors = Capture(server, "eth0")
     with server.socket() as listener, phone.socket() as near:
         listener.bind((SERVER, 80))
         listener.listen()
@@ -263,3 +264,5 @@ def test_errors_about_phones_packets_take_no_default_route_of_the_routers_own(ne
         with listener.accept()[0] as far:
             far.send(bytes(4000))
             assert near.recv(4000)
+    too_big, *_ = [frame for frame in errors.received() if frame.icmp_type == 3]
+    assert too_big.ttl > 250, "the error would not have crossed a long path"

@@ -149,3 +149,35 @@ def test_a_tunnels_own_packets_keep_to_the_routers_own_default_route(net: Networ
         made.lamp.run(f"ip route add default via {gateway} metric 20600")
         assert "wan0" in made.lamp.run(f"ip route get {far}")
     made.wait_until_connected()
+
+
+def test_interfaces_that_swap_roles_keep_nothing_of_their_old_ones(net: Network) -> None:
+    server, lamp = add_internet(net), net.router("lamp")
+    border = add_border(net, server)
+    net.link(border, lamp)
+    net.wire(border, "wlan0", net.node("cell"), "eth0")
+    border.start(access="wan0", uplink=None, mesh=["wlan0", "to-lamp"])
+    border.wait_ready()
+    border.stop()
+    border.configure(access="wlan0", uplink="wan0", mesh=["to-lamp"])
+    net.start(border, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.wait_to_ping(SERVER)
+    assert "mesh_" not in "".join(border.run(f"tc filter show dev wlan0 {side}") for side in ["ingress", "egress"])
+
+
+def test_an_access_bridge_that_snoops_hides_no_solicitation(net: Network) -> None:
+    router, neighbour = net.line(2, ipv6=POOL6)
+    # In hundredths of a second, so that memberships run out at once.
+    snoop = ("ip link set br-guest type bridge mcast_snooping 1 mcast_querier 1 mcast_membership_interval 200 "
+             "mcast_query_interval 100 mcast_query_response_interval 50 mcast_startup_query_interval 100")
+    router.run(snoop)
+    net.start(router, neighbour)
+    wait_for("the router's memberships to end", lambda: "ff02::2 " not in router.run("bridge mdb show"))
+    phone = net.phone("phone", router)
+    phone.run("ip -batch -", stdin="link set wlan0 down\nlink set wlan0 up\n")
+    phone.address6()
+    router.stop()
+    router.run(*router.program, "--clean", "--config", router.configure())
+    assert "mcast_snooping 1" in router.run("ip -details link show br-guest")

@@ -1,4 +1,4 @@
-"""Mesh links over the kinds of tunnel that Debian's kernel has, some of which leave their outer headers on."""
+"""Mesh links over the kinds of tunnel that Debian's kernel has."""
 
 import socket
 import subprocess
@@ -47,3 +47,22 @@ def test_a_tunnel_carries_phones_and_is_guarded(net: Network, kind: str, underla
             wait_for(f"the guard to drop a packet for {address}", refused, timeout=10)
             with pytest.raises(BlockingIOError):
                 closed.recv(9)
+
+
+def test_a_tunnel_that_leaves_its_outer_header_on_is_guarded(net: Network) -> None:
+    """GRE does, if it has no one remote end."""
+    router, peer = net.router("router", False, mesh=["tunnel"]), net.node("peer")
+    net.wire(router, "eth0", peer, "eth0")
+    router.run("ip -batch -", stdin="address add 172.20.0.1/24 dev eth0\naddress add 192.0.2.1/32 dev lo\n"
+                                    "link add tunnel up type gre local 172.20.0.1 key 1\n")
+    peer.run("ip -batch -", stdin="address add 172.20.0.2/24 dev eth0\naddress add 100.64.0.9/32 dev lo\n"
+                                  "link add tunnel up type gre local 172.20.0.2 remote 172.20.0.1 key 1\n"
+                                  "route add 192.0.2.1 dev tunnel src 100.64.0.9\n")
+    router.start()
+    router.wait_ready()
+
+    def refused() -> bool:
+        peer.pings("192.0.2.1")
+        return router.number("guard_management") > 0
+
+    wait_for("the guard to drop a packet from the pool", refused, timeout=10)

@@ -88,7 +88,7 @@ INLINE bool is_ethernet(__sk_buff* frame) {
   return interface == nullptr || interface->ethernet != 0;
 }
 
-// Where the packet starts in a tunnel's frame. Some kinds, such as GRE, leave their outer headers before it.
+// Where the packet starts in a tunnel's frame. Multipoint GRE, for one, leaves its outer headers before it.
 INLINE __u32 offset_in_tunnel(__sk_buff* frame) {
   constexpr __u32 kAllHeaders = 256;
   __u16 start[3]{};
@@ -377,7 +377,8 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   // under 32 are left for traceroute. The kernel has already taken one off.
   const __u32 from = frame->ingress_ifindex;
   if (packet.ttl < 31 || (from != 0 && mesh_interface(from) != nullptr)) return kPass;
-  if ((from != 0 && from == tables.access) || to_phone || to_management(packet))
+  const bool own_error = from == 0 && packet.is_icmp_error(frame);
+  if ((from != 0 && from == tables.access) || to_phone || to_management(packet) || own_error)
     packet.set_ttl(frame, offset, 254);
   return kPass;
 }

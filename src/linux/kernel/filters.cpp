@@ -51,18 +51,22 @@ void remove_ours(Netlink& netlink, const tcmsg& place, const std::vector<Filter>
   }
 }
 
+bool has_egress_side(Netlink& netlink, int link) {
+  bool clsact = false;
+  netlink.dump<tcmsg>(RTM_GETQDISC, [&](const tcmsg& queue, const Attributes& attributes) {
+    clsact |= queue.tcm_ifindex == link && attributes.text(TCA_KIND) == "clsact";
+  });
+  return clsact;
+}
+
 // A clsact queue that is there already will do. So will an ingress queue, for the one side that it has.
 void ensure_queue(Netlink& netlink, int link, Side side) {
   const tcmsg place{.tcm_ifindex = link, .tcm_handle = TC_H_MAJ(TC_H_CLSACT), .tcm_parent = TC_H_CLSACT};
   const int error =
       netlink.attempt(Request(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, place).text(TCA_KIND, "clsact"));
   if (error != 0 && error != EEXIST) fail(error, "cannot add a clsact queue (is sch_ingress missing?)");
-  if (error == 0 || side == Side::ingress) return;
-  bool clsact = false;
-  netlink.dump<tcmsg>(RTM_GETQDISC, [&](const tcmsg& queue, const Attributes& attributes) {
-    clsact |= queue.tcm_ifindex == link && attributes.text(TCA_KIND) == "clsact";
-  });
-  if (!clsact) fail(EEXIST, "cannot add a clsact queue, since an ingress queue has its place");
+  if (side == Side::egress && !has_egress_side(netlink, link))
+    fail(EEXIST, "cannot add a clsact queue, since an ingress queue has its place");
 }
 
 }  // namespace
@@ -113,8 +117,14 @@ void Filters::take_over(Netlink& netlink) {
 }
 
 void Filters::detach(Netlink& netlink, int link) {
-  for (const Side side : {Side::ingress, Side::egress})
-    remove_ours(netlink, place_of(link, side), read_filters(netlink, place_of(link, side)));
+  const tcmsg place = place_of(link, Side::ingress);
+  remove_ours(netlink, place, read_filters(netlink, place));
+  detach_egress(netlink, link);
+}
+
+void Filters::detach_egress(Netlink& netlink, int link) {
+  const tcmsg place = place_of(link, Side::egress);
+  if (has_egress_side(netlink, link)) remove_ours(netlink, place, read_filters(netlink, place));
 }
 
 }  // namespace tidemesh::os

@@ -19,6 +19,7 @@ class Filters {
   bool attach_in_turn(Netlink& netlink, int link, Side side, const Program& program);
   void take_over(Netlink& netlink);
   static void detach(Netlink& netlink, int link);
+  static void detach_egress(Netlink& netlink, int link);
 
  private:
   std::mutex mutex_;

@@ -51,8 +51,10 @@ InterfaceSetup::InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netl
 
 InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   const std::vector<std::optional<MeshLink>> before = state().mesh;
+  access_before_ = state().access;
   outcome_ = {{read_links(netlink_), std::vector<std::optional<MeshLink>>(roles_.mesh.size())}};
   addresses_ = read_addresses(netlink_);
+  failed_.clear();
   set_up_before_ = std::exchange(set_up_, {});
   attempt(kHubName, [&] {
     set_up_hub();
@@ -63,7 +65,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   list_mesh_links();
   attempt(roles_.access, [&] { guard_access(); });
   publish(kernel_.programs.tables().access, state().access);
-  attempt("forwarding", [&] { set_up_forwarding(); });
+  attempt("all", [&] { set_up_forwarding(); });
   attempt(roles_.access, [&] { set_up_access(); });
   attempt(roles_.uplink, [&] { set_up_uplink(); });
   for (InterfaceId id = 0; id < before.size(); ++id) {
@@ -74,9 +76,9 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   for (const Link& link : state().links) {
     if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
   }
-  // After an error, something that is wanted may not have been asked for.
-  attempt("undoing",
-          [&] { undo_.sweep(state().links, addresses_, wishes.in_charge && outcome_.errors.empty()); });
+  // After an error, something that is wanted of that interface may not have been asked for.
+  const auto spares = [&](const std::string& name) { return !wishes.in_charge || failed_.contains(name); };
+  attempt("undoing", [&] { undo_.sweep(state().links, addresses_, spares); });
   return outcome_;
 }
 
@@ -85,6 +87,7 @@ void InterfaceSetup::attempt(std::string_view name, const std::function<void()>&
   try {
     step();
   } catch (const std::system_error& error) {
+    failed_.emplace(name);
     outcome_.errors += fmt::format("{}{}: {}", outcome_.errors.empty() ? "" : "; ", name, error.what());
   }
 }
@@ -205,11 +208,15 @@ void InterfaceSetup::guard_access() {
   if (link == nullptr) return;
   require_ethernet(*link);
   for (const Link& port : state().links) {
-    if (port.bridge == link->index) attempt(link->name, [&] { guard_port(port); });
+    if (port.bridge == link->index) attempt(port.name, [&] { guard_port(port); });
   }
   guard(*link, [&] {
     return kernel_.filters.attach_in_turn(netlink_, link->index, Side::ingress, kernel_.programs.access_in);
   });
+  if (link->index != access_before_) {  // an earlier run may have had it as a mesh interface
+    Filters::detach_egress(netlink_, link->index);
+    Shaper::remove(netlink_, link->index);
+  }
   // A radio's own address is its BSSID, which must differ from router to router.
   link->is_bridge ? undo_.set_mac(*link, kGatewayMac) : undo_.add_mac(*link, kGatewayMac);
   outcome_.state.access = link->index;
@@ -254,6 +261,9 @@ void InterfaceSetup::set_up_access() {
   set(link, "ipv6", "forwarding", "1");
   set(link, "ipv6", "disable_ipv6", "0");
   ensure_address(link, Prefix::of(kernel_.pool.gateway(), 32), 32);
+  // The guard drops queries, so a bridge that snoops would come to keep phones' solicitations from the
+  // router.
+  undo_.stop_snooping(link);
   // The kernel never speaks from this one, but joins its multicast group.
   if (kernel_.pool.ipv6 && link.up) ensure_address(link, Prefix::of(kGatewayLinkLocal, 128), 64);
 }

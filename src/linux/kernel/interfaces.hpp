@@ -32,6 +32,7 @@ class Interfaces {
   // What phones may reach behind a border.
   void set_networks(const Networks& networks);
 
+  const std::vector<Link>& links() const { return state_.links; }
   const Link* find(const std::string& name) const { return find_link(state_.links, name); }
   // The access interface, once it is guarded, or 0.
   int access() const { return state_.access; }

@@ -45,6 +45,7 @@ std::vector<Link> read_links(Netlink& netlink) {
     if (header.ifi_type == ARPHRD_ETHER) link.mac = attributes.get<Mac>(IFLA_ADDRESS);
     const Attributes info = attributes.nested(IFLA_LINKINFO);
     link.is_bridge = info.text(IFLA_INFO_KIND) == "bridge";
+    link.snoops = link.is_bridge && info.nested(IFLA_INFO_DATA).get<uint8_t>(IFLA_BR_MCAST_SNOOPING) != 0;
     if (info.text(IFLA_INFO_SLAVE_KIND) != "bridge") return;
     link.bridge = attributes.get<int>(IFLA_MASTER);
     link.isolated = info.nested(IFLA_INFO_SLAVE_DATA).get<uint8_t>(IFLA_BRPORT_ISOLATED) != 0;
@@ -99,6 +100,14 @@ Request enable_link(int index, bool enabled) {
 
 Request remove_link(const std::string& name) {
   return Request(RTM_DELLINK, 0, ifinfomsg{}).text(IFLA_IFNAME, name);
+}
+
+Request set_snooping(int bridge, bool snoops) {
+  return change_link(bridge).nest(IFLA_LINKINFO, [&](Request& info) {
+    info.text(IFLA_INFO_KIND, "bridge").nest(IFLA_INFO_DATA, [&](Request& data) {
+      data.number<uint8_t>(IFLA_BR_MCAST_SNOOPING, snoops);
+    });
+  });
 }
 
 Request isolate_port(int index, bool isolated) {

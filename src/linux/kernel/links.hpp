@@ -17,7 +17,8 @@ struct Link {
   std::optional<Mac> mac;  // none on a tunnel
   uint32_t mtu = 0;
   bool is_bridge = false;
-  int bridge = 0;  // that it is a port of
+  bool snoops = false;  // on multicast, as a bridge
+  int bridge = 0;       // that it is a port of
   bool isolated = false;
 };
 
@@ -47,6 +48,7 @@ bool has_address(const std::vector<LinkAddress>& addresses, int link, const Pref
 Request change_link(int index);
 Request enable_link(int index, bool enabled);
 Request remove_link(const std::string& name);
+Request set_snooping(int bridge, bool snoops);
 Request isolate_port(int index, bool isolated);
 // A further address for which the interface accepts frames.
 Request add_mac(int index, const Mac& mac);

@@ -92,6 +92,11 @@ void Undo::isolate(const Link& port) {
     netlink_.require(isolate_port(port.index, true), "cannot isolate the port " + port.name);
 }
 
+void Undo::stop_snooping(const Link& bridge) {
+  if (want({"snooping", bridge.name, "1"}, bridge.snoops))
+    netlink_.require(set_snooping(bridge.index, false), "cannot turn multicast snooping off");
+}
+
 void Undo::keep_down(const Link& link) {
   if (want({"down", link.name, "0"}, link.enabled))
     netlink_.require(enable_link(link.index, false), "cannot take " + link.name + " down");
@@ -117,6 +122,7 @@ void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkA
     Shaper::remove(netlink_, link->index);
   }
   if (entry.kind == "down") netlink_.attempt(enable_link(link->index, true));
+  if (entry.kind == "snooping") netlink_.attempt(set_snooping(link->index, true));
   if (entry.kind == "isolated") netlink_.attempt(isolate_port(link->index, false));
   if (const auto mac = parse_mac(entry.value); mac && entry.kind == "mac")
     netlink_.attempt(change_link(link->index).bytes(IFLA_ADDRESS, mac->bytes));
@@ -129,14 +135,21 @@ void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkA
   }
 }
 
-void Undo::sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses, bool all) {
+std::string Undo::Entry::link() const {
+  if (kind != "sysctl") return subject;
+  const std::vector<std::string_view> parts = split(subject, '/');
+  return std::string(parts.size() == 4 ? parts[2] : "all");
+}
+
+void Undo::sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses,
+                 const Spares& spares) {
   std::vector<Entry> kept;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
     const Link* link = find_link(links, entry->subject);
     const bool gone = entry->kind == "address" &&
                       (link == nullptr ||
                        !has_address(addresses, link->index, parse_prefix(entry->value).value_or(Prefix{})));
-    if (std::exchange(entry->wanted, false) || !(all || gone || entry->kind == "down")) {
+    if (std::exchange(entry->wanted, false) || (spares(entry->link()) && !gone && entry->kind != "down")) {
       kept.push_back(*entry);
     } else {
       restore(*entry, link, addresses);
@@ -148,7 +161,7 @@ void Undo::sweep(const std::vector<Link>& links, const std::vector<LinkAddress>&
 }
 
 void Undo::restore() {
-  sweep(read_links(netlink_), read_addresses(netlink_), true);
+  sweep(read_links(netlink_), read_addresses(netlink_), [](const std::string&) { return false; });
   unlink(path_.c_str());
 }
 

@@ -19,19 +19,24 @@ class Undo {
   void set_mac(const Link& link, const Mac& mac);
   void add_mac(const Link& link, const Mac& mac);
   void isolate(const Link& port);
+  void stop_snooping(const Link& bridge);
   void keep_down(const Link& link);
   void add_address(const Link& link, const LinkAddress& address);
   void keep_address(const Link& link, const Prefix& address);  // which the link has
   void note_programs(const Link& link);
 
-  // Puts back what has not been asked for since the last call, which bounds the list. Unless `all`, it only
-  // brings interfaces up, and forgets addresses that have gone.
-  void sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses, bool all);
+  // Puts back what has not been asked for since the last call, which bounds the list. `spares` is given an
+  // interface's name, or "all". Of one that it spares, this only ends keep_down(), and forgets addresses that
+  // have gone.
+  using Spares = std::function<bool(const std::string&)>;
+  void sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses, const Spares& spares);
   // With nothing asked for, puts everything back, newest first, and removes the file.
   void restore();
 
  private:
   struct Entry {
+    std::string link() const;
+
     std::string kind;
     std::string subject;
     std::string value;
