@@ -292,7 +292,7 @@ void Daemon::take_config(Config fresh) {
 
 void Daemon::apply_config() {
   if (uplink_) uplink_->configure(config_.uplink_check, config_.open_prefixes);
-  kernel_.programs.set_networks(os::networks_behind_border(config_.settings, config_.open_prefixes));
+  interfaces_.set_networks(os::networks_behind_border(config_.settings, config_.open_prefixes));
   kernel_.programs.tables().isolate_phones = config_.isolate_phones ? 1 : 0;
   const std::span ports(kernel_.programs.tables().open_ports);
   std::fill(std::ranges::copy(config_.open_ports, ports.begin()).out, ports.end(), 0);
