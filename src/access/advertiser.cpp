@@ -11,6 +11,8 @@ constexpr Duration kDhcpHeadStart = 1s;
 constexpr Duration kWantLifetime = 15s;
 constexpr Duration kRetry = 2s;
 constexpr Duration kLeastGap = 1s;
+// How long a phone whose prefix is withdrawn has to come back, or to answer while it is asked often.
+constexpr Duration kRenumbering = 1min;
 constexpr size_t kMaxPrefixes = 4;
 
 bool link_local(const Ipv6& address) { return Prefix::of(address, 64) == Prefix::of(kGatewayLinkLocal, 64); }
@@ -40,9 +42,13 @@ void Advertiser::on_frame(const Frame& frame) {
     request(known->second, {mac, kept ? LeaseRequest::Kind::renewing : LeaseRequest::Kind::commit, kept});
     if (frame.how == Sighting::answer) return;
   }
-  // A phone does not solicit when its prefix is deprecated, so a loser's answer to a probe stands for that.
-  const bool wants = !held && (solicits || (frame.how == Sighting::answer && known != phones_.end() &&
-                                            known->second.withdrawn && !authority_.lost(mac).empty()));
+  // A phone that still has a router does not solicit one when its prefix runs out. It only asks for the
+  // gateway, from its link-local address.
+  const bool may_lack_prefix = frame.how == Sighting::arrival && link_local(*frame.source6);
+  // Nor does it when its prefix is deprecated, so a loser's answer to a probe stands for that.
+  const bool loser_answers = frame.how == Sighting::answer && known != phones_.end() &&
+                             known->second.withdrawn && !authority_.lost(mac).empty();
+  const bool wants = !held && (solicits || may_lack_prefix || loser_answers);
   // As INIT-REBOOT does, this names an address. Its lease may be across a split: a free address is
   // claimed, and a taken one is reported as a conflict.
   const bool names = !held && !solicits && frame.how == Sighting::arrival && frame.address &&
@@ -50,7 +56,7 @@ void Advertiser::on_frame(const Frame& frame) {
   // One that greeted a router which was down has only its answer with which to ask.
   const bool keeps = !held && frame.how == Sighting::answer && !use.ipv4 && use.unclaimed;
   if (!held && frame.how != Sighting::arrival && !barred && !wants && !keeps) return;
-  Phone* phone = track(mac, held ? kMaxPhones : kMaxWithStrangers);
+  Phone* phone = track(mac, guard_.has_lease(mac, frame.address));
   if (!phone) return;
 
   phone->unheard = false;
@@ -59,10 +65,11 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool newly_wanted = wants && context_.now >= phone->wanted_until;
   if (newly_wanted) phone->wanted_from = context_.now + kDhcpHeadStart;
   if (wants) phone->wanted_until = context_.now + kWantLifetime;
+  if (held && may_lack_prefix) advertise_again(mac, *phone);
   if (solicits || newly_wanted) schedule(mac, *phone, 0s);
   if (names) request(*phone, {mac, LeaseRequest::Kind::renewing, frame.address});
   if (keeps) request(*phone, {mac, LeaseRequest::Kind::renewing, use.unclaimed});
-  if (asks && held && needs_renewal(mac, *held))
+  if (asks && held && runs_low(*held) && !renews_by_dhcp(mac, *phone))
     request(*phone, {mac, LeaseRequest::Kind::renewing, held->address});
 }
 
@@ -73,24 +80,34 @@ void Advertiser::on_greeting(Mac mac) {
   if (found == phones_.end()) return;
   Phone& phone = found->second;
   phone.unheard = false;
-  if (authority_.hosted(mac))
-    schedule(mac, phone, std::max(phone.last_advertised + kLeastGap, context_.now) - context_.now);
+  if (authority_.hosted(mac)) advertise_again(mac, phone);
+}
+
+void Advertiser::advertise_again(Mac mac, Phone& phone) {
+  const Time due = std::max(phone.last_advertised + kLeastGap, context_.now);
+  if (due < phone.timer.due()) schedule(mac, phone, due - context_.now);
 }
 
 void Advertiser::on_dhcp(Mac mac) {
   if (const auto found = phones_.find(mac); found != phones_.end()) found->second.wanted_until = Time::min();
 }
 
+void Advertiser::on_ipv4(Mac mac) {
+  if (const auto found = phones_.find(mac); found != phones_.end()) found->second.ipv4_asked = kNever;
+}
+
+// A phone that goes on using the address has not heard, however often it was told.
 void Advertiser::on_barred(Mac mac, Ipv4 address) {
-  Phone* phone = track(mac, kMaxWithStrangers);
-  if (!phone || phone->withdrawn == address) return;
+  Phone* phone = track(mac, authority_.hosted(mac).has_value());
+  if (!phone) return;
+  if (phone->withdrawn == address && context_.now < phone->last_advertised + kLeastGap) return;
   phone->advertised = address;
   phone->lease_ends = kNever;
   schedule(mac, *phone, 0s);
 }
 
 void Advertiser::on_granted(Mac mac, Ipv4 address, Seconds lease) {
-  Phone* phone = track(mac, kMaxPhones);
+  Phone* phone = track(mac, true);
   if (!phone) return;
   if (phone->granted != address) phone->unheard = true;
   phone->granted = address;
@@ -100,7 +117,7 @@ void Advertiser::on_granted(Mac mac, Ipv4 address, Seconds lease) {
 }
 
 void Advertiser::on_hosting_changed(Mac mac) {
-  Phone* phone = track(mac, kMaxPhones);
+  Phone* phone = track(mac, true);
   if (!phone) return;
   schedule(mac, *phone, 0s);
 }
@@ -112,13 +129,21 @@ void Advertiser::probe(Mac mac) {
   context_.host.send_access(target ? neighbour_solicitation(mac, *target) : echo_request(mac));
 }
 
-Advertiser::Phone* Advertiser::track(Mac mac, size_t limit) {
-  if (const auto found = phones_.find(mac); found != phones_.end()) return &found->second;
-  if (phones_.size() >= limit) {
+Advertiser::Phone* Advertiser::track(Mac mac, bool leased) {
+  const bool stranger = !leased && !guard_.listed(mac);
+  const bool room =
+      stranger ? strangers_ < kMaxStrangers : phones_.size() - strangers_ < guard_.bound_for(mac, kMaxPhones);
+  if (const auto found = phones_.find(mac); found != phones_.end()) {
+    if (!stranger && room && std::exchange(found->second.stranger, false)) --strangers_;
+    return &found->second;
+  }
+  if (!room) {
     context_.problem("nd_phones_full", "too many phones want IPv6 here; some get no advertisement");
     return nullptr;
   }
   Phone& phone = phones_[mac];
+  phone.stranger = stranger;
+  if (stranger) ++strangers_;
   schedule(mac, phone, 0s);
   return &phone;
 }
@@ -151,7 +176,13 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
   phone.lease_ends = context_.now + held.remaining;
   phone.wanted_until = Time::min();
   if (!withheld) advertise(mac, phone, held);
-  if (withheld || needs_renewal(mac, held)) probe(mac);
+  // A phone may have turned IPv4 off since it showed it.
+  const bool doubted = runs_low(held) && renews_by_dhcp(mac, phone);
+  if (doubted) {
+    context_.host.send_access(arp_request(context_.settings.pool.gateway(), mac, held.address));
+    phone.ipv4_asked = std::min(phone.ipv4_asked, context_.now);
+  }
+  if (withheld || (runs_low(held) && !doubted)) probe(mac);
   // Several advertisements fit in any lifetime, so one or two may be lost.
   const Duration interval =
       std::clamp<Duration>(Duration(held.remaining) / 4, kLeastGap, context_.random.between(300s, 600s));
@@ -167,16 +198,22 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   const bool lost = last && authority_.ready() && (holder ? holder != mac : now < phone.lease_ends);
   if (lost) withdraw(phone, *last);
   const bool wanted = now < phone.wanted_until;
-  if (phone.withdrawn && (lost || wanted)) advertise(mac, phone, std::nullopt);
-  if (lost && holder) probe(mac);
+  const bool untold = still_loses(mac, phone);
+  if (phone.withdrawn && (lost || wanted || untold)) {
+    phone.last_advertised = now;
+    advertise(mac, phone, std::nullopt);
+  }
+  if ((lost && holder) || (untold && !wanted)) probe(mac);
 
+  const bool lately = phone.withdrawn && now + kAdvertisedLifetime < phone.withdrawn_until + kRenumbering;
   if (wanted) {
     schedule(mac, phone, now < phone.wanted_from ? phone.wanted_from - now : kRetry);
     // The phone may have walked on, and would never hear of the lease.
     if (now >= phone.wanted_from) probe(mac);
-  } else if (phone.withdrawn && now + kAdvertisedLifetime < phone.withdrawn_until + 1min) {
-    schedule(mac, phone, 1min);  // time to come back and be renumbered
+  } else if (untold || lately) {
+    schedule(mac, phone, untold && lately ? kRetry : kRenumbering);
   } else {
+    if (phone.stranger) --strangers_;
     phones_.erase(mac);
   }
 }
@@ -204,10 +241,21 @@ void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held
 }
 
 // A DHCP client renews with half of its lease left, so only a phone without one gets down to two fifths.
-bool Advertiser::needs_renewal(Mac mac, const Held& held) const {
-  if (authority_.use(mac).ipv4) return false;
+bool Advertiser::runs_low(const Held& held) const {
   const Settings& settings = context_.settings;
   return held.remaining <= (held.firm ? settings.lease : settings.tentative_lease()) * 2 / 5;
+}
+
+bool Advertiser::renews_by_dhcp(Mac mac, const Phone& phone) const {
+  return authority_.use(mac).ipv4 && phone.ipv4_asked > context_.now - kLeastGap;
+}
+
+// It has shown no other address, so it may have missed the withdrawal. A phone whose IPv4 is in use is told
+// by DHCP.
+bool Advertiser::still_loses(Mac mac, const Phone& phone) const {
+  if (context_.now >= phone.withdrawn_until || !phone.withdrawn || !authority_.may_be_here(mac)) return false;
+  const auto use = authority_.use(mac);
+  return !use.ipv4 && !use.unclaimed && std::ranges::count(authority_.lost(mac), *phone.withdrawn) != 0;
 }
 
 void Advertiser::request(Phone& phone, const LeaseRequest& request) {

@@ -11,9 +11,10 @@ namespace tidemesh::access {
 // speak no DHCP. It needs Pool::ipv6.
 class Advertiser {
  public:
+  // Listed stations have room beyond this.
   static constexpr size_t kMaxPhones = 8192;
-  // Of those, how many may be waiting for a first lease.
-  static constexpr size_t kMaxWithStrangers = kMaxPhones / 2;
+  // Besides those: stations that are not listed, and have no lease.
+  static constexpr size_t kMaxStrangers = 4096;
 
   Advertiser(Context& context, Server::Authority& authority, Guard& guard, const DhcpServer& dhcp);
 
@@ -23,6 +24,8 @@ class Advertiser {
   void on_greeting(Mac phone);
   // DHCP takes over from any solicitation before it.
   void on_dhcp(Mac phone);
+  // The phone has sent DHCP, or anything from an address of the pool.
+  void on_ipv4(Mac phone);
   // Some router may have advertised that address to it.
   void on_barred(Mac phone, Ipv4 address);
   void on_granted(Mac phone, Ipv4 address, Seconds lease);
@@ -43,20 +46,25 @@ class Advertiser {
     std::optional<Ipv4> withdrawn;  // deprecated in every advertisement until `withdrawn_until`
     Time withdrawn_until = Time::min();
     Time last_advertised = Time::min();
+    Time ipv4_asked = kNever;   // by ARP, with no sign of IPv4 since
     Time wanted_from = kNever;  // it has no lease, and has shown that it wants one
     Time wanted_until = Time::min();
     Time quiet_until = Time::min();  // no request before this
     bool unheard = false;            // since it was given a new lease here
+    bool stranger = false;           // it takes one of their places
     Timer timer;
   };
 
-  Phone* track(Mac mac, size_t limit);
+  Phone* track(Mac mac, bool leased);
+  void advertise_again(Mac mac, Phone& phone);
   void schedule(Mac mac, Phone& phone, Duration delay);
   void withdraw(Phone& phone, Ipv4 address) const;
   void serve_hosted(Mac mac, Phone& phone, Held held);
   void serve_unhosted(Mac mac, Phone& phone);
   void advertise(Mac mac, const Phone& phone, const std::optional<Held>& held);
-  bool needs_renewal(Mac mac, const Held& held) const;
+  bool runs_low(const Held& held) const;
+  bool renews_by_dhcp(Mac mac, const Phone& phone) const;
+  bool still_loses(Mac mac, const Phone& phone) const;
   void request(Phone& phone, const LeaseRequest& request);
 
   Context& context_;
@@ -64,6 +72,7 @@ class Advertiser {
   Guard& guard_;
   const DhcpServer& dhcp_;
   std::map<Mac, Phone> phones_;  // only its own timer erases one, so the Authority may call back at any time
+  size_t strangers_ = 0;
 };
 
 }  // namespace tidemesh::access

@@ -59,7 +59,10 @@ void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ip
   if (last != exchanges_.end() && last->second.refused && context_.now < last->second.expires &&
       last->second.request == LeaseRequest{phone, kind, address, message.xid})
     return send(message, {.type = DhcpType::nak}, "dhcp_naks");
-  if (kind != Kind::discover && (!guard_.admit_claim(phone, address) || !guard_.admit_renewal(phone))) return;
+  if (kind != Kind::discover) {
+    if (!paid_for(phone, address) && !guard_.admit_claim(phone, address)) return;
+    if (!guard_.admit_renewal(phone)) return;
+  }
   const LeaseRequest request{phone, kind, address, message.xid};
   if (remember(message, request)) authority_.request(request);
 }
@@ -69,6 +72,7 @@ void DhcpServer::offer(Mac phone, Ipv4 address) {
   if (!exchange || !exchange->request || !exchange->request->takes_any()) return;
   send(exchange->message, {DhcpType::offer, address, context_.settings.lease}, "dhcp_offers");
   exchanges_.at(phone).request.reset();
+  exchanges_.at(phone).offered = address;
 }
 
 void DhcpServer::on_ending(const DhcpMessage& message, std::optional<Ipv4> address) {
@@ -106,6 +110,14 @@ std::optional<Ipv4> DhcpServer::refuse(Mac phone) {
 
 bool DhcpServer::busy(Mac phone) const { return find(phone) != nullptr; }
 
+// An exchange ends in one lease, so neither a repeat nor the REQUEST for what it was offered takes another.
+bool DhcpServer::paid_for(Mac phone, std::optional<Ipv4> address) const {
+  const Exchange* exchange = find(phone);
+  if (!exchange || !exchange->paid) return false;
+  if (exchange->request) return address == exchange->request->address;
+  return address == exchange->offered || address == if_leasable(exchange->message.requested);
+}
+
 bool DhcpServer::remember(const DhcpMessage& message, const LeaseRequest& request) {
   const Time now = context_.now;
   if (now >= next_sweep_) {
@@ -113,12 +125,13 @@ bool DhcpServer::remember(const DhcpMessage& message, const LeaseRequest& reques
     next_sweep_ = now + 1s;
   }
   const bool leased = guard_.has_lease(message.chaddr, named_by(message));
-  if (exchanges_.size() >= (leased ? kMaxExchanges : kMaxWithStrangers) &&
+  if (exchanges_.size() >= guard_.bound_for(message.chaddr, leased ? kMaxExchanges : kMaxWithStrangers) &&
       !exchanges_.contains(message.chaddr)) {
     context_.problem("dhcp_exchanges_full", "too many DHCP exchanges are open; phones may have to retry");
     return false;
   }
-  exchanges_.insert_or_assign(message.chaddr, Exchange{message, request, now + kExchangeLifetime});
+  exchanges_.insert_or_assign(
+      message.chaddr, Exchange{message, request, now + kExchangeLifetime, request.kind != Kind::discover});
   return true;
 }
 

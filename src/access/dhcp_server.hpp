@@ -32,12 +32,15 @@ class DhcpServer {
     DhcpMessage message;
     std::optional<LeaseRequest> request;  // nothing once it has had its offer
     Time expires;
+    bool paid = false;  // for one address
     bool refused = false;
+    std::optional<Ipv4> offered;
   };
 
   void on_request(const DhcpMessage& message);
   void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
   void pass_on(const DhcpMessage& message, LeaseRequest::Kind kind, std::optional<Ipv4> address);
+  bool paid_for(Mac phone, std::optional<Ipv4> address) const;
   bool remember(const DhcpMessage& message, const LeaseRequest& request);
   const Exchange* find(Mac phone) const;
   std::optional<Ipv4> if_leasable(std::optional<Ipv4> address) const;

@@ -18,6 +18,11 @@ class Guard {
   Guard(Context& context, const Server::Authority& authority, const Associations& associations);
 
   bool has_lease(Mac phone, std::optional<Ipv4> address) const;
+  bool listed(Mac phone) const { return associations_.lists(phone); }
+  // For a table of stations. Made-up addresses can fill it to `bound`, so listed ones have room beyond.
+  size_t bound_for(Mac phone, size_t bound) const {
+    return bound + (listed(phone) ? Associations::kMaxStations : 0);
+  }
   bool admit(Mac phone, Kind kind);
   // These two limit only phones with no lease, whose MAC addresses cost nothing to make up.
   bool admit_answer(Mac phone, std::optional<Ipv4> address);

@@ -50,6 +50,8 @@ class Server::Parts {
     if (!frame.foreign || frame.how != Sighting::traffic)
       authority_.on_sighting(frame.phone, frame.address, frame.how, medium_of(frame), arrived);
     const auto* dhcp = std::get_if<DhcpMessage>(&frame.message);
+    if (advertiser_ && (dhcp != nullptr || medium_of(frame) == Medium::ipv4))
+      advertiser_->on_ipv4(frame.phone);
     // A renewal does no harm however late it is, and an iPhone's next try is a minute away.
     const bool renews = dhcp != nullptr && dhcp->type == DhcpType::request && dhcp->ciaddr &&
                         authority_.holder(*dhcp->ciaddr) == frame.phone;

@@ -40,14 +40,14 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
 
 Station& Presence::station(Mac phone) {
   if (stations_.size() == kMaxStations && !stations_.contains(phone)) {
-    // A station that has no lease goes first, so a flood of strangers cannot push out a guest. Many go at
-    // once, or each made-up address would cost a search.
-    std::vector<std::tuple<bool, Time, Mac>> order;
+    // Listed stations go last, and before them those with a lease, which a made-up address can get too. Many
+    // strangers go at once, or each would cost a search.
+    std::vector<std::tuple<bool, bool, Time, Mac>> order;
     for (const auto& [mac, known] : stations_)
-      order.emplace_back(!known.use.won().empty(), known.where.heard, mac);
+      order.emplace_back(known.where.listed, !known.use.won().empty(), known.where.heard, mac);
     std::ranges::sort(order);
-    for (const auto& [guest, heard, mac] : std::span(order).first(kMaxStations / 8)) {
-      if (guest && stations_.size() < kMaxStations) break;
+    for (const auto& [listed, guest, heard, mac] : std::span(order).first(kMaxStations / 8)) {
+      if ((listed || guest) && stations_.size() < kMaxStations) break;
       forget(mac);
       context_.count("stations_evicted");
     }
@@ -111,8 +111,9 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     station.where.state = State::here;
     on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
   } else if (event == StationEvent::listed) {
+    // Each of this router's radios may list it.
+    station.where.associated = std::max(station.where.associated, arrived);
     if (was_listed || !routed(phone).empty()) return;
-    station.where.associated = arrived;
     station.where.state = State::displaced;
     probe(phone, 0s);
   } else if (station.where.may_be_here()) {

@@ -140,3 +140,18 @@ def test_the_loser_of_a_conflict_deprecates_its_prefix_and_gets_another(net: Net
              lambda: [IPv6Address(address) in subnet_of(disputed) for address in preferred(loser)] == [False])
     assert IPv6Address(wait_for_address(winner)) in subnet_of(disputed)
     winner.wait_to_ping(wait_for_address(loser))
+
+
+def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another(net: Network) -> None:
+    router, neighbour = net.line(2, ipv6=POOL6, lease_s=20)
+    net.start(router, neighbour)
+    phone = join(net, "phone", router)
+    wait_for_address(phone)
+
+    phone.leave()
+    wait_for("the prefix and the lease to run out", lambda: not addresses(phone) and not leases_of(phone, router), 30)
+    phone.associate(router)
+    # It still has its router, so all that it sends is a solicitation for the gateway.
+    phone.run("ip -6 neighbour flush dev wlan0")
+    phone.attempt("ping", "-c", "1", "-W", "1", "fe80::1%wlan0")
+    assert IPv6Address(wait_for_address(phone)) in subnet_of(leases_of(phone, router)[0])

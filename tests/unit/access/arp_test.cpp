@@ -25,6 +25,15 @@ TEST_F(ArpTest, APhoneGetsNoAnswerAtAnAddressThatItHasLost) {
   EXPECT_THAT(hear(arp(1, phone(1), address(10), kGateway)), SizeIs(1));
 }
 
+TEST_F(ArpTest, AStraySourceFindsOnlyTheGatewayAndOnlyForAGuest) {
+  constexpr Ipv4 kStray{0xc0a80105};
+  holders[address(5)] = phone(2);
+  EXPECT_THAT(hear(arp(1, phone(1), kStray, kGateway)), IsEmpty());
+  lease(phone(1), address(9));
+  EXPECT_THAT(hear(arp(1, phone(1), kStray, kGateway)), SizeIs(1));
+  EXPECT_THAT(hear(arp(1, phone(1), kStray, address(5))), IsEmpty());
+}
+
 TEST_F(ArpTest, StandsInForAnotherPhone) {
   holders[address(5)] = phone(2);
   EXPECT_THAT(hear(arp(1, phone(1), address(9), address(5))), ElementsAre(from_gateway(2, address(5))));

@@ -154,5 +154,60 @@ TEST_F(GuardTest, TablesStopAtTheirBounds) {
   EXPECT_THAT(hear(Dhcp{.type = DhcpType::discover}.frame()), SizeIs(1));
 }
 
+TEST_F(GuardTest, ACrowdPaysOnceForEachAddressThoughRapidCommitFallsBackToAnOffer) {
+  constexpr uint16_t kCrowd = 2500;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    for (uint16_t number = 1; number <= kCrowd; ++number) {
+      hear(Dhcp{.type = DhcpType::discover, .from = phone(number), .options = {{80, {}}}}.frame());
+    }
+    wait(1s);
+  }
+  for (uint16_t number = 1; number <= kCrowd; ++number) server.offer(phone(number), address(1 + number));
+  requests.clear();
+  for (uint16_t number = 1; number <= kCrowd; ++number) {
+    hear(naming(DhcpType::request, phone(number), address(1 + number)).frame());
+  }
+  EXPECT_EQ(requests.size(), kCrowd);
+  EXPECT_FALSE(limited());
+}
+
+TEST_F(GuardTest, MadeUpAddressesLeaveAListedPhoneRoomInEveryTable) {
+  // Some get leases, and the others keep asking.
+  for (uint16_t number = 40000; number < 40000 + Advertiser::kMaxPhones; ++number) {
+    lease(phone(number), address(number));
+    server.on_hosting_changed(phone(number));
+  }
+  for (uint16_t stations = 2000; stations <= 8000; stations += 1000) {
+    wait(5s);
+    for (uint16_t number = 2; number < stations; ++number) {
+      hear(Dhcp{.type = DhcpType::discover, .from = phone(number)}.frame());
+      hear(solicit_router(phone(10000 + stations + number)));
+    }
+  }
+  ASSERT_GT(context.counters["dhcp_exchanges_full"], 0);
+  ASSERT_GT(context.counters["nd_phones_full"], 0);
+
+  wait(100ms);
+  requests.clear();
+  for (const uint16_t number : {1, 30000})
+    server.on_station(phone(number), StationEvent::listed, context.now);
+  EXPECT_THAT(hear(Dhcp{.type = DhcpType::discover, .from = phone(30000)}.frame()), SizeIs(1));
+  hear(solicit_router(phone(1)));
+  wait(1s);
+  hear(answer_solicitation(phone(1)));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
+}
+
+TEST_F(GuardTest, ManyGuestsLeaveRoomForANewIpv6OnlyPhone) {
+  for (uint16_t number = 2; number < 5000; ++number) {
+    lease(phone(number), address(number));
+    server.on_hosting_changed(phone(number));
+  }
+  hear(solicit_router(phone(1)));
+  wait(1s);
+  hear(answer_solicitation(phone(1)));
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
+}
+
 }  // namespace
 }  // namespace tidemesh::access::test

@@ -120,5 +120,16 @@ TEST_F(Misbehaving, MadeUpAddressesPushOutEachOtherAndNoGuest) {
   EXPECT_TRUE(renews());
 }
 
+TEST_F(Misbehaving, MadeUpAddressesPushOutNoListedStationEvenIfItsLeaseIsUnknown) {
+  router.on_station(now, now, phone(30000), StationEvent::connected);
+  hear(arp(1, phone(30000), address(10), kGateway));
+  wait(1s);
+  ASSERT_EQ(deliveries.back(), std::pair(address(10), phone(30000)));
+  deliveries.clear();
+  for (uint16_t number = 2; number < 20000; ++number) hear(solicit_router(phone(number)));
+  EXPECT_GT(count("stations_evicted"), 0);
+  EXPECT_THAT(deliveries, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidemesh::access::test

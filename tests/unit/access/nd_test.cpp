@@ -226,6 +226,70 @@ TEST_F(NdTest, RenumbersAPhoneWithALostPrefixOnceItSolicits) {
   EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }
 
+TEST_F(NdTest, TellsALoserAgainForAsLongAsItUsesTheLostPrefix) {
+  bars.emplace(phone(1), address(9));
+  for (int second = 0; second < 100; ++second) {
+    holders[address(9)] = phone(2);
+    const std::vector<Buffer> frames = hear(ping6(phone(1), address6(9)));
+    ASSERT_THAT(frames, SizeIs(2)) << second;
+    EXPECT_THAT(prefixes_in(frames[0]), ElementsAre(Advertised{9, 0, 0}));
+    EXPECT_EQ(type_of(frames[1]), Icmpv6Type::echo_request);
+    wait(1s);
+  }
+}
+
+TEST_F(NdTest, TellsAnIdleLoserAgainUntilItHasGone) {
+  host(9);
+  in_doubt = true;
+  holders[address(9)] = phone(2);
+  bars.emplace(phone(1), address(9));
+  stop_hosting();
+  for (const Duration gap : {Duration(2s), Duration(2s), Duration(1min), Duration(1min)}) {
+    const std::vector<Buffer> frames = wait(gap);
+    ASSERT_GE(frames.size(), 2U);
+    EXPECT_THAT(prefixes_in(frames[0]), ElementsAre(Advertised{9, 0, 0}));
+    EXPECT_EQ(type_of(frames[1]), Icmpv6Type::echo_request);
+  }
+  in_doubt = false;
+  EXPECT_THAT(wait(1h), IsEmpty());
+  EXPECT_EQ(context.timers.next(), kNever);
+}
+
+TEST_F(NdTest, APhoneWhosePrefixRanOutGetsALeaseByAskingForTheGateway) {
+  host(9, 120s);
+  wait(121s);
+  holders.clear();
+  stop_hosting();
+  wait(10min);
+  hear(solicit_neighbour(phone(1), kLinkLocal, kGatewayLinkLocal));
+  answer_for(1s);
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
+}
+
+TEST_F(NdTest, APhoneThatMissedItsPrefixIsToldWhenItAsksForTheGateway) {
+  host(9);
+  wait(5s);
+  EXPECT_THAT(prefixes_in(hear(solicit_neighbour(phone(1), kLinkLocal, kGatewayLinkLocal)).at(1)),
+              ElementsAre(Advertised{9, 3595, 2696}));
+}
+
+TEST_F(NdTest, RenewsForAPhoneThatHasTurnedIpv4OffAndNoOther) {
+  in_use.ipv4 = true;
+  for (const bool answers_arp : {true, false}) {
+    host(9, 120s);
+    for (int second = 0; second < 110; ++second) {
+      for (const Buffer& frame : wait(1s)) {
+        if (field(frame, 12, 2) == 0x0806) {
+          if (answers_arp) hear(arp(2, phone(1), address(9), kGateway, kGatewayMac));
+        } else if (type_of(frame) != Icmpv6Type::router_advertisement) {
+          hear(answer_solicitation(phone(1)));
+        }
+      }
+    }
+    EXPECT_EQ(requests.empty(), answers_arp);
+  }
+}
+
 TEST_F(NdTest, GetsALeaseForAnIpv6OnlyPhone) {
   EXPECT_THAT(hear(solicit_router(phone(1))), IsEmpty());
   EXPECT_EQ(type_of(only(wait(1s))), Icmpv6Type::neighbour_solicitation);
