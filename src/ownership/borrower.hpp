@@ -39,8 +39,17 @@ class Borrower {
   void give_back(Environment& env);
   // The loan is of no use. Its lender would offer the same again until its table has caught up.
   void reject(Environment& env);
-  // The loan is in a saved claim now, and must not be given back.
-  void spend() { *this = {}; }
+  // The loan is in a claim now, and must not be given back unless that cannot be saved.
+  struct Spent {
+    RouterId lender;
+    Ticket ticket = 0;
+    auto fields() { return std::tie(lender, ticket); }
+  };
+  Spent spend() {
+    const Spent spent{*lender_, borrow_.ticket};
+    *this = {};
+    return spent;
+  }
 
   auto fields() {
     return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, refused_, put_off_,

@@ -12,6 +12,9 @@ inline constexpr Duration kLongestTransit = 3min;
 // A phone is waiting, and repeats its own request as often. A late answer to an earlier try still counts.
 inline constexpr Duration kLongestRetry = 1s;
 
+// Once a link is back, the routes across it are everywhere within this time.
+inline constexpr Duration kRoutesSpread = 1s;
+
 // Each rule that safety needs. The model's tests take them away one at a time, and must then find a fault.
 enum class Safeguard : uint8_t {
   reservation,      // a steward lends an address to one phone at a time
@@ -24,6 +27,8 @@ enum class Safeguard : uint8_t {
   fresh_nonce,      // a DISCOVER makes a claim that no earlier release names
   generation_zero,  // a stand-in backs no address
   last_look,        // the winner is judged again just before the ACK
+  given_back,       // a loan whose claim cannot be saved is given back
+  owner_first,      // a stand-in is asked only once the route to the owner has had time to come
   absent_last,      // absent routers' addresses go last, and only after minutes
 };
 

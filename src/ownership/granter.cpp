@@ -77,8 +77,7 @@ Granter::Exchange* Granter::find(Environment& env, Mac phone, std::optional<Tick
 void Granter::abandon(Environment& env, Mac phone) {
   const auto found = exchanges_.find(phone);
   if (found == exchanges_.end()) return;
-  // A claim that is being saved may yet use the loan. If it fails to, the steward's recall finds that out.
-  if (!found->second.saving) found->second.borrower.give_back(env);
+  found->second.borrower.give_back(env);
   exchanges_.erase(found);
 }
 
@@ -134,7 +133,7 @@ void Granter::on_ready(Environment& env) {
 
 void Granter::on_paused(Environment& env) {
   for (auto& [phone, exchange] : exchanges_) {
-    if (!exchange.saving) exchange.borrower.give_back(env);
+    exchange.borrower.give_back(env);
     exchange.awaited = kNever;
     env.wake(phone, 0s);
   }
@@ -259,6 +258,10 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
   if (address && !exchange.borrower.refused(*address))
     exchange.awaited = std::min(exchange.awaited, env.now());
   if (exchange.borrower.waiting_for(address)) return;
+  // The owner may be back already, and lending the address, while the route to it is on its way.
+  if (address && !own && !env.ring().owner_in_reach(*address) &&
+      exchange.awaited > env.now() - kRoutesSpread && env.keeps(Safeguard::owner_first))
+    return env.wake(request.phone, kRoutesSpread / 4);
   const Borrow wanted{.ticket = ++next_ticket_,
                       .phone = request.phone,
                       .nonce = nonce_for(env, request, own),
@@ -309,7 +312,8 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
                     (exchange.confirmation.by_ten(env) && !env.merging() && !on_trust && !unproven);
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
   record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
-  if (!loan) exchange.borrower.give_back(env);
+  if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
+  exchange.borrower.give_back(env);
   exchange.saving = true;
   env.save(record, exchange.ticket);
 }
@@ -317,12 +321,10 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
 // A saved claim is a lease, whether or not its phone ever hears of it.
 void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved) {
   if (saved) env.publish(record);
-  Exchange* exchange = find(env, record.phone, ticket);
-  if (exchange == nullptr) return;
-  exchange->saving = saved;
-  if (!saved) return abandon(env, record.phone);
-  exchange->borrower.spend();
-  env.witness(record, ticket);
+  if (const auto loan = unsaved_.extract(ticket); loan && !saved && env.keeps(Safeguard::given_back))
+    env.send(loan.mapped().lender, GiveBack{loan.mapped().ticket});
+  if (find(env, record.phone, ticket) == nullptr) return;
+  saved ? env.witness(record, ticket) : abandon(env, record.phone);
 }
 
 void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept) {

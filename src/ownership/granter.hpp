@@ -38,7 +38,7 @@ class Granter {
   void abandon(Environment& env, Mac phone);
 
   bool busy(Mac phone) const { return exchanges_.contains(phone); }
-  auto fields() { return std::tie(exchanges_, next_ticket_, full_until_); }
+  auto fields() { return std::tie(exchanges_, unsaved_, next_ticket_, full_until_); }
 
  private:
   struct Exchange {
@@ -64,12 +64,13 @@ class Granter {
   static bool needs_loan(const Environment& env, const Exchange& exchange, const table::Standing& standing);
   void borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> address);
   void refuse(Environment& env, Exchange& exchange, const table::Standing& standing);
-  static void write(Environment& env, Exchange& exchange, Ipv4 address, const table::Standing& standing);
+  void write(Environment& env, Exchange& exchange, Ipv4 address, const table::Standing& standing);
   void acknowledge(Environment& env, Exchange& exchange, const Claim& record);
   static void end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State how, Duration at_least);
 
   // At most kMaxExchanges. Unlike Boost's own, the standard vector has no exception in its move.
   boost::container::flat_map<Mac, Exchange, std::less<>, std::vector<std::pair<Mac, Exchange>>> exchanges_;
+  std::map<Ticket, Borrower::Spent> unsaved_;  // by exchange; one at most for each save that is under way
   Ticket next_ticket_ = 0;
   Time full_until_ = Time::min();
 };

@@ -10,8 +10,6 @@ namespace {
 // An arc is handed out twice only if its old steward has heard of none of this many newcomers and one more.
 constexpr size_t kPredecessors = 3;
 constexpr size_t kPage = 40;
-// The routes to the rest of a fragment follow the first within this time.
-constexpr Duration kRoutesSpread = 1s;
 // Nearly every loan has been used or given back by then.
 constexpr Duration kUsualLoan = 20s;
 

@@ -52,6 +52,19 @@ const char* fault_in_lease(const World& world, Index index, bool agreed) {
   return nullptr;
 }
 
+// With no message lost or overtaken, no loan waits for a recall.
+bool leaks(const World& world) {
+  const auto disturbed = [](const auto& router) {
+    const auto busy = [&](Index phone) { return router->ownership.granter.busy(mac_of(phone)); };
+    return router->restarted || std::ranges::any_of(std::array<Index, kPhones>{0, 1, 2}, busy);
+  };
+  const auto lends = [](const auto& router) {
+    return std::ranges::count(router->disk, Claim::State::lent, &Claim::state) > 0;
+  };
+  return world.pending.empty() && !world.history.split && !world.history.overtaken &&
+         std::ranges::none_of(world.routers, disturbed) && std::ranges::any_of(world.routers, lends);
+}
+
 }  // namespace
 
 bool is_news(const World& world, Index from, Index to, const Claim& record) {
@@ -72,6 +85,7 @@ bool tables_agree(const World& world) {
 const char* fault_in(const World& world) {
   if (world.fault != nullptr) return world.fault;
   const bool agreed = world.joined(0, 1) && world.joined(1, 2) && tables_agree(world);
+  if (agreed && leaks(world)) return "9: a loan was neither used nor given back";
   for (uint32_t number = 0; number < kAddresses; ++number) {
     const Ipv4 address = address_at(number);
     for (const auto& router : world.routers) {

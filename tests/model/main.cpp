@@ -15,7 +15,7 @@ const std::map<std::string, Safeguard> kSafeguards{
     {"introduction", Safeguard::introduction},       {"wariness", Safeguard::wariness},
     {"consultation", Safeguard::consultation},       {"fresh_nonce", Safeguard::fresh_nonce},
     {"generation_zero", Safeguard::generation_zero}, {"last_look", Safeguard::last_look},
-    {"absent_last", Safeguard::absent_last}};
+    {"absent_last", Safeguard::absent_last},         {"given_back", Safeguard::given_back}};
 
 int run(int count, char** arguments) {
   CLI::App app{"Search every state of the ownership rules within a budget. Exits 1 at a fault."};
@@ -33,6 +33,7 @@ int run(int count, char** arguments) {
   budget("--timeouts", bounds.budget.timeouts);
   budget("--recalls", bounds.budget.recalls);
   budget("--rejoins", bounds.budget.rejoins);
+  budget("--failed-saves", bounds.budget.failed_saves);
   budget("--crashes", bounds.budget.crashes);
   budget("--lost-disks", bounds.budget.lost_disks);
   budget("--cuts", bounds.budget.cuts);

@@ -18,8 +18,11 @@ void deliver(World& world, const Bounds& bounds, Index to, const Pending& pendin
   Turn turn(world, bounds, to);
   switch (pending.kind) {
     case Pending::Kind::message:
-      if (const auto* borrow = std::get_if<ownership::Borrow>(&pending.message))
+      if (const auto* borrow = std::get_if<ownership::Borrow>(&pending.message)) {
         turn.borrow = {pending.from, *borrow};
+        world.history.overtaken |=
+            std::ranges::count(turn.claims_of(borrow->phone), borrow->nonce, &Claim::nonce) > 0;
+      }
       return turn.rules().on_message(turn, pending.from, pending.message);
     case Pending::Kind::save:
       turn.write(pending.record);
@@ -42,7 +45,20 @@ void deliver(World& world, const Bounds& bounds, Index to, const Pending& pendin
 void happen(World& world, const Bounds& bounds, size_t number) {
   const std::shared_ptr<const Pending> pending = world.pending[number];
   world.pending.erase(world.pending.begin() + number);
+  const auto* back = std::get_if<ownership::GiveBack>(&pending->message);
+  world.history.overtaken |=
+      back != nullptr && std::ranges::any_of(world.pending, [&](const auto& other) {
+        const auto* borrow = std::get_if<ownership::Borrow>(&other->message);
+        return borrow != nullptr && borrow->ticket == back->ticket && other->from == pending->from;
+      });
   if (const auto to = world.running(pending->to)) deliver(world, bounds, *to, *pending);
+}
+
+void fail_to_save(World& world, const Bounds& bounds, size_t number) {
+  const std::shared_ptr<const Pending> save = world.pending[number];
+  world.pending.erase(world.pending.begin() + number);
+  Turn turn(world, bounds, *world.running(save->to));
+  turn.rules().granter.on_saved(turn, save->record, save->ticket, false);
 }
 
 void spread(World& world, const Bounds& bounds, Index from, Index to, const Claim& record) {
@@ -183,6 +199,10 @@ void Steps::of_the_network() const {
     const char* what = pending.kind == Pending::Kind::message ? kMessages.at(pending.message.index())
                                                               : kOthers.at(static_cast<size_t>(pending.kind));
     take({what, *to}, [&](World& next) { happen(next, bounds_, number); });
+    if (pending.kind != Pending::Kind::save) continue;
+    take(
+        {"router {} fails to save a claim", *to}, [&](World& next) { fail_to_save(next, bounds_, number); },
+        &Budget::failed_saves);
   }
   for (Index from = 0; from < kRouters; ++from) {
     for (Index to = 0; to < kRouters; ++to) {

@@ -31,7 +31,10 @@ class Turn final : public ownership::Environment {
   table::Stamp stamp() const override;
   bool caught_up() const override { return true; }
   bool ready() const override { return true; }
-  bool keeps(Safeguard safeguard) const override { return bounds_.without != safeguard; }
+  // No invariant rests on the second, and the search reaches a stand-in sooner without it.
+  bool keeps(Safeguard safeguard) const override {
+    return bounds_.without != safeguard && safeguard != Safeguard::owner_first;
+  }
 
   table::ClaimList claims_at(Ipv4 address) const override;
   table::ClaimList claims_of(Mac phone) const override;

@@ -23,17 +23,18 @@ struct Budget {
   uint8_t stale_requests = 0;  // of those, how many name an address that the phone was never given
   uint8_t offers = 0;          // of those, how many go by OFFER and REQUEST
   uint8_t releases = 0;
-  uint8_t timeouts = 0;  // a short timer fires, however little time has passed
-  uint8_t recalls = 0;   // a steward's Recall is not lost
-  uint8_t rejoins = 0;   // a steward asks a router that is back from a split. No invariant rests on that.
+  uint8_t timeouts = 0;      // a short timer fires, however little time has passed
+  uint8_t recalls = 0;       // a steward's Recall is not lost
+  uint8_t rejoins = 0;       // a steward asks a router that is back from a split. No invariant rests on that.
+  uint8_t failed_saves = 0;  // of claims. One that hangs is a step that is never taken.
   uint8_t crashes = 0;
   uint8_t lost_disks = 0;  // a router that has crashed returns with an old or an empty disk
   uint8_t cuts = 0;        // a router is cut off, and may be joined again
   uint8_t waits = 0;       // seconds pass, while messages and news stand still
   uint8_t ages = 0;        // most of a lease passes, once news has reached every router that it can
   auto fields() {
-    return std::tie(requests, stale_requests, offers, releases, timeouts, recalls, rejoins, crashes,
-                    lost_disks, cuts, waits, ages);
+    return std::tie(requests, stale_requests, offers, releases, timeouts, recalls, rejoins, failed_saves,
+                    crashes, lost_disks, cuts, waits, ages);
   }
 };
 
@@ -101,11 +102,13 @@ struct History {
   bool aged_apart = false;     // a lease may have run out on one side of a split, or on a disk
   bool stand_in_lent = false;  // an absent owner's address went out, for want of any other
   bool disk_lost = false;
+  bool overtaken = false;  // a Borrow came after its GiveBack or its claim, so only a recall ends the loan
   bool forgetful_lent = false;  // so did one whose owner or last borrower had lost its disk
   uint8_t ever_lent = 0;        // a bit for each address
   uint8_t ever_started = 0;     // and for each router
   auto fields() {
-    return std::tie(split, aged_apart, stand_in_lent, disk_lost, forgetful_lent, ever_lent, ever_started);
+    return std::tie(split, aged_apart, stand_in_lent, disk_lost, overtaken, forgetful_lent, ever_lent,
+                    ever_started);
   }
 };
 

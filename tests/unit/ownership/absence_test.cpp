@@ -60,6 +60,18 @@ TEST_F(Absence, AnOwnerThatIsBackLendsNoNamedAddressUntilItsStandInHasAnswered) 
   EXPECT_THAT(acks, ElementsAre(2min));
 }
 
+TEST_F(Absence, AStandInLendsNothingWhileTheRouteToTheOwnerMayBeOnItsWay) {
+  start();
+  const Ipv4 named = address_of(kOther);
+  part(4s);
+  ask(Kind::init_reboot, named);
+  pass(500ms);
+  rejoin();
+  pass(500ms);
+  EXPECT_THAT(acks, IsEmpty());
+  EXPECT_FALSE(take<Borrow>().empty());
+}
+
 TEST_F(Absence, ALeaseThatNoOwnerBacksIsPromotedAtItsRenewal) {
   start();
   routes_to_ten = true;
@@ -67,6 +79,7 @@ TEST_F(Absence, ALeaseThatNoOwnerBacksIsPromotedAtItsRenewal) {
   part(4s);
   for (const Kind kind : {Kind::init_reboot, Kind::renewing}) {
     ask(kind, named);
+    if (kind == Kind::init_reboot) pass(kRoutesSpread);
     confirm_by(true);
     pass(1min);
   }
