@@ -59,8 +59,9 @@ Daemon::Daemon(std::string config_path, Config config)
       config_(std::move(config)),
       signals_(take_signals()),
       babel_port_(os::bind_babel_port()),
-      store_(loop_, config_.state_dir,
-             [this](std::string_view error) { router_->on_saved(os::now(), error); }),
+      store_(
+          loop_, config_.state_dir, [this](std::string_view error) { router_->on_saved(os::now(), error); },
+          [this](Bytes file) { router_->on_disk_found(os::now(), file); }),
       identity_(config_.state_dir, config_.interfaces.mesh, all_links(), disk_),
       control_(std::in_place, loop_, config_, identity_.hardware()),
       kernel_(config_.settings.pool, undo_path(config_),
@@ -77,6 +78,7 @@ Daemon::Daemon(std::string config_path, Config config)
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
   make_router();
+  access_points_.remember_in(disk_, config_.state_dir + "/radios");
   if (!config_.interfaces.access.empty()) {
     access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {
       router_->on_access_frame(os::now(), frame.arrived, frame.bytes);
@@ -114,7 +116,11 @@ void Daemon::follow_identity(Time now) {
   if (id_outdated() && replace_at_ == kNever) {
     router_->drain(now);
     replace_at_ = now + config_.drain;
-  } else if (now >= replace_at_ && !store_.busy()) {
+    // The id may have come with a disk, which must get this router's leases before the next one reads it.
+    store_.look_soon();
+  } else if (now >= replace_at_) {
+    poll();
+    if (store_.busy()) return;
     replace_at_ = kNever;
     replace_router();
   }
@@ -182,7 +188,8 @@ Time Daemon::poll() {
   due = std::min(due, desk_->poll());
   if (reload_wanted_ && !reloader_.busy()) reload();
   due = std::min(due, control_->poll(now));
-  return std::min(due, disk_.poll(os::now()));
+  identity_.poll();
+  return std::min({due, store_.poll(now), disk_.poll(os::now())});
 }
 
 void Daemon::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
@@ -283,10 +290,12 @@ void Daemon::reload() {
 }
 
 void Daemon::take_config(Config fresh) {
+  fresh.settings.name = config_.settings.name;  // the host may have been renamed
   config_ = std::move(fresh);
   router_->reconfigure(os::now(), config_.settings);
   apply_config();
   update_hostapd();
+  access_points_.forget_others();
   os::log("reloaded {}", config_path_);
 }
 

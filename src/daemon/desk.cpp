@@ -46,8 +46,7 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  if (!admin().notices.load(os::bytes_of(os::read_text_if_there(notices_path(config), kLargestNotices))))
-    os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config));
+  load_notices(disk.read(notices_path(config), kLargestNotices));
   notices_seen_ = admin().notices.revision();
   bans_.on_notices(admin().notices);
   // The disk may have been too full for the order itself, and routers that missed it are still to follow.
@@ -84,9 +83,16 @@ Time Desk::poll() {
   return history_ ? history_->poll(os::now()) : kNever;
 }
 
+void Desk::load_notices(Bytes file) {
+  if (!admin().notices.load(file))
+    os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config_));
+}
+
 void Desk::save_notices() {
+  const std::optional<Buffer> found = disk_.found(notices_path(config_));
+  if (found) load_notices(*found);
   const admin::Admin& state = std::as_const(router_).admin();
-  if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision()) return;
+  if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision() && !found) return;
   bans_.on_notices(state.notices);
   notices_saved_ = disk_.save(notices_path(config_), state.notices.save());
 }

@@ -44,6 +44,7 @@ class Desk {
   Answer list_bans() const;
   Reply history(const Json& request);
   std::string why_unheard() const;
+  void load_notices(Bytes file);
   void save_notices();
   Answer take_over();
   Reply switch_all(const Json& request);

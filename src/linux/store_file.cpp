@@ -17,8 +17,13 @@ std::pair<dev_t, ino_t> identity(const Fd& file) {
 
 }  // namespace
 
-StoreFile::StoreFile(EventLoop& loop, std::string folder, Handler on_saved)
-    : folder_(std::move(folder)), path_(folder_ + "/leases"), on_saved_(std::move(on_saved)), writer_(loop) {
+StoreFile::StoreFile(EventLoop& loop, std::string folder, Handler on_saved, OnFound on_found)
+    : folder_(std::move(folder)),
+      path_(folder_ + "/leases"),
+      on_saved_(std::move(on_saved)),
+      on_found_(std::move(on_found)),
+      file_(path_, kMaxFile),
+      writer_(loop) {
   try {
     lock_folder();
   } catch (const std::system_error& error) {
@@ -38,29 +43,39 @@ void StoreFile::lock_folder() {
 }
 
 Buffer StoreFile::read() {
-  try {
-    Buffer bytes = read_file(path_, kMaxFile);
-    size_ = bytes.size();
-    return bytes;
-  } catch (const std::system_error& error) {
-    unread_ = error.code().value() != ENOENT;
-    if (unread_) log("{}; starting without it", error.what());
-    return {};
-  }
+  Buffer bytes = file_.read();
+  size_ = bytes.size();
+  return bytes;
 }
 
 void StoreFile::save(Bytes bytes, bool replace) {
-  writer_.start([this, copy = Buffer(bytes.begin(), bytes.end()), replace] { write(copy, replace); },
-                on_saved_);
+  waiting_ = [this, copy = Buffer(bytes.begin(), bytes.end()), replace] { write(copy, replace); };
+  if (!writer_.busy()) start(std::exchange(waiting_, nullptr), true);
+}
+
+// Leases that went to a folder which a disk then hid must reach that disk, even if no more come.
+Time StoreFile::poll(Time now) {
+  if (now >= look_at_) {
+    look_at_ = now + WatchedFile::kLookEvery;
+    if (!writer_.busy()) start([this] { found_ = file_.look(); }, false);
+  }
+  return look_at_;
+}
+
+void StoreFile::start(Worker::Job job, bool saving) {
+  writer_.start(std::move(job), [this, saving](const std::string& error) {
+    const std::optional<Buffer> found = std::exchange(found_, std::nullopt);
+    if (found) on_found_(*found);
+    if (!saving && !waiting_) return;
+    Worker::Job next = std::exchange(waiting_, nullptr);
+    if (found) return on_saved_("the lease file has just been replaced");
+    saving ? on_saved_(error) : start(std::move(next), true);
+  });
 }
 
 void StoreFile::write(Bytes bytes, bool whole) {
   if (!lock_ || whole) lock_folder();
-  // What could not be read may yet be saved by hand.
-  if (unread_ && rename(path_.c_str(), (path_ + ".unread").c_str()) < 0 && errno != ENOENT)
-    fail(errno, "cannot set aside " + path_);
-  unread_ = false;
-  whole || size_ == 0 ? replace(bytes) : append(bytes);
+  found_ = file_.write([&] { whole || size_ == 0 ? replace(bytes) : append(bytes); });
 }
 
 void StoreFile::append(Bytes bytes) {

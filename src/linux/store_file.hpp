@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/io/watched_file.hpp"
 #include "linux/io/worker.hpp"
 
 namespace tidemesh::os {
@@ -9,16 +10,21 @@ class StoreFile {
  public:
   // An empty error means that the bytes are synced.
   using Handler = std::function<void(std::string_view error)>;
+  // Another file has taken its place, or none. The next save must replace it, with what it held.
+  using OnFound = std::function<void(Bytes file)>;
 
   // Throws only if another daemon uses the folder. With any other fault, the router can still forward.
-  StoreFile(EventLoop& loop, std::string folder, Handler on_saved);
+  StoreFile(EventLoop& loop, std::string folder, Handler on_saved, OnFound on_found);
 
   Buffer read();
   // One at a time.
   void save(Bytes bytes, bool replace);
+  Time poll(Time now);
+  void look_soon() { look_at_ = {}; }
   bool busy() const { return writer_.busy(); }
 
  private:
+  void start(Worker::Job job, bool saving);
   void lock_folder();
   void write(Bytes bytes, bool whole);
   void append(Bytes bytes);
@@ -27,11 +33,15 @@ class StoreFile {
   const std::string folder_;
   const std::string path_;
   const Handler on_saved_;
+  const OnFound on_found_;
+  Worker::Job waiting_;  // a save, behind a look
+  Time look_at_;
 
   // The thread's, once it runs.
   Fd lock_;
   size_t size_ = 0;  // as far as the core knows
-  bool unread_ = false;
+  WatchedFile file_;
+  std::optional<Buffer> found_;
 
   Worker writer_;  // last, since its jobs use the rest
 };

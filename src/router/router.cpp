@@ -46,6 +46,13 @@ void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
 
 void Router::on_saved(Time now, std::string_view error) { parts_->at(now).store.on_saved(error); }
 
+// Its leases enter the table as at a start, so not before the router has caught up.
+void Router::on_disk_found(Time now, Bytes file) {
+  Parts& parts = parts_->at(now);
+  parts.store.absorb(file);
+  if (!file.empty() && parts.readiness.caught_up()) parts.leases.on_caught_up();
+}
+
 void Router::on_uplink(Time now, Upstreams states) { parts_->at(now).on_uplink(states); }
 
 void Router::reconfigure(Time now, const Settings& settings) {

@@ -41,6 +41,8 @@ class Router {
   void on_station(Time now, Time arrived, Mac phone, StationEvent event);
   // Answers Host::save. An empty `error` means that the bytes are synced.
   void on_saved(Time now, std::string_view error);
+  // Another file has taken the place of the store's, or none.
+  void on_disk_found(Time now, Bytes file);
   void on_uplink(Time now, Upstreams states);
   // Takes new keys, lease length, resolvers, portal and link rate. The pool and route mode cannot change.
   void reconfigure(Time now, const Settings& settings);

@@ -30,7 +30,8 @@ def test_a_dead_router_is_shown_where_it_last_was(net: Network) -> None:
     lamp.reload(position=[11, 21])
 
     def place() -> object:
-        return next(node["properties"]["location"] for node in desk.ctl("topology")["nodes"] if node["label"] == "r1")
+        nodes = desk.ctl("topology")["nodes"]
+        return next(node["properties"]["location"] for node in nodes if node["label"] == "r1")
 
     wait_for("the new place", lambda: place() == {"lat": 11, "lng": 21})
     lamp.kill()
@@ -57,7 +58,7 @@ def test_a_restart_never_counts_a_router_twice(net: Network) -> None:
     for lamp in routers[:3]:
         lamp.kill()
         lamp.start()
-        holds_for("there are six at most", lambda: all(other.number("routers") <= 6 for other in routers[3:]), 4)
+        holds_for("six at most", lambda: all(other.number("routers") <= 6 for other in routers[3:]), 4)
 
 
 def test_every_router_can_be_asked_at_once(net: Network) -> None:

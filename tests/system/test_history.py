@@ -23,7 +23,7 @@ def test_a_keeper_that_was_cut_off_or_paused_says_so(net: Network) -> None:
     net.start(*routers)
     phone = net.phone("phone", lamp)
     address = phone.lease()
-    wait_for("the record", lambda: ask(keeper, address)["phone"] == phone.mac)
+    wait_for("the record", lambda: bool(ask(keeper, address)["phone"] == phone.mac))
     before = moment()
     time.sleep(0.1)
     assert ask(keeper, address)["recorded"]
@@ -31,12 +31,12 @@ def test_a_keeper_that_was_cut_off_or_paused_says_so(net: Network) -> None:
     time.sleep(3)
     paused = moment()
     keeper.daemon.send(signal.SIGCONT)
-    wait_for("certainty", lambda: ask(keeper, address)["recorded"])
+    wait_for("certainty", lambda: bool(ask(keeper, address)["recorded"]))
     net.links[0].cut()
-    wait_for("the doubt", lambda: ask(keeper, address)["doubt"] == "1 router was out of reach")
+    wait_for("the doubt", lambda: bool(ask(keeper, address)["doubt"] == "1 router was out of reach"))
     cut_off = moment()
     net.links[0].mend()
-    wait_for("certainty", lambda: ask(keeper, address)["recorded"])
+    wait_for("certainty", lambda: bool(ask(keeper, address)["recorded"]))
 
     assert ask(keeper, address, before)["phone"] == phone.mac
     for when in [paused, cut_off]:
@@ -50,7 +50,7 @@ def test_an_address_that_was_set_by_hand_is_not_said_to_be_nobodys(net: Network)
     keeper, lamp = routers = net.line(2)
     keeper.settings["history_days"] = 7
     net.start(*routers)
-    assert wait_for("certainty", lambda: ask(keeper, "100.64.7.7")["recorded"])
+    assert wait_for("certainty", lambda: bool(ask(keeper, "100.64.7.7")["recorded"]))
     station = net.phone("station", lamp)
     station.run("ip address add 100.64.7.7/14 dev wlan0")
     station.wait_to_ping(GATEWAY)
@@ -63,14 +63,15 @@ def test_a_lease_ends_in_the_record_when_it_ends_for_find(net: Network) -> None:
     net.start(*routers)
     lapsing, leaving = net.phone("lapsing", lamp), net.phone("leaving", lamp)
     lapsing.lease()
-    wait_for("the record", lambda: ask(keeper, lapsing.address)["phone"] == lapsing.mac)
+    wait_for("the record", lambda: bool(ask(keeper, lapsing.address)["phone"] == lapsing.mac))
     wait_for("its end", lambda: keeper.attempt(BUILD / "tidemeshctl", "find", lapsing.address).returncode == 1)
     assert ask(keeper, lapsing.address)["phone"] is None
     client = leaving.spawn("udhcpc", "busybox udhcpc -i wlan0 -s /bin/true -fR")
     client.wait_for_output("obtained")
     leaving.run("ip", "address", "add", keeper.ctl("find", leaving.mac)[0]["address"] + "/14", "dev", "wlan0")
     client.stop()
-    wait_for("the release", lambda: "released" in keeper.attempt(BUILD / "tidemeshctl", "find", leaving.mac).stdout)
+    wait_for("the release",
+             lambda: "released" in keeper.attempt(BUILD / "tidemeshctl", "find", leaving.mac).stdout)
     assert keeper.attempt(BUILD / "tidemeshctl", "find", leaving.mac).returncode == 1
 
 
@@ -80,7 +81,8 @@ def test_the_files_of_0_3_0_open_whole_and_go_when_history_is_turned_off(net: Ne
     state = keeper.folder / "state"
     (state / "history").mkdir(parents=True)
     day = (datetime.now(timezone.utc) - timedelta(days=2)).date().isoformat()
-    (state / f"history/{day}T08:01:31.136Z").write_text((released / "history").read_text().replace("2027-01-06", day))
+    lines = (released / "history").read_text().replace("2027-01-06", day)
+    (state / f"history/{day}T08:01:31.136Z").write_text(lines)
     net.start(keeper)
     assert ask(keeper, "100.64.0.2", f"{day}T08:01:34Z")["phone"] == "02:00:00:00:01:03"
     keeper.stop()

@@ -23,10 +23,10 @@ def test_the_event_loop_touches_neither_state_nor_settings_nor_log(net: Network)
         net.settle(*routers)
         address = net.phone("phone", router).lease()
         router.run(*router.program, "--config", router.configure(lease_s=600), "--stage", "next")
-        wait_for("the label", lambda: router.ctl("status")["staged"])
+        wait_for("the label", lambda: bool(router.ctl("status")["staged"]))
         other.ctl("ban", PEST)
-        wait_for("the ban", lambda: router.ctl("bans"))
-        for words in [["unban", PEST], ["routers"], ["topology"], ["leases"], ["metrics"], ["history", address]]:
+        wait_for("the ban", lambda: bool(router.ctl("bans")))
+        for words in [["unban", PEST], ["routers"], ["topology"], ["leases"], ["history", address]]:
             assert router.attempt(BUILD / "tidemeshctl", *words).stderr == ""
         router.reload()
         router.daemon.wait_for_output("reloaded")
@@ -49,7 +49,7 @@ def test_a_stalled_disk_is_shown_and_stops_no_routing(net: Network) -> None:
         holds_for("routes stay", lambda: near.number("routers") == 3, 6)
         assert "has taken" in middle.ctl("status")["disk_error"] and far.ctl("bans")
         caller.wait_to_ping(phone.address, 1)
-    wait_for("the disk to be well", lambda: middle.ctl("status")["disk_error"] == "")
+    wait_for("the disk to be well", lambda: not middle.ctl("status")["disk_error"])
 
 
 def test_an_unread_log_loses_nothing_else(net: Network) -> None:

@@ -60,13 +60,18 @@ void Disk::begin(Files::value_type& named, Time now) {
     if (!watched) return job();
     *found = job ? watched->write(job) : watched->look();
   };
-  worker_.start(work, [&file, found, number = file.job ? file.asked : file.done](const std::string& error) {
-    if (std::exchange(file.error, error) != error && !error.empty()) log("{}; trying again", error);
-    file.found = std::move(*found);
-    if (error.empty() && !file.found) file.done = number;
-    if (file.done == file.asked) file.job = nullptr;
-    file.due = os::now() + (!error.empty() ? kRetry : file.job ? 0s : WatchedFile::kLookEvery);
-  });
+  worker_.start(work,
+                [this, &file, found, number = file.job ? file.asked : file.done](const std::string& error) {
+                  if (std::exchange(file.error, error) != error && !error.empty())
+                    log("{}; trying again", error);
+                  file.found = std::move(*found);
+                  // Files come together, and the others are to be seen before anything is done about this
+                  // one.
+                  for (auto& [name, other] : files_) other.due = file.found ? Time{} : other.due;
+                  if (error.empty() && !file.found) file.done = number;
+                  if (file.done == file.asked) file.job = nullptr;
+                  file.due = os::now() + (!error.empty() ? kRetry : file.job ? 0s : WatchedFile::kLookEvery);
+                });
 }
 
 std::string Disk::problem(Time now) const {
