@@ -31,6 +31,10 @@ std::vector<std::string> sockets_at(const std::filesystem::path& path) {
   return found;
 }
 
+std::string access_point_of(const Hostapd& socket) {
+  return socket.path().substr(0, socket.path().rfind("_link"));
+}
+
 }  // namespace
 
 AccessPoints::AccessPoints(EventLoop& loop, std::string own_prefix, Handler handler)
@@ -110,15 +114,25 @@ void AccessPoints::list_again() {
   for (const auto& [phone, station] : stations_) handler_(station.associated, phone, StationEvent::listed);
 }
 
-// A phone that changes band is reported gone from one socket, often after it has connected at another.
+// A radio goes on listing a phone that has changed band, and reports nothing if it comes back. So a station
+// has left only when no radio lists it.
 void AccessPoints::on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) {
   const auto known = stations_.find(phone);
-  const bool elsewhere = known != stations_.end() && known->second.at != &from;
-  if (elsewhere && event != StationEvent::connected) return;
-  if (event == StationEvent::disconnected) {
-    stations_.erase(phone);
-  } else if (known != stations_.end() || stations_.size() < kMaxStations) {
-    stations_[phone] = {&from, event == StationEvent::listed ? now() : arrived, arrived};
+  if (event != StationEvent::disconnected) {
+    if (known != stations_.end() || stations_.size() < kMaxStations) {
+      Station& station = stations_[phone];
+      station.reported[&from] = event == StationEvent::listed ? now() : arrived;
+      station.associated = std::max(station.associated, arrived);
+    }
+  } else if (known != stations_.end()) {
+    auto& reported = known->second.reported;
+    std::erase_if(reported, [&](const auto& each) { return each.first == &from || !each.first->attached(); });
+    // Of a Wi-Fi 7 access point's links, only one reports the leaving.
+    for (Hostapd& socket : sockets_) {
+      if (reported.contains(&socket) && access_point_of(socket) == access_point_of(from)) socket.list_soon();
+    }
+    if (!reported.empty()) return;
+    stations_.erase(known);
   }
   handler_(arrived, phone, event);
 }
@@ -127,7 +141,8 @@ void AccessPoints::on_station(const Hostapd& from, Time arrived, Mac phone, Stat
 void AccessPoints::on_listed(const Hostapd& from, Time begun) {
   std::vector<Mac> gone;
   for (const auto& [phone, station] : stations_) {
-    if (station.at == &from && station.reported < begun) gone.push_back(phone);
+    const auto reported = station.reported.find(&from);
+    if (reported != station.reported.end() && reported->second < begun) gone.push_back(phone);
   }
   for (const Mac phone : gone) on_station(from, now(), phone, StationEvent::disconnected);
 }

@@ -36,9 +36,8 @@ class AccessPoints final : Hostapd::Listener {
 
  private:
   struct Station {
-    const Hostapd* at = nullptr;
-    Time reported;
-    Time associated;
+    std::map<const Hostapd*, Time> reported;  // by each socket that lists it
+    Time associated = Time::min();
   };
 
   void on_station(const Hostapd& from, Time arrived, Mac phone, StationEvent event) override;

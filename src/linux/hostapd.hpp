@@ -27,6 +27,7 @@ class Hostapd {
 
   Time poll(Time now);
   void deauthenticate(Mac phone);
+  void list_soon() { next_listing_ = {}; }
 
   const std::string& path() const { return path_; }
   bool attached() const { return attached_; }

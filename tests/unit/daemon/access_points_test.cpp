@@ -151,6 +151,34 @@ TEST_F(AccessPointsTest, APhoneThatChangesBandHasNotLeft) {
   EXPECT_THAT(run(), ElementsAre(Pair(kPhone, disconnected)));
 }
 
+TEST_F(AccessPointsTest, APhoneThatGoesBackToARadioThatStillListsItHasNotLeft) {
+  ControlSocket& slow = start("wlan0");
+  ControlSocket& fast = start("wlan1");
+  slow.stations = {kPhone};
+  run();
+  fast.tell("AP-STA-CONNECTED", kPhone);
+  run();
+  fast.tell("AP-STA-DISCONNECTED", kPhone);
+  EXPECT_THAT(run(40), testing::Each(Pair(kPhone, listed)));
+  slow.tell("AP-STA-DISCONNECTED", kPhone);
+  EXPECT_THAT(run(), ElementsAre(Pair(kPhone, disconnected)));
+}
+
+TEST_F(AccessPointsTest, AStationOfSeveralLinksOutlastsOneOfThemAndLeavesByOneReport) {
+  ControlSocket& first = start("wlan0_link0");
+  ControlSocket& second = start("wlan0_link1");
+  ControlSocket& third = start("wlan0_link2");
+  first.stations = second.stations = third.stations = {kPhone};
+  run();
+  third.tell("AP-STA-CONNECTED", kPhone);
+  run();
+  std::filesystem::remove(folder_ + "wlan0_link2");
+  EXPECT_THAT(run(3), testing::Each(Pair(kPhone, listed)));
+  first.stations = second.stations = {};
+  first.tell("AP-STA-DISCONNECTED", kPhone);
+  EXPECT_THAT(run(3), ElementsAre(Pair(kPhone, disconnected)));
+}
+
 TEST_F(AccessPointsTest, ALeavingWhoseEventWasLostIsFoundByTheNextListing) {
   ControlSocket& radio = start("wlan0");
   radio.stations = {kPhone, kOther};

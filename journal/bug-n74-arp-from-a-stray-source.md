@@ -1,0 +1,12 @@
+# N74: ARP was answered from addresses that the documents said never get an answer
+
+**Found by** the clients tester (a model), on real daemons.
+
+**How it showed.** A phone with a lease asked for the gateway from 192.168.1.7, and from another phone's address, and was answered.
+
+**Cause.** The document was wrong. Linux asks from the source of the packet that is waiting, which may be a stray, and silence would hold up the packets from the phone's own address, against the brief's promise that a roaming phone keeps its connections.
+The answer gives the phone no route and no claim, and the kernel drops the stray packet.
+
+**Fix.** docs/phones.md gives both exceptions. The code is unchanged, so the tester's case still reports the answers.
+
+**Test.** `ArpTest.AStraySourceFindsOnlyTheGatewayAndOnlyForAGuest` holds the code to the exception for sources outside the pool. It passed before, too.
