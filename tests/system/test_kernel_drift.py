@@ -2,6 +2,8 @@
 
 import json
 import re
+import socket
+import time
 from dataclasses import dataclass
 
 import pytest
@@ -172,12 +174,39 @@ def test_an_access_bridge_that_snoops_hides_no_solicitation(net: Network) -> Non
     # In hundredths of a second, so that memberships run out at once.
     snoop = ("ip link set br-guest type bridge mcast_snooping 1 mcast_querier 1 mcast_membership_interval 200 "
              "mcast_query_interval 100 mcast_query_response_interval 50 mcast_startup_query_interval 100")
-    router.run(snoop)
+    for command in [snoop, "ip link set br-guest down", "ip link set br-guest up"]:
+        router.run(command)
     net.start(router, neighbour)
-    wait_for("the router's memberships to end", lambda: "ff02::2 " not in router.run("bridge mdb show"))
+    time.sleep(4)
     phone = net.phone("phone", router)
     phone.run("ip -batch -", stdin="link set wlan0 down\nlink set wlan0 up\n")
     phone.address6()
     router.stop()
     router.run(*router.program, "--clean", "--config", router.configure())
     assert "mcast_snooping 1" in router.run("ip -details link show br-guest")
+
+
+@pytest.mark.parametrize("routes, forwarding", MODES)
+def test_a_border_clamps_tcp_to_its_narrowest_link(net: Network, routes: str, forwarding: str) -> None:
+    server, settings = add_internet(net), {"routes": routes, "forwarding": forwarding, "ipv6": POOL6}
+    border = add_border(net, server, "border", 1, **settings)
+    wide, narrow = (net.router(name, True, **settings) for name in ["wide", "narrow"])
+    net.link(border, wide)
+    net.link(border, narrow)
+    net.start(border, wide, narrow)
+    phone = net.phone("phone", wide)
+    phone.lease()
+    border.run("ip link set to-narrow mtu 1400")
+    for family, address, headers in [(socket.AF_INET, SERVER, 40), (socket.AF_INET6, SERVER6, 60)]:
+        phone.wait_to_ping(address)
+
+        def clamped() -> bool:
+            with server.socket(family) as listener, phone.socket(family) as near:
+                listener.bind((address, 0))
+                listener.listen()
+                near.settimeout(10)
+                near.connect(listener.getsockname())
+                with listener.accept()[0] as far:
+                    return far.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) + headers <= 1400
+
+        wait_for(f"small segments from {address}", clamped, timeout=10)

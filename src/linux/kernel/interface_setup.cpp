@@ -9,6 +9,8 @@ namespace {
 
 using Side = Filters::Side;
 
+constexpr int kGuardTries = 3;
+
 bool is_link_local(const Prefix& address) { return Prefix::of(kGatewayLinkLocal, 64).contains(address); }
 
 // Modified EUI-64, as the kernel makes it, or random on a tunnel.
@@ -150,6 +152,7 @@ void InterfaceSetup::set_up_hub() {
     if (link.name != roles_.access && std::ranges::count(roles_.mesh, link.name) == 0) continue;
     mtu = std::clamp<uint32_t>(link.mtu, 1280, mtu);
   }
+  outcome_.state.least_mtu = mtu < ETH_DATA_LEN ? mtu : 0;
   if (hub.mtu != mtu) netlink_.require(change_link(hub.index).number(IFLA_MTU, mtu), "cannot set the MTU");
   if (const std::string mark = kernel_.restart_file.mark(); hub.alias != mark)
     netlink_.require(change_link(hub.index).text(IFLA_IFALIAS, mark), "cannot mark the hub");
@@ -195,11 +198,15 @@ void InterfaceSetup::list_mesh_links() {
 // An interface that cannot be guarded must carry no phone, and only one that is down carries none.
 void InterfaceSetup::guard(const Link& link, const std::function<bool()>& attach) {
   undo_.note_programs(link);
-  try {
-    note_change(link.index, attach());
-  } catch (const std::system_error& error) {
-    undo_.keep_down(link);
-    throw std::system_error(error.code(), link.name + " is kept down while it has no guard: " + error.what());
+  // A script that is changing the queue just now must not cost a radio its stations.
+  for (int tries = 1;; ++tries) {
+    try {
+      return note_change(link.index, attach());
+    } catch (const std::system_error& error) {
+      if (tries < kGuardTries) continue;
+      undo_.keep_down(link);
+      fail(error.code().value(), link.name + " is kept down while it has no guard: " + error.what());
+    }
   }
 }
 

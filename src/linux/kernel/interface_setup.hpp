@@ -22,6 +22,7 @@ struct InterfaceState {
   std::vector<std::optional<MeshLink>> mesh;
   int hub = 0;
   int access = 0;
+  uint32_t least_mtu = 0;  // of the mesh and access interfaces, or 0 if none is below Ethernet's
 };
 
 // Compares each interface with what its role needs, and changes what differs: the hub, filters, sysctls and

@@ -73,6 +73,7 @@ Time Interfaces::poll(Time now) {
   kernel_.restart_file.poll(now);
   if (const uint64_t refusals = kernel_.netlink.failures(); std::exchange(refusals_, refusals) != refusals)
     doubt(false);
+  if (kernel_.forwarding->in_charge() && !std::exchange(in_charge_, true)) doubt(false);
   if (now >= look_due()) {
     const bool first = !looked_;
     start_look(now);
@@ -86,8 +87,8 @@ Time Interfaces::poll(Time now) {
 }
 
 void Interfaces::start_look(Time now) {
-  const auto look = std::make_shared<Look>(Look{
-      notices_.take_breaks(), {management_, kernel_.programs.networks(), kernel_.forwarding->in_charge()}});
+  const auto look = std::make_shared<Look>(
+      Look{notices_.take_breaks(), {management_, kernel_.programs.networks(), in_charge_}});
   look->listing.after = kernel_.netlink.progress().done;
   if (now >= routes_due()) {
     look->listing.routes.emplace();
@@ -121,6 +122,8 @@ void Interfaces::on_look(Look& look, const std::string& error) {
 
 void Interfaces::follow(InterfaceState state, const Notices::Breaks& breaks) {
   kernel_.routes.set_hub(state.hub);
+  // A border clamps TCP's segments to fit the route, and the phone may roam behind its narrowest link.
+  if (!roles_.uplink.empty()) kernel_.routes.set_mtu(state.least_mtu);
   // A socket that was bound to an interface is not bound to one that returns with its index.
   if (state_.access != 0 && breaks.vanished(state_.access)) {
     state_.access = 0;

@@ -71,6 +71,7 @@ class Interfaces {
   Time due_;
   Time routes_listed_;
   Duration listing_cost_{};
+  bool in_charge_ = false;
   bool routes_doubted_ = true;
   Time quiet_until_;
   std::string last_errors_;

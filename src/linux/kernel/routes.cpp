@@ -34,7 +34,7 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
 void Routes::take_over() {
   in_charge_ = true;
   for (auto& [id, wanted] : objects_) write(wanted, set_nexthop_object(id, way_of(wanted.target)));
-  for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(wanted.target)));
+  for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(key, wanted.target)));
   netlink_.finish();
   Listing listing{.after = netlink_.progress().done, .routes = read_routes(netlink_)};
   listing.read(netlink_);
@@ -84,6 +84,12 @@ Way Routes::way_of(const Target& target) const {
   return hub_ != 0 ? Way{RTN_UNICAST, hub_, kHubNeighbour} : Way{RTN_BLACKHOLE};
 }
 
+Way Routes::way_of(const RouteKey& key, const Target& target) const {
+  Way way = way_of(target);
+  if (way.type == RTN_UNICAST && way.link != hub_ && in_pool(key.prefix)) way.mtu = mtu_;
+  return way;
+}
+
 void Routes::write(Wanted& wanted, const Request& request) {
   wanted.written = netlink_.queue(request);
   wanted.seen = false;
@@ -92,12 +98,12 @@ void Routes::write(Wanted& wanted, const Request& request) {
 void Routes::set(const RouteKey& key, const Target& target) {
   Wanted& wanted = routes_[key];
   if (std::exchange(wanted.target, target) != target && in_charge_)
-    write(wanted, set_route(key, way_of(target)));
+    write(wanted, set_route(key, way_of(key, target)));
 }
 
 // For a route that every daemon has alike.
 void Routes::set_at_once(const RouteKey& key, const Target& target) {
-  write(routes_[key] = {target}, set_route(key, way_of(target)));
+  write(routes_[key] = {target}, set_route(key, way_of(key, target)));
 }
 
 void Routes::remove(const RouteKey& key) {
@@ -162,9 +168,8 @@ bool Routes::lags(const Prefix& prefix) {
 }
 
 // A listing says nothing of what has been written since it began.
-bool Routes::differs(Wanted& wanted, const Way& found, Netlink::Batch listed_after) {
+bool Routes::differs(Wanted& wanted, const Way& way, const Way& found, Netlink::Batch listed_after) {
   if (wanted.written == 0 || wanted.written > listed_after) return false;
-  const Way way = way_of(wanted.target);
   // What goes with a link that is down is no news.
   const bool follows_link = std::holds_alternative<NextHop>(wanted.target) &&
                             (way.type == RTN_BLACKHOLE || found.type == RTN_BLACKHOLE);
@@ -196,7 +201,8 @@ void Routes::compare_rules(const std::vector<Prefix>& rules) {
 void Routes::compare_objects(const Listing& listing) {
   for (auto& [id, wanted] : objects_) {
     const auto found = listing.objects.find(id);
-    if (differs(wanted, found != listing.objects.end() ? found->second : Way{}, listing.after))
+    if (differs(wanted, way_of(wanted.target), found != listing.objects.end() ? found->second : Way{},
+                listing.after))
       write(wanted, set_nexthop_object(id, way_of(wanted.target)));
   }
   for (const auto& [id, way] : listing.objects) {
@@ -219,8 +225,9 @@ void Routes::compare_more() {
     }
     auto& [key, wanted] = *ours;
     done = key;
-    if (differs(wanted, more_listed && listed->key == key ? listed++->way : Way{}, after))
-      write(wanted, set_route(key, way_of(wanted.target)));
+    if (differs(wanted, way_of(key, wanted.target), more_listed && listed->key == key ? listed++->way : Way{},
+                after))
+      write(wanted, set_route(key, way_of(key, wanted.target)));
     ours = wanted.seen && wanted.target == Target(RTN_UNSPEC) ? routes_.erase(ours) : std::next(ours);
   }
 }

@@ -34,6 +34,8 @@ class Routes {
   void take_over();
   static void remove_all(Netlink& netlink);
   void set_hub(int index);
+  // For the routes into the pool, from the next comparison on. At 0 each has its link's.
+  void set_mtu(uint32_t mtu) { mtu_ = mtu; }
 
   // Whether it is the pool or a part of it.
   bool in_pool(const Prefix& prefix) const;
@@ -81,10 +83,11 @@ class Routes {
 
   Target through(const std::optional<NextHop>& via);
   Way way_of(const Target& target) const;
+  Way way_of(const RouteKey& key, const Target& target) const;
   void set(const RouteKey& key, const Target& target);
   void set_at_once(const RouteKey& key, const Target& target);
   void write(Wanted& wanted, const Request& request);
-  bool differs(Wanted& wanted, const Way& found, Netlink::Batch listed_after);
+  bool differs(Wanted& wanted, const Way& way, const Way& found, Netlink::Batch listed_after);
   void compare_rules(const std::vector<Prefix>& rules);
   void compare_objects(const Listing& listing);
   void install_default(const Prefix& everything);
@@ -93,6 +96,7 @@ class Routes {
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
   int hub_ = 0;
+  uint32_t mtu_ = 0;
   bool in_charge_ = false;
   bool uplink_ = false;
   bool drifted_ = false;

@@ -24,12 +24,14 @@ Request rule_request(uint16_t type, uint16_t flags, const Prefix& from) {
 }
 
 Way way_of(const rtmsg& route, const Attributes& attributes) {
+  const auto mtu = attributes.nested(RTA_METRICS).get<uint32_t>(RTAX_MTU);
   // The kernel shows such a route with its object's type, and an IPv6 route that refuses with `lo`.
-  if (const auto object = attributes.get<uint32_t>(RTA_NH_ID)) return {.type = RTN_UNICAST, .object = object};
+  if (const auto object = attributes.get<uint32_t>(RTA_NH_ID))
+    return {.type = RTN_UNICAST, .object = object, .mtu = mtu};
   if (route.rtm_type != RTN_UNICAST) return {route.rtm_type};
-  return {
-      RTN_UNICAST, attributes.get<int>(RTA_OIF),
-      route.rtm_family == AF_INET ? attributes.get<Via>(RTA_VIA).address : attributes.get<Ipv6>(RTA_GATEWAY)};
+  const Ipv6 gateway =
+      route.rtm_family == AF_INET ? attributes.get<Via>(RTA_VIA).address : attributes.get<Ipv6>(RTA_GATEWAY);
+  return {.type = RTN_UNICAST, .link = attributes.get<int>(RTA_OIF), .gateway = gateway, .mtu = mtu};
 }
 
 }  // namespace
@@ -45,6 +47,7 @@ Request set_route(const RouteKey& key, const Way& way) {
   Request request(adding ? RTM_NEWROUTE : RTM_DELROUTE, adding ? kReplace : 0, header);
   request.bytes(RTA_DST, address_of(key.prefix)).number(RTA_PRIORITY, key.metric);
   if (way.type != RTN_UNICAST) return request;
+  if (way.mtu != 0) request.nest(RTA_METRICS, [&](Request& metrics) { metrics.number(RTAX_MTU, way.mtu); });
   if (way.object != 0) return request.number(RTA_NH_ID, way.object);
   request.number(RTA_OIF, way.link);
   return key.prefix.v4 ? request.number(RTA_VIA, Via{AF_INET6, way.gateway})

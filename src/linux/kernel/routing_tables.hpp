@@ -35,6 +35,7 @@ struct Way {
   int link = 0;
   Ipv6 gateway;
   uint32_t object = 0;  // in place of those two
+  uint32_t mtu = 0;     // in place of the link's
   bool operator==(const Way&) const = default;
 };
 
