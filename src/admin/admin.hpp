@@ -27,7 +27,7 @@ class Admin final : Channels::Listener {
     std::function<bool()> access_up = [] { return true; };
     std::function<bool()> disk_failing = [] { return false; };  // for a file other than the leases'
     std::function<void(const Acquaintances::Entry&)> on_met = [](const Acquaintances::Entry&) {};
-    std::function<std::string()> staged = [] { return std::string(); };
+    std::function<Staged()> staged = [] { return Staged(); };
   };
 
   Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh);

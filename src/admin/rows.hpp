@@ -8,11 +8,18 @@ namespace tidemesh::admin {
 
 enum class UplinkRole : uint8_t { none, down, doubtful, working, standby };
 
+// The change that a router is ready to switch to.
+struct Staged {
+  std::string label;   // empty if there is none
+  uint32_t terms = 0;  // a checksum of what routers must then agree on
+  auto fields() { return std::tie(label, terms); }
+};
+
 // What only a router that is up can say of itself.
 struct Health {
   std::string version;
   std::vector<uint32_t> keys;  // fingerprints
-  std::string staged;          // the label of the change that it is ready to switch to
+  Staged staged;
   bool ready = false;
   bool disk_failing = false;
   UplinkRole uplink{};

@@ -23,6 +23,8 @@ class Switchover {
   void on_notices();
   void poll();
   bool due() const { return due_; }
+  // The switch has failed. It is due again when the notices or what is staged change.
+  void postpone() { due_ = false; }
 
  private:
   void review();

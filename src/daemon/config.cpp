@@ -1,6 +1,7 @@
 #include "daemon/config.hpp"
 
 #include <net/if.h>
+#include <strings.h>
 #include <sys/stat.h>
 #include <zlib.h>
 
@@ -206,8 +207,11 @@ Settings read_settings(const ConfigFile& file, const std::string& key_copy) {
   }
   if (const auto value = file.find("portal")) {
     settings.portal = value->text();
-    const bool uri =
-        settings.portal.find(':') != std::string::npos && settings.portal.find(' ') == std::string::npos;
+    const auto has_scheme = [&](std::string_view scheme) {
+      return strncasecmp(settings.portal.c_str(), scheme.data(), scheme.size()) == 0;
+    };
+    const bool uri = (has_scheme("https://") || has_scheme("http://") || has_scheme("urn:")) &&
+                     settings.portal.find(' ') == std::string::npos;
     if (!uri || settings.portal.size() > 255)
       value->refuse(R"(must be a URI of at most 255 bytes, such as "https://portal.example/api")");
   }
@@ -278,8 +282,13 @@ std::vector<Prefix> read_open_prefixes(const Value& value) {
 
 std::string socket_path_in(const Value& value, size_t longest) {
   std::string path = value.path();
+  if (path.ends_with('/')) value.refuse("must name a socket, and not a folder");
   if (path.size() > longest) value.refuse(fmt::format("{} is longer than {} bytes", path, longest));
   return path;
+}
+
+void read_control_socket(const ConfigFile& file, Config& config) {
+  if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
 }
 
 Endpoint endpoint_in(const Value& value, const Settings& settings) {
@@ -297,6 +306,8 @@ Endpoint endpoint_in(const Value& value, const Settings& settings) {
     value.refuse(
         R"(must be an address and a port, such as "127.0.0.1:9641", "[::1]:9641" or "management:9641")");
   }
+  if (address && !address->v4 && (address->bytes[0] == 0xff || Ipv6{address->bytes}.link_local()))
+    value.refuse("cannot be a link-local or multicast address");
   return {address, port};
 }
 
@@ -335,7 +346,7 @@ Config read_config(const std::string& path, const std::string& original, const s
       config.hostapd->push_back(socket_path_in(item, sizeof(sockaddr_un::sun_path) - 1));
   }
   if (const auto value = file.find("state_dir")) config.state_dir = value->path();
-  if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
+  read_control_socket(file, config);
   if (const auto value = file.find("metrics_listen"))
     config.metrics_listen = endpoint_in(*value, config.settings);
   if (const auto value = file.find("map_listen")) {
@@ -351,6 +362,12 @@ Config read_config(const std::string& path, const std::string& original, const s
     config.drain = std::chrono::milliseconds(value->number(0, 60'000));
   if (const auto value = file.find("key_file")) config.key_file = value->path();
   config.checksum = checksum_of(path, config.settings.keys);
+  return config;
+}
+
+Config read_paths(const std::string& path, const std::string& original) {
+  Config config;
+  read_control_socket(ConfigFile(path, original, kKeys), config);
   return config;
 }
 

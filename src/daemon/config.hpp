@@ -58,6 +58,9 @@ struct ConfigError : std::runtime_error {
 Config read_config(const std::string& path, const std::string& original = {},
                    const std::string& key_copy = {});
 
+// Only `control_socket`, beside which a daemon records what it has set up.
+Config read_paths(const std::string& path, const std::string& original);
+
 // What is allowed but is most likely a mistake, on this machine as it is now.
 std::vector<std::string> warnings_about(const Config& config);
 

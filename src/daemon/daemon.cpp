@@ -162,18 +162,19 @@ bool Daemon::run() {
       os::log("waiting for {}", name);
   }
   if (hold_.held()) os::log("this router is held: it runs a copy of its program and settings");
-  const auto switching = [this] { return std::as_const(*router_).admin().switchover.due(); };
+  bool switched = false;
   do {
     loop_.wait(poll());
     mesh_.read_routine();
     loop_.run_handlers();
     follow_identity(os::now());
-  } while (os::now() < stop_at_ && !switching());
+    if (!std::as_const(*router_).admin().switchover.due()) continue;
+    // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
+    switched = hold_.switch_over(config_);
+    router_->admin(os::now()).switchover.postpone();
+  } while (os::now() < stop_at_ && !switched);
   kernel_.netlink.finish();
-  if (!switching()) return false;
-  // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
-  hold_.switch_over(config_);
-  return stop_at_ == kNever;
+  return switched && stop_at_ == kNever;
 }
 
 Time Daemon::poll() {

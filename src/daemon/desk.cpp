@@ -73,7 +73,7 @@ void Desk::on_event(const Event& event) {
 
 Time Desk::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
-  if (const std::string staged = hold_.poll(os::now()).staged; staged != state.switchover.staged())
+  if (const std::string staged = hold_.poll(os::now()).staged.label; staged != state.switchover.staged())
     admin().switchover.set_staged(staged);
   past_neighbours_.poll(os::now());
   if (config_.settings.uplink_preference &&
@@ -127,7 +127,7 @@ void Desk::add_to_status(Json& status) {
   status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
   const HoldWatch::State hold = hold_.look();
   status["held"] = hold.held;
-  status["staged"] = hold.staged.empty() ? Json() : Json(hold.staged);
+  status["staged"] = hold.staged.label.empty() ? Json() : Json(hold.staged.label);
   status["settings_checksum"] = config_.checksum;
   status["bans"] = bans_.all().size();
   status["history_error"] = history_ ? Json(history_->error()) : Json();

@@ -1,6 +1,9 @@
 #include "daemon/hold.hpp"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include <thread>
 
 #include "admin/switchover.hpp"
 #include "daemon/preflight.hpp"
@@ -13,6 +16,8 @@ namespace {
 constexpr const char* kSelf = "/proc/self/exe";
 constexpr size_t kLargestProgram = 256 << 20;
 constexpr size_t kLongestLabel = 32;
+// Under systemd's limit for a start. A disk that is later than this is taken to be lost.
+constexpr Seconds kDiskWait = 60s;
 
 constexpr const char* kSettings = "/tidemesh.toml";
 constexpr const char* kKeys = "/key";
@@ -71,7 +76,9 @@ void Hold::begin(const Config& config) const {
     for (const char* left : {"/staged", "/previous", kKeys}) unlink((place + left).c_str());
     os::save_durably(place + kSettings, os::bytes_of(os::read_text(config_path_)));
     if (!config.settings.keys.empty()) save_keys(place + kKeys, config.settings.keys);
-    const std::string source = running && !running->program.empty() ? running->program : kSelf;
+    // That can be read even if a package has since taken its place.
+    const std::string source =
+        running && running->process != 0 ? fmt::format("/proc/{}/exe", running->process) : kSelf;
     os::save_durably(copy, os::read_file(source, kLargestProgram), 0700);
     if (!runs(copy, {"--config", config_path_, "--check"}))
       throw ConfigError(
@@ -92,12 +99,12 @@ void Hold::stage(const Config& fresh, const std::string& label) const {
   if (std::ranges::count(spent, label) != 0)
     throw ConfigError(fmt::format(
         "an earlier switch was to {}, so this router would switch at once; choose a new label", label));
-  check_change(read_config(), fresh);
+  check_change(read_config(), fresh, config_path_);
   spent.push_back(label);
   const auto kept = std::span(spent).last(std::min(spent.size(), admin::Switchover::kRemembered));
   staging().erase();
   os::save_durably(folder_ + kSpent, os::bytes_of(fmt::format("{}", fmt::join(kept, "\n"))));
-  staging().record(label, os::real_path(kSelf), fresh.key_file);
+  staging().record({label, terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file);
 }
 
 // A key file that keeps one of the held keys is a step in changing the key, and takes effect as ever. Any
@@ -123,7 +130,24 @@ Config Hold::read_config() const {
   return config;
 }
 
+Config Hold::read_paths() const {
+  return shell::read_paths(held() ? folder_ + kSettings : config_path_, config_path_);
+}
+
+// The link goes when a hold ends, and the folder stays, so a link that leads nowhere means a missing disk.
+void Hold::await_disk() const {
+  struct stat link {};
+  if (exists(folder_) || lstat(folder_.c_str(), &link) < 0) return;
+  os::log("waiting for the disk that {} leads to", folder_);
+  for (const Time end = os::now() + kDiskWait; !exists(folder_); std::this_thread::sleep_for(100ms)) {
+    if (os::now() < end) continue;
+    unlink(folder_.c_str());
+    return os::log("the held copies are lost, so this router runs what is installed");
+  }
+}
+
 void Hold::enter(char** argv) const {
+  await_disk();
   if (!held() || os::real_path(program()) == os::real_path(kSelf)) return;
   if (runs(program(), {"--version"})) execv(program().c_str(), argv);
   os::log("cannot run {}, so the installed program takes its place", program());
@@ -143,17 +167,23 @@ void Hold::remove_copies() const {
   if (unlink(folder_.c_str()) == 0) os::sync_folder(os::folder_of(folder_));
 }
 
-void Hold::switch_over(const Config& config) const {
-  const std::string label = staging().label();
-  if (label.empty()) return os::log("the staged change has been edited, so this router does not switch");
-  os::log("switching to {}", label);
-  if (!staging().thorough()) {
-    // Release 0.3.0 would never remove what was set aside.
-    release();
-    return os::try_to_save(config.state_dir + kSpent, os::bytes_of(label));
+bool Hold::switch_over(const Config& config) const {
+  const std::string label = staging().change().label;
+  try {
+    if (label.empty()) throw std::runtime_error("the change is no longer ready");
+    os::log("switching to {}", label);
+    if (staging().thorough()) {
+      move_durably(program(), set_aside());
+      if (exists(folder_ + kSpent)) move_durably(folder_ + kSpent, config.state_dir + kSpent);
+    } else {
+      // Release 0.3.0 would never remove what was set aside.
+      release();
+      os::save_durably(config.state_dir + kSpent, os::bytes_of(label));
+    }
+  } catch (const std::runtime_error& error) {
+    os::log("{}{}", error.what(), held() ? ", so this router does not switch" : "");
   }
-  move_durably(program(), set_aside());
-  if (exists(folder_ + kSpent)) move_durably(folder_ + kSpent, config.state_dir + kSpent);
+  return !held();
 }
 
 void Hold::on_started() const try {

@@ -24,13 +24,16 @@ class Hold {
   void stage(const Config& fresh, const std::string& label) const;
   // The configuration that the daemon is to use.
   Config read_config() const;
+  // Only what --clean needs of it, so that no other mistake stands in the way.
+  Config read_paths() const;
 
-  // Becomes the held program, unless there is none, this is it, or it cannot run.
+  // Becomes the held program, unless there is none, this is it, or it cannot run. It first waits a while for
+  // a disk that is not yet mounted.
   void enter(char** argv) const;
   Staging staging() const { return {folder_, config_path_}; }
   void release() const;
-  // Ends the hold, if the change is still as it was checked, and remembers that the label is spent.
-  void switch_over(const Config& config) const;
+  // Ends the hold, and remembers that the label is spent. False, with the reason logged, if the hold stands.
+  bool switch_over(const Config& config) const;
   // The copies outlast a switch until one of these two says how the new daemon's start went. The second is
   // false if there is nothing to go back to.
   void on_started() const;
@@ -39,6 +42,7 @@ class Hold {
  private:
   std::string program() const { return folder_ + "/tidemeshd"; }
   std::string set_aside() const { return folder_ + "/previous"; }
+  void await_disk() const;
   void remove_copies() const;
 
   const std::string config_path_;

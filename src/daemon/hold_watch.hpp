@@ -10,7 +10,7 @@ class HoldWatch {
  public:
   struct State {
     bool held = false;
-    std::string staged;  // the label of the change that is ready, or nothing
+    admin::Staged staged;
   };
 
   explicit HoldWatch(const Hold& hold) : hold_(hold), staging_(hold.staging()), state_(read()) {}

@@ -61,7 +61,7 @@ int run(Action action, const std::string& path, const std::string& label, char**
       fmt::print("{} is valid{}\n", path, held.held() ? ", but is not used while this router is held" : "");
       break;
     case clean:
-      shell::clean(held.read_config());
+      shell::clean(held.read_paths());
       break;
     case hold:
       held.begin(shell::read_config(path));

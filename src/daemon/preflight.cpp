@@ -1,8 +1,11 @@
 #include "daemon/preflight.hpp"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <spawn.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
+#include <zlib.h>
 
 #include <climits>
 
@@ -14,15 +17,14 @@
 namespace tidemesh::shell {
 namespace {
 
-// It can be read even if a package has since taken its place.
-std::string program_behind(const os::Fd& socket) {
+pid_t process_behind(const os::Fd& socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
   if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return {};
   const std::string path = fmt::format("/proc/{}/exe", peer.pid);
   std::array<char, PATH_MAX> target{};
   const bool seen = readlink(path.c_str(), target.data(), target.size() - 1) > 0;
-  return seen && std::string_view(target.data()).find("/tidemeshd") != std::string_view::npos ? path : "";
+  return seen && std::string_view(target.data()).find("/tidemeshd") != std::string_view::npos ? peer.pid : 0;
 }
 
 bool babel_port_taken() try {
@@ -58,6 +60,55 @@ void refuse_taken_ports(const Config& held, const Config& fresh) {
   }
 }
 
+// Looks at files as a daemon would, which its service manager confines: in its mounts, and with no more than
+// its capabilities.
+class Confined {
+ public:
+  explicit Confined(pid_t daemon)
+      : root_(open(fmt::format("/proc/{}/root", daemon).c_str(), O_PATH | O_CLOEXEC)) {
+    Capabilities fewer = own_;
+    const Capabilities its = capabilities_of(daemon);
+    for (size_t word = 0; word < fewer.size(); ++word) fewer.at(word).effective &= its.at(word).effective;
+    adopt(fewer);
+  }
+  ~Confined() { adopt(own_); }
+  Confined(const Confined&) = delete;
+  Confined& operator=(const Confined&) = delete;
+
+  void require(const std::string& path, int mode) const {
+    if (!root_ || faccessat(root_.get(), ("." + os::real_path(path)).c_str(), mode, AT_EACCESS) == 0) return;
+    throw ConfigError(fmt::format(
+        "the daemon could not start after the switch: as its service runs it, it cannot {} {}: {}",
+        mode == R_OK ? "read" : "write in", path, std::generic_category().message(errno)));
+  }
+
+ private:
+  using Capabilities = std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3>;
+
+  static Capabilities capabilities_of(pid_t process) {
+    __user_cap_header_struct whose{_LINUX_CAPABILITY_VERSION_3, process};
+    Capabilities found{};
+    os::check(syscall(SYS_capget, &whose, found.data()), "cannot read capabilities");
+    return found;
+  }
+  static void adopt(const Capabilities& capabilities) {
+    __user_cap_header_struct self{.version = _LINUX_CAPABILITY_VERSION_3};
+    syscall(SYS_capset, &self, capabilities.data());
+  }
+
+  const os::Fd root_;
+  const Capabilities own_ = capabilities_of(0);
+};
+
+void refuse_closed_files(pid_t daemon, const Config& fresh, const std::string& config_path) {
+  std::string folder = os::folder_of(fresh.control_socket);
+  while (access(folder.c_str(), F_OK) < 0 && folder != os::folder_of(folder)) folder = os::folder_of(folder);
+  const Confined confined(daemon);
+  confined.require(config_path, R_OK);
+  if (!fresh.key_file.empty()) confined.require(fresh.key_file, R_OK);
+  confined.require(folder, W_OK);
+}
+
 }  // namespace
 
 std::optional<Running> find_running(const Config& config) {
@@ -68,7 +119,7 @@ std::optional<Running> find_running(const Config& config) {
     if (!babel_port_taken()) return std::nullopt;
     throw ConfigError(fmt::format("a daemon runs, but not with these settings: {}", error.what()));
   }
-  Running running{.program = program_behind(socket)};
+  Running running{.process = process_behind(socket)};
   ask(socket, {{"command", "status"}}, [&](const Json& status) {
     running.pool = parse_prefix(status.at("pool").get<std::string>()).value();
     if (status.contains("settings_checksum")) running.checksum = status["settings_checksum"].get<uint32_t>();
@@ -91,14 +142,28 @@ bool runs(const std::string& program, std::vector<std::string> arguments) {
   return error == 0 && waitpid(child, &status, 0) == child && status == 0;
 }
 
-void check_change(const Config& held, const Config& fresh) {
+void check_change(const Config& held, const Config& fresh, const std::string& config_path) {
   refuse_lost_addresses(held.settings.pool, fresh.settings.pool);
   // Release 0.3.0 holds a file that has been edited already.
-  if (const std::optional<Running> running = find_running(held))
-    refuse_lost_addresses({running->pool}, fresh.settings.pool);
+  const std::optional<Running> running = find_running(held);
+  if (running) refuse_lost_addresses({running->pool}, fresh.settings.pool);
   if (held.state_dir != fresh.state_dir)
     throw ConfigError("phones would lose their addresses: state_dir has changed");
   refuse_taken_ports(held, fresh);
+  if (running && running->process != 0) refuse_closed_files(running->process, fresh, config_path);
+}
+
+uint32_t terms_of(const Settings& settings) {
+  std::vector<Key> keys = settings.keys;
+  std::ranges::sort(keys);
+  Writer terms;
+  terms.put(os::bytes_of(TIDEMESH_VERSION))
+      .u8(static_cast<uint8_t>(settings.routes))
+      .u8(static_cast<uint8_t>(settings.mac_algorithm));
+  for (const Prefix& pool : {settings.pool.ipv4, settings.pool.ipv6.value_or(Prefix{})})
+    terms.u8(pool.length).put(pool.bytes);
+  for (const Key& key : keys) terms.put(key);
+  return crc32(0, terms.bytes().data(), terms.size());
 }
 
 }  // namespace tidemesh::shell

@@ -7,7 +7,7 @@ namespace tidemesh::shell {
 
 // What the running daemon says of itself, which may differ from what is installed.
 struct Running {
-  std::string program;  // a path to it, or empty if it cannot be seen from here
+  pid_t process = 0;  // 0 if it cannot be seen from here
   Prefix pool;
   std::optional<uint32_t> checksum;  // as Config::checksum; release 0.3.0 does not say
 };
@@ -20,6 +20,9 @@ bool runs(const std::string& program, std::vector<std::string> arguments);
 
 // Refuses a change from `held` that would cost phones their addresses, or after which the daemon cannot
 // start.
-void check_change(const Config& held, const Config& fresh);
+void check_change(const Config& held, const Config& fresh, const std::string& config_path);
+
+// A checksum of all that routers must agree on to work together.
+uint32_t terms_of(const Settings& settings);
 
 }  // namespace tidemesh::shell

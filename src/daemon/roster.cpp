@@ -160,7 +160,7 @@ Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& manage
   line["version"] = health.version;
   line["keys"] = Json::array();
   for (const uint32_t key : health.keys) line["keys"].push_back(short_id(key));
-  if (!health.staged.empty()) line["staged"] = health.staged;
+  if (!health.staged.label.empty()) line["staged"] = health.staged.label;
   line["ready"] = health.ready;
   line["phones"] = health.phones;
   line["disk"] = health.disk_failing ? "failing" : "ok";

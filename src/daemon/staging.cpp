@@ -11,8 +11,8 @@ namespace tidemesh::shell {
 namespace {
 
 // A held daemon of release 0.3.0 reads `staged`, so that keeps its four lines: the label, the program, and
-// the size and time of the program and of the configuration. `checked` repeats them, and adds a line for each
-// file.
+// the size and time of the program and of the configuration. `checked` repeats them, and adds a line for the
+// terms and one for each file.
 constexpr const char* kStaged = "/staged";
 constexpr const char* kChecked = "/checked";
 // A file that is written twice in one tick of the clock may keep its times, so a small one is always read.
@@ -46,11 +46,11 @@ std::string digest_of(const std::string& path) {
 
 }  // namespace
 
-void Staging::record(const std::string& label, const std::string& program,
+void Staging::record(const admin::Staged& change, const std::string& program,
                      const std::string& key_file) const {
   const std::string staged =
-      fmt::format("{}\n{}\n{}\n{}", label, program, version_of(program), version_of(config_path_));
-  std::string checked = staged + '\n';
+      fmt::format("{}\n{}\n{}\n{}", change.label, program, version_of(program), version_of(config_path_));
+  std::string checked = fmt::format("{}\n{}\n", staged, change.terms);
   for (const std::string& given : {program, config_path_, key_file}) {
     if (given.empty()) continue;
     // The daemon may work in another folder. The file itself may be a link, which is followed each time.
@@ -69,17 +69,18 @@ std::string Staging::checks_of(const std::string& staged) const {
 
 bool Staging::thorough() const { return !checks_of(os::read_text_if_there(folder_ + kStaged)).empty(); }
 
-std::string Staging::label() {
+admin::Staged Staging::change() {
   const std::string staged = os::read_text_if_there(folder_ + kStaged);
   const std::vector<std::string_view> lines = os::split(staged, '\n');
   if (lines.size() != 4 || lines[2] != version_of(std::string(lines[1])) ||
-      lines[3] != version_of(config_path_))
+      lines[3] != version_of(config_path_) || access(folder_.c_str(), W_OK) < 0)
     return {};
   const std::string checks = checks_of(staged);
-  for (const std::string_view line : os::split(checks, '\n')) {
+  const std::string files = checks.substr(checks.find('\n') + 1);
+  for (const std::string_view line : os::split(files, '\n')) {
     if (!line.empty() && !unchanged(std::string(line))) return {};
   }
-  return std::string(lines[0]);
+  return {std::string(lines[0]), static_cast<uint32_t>(std::strtoul(checks.c_str(), nullptr, 10))};
 }
 
 bool Staging::unchanged(const std::string& line) {

@@ -3,6 +3,8 @@
 #include <string>
 #include <utility>
 
+#include "admin/rows.hpp"
+
 namespace tidemesh::shell {
 
 // The record, in a hold's folder, of the files that --stage has checked. It is for one thread at a time.
@@ -12,9 +14,9 @@ class Staging {
       : folder_(std::move(folder)), config_path_(std::move(config_path)) {}
 
   // `key_file` may be empty.
-  void record(const std::string& label, const std::string& program, const std::string& key_file) const;
-  // The label, unless one of the files has changed since.
-  std::string label();
+  void record(const admin::Staged& change, const std::string& program, const std::string& key_file) const;
+  // Nothing if one of the files has changed since, or if the hold could not be ended.
+  admin::Staged change();
   // False if it was release 0.3.0 that staged the change.
   bool thorough() const;
   void erase() const;

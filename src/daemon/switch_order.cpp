@@ -16,14 +16,26 @@ struct Census {
 };
 
 Census take_census(const Roster::List& list, const StatusView& status, const std::string& label) {
+  const auto terms_at = [&](const Roster::Entry& entry) {
+    const bool staged = entry.up && entry.row.health && entry.row.health->staged.label == label;
+    return staged ? std::optional(entry.row.health->staged.terms) : std::nullopt;
+  };
+  // A router that would come up on other terms than most would be as far apart as one that did not switch.
+  std::map<uint32_t, size_t> votes;
+  for (const Roster::Entry& entry : list.entries) {
+    if (const auto terms = terms_at(entry)) ++votes[*terms];
+  }
+  const auto usual = std::ranges::max_element(votes, {}, [](const auto& each) { return each.second; });
   Census census;
   for (const Roster::Entry& entry : list.entries) {
     if (!entry.up) {
       ++census.down;
-    } else if (entry.row.health && entry.row.health->staged == label) {
+    } else if (terms_at(entry) && terms_at(entry) == usual->first) {
       ++census.ready;
     } else {
-      census.unready.push_back(entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name);
+      const std::string name = entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name;
+      census.unready.push_back(
+          name + (terms_at(entry) ? " (its change has other pools, keys, routes or release than most)" : ""));
     }
   }
   census.down = std::max(census.down, status.known_routers - std::min(status.known_routers, census.up()));

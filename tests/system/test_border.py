@@ -166,3 +166,33 @@ def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Netwo
     assert middle.attempt(BUILD / "tidemeshctl", "takeover").returncode == 2
     main.ctl("takeover")
     wait_for_roles("working", "standby")
+
+
+def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(net: Network) -> None:
+    server = add_internet(net)
+    main = add_border(net, server, "main", 1, uplink_preference=200)
+    spare = add_border(net, server, "spare", 3, uplink_preference=100)
+    lamp = net.router("lamp")
+    net.link(main, spare)
+    net.link(spare, lamp)
+    net.start(main, spare, lamp)
+    phone = net.phone("phone", lamp)
+    phone.lease(renew=True)
+    phone.wait_to_ping(SERVER)
+    with server.socket(socket.AF_INET, socket.SOCK_DGRAM) as far, \
+            phone.socket(socket.AF_INET, socket.SOCK_DGRAM) as near:
+        far.bind((SERVER, 4500))
+        far.settimeout(0.2)
+
+        def seen_as() -> str | None:
+            near.sendto(b"out", (SERVER, 4500))
+            try:
+                _, sender = far.recvfrom(16)
+            except TimeoutError:
+                return None
+            far.sendto(b"back", sender)
+            return str(sender[0])
+
+        assert [wait_for("a packet", seen_as) for _ in range(3)] == [PUBLIC] * 3
+        main.run("ip link set wan0 down")
+        assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"

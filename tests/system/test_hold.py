@@ -1,12 +1,13 @@
 """No hold, stage or switch strands a router or splits the district. The test plays the service manager."""
 
 import os
+import re
 import shutil
 import socket
 
 import pytest
 
-from rig import BUILD, KEY, Network, Router, holds_for, wait_for
+from rig import BUILD, KEY, SOURCE, Network, Router, holds_for, wait_for
 from rig.switching import (SMALL, WIDE, install, restart_after_switch, running, stage_a_wider_pool,
                            start_as_it_is, tidemeshd)
 
@@ -118,6 +119,74 @@ def test_a_change_that_cannot_start_is_refused_or_undone(net: Network) -> None:
         restart_after_switch(router)
         assert running(router) == (SMALL, HELD)
         holds_for("it does not try again", router.daemon.running, 4)
+
+
+def test_files_that_the_confined_daemon_could_not_use_are_not_staged(net: Network) -> None:
+    router, _ = net.line(2, pool=SMALL)
+    install(router)
+    program = router.program
+    router.program = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", *program]
+    net.start(router)
+    router.program = program
+    assert tidemeshd(router, "--hold") == ""
+    for path in [router.configure(pool=WIDE), router.folder / "key"]:
+        os.chown(path, 4242, 4242)
+        assert f"cannot read {path}" in tidemeshd(router, "--stage", "wider")
+        os.chown(path, 0, 0)
+    assert tidemeshd(router, "--stage", "wider") == ""
+
+
+def test_switch_is_refused_if_one_label_stands_for_unlike_changes(net: Network) -> None:
+    *district, odd = started(net, 3)
+    for router in district:
+        stage_a_wider_pool(router)
+    assert tidemeshd(odd, "--hold") == ""
+    changes: list[dict[str, object]] = [{}, {"pool": WIDE, "routes": "plain"}]
+    for change in changes:
+        odd.configure(**change)
+        assert tidemeshd(odd, "--stage", "wider") == ""
+        assert "1 of 3 routers" in (refusal := refusal_to_switch(odd, "wider")) and "r2 (its change" in refusal
+
+
+def test_a_router_that_cannot_end_its_hold_is_not_ready_and_keeps_running(net: Network) -> None:
+    desk, locked, jammed = routers = net.line(3, pool=SMALL)
+    (locked.folder / "state").mkdir()
+    locked.run("mount", "-t", "tmpfs", "tmpfs", locked.folder / "state")
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    for router in routers:
+        stage_a_wider_pool(router)
+    locked.run("mount", "-o", "remount,bind,ro", locked.folder / "state")
+    (jammed.folder / "state/held/previous").mkdir()
+    assert "1 of 3 routers have not staged wider, such as: r1" in refusal_to_switch(desk, "wider")
+    desk.ctl("switch", "wider", "--force")
+    jammed.daemon.wait_for_output("does not switch")
+    holds_for("both keep running", lambda: locked.daemon.running() and jammed.daemon.running(), 3)
+    assert jammed.ctl("status")["routers"] == 2
+
+
+def test_a_held_router_waits_for_its_disk(net: Network) -> None:
+    router, _ = started(net, 2)
+    stage_a_wider_pool(router)
+    router.kill()
+    router.run("mount", "-t", "tmpfs", "tmpfs", router.folder / "state")
+    start_as_it_is(router)
+    holds_for("it does not start", lambda: router.attempt(BUILD / "tidemeshctl", "status").returncode != 0, 2)
+    router.run("umount", router.folder / "state")
+    assert running(router) == (SMALL, HELD)
+
+
+def test_the_recipe_adds_a_key_to_any_file_and_clean_needs_none(net: Network) -> None:
+    router, _ = net.line(2)
+    router.write("key", KEY + "  # no line's end")
+    recipe, = re.findall(r"\(umask.*\)", (SOURCE / "packaging/tidemesh.toml").read_text())
+    router.run("sh", "-c", recipe.replace("/etc/tidemesh", str(router.folder)))
+    net.start(router)
+    assert len(router.ctl("routers")[0]["keys"]) == 2
+    router.stop()
+    (router.folder / "key").unlink()
+    assert tidemeshd(router, "--clean") == "" and "tidemesh0" not in router.run("ip link")
 
 
 def test_a_backup_does_not_bring_the_hold_back(net: Network) -> None:

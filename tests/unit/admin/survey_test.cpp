@@ -91,7 +91,7 @@ TEST(Rows, TakeUnderTenBytesEachThoughNoTwoRoutersStartedTogether) {
   Random random(1);
   std::vector<Buffer> rows;
   for (size_t i = 0; i < 1200; ++i) {
-    const admin::Health health{"0.3.0", {0x9f21c4}, "", true, false, {}, uint32_t(random.below(100))};
+    const admin::Health health{"0.3.0", {0x9f21c4}, {}, true, false, {}, uint32_t(random.below(100))};
     rows.push_back(admin::encode_row({uint32_t(random.below(1 << 24)), named_settings(i).name, std::nullopt,
                                       health, uint32_t(random.below(30 * 86400))}));
   }

@@ -1,0 +1,13 @@
+# N63: small faults of `--check`, `--clean` and the key recipe
+
+**Found by** the second operator tester (a model), on real daemons.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| The recipe glued a new key to a last line with no ending. | It only appended. | It begins with a line's end. | `test_the_recipe_adds_a_key_to_any_file_and_clean_needs_none` |
+| With the key wiped, `--clean` removed nothing. | It read the whole configuration. | It reads only `control_socket`. | The same |
+| `--check` passed a link-local address to listen at, a folder as a socket, and a `portal` with no scheme. | They were not checked. | They are refused. | The table of bad values in `config_test.cpp` |
+
+The package also depends on `procps` now, since the unit reloads with `kill`. That was found by reading, and has no test.
+
+**Cost.** A `portal` that does not begin with `https://`, `http://` or `urn:` stops the daemon from starting, which `--stage` says beforehand.
