@@ -108,7 +108,8 @@ class District:
             shutil.copytree(router.folder / "state", router.folder / "backup",
                             ignore=shutil.ignore_patterns("*.*"))
         self.record.backed_up = self.now()
-        self.record.hardware = [int(router.ctl("status")["id"].partition(".")[0], 16) for router in self.routers]
+        self.record.hardware = [int(router.ctl("--socket", str(router.folder / "control"), "status")["id"][:6], 16)
+                                for router in self.routers]
 
     def kill(self, *numbers: int) -> None:
         self.note_crashes()
