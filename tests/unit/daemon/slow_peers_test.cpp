@@ -18,7 +18,8 @@ using SlowPeers = LoopTest;
 
 TEST_F(SlowPeers, AFailedWriteLeavesNoTraceInLaterOnes) {
   std::optional<std::string> answer;
-  os::StoreFile store(loop_, folder_ + "state", [&](std::string_view error) { answer = error; });
+  os::StoreFile store(
+      loop_, folder_ + "state", [&](std::string_view error) { answer = error; }, [](Bytes) {});
   const auto save = [&](const std::string& text, bool replace) {
     answer.reset();
     store.save(os::bytes_of(text), replace);
