@@ -233,11 +233,7 @@ void Daemon::on_mesh_link(InterfaceId interface, const std::optional<os::MeshLin
 }
 
 void Daemon::on_links() {
-  std::vector<os::Link> mesh;
-  for (const std::string& name : config_.interfaces.mesh) {
-    if (const os::Link* link = interfaces_.find(name)) mesh.push_back(*link);
-  }
-  identity_.on_links(mesh);
+  identity_.on_links(interfaces_.links());
   if (access_) {
     access_->set_link(interfaces_.access());
     replayer_.set_link(interfaces_.access());

@@ -7,10 +7,11 @@
 namespace tidemesh::shell {
 namespace {
 
+constexpr size_t kMaxRecorded = 64;
 constexpr uint8_t kLocallyAdministered = 0x02;
 
 // Linux makes up any other anew at each boot, as for a tunnel, so a change in it shows nothing.
-bool from_maker(Mac mac) { return (mac.bytes[0] & kLocallyAdministered) == 0; }
+bool from_maker(Mac mac) { return mac != Mac{} && (mac.bytes[0] & kLocallyAdministered) == 0; }
 
 Mac random_mac() {
   Mac mac;
@@ -20,8 +21,8 @@ Mac random_mac() {
 
 }  // namespace
 
-// The file has the identity, and then a line for each mesh interface: its MAC address and its name. A line
-// with no name is about the first.
+// The file has the identity, and then a line for each interface: its MAC address and its name. A line
+// with no name is about the first mesh interface.
 Identity::Identity(const std::string& state_dir, std::vector<std::string> mesh,
                    const std::vector<os::Link>& links, os::Disk& disk)
     : path_(state_dir + "/identity"), mesh_(std::move(mesh)), disk_(disk) {
@@ -56,7 +57,8 @@ void Identity::load(Bytes file) {
 void Identity::look_at(const std::vector<os::Link>& links) {
   present_.clear();
   for (const os::Link& link : links) {
-    if (link.mac && std::ranges::count(mesh_, link.name) > 0) present_[link.name] = *link.mac;
+    if (link.mac && (from_maker(*link.mac) || std::ranges::count(mesh_, link.name) > 0))
+      present_[link.name] = *link.mac;
   }
 }
 
@@ -68,14 +70,17 @@ bool Identity::at_home() const {
 
 // An interface that is still to appear may yet show that this is the same machine.
 bool Identity::moved() const {
+  const auto is_present = [&](const std::string& name) { return present_.contains(name); };
+  if (recorded_.empty() || at_home() || !std::ranges::all_of(mesh_, is_present)) return false;
+  if (std::ranges::none_of(mesh_, [&](const std::string& name) { return recorded_.contains(name); }))
+    return true;
   bool replaced = false;
-  for (const std::string& name : mesh_) {
-    const auto now = present_.find(name);
-    if (now == present_.end()) return false;
-    const auto then = recorded_.find(name);
-    replaced |= then != recorded_.end() && from_maker(then->second) && from_maker(now->second);
+  for (const auto& [name, mac] : recorded_) {
+    if (!from_maker(mac)) continue;
+    if (!is_present(name) || !from_maker(present_.at(name))) return false;
+    replaced = true;
   }
-  return replaced && !at_home();
+  return replaced;
 }
 
 Mac Identity::first_or_random() const {
@@ -92,18 +97,10 @@ void Identity::review() {
   if (moved()) return become(first_or_random());
   // A copy that recorded its own interfaces would pass for the first machine.
   if (!recorded_.empty() && !at_home()) return;
-  Macs fresh;
-  for (const std::string& name : mesh_) {
-    const auto then = recorded_.find(name);
-    const auto now = present_.find(name);
+  Macs fresh = recorded_;
+  for (const auto& [name, mac] : present_) {
     // A made-up address is noted once, or each boot would cost a write.
-    if (now != present_.end() &&
-        (then == recorded_.end() || from_maker(now->second) ||
-         std::ranges::count(recorded_, now->second, &Macs::value_type::second) > 0)) {
-      fresh.insert(*now);
-    } else if (then != recorded_.end()) {
-      fresh.insert(*then);
-    }
+    if (recorded_.contains(name) ? from_maker(mac) : fresh.size() < kMaxRecorded) fresh[name] = mac;
   }
   if (std::exchange(recorded_, fresh) != fresh) save();
 }

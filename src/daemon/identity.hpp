@@ -30,7 +30,7 @@ class Identity {
   void poll();
 
  private:
-  using Macs = std::map<std::string, Mac>;  // of mesh interfaces, by name
+  using Macs = std::map<std::string, Mac>;  // by name: of mesh interfaces, and others with a maker's address
 
   void load(Bytes file);
   void review();

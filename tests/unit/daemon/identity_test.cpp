@@ -48,6 +48,14 @@ TEST_F(IdentityTest, ChangesInAnotherMachineOnceItsRadioAppears) {
   EXPECT_EQ(boot({"radio"}, {}).mac(), kOtherRadio);
 }
 
+TEST_F(IdentityTest, GoesByTheOtherInterfacesIfTheMeshHasOnlyMadeUpAddresses) {
+  const Mac first = boot({"tunnel"}, {tunnel(1), cable(kCable)}).mac();
+  const os::Link renamed{.name = "renamed", .mac = tunnel(2).mac};
+  EXPECT_EQ(boot({"renamed"}, {renamed, cable(kCable)}).mac(), first);
+  EXPECT_EQ(boot({"tunnel"}, {tunnel(3)}).mac(), first) << "the cable may only be late";
+  EXPECT_NE(boot({"tunnel"}, {tunnel(4), cable(kOtherCable)}).mac(), first);
+}
+
 TEST_F(IdentityTest, ThatWasMadeWithNoRadioIsStillTiedToItsMachine) {
   const Mac first = boot({"radio"}, {}).mac();
   running->on_links({radio(kRadio)});
