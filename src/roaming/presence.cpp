@@ -78,8 +78,9 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
   if (where.displaced < context_.now - kMerge) where.echoes = 0;
+  // Only the first probe counts. A phone that hovers may be back in time for the next.
   if (how == Sighting::answer && std::exchange(where.echoed, arrived) < where.displaced &&
-      arrived >= where.displaced)
+      arrived >= where.displaced && arrived < where.displaced + kFresh)
     where.echoes = std::min<uint8_t>(where.echoes + 1, kMaxEchoes);
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
     if (!where.may_be_here()) where.state = State::displaced;
@@ -112,7 +113,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
   } else if (event == StationEvent::listed) {
     // Each of this router's radios may list it.
-    station.where.associated = std::max(station.where.associated, arrived);
+    station.where.seen_before = std::max(station.where.seen_before, arrived);
     if (was_listed || !routed(phone).empty()) return;
     station.where.state = State::displaced;
     probe(phone, 0s);
@@ -234,7 +235,7 @@ std::optional<Time> Presence::heard(Mac phone) const {
   const auto found = stations_.find(phone);
   if (found == stations_.end() || (!found->second.where.may_be_here() && routed(phone).empty()))
     return std::nullopt;
-  return found->second.where.heard;
+  return found->second.where.last_seen();
 }
 
 std::optional<Mac> Presence::on_credit(Ipv4 address) const {
@@ -278,7 +279,14 @@ void Presence::review(Mac phone, Station& station) {
   const bool seeks = where.may_be_here() && !station.use.unconfigured();
   if (!seeks) contests_.close(phone);
   for (const Ipv4 address : entitled) {
-    if (seeks && !routed_.contains({phone, address})) seek(phone, station, address);
+    if (!seeks) break;
+    if (!routed_.contains({phone, address})) {
+      seek(phone, station, address);
+    } else if (table_.overdue(table_.location(address)) &&
+               where.heard > context_.now - context_.settings.lease) {
+      // The clock has jumped at a merge, and a router that lacks the claim would free the location.
+      announce(phone, station, address);
+    }
   }
   if (context_.settings.pool.ipv6) welcome(phone, station);
 }
@@ -394,8 +402,8 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
   }
   // An entry in a list is a sighting only if it is the latest: the phone may have left since, unreported.
   if (const Location last = table_.location(address);
-      last.known() && where.associated > earliest(last.version) + 2 * kClockSkew)
-    where.heard = std::max(where.heard, where.associated);
+      last.known() && where.seen_before > earliest(last.version) + 2 * kClockSkew)
+    where.heard = std::max(where.heard, where.seen_before);
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);
   if (where.displaced < context_.now - kMerge) where.reclaims = 0;
@@ -444,7 +452,7 @@ void Presence::announce(Mac phone, Station& station, Ipv4 address) {
     if (station.use.ipv6_only() && on_credit(address)) probe_once(phone, address);
   }
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
-  const Time seen = std::max(where.heard, context_.started);
+  const Time seen = where.last_seen() == Time::min() ? context_.started : where.last_seen();
   const Move move = table_.publish_location(address, where.beaten_at(address), context_.now - seen);
   // Word that a location has lost can come before the winner itself, which the old router knows.
   const bool winner_unheard =
@@ -538,8 +546,11 @@ void Presence::on_caught_up() {
     // A route to the last run may linger, and a probe does no harm.
     if (anchor == kSelf || id.hardware() != context_.id.hardware()) continue;
     for (const Move& move : table_.moves_after(anchor, 0)) {
-      if (const auto winner = table::winner(table_.claims().at(move.address), context_.now))
-        station(winner->phone);
+      const auto winner = table::winner(table_.claims().at(move.address), context_.now);
+      if (!winner) continue;
+      Time& seen = station(winner->phone).where.seen_before;
+      if (earlier_self(anchor))
+        seen = std::max(seen, std::min(context_.started, table_.clock().time_of(move.version)));
     }
   }
   for (auto& [phone, station] : stations_) {

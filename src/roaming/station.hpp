@@ -15,18 +15,19 @@ struct Whereabouts {
   };
 
   State state = State::elsewhere;
-  bool listed = false;            // by its access point
-  Time associated = Time::min();  // by that list, if it says
-  Time heard = Time::min();       // a frame or an association
-  Time displaced = Time::min();   // when it last lost its route
-  Ipv4 lost;                      // the address of that route
-  table::Stamp beaten = 0;        // the version of the location that took it
-  uint8_t reclaims = 0;           // routes taken back since it last arrived
+  bool listed = false;             // by its access point
+  Time seen_before = Time::min();  // by that list, or by a location of this router's last run
+  Time heard = Time::min();        // a frame or an association
+  Time displaced = Time::min();    // when it last lost its route
+  Ipv4 lost;                       // the address of that route
+  table::Stamp beaten = 0;         // the version of the location that took it
+  uint8_t reclaims = 0;            // routes taken back since it last arrived
   uint8_t echoes = 0;  // times that it has answered just after losing its route, since it associated
   Time echoed = Time::min();
   Anchor came_from = kSelf;  // by the table, when it last arrived
 
   table::Stamp beaten_at(Ipv4 address) const { return address == lost ? beaten : 0; }
+  Time last_seen() const { return std::max(heard, seen_before); }
   bool may_be_here() const { return state <= State::displaced; }
 };
 

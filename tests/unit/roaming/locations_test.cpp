@@ -6,6 +6,8 @@ namespace {
 constexpr Ipv4 kAddress = address(7);
 
 struct Locations : Street {
+  Locations() : Street(13) {}
+
   std::optional<RouterId> located_by(size_t index) const {
     const std::vector<LeaseView> leases = posts[index].router->leases(kAddress, 1);
     if (leases.empty() || !leases[0].location) return std::nullopt;
@@ -41,6 +43,39 @@ TEST_F(Locations, AGrantToAPhoneThatHasLeftReplacesTheLastHolders) {
     EXPECT_FALSE(posts[index].delivered.contains(kAddress)) << index;
   }
   EXPECT_FALSE(posts[2].forwarded.contains(kAddress));
+}
+
+// Router 1 learns the stray location a minute later than the router at the cut does.
+TEST_F(Locations, OneThatAPhoneLeftAcrossASplitGivesWayAtTheMerge) {
+  cut(2);
+  run(3s);
+  Phone& guest = join(1, kAddress, 3);
+  ASSERT_EQ(lease(3, guest).state, LeaseView::State::firm);
+  run(2s);
+  roam(guest, 0);
+  run(2s);
+  tell(0, guest, StationEvent::disconnected);
+  roam(guest, 3);
+  run(1min);
+  start(1);
+  run(110s);
+  mend(2);
+  run(10s);
+  for (size_t index = 0; index < posts.size(); ++index)
+    EXPECT_EQ(located_by(index), posts[3].router->status().id) << index;
+}
+
+// It would otherwise pass for one that is a lease length old, and may be freed.
+TEST_F(Locations, OneIsRepeatedWhenItsRoutersClockJumps) {
+  grow_older(3h);
+  cut(0);
+  posts[0].disk.clear();
+  start(0);
+  run(15s);
+  const Phone& guest = join(1, kAddress, 0);
+  mend(0);
+  run(65s);
+  EXPECT_GT(lease(1, guest).location.value().version, 3h / 250ms);
 }
 
 }  // namespace

@@ -110,6 +110,34 @@ TEST_F(OnePhone, ARouterThatItCameToInARestartTakesTheRouteThoughItSleeps) {
   EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest) || !hosts(1, guest); }));
 }
 
+TEST_F(OnePhone, AsleepItKeepsItsRouteAtAMergeThoughItsRouterHasRestarted) {
+  cut(0);
+  run(3s);
+  roam(guest, 2);
+  run(1s);
+  guest.awake = false;
+  for (int restart = 0; restart < 2; ++restart) {
+    start(2);
+    tell(2, guest, StationEvent::listed);
+    run(10s);
+  }
+  mend(0);
+  run(5s);
+  EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest) || !hosts(2, guest); }));
+}
+
+// Both access points still list it, so neither reports a return.
+TEST_F(OnePhone, OneThatHoversIsNoClone) {
+  Random random(1);
+  for (size_t turn = 1; turn < 200; ++turn) {
+    guest.at = turn % 2;
+    greet(guest);
+    run(random.between(150ms, 350ms));
+    ASSERT_TRUE(hosts(guest.at, guest)) << turn;
+  }
+  for (const size_t index : {0, 1}) EXPECT_TRUE(posts[index].router->conflicts().empty());
+}
+
 TEST_F(OnePhone, AnAssociationFromBeforeItsLocationTakesNoRouteInASplit) {
   run(12s);
   roam(guest, 2);

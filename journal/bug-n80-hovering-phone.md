@@ -1,0 +1,13 @@
+# N80: a hovering phone was held and reported as a clone
+
+**Found by** the core tester (a model), on real daemons.
+
+**How it showed.** Phones changed between two routers four times a second, with no event from access points that still listed them. They were reported as clones, and lost up to a quarter of their packets.
+
+**Cause.** Any answer after the loss of a route counted as a sign of a clone. A hovering phone was sometimes back in time for a later probe.
+
+**Fix.** Only an answer within 200 ms counts, which is to the first probe. A clone has not left, and answers that one.
+
+**Cost.** A clone that keeps asking for the gateway, and loses the first probe, takes one more round to be held.
+
+**Test.** `OnePhone.OneThatHoversIsNoClone`. With a fixed rhythm it did not fail; it takes stays of random length.
