@@ -79,7 +79,8 @@ def test_a_subnet_on_a_mesh_interface_is_no_part_of_the_mesh(net: Network, forwa
             node.run(f"ip link add vx0 up type vxlan id 1 remote 172.20.0.{far} dstport 4789")
     border.mesh.append(interface)
     # Private, public, and inside the pool.
-    subnets = [("10.9.0.", 24), ("192.0.2.", 24), ("100.67.255.", 24), ("fd00:9::", 64), ("2001:db8:eeee::", 64)]
+    subnets = [("10.9.0.", 24), ("192.0.2.", 24), ("100.67.255.", 24),
+               ("fd00:9::", 64), ("2001:db8:eeee::", 64)]
     for start, length in subnets:
         border.run(f"ip address add {start}1/{length} dev {interface}")
         host.run(f"ip address add {start}2/{length} dev {interface}")
@@ -137,7 +138,7 @@ def enabled(router: Router, interface: str) -> bool:
 
 @back_ends
 @pytest.mark.parametrize("filters", [[], ["10"]], ids=["empty", "with-a-filter"])
-def test_the_guard_goes_first_on_another_programs_queue(net: Network, forwarding: str, filters: list[str]) -> None:
+def test_the_guard_goes_first_on_a_shapers_queue(net: Network, forwarding: str, filters: list[str]) -> None:
     _, border, lamp = district(net, forwarding=forwarding)
     net.start(border, lamp)
     phone = served_phone(net, lamp)
@@ -240,7 +241,7 @@ def test_a_resolver_on_the_borders_lan_can_answer_and_do_nothing_else(net: Netwo
 
 
 @pytest.mark.parametrize("access", [True, False])
-def test_errors_about_phones_packets_take_no_default_route_of_the_routers_own(net: Network, access: bool) -> None:
+def test_errors_about_phones_packets_keep_off_a_routers_own_default_route(net: Network, access: bool) -> None:
     server = add_internet(net)
     border, relay, lamp = add_border(net, server), net.router("relay", access), net.router("lamp")
     net.link(border, relay)

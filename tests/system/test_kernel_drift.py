@@ -138,7 +138,7 @@ def test_a_tunnel_that_keeps_flapping_leaves_one_address_to_undo(net: Network) -
             wait_for("a link-local address", lambda: "fe80" in router.run("ip address show tun0"))
             router.run("ip link set tun0 down")
         wait_for("the old addresses to be forgotten", lambda: len(
-            re.findall("^address tun0 fe80", router.run("cat /run/tidemesh/control.undo"), re.M)) <= 1, timeout=10)
+            re.findall("^address tun0 fe80", router.run("cat /run/tidemesh/control.undo"), re.M)) <= 1, 10)
 
 
 def test_a_tunnels_own_packets_keep_to_the_routers_own_default_route(net: Network) -> None:
@@ -166,7 +166,8 @@ def test_interfaces_that_swap_roles_keep_nothing_of_their_old_ones(net: Network)
     phone = net.phone("phone", lamp)
     phone.lease()
     phone.wait_to_ping(SERVER)
-    assert "mesh_" not in "".join(border.run(f"tc filter show dev wlan0 {side}") for side in ["ingress", "egress"])
+    for side in ["ingress", "egress"]:
+        assert "mesh_" not in border.run(f"tc filter show dev wlan0 {side}")
 
 
 def test_an_access_bridge_that_snoops_hides_no_solicitation(net: Network) -> None:

@@ -76,7 +76,8 @@ std::vector<ListedRoute> read_routes(Netlink& netlink) {
                       way_of(route, attributes)});
   });
   std::ranges::sort(routes, {}, &ListedRoute::key);
-  routes.erase(std::ranges::unique(routes, {}, &ListedRoute::key).begin(), routes.end());
+  const auto alike = [](const ListedRoute& a, const ListedRoute& b) { return a.key == b.key; };
+  routes.erase(std::unique(routes.begin(), routes.end(), alike), routes.end());
   return routes;
 }
 

@@ -144,15 +144,16 @@ std::string Undo::Entry::link() const {
 void Undo::sweep(const std::vector<Link>& links, const std::vector<LinkAddress>& addresses,
                  const Spares& spares) {
   std::vector<Entry> kept;
-  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    const Link* link = find_link(links, entry->subject);
-    const bool gone = entry->kind == "address" &&
+  for (size_t left = entries_.size(); left > 0; --left) {
+    Entry& entry = entries_[left - 1];
+    const Link* link = find_link(links, entry.subject);
+    const bool gone = entry.kind == "address" &&
                       (link == nullptr ||
-                       !has_address(addresses, link->index, parse_prefix(entry->value).value_or(Prefix{})));
-    if (std::exchange(entry->wanted, false) || (spares(entry->link()) && !gone && entry->kind != "down")) {
-      kept.push_back(*entry);
+                       !has_address(addresses, link->index, parse_prefix(entry.value).value_or(Prefix{})));
+    if (std::exchange(entry.wanted, false) || (spares(entry.link()) && !gone && entry.kind != "down")) {
+      kept.push_back(entry);
     } else {
-      restore(*entry, link, addresses);
+      restore(entry, link, addresses);
     }
   }
   if (kept.size() == entries_.size()) return;

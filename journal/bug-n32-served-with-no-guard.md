@@ -1,0 +1,12 @@
+# N32: a router served phones with no guards
+
+**Found by** the clients and outside testers (both models). A shaper's script put an `ingress` queue in the place of the access bridge's `clsact` queue. The daemon logged one line, and phones reached port 22 from then on.
+
+**Cause.** The daemon insisted on `clsact`, and a failure closed nothing. Nor did it notice another program's filter before its own, which can pass a packet unseen.
+
+**Fix.** A guard goes on either kind of queue, before any other filter. Where it cannot, the daemon keeps the interface down until it can, across restarts too. Turning forwarding off would not do, since packets for the router itself would still arrive.
+A mesh interface with an `ingress` queue is guarded but not used, since `mesh_out` has no place there.
+
+**Cost.** A filter of priority 1 takes an interface out of service. The guard is still missing from its removal until the daemon's next look, at most 0.1 s after the last, and for as long as no daemon runs.
+
+**Tests.** The three about queues in `tests/system/test_guards_fail_closed.py`.

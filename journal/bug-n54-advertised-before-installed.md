@@ -1,0 +1,14 @@
+# N54: a route was advertised before the kernel had it
+
+**Found by** the full-size check (a model). Packets for the internet looped for 4.6 s in a storm on 1,200 processes. That run was void. Five daemons with one late kernel show the same, but this is not proved to be that run's cause.
+
+**Cause.** The daemon waited 10 ms for the thread that writes routes, and then advertised the new route. Its old next hop took that, while the kernel still sent packets there. A refused change did the same.
+
+**Fix.** `Forwarding::lags` says whether a prefix's last change is still waiting, or may have been refused. While it is, the prefix's update is held back, and its retraction by a neighbour is not acknowledged. To the protocol that is only a slow link.
+Routes to management addresses follow the anchors, whose updates must not wait. With the `bpf` back end they are now in the BPF prefix table, which takes no lock.
+
+**Cost.** Routers behind one whose kernel is late have no route until it catches up. `ip route` no longer shows each router's address with the `bpf` back end.
+
+**Still so.** With the `netlink` back end, a route to a router is advertised even if its nexthop object was refused. The next comparison, 0.1 s later, writes it again. The storm was not run again at full size for this entry.
+
+**Tests.** `tests/unit/babel/late_kernel_test.cpp` and `tests/system/test_late_kernel.py`.
