@@ -78,6 +78,7 @@ Daemon::Daemon(std::string config_path, Config config)
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
   make_router();
+  access_points_.filter_with(kernel_.programs);
   access_points_.remember_in(disk_, config_.state_dir + "/radios");
   if (!config_.interfaces.access.empty()) {
     access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {

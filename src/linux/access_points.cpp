@@ -92,6 +92,7 @@ void AccessPoints::search() {
   for (const std::string& path : wanted) {
     if (std::ranges::count(sockets_, path, &Hostapd::path) != 0) continue;
     sockets_.emplace_back(loop_, path, own_prefix_ + std::to_string(opened_++),
+                          programs_ != nullptr ? &programs_->report_filter() : nullptr,
                           static_cast<Hostapd::Listener&>(*this));
   }
 }
@@ -101,6 +102,8 @@ Time AccessPoints::poll(Time now) {
     search();
     next_search_ = now + kSearch;
   }
+  if (programs_ != nullptr && programs_->renew_report_budget())
+    std::ranges::for_each(sockets_, &Hostapd::list_soon);
   Time due = next_search_;
   for (Hostapd& socket : sockets_) due = std::min(due, socket.poll(now));
   return due;

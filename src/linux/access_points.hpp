@@ -6,6 +6,7 @@
 
 #include "linux/hostapd.hpp"
 #include "linux/io/disk.hpp"
+#include "linux/kernel/programs.hpp"
 
 namespace tidemesh::os {
 
@@ -27,6 +28,9 @@ class AccessPoints final : Hostapd::Listener {
   void remember_in(Disk& disk, const std::string& path);
   // Stops expecting sockets that are not among the last paths given.
   void forget_others();
+  // Without this, hostapd stops when it has said a few hundred things that are not read. Call it before
+  // poll().
+  void filter_with(Programs& programs) { programs_ = &programs; }
   Time poll(Time now);
   void deauthenticate(Mac phone);
   // Tells the handler of every station again, as listed.
@@ -53,6 +57,7 @@ class AccessPoints final : Hostapd::Listener {
   bool each_ = false;
   std::set<std::string> expected_;  // at most kMaxExpected
   std::function<void()> save_ = [] {};
+  Programs* programs_ = nullptr;
   std::string likeliest_;
   std::list<Hostapd> sockets_;
   std::map<Mac, Station> stations_;

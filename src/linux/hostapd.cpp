@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kRetry = 500ms;
 constexpr Duration kPing = 1s;
 constexpr int kMissedPings = 3;
-// Events can be lost, and hostapd silently detaches a listener that was slow.
+// Events can be lost, and hostapd silently detaches a listener that it could not reach.
 constexpr Duration kRelist = 30s;
 constexpr size_t kMaxUnsent = 1024;
 constexpr int kMaxStations = 2007;  // 802.11's limit
@@ -32,14 +32,20 @@ Time associated(Time arrived, const std::vector<std::string_view>& lines) {
 
 }  // namespace
 
-Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, Listener& listener)
-    : loop_(loop), path_(std::move(path)), own_path_(std::move(own_path)), listener_(listener) {}
+Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, const Fd* filter,
+                 Listener& listener)
+    : loop_(loop),
+      path_(std::move(path)),
+      own_path_(std::move(own_path)),
+      filter_(filter),
+      listener_(listener) {}
 
 Hostapd::~Hostapd() { close(); }
 
 void Hostapd::open() try {
   DatagramSocket socket(AF_UNIX, SOCK_DGRAM);
   if (connect_to(socket.fd(), unix_address(path_)) < 0) return complain(std::strerror(errno));
+  if (filter_ != nullptr) set_option(socket.fd(), SOL_SOCKET, SO_ATTACH_BPF, filter_->get());
   unlink(own_path_.c_str());
   if (bind_to(socket.fd(), unix_address(own_path_)) < 0)
     return complain(fmt::format("cannot make {}: {}", own_path_, std::strerror(errno)));

@@ -20,8 +20,8 @@ class Hostapd {
     virtual void on_listed(const Hostapd& from, Time begun) = 0;
   };
 
-  // Replies come to `own_path`.
-  Hostapd(EventLoop& loop, std::string path, std::string own_path, Listener& listener);
+  // Replies come to `own_path`, through the BPF `filter` if there is one.
+  Hostapd(EventLoop& loop, std::string path, std::string own_path, const Fd* filter, Listener& listener);
   Hostapd(const Hostapd&) = delete;
   ~Hostapd();
 
@@ -47,6 +47,7 @@ class Hostapd {
   EventLoop& loop_;
   const std::string path_;
   const std::string own_path_;
+  const Fd* const filter_;
   Listener& listener_;
   std::optional<DatagramSocket> socket_;
   std::deque<std::string> unsent_;

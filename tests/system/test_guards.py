@@ -79,6 +79,7 @@ def test_a_phone_cannot_answer_for_the_router(cafe: Cafe) -> None:
         air.send(to_mac, guest.mac, ARP, claim + b"refuse")
         air.send(to_mac, guest.mac, *udp_packet(guest.address, "255.255.255.255", b"refuse", port=68))
         air.send(to_mac, guest.mac, *udp_packet(guest.address, other.address, b"refuse", port=68))
+        air.send(to_mac, guest.mac, *udp_packet(guest.address6(), other.address6(), b"refuse", port=546))
         air.send(to_mac, guest.mac, *udp_packet("fe80::1", "ff02::1", b"refuse", ttl=255))
     cafe.assert_only_honest_packets_pass(view)
 

@@ -85,6 +85,20 @@ def test_hostapd_may_be_killed_and_restarted(net: Network) -> None:
     resident.wait_to_ping(phone.address)
 
 
+def test_a_paused_daemon_does_not_stop_hostapd_and_learns_what_it_missed(net: Network) -> None:
+    old, new = net.line(2)
+    net.start(old, new)
+    old_point, new_point = AccessPoint(old), AccessPoint(new)
+    phone = quiet_phone(net, "phone", old_point)
+    crowd = "".join(f"new_sta 06:00:00:00:{number >> 8:02x}:{number & 255:02x}\n" for number in range(400))
+    with new.paused():
+        new.run("sh", "-c", f"xargs -L 1 timeout 3 hostapd_cli -s /run -i wlan0 <{new.write('crowd', crowd)}"
+                " | grep -c OK | grep -x 400")
+        phone.associate(new)
+        new_point.command("new_sta", phone)
+    wait_for("the new router to host the phone", lambda: new.hosts(phone.address), 20)
+
+
 def test_the_old_access_point_forgets_a_phone_that_has_roamed(net: Network) -> None:
     old, new = net.line(2)
     net.start(old, new)

@@ -234,6 +234,12 @@ extern "C" SECTION("socket") int copy_delivered(__sk_buff* frame) {
   return frame->len;
 }
 
+// The filter of the sockets that hear hostapd, which would wait for a stalled daemon to read them.
+extern "C" SECTION("socket") int copy_report(__sk_buff* message) {
+  __sync_fetch_and_add(&tables.unread_reports, 1);
+  return tables.unread_reports <= kUnreadReports ? message->len + 1 : 0;  // a listing ends with an empty one
+}
+
 INLINE bool reports_hole_before_replay(__sk_buff* frame, const Packet& packet) {
   const auto byte_at = [&](__u32 offset) __attribute__((always_inline)) {
     __u8 byte = 0;
@@ -262,11 +268,10 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (!sent_by_holder(frame, packet)) return drop(wrong_source);
   const __u32 peer = index_of(packet, packet.destination);
   if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);
-  if (!packet.v6) {
-    // Options could route it by source. Port 68 is another phone's DHCP client.
-    if (packet.options) return drop(not_for_phones);
-    if (packet.protocol == IPPROTO_UDP && packet.port(frame) == 68) return drop(not_for_phones);
-  }
+  // Options could route it by source. The port is another phone's DHCP client.
+  if (!packet.v6 && packet.options) return drop(not_for_phones);
+  if (packet.protocol == IPPROTO_UDP && packet.port(frame) == (packet.v6 ? 546 : 68))
+    return drop(not_for_phones);
   if (reports_hole_before_replay(frame, packet)) return drop(hole_before_replay);
   // An interface that is not a bridge keeps its own MAC address, so the kernel took this frame for another
   // host's.

@@ -11,6 +11,8 @@ inline constexpr __u32 kMeshInterfaces = 16;
 inline constexpr __u32 kHops = 256;
 inline constexpr __u32 kAnchors = 16384;
 inline constexpr __u32 kPhones = 8192;
+// Twice as many fit in hostapd's send buffer.
+inline constexpr __u32 kUnreadReports = 100;
 inline constexpr __u32 kSenders = 128;
 inline constexpr __u32 kStations = 512;
 inline constexpr __u32 kTalkers = 1024;
@@ -136,6 +138,7 @@ struct Tables {
   // The same for the copies of delivered frames, and their number, which wraps.
   __u64 copies_paid;
   __u32 copied;
+  __u32 unread_reports;  // from hostapd, since the daemon last read them
   Talker talkers[kTalkers];
   Arrivals arrivals;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store

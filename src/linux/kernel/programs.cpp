@@ -115,6 +115,7 @@ Programs::Programs(const Pool& pool) {
   const auto program = [&](const char* name) { return keep_program(object.get(), name); };
   copy_access_ = program("copy_access");
   copy_delivered_ = program("copy_delivered");
+  copy_report_ = program("copy_report");
   access_in = program("access_in");
   port_in = program("port_in");
   mesh_in = program("mesh_in");

@@ -26,6 +26,11 @@ class Programs {
   const Fd& access_filter() const { return copy_access_.fd; }
   const Fd& alerts() const { return alerts_; }
   const Fd& delivery_filter() const { return copy_delivered_.fd; }
+  const Fd& report_filter() const { return copy_report_.fd; }
+  // Makes room for more of hostapd's reports, and says whether the filter has dropped any.
+  bool renew_report_budget() {
+    return std::atomic_ref(tables().unread_reports).exchange(0) > bpf::kUnreadReports;
+  }
 
   bpf::Tables& tables() { return *static_cast<bpf::Tables*>(tables_.get()); }
   // One entry for each address of the pool.
@@ -68,6 +73,7 @@ class Programs {
   std::shared_ptr<void> hosts_;
   Program copy_access_;
   Program copy_delivered_;
+  Program copy_report_;
   std::set<Prefix> own_;
   Networks known_networks_;
 };
