@@ -26,6 +26,23 @@ void HostRoutes::deliver(Ipv4 address, Mac phone) {
   for (const Prefix& prefix : prefixes(address)) speaker_.announce(prefix);
 }
 
+// BIRD may carry only the /64.
+bool HostRoutes::has_other_origin(Ipv4 address) const {
+  return std::ranges::any_of(prefixes(address), [&](const Prefix& each) { return speaker_.reaches(each); });
+}
+
+bool HostRoutes::meet_stock_routers() const {
+  const auto stock = [](const NeighbourView& neighbour) { return neighbour.up && !neighbour.tidemesh; };
+  const auto foreign = [&](const RouteView& route) {
+    return route.via && route.prefix->length != 0 && !mesh_.find(route.router);
+  };
+  return std::ranges::any_of(speaker_.neighbours(), stock) || std::ranges::any_of(speaker_.routes(), foreign);
+}
+
+void HostRoutes::set_last_resort(Ipv4 address, bool last_resort) {
+  for (const Prefix& prefix : prefixes(address)) speaker_.announce(prefix, last_resort);
+}
+
 void HostRoutes::stop_delivering(Ipv4 address) {
   context_.host.forwarding().drop_host(address);
   for (const Prefix& prefix : prefixes(address)) speaker_.retract(prefix);

@@ -23,7 +23,11 @@ class HostRoutes {
   void deliver(Ipv4 address, Mac phone);
   void stop_delivering(Ipv4 address);
   // Only plain routes can have one.
-  bool has_other_origin(Ipv4 address) const { return speaker_.reaches(Prefix::of(address, 32)); }
+  bool has_other_origin(Ipv4 address) const;
+  // A stock Babel router is a neighbour, or some route comes from one or from beyond one.
+  bool meet_stock_routers() const;
+  // Of an address that is delivered. Any other router's route to it beats a last resort.
+  void set_last_resort(Ipv4 address, bool last_resort);
 
   void on_claim_merged(const table::Claim& record);
   void on_moved(Ipv4 address, Location after);

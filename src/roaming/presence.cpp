@@ -36,7 +36,11 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
       mesh_(mesh),
       helpers_(std::move(helpers)),
       contests_(context, table, mesh, *this),
-      evictions_(context) {}
+      evictions_(context),
+      roll_call_(context, helpers_.routes,
+                 {.heard = [this](Mac phone) { return stations_.at(phone).where.heard; },
+                  .ask = [this](Mac phone, Ipv4 address) { helpers_.server.ask(phone, address); },
+                  .on_gone = [this](Ipv4 address) { displace(address, 0, State::displaced); }}) {}
 
 Station& Presence::station(Mac phone) {
   if (stations_.size() == kMaxStations && !stations_.contains(phone)) {
@@ -449,6 +453,7 @@ void Presence::announce(Mac phone, Station& station, Ipv4 address) {
     guests_[address] = phone;
     routed_.emplace(phone, address);
     helpers_.routes.deliver(address, phone);
+    roll_call_.add(address, phone);
     if (station.use.ipv6_only() && on_credit(address)) probe_once(phone, address);
   }
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
@@ -465,6 +470,7 @@ void Presence::withdraw(Ipv4 address) {
   const Mac phone = guests_.extract(address).mapped();
   routed_.erase({phone, address});
   helpers_.routes.stop_delivering(address);
+  roll_call_.remove(address);
 }
 
 void Presence::displace(Ipv4 address, table::Stamp version, State state) {

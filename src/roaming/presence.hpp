@@ -7,6 +7,7 @@
 #include "roaming/evictions.hpp"
 #include "roaming/handover.hpp"
 #include "roaming/host_routes.hpp"
+#include "roaming/roll_call.hpp"
 #include "roaming/station.hpp"
 #include "table/readiness.hpp"
 
@@ -96,6 +97,7 @@ class Presence : Contests::Stations {
   Helpers helpers_;
   Contests contests_;
   Evictions evictions_;
+  RollCall roll_call_;
   std::map<Mac, Station> stations_;  // at most kMaxStations
   // One relation, kept both ways: at most one phone has each address.
   std::map<Ipv4, Mac> guests_;

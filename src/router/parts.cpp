@@ -149,6 +149,10 @@ void Router::Parts::on_neighbour_down(NeighbourId neighbour) {
 
 void Router::Parts::on_rival_origin(const Prefix& prefix, RouterId origin) {
   if (prefix.v4 && prefix.length == 32) presence.on_rival_route(prefix.ipv4(), origin);
+  // BIRD may carry only the phone's /64.
+  if (prefix.v4 || prefix.length != 64 || !context.settings.pool.ipv6) return;
+  if (const auto address = context.settings.pool.address_of(Ipv6{prefix.bytes}))
+    presence.on_rival_route(*address, origin);
 }
 
 void Router::Parts::on_session_closed(NeighbourId neighbour) {

@@ -117,6 +117,53 @@ def test_babeld_carries_traffic_between_phones(net: Network) -> None:
     near.wait_to_ping(far.address)
 
 
+@pytest.mark.parametrize("beside_babeld", [True, False])
+def test_packets_follow_a_phone_across_babeld(net: Network, beside_babeld: bool) -> None:
+    """No access point reports that the phone has left, and babeld finds the old route no worse."""
+    old, new = net.router("old", routes="plain"), net.router("new", routes="plain")
+    edge = old if beside_babeld else net.router("edge", routes="plain")
+    stock = net.node("stock")
+    if edge is not old:
+        net.link(old, edge)
+    net.link(edge, stock)
+    net.link(stock, new)
+    start_babeld(stock, [f"to-{edge.name}", "to-new"])
+    net.start(*{old, edge})
+    net.start(new)
+    phone, peer, resident = net.phone("phone", old), net.phone("peer", old), net.phone("resident", new)
+    phone.lease()
+    peer.lease()
+    peer.wait_to_ping(resident.lease(), 30)
+
+    phone.roam(new)
+    wait_for("the old router to let go", lambda: old.ctl("status")["phones"] == 1, 25)
+    peer.wait_to_ping(phone.address)
+
+
+def test_a_phone_that_answers_no_probe_keeps_its_packets_across_babeld(net: Network) -> None:
+    left, right = net.router("left", routes="plain"), net.router("right", routes="plain")
+    stock = net.node("stock")
+    net.link(left, stock)
+    net.link(stock, right)
+    start_babeld(stock, ["to-left", "to-right"])
+    net.start(left)
+    net.start(right)
+    sleeper, peer = net.phone("sleeper", left), net.phone("peer", right)
+    peer.lease()
+    peer.wait_to_ping(sleeper.lease(), 30)
+
+    def metric() -> int:
+        prefix = f"{sleeper.address}/32"
+        return next(int(route["metric"]) for route in right.ctl("routes") if route["prefix"] == prefix and route["via"])
+
+    sleeper.leave()
+    wait_for("the route to be a last resort", lambda: metric() > 0x8000, 25)
+    holds_for("the route to stay", lambda: left.ctl("status")["phones"] == 1 and metric() > 0x8000, 3)
+    sleeper.associate(left)
+    peer.wait_to_ping(sleeper.address)
+    wait_for("the route to be good again", lambda: metric() < 0x8000, 20)
+
+
 def test_tshark_decodes_every_packet(net: Network) -> None:
     a, b = net.line(2, routes="plain", ipv6=IPV6_POOL)
     capture = a.folder / "babel.pcap"

@@ -1,0 +1,16 @@
+# N53: a phone that roamed across babeld was never reached
+
+**Found by** the clients tester (a model), on real daemons.
+
+**How it showed.** With plain routes, a phone walked to a router beyond babeld. The old router went on delivering to it for as long as watched, 45 s.
+
+**Cause.** The old router let go only when it heard a rival origin, and babeld passes on only its best route. Where the old route was no worse, no rival was ever heard.
+The old router also ignored a rival /64, which is all that BIRD 2.0.12 learns from tidemesh.
+
+**Fix.** A router that has a stock neighbour, or any route from a router that its mesh does not know, asks each quiet phone whether it is there. After two unanswered probes, the phone's route becomes a last resort.
+Any other origin then wins and reaches the old router, which lets go. A sleeper keeps its route. A rival /64 counts as a rival /32 does.
+
+**Cost.** On those routers alone, each phone gets a probe every 2 to 3 s, and a sleeper every 10 s. Such a roam takes some seconds, and over 10 s after a very short stay: the stock router is the border of a fragment, so the promise of 2 s does not cover it.
+A router that is not beside the stock one, and hears no route at all from it or from beyond it, does not ask.
+
+**Tests.** `test_packets_follow_a_phone_across_babeld` and `test_a_phone_that_answers_no_probe_keeps_its_packets_across_babeld`. No test has a roam across BIRD.

@@ -1,0 +1,56 @@
+#include "roaming/roll_call.hpp"
+
+#include <utility>
+
+namespace tidemesh::roaming {
+namespace {
+
+constexpr Duration kRound = 1s;
+constexpr Duration kQuiet = 2s;
+constexpr int kMaxUnanswered = 2;
+// A phone may sleep as soon as it has come, and its route must first beat the one that it left.
+constexpr Duration kTimeToWin = 10s;
+constexpr Duration kSleepersGap = 10s;
+// A look reads every route.
+constexpr Duration kLookGap = 5s;
+
+}  // namespace
+
+RollCall::RollCall(Context& context, HostRoutes& routes, Phones phones)
+    : context_(context), routes_(routes), phones_(std::move(phones)) {}
+
+void RollCall::add(Ipv4 address, Mac phone) {
+  if (context_.settings.routes != RouteMode::plain) return;
+  guests_[address] = {.phone = phone, .came = context_.now};
+  if (round_.due() == kNever) context_.after(round_, kRound, [this] { call(); });
+}
+
+void RollCall::call() {
+  if (context_.now >= next_look_) {
+    needed_ = routes_.meet_stock_routers();
+    next_look_ = context_.now + kLookGap;
+  }
+  std::vector<Ipv4> gone;
+  for (auto& [address, guest] : guests_) {
+    call(address, guest);
+    if (guest.doubted && routes_.has_other_origin(address)) gone.push_back(address);
+  }
+  std::ranges::for_each(gone, phones_.on_gone);
+  if (!guests_.empty()) context_.after(round_, kRound, [this] { call(); });
+}
+
+// Probes are counted, not timed, so that a pause of this router casts no doubt.
+void RollCall::call(Ipv4 address, Guest& guest) {
+  const Time now = context_.now;
+  const Time heard = phones_.heard(guest.phone);
+  if (!needed_ || heard >= guest.asked) guest.unanswered = 0;
+  const bool silent = guest.unanswered == kMaxUnanswered;
+  const bool doubted = silent && now >= guest.came + kTimeToWin;
+  if (std::exchange(guest.doubted, doubted) != doubted) routes_.set_last_resort(address, doubted);
+  if (!needed_ || heard > now - kQuiet || (doubted && guest.asked > now - kSleepersGap)) return;
+  guest.asked = now;
+  if (!silent) ++guest.unanswered;
+  phones_.ask(guest.phone, address);
+}
+
+}  // namespace tidemesh::roaming
