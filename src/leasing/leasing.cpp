@@ -117,11 +117,8 @@ bool Leasing::still_tentative(const access::LeaseRequest& request) const {
   return stays_.stayed(request, context_.now) || ring_.members().size() < Quorum::kRouters;
 }
 
-// Routes come before claims, and it takes a moment to hear that this router is behind.
 bool Leasing::merging() const {
-  const Duration lately =
-      helpers_.quorum.behind() ? ownership::kLongestTransit : ownership::Ring::kAbsentAfter;
-  return ring_.present_since(context_.now - lately) < Quorum::kRouters;
+  return ring_.present_since(std::max(merged_, context_.now - ownership::kLongestTransit)) < Quorum::kRouters;
 }
 
 void Leasing::send(RouterId to, const Message& message) {
@@ -146,8 +143,11 @@ void Leasing::wake(std::optional<Mac> phone, Duration delay) {
 }
 
 void Leasing::confirm(Mac phone, Ticket ticket) {
-  helpers_.quorum.confirm(
-      [=, this](bool by_ten) { ownership_.granter.on_confirmed(*this, phone, ticket, by_ten); });
+  helpers_.quorum.confirm([=, this](bool by_ten) {
+    // Routes come before claims, and it takes a moment to hear that a router is behind.
+    if (by_ten && !helpers_.quorum.behind()) merged_ = context_.now - ownership::Ring::kAbsentAfter;
+    ownership_.granter.on_confirmed(*this, phone, ticket, by_ten);
+  });
 }
 
 // The endings that freed the address go with it, since the disks that have those claims may have missed them.

@@ -105,7 +105,7 @@ void Quorum::on_message(RouterId from, const Confirmed& confirmed) {
   const auto ballot = std::ranges::find(ballots_, confirmed.ballot, &Ballot::number);
   const auto anchor = mesh_.find(from);
   if (ballot == ballots_.end() || !anchor || ballot->answers.size() == kMostAsked) return;
-  if (confirmed.behind) heard_behind_ = context_.now;
+  if (confirmed.ready && confirmed.behind) heard_behind_ = context_.now;
   if (!confirmed.ready) {
     const bool too_few = mesh_.reachable() < kRouters + ++ballot->unready;
     while (too_few && !waiting_.empty() && waiting_.front().first_ballot <= confirmed.ballot)

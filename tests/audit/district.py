@@ -108,8 +108,9 @@ class District:
             shutil.copytree(router.folder / "state", router.folder / "backup",
                             ignore=shutil.ignore_patterns("*.*"))
         self.record.backed_up = self.now()
-        self.record.hardware = [int(router.ctl("--socket", str(router.folder / "control"), "status")["id"][:6], 16)
-                                for router in self.routers]
+        ids = [router.ctl("--socket", str(router.folder / "control"), "status")["id"]
+               for router in self.routers]
+        self.record.hardware = [int(each.partition(".")[0], 16) for each in ids]
 
     def kill(self, *numbers: int) -> None:
         self.note_crashes()

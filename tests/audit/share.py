@@ -15,14 +15,15 @@ def _mix(x: int) -> int:
 
 
 def share_of(record: Record, routers: frozenset[int], wiped: set[int]) -> set[str]:
-    """One that has lost its disk cannot tell that it is not new, so its arc goes with that of the one before."""
+    """One that has lost its disk cannot tell that it is not new, so its arc goes with the one before."""
     first = ipaddress.ip_network(record.pool)[2]
     seats = sorted((_mix(hardware + 1) % record.pool_size, hardware, router)
                    for router, hardware in enumerate(record.hardware))
 
     def counts(index: int, steps: int = 0) -> bool:
         router = seats[index % len(seats)][2]
-        return router in routers and (router not in wiped or steps == len(seats) or counts(index - 1, steps + 1))
+        sure = router not in wiped or steps == len(seats)
+        return router in routers and (sure or counts(index - 1, steps + 1))
 
     return {str(first + offset) for offset in range(record.pool_size)
             if not seats or counts(bisect.bisect_left(seats, (offset + 1, 0, 0)) - 1)}

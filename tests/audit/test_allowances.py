@@ -560,7 +560,7 @@ def test_no_answer_is_owed_for_a_lease_that_the_router_sees_run_out(lease_s: int
 
 
 @pytest.mark.parametrize("declined_at, renewing", [(5, False), (5, True), (11, False)])
-def test_an_unknown_lease_is_not_refused_where_its_address_was_declined(declined_at: int, renewing: bool) -> None:
+def test_no_lease_is_refused_because_its_address_was_declined(declined_at: int, renewing: bool) -> None:
     record = correct()
     seen(ack(35, 4, declined_at, D, FIRM), Sight(35.1, 4, "declined", declined_at, D),
          ack(46, 5, 11, D, TENTATIVE), nak(48, 5, 5, D)._replace(bound=renewing))(record)

@@ -1,0 +1,14 @@
+# N10: a router that was added during a split handed out an absent router's addresses
+
+**Found by** the leases tester (a model).
+
+**Cause.** A new router owned its arc once the routers in reach had welcomed it, though the one that it took the arc from was across the split, and went on using it.
+
+**Fix.** A welcome names the seat before the newcomer if that is out of reach. A new router treats its arc as that *former owner's*, like any absent router's addresses, until it has been back for 10 s
+and the tables are in step. The lease file says whether the router is still new, so a restart changes nothing.
+
+**Guessed wrongly.** The first version marked the whole pool as the former owner's, and the new router then borrowed from nobody either.
+
+**Cost.** A router that has lost its disk cannot tell that it is not new, and does the same. The lease file has one more entry, which 0.3.0 skips.
+
+**Test.** `router-added-during-a-split`, which makes duplicates on 19 of 20 seeds without the fix.

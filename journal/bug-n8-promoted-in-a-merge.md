@@ -1,0 +1,13 @@
+# N8: a tentative lease was promoted in the middle of a merge, and beat the firm one
+
+**Found by** the leases tester (a model).
+
+**Cause.** Routes and confirmations cross a healed link before the claims do, and promotion asked only for the confirmation.
+
+**Fix.** A confirmation says whether its router is behind. Once a merge has brought a fragment up to ten, no lease is made firm until a ballot, 2 s or more later, finds nobody behind. New leases are treated alike.
+
+**Guessed wrongly.** At first any router that was behind within 3 minutes of the merge counted. The explorer then found promotions put off by a neighbour's restart, in 2 of 5,000 seeds.
+
+**Cost.** Leases that the smaller side grants or renews in those seconds stay tentative until their next renewal.
+
+**Test.** `Absence.NoLeaseIsPromotedWhileAMergeMayYetBringItsRival` covers the granter's rule. No test of the project's has a merge that is long enough for the rest.
