@@ -1,5 +1,6 @@
 #include "linux/io/datagrams.hpp"
 
+#include <climits>
 #include <cstring>
 
 namespace tidemesh::os {
@@ -67,11 +68,21 @@ bool send_with(const Fd& socket, int level, int type, const From& from, To to, B
   return sendmsg(socket.get(), &header, 0) >= 0;
 }
 
+// A frame counts against its socket until it leaves, so one radio that cannot send would use up the room of
+// every other interface and bridge port. The limit of its own queue is bound enough, as for forwarded frames.
+void lift_send_limit(const Fd& socket) {
+  const int bytes = INT_MAX / 2;
+  // In a user namespace, net.core.wmem_max is the most that can be had.
+  if (setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUFFORCE, &bytes, sizeof bytes) < 0)
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, bytes);
+}
+
 }  // namespace
 
 DatagramSocket::DatagramSocket(int domain, int type, int protocol)
     : fd_(open_socket(domain, type, protocol)) {
   set_option(fd_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (domain != AF_UNIX) lift_send_limit(fd_);
 }
 
 void DatagramSocket::receive(const std::function<void(const Datagram&)>& handle) {
