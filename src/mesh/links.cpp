@@ -31,9 +31,9 @@ constexpr int kMetricPerCopy = 350;
 constexpr double kRepairCost = 700;
 
 // A link that delivers less than this loses repair after repair by chance. A full queue loses Hellos too, but
-// shows in the round trip.
+// shows in the round trip. Retries make that vary, so only its mean tells.
 constexpr double kVeryLossy = 0.5;
-constexpr Duration kNoQueue = 40ms;
+constexpr Duration kNoQueue = 20ms;
 constexpr double kMaxSlowdown = 16;
 // A very lossy link loses repairs too, and with too few of them its neighbour falls behind for good.
 constexpr double kMaxRepairSlowdown = 4;
@@ -190,7 +190,7 @@ double Links::least_slowdown() const {
 }
 
 void Links::on_congestion(NeighbourId neighbour) {
-  if (speaker_.delivery(neighbour) < kVeryLossy && round_trip(neighbour).timeout() < kNoQueue) return;
+  if (speaker_.delivery(neighbour) < kVeryLossy && round_trip(neighbour).smoothed() < kNoQueue) return;
   Budget& budget = budgets_.at(neighbour);
   if (budget.slowdown > 1 && context_.now < budget.congested + kCongestionRound) return;
   budget.slowdown = std::min(2 * slowdown(budget), kMaxSlowdown);

@@ -264,24 +264,32 @@ TEST(Routes, KnowThatADeadRouterWasNearby) {
   EXPECT_FALSE(nearby(7));
 }
 
+// How many searches meet a dead router is chance, so the storm's bound is for the mean.
 TEST(Routes, WakeRoutersSeldomEvenInAStorm) {
-  MeshNetwork net(120);
-  net.lazy = true;
-  net.grid(4, {.loss = 0.1});
-  settle(net);
-  const auto wake_ups_in = [&](Duration time) {
-    const uint64_t before = net.wake_ups;
-    net.run(time);
-    return net.wake_ups - before;
-  };
-  EXPECT_LT(wake_ups_in(2s), 2 * 20 * net.size());
-  for (size_t i = 60; i < 64; ++i) net.cut(i, i + 4);
-  uint64_t storm = 0;
-  for (size_t i = 5; i < net.size(); i += 12) {
-    net.kill(i);
-    storm += wake_ups_in(200ms);
+  constexpr uint64_t kSeeds = 30;
+  constexpr size_t kRouters = 120;
+  uint64_t storms = 0;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    MeshNetwork net(kRouters, seed);
+    net.lazy = true;
+    net.grid(4, {.loss = 0.1});
+    settle(net);
+    const auto wake_ups_in = [&](Duration time) {
+      const uint64_t before = net.wake_ups;
+      net.run(time);
+      return net.wake_ups - before;
+    };
+    EXPECT_LT(wake_ups_in(2s), 2 * 20 * kRouters) << seed;
+    for (size_t i = 60; i < 64; ++i) net.cut(i, i + 4);
+    uint64_t storm = 0;
+    for (size_t i = 5; i < net.size(); i += 12) {
+      net.kill(i);
+      storm += wake_ups_in(200ms);
+    }
+    EXPECT_LT(storm, 2 * 145 * kRouters) << seed;
+    storms += storm;
   }
-  EXPECT_LT(storm, 2 * 120 * net.size());
+  EXPECT_LT(storms / kSeeds, 2 * 120 * kRouters);
 }
 
 TEST(Routes, AreRetractedWhenTheLastNeighbourGoesDuringASearch) {

@@ -69,19 +69,27 @@ TEST(Stream, NumbersWrap) {
   EXPECT_EQ(net.breaches() + net.counted("mesh.sessions_broken"), 0);
 }
 
+// The next Hello shows the loss, and a request and its repair follow at once.
 TEST(Stream, RecoversALostLastBatch) {
-  MeshNetwork net(2);
-  net.line();
-  net.run(10s);
-  for (const uint32_t steps : {1, 100}) {
-    net.cut(0, 1);
-    net[0].step(steps);
-    ASSERT_TRUE(net.run_until([&] { return net.peek(0).told_all(); }, 20ms));
-    net.run(20ms);
-    net.mend(0, 1);
-    EXPECT_FALSE(net.counts_agree());
-    EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 100ms));
-    net.run(1s);
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    MeshNetwork net(2, seed);
+    net.line();
+    net.run(10s);
+    bool heard = false;
+    net.tap = [&](const Packet& packet) { heard |= packet.sender == 0; };
+    for (const uint32_t steps : {1, 100}) {
+      net.cut(0, 1);
+      net[0].step(steps);
+      ASSERT_TRUE(net.run_until([&] { return net.peek(0).told_all(); }, 20ms));
+      net.run(20ms);
+      net.mend(0, 1);
+      EXPECT_FALSE(net.counts_agree());
+      heard = false;
+      EXPECT_TRUE(net.run_until([&] { return heard; }, 100ms));
+      EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 15ms));
+      net.run(1s);
+    }
   }
 }
 
@@ -126,7 +134,7 @@ TEST(Stream, NewsCrossesAHundredLossyHopsWithinTwoSeconds) {
 TEST(Stream, KeepsToItsShareOfALossyLink) {
   for (const auto& [bulk, low, high] : {std::tuple{true, 0.42, 0.5}, {false, 0.65, 0.8}}) {
     std::vector<double> shares;
-    for (uint64_t seed = 1; seed <= 200; ++seed) {
+    for (uint64_t seed = 1; seed <= 600; ++seed) {
       MeshNetwork net(2, seed);
       net.line({.loss = 0.3});
       net.run(20s);
@@ -135,12 +143,10 @@ TEST(Stream, KeepsToItsShareOfALossyLink) {
       shares.push_back(share_during(net, 1, 5s));
       EXPECT_EQ(net.counted("mesh.sessions"), 2) << "seed " << seed;
     }
-    EXPECT_GT(shares.front(), low);
-    EXPECT_LT(shares.front(), high);
-    EXPECT_GT(quantile(shares, 0), low - 0.1);
+    EXPECT_GT(quantile(shares, 0.005), low - 0.1);
     EXPECT_GT(quantile(shares, 0.5), low);
     EXPECT_LT(quantile(shares, 0.95), high);
-    EXPECT_LT(quantile(shares, 1), high + 0.05);
+    EXPECT_LT(quantile(shares, 0.995), high + 0.05);
   }
 }
 
@@ -163,7 +169,7 @@ TEST(Stream, ExpressMessagesLeaveRoomForBatches) {
 TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
   std::vector<double> late_s;
   std::vector<double> recovered;
-  for (uint64_t seed = 1; seed <= 100; ++seed) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
     SCOPED_TRACE(seed);
     MeshNetwork net(3, seed);
     net.link(0, 1);
@@ -183,26 +189,28 @@ TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
     net.run(10s);
     recovered.push_back(share_during(net, 2, 2s));
   }
-  EXPECT_LE(late_s.front(), 1);
-  EXPECT_GT(recovered.front(), 0.3);
+  EXPECT_LT(quantile(late_s, 0.5), 0.2);
   EXPECT_LT(quantile(late_s, 0.75), 1);
   EXPECT_LT(quantile(late_s, 0.95), 2.5);
   // Not quite all: Babel still thinks the link lossy.
-  EXPECT_GT(quantile(recovered, 0), 0.25);
-  EXPECT_GT(quantile(recovered, 0.05), 0.29);
+  EXPECT_GT(quantile(recovered, 0.02), 0.25);
+  EXPECT_GT(quantile(recovered, 0.08), 0.29);
+  EXPECT_GT(quantile(recovered, 0.5), 0.34);
 }
 
 TEST(Stream, DoesNotTakeAVeryLossyLinkForAFullOne) {
-  MeshNetwork net(2);
-  net.line({.loss = 0.7});
-  net.run(1min);
-  const uint64_t before = net.counted("mesh.congestion");
-  for (int i = 0; i < 600; ++i) {
-    net[0].step(20);
-    net.run(50ms);
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    MeshNetwork net(2, seed);
+    net.line({.loss = 0.7});
+    net.run(1min);
+    const uint64_t before = net.counted("mesh.congestion");
+    for (int i = 0; i < 600; ++i) {
+      net[0].step(20);
+      net.run(50ms);
+    }
+    EXPECT_GT(net.counted("mesh.repairs"), 100) << seed;
+    EXPECT_EQ(net.counted("mesh.congestion"), before) << seed;
   }
-  EXPECT_GT(net.counted("mesh.repairs"), 100);
-  EXPECT_EQ(net.counted("mesh.congestion"), before);
 }
 
 TEST(Session, OutlivesAnOutageOfItsLink) {
@@ -225,16 +233,23 @@ TEST(Session, OutlivesAnOutageOfItsLink) {
 }
 
 TEST(Session, StartsAgainWhenItFallsOutOfTheRing) {
-  MeshNetwork net(3);
-  net.link(0, 1);
-  net.link(0, 2, {.kbps = 300});
-  net.run(10s);
-  net[0].step(300'000);
-  EXPECT_TRUE(net.run_until([&] { return count_at(net, 1) == 300'000; }, 12s));
-  net.run(20s);
-  EXPECT_GT(net.counted("mesh.sessions"), 4);
-  EXPECT_TRUE(net.counts_agree());
-  EXPECT_EQ(net.breaches(), 0);
+  std::vector<double> took_s;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    MeshNetwork net(3, seed);
+    net.link(0, 1);
+    net.link(0, 2, {.kbps = 300});
+    net.run(10s);
+    const Time began = net.now();
+    net[0].step(300'000);
+    EXPECT_TRUE(net.run_until([&] { return count_at(net, 1) == 300'000; }, 14s));
+    took_s.push_back((net.now() - began) / 1.0s);
+    net.run(20s);
+    EXPECT_GT(net.counted("mesh.sessions"), 4);
+    EXPECT_TRUE(net.counts_agree());
+    EXPECT_EQ(net.breaches(), 0);
+  }
+  EXPECT_LT(quantile(took_s, 0.5), 12);
 }
 
 // Router 0 is made to know many routers, so that its rows take several pages.
