@@ -7,6 +7,8 @@ constexpr double kLinkShare = 0.3;
 constexpr double kPacketsPerSecond = 40;
 constexpr double kPacketBurst = 12;
 constexpr size_t kBatchSize = 1200;
+// With the most MACs, this still fits kMaxStockPacket.
+constexpr size_t kStockBatchSize = 1024;
 constexpr size_t kFrameOverhead = 100;
 constexpr size_t kLongestEntry = 12 + 28;  // a Router-Id and an IPv6 Update
 constexpr size_t kMaxInFlight = 16;
@@ -195,7 +197,8 @@ std::optional<Buffer> Advertiser::take() {
 
 void Advertiser::write_batch(Writer& out) {
   Batch batch{.number = static_cast<uint16_t>(batches_ + 1), .sent = context_.now};
-  const size_t room = kBatchSize - kMaxAckBytes - kLongestEntry;
+  const size_t longest = neighbour_.tidemesh ? kBatchSize : kStockBatchSize;
+  const size_t room = longest - kMaxAckBytes - kLongestEntry;
   Writer updates;
   if (resetting_) {
     write(updates, Update{.interval = kNoRefresh});

@@ -11,6 +11,7 @@ inline constexpr uint8_t kVersion = 2;
 
 enum Type : uint8_t {
   kPad1 = 0,
+  kPadN = 1,
   kAckRequest = 2,
   kAck = 3,
   kHello = 4,
@@ -30,6 +31,7 @@ enum Type : uint8_t {
   kMessageEnd = 227,
   kSwitched = 228,
   kHeard = 229,
+  kGauge = 230,
 };
 
 enum Encoding : uint8_t { kWildcard, kIpv4, kIpv6, kLinkLocal, kIpv4ViaIpv6, kEncodings };

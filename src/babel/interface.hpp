@@ -18,8 +18,13 @@ class Interface {
   InterfaceId id() const { return id_; }
   const Ipv6& address() const { return address_; }
 
-  void send(const Ipv6& to, const Chunks& chunks, Urgency urgency);
+  // For the TLVs of one packet.
+  size_t room() const { return signer_.room(); }
+  // Chunks share a packet only up to `longest` bytes.
+  void send(const Ipv6& to, const Chunks& chunks, Urgency urgency, size_t longest = kMaxPacket);
 
+  // Goes with every Hello once this interface's address is heard as a sender's, to show whose packet that is.
+  std::optional<Identity> signature;
   Chunks multicast;
   Urgency multicast_urgency = Urgency::routine;
   Time hello_due;

@@ -18,6 +18,10 @@ constexpr Duration kLongestRoundTrip = 5s;
 // After a session ends, this many probes tell a neighbour that can still hear us.
 constexpr unsigned kUnpromptedGreetings = 3;
 constexpr unsigned kMostGreetingDoublings = 4;
+// A quarter of what the Hellos take.
+constexpr Duration kPairInterval = 10s;
+// As if one attempt in ten arrived.
+constexpr uint16_t kWeakRxcost = 2560;
 
 // RFC 8966 appendix B, with a floor for neighbours whose timers are fast but not punctual.
 Duration hold_time(Centiseconds interval) { return std::max<Duration>(Duration(interval) * 7 / 2, 1s); }
@@ -60,7 +64,7 @@ std::optional<Duration> Link::sample(Time arrived, uint16_t stamp) {
 }
 
 void Link::on_probe(Time now, Time arrived, const Probe& probe) {
-  if (kind_ != Kind::tidemesh || probe.session < their_session_) return;
+  if (kind_ != Kind::tidemesh || narrow() || probe.session < their_session_) return;
   if (open_ && probe.session != their_session_) fail(now);
   their_session_ = probe.session;
   echoing_ = true;
@@ -77,6 +81,20 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
   }
   if (!hears_us && !overtaken_) liveness_.give_up(now);
   follow_liveness(now);
+}
+
+void Link::on_gauge(Time now, const Gauge& gauge) {
+  if (kind_ != Kind::tidemesh) return;
+  if (gauge.kind == Gauge::kQuestion) pairs_owed_.at(gauge.size) = true;
+  if (gauge.kind == Gauge::kBare) gauges_.at(gauge.size).on_bare(now);
+  if (gauge.kind == Gauge::kPadded) gauges_.at(gauge.size).on_padded(now);
+  if (open_ && narrow()) close(now);
+}
+
+void Link::on_carried(Time now) {
+  if (now < pair_due_) return;
+  pair_due_ = now + kPairInterval;
+  pairs_owed_[Gauge::kPacket] = true;
 }
 
 void Link::on_hello(const Hello& hello) {
@@ -197,7 +215,7 @@ Probe Link::take_probe(Time now) {
                     .answers = stamp_to_answer_.has_value(),
                     .session = session_,
                     .your_session = echoing_ ? their_session_ : 0,
-                    .rxcost = open_ ? rxcost(now) : history_.rxcost(),
+                    .rxcost = open_ ? rxcost(now) : measured_rxcost(),
                     .stamp = stamp_of(now),
                     .your_stamp = stamp_to_answer_.value_or(0)};
   stamp_to_answer_.reset();
@@ -221,15 +239,19 @@ std::optional<Ihu> Link::take_ihu(Time now) {
   return urgent || ihu.rxcost != kInfinity || open_ ? std::optional(ihu) : std::nullopt;
 }
 
+uint16_t Link::measured_rxcost() const {
+  return std::max<uint16_t>(history_.rxcost(), weak() ? kWeakRxcost : 0);
+}
+
 uint16_t Link::rxcost(Time now) const {
   const bool hearing =
       kind_ == Kind::stock ? now < heard_ + hello_hold_ : echoing_ && (!open_ || liveness_.hearing(now));
-  return hearing ? history_.rxcost() : kInfinity;
+  return hearing ? measured_rxcost() : kInfinity;
 }
 
 uint16_t Link::cost(Time now) const {
   if (!up()) return kInfinity;
-  return damper_.damped(now) ? kMaxCost : link_cost(history_.rxcost(), txcost_);
+  return std::max(damper_.damped(now) ? kPoorCost : kMinCost, link_cost(measured_rxcost(), txcost_));
 }
 
 }  // namespace tidemesh::babel

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <utility>
+
+#include "babel/frame_gauge.hpp"
 #include "babel/link_cost.hpp"
 #include "babel/liveness.hpp"
 #include "babel/wire.hpp"
@@ -27,6 +30,7 @@ class Link {
   // These take fresh packets only. Each may end the session, but none both ends and begins one.
   void on_identity(Time now, Time arrived, const Identity& identity, bool compatible);
   void on_probe(Time now, Time arrived, const Probe& probe);
+  void on_gauge(Time now, const Gauge& gauge);
   void on_hello(const Hello& hello);
   void on_ihu(Time now, Time arrived, const Ihu& ihu);
   void on_heard(Time arrived);
@@ -45,6 +49,15 @@ class Link {
   Time ask_due() const;
   bool owes_answer() const { return stamp_to_answer_.has_value(); }
   Probe take_probe(Time now);
+
+  FrameGauge& gauge(Gauge::Size size) { return gauges_.at(size); }
+  // No table can cross the link, so it has no session.
+  bool narrow() const { return kind_ == Kind::tidemesh && gauges_[Gauge::kMessage].fails(); }
+  // Phones' longest packets mostly do not cross it, so it counts as very lossy.
+  bool weak() const { return kind_ == Kind::tidemesh && gauges_[Gauge::kPacket].fails(); }
+  // Phones' packets have gone to the neighbour, which is now and then sent a pair unasked.
+  void on_carried(Time now);
+  bool take_pair_owed(Gauge::Size size) { return std::exchange(pairs_owed_.at(size), false); }
 
   Time ihu_due() const { return ihu_due_; }
   // Nothing for a neighbour that has long been silent.
@@ -69,6 +82,7 @@ class Link {
   void fail(Time now);
   void follow_liveness(Time now);
   void hasten_ihus(Time now);
+  uint16_t measured_rxcost() const;
   std::optional<Duration> sample(Time arrived, uint16_t stamp);
 
   const Timing& timing_;
@@ -99,6 +113,10 @@ class Link {
   uint16_t their_stamp_ = 0;  // the latest
   Time stamp_arrived_;
   bool overtaken_ = false;  // the packet being read was sent before one that has been read
+  // A link that may be the only way is kept if any message crosses it.
+  std::array<FrameGauge, 2> gauges_{FrameGauge(FrameGauge::kEnough), FrameGauge(1)};
+  std::array<bool, 2> pairs_owed_{};
+  Time pair_due_ = Time::min();
   unsigned greetings_ = 0;
   Time greeted_;
 };

@@ -1,6 +1,7 @@
 #include "babel/link_cost.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace tidemesh::babel {
@@ -10,6 +11,9 @@ constexpr double kWindow = 256;  // Hellos
 constexpr double kRecentWindow = 32;
 constexpr double kSuddenSigmas = 4.5;
 constexpr double kLeastSuddenChange = 0.1;
+constexpr double kLatestWindow = 64;
+constexpr double kNearlyDead = 0.3;
+constexpr double kCollapseSigmas = 4;
 constexpr double kEnoughSamples = 128;
 constexpr int kLongestGap = 16;
 constexpr double kSigmas = 3;
@@ -43,6 +47,7 @@ void HelloHistory::on_hello(uint16_t seqno) {
     // Only late: take back the loss that was counted for it.
     estimate_ = std::min(1.0, estimate_ + 1 / samples_);
     recent_ = std::min(1.0, recent_ + 1 / kRecentWindow);
+    latest_ |= 1U << (-gap - 1);
     return;
   }
   for (int lost = std::min(gap, kLongestGap); lost > 0; --lost) sample(false);
@@ -50,9 +55,16 @@ void HelloHistory::on_hello(uint16_t seqno) {
   expected_ = seqno + 1;
 
   const auto sigma = [&](double samples) { return std::sqrt(estimate_ * (1 - estimate_) / samples); };
-  const bool sudden =
-      samples_ >= kEnoughSamples &&
-      std::abs(recent_ - estimate_) > kSuddenSigmas * sigma(2 * kRecentWindow) + kLeastSuddenChange;
+  // The averages of a young link sink together, so they would take a minute to show that it has all but died.
+  const double latest = std::popcount(latest_) / kLatestWindow;
+  const bool collapsed =
+      latest < kNearlyDead &&
+      reported_ - latest >
+          kCollapseSigmas * std::sqrt(reported_ * (1 - reported_) / kLatestWindow) + kLeastChange;
+  if (collapsed) recent_ = latest;
+  const bool sudden = collapsed || (samples_ >= kEnoughSamples &&
+                                    std::abs(recent_ - estimate_) >
+                                        kSuddenSigmas * sigma(2 * kRecentWindow) + kLeastSuddenChange);
   if (sudden) {
     estimate_ = recent_;
     samples_ = kFirstSamples;
@@ -66,6 +78,7 @@ void HelloHistory::on_hello(uint16_t seqno) {
 }
 
 void HelloHistory::sample(bool arrived) {
+  latest_ = latest_ << 1 | (arrived ? 1 : 0);
   samples_ = std::min(samples_ + 1, kWindow);
   estimate_ += ((arrived ? 1 : 0) - estimate_) / samples_;
   recent_ += ((arrived ? 1 : 0) - recent_) / kRecentWindow;

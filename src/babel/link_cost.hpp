@@ -7,9 +7,12 @@
 
 namespace tidemesh::babel {
 
-// A link that loses nothing, and the worst that works: 130 of those still fit a 16-bit metric.
+// A link that loses nothing, and a poor one: 130 of those still fit a 16-bit metric.
 inline constexpr uint16_t kMinCost = 64;
-inline constexpr uint16_t kMaxCost = 500;
+inline constexpr uint16_t kPoorCost = 500;
+// Only loss that retries do not hide makes a link dearer still. A path with too many such links for a metric
+// delivers next to nothing.
+inline constexpr uint16_t kMaxCost = 32 * kMinCost;
 
 // An rxcost is 256 divided by the share of Hellos that arrive (RFC 8966 A.2.2).
 double delivery_of(uint16_t rxcost);
@@ -33,11 +36,12 @@ class HelloHistory {
   double samples_ = kFirstSamples;
   double estimate_ = 0.9;
   double recent_ = 0.9;
+  uint64_t latest_ = UINT64_MAX;  // one bit for each Hello
   double reported_ = 0.9;
   bool rough_ = false;  // what is reported rests on few samples, and is to be corrected once
 };
 
-// A link that keeps failing comes back at once, since it may be the only way, but costs the most until
+// A link that keeps failing comes back at once, since it may be the only way, but counts as poor until
 // it has stayed up for a while.
 class FlapDamper {
  public:

@@ -8,15 +8,14 @@
 namespace tidemesh::babel {
 namespace {
 
-// Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
-// router skips those that it does not know.
-constexpr uint8_t kWireVersion = 4;
-
 // Well under the time for which a router remembers a feasibility distance.
 constexpr Duration kSessionHold = 60s;
 constexpr Duration kFirstMeasuring = 15s;
 constexpr size_t kMaxIhusPerHello = 12;
 constexpr size_t kProbeSize = 40;
+constexpr int kProbesPerGauge = 4;
+// Of a packet with one message, and the Hello and Identity that may go with it.
+constexpr size_t kLongestBody = kMaxMessage + 40;
 // A link that works at all opens sooner.
 constexpr Duration kLongestMeeting = 2s;
 // A handshake that has taken this long is late.
@@ -35,6 +34,8 @@ constexpr Duration kNeighbourMemory = 1h;
 constexpr Duration kStrangerMemory = 10s;
 constexpr size_t kMaxStrangers = 16;
 constexpr size_t kMaxQueuedChunks = 1024;
+
+constexpr std::string_view kNarrow = "loses long frames";
 
 uint32_t tag_of(const Settings& settings) {
   Writer text;
@@ -56,6 +57,7 @@ std::string_view why_foreign(const Identity& theirs, const Identity& ours) {
 std::string_view note_for(const Neighbour& neighbour, Time now) {
   const Link& link = neighbour.link;
   if (link.kind() == Link::Kind::foreign) return neighbour.foreign;
+  if (link.narrow() || (link.up() && link.weak())) return kNarrow;
   if (link.suspect()) return "suspect";
   if (link.up()) return link.damped(now) ? "flapping" : "";
   return now - neighbour.last_packet > 1s ? "silent" : "does not hear this router";
@@ -116,7 +118,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   context_.arrived = arrived;
   notice_stall();
   Interface* interface = find_interface(from.interface);
-  if (!interface || from.address == interface->address()) return;
+  if (!interface) return;
   const bool multicast = to == kAllRouters;
   if (!from.address.link_local() || (!multicast && to != interface->address())) {
     return context_.count("babel_misaddressed");
@@ -128,10 +130,9 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   lateness_.on_late(context_.now, context_.now - arrived - (multicast ? kRoutineWait : 0s));
   const auto tlvs = parse_body(envelope->body);
   if (!tlvs) return context_.count("babel_malformed");
-  // Two of this router's interfaces may share a medium.
-  if (std::ranges::any_of(interfaces_, [&](const Interface& own) { return own.address() == from.address; })) {
-    return;
-  }
+  if (!from_another_router(from, *tlvs)) return;
+  if (from.address == interface->address())
+    return note_stranger(from, "babel_same_address", "has this router's link-local address");
 
   Neighbour* neighbour = find_or_add(from, *interface);
   if (!neighbour) return;
@@ -142,6 +143,24 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (!check_freshness(*neighbour, *tlvs, multicast)) return;
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
   if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
+}
+
+// Two of this router's interfaces may share a medium. But a link-local address is unique only on its link, so
+// only an Identity shows that a packet is this router's own.
+bool Neighbours::from_another_router(const NextHop& from, const std::vector<Tlv>& tlvs) {
+  bool in_doubt = false;
+  for (Interface& own : interfaces_) {
+    if (own.address() != from.address || own.signature) continue;
+    own.signature = identity(own);
+    in_doubt = true;
+  }
+  const auto* sender = babel::find<Identity>(tlvs);
+  if (!sender) return !in_doubt;
+  if (sender->id != context_.id) return true;
+  // Packets that left before the signature was there have passed for another's.
+  forget_if([&](const Neighbour& neighbour) { return neighbour.at == from; });
+  std::erase_if(strangers_, [&](const Stranger& stranger) { return stranger.at == from; });
+  return false;
 }
 
 // A Hello need not be fresh for this, since a channel is never fuller than while its routers challenge each
@@ -269,11 +288,23 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
                                 const std::vector<Tlv>& tlvs) {
   const Time now = context_.now;
   Link& link = neighbour.link;
-  if (const auto* identity = babel::find<Identity>(tlvs)) read_identity(neighbour, arrived, *identity);
+  if (const auto* identity = babel::find<Identity>(tlvs)) {
+    read_identity(neighbour, arrived, *identity);
+  } else if (link.kind() != Link::Kind::stock && babel::find<Ihu>(tlvs)) {
+    // Another daemon has taken its place. With no key, nothing else shows that.
+    neighbour.foreign = "";
+    link.on_stock_restart(now);
+    publish(neighbour);
+  }
   if (const auto* switched = babel::find<Switched>(tlvs)) context_.switch_heard = switched->change;
   link.on_heard(arrived);
   if (const auto* probe = babel::find<Probe>(tlvs)) link.on_probe(now, arrived, *probe);
   publish(neighbour);
+  if (const auto* gauge = babel::find<Gauge>(tlvs)) link.on_gauge(now, *gauge);
+  if (neighbour.open && link.narrow()) {
+    context_.problem("babel_narrow_links",
+                     fmt::format("the link to {} {}", to_string(neighbour.at.address), kNarrow));
+  }
   for (const Tlv& tlv : tlvs) {
     if (const auto* hello = std::get_if<Hello>(&tlv)) link.on_hello(*hello);
     const auto* ihu = std::get_if<Ihu>(&tlv);
@@ -349,6 +380,14 @@ void Neighbours::doubt(NeighbourId id, bool unanswered) {
   if (Neighbour* neighbour = by_id_.at(id)) doubt(*neighbour, unanswered);
 }
 
+void Neighbours::doubt_long_frames(NeighbourId id) {
+  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.gauge(Gauge::kMessage).doubt(context_.now);
+}
+
+void Neighbours::on_carried(NeighbourId id) {
+  if (Neighbour* neighbour = by_id_.at(id)) neighbour->link.on_carried(context_.now);
+}
+
 void Neighbours::on_unanswered(const NextHop& to, bool stopped) {
   context_.count("neighbour_alarms");
   const auto found = std::ranges::find(table_, to, &Neighbour::at);
@@ -366,7 +405,7 @@ std::vector<RouterId> Neighbours::opening() const {
   std::vector<RouterId> ids;
   for (const Neighbour& neighbour : table_) {
     const auto& [id, said] = neighbour.heard_us;
-    if (!neighbour.up() && context_.now < said + kHeardHold) ids.push_back(id);
+    if (!neighbour.up() && !neighbour.link.narrow() && context_.now < said + kHeardHold) ids.push_back(id);
   }
   return ids;
 }
@@ -418,6 +457,7 @@ Time Neighbours::flush() {
   Time due = send_probes();
   for (Neighbour& neighbour : table_) {
     flush_unicast(neighbour);
+    for (const Gauge::Size size : {Gauge::kMessage, Gauge::kPacket}) send_gauges(neighbour, size);
     due = std::min(due, neighbour.link.due());
   }
   for (Interface& interface : interfaces_) {
@@ -465,6 +505,33 @@ void Neighbours::add_probe(Neighbour& neighbour) {
   neighbour.queue.insert(neighbour.queue.begin(), chunk.put(beacon_).take());
 }
 
+// Each is a packet of its own. A question needs no wake-up, since a Hello is always due about as soon.
+void Neighbours::send_gauges(Neighbour& neighbour, Gauge::Size size) {
+  const Time now = context_.now;
+  Link& link = neighbour.link;
+  Interface& interface = *neighbour.interface;
+  const auto send = [&](Gauge::Kind kind, Use use) {
+    Writer chunk;
+    write(chunk, Gauge{kind, size});
+    if (kind == Gauge::kPadded)
+      write_padding(chunk, size == Gauge::kMessage ? kLongestBody : interface.room());
+    interface.airtime.spend(now, use, chunk.size());
+    interface.send(neighbour.at.address, {chunk.take()}, Urgency::urgent);
+  };
+  // In this order, a full queue drops the one whose loss is harmless.
+  if (link.take_pair_owed(size) && interface.airtime.ready(now, Use::bulk)) {
+    send(Gauge::kPadded, Use::bulk);
+    send(Gauge::kBare, Use::bulk);
+  }
+  FrameGauge& gauge = link.gauge(size);
+  if (now < gauge.ask_at() || link.kind() != Link::Kind::tidemesh || !neighbour.audible(now) ||
+      !interface.airtime.ready(now, Use::requests)) {
+    return;
+  }
+  send(Gauge::kQuestion, Use::requests);
+  gauge.on_asked(now, kProbesPerGauge * interface.timing.probe + link.round_trip().timeout());
+}
+
 void Neighbours::flush_unicast(Neighbour& neighbour) {
   if (!neighbour.challenges.empty()) {
     write(neighbour.challenges, identity(*neighbour.interface));
@@ -472,7 +539,8 @@ void Neighbours::flush_unicast(Neighbour& neighbour) {
   }
   if (neighbour.queue.empty()) return;
   neighbour.link.on_used();
-  neighbour.interface->send(neighbour.at.address, neighbour.queue, Urgency::urgent);
+  neighbour.interface->send(neighbour.at.address, neighbour.queue, Urgency::urgent,
+                            neighbour.tidemesh ? kMaxPacket : kMaxStockPacket);
   neighbour.queue.clear();
 }
 
@@ -495,8 +563,8 @@ void Neighbours::write_ihus(Writer& out, const Interface& interface) {
 void Neighbours::write_heard(Writer& out, const Interface& interface) const {
   size_t written = 0;
   for (const Neighbour& neighbour : table_) {
-    const bool late = !neighbour.up() && neighbour.foreign.empty() && neighbour.audible(context_.now) &&
-                      context_.now >= neighbour.met + kUsualHandshake;
+    const bool late = !neighbour.up() && neighbour.foreign.empty() && !neighbour.link.narrow() &&
+                      neighbour.audible(context_.now) && context_.now >= neighbour.met + kUsualHandshake;
     if (neighbour.interface == &interface && late && written++ < kMaxHeardPerHello)
       write(out, Heard{neighbour.at.address});
   }
@@ -520,6 +588,7 @@ void Neighbours::flush_multicast(Interface& interface) {
     write(chunk, identity(interface));
     interface.multicast.insert(interface.multicast.begin(), chunk.take());
   }
+  if (interface.signature) interface.signature = identity(interface);
   interface.send(kAllRouters, interface.multicast,
                  std::exchange(interface.multicast_urgency, Urgency::routine));
   interface.multicast.clear();

@@ -63,6 +63,8 @@ class Neighbours {
   // Goes in each multicast packet that carries no other message, and with each probe.
   void set_beacon(Buffer chunk) { beacon_ = std::move(chunk); }
   void doubt(NeighbourId id, bool unanswered);
+  void doubt_long_frames(NeighbourId id);
+  void on_carried(NeighbourId id);
   void on_unanswered(const NextHop& to, bool stopped);
   // Until this time, every Hello comes with a retraction of all routes.
   Time retracting_until() const { return retracting_until_; }
@@ -82,6 +84,7 @@ class Neighbours {
   };
 
   Interface* find_interface(InterfaceId id);
+  bool from_another_router(const NextHop& from, const std::vector<Tlv>& tlvs);
   Neighbour* find_or_add(const NextHop& at, Interface& interface);
   void count_hello(Neighbour& neighbour, const Hello& hello);
   void note_heard(Neighbour& neighbour, const std::vector<Tlv>& tlvs) const;
@@ -101,6 +104,7 @@ class Neighbours {
   Identity identity(const Interface& interface) const;
   Time send_probes();
   void add_probe(Neighbour& neighbour);
+  void send_gauges(Neighbour& neighbour, Gauge::Size size);
   void flush_unicast(Neighbour& neighbour);
   void write_ihus(Writer& out, const Interface& interface);
   void write_heard(Writer& out, const Interface& interface) const;

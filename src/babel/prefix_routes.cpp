@@ -24,6 +24,8 @@ constexpr uint32_t kDrainPenalty = 16384;
 constexpr RouterId kUplinks{0xffffff'0000000000};
 // Seqnos wrap, so they stay ordered only while no uplink falls far behind the others.
 constexpr uint16_t kMaxSeqnoLag = 1024;
+// babeld drops a request that is further ahead of its route.
+constexpr uint16_t kLongestStockStep = 100;
 
 // Long enough for a border to restart and catch up. A trail is free of loops only while feasibility distances
 // stand.
@@ -207,7 +209,16 @@ void PrefixRoutes::forward(Index index, NeighbourId from, SeqnoRequest request) 
   destination.forwarded_at = context_.now;
   destination.forwarded_seqno = request.seqno;
   --request.hop_count;
-  advertisers_.at(other->neighbour).request(request);
+  ask(*other, request);
+}
+
+// An uplink that has restarted may be far behind. It is then asked again as each step's update comes.
+void PrefixRoutes::ask(const Route& route, SeqnoRequest request) {
+  const uint16_t farthest = route.distance.seqno + kLongestStockStep;
+  if (!neighbours_.find(route.neighbour)->tidemesh && route.origin == request.origin &&
+      newer(request.seqno, farthest))
+    request.seqno = farthest;
+  advertisers_.at(route.neighbour).request(request);
 }
 
 void PrefixRoutes::announce(const Prefix& prefix, bool last_resort) {
@@ -422,7 +433,7 @@ void PrefixRoutes::send_request(Index index) {
   // A route that would be feasible at the seqno that exists needs no flood of a new one.
   const Distance known = destination.source_of(route->origin)->feasibility;
   const uint16_t seqno = known.seqno + (route->distance.metric < known.metric ? 0 : 1);
-  advertisers_.at(route->neighbour).request({destination.prefix, route->origin, seqno, kRequestHops});
+  ask(*route, {destination.prefix, route->origin, seqno, kRequestHops});
   context_.count("babel_seqno_requests");
 
   const bool everyone_waits = destination.prefix.length == 0 && is_starved(destination);

@@ -36,6 +36,7 @@ class PrefixRoutes {
   void on_route_request(Advertiser& advertiser, const RouteRequest& request);
   void on_seqno_request(NeighbourId from, const SeqnoRequest& request);
   void forward(Index index, NeighbourId from, SeqnoRequest request);
+  void ask(const Route& route, SeqnoRequest request);
   void drop_routes_from(NeighbourId neighbour);
   std::optional<Index> find_or_add(const Prefix& prefix);
 

@@ -116,6 +116,10 @@ void Speaker::doubt(NeighbourId neighbour, bool unanswered) {
   parts_->neighbours.doubt(neighbour, unanswered);
 }
 
+void Speaker::doubt_long_frames(NeighbourId neighbour) { parts_->neighbours.doubt_long_frames(neighbour); }
+
+void Speaker::on_carried(NeighbourId neighbour) { parts_->neighbours.on_carried(neighbour); }
+
 Airtime& Speaker::airtime(NeighbourId neighbour) const {
   return parts_->neighbours.find(neighbour)->interface->airtime;
 }

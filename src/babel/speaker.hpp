@@ -74,6 +74,10 @@ class Speaker {
   // Probes the link, which is suspect if that fails. Unless something has gone `unanswered`, having heard the
   // neighbour lately will do.
   void doubt(NeighbourId neighbour, bool unanswered);
+  // Answers that may be long keep failing to come. The link goes down if it turns out to lose long frames.
+  void doubt_long_frames(NeighbourId neighbour);
+  // Phones' packets have gone to the neighbour. The link becomes dear if it turns out to lose their longest.
+  void on_carried(NeighbourId neighbour);
   // The budget of the radio that reaches a neighbour, which must be up.
   Airtime& airtime(NeighbourId neighbour) const;
   // A router has just begun to be heard, and its link is not up yet.

@@ -15,7 +15,13 @@ namespace tidemesh::babel {
 inline constexpr uint16_t kPort = 6696;
 inline constexpr Ipv6 kAllRouters{{0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 6}};
 inline constexpr size_t kMaxPacket = 1500 - 40 - 8;
+// BIRD reads no more than its interface's MTU, and this fits the least that IPv6 allows.
+inline constexpr size_t kMaxStockPacket = 1280 - 40 - 8;
 inline constexpr size_t kHeaderSize = 4;
+
+// Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
+// router skips those that it does not know.
+inline constexpr uint8_t kWireVersion = 4;
 
 using Centiseconds = std::chrono::duration<uint16_t, std::centi>;
 inline constexpr Centiseconds kNoRefresh{0xffff};
@@ -107,12 +113,20 @@ struct Heard {
   Ipv6 about;
 };
 
+// Finds out whether long frames cross the link. See FrameGauge.
+struct Gauge {
+  enum Kind : uint8_t { kQuestion, kBare, kPadded };
+  enum Size : uint8_t { kMessage, kPacket };  // the longest of either
+  Kind kind = kQuestion;
+  Size size = kMessage;
+};
+
 struct Message {
   Buffer bytes;
 };
 
 using Tlv = std::variant<AckRequest, Ack, Hello, Ihu, Update, RouteRequest, SeqnoRequest, PacketCounter,
-                         ChallengeRequest, ChallengeReply, Identity, Probe, Switched, Heard, Message>;
+                         ChallengeRequest, ChallengeReply, Identity, Probe, Switched, Heard, Gauge, Message>;
 
 // A packet's parts, found without reading its body. They point into the packet.
 struct Envelope {
@@ -137,6 +151,8 @@ const T* find(const std::vector<Tlv>& tlvs) {
 
 void write_header(Writer& out, size_t body_size);
 void write_mac(Writer& out, Bytes mac);
+// Fills `out` up to that size.
+void write_padding(Writer& out, size_t size);
 void write_message(Writer& out, Bytes message);
 // An Update that is not a retraction takes its origin from the last of these in its packet.
 void write_router_id(Writer& out, RouterId id);
@@ -154,5 +170,6 @@ void write(Writer& out, const Identity& identity);
 void write(Writer& out, const Probe& probe);
 void write(Writer& out, const Switched& switched);
 void write(Writer& out, const Heard& heard);
+void write(Writer& out, const Gauge& gauge);
 
 }  // namespace tidemesh::babel

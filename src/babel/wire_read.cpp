@@ -116,6 +116,10 @@ class Parser {
       case kHeard:
         tlvs_.emplace_back(Heard{{in.array<16>()}});
         return;
+      case kGauge:
+        tlvs_.emplace_back(
+            Gauge{static_cast<Gauge::Kind>(in.u8()), in.u8() == 0 ? Gauge::kMessage : Gauge::kPacket});
+        return;
       case kMessagePart:
       case kMessageEnd:
         return read_message(in.rest(), type == kMessageEnd);

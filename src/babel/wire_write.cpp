@@ -33,6 +33,14 @@ void write_header(Writer& out, size_t body_size) { out.u8(kMagic).u8(kVersion).u
 
 void write_mac(Writer& out, Bytes mac) { Open(out, kMac)->put(mac); }
 
+void write_padding(Writer& out, size_t size) {
+  while (out.size() + 2 <= size) {
+    const size_t length = std::min<size_t>(size - out.size() - 2, 255);
+    Open(out, kPadN)->zeros(length);
+  }
+  if (out.size() < size) out.u8(kPad1);
+}
+
 void write_message(Writer& out, Bytes message) {
   Reader rest(message);
   while (rest.size() > 255) Open(out, kMessagePart)->put(rest.take(255));
@@ -107,5 +115,7 @@ void write(Writer& out, const Probe& probe) {
 void write(Writer& out, const Switched& switched) { Open(out, kSwitched)->u32(switched.change); }
 
 void write(Writer& out, const Heard& heard) { Open(out, kHeard)->put(heard.about.bytes); }
+
+void write(Writer& out, const Gauge& gauge) { Open(out, kGauge)->u8(gauge.kind).u8(gauge.size); }
 
 }  // namespace tidemesh::babel

@@ -39,6 +39,10 @@ class Links {
   void set_beacon(Bytes message) { speaker_.set_beacon(message); }
   bool meeting() const { return speaker_.meeting(); }
   void doubt(NeighbourId neighbour) { speaker_.doubt(neighbour, true); }
+  // So many requests running have not brought all that is wanted.
+  void on_asking_again(NeighbourId neighbour, unsigned times) {
+    if (times >= kSeldomLost) speaker_.doubt_long_frames(neighbour);
+  }
   std::vector<RouterId> opening() const { return speaker_.opening(); }
   // Each repair counts as the loss of one of these. The previous batch goes along, if that is cheaper than
   // its repairs would be.
@@ -69,6 +73,8 @@ class Links {
   Time live_ready_at() const;
 
  private:
+  static constexpr unsigned kSeldomLost = 3;
+
   // Tokens are seconds of the link's time.
   struct Budget {
     Time added;

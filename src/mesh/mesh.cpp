@@ -126,7 +126,7 @@ void Mesh::Parts::review(NeighbourId neighbour, Session& session) {
 
 void Mesh::Parts::on_message(NeighbourId from, const Fetch& fetch) {
   if (fetch.anchors.size() + fetch.routers.size() > Fetch::kMaxNamed) return context.count("mesh.malformed");
-  if (!batcher.draining()) fetches[from] = fetch;
+  fetches[from] = fetch;
 }
 
 bool Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
@@ -141,6 +141,8 @@ bool Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
   const Buffer page = encode(Page{outbox.next(), fetch.first, next < anchors.end() ? next : Page::kNoMore,
                                   routes.reach_sum(), entries.bytes()});
   context.count("mesh.page_bytes", page.size());
+  // A new session has not heard it yet.
+  if (batcher.draining()) batcher.drain();
   return links.send_page(neighbour, page);
 }
 
@@ -386,8 +388,9 @@ bool Mesh::joining() const {
   return waiting && !informed;
 }
 
-void Mesh::send_request(NeighbourId neighbour, Bytes payload) {
+void Mesh::send_request(NeighbourId neighbour, Bytes payload, unsigned earlier) {
   assert(payload.size() <= kMaxPayload);
+  parts_->links.on_asking_again(neighbour, earlier);
   parts_->links.request(neighbour, payload);
 }
 

@@ -121,8 +121,8 @@ class Mesh {
 
   // These four are unicast, and may be lost. A direct message that mends the table counts as bulk.
   void send_bulk(NeighbourId neighbour, Bytes payload);
-  // A direct message that asks for bulk.
-  void send_request(NeighbourId neighbour, Bytes payload);
+  // A direct message that asks for bulk. The link is checked if several `earlier` ones have not sufficed.
+  void send_request(NeighbourId neighbour, Bytes payload, unsigned earlier = 0);
   // The message may wait 15 ms at each busy link.
   void send_routed(Anchor to, Bytes payload);
   void send_routed(RouterId to, Bytes payload) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "babel/link_cost.hpp"
 #include "mesh/anchors.hpp"
 #include "mesh/links.hpp"
 #include "mesh/wire.hpp"
@@ -27,8 +28,13 @@ struct Offers {
   bool shunned(Anchor anchor) const { return suspect || (draining && of(anchor).metric != 0); }
 };
 
-// A perfect link costs 32 and the worst 250, so 260 hops fit 16 bits and each hop leaves room for discounts.
+// A perfect link costs 32 and a poor one 250, so 260 hops fit 16 bits and each hop leaves room for discounts.
 inline constexpr uint16_t kCleanHop = 32;
-constexpr uint16_t hop_cost(uint16_t babel_cost) { return std::clamp(babel_cost / 2, 1, 250); }
+inline constexpr uint16_t kPoorHop = babel::kPoorCost / 2;
+// A `penalty` makes a link poor at worst, since any number of links may have one at once.
+constexpr uint16_t hop_cost(uint16_t babel_cost, uint16_t penalty = 0) {
+  const int measured = std::clamp<int>(babel_cost, 2, babel::kMaxCost) / 2;
+  return std::max(measured, std::min<int>(measured + penalty, kPoorHop));
+}
 
 }  // namespace tidemesh::mesh

@@ -104,6 +104,7 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
   pace.unechoed += passed;
   const bool enough = pace.unechoed >= kBytesPerEcho || (!pace.base_delay && pace.unechoed > 0);
   if (!busy && (!enough || now < pace.echoed_at + kQuietInterval)) return;
+  if (pace.unechoed > 0) speaker_.on_carried(neighbour);
   pace.echoed_at = now;
   pace.unechoed = 0;
   ++pace.unanswered;

@@ -29,6 +29,13 @@ constexpr uint8_t kMaxRequestDoublings = 3;
 constexpr int kSlack = 12;
 constexpr uint32_t kMuchShorter = 64;
 
+// Of single attempts. Below this, retries no longer hide the loss.
+constexpr double kLosesPackets = 0.55;
+constexpr Duration kLook = 250ms;
+constexpr int kLooksBetweenRequests = 8;
+// At one look, since each new seqno crosses the district.
+constexpr size_t kMostDisclosed = 16;
+
 // Pleas this close together are echoes of one search.
 constexpr Duration kEcho = 35ms;
 constexpr Duration kWishRetry = 120ms;
@@ -107,24 +114,60 @@ void Routes::continue_search(Anchor anchor) {
   timers_.emplace(search.due, anchor, Task::search);
 }
 
-// The link to the next hop has got worse. A much shorter route need not wait for a new seqno to be feasible.
-void Routes::seek_shorter(Anchor anchor) {
-  const uint32_t present = offers_.at(routes_[anchor].via.value()).metric(anchor);
+// One that only its feasibility distance keeps this router from taking, and that no search is after yet.
+bool Routes::has_much_shorter(Anchor anchor) const {
+  const uint32_t present = metric(anchor);
   const auto shorter = best(anchor, [&](NeighbourId, const Offers& offers) {
     return offers.metric(anchor) + kMuchShorter <= present;
   });
-  if (!shorter || improvement(anchor) || searches_.contains(anchor)) return;
+  return shorter && !improvement(anchor) && !searches_.contains(anchor);
+}
+
+// The link to the next hop has got worse. A much shorter route need not wait for a new seqno to be feasible.
+void Routes::seek_shorter(Anchor anchor) {
+  if (!has_much_shorter(anchor)) return;
   publisher_.ask(anchor, Entry::Kind::search, routes_[anchor].distance, kNearby, Pace::live, true);
   // This search has no more rounds, but keeps this router from answering its own search when that comes back.
   start_search(anchor, kPleaLifetime);
   searches_.at(anchor).round = kRounds.size();
 }
 
+bool Routes::loses_packets(NeighbourId neighbour) const {
+  return !offers_.at(neighbour).paused && speaker_.delivery(neighbour) < kLosesPackets;
+}
+
+// A distance never rises, so it hides a link that has turned bad, or that a repair took for want of a better
+// one. The routers behind this one then keep to it, and a way that has come back is not feasible. That can
+// wait for the next seqno, unless the link loses packets. A new seqno shows everyone the true metrics, so one
+// request ends the matter, whether or not there is a better way.
+void Routes::disclose_losses() {
+  disclose_at_ = context_.now + kLook;
+  size_t asked = 0;
+  for (const auto& [neighbour, offers] : offers_) {
+    if (!loses_packets(neighbour)) continue;
+    for (Anchor anchor = 1; anchor < end() && asked < kMostDisclosed; ++anchor) {
+      Route& route = routes_[anchor];
+      if (route.via != neighbour) continue;
+      if (route.distance.metric + kMuchShorter > metric(anchor)) {
+        route.looks_to_wait = 0;
+        continue;
+      }
+      if (route.looks_to_wait > 0 && --route.looks_to_wait > 0) continue;
+      if (!has_much_shorter(anchor)) continue;
+      route.looks_to_wait = kLooksBetweenRequests;
+      ++asked;
+      context_.count("mesh.disclosures");
+      publisher_.ask(anchor, Entry::Kind::wish, {route.distance.seqno, 0}, tag_of(offers.id), Pace::live);
+    }
+  }
+}
+
 void Routes::on_search(NeighbourId neighbour, Anchor anchor, Distance bound, uint8_t depth, Pace pace,
                        bool voluntary) {
+  // A router that is stopping is a way only for those that have no other.
+  if (draining_ && voluntary && anchor != kSelf) return;
   // A wide search will most likely come from the next hop too, and then there is nobody to ask.
   if (next_hop(anchor) != neighbour) return help(anchor, bound, pace, depth > kNearby ? kEcho : 0ms);
-  if (draining_) return;
   from_next_hop_[anchor] = {bound, bound, context_.now, pace, voluntary};
   // A plea that has only just come is this search by another way. An older one is for another failure.
   const auto other = from_others_.find(anchor);
@@ -153,7 +196,7 @@ void Routes::help(Anchor anchor, Distance bound, Pace pace, Duration delay) {
     publish(kSelf, pace);
     return;
   }
-  if (draining_ || !next_hop(anchor) || searches_.contains(anchor)) return;
+  if (!next_hop(anchor) || searches_.contains(anchor)) return;
   const Time now = context_.now;
   // The failure may have taken this way too, and packets would show that only once they had been lost.
   if (pace == Pace::urgent) speaker_.doubt(*next_hop(anchor), false);
@@ -188,7 +231,7 @@ std::optional<NeighbourId> Routes::detour(Anchor anchor, bool fit_or_not) const 
   if (plea == from_next_hop_.end()) return std::nullopt;
   return best(anchor, [&](NeighbourId neighbour, const Offers& offers) {
     return strictly_better(offers.of(anchor), tightened(plea->second.bound)) && feasible(offers, anchor) &&
-           !offers.shunned(anchor) &&
+           !(plea->second.voluntary ? offers.shunned(anchor) : offers.suspect) &&
            (!plea->second.voluntary || fit_or_not || fit(neighbour, anchor, false));
   });
 }

@@ -90,8 +90,7 @@ void Routes::on_cost_changed(NeighbourId neighbour) {
   if (offers.paused) return;
   const bool suspect = speaker_.suspect(neighbour);
   if (std::exchange(offers.suspect, suspect) != suspect) suspect ? shun(neighbour) : reconsider(neighbour);
-  const uint16_t cost =
-      hop_cost(offers.lagging ? babel::kInfinity : speaker_.cost(neighbour) + 2 * offers.toll);
+  const uint16_t cost = hop_cost(speaker_.cost(neighbour), offers.lagging ? kPoorHop : offers.toll);
   if (std::abs(cost - offers.cost) < kCostStep) return;
   const bool worse = std::exchange(offers.cost, cost) < cost;
   reconsider(neighbour);
@@ -290,8 +289,8 @@ bool Routes::leaving(Anchor anchor) const {
 void Routes::consider_review(Anchor anchor) {
   if (routes_[anchor].in_review || !improvement(anchor)) return;
   routes_[anchor].in_review = true;
-  timers_.emplace(context_.now + (settled(anchor) && !leaving(anchor) ? kHold : kYoungHold), anchor,
-                  Task::review);
+  const bool can_wait = settled(anchor) && !leaving(anchor) && !loses_packets(routes_[anchor].via.value());
+  timers_.emplace(context_.now + (can_wait ? kHold : kYoungHold), anchor, Task::review);
 }
 
 void Routes::review(Anchor anchor) {
@@ -335,6 +334,7 @@ Time Routes::poll() {
   if (!installing_ && speaker_.retracting_until() <= now) begin_installing();
   if (refresh_at_ <= now) raise_seqno();
   if (expire_at_ <= now) expire_pleas();
+  if (disclose_at_ <= now) disclose_losses();
   if (calm_until_ <= now) {
     calm_until_ = kNever;
     for (Anchor anchor = 1; anchor < end(); ++anchor) consider_review(anchor);

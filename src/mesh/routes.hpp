@@ -31,7 +31,7 @@ class Routes {
   void resume(NeighbourId neighbour, Time fit_at);
   void remove(NeighbourId neighbour);
   void on_cost_changed(NeighbourId neighbour);
-  // Host routes come only from the next hop, so one whose batches are late costs as much as a link can.
+  // Host routes come only from the next hop, so one whose batches are late costs as much as a poor link.
   void set_lagging(NeighbourId neighbour, bool lagging);
   void set_toll(NeighbourId neighbour, uint16_t toll);
   void on_draining(NeighbourId neighbour);
@@ -82,6 +82,7 @@ class Routes {
     bool repaired = false;  // in this seqno, so its metric may be far below the true one
     bool advertised = false;
     bool in_review = false;
+    uint8_t looks_to_wait = 0;  // before disclose_losses() asks for a seqno again
   };
 
   // A bound that a neighbour asked this router to beat.
@@ -131,7 +132,10 @@ class Routes {
   void starve(Anchor anchor, bool retracted);
   void start_search(Anchor anchor, Duration delay);
   void continue_search(Anchor anchor);
+  bool has_much_shorter(Anchor anchor) const;
   void seek_shorter(Anchor anchor);
+  bool loses_packets(NeighbourId neighbour) const;
+  void disclose_losses();
   std::optional<NeighbourId> detour(Anchor anchor, bool fit_or_not = false) const;
   std::optional<Pace> grant_pleas(Anchor anchor, Distance& distance);
   void help(Anchor anchor, Distance bound, Pace pace, Duration delay);
@@ -160,6 +164,7 @@ class Routes {
   Time last_gain_;
   Time calm_until_ = kNever;  // or never, if routes are not being kept calm
   Time expire_at_ = kNever;
+  Time disclose_at_;  // needs no wake-up of its own
   bool installing_ = false;
   bool draining_ = false;
 };

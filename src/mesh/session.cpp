@@ -217,6 +217,7 @@ Time Session::poll() {
       for (const auto& [theirs, plea] : early_pleas_) fetch.anchors.push_back(theirs);
       fetch.routers = named_;
     }
+    shared_.links.on_asking_again(neighbour_, unanswered_);
     shared_.links.request(neighbour_, encode(fetch));
     fetch_at_ = now + RoundTrip::backed_off(shared_.links.timeout(neighbour_, 0) + kPageWait, unanswered_++);
   }

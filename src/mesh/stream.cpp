@@ -125,6 +125,7 @@ Time Inbox::poll() {
     ++considered;
     if (slot.ask_at <= context_.now) {
       if (slot.asked == 0) slot.first_asked = context_.now;
+      links_.on_asking_again(neighbour_, slot.asked);
       request.struggling |= slot.asked >= kStrugglingAfter;
       slot.ask_at = first_ask() + std::clamp(round_trip_.timeout(slot.asked++), links_.timeout(neighbour_, 0),
                                              longest_wait());

@@ -166,8 +166,8 @@ bool CatchUp::ask(NeighbourId neighbour) {
     pull.items.push_back(item_for(neighbour, log));
     if (log.lane == kRenewals) brief_failed_.erase(log.origin);
   }
-  mesh_.send_request(neighbour, encode(pull));
   Asking& asking = asking_[neighbour];
+  mesh_.send_request(neighbour, encode(pull), asking.asked++);
   if (asking.requests.empty()) asking.deadline = deadline(neighbour, asking);
   asking.requests.push_back(std::move(request));
   return true;

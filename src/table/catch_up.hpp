@@ -39,6 +39,8 @@ class CatchUp {
   };
   struct Asking {
     std::deque<Request> requests;  // at most kWindow
+    unsigned asked =
+        0;  // with no break. An answer may have come in part, so timeouts do not show every loss.
     unsigned timeouts = 0;
     Time deadline = kNever;
   };

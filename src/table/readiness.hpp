@@ -28,7 +28,7 @@ class Readiness {
 
   enum class Step : uint8_t { none, caught_up, ready };
   Step advance() {
-    if (context_.now < due() || !in_step() || (!caught_up() && flood_.meeting())) return Step::none;
+    if (context_.now < due() || !in_step() || awaits_links()) return Step::none;
     if (!caught_up()) {
       stage_ = Stage::caught_up;
       return Step::caught_up;
@@ -42,12 +42,17 @@ class Readiness {
   enum class Stage : uint8_t { behind, caught_up, informed, ready };
 
   static constexpr Duration kLinksUp = 1500ms;
+  // Faint neighbours are met again and again, and a link that works at all has opened by then.
+  static constexpr Duration kLateLinksUp = 3500ms;
   // After a power cut every router reads its disk at kLinksUp, and that must cross the district.
   static constexpr Duration kDisksHeard = 3500ms;
   // A neighbour that is itself catching up keeps bringing more.
   static constexpr Duration kQuiet = 700ms;
 
   bool in_step() const { return catch_up_.behind() == 0 && !flood_.joining(); }
+  bool awaits_links() const {
+    return !caught_up() && context_.now < since_ + kLateLinksUp && flood_.meeting();
+  }
   Time due() const {
     if (stage_ == Stage::ready) return kNever;
     if (stage_ == Stage::behind) return since_ + kLinksUp;

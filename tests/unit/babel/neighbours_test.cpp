@@ -173,7 +173,7 @@ TEST(Neighbours, AFlappingLinkReturnsAtOnceButDear) {
     net.mend(0, 1);
     net.run(200ms);
     ASSERT_TRUE(both_up(net));
-    EXPECT_EQ(net[0].speaker.cost(0) == babel::kMaxCost, damped);
+    EXPECT_EQ(net[0].speaker.cost(0) == babel::kPoorCost, damped);
   }
   net.run(30s);
   EXPECT_LT(net[0].speaker.cost(0), 80);

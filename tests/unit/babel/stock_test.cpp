@@ -10,6 +10,7 @@ class Stock : public testing::Test {
  protected:
   Stock() : net_(1, 1, Settings{.pool = default_settings().pool}) {
     net_.tap = [this](const Packet& packet) {
+      EXPECT_LE(packet.bytes.size(), 1280 - 48);
       const auto tlvs = parse_body(Bytes(packet.bytes).subspan(kHeaderSize));
       for (const Tlv& tlv : tlvs.value_or(std::vector<Tlv>{})) hear(tlv, packet.to == kAllRouters);
     };
@@ -36,6 +37,7 @@ class Stock : public testing::Test {
 
   void hear(const Tlv& tlv, bool multicast) {
     if (const auto* request = std::get_if<AckRequest>(&tlv)) say(Ack{request->opaque});
+    if (const auto* request = std::get_if<SeqnoRequest>(&tlv)) seqnos_asked_.push_back(request->seqno);
     if (const auto* ack = std::get_if<Ack>(&tlv)) acks_.push_back(ack->opaque);
     if (const auto* update = std::get_if<Update>(&tlv); update && !multicast) updates_.push_back(*update);
     EXPECT_FALSE(std::holds_alternative<Message>(tlv) || std::holds_alternative<Probe>(tlv));
@@ -48,6 +50,7 @@ class Stock : public testing::Test {
   uint16_t seqno_ = 0;
   std::vector<Update> updates_;
   std::vector<uint16_t> acks_;
+  std::vector<uint16_t> seqnos_asked_;
 };
 
 TEST_F(Stock, GetsARetractionFirstThenRoutesAndRefreshesButNoMessages) {
@@ -74,6 +77,38 @@ TEST_F(Stock, ItsRoutesGoWhenItFallsSilent) {
   EXPECT_TRUE(routed(phone(1)));
   net_.run(1s);
   EXPECT_FALSE(routed(phone(1)));
+}
+
+TEST_F(Stock, GetsNoPacketThatTheLeastMtuWouldCut) {
+  for (uint32_t count = 30; count < 130; ++count) {
+    for (uint32_t number = 1; number <= count; ++number)
+      net_[0].speaker.announce(phone(200 * count + number));
+    live(1s);
+  }
+}
+
+TEST_F(Stock, IsAskedForASeqnoInStepsThatBabeldPassesOn) {
+  const auto offer_at = [&](uint16_t seqno) {
+    say(Update{kDefault, {}, {seqno, 0}, Centiseconds(400)});
+    net_.run(10ms);
+  };
+  offer_at(250);
+  say(Update{.prefix = kDefault});
+  offer_at(0);
+  for (const uint16_t step : {100, 200, 250}) {
+    ASSERT_FALSE(seqnos_asked_.empty());
+    EXPECT_EQ(seqnos_asked_.back(), step);
+    offer_at(step);
+  }
+  EXPECT_TRUE(net_[0].speaker.reaches(kDefault));
+}
+
+TEST_F(Stock, MayTakeTheAddressOfATidemeshRouterWithNoKey) {
+  say(Hello{false, seqno_++, Centiseconds(100)}, Identity{.id = RouterId{9}, .version = 1});
+  live(2s);
+  say(offer(phone(1)));
+  live(1s);
+  EXPECT_TRUE(routed(phone(1)));
 }
 
 TEST_F(Stock, MartiansAreRefused) {
