@@ -11,5 +11,6 @@ deauthenticated it for the address that it had given up.
 for one eviction is gone.
 
 **Cost.** A sleeper that does use the lost address, and also wins an older one, gets nothing after a silent roam until it speaks. A router sees the same in both cases.
+The explorer met it once in 6,500 `--sleepers` seeds (75001341), after a power cut and a merge, and no check excuses it.
 
 **Tests.** `OnePhone.ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne`, and the scenario `found-sleeper-thrown-off-on-a-guess`.

@@ -10,3 +10,6 @@ missed its first advertisement got none.
 **Cost.** A sleeper whose present lease is unknown here, across a split, is told the prefix of its older one.
 
 **Tests.** `DualStack.ASleepersOnlyPrefixIsAdvertised`, and the two scenarios `found-prefix-withheld-*`.
+
+**What failed.** With that fix alone, a merge that brought a second lease with a later stamp moved the guess, and the prefix that had been advertised was withdrawn. The guess now
+stays with a prefix that it has advertised, for as long as the phone wins it: `DualStack.ASleeperKeepsThePrefixItWasToldWhenAMergeBringsALaterLease`.

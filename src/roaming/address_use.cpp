@@ -12,6 +12,7 @@ using table::Claim;
 void AddressUse::begin_visit(Time heard) {
   unconfigured_ = answered_ = ipv4_ = ipv6_ = false;
   previous_.reset();
+  told_.reset();
   const Addresses leases = won();
   if (!shown_ || leases.empty()) return;
   const Time renewed =
@@ -55,9 +56,11 @@ void AddressUse::note_alternative(Ipv4 lease) {
 
 std::optional<Ipv4> AddressUse::presumed() const {
   if (shown_) return shown_;
-  // A guess must cost a phone nothing, so a lease that it has lost counts only if it wins none.
+  // A guess must cost a phone nothing, so a lease that it has lost counts only if it wins none. Nor
+  // does the guess leave a prefix that has been advertised, which would withdraw it.
   const auto rank = [&](const Claim& record) {
-    return std::tuple(table_.standing(phone_, record.address).wins(), record.renewed, record.until);
+    return std::tuple(table_.standing(phone_, record.address).wins(), record.address == told_, record.renewed,
+                      record.until);
   };
   std::optional<Claim> latest;
   for (const Claim& record : table_.claims().of(phone_)) {

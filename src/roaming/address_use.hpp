@@ -19,13 +19,15 @@ class AddressUse {
   void on_frame(std::optional<Ipv4> address, access::Medium medium);
   void on_request(const access::LeaseRequest& request);
   void on_granted(Ipv4 address);
+  void on_told(std::optional<Ipv4> prefix_of) { told_ = prefix_of; }
   void set(std::optional<Ipv4> address);
 
   // The last that it sent from or was given.
   std::optional<Ipv4> shown() const { return shown_; }
   // The one before that, if the present one is taken and that one is free. Either may have been a stray.
   std::optional<Ipv4> fallback() const;
-  // The one shown, or else the lease that was renewed last, of those that it wins if there are any.
+  // The one shown, or else the lease that was advertised here or renewed last, of those that it wins if there
+  // are any.
   std::optional<Ipv4> presumed() const;
   // The addresses that it wins. Those renewed last come first.
   Addresses won() const;
@@ -53,6 +55,7 @@ class AddressUse {
   Mac phone_;
   std::optional<Ipv4> shown_;
   std::optional<Ipv4> previous_;
+  std::optional<Ipv4> told_;  // by an advertisement, in this visit
   std::optional<Ipv4> alternative_;
   Time since_;
   bool unconfigured_ = false;

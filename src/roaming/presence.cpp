@@ -309,6 +309,7 @@ void Presence::welcome(Mac phone, Station& station) {
     review_within(phone, station, doubt);
   } else if (std::exchange(station.welcomed, news) != news) {
     if (station.use.ipv6_only() && address) station.use.set(address);
+    station.use.on_told(address);
     helpers_.server.on_hosting_changed(phone);
   }
 }

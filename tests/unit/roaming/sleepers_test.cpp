@@ -345,6 +345,23 @@ TEST_F(DualStack, ASleepersOnlyPrefixIsAdvertised) {
   EXPECT_TRUE(run_until(1s, [&] { return guest.advertisements > 0; }));
 }
 
+TEST_F(DualStack, ASleeperKeepsThePrefixItWasToldWhenAMergeBringsALaterLease) {
+  split();
+  join(1, kOther, 2);
+  guest.awake = false;
+  roam(guest, 1);
+  run(2s);
+  mend(1);
+  run(5s);
+  guest.awake = true;
+  guest.address = address(99);  // so that it answers for neither
+  guest.advertisements = 0;
+  send(guest, solicit_router(guest.mac));
+  run(2s);
+  EXPECT_GT(guest.advertisements, 0);
+  EXPECT_EQ(guest.prefixes, 1);  // none is withdrawn
+}
+
 TEST_F(DualStack, AGuessedPrefixIsAdvertisedOnlyOnceThePhoneIsAwake) {
   split();
   join(1, kOther, 2);
