@@ -17,6 +17,8 @@ borders, a ban, a download and one router off: all followed, and the standby sta
 The event loop read these files at each `status` and survey. A thread now does. So that an answer reflects a change made a moment before, the loop waits up to 50 ms for that thread, and
 not at all once the disk has been slower than that.
 
+`--hold` at first compared the file's text, and so refused a change of spacing; it now compares keys and values.
+
 **Cost.** One more thread, and one `access` a second. A change of the key file after `--stage` needs another `--stage`.
 
 **Tests.** The first six of `tests/system/test_hold.py`.

@@ -319,8 +319,8 @@ bool collide(const Endpoint& one, const Endpoint& other) {
   return one.port == other.port && (covers(one.address, other.address) || covers(other.address, one.address));
 }
 
-uint32_t checksum_of(const std::string& path, const std::vector<Key>& keys) {
-  const std::string text = os::read_text_if_there(path);
+uint32_t checksum_of(const ConfigFile& file, const std::vector<Key>& keys) {
+  const std::string text = file.meaning();
   uLong sum = crc32(0, os::bytes_of(text).data(), text.size());
   for (const Key& key : keys) sum = crc32(sum, key.data(), key.size());
   return sum;
@@ -361,7 +361,7 @@ Config read_config(const std::string& path, const std::string& original, const s
   if (const auto value = file.find("drain_ms"))
     config.drain = std::chrono::milliseconds(value->number(0, 60'000));
   if (const auto value = file.find("key_file")) config.key_file = value->path();
-  config.checksum = checksum_of(path, config.settings.keys);
+  config.checksum = checksum_of(file, config.settings.keys);
   return config;
 }
 

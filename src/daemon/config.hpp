@@ -22,6 +22,7 @@ struct Config {
   bool named = false;  // by the file, and not after the host
   os::Roles interfaces;
   BackEnd forwarding{};
+  uint32_t checksum = 0;  // of the file and the keys, as they were read
   std::vector<uint16_t> open_ports;
   std::vector<Prefix> open_prefixes;
   std::optional<std::vector<std::string>> hostapd;
@@ -44,8 +45,7 @@ struct Config {
   // fault. Its cost was not measured (journal/switches.md).
   bool log_movements = false;
   Duration drain = kUsualDrain;
-  std::string key_file;   // empty with no authentication
-  uint32_t checksum = 0;  // of the file and the keys, as they were read
+  std::string key_file;  // empty with no authentication
 };
 
 // Its text is "FILE:LINE: cause".

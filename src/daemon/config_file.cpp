@@ -28,6 +28,16 @@ std::string with_few_dots(std::string text, const std::string& file) {
   return text;
 }
 
+std::string meaning_of(const toml::node& value) {
+  if (const toml::array* list = value.as_array()) {
+    std::string items;
+    for (const toml::node& item : *list) items += meaning_of(item) + '\t';
+    return items;
+  }
+  if (value.is_boolean()) return value.value_or(false) ? "true" : "false";
+  return value.is_number() ? fmt::format("{}", value.value_or(0.0)) : value.value_or(std::string());
+}
+
 }  // namespace
 
 std::string read_saved_text(const std::string& path) {
@@ -115,6 +125,12 @@ std::optional<Value> ConfigFile::find(std::string_view key) const {
   const toml::node* node = table_.get(key);
   if (node == nullptr) return std::nullopt;
   return Value(source_, key, *node);
+}
+
+std::string ConfigFile::meaning() const {
+  std::string text;
+  for (const auto& [key, value] : table_) text += fmt::format("{}={}\n", key.str(), meaning_of(value));
+  return text;
 }
 
 Value ConfigFile::require(std::string_view key, std::string_view example) const {

@@ -43,6 +43,8 @@ class ConfigFile {
 
   std::optional<Value> find(std::string_view key) const;
   Value require(std::string_view key, std::string_view example) const;
+  // Its keys and values, in a form that no comment, spacing or order changes.
+  std::string meaning() const;
 
  private:
   Source source_;

@@ -163,17 +163,22 @@ bool Daemon::run() {
       os::log("waiting for {}", name);
   }
   if (hold_.held()) os::log("this router is held: it runs a copy of its program and settings");
-  bool switched = false;
-  do {
+  const auto turn = [this] {
     loop_.wait(poll());
     mesh_.read_routine();
     loop_.run_handlers();
+  };
+  bool switched = false;
+  do {
+    turn();
     follow_identity(os::now());
     if (!std::as_const(*router_).admin().switchover.due()) continue;
     // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
     switched = hold_.switch_over(config_);
     router_->admin(os::now()).switchover.postpone();
   } while (os::now() < stop_at_ && !switched);
+  // A release that no router has saved would be undone when they all stop together.
+  for (const Time end = os::now() + 1s; router_->save_all(os::now()) && os::now() < end;) turn();
   kernel_.netlink.finish();
   return switched && stop_at_ == kNever;
 }

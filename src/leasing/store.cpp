@@ -234,6 +234,12 @@ void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size) {
   write_within(0s);
 }
 
+bool Store::hurry() {
+  if (!error_.empty()) return false;
+  if (write_by_ != kNever) write_within(0s);
+  return write_by_ != kNever || disk_ == Disk::busy;
+}
+
 void Store::write_within(Duration delay) {
   write_by_ = std::min(write_by_, context_.now + delay);
   if (disk_ != Disk::busy) write_timer_.set(context_.timers, write_by_, [this] { write(); });

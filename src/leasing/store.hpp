@@ -46,6 +46,9 @@ class Store {
   void forget_loan(Claim loan);
   void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size);
 
+  // Writes now what was waiting. False once there is nothing more to wait for.
+  bool hurry();
+
   void on_saved(std::string_view error);
 
  private:

@@ -71,6 +71,8 @@ void Router::drain(Time now) {
   parts.speaker.drain();
 }
 
+bool Router::save_all(Time now) { return parts_->at(now).store.hurry(); }
+
 Time Router::poll(Time now) { return parts_->at(now).poll(); }
 
 admin::Admin& Router::admin(Time now) { return parts_->at(now).admin; }

@@ -48,6 +48,8 @@ class Router {
   void reconfigure(Time now, const Settings& settings);
   // Starts a clean stop: neighbours route round this router, and it grants nothing more.
   void drain(Time now);
+  // Before a stop: saves what was waiting for a later write. It is to be polled for as long as this is true.
+  bool save_all(Time now);
   // Empties the forwarding tables, for another router that takes this one's place on the same host. Nothing
   // may be called after it.
   void vacate();

@@ -4,10 +4,11 @@ import os
 import re
 import shutil
 import socket
+from typing import Any
 
 import pytest
 
-from rig import BUILD, KEY, SOURCE, Network, Router, holds_for, wait_for
+from rig import BUILD, GATEWAY, KEY, SOURCE, Network, Router, holds_for, wait_for
 from rig.switching import (SMALL, WIDE, install, restart_after_switch, running, stage_a_wider_pool,
                            start_as_it_is, tidemeshd)
 
@@ -15,7 +16,7 @@ HELD = "state/held/tidemeshd"
 OTHER_KEY = "c3" * 32
 
 
-def started(net: Network, count: int, **settings: object) -> list[Router]:
+def started(net: Network, count: int, **settings: Any) -> list[Router]:
     routers = net.line(count, pool=SMALL, **settings)
     for router in routers:
         install(router)
@@ -56,7 +57,7 @@ def test_what_is_held_is_what_runs(net: Network) -> None:
     assert "has changed since the daemon read it" in tidemeshd(router, "--hold")
     router.configure(pool=SMALL, control_socket="/run/elsewhere")
     assert "not with these settings" in tidemeshd(router, "--hold")
-    router.configure(control_socket=None)
+    router.write("tidemesh.toml", "# Only a remark.\n" + router.configure(control_socket=None).read_text())
 
     install(router)
     with open(router.folder / "tidemeshd", "ab") as newer:
@@ -72,8 +73,8 @@ def test_what_is_held_is_what_runs(net: Network) -> None:
 def test_a_held_router_keeps_its_key_and_can_still_change_it(net: Network) -> None:
     router, other = started(net, 2)
     assert tidemeshd(router, "--hold") == ""
-    for change in [lambda: router.write("key", OTHER_KEY), (router.folder / "key").unlink]:
-        change()
+    for change in [f"echo {OTHER_KEY} > key", "rm key"]:
+        router.run("sh", "-c", change)
         crash(router)
         net.settle(router, other)
 
@@ -99,7 +100,7 @@ def test_any_change_to_a_staged_file_is_noticed(net: Network) -> None:
             path.write_bytes(content)
             path.chmod(before.st_mode)
             os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
-            wait_for(f"{name} to make it {staged}", lambda: router.ctl("status")["staged"] == staged)
+            wait_for(f"{name} to make it {staged}", lambda: bool(router.ctl("status")["staged"] == staged))
 
 
 def test_a_change_that_cannot_start_is_refused_or_undone(net: Network) -> None:
@@ -175,6 +176,24 @@ def test_a_held_router_waits_for_its_disk(net: Network) -> None:
     holds_for("it does not start", lambda: router.attempt(BUILD / "tidemeshctl", "status").returncode != 0, 2)
     router.run("umount", router.folder / "state")
     assert running(router) == (SMALL, HELD)
+
+
+def test_a_release_just_before_a_stop_is_saved(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    phone = net.phone("phone", router)
+    address = phone.lease()
+    fields = bytes([1, 1, 6, 0]) + bytes(8) + socket.inet_aton(address) + bytes(12)
+    fields += bytes.fromhex(phone.mac.replace(":", "")).ljust(208, b"\0")
+    phone.send_udp(address, GATEWAY, fields + bytes([99, 130, 83, 99, 53, 1, 7, 255]), port=67)
+
+    def leased() -> bool:
+        return any(lease["holder"] for lease in router.ctl("leases"))
+
+    wait_for("the release", lambda: not leased())
+    router.stop()
+    net.start(router)
+    assert not leased()
 
 
 def test_the_recipe_adds_a_key_to_any_file_and_clean_needs_none(net: Network) -> None:
