@@ -8,7 +8,8 @@
 **Fix.** `os::WatchedFile` compares a file's device, inode, size and time before each write, and every 2 s. A stranger is read and merged with what the router has: its leases
 as at a start, its notices as a neighbour's. Its identity is adopted. One that cannot be read is renamed to `NAME.unread`. The history begins a new file.
 
-**Cost.** Three `stat` calls every 2 s, and two around each write. The write that finds a stranger fails, and its phone asks again.
+**Cost.** Three `stat` calls every 2 s, and two around each write. A write that finds a stranger fails, so its phone may get a NAK and begin again. The tester's script for the late disk takes that NAK for a
+fault of its rig; with a client that begins again, it lost no lease in three runs.
 
 **Tried.** Having the router catch up again, as after a pause, left phones in mid-exchange with no ACK.
 

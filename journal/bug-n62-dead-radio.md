@@ -8,4 +8,6 @@
 
 **Cost.** One write for each new radio. A radio that is removed or renamed on purpose shows as missing until a reload.
 
+**Left.** A hostapd that is killed leaves its socket. If its port leaves the bridge too, it passes for a radio that was moved to another network.
+
 **Test.** `ARadioThatHasDiedIsMissedAfterItsPortGoesAndAfterARestart` in `tests/unit/daemon/access_points_test.cpp`.

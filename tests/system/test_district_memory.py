@@ -24,6 +24,18 @@ def test_a_router_that_does_not_come_back_from_a_power_cut_is_listed(net: Networ
     assert [link["cost"] == 4096 for link in desk.ctl("topology")["links"]].count(True) == 1
 
 
+def test_one_failed_link_of_two_is_shown(net: Network) -> None:
+    desk, lamp = routers = net.line(2)
+    spare = net.wire(desk, "spare", lamp, "spare")
+    for router in routers:
+        router.mesh.append("spare")
+    net.start(*routers)
+    wait_for("both links", lambda: all(router.number("neighbours") == 2 for router in routers))
+    spare.cut()
+    wait_for("one dead link and one sound",
+             lambda: sorted(link["cost"] == 4096 for link in desk.ctl("topology")["links"]) == [False, True], 15)
+
+
 def test_a_dead_router_is_shown_where_it_last_was(net: Network) -> None:
     desk, lamp = routers = net.line(2, position=[10, 20])
     net.start(*routers)

@@ -86,6 +86,11 @@ def test_the_files_of_0_3_0_open_whole_and_go_when_history_is_turned_off(net: Ne
     net.start(keeper)
     assert ask(keeper, "100.64.0.2", f"{day}T08:01:34Z")["phone"] == "02:00:00:00:01:03"
     keeper.stop()
+    keeper.configure(history_days=1)
+    net.start(keeper)
+    too_old = ask(keeper, "100.64.0.2", f"{day}T08:01:34Z")
+    assert not too_old["recorded"] and too_old["phone"] is None and too_old["likely"] is None
+    keeper.stop()
     keeper.configure(history_days=0)
     net.start(keeper)
     wait_for("the files to go", lambda: not (state / "history").exists())
