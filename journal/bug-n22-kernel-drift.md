@@ -10,7 +10,7 @@ what was written after the listing began. Whatever `control.undo` lists and the 
 
 A hub that has lost its carrier is made again, if that matters. It then sets its MAC address to the one that it has, which should keep udev away; no test runs udev.
 
-**Cost.** One more thread. With 60,000 kernel routes a listing takes 54 ms of that thread, and the comparison 12 ms of the loop, in steps of 0.2 ms at most. With the `bpf` back end the listing takes 0.3 ms. Setting up the interfaces was not timed.
+**Cost.** One more thread. With 60,000 kernel routes a listing takes 54 ms of that thread, and the comparison 12 ms of the loop, in steps of 0.2 ms at most. With the `bpf` back end the listing takes 0.3 ms. A whole look at a router with two mesh interfaces takes about 1 ms.
 The `netlink` back end keeps a map entry of about 100 bytes for each route. A change of host took 7 µs on a loaded machine; the last figure, from another day, was 3 µs.
 
 **Still so.** With the `netlink` back end the loop writes routes itself, repairs too, and so waits for the routing lock. So do the first look and the take-over, once each. A root queue that is removed returns only with the next change of pace.

@@ -160,7 +160,10 @@ void InterfaceSetup::set_up_hub() {
   publish(kernel_.programs.tables().hub, hub.index);
   note_change(hub.index,
               kernel_.filters.attach_in_turn(netlink_, hub.index, Side::egress, kernel_.programs.hub_out));
-  set(hub, "ipv6", "addr_gen_mode", "1");
+  // It counts only as the hub comes up, and even to read it spins on the routing lock.
+  const std::string address_mode = "ipv6/conf/" + hub.name + "/addr_gen_mode";
+  undo_.keep_sysctl(address_mode);
+  if (!hub.enabled) undo_.set_sysctl(address_mode, "1");
   set(hub, "ipv6", "disable_ipv6", "0");
   for (const char* family : {"ipv4", "ipv6"}) set(hub, family, "ignore_routes_with_linkdown", "0");
   if (!hub.enabled) netlink_.require(enable_link(hub.index, true), "cannot bring the hub up");

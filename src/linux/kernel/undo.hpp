@@ -15,6 +15,7 @@ class Undo {
   // Each of these says that the setting is still wanted, and changes it only if it differs.
   // `name` is a path under /proc/sys/net. True if it differed.
   bool set_sysctl(const std::string& name, const std::string& value);
+  void keep_sysctl(const std::string& name) { want({"sysctl", name}, false); }  // without looking at it
   bool has_changed_sysctl(const std::string& name) const;
   void set_mac(const Link& link, const Mac& mac);
   void add_mac(const Link& link, const Mac& mac);
