@@ -33,7 +33,7 @@ def test_one_failed_link_of_two_is_shown(net: Network) -> None:
     wait_for("both links", lambda: all(router.number("neighbours") == 2 for router in routers))
     spare.cut()
     wait_for("one dead link and one sound",
-             lambda: sorted(link["cost"] == 4096 for link in desk.ctl("topology")["links"]) == [False, True], 15)
+             lambda: sorted(way["cost"] == 4096 for way in desk.ctl("topology")["links"]) == [False, True], 15)
 
 
 def test_a_dead_router_is_shown_where_it_last_was(net: Network) -> None:
