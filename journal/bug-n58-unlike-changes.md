@@ -6,7 +6,7 @@
 
 **Cause.** Only the label was compared.
 
-**Fix.** `--stage` records a checksum of the pools, route mode, keys, MAC algorithm and release, and a survey's row carries it. A router whose checksum differs from most is not ready.
+**Fix.** `--stage` records a checksum of the pools, route mode, keys, MAC algorithm and wire format, and a survey's row carries it. A router whose checksum differs from most is not ready.
 
 **Cost.** Up to five bytes in a row. A switch in the middle of a change of key needs `--force`.
 

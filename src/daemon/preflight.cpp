@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "admin/management.hpp"
+#include "babel/wire.hpp"
 #include "daemon/client.hpp"
 #include "linux/io/stream_server.hpp"
 #include "linux/mesh_socket.hpp"
@@ -157,7 +158,7 @@ uint32_t terms_of(const Settings& settings) {
   std::vector<Key> keys = settings.keys;
   std::ranges::sort(keys);
   Writer terms;
-  terms.put(os::bytes_of(TIDEMESH_VERSION))
+  terms.u8(babel::kWireVersion)
       .u8(static_cast<uint8_t>(settings.routes))
       .u8(static_cast<uint8_t>(settings.mac_algorithm));
   for (const Prefix& pool : {settings.pool.ipv4, settings.pool.ipv6.value_or(Prefix{})})

@@ -35,7 +35,8 @@ Census take_census(const Roster::List& list, const StatusView& status, const std
     } else {
       const std::string name = entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name;
       census.unready.push_back(
-          name + (terms_at(entry) ? " (its change has other pools, keys, routes or release than most)" : ""));
+          name +
+          (terms_at(entry) ? " (its change has other pools, keys, routes or wire format than most)" : ""));
     }
   }
   census.down = std::max(census.down, status.known_routers - std::min(status.known_routers, census.up()));
