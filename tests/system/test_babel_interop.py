@@ -38,6 +38,17 @@ def start_bird(node: Node, interface: str, algorithm: str) -> Process:
     return node.spawn("bird", "bird", "-f", "-s", "/run/bird.ctl", "-c", node.write("bird.conf", config))
 
 
+def routers_round_babeld(net: Network) -> tuple[Router, Router]:
+    left, right = net.router("left", routes="plain"), net.router("right", routes="plain")
+    stock = net.node("stock")
+    net.link(left, stock)
+    net.link(stock, right)
+    start_babeld(stock, ["to-left", "to-right"])
+    net.start(left)
+    net.start(right)
+    return left, right
+
+
 def routes_via_neighbour(router: Router) -> set[str]:
     return {route["prefix"] for route in router.ctl("routes") if route["prefix"] and route["via"]}
 
@@ -96,13 +107,7 @@ def test_babeld_with_another_key_stays_apart(net: Network) -> None:
 
 
 def test_babeld_carries_traffic_between_phones(net: Network) -> None:
-    left, right = net.router("left", routes="plain"), net.router("right", routes="plain")
-    stock = net.node("stock")
-    net.link(left, stock)
-    net.link(stock, right)
-    start_babeld(stock, ["to-left", "to-right"])
-    net.start(left)
-    net.start(right)
+    left, right = routers_round_babeld(net)
     near, far = net.phone("near", left), net.phone("far", right)
     near.lease()
     near.wait_to_ping(far.lease())
@@ -136,25 +141,20 @@ def test_packets_follow_a_phone_across_babeld(net: Network, beside_babeld: bool)
     peer.wait_to_ping(resident.lease(), 30)
 
     phone.roam(new)
-    wait_for("the old router to let go", lambda: old.ctl("status")["phones"] == 1, 25)
+    wait_for("the old router to let go", lambda: int(old.ctl("status")["phones"]) == 1, 25)
     peer.wait_to_ping(phone.address)
 
 
 def test_a_phone_that_answers_no_probe_keeps_its_packets_across_babeld(net: Network) -> None:
-    left, right = net.router("left", routes="plain"), net.router("right", routes="plain")
-    stock = net.node("stock")
-    net.link(left, stock)
-    net.link(stock, right)
-    start_babeld(stock, ["to-left", "to-right"])
-    net.start(left)
-    net.start(right)
+    left, right = routers_round_babeld(net)
     sleeper, peer = net.phone("sleeper", left), net.phone("peer", right)
     peer.lease()
     peer.wait_to_ping(sleeper.lease(), 30)
 
     def metric() -> int:
-        prefix = f"{sleeper.address}/32"
-        return next(int(route["metric"]) for route in right.ctl("routes") if route["prefix"] == prefix and route["via"])
+        (route,) = (route for route in right.ctl("routes") if route["prefix"] == f"{sleeper.address}/32")
+        assert route["via"]
+        return int(route["metric"])
 
     sleeper.leave()
     wait_for("the route to be a last resort", lambda: metric() > 0x8000, 25)

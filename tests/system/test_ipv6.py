@@ -149,7 +149,7 @@ def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another(net: Network)
     wait_for_address(phone)
 
     phone.leave()
-    wait_for("the prefix and the lease to run out", lambda: not addresses(phone) and not leases_of(phone, router), 30)
+    wait_for("the lease to run out", lambda: not addresses(phone) and not leases_of(phone, router), 30)
     phone.associate(router)
     # It still has its router, so all that it sends is a solicitation for the gateway.
     phone.run("ip -6 neighbour flush dev wlan0")
