@@ -19,7 +19,12 @@ constexpr Duration kPageWait = 30ms;
 }  // namespace
 
 Session::Session(const Shared& shared, NeighbourId neighbour, RouterId id, bool hurried)
-    : shared_(shared), neighbour_(neighbour), id_(id), fetch_at_(shared.context.now), hurried_(hurried) {}
+    : shared_(shared),
+      neighbour_(neighbour),
+      id_(id),
+      fetch_at_(shared.context.now),
+      followed_at_(shared.context.now),
+      hurried_(hurried) {}
 
 std::optional<Anchor> Session::translate(uint32_t theirs) const {
   if (theirs >= dictionary_.size() || dictionary_[theirs].ours == kMaxAnchors) return std::nullopt;
@@ -39,10 +44,7 @@ void Session::expect(Sequence end) {
   broken_ |= inbox_->backlog() > kMostMissed;
 }
 
-void Session::pause() {
-  state_ = State::paused;
-  paused_at_ = shared_.context.now;
-}
+void Session::pause() { state_ = State::paused; }
 
 void Session::resume() {
   state_ = inbox_ ? State::resumed : State::mending;
@@ -210,6 +212,7 @@ void Session::need(Anchor anchor) {
 Time Session::poll() {
   const Time now = shared_.context.now;
   if (state_ == State::paused) return kNever;
+  followed_at_ = now;
   if (fetch_at_ <= now) fetch_at_ = shared_.links.request_ready_at(neighbour_);
   if (fetch_at_ <= now) {
     Fetch fetch{cursor_};

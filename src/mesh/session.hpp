@@ -40,8 +40,9 @@ class Session {
   // The link has gone down, or come back. All that was heard is kept, and only what was missed is fetched.
   void pause();
   void resume();
+  // A stall of this process counts too, though the link is found to be down only after it.
   std::optional<Time> paused_since() const {
-    return state_ == State::paused ? std::optional(paused_at_) : std::nullopt;
+    return state_ == State::paused ? std::optional(followed_at_) : std::nullopt;
   }
   // True once, when a session that has resumed has all that it missed.
   bool take_mended();
@@ -96,7 +97,7 @@ class Session {
   Time fetch_at_;
   unsigned unanswered_ = 0;
   State state_ = State::live;
-  Time paused_at_;
+  Time followed_at_;
   bool hurried_;
   bool overtaken_ = false;  // a batch overtook the last page, so batches wait for the next one
   bool broken_ = false;

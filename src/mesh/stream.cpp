@@ -67,7 +67,8 @@ Time Outbox::poll() {
 }
 
 bool Inbox::expect(Sequence end) {
-  if (!babel::newer(end, next_)) return true;
+  // No late batch is this old, so the numbers have gone half round unseen.
+  if (!babel::newer(end, next_)) return static_cast<Sequence>(next_ - end) <= 2 * kRingSize;
   if (index(end) > kRingSize) return false;
   if (index(end) > window_.size())
     window_.resize(index(end), {.missed = context_.now, .ask_at = first_ask()});

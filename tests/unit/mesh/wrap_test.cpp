@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "mesh/messages.hpp"
 #include "node.hpp"
 
 namespace tidemesh::test {
@@ -34,6 +35,37 @@ TEST(Wrap, RoutesToARouterFollowItsSeqnoThroughZero) {
     EXPECT_LT(seqno_at(net, router), 100);
   }
   EXPECT_EQ(net.breaches(), 0);
+}
+
+TEST(Wrap, ARouterThatStoodStillDoesNotTakeNewBatchesForOldOnes) {
+  for (const uint64_t batches : {40'000, 65'530}) {
+    MeshNetwork net(3);
+    net.line();
+    net.run(5s);
+    net.cut(1, 2);
+    net.pause(2);
+    const uint64_t end = net.context(1).counters["mesh.batches"] + batches;
+    while (net.context(1).counters["mesh.batches"] < end) {
+      net[1].step();
+      net.run(50ms);
+    }
+    net.mend(1, 2);
+    net.resume(2);
+    net.run(2s);
+    net[0].step();
+    net.run(1s);
+    EXPECT_TRUE(net.connected() && net.counts_agree()) << batches;
+    EXPECT_EQ(net.breaches(), 0);
+  }
+}
+
+// As when this router's clock stood still with it.
+TEST(Wrap, ASessionStartsAgainIfItsNumbersHaveGoneHalfRound) {
+  MeshNetwork net(2);
+  net.line();
+  net.run(5s);
+  net[0].mesh.on_message(*net.peek(0).synced.begin(), encode(mesh::StreamEnd{40'000}), true);
+  EXPECT_EQ(net.counted("mesh.sessions_broken"), 1);
 }
 
 }  // namespace
