@@ -7,8 +7,10 @@
 **Cause.** A station that was only listed had no time of sighting, so it never won against a router that had once heard it.
 
 **Fix.** hostapd's list says how long ago each station associated. That counts as a sighting if it is later than the address's location. An earlier one stays a mere entry, which
-takes no route in a split. The simulator's access points give that time too.
+takes no route in a split. The simulator's access points give that time too. Where hostapd gives none, a graceful restart dates a station that the last daemon did not serve
+by the moment when that daemon last ran.
 
-**Cost.** None. It needs `connected_time` in hostapd's answer, and an association about 2 s or more after the old router's last location.
+**Cost.** The restart file is touched every second, and not every five. The association must come about 2 s or more after the old router's last location. Without `connected_time`,
+an entry that the last daemon had failed to clear passes for a new one, and can take a sleeper's route until it wakes.
 
-**Tests.** `OnePhone.ARouterThatItCameToInARestartTakesTheRouteThoughItSleeps` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`.
+**Tests.** `tests/system/test_listed_sleeper.py`, `OnePhone.ARouterThatItCameToInARestartTakesTheRouteThoughItSleeps` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`.

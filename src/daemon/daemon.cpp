@@ -212,6 +212,7 @@ void Daemon::deauthenticate(Mac phone) { access_points_.deauthenticate(phone); }
 
 void Daemon::on_station(Time arrived, Mac phone, StationEvent event) {
   if (event != StationEvent::disconnected && desk_->banned(phone)) return deauthenticate(phone);
+  if (arrived == Time::min()) arrived = kernel_.restart_file.came_after(phone);
   router_->on_station(os::now(), arrived, phone, event);
 }
 

@@ -58,6 +58,8 @@ void RestartFile::read_last(const std::string& hub_alias) {
   if (last.routers.empty() || last.routers.front().distance.retraction()) return;
   // The count makes this daemon's id, which no later one may have.
   if (pwrite(file.get(), &header_, sizeof header_, 0) != sizeof header_) return;
+  for (const auto& [address, phone] : last.delivered) served_.insert(phone);
+  last_alive_ = header_.alive;
   found_ = std::move(last);
   last_file_ = std::move(file);
 }
@@ -91,7 +93,7 @@ void RestartFile::take_over() {
 }
 
 void RestartFile::poll(Time now) {
-  if (now < header_.alive + 5s) return;
+  if (now < header_.alive + 1s) return;
   header_.alive = now;
   for (const Fd* file : {&file_, &last_file_}) write(*file, offsetof(Header, alive), now);
 }

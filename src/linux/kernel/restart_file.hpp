@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/host.hpp"
 #include "linux/bpf/tables.hpp"
 #include "linux/kernel/links.hpp"
@@ -16,6 +18,8 @@ class RestartFile {
 
   // What the last daemon left, until take_over().
   const std::optional<Preserved>& found() const { return found_; }
+  // A station that is here, and that the last daemon did not serve, came after this. Time::min() if unknown.
+  Time came_after(Mac phone) const { return served_.contains(phone) ? Time::min() : last_alive_; }
   // For the hub's alias.
   std::string mark() const;
 
@@ -56,6 +60,8 @@ class RestartFile {
   Fd file_;
   Fd last_file_;
   std::optional<Preserved> found_;
+  std::set<Mac> served_;  // by the last daemon; at most bpf::kPhones
+  Time last_alive_ = Time::min();
 };
 
 }  // namespace tidemesh::os
