@@ -6,8 +6,11 @@
 
 **Cause.** One confirmation served a whole exchange, however long that lasted. A stale one could also allow a NAK, or make a lease tentative after a merge.
 
-**Fix.** The answer is dated, and checked again before the offer, the write or the NAK. It is good for as long again as it took, from 0.1 to 1 s, and only while the count of routes
-agrees. A fixed life would make every exchange over slow links ask twice. A full queue of confirmations used to drop the newest without an answer; now its oldest are told no.
+**Fix.** The answer is dated, and checked again before the offer, the write or the NAK. It is good for as long again as it took, or 0.1 s, and only while the count of routes
+agrees. A full queue of confirmations used to drop the newest without an answer; now its oldest are told no.
+
+**Guessed wrongly.** At first no answer was good for over 1 s. The explorer then found a renewal, on links of 0.2 s, whose ballot took 7 s, went stale while a loan was fetched, and ran again until the lease had run out.
+That is `found-ballot-outlasts-a-loan`.
 
 **K7.** Its firm lease was the check's fault: a slow renewal had outlasted the claim that it renewed, and the check now looks at the first request too. Its tentative lease among eleven came from a link
 that seemed down for 0.3 s. That is left: no router can tell it from a cut, and the next renewal promotes.

@@ -5,7 +5,6 @@ namespace {
 
 // Time for a phone to take up an offer.
 constexpr Duration kShortestLife = 100ms;
-constexpr Duration kLongestLifeOfTen = 1s;
 
 }  // namespace
 
@@ -28,8 +27,7 @@ bool Confirmation::fresh(Environment& env, Mac phone, Ticket ticket) {
 void Confirmation::on_answer(const Environment& env, bool by_ten) {
   routed_ = env.quorum_in_reach();
   state_ = by_ten && routed_ ? State::ten : State::fewer;
-  const Duration life = std::max(env.now() - asked_, kShortestLife);
-  good_until_ = env.now() + (by_ten ? std::min(life, kLongestLifeOfTen) : life);
+  good_until_ = env.now() + std::max(env.now() - asked_, kShortestLife);
 }
 
 }  // namespace tidemesh::ownership
