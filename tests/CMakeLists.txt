@@ -75,5 +75,6 @@ endif()
 
 if(TIDEMESH_LAB)
   add_subdirectory(scenarios)
+  add_subdirectory(known)
   add_subdirectory(broken)
 endif()

@@ -151,6 +151,7 @@ def radio(stage: Stage) -> None:
 
 def system(stage: Stage) -> None:
     """tidemeshd in network namespaces, with real kernels, DHCP clients, babeld, BIRD and hostapd"""
+    stage.step("tests/last-release", BUILD / "last-release")
     stage.pytest(max(CORES // 2, 2), "tests/system", "-m", "not lab and not boot and not radio", root=True)
 
 
