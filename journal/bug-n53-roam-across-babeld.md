@@ -11,6 +11,6 @@ The old router also ignored a rival /64, which is all that BIRD 2.0.12 learns fr
 Any other origin then wins and reaches the old router, which lets go. A sleeper keeps its route. A rival /64 counts as a rival /32 does.
 
 **Cost.** On those routers alone, each phone gets a probe every 2 to 3 s, and a sleeper every 10 s. Such a roam takes some seconds, and over 10 s after a very short stay: the stock router is the border of a fragment, so the promise of 2 s does not cover it.
-A router that is not beside the stock one, and hears no route at all from it or from beyond it, does not ask.
+A router that is not beside the stock one, and hears no route at all from it or from beyond it, does not ask, so the bug remains there; that case of the test is expected to fail. Asking in every plain mesh would close it, and was not tried.
 
 **Tests.** `test_packets_follow_a_phone_across_babeld` and `test_a_phone_that_answers_no_probe_keeps_its_packets_across_babeld`. No test has a roam across BIRD.

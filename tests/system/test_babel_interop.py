@@ -122,8 +122,13 @@ def test_babeld_carries_traffic_between_phones(net: Network) -> None:
     near.wait_to_ping(far.address)
 
 
-@pytest.mark.parametrize("beside_babeld", [True, False])
-def test_packets_follow_a_phone_across_babeld(net: Network, beside_babeld: bool) -> None:
+UNAWARE = pytest.mark.xfail(strict=True, raises=AssertionError,
+                            reason="the old router has no sign of a stock router, so it does not ask")
+
+
+@pytest.mark.parametrize("beside_babeld, other_routes",
+                         [(True, False), (False, True), pytest.param(False, False, marks=UNAWARE)])
+def test_packets_follow_a_phone_across_babeld(net: Network, beside_babeld: bool, other_routes: bool) -> None:
     """No access point reports that the phone has left, and babeld finds the old route no worse."""
     old, new = net.router("old", routes="plain"), net.router("new", routes="plain")
     edge = old if beside_babeld else net.router("edge", routes="plain")
@@ -135,10 +140,12 @@ def test_packets_follow_a_phone_across_babeld(net: Network, beside_babeld: bool)
     start_babeld(stock, [f"to-{edge.name}", "to-new"])
     net.start(*{old, edge})
     net.start(new)
-    phone, peer, resident = net.phone("phone", old), net.phone("peer", old), net.phone("resident", new)
+    phone, peer = net.phone("phone", old), net.phone("peer", old)
     phone.lease()
     peer.lease()
-    peer.wait_to_ping(resident.lease(), 30)
+    wait_for("babeld to carry the phone's route", lambda: f"{phone.address}/32" in routes_via_neighbour(new))
+    if other_routes:
+        peer.wait_to_ping(net.phone("resident", new).lease())
 
     phone.roam(new)
     wait_for("the old router to let go", lambda: int(old.ctl("status")["phones"]) == 1, 25)
