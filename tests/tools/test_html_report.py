@@ -16,16 +16,17 @@ from rig.browser import COUNT_PIXELS, chromium
 
 Line = Mapping[str, object]
 
-# Four routers in a row, cut in the middle from 5 s to 15 s. The pool is so small that both halves grant the
-# same addresses meanwhile.
+# Four routers in a row, cut in the middle from 5 s to 15 s. Ten phones join on one side, and ten more
+# bring the same addresses to the other.
 SPLIT: list[Line] = [
-    {"scenario": "split", "seconds": 30, "pool": "100.64.0.0/28"},
+    {"scenario": "split", "seconds": 30},
     *({"router": 10 + at, "x": 100 * at, "y": 40 * (at % 2), "uplink": at == 0} for at in range(4)),
     *({"link": [10 + at, 11 + at]} for at in range(3)),
     {"phone": 77, "at": 10},
     {"t": 2, "do": "roam", "phone": 77, "to": 11},
     {"t": 5, "do": "cut", "links": [[11, 12]]},
-    *({"t": 8, "do": "join", "phone": phone, "at": 10 + 3 * (phone % 2)} for phone in range(20)),
+    *({"t": 7, "do": "join", "phone": phone, "at": 10} for phone in range(10)),
+    *({"t": 8.5, "do": "join", "phone": 10 + phone, "at": 13, "address_of": phone} for phone in range(10)),
     {"t": 15, "do": "mend", "links": [[11, 12]]},
 ]
 
