@@ -41,6 +41,10 @@ class Kernel : public Forwarding {
   void preserve_default(bool v4, babel::Distance distance) override {
     preserved_.defaults.at(v4 ? 1 : 0) = distance;
   }
+  void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace) override {
+    if (neighbour >= preserved_.paces.size()) preserved_.paces.resize(neighbour + 1);
+    preserved_.paces[neighbour] = pace;
+  }
   void take_over() override;
   void flush();
   // For a new daemon, whose tables are empty. The old ones forward until take_over(), if there are any.

@@ -142,6 +142,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (!neighbour->up()) note_heard(*neighbour, *tlvs);
   if (!check_freshness(*neighbour, *tlvs, multicast)) return;
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
+  if (std::exchange(neighbour->awaited, false) && neighbour->up()) observer_.on_changed(*neighbour, true);
   if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
 }
 
@@ -378,6 +379,20 @@ void Neighbours::doubt(Neighbour& neighbour, bool unanswered) {
 
 void Neighbours::doubt(NeighbourId id, bool unanswered) {
   if (Neighbour* neighbour = by_id_.at(id)) doubt(*neighbour, unanswered);
+}
+
+bool Neighbours::confirm(NeighbourId id) {
+  // Of single attempts. Retries hide all but about one loss in ten thousand.
+  constexpr double kNearlyClean = 0.9;
+  // Less than it takes another router to suspect a link.
+  constexpr Duration kJustNow = 20ms;
+  Neighbour& neighbour = *by_id_.at(id);
+  if (!neighbour.tidemesh || delivery_of(neighbour.link.txcost()) >= kNearlyClean ||
+      context_.now < neighbour.last_packet + kJustNow)
+    return true;
+  neighbour.awaited = true;
+  doubt(neighbour, true);
+  return false;
 }
 
 void Neighbours::doubt_long_frames(NeighbourId id) {

@@ -23,6 +23,7 @@ struct Neighbour {
   Writer challenges;
   Chunks queue;
   std::string_view foreign;  // why a tidemesh router is kept apart
+  bool awaited = false;      // see Speaker::confirm
   // What the observer was last told.
   bool open = false;
   bool suspect = false;
@@ -43,7 +44,8 @@ class Neighbours {
     // Of the session. The link may go down and come up any number of times in between.
     virtual void on_opened(const Neighbour& neighbour) = 0;
     virtual void on_closed(const Neighbour& neighbour) = 0;
-    // Its cost has changed, or whether it is up or suspect. This follows on_opened, and precedes on_closed.
+    // Its cost has changed, or whether it is up or suspect, or it was awaited. This follows on_opened, and
+    // precedes on_closed.
     virtual void on_changed(const Neighbour& neighbour, bool was_up) = 0;
     // The TLVs of one fresh packet from a neighbour that is up.
     virtual void on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& tlvs, bool multicast) = 0;
@@ -63,6 +65,7 @@ class Neighbours {
   // Goes in each multicast packet that carries no other message, and with each probe.
   void set_beacon(Buffer chunk) { beacon_ = std::move(chunk); }
   void doubt(NeighbourId id, bool unanswered);
+  bool confirm(NeighbourId id);
   void doubt_long_frames(NeighbourId id);
   void on_carried(NeighbourId id);
   void on_unanswered(const NextHop& to, bool stopped);

@@ -27,10 +27,10 @@ constexpr uint16_t kMaxSeqnoLag = 1024;
 // babeld drops a request that is further ahead of its route.
 constexpr uint16_t kLongestStockStep = 100;
 
-// Long enough for a border to restart and catch up. A trail is free of loops only while feasibility distances
-// stand.
-constexpr Duration kTrailLifetime = 60s;
-static_assert(2 * kTrailLifetime < Seconds(kSourceLifetime));
+// As long as the trails to routers, for a border that restarts and has the largest table to catch up with. A
+// trail is free of loops only while feasibility distances stand.
+constexpr Duration kTrailLifetime = 5min;
+static_assert(2 * kTrailLifetime <= Seconds(kDefaultSourceLifetime));
 
 uint32_t border_in(RouterId origin) { return origin.hardware() == kUplinks.hardware() ? origin.value : 0; }
 
@@ -92,7 +92,7 @@ void PrefixRoutes::restore(const Preserved& preserved) {
   for (const bool v4 : {false, true}) {
     const Distance distance = preserved.defaults.at(v4 ? 1 : 0);
     if (distance.retraction()) continue;
-    table_[find_or_add({.v4 = v4}).value()].sources.push_back({kUplinks, distance, kSourceLifetime});
+    table_[find_or_add({.v4 = v4}).value()].sources.push_back({kUplinks, distance, kDefaultSourceLifetime});
   }
 }
 
@@ -328,8 +328,18 @@ const Route* PrefixRoutes::choose(Destination& destination) const {
     if (selected) current = &route;
     if (!best || badness(route) < badness(*best)) best = &route;
   }
-  if (!current) return best;
-  return clearly_less(badness(*best), badness(*current)) ? best : current;
+  if (!best || (current && !clearly_less(badness(*best), badness(*current)))) return current;
+  return still_there(destination, *best) ? best : current;
+}
+
+// A default route may be in trouble because the border's daemon has stopped. An idle link to that border is
+// the last to notice, and would be left with the trail.
+bool PrefixRoutes::still_there(const Destination& destination, const Route& route) const {
+  const bool forwarding =
+      destination.installed == Installed::route || destination.installed == Installed::trail;
+  const bool from_border = route.origin == kUplinks && route.distance.metric % kDrainPenalty == 0;
+  return !forwarding || !from_border || destination.next_hop == route.neighbour ||
+         neighbours_.confirm(route.neighbour);
 }
 
 void PrefixRoutes::install(Destination& destination, const Route* route) {

@@ -43,6 +43,7 @@ class PrefixRoutes {
   void select(Index index);
   void select_all();
   const Route* choose(Destination& destination) const;
+  bool still_there(const Destination& destination, const Route& route) const;
   uint32_t metric_of(const Destination& destination, const Route& route) const;
   void install(Destination& destination, const Route* route);
   bool leaves_trail(const Destination& destination) const;

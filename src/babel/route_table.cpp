@@ -23,7 +23,8 @@ void Destination::advertise(RouterId id, Distance distance, RouterId self, Uptim
   // Updates are not repeated, so a source ages only once it is no longer advertised. Our own outlives
   // everyone else's copy: if the prefix returns here, its seqno must start above theirs.
   if (Source* old = advertised.retraction() ? nullptr : source_of(origin)) {
-    old->expires = now + (origin == self ? 2 : 1) * kSourceLifetime;
+    old->expires =
+        now + (origin == self ? 2 : 1) * (prefix.length == 0 ? kDefaultSourceLifetime : kSourceLifetime);
   }
   advertised = distance;
   if (distance.retraction()) return;

@@ -26,6 +26,7 @@ struct Route {
 };
 
 inline constexpr Uptime kSourceLifetime = 180;
+inline constexpr Uptime kDefaultSourceLifetime = 600;  // which outlasts a default route's trail
 
 // An entry of the source table (RFC 8966 §3.2.5).
 struct Source {

@@ -116,6 +116,8 @@ void Speaker::doubt(NeighbourId neighbour, bool unanswered) {
   parts_->neighbours.doubt(neighbour, unanswered);
 }
 
+bool Speaker::confirm(NeighbourId neighbour) { return parts_->neighbours.confirm(neighbour); }
+
 void Speaker::doubt_long_frames(NeighbourId neighbour) { parts_->neighbours.doubt_long_frames(neighbour); }
 
 void Speaker::on_carried(NeighbourId neighbour) { parts_->neighbours.on_carried(neighbour); }

@@ -74,6 +74,9 @@ class Speaker {
   // Probes the link, which is suspect if that fails. Unless something has gone `unanswered`, having heard the
   // neighbour lately will do.
   void doubt(NeighbourId neighbour, bool unanswered);
+  // False if the link loses packets and the neighbour has not been heard just now. It is then probed, and
+  // on_cost_changed() follows when it is heard.
+  bool confirm(NeighbourId neighbour);
   // Answers that may be long keep failing to come. The link goes down if it turns out to lose long frames.
   void doubt_long_frames(NeighbourId neighbour);
   // Phones' packets have gone to the neighbour. The link becomes dear if it turns out to lose their longest.

@@ -68,6 +68,7 @@ class Forwarding {
   // Preserved.
   virtual void preserve(Anchor /*anchor*/, const Preserved::Source& /*source*/) {}
   virtual void preserve_default(bool /*v4*/, babel::Distance /*distance*/) {}
+  virtual void preserve_pace(uint8_t /*neighbour*/, const Preserved::Pace& /*pace*/) {}
   // After a start with Boot::preserved, the old daemon's tables go on forwarding, and no change takes effect
   // until this.
   virtual void take_over() {}

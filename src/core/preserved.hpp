@@ -22,10 +22,18 @@ struct Preserved {
     babel::Distance distance;  // a retraction marks a gap
   };
 
+  // What a link was found to carry.
+  struct Pace {
+    RouterId neighbour;
+    uint32_t interface = 0;
+    float capacity = 0;  // as a share of the configured rate
+  };
+
   std::vector<Source> routers;              // by the old daemon's anchors, so the first is that daemon
   std::array<babel::Distance, 2> defaults;  // IPv6, then IPv4
   std::map<Ipv4, Mac> delivered;
-  uint32_t restarts = 0;  // since that daemon, this one included
+  std::vector<Pace> paces;  // by the old daemon's numbers for its neighbours; zeros mark a gap
+  uint32_t restarts = 0;    // since that daemon, this one included
 };
 
 }  // namespace tidemesh

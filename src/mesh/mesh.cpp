@@ -21,6 +21,8 @@ constexpr size_t kFetchedFirst = 16;
 // Repairs on a link that is only lossy take a fraction of this.
 constexpr Duration kMostLag = 700ms;
 constexpr Duration kLagRemembered = 30s;
+// For all the routes of a router that has just taken over to arrive.
+constexpr Duration kRoutesTold = 1s;
 // At each hop, so that neighbours cannot keep up each other's belief in a route that has gone.
 constexpr int kSpanFading = 2;
 
@@ -66,7 +68,8 @@ class Mesh::Parts {
   Pacer pacer;
   PathTimer paths;
   std::map<NeighbourId, Session> sessions;
-  std::map<NeighbourId, Time> lagging_until;  // outlives a session that breaks
+  std::map<NeighbourId, Time> lagging_until;     // outlives a session that breaks
+  std::map<NeighbourId, Time> restarting_until;  // never, until the neighbour has taken over
 
   std::map<NeighbourId, Fetch> fetches;  // until the link has room for the page
 
@@ -77,6 +80,7 @@ class Mesh::Parts {
   bool send_page(NeighbourId neighbour, const Fetch& fetch);
   Time serve_fetches();
   Time poll_sessions();
+  Time follow_restarts();
   void sweep();
   void measure_district();
 
@@ -108,6 +112,7 @@ void Mesh::Parts::close(NeighbourId neighbour) {
   routes.remove(neighbour);
   sessions.at(neighbour).clear();
   sessions.erase(neighbour);
+  restarting_until.erase(neighbour);
   listener.on_session_closed(neighbour);
 }
 
@@ -211,10 +216,24 @@ Time Mesh::Parts::poll_sessions() {
   return due;
 }
 
+Time Mesh::Parts::follow_restarts() {
+  Time due = kNever;
+  for (auto next = restarting_until.begin(); next != restarting_until.end();) {
+    auto& [neighbour, until] = *next++;
+    if (until == kNever && routes.forwards(neighbour)) until = context.now + kRoutesTold;
+    if (until > context.now) {
+      due = std::min(due, until);
+    } else {
+      listener.on_neighbour_restarted(restarting_until.extract(neighbour).key());
+    }
+  }
+  return due;
+}
+
 Time Mesh::Parts::poll() {
   if (sweep_at_ <= context.now) sweep();
   measure_district();
-  Time due = std::min(sweep_at_, routes.poll());
+  Time due = std::min({sweep_at_, routes.poll(), follow_restarts()});
   const std::vector<Anchor> missed = routes.take_missed();
   for (auto& [neighbour, session] : sessions) {
     for (const Anchor anchor : missed) session.need(anchor);
@@ -240,15 +259,17 @@ Mesh::~Mesh() = default;
 
 void Mesh::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   parts_->links.add(neighbour);
-  parts_->pacer.add(neighbour);
+  parts_->pacer.add(neighbour, id);
   parts_->courier.add(neighbour, id);
   const auto paused = parts_->sessions.find(neighbour);
   if (paused != parts_->sessions.end() && paused->second.id() == id) {
     paused->second.resume();
     return parts_->review(neighbour, paused->second);
   }
+  const bool restarted = paused != parts_->sessions.end() && id.continues(paused->second.id());
   if (paused != parts_->sessions.end()) parts_->close(neighbour);
   parts_->open(neighbour, id);
+  if (restarted) parts_->restarting_until[neighbour] = kNever;
 }
 
 void Mesh::on_neighbour_down(NeighbourId neighbour) {
@@ -266,7 +287,9 @@ void Mesh::on_neighbour_down(NeighbourId neighbour) {
 void Mesh::on_neighbour_gone(NeighbourId neighbour) { parts_->routes.drop_trails_to(neighbour); }
 
 void Mesh::on_cost_changed(NeighbourId neighbour) {
-  if (parts_->sessions.contains(neighbour)) parts_->routes.on_cost_changed(neighbour);
+  if (!parts_->sessions.contains(neighbour)) return;
+  parts_->routes.on_cost_changed(neighbour);
+  parts_->routes.on_confirmed(neighbour);
 }
 
 void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) {
@@ -284,6 +307,7 @@ void Mesh::on_message(NeighbourId neighbour, Bytes message, bool /*multicast*/) 
 }
 
 void Mesh::restore(const Preserved& preserved) {
+  parts_->pacer.restore(preserved);
   for (const auto& [id, distance] : preserved.routers) {
     if (const auto anchor = distance.retraction() ? std::nullopt : intern(id))
       parts_->routes.restore(*anchor, distance);
@@ -369,7 +393,9 @@ Duration Mesh::direct_timeout(NeighbourId neighbour, unsigned attempt) const {
   return parts_->links.timeout(neighbour, attempt);
 }
 
-bool Mesh::meeting() const { return parts_->links.meeting(); }
+bool Mesh::restarting(NeighbourId neighbour) const { return parts_->restarting_until.contains(neighbour); }
+
+bool Mesh::meeting() const { return parts_->links.meeting() || parts_->routes.restarts_in_company(); }
 
 bool Mesh::awaits_link() const {
   return std::ranges::any_of(parts_->links.opening(), [&](RouterId id) { return !find(id); });

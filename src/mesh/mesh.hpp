@@ -34,6 +34,8 @@ class Mesh {
     // missed come before on_session_resumed. A paused session may be paused again, or closed.
     virtual void on_session_paused(NeighbourId neighbour) = 0;
     virtual void on_session_resumed(NeighbourId neighbour) = 0;
+    // restarting() has turned false for a session that goes on.
+    virtual void on_neighbour_restarted(NeighbourId /*neighbour*/) {}
 
     // A row takes 20 bytes at most. A later release may add to its end.
     virtual void write_row(Anchor anchor, Writer& out) = 0;
@@ -114,7 +116,10 @@ class Mesh {
 
   // A neighbour may be about to show that this router is behind.
   bool joining() const;
-  // A router has just begun to be heard, and may be about to become a neighbour.
+  // The neighbour is in a graceful restart, and its routes are still to come.
+  bool restarting(NeighbourId neighbour) const;
+  // A router has just begun to be heard, and may be about to become a neighbour, or to end a restart as this
+  // one does.
   bool meeting() const;
   // An unknown router hears this one and is heard by it, but their link has not come up.
   bool awaits_link() const;

@@ -13,6 +13,7 @@ namespace tidemesh::mesh {
 struct Offers {
   RouterId id;
   uint16_t cost = 0;
+  Time opened;
   Time fit_at;
   bool paused = false;  // with its session
   bool suspect = false;

@@ -48,11 +48,24 @@ uint32_t stamp_of(Time time) { return time.time_since_epoch() / 1us; }
 
 }  // namespace
 
-void Pacer::add(NeighbourId neighbour) {
+void Pacer::add(NeighbourId neighbour, RouterId id) {
   const NextHop hop = speaker_.next_hop(neighbour);
-  Pace& pace = paces_[neighbour] = {.hop = hop, .seen = context_.host.forwarding().traffic(hop)};
+  Pace& pace = paces_[neighbour] = {.id = id, .hop = hop, .seen = context_.host.forwarding().traffic(hop)};
   pace.seen_at = pace.cut_at = pace.echoed_at = context_.now;
+  const auto same_link = [&](const Preserved::Pace& each) {
+    return each.interface == hop.interface && id.continues(each.neighbour);
+  };
+  if (const auto found = std::ranges::find_if(earlier_, same_link); found != earlier_.end()) {
+    if (found->capacity > pace.capacity) pace.capacity = std::min<double>(found->capacity, kMost);
+    earlier_.erase(found);
+  }
   apply(neighbour, pace);
+}
+
+void Pacer::remove(NeighbourId neighbour) {
+  if (earlier_.size() >= babel::kMaxNeighbours) earlier_.erase(earlier_.begin());
+  earlier_.push_back(paces_.at(neighbour).preserved());
+  paces_.erase(neighbour);
 }
 
 // What the configured rate comes to after retries.
@@ -70,6 +83,7 @@ void Pacer::apply(NeighbourId neighbour, Pace& pace) {
   if (std::abs(wanted - pace.ns_per_byte) < step * wanted) return;
   pace.ns_per_byte = wanted;
   context_.host.forwarding().pace(pace.hop, std::lround(wanted));
+  context_.host.forwarding().preserve_pace(neighbour, pace.preserved());
 }
 
 void Pacer::look(NeighbourId neighbour, Pace& pace) {

@@ -16,8 +16,10 @@ class Pacer {
   Pacer(Context& context, babel::Speaker& speaker, Links& links)
       : context_(context), speaker_(speaker), links_(links) {}
 
-  void add(NeighbourId neighbour);
-  void remove(NeighbourId neighbour) { paces_.erase(neighbour); }
+  // A link keeps a higher pace that it had, through an outage and through a graceful restart of either end.
+  void restore(const Preserved& preserved) { earlier_ = preserved.paces; }
+  void add(NeighbourId neighbour, RouterId id);
+  void remove(NeighbourId neighbour);
   void on_echo(NeighbourId neighbour, const Echo& echo);
   void on_echoed(NeighbourId neighbour, const Echoed& echoed);
   Time poll();
@@ -26,6 +28,7 @@ class Pacer {
 
  private:
   struct Pace {
+    RouterId id;
     NextHop hop;
     Traffic seen;
     Time seen_at;
@@ -50,6 +53,8 @@ class Pacer {
     // The one-way delay with no queue, plus the difference between the two clocks.
     std::optional<uint32_t> base_delay;
     Time answered_at;
+
+    Preserved::Pace preserved() const { return {id, hop.interface, static_cast<float>(capacity)}; }
   };
 
   void look(NeighbourId neighbour, Pace& pace);
@@ -62,6 +67,7 @@ class Pacer {
   babel::Speaker& speaker_;
   Links& links_;
   std::map<NeighbourId, Pace> paces_;
+  std::vector<Preserved::Pace> earlier_;  // of the last kMaxNeighbours links that are not up, oldest first
   Time look_at_;
   bool busy_ = false;
 };

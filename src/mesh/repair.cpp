@@ -232,7 +232,8 @@ std::optional<NeighbourId> Routes::detour(Anchor anchor, bool fit_or_not) const 
   return best(anchor, [&](NeighbourId neighbour, const Offers& offers) {
     return strictly_better(offers.of(anchor), tightened(plea->second.bound)) && feasible(offers, anchor) &&
            !(plea->second.voluntary ? offers.shunned(anchor) : offers.suspect) &&
-           (!plea->second.voluntary || fit_or_not || fit(neighbour, anchor, false));
+           (!plea->second.voluntary || fit_or_not || fit(neighbour, anchor, false)) &&
+           still_there(neighbour, anchor);
   });
 }
 

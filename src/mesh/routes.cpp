@@ -24,6 +24,8 @@ constexpr uint32_t kCalmHysteresis = 128;
 
 // Well within kForgetAfter, since a trail is free of loops only while feasibility distances stand.
 constexpr Duration kTrailLifetime = 5min;
+// A restart takes this long at least.
+constexpr Duration kCatchingUp = 1500ms;
 // The way round a dead router is seldom longer.
 constexpr uint16_t kNearMetric = 6 * kCleanHop;
 
@@ -59,8 +61,19 @@ void Routes::on_restarted() {
   }
 }
 
+// Neighbours that restart together lack each other's routes until both have taken over. They met at the same
+// moment, so by counting from it they take over together.
+bool Routes::restarts_in_company() const {
+  if (!context_.restarting) return false;
+  for (const auto& [neighbour, offers] : offers_) {
+    if (!offers.paused && !forwards(neighbour) && context_.now < offers.opened + kCatchingUp) return true;
+  }
+  return false;
+}
+
 void Routes::add(NeighbourId neighbour, RouterId id, Time fit_at) {
-  offers_[neighbour] = {.id = id, .cost = hop_cost(speaker_.cost(neighbour)), .fit_at = fit_at};
+  offers_[neighbour] = {
+      .id = id, .cost = hop_cost(speaker_.cost(neighbour)), .opened = context_.now, .fit_at = fit_at};
 }
 
 void Routes::pause(NeighbourId neighbour) {
@@ -106,6 +119,11 @@ void Routes::reconsider(NeighbourId neighbour) {
   }
 }
 
+void Routes::on_confirmed(NeighbourId neighbour) {
+  const auto anchor = anchors_.find(offers_.at(neighbour).id);
+  if (anchor && *anchor != kSelf && *anchor < end()) select(*anchor);
+}
+
 void Routes::set_lagging(NeighbourId neighbour, bool lagging) {
   if (std::exchange(offers_.at(neighbour).lagging, lagging) != lagging) on_cost_changed(neighbour);
 }
@@ -147,9 +165,19 @@ bool Routes::fit(NeighbourId neighbour, Anchor anchor, bool pressed) const {
          listener_.up_to_date(neighbour, anchor);
 }
 
+// A route may be in trouble because the daemon at its end has stopped. An idle link to that daemon is the
+// last to notice, and would be left with the trail.
+bool Routes::still_there(NeighbourId neighbour, Anchor anchor) const {
+  const auto last = routes_[anchor].via ? routes_[anchor].via : routes_[anchor].trail;
+  return last.value_or(neighbour) == neighbour || heard(neighbour, anchor).metric != 0 ||
+         speaker_.confirm(neighbour);
+}
+
 // For a next hop that is lost or leaving.
 std::optional<NeighbourId> Routes::replacement(Anchor anchor) const {
-  const auto usable = [&](NeighbourId, const Offers& offers) { return feasible(offers, anchor); };
+  const auto usable = [&](NeighbourId neighbour, const Offers& offers) {
+    return feasible(offers, anchor) && still_there(neighbour, anchor);
+  };
   const auto staying = [&](NeighbourId neighbour, const Offers& offers) {
     return usable(neighbour, offers) && !offers.shunned(anchor);
   };
@@ -171,9 +199,10 @@ std::optional<NeighbourId> Routes::improvement(Anchor anchor) const {
   const uint32_t metric = present.metric(anchor);
   const bool calm = calm_until_ != kNever && settled(anchor);
   const uint32_t margin = calm ? std::clamp(metric / 3, kHysteresis, kCalmHysteresis) : kHysteresis;
-  return best(anchor, [&](NeighbourId, const Offers& offers) {
-    return (present.shunned(anchor) || offers.metric(anchor) + margin <= metric) &&
-           feasible(offers, anchor) && !offers.shunned(anchor);
+  return best(anchor, [&](NeighbourId neighbour, const Offers& offers) {
+    return feasible(offers, anchor) && !offers.shunned(anchor) &&
+           (present.shunned(anchor) ? still_there(neighbour, anchor)
+                                    : offers.metric(anchor) + margin <= metric);
   });
 }
 

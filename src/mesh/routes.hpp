@@ -31,6 +31,7 @@ class Routes {
   void resume(NeighbourId neighbour, Time fit_at);
   void remove(NeighbourId neighbour);
   void on_cost_changed(NeighbourId neighbour);
+  void on_confirmed(NeighbourId neighbour);
   // Host routes come only from the next hop, so one whose batches are late costs as much as a poor link.
   void set_lagging(NeighbourId neighbour, bool lagging);
   void set_toll(NeighbourId neighbour, uint16_t toll);
@@ -38,6 +39,9 @@ class Routes {
   // Takes the feasibility distance that the last daemon had, since neighbours may still rely on it.
   void restore(Anchor anchor, Distance distance);
   void on_restarted();
+  // A neighbour that is restarting offers no route but to itself. Any other soon offers one to this router.
+  bool forwards(NeighbourId neighbour) const { return !heard(neighbour, kSelf).retraction(); }
+  bool restarts_in_company() const;
   void drain() { draining_ = true; }
 
   Distance heard(NeighbourId neighbour, Anchor anchor) const { return offers_.at(neighbour).of(anchor); }
@@ -114,6 +118,7 @@ class Routes {
   template <typename Filter>
   std::optional<NeighbourId> best(Anchor anchor, Filter allowed) const;
   bool fit(NeighbourId neighbour, Anchor anchor, bool pressed) const;
+  bool still_there(NeighbourId neighbour, Anchor anchor) const;
   std::optional<NeighbourId> replacement(Anchor anchor) const;
   std::optional<NeighbourId> improvement(Anchor anchor) const;
   void select(Anchor anchor, bool retracted = false);

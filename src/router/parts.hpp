@@ -64,6 +64,7 @@ class Router::Parts final : babel::Speaker::Listener,
     catch_up.on_session_closed(neighbour);
   }
   void on_session_resumed(NeighbourId neighbour) override { flood.on_session_resumed(neighbour); }
+  void on_neighbour_restarted(NeighbourId neighbour) override { flood.review(neighbour); }
   void on_session_closed(NeighbourId neighbour) override;
   void write_row(Anchor anchor, Writer& out) override { flood.write_row(anchor, out); }
   void read_row(NeighbourId neighbour, Anchor anchor, Reader& in) override {

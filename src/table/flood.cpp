@@ -43,6 +43,10 @@ void Flood::on_session_closed(NeighbourId neighbour) {
 
 void Flood::on_session_resumed(NeighbourId neighbour) {
   on_session_opened(neighbour);
+  review(neighbour);
+}
+
+void Flood::review(NeighbourId neighbour) {
   for (size_t origin = 0; origin < heard_[neighbour].size(); ++origin) {
     for (const Lane lane : kLanes) {
       const LogId log{static_cast<Anchor>(origin), lane};
@@ -70,10 +74,13 @@ Mark Flood::heard(NeighbourId neighbour, LogId log) const {
   return log.origin < heard_[neighbour].size() ? heard_[neighbour][log.origin].marks[log.lane] : 0;
 }
 
-// With no route to a router, its locations forward nothing and so cannot loop.
+// With no route to a router, its locations forward nothing and so cannot loop. But they stop the packets
+// that follow a trail, so they wait for the route if a neighbour's restart is all that holds that back.
 bool Flood::usable(NeighbourId neighbour, LogId log) const {
-  return log.origin != kSelf &&
-         (log.lane != kLocations || mesh_.next_hop(log.origin).value_or(neighbour) == neighbour);
+  if (log.origin == kSelf) return false;
+  if (log.lane != kLocations) return true;
+  if (const auto hop = mesh_.next_hop(log.origin)) return hop == neighbour;
+  return !mesh_.has_trail(log.origin) || !mesh_.restarting(neighbour);
 }
 
 Mark Flood::wanted_from(NeighbourId neighbour, LogId log) const {

@@ -24,6 +24,8 @@ class Flood {
   void on_session_paused(NeighbourId neighbour) { std::erase(open_, neighbour); }
   void on_session_resumed(NeighbourId neighbour);
   void on_session_closed(NeighbourId neighbour);
+  // Looks again at all that the neighbour offers.
+  void review(NeighbourId neighbour);
   void on_next_hop_changed(Anchor anchor);
   void forget(Anchor anchor);
 

@@ -5,12 +5,13 @@
 
 import contextlib
 import socket
+import time
 from dataclasses import dataclass
 from typing import Callable, Iterator
 
 import pytest
 
-from rig import Network, Node, Phone, Router, wait_for
+from rig import Network, Node, Phone, Router, Transfer, wait_for
 from rig.waiting import repeating
 
 INTERNET = ["198.51.100.2", "2001:db8:ffff::2"]
@@ -50,6 +51,24 @@ class Stream:
         self._in.close()
 
 
+@contextlib.contextmanager
+def carrying(ways: list[tuple[Node, Node, str]]) -> Iterator[None]:
+    streams = [Stream(*way) for way in ways]
+
+    def send() -> None:
+        for stream in streams:
+            stream.step()
+
+    with repeating(send, 0.01):
+        yield
+    with contextlib.suppress(AssertionError):
+        wait_for("the last datagrams", lambda: not any(stream.faults() for stream in streams), timeout=2)
+    faults = [fault for stream in streams if (fault := stream.faults())]
+    for stream in streams:
+        stream.close()
+    assert not faults, "\n".join(faults)
+
+
 @dataclass
 class District:
     routers: list[Router]
@@ -62,22 +81,8 @@ class District:
         return [(sender, receiver, address) for sender, _ in hosts for receiver, addresses in hosts
                 for address in addresses if sender is not receiver]
 
-    @contextlib.contextmanager
-    def losing_nothing(self) -> Iterator[None]:
-        streams = [Stream(*way) for way in self.ways()]
-
-        def send() -> None:
-            for stream in streams:
-                stream.step()
-
-        with repeating(send, 0.01):
-            yield
-        with contextlib.suppress(AssertionError):
-            wait_for("the last datagrams", lambda: not any(stream.faults() for stream in streams), timeout=2)
-        faults = [fault for stream in streams if (fault := stream.faults())]
-        for stream in streams:
-            stream.close()
-        assert not faults, "\n".join(faults)
+    def losing_nothing(self) -> contextlib.AbstractContextManager[None]:
+        return carrying(self.ways())
 
 
 @pytest.fixture
@@ -120,6 +125,57 @@ def test_nothing_is_lost(net: Network, district: District, place: int, end: Call
     walker.wait_to_ping(INTERNET[0])
 
 
+def test_nor_when_a_phone_checks_its_neighbours_meanwhile(net: Network, district: District) -> None:
+    router, phone = district.routers[0], district.phones[0]
+    for family in ["ipv4", "ipv6"]:
+        for setting in ["base_reachable_time_ms=400", "retrans_time_ms=500", "unres_qlen_bytes=4000000"]:
+            phone.run(f"sysctl -w net.{family}.neigh.wlan0.{setting}")
+    with district.losing_nothing():
+        router.kill()
+        phone.run("ip neighbour flush dev wlan0")
+        time.sleep(5.5)  # long enough for a phone that gets no answer to drop what it has held back
+        router.start()
+        net.settle(*district.routers)
+    assert was_graceful(router)
+
+
+def test_nor_when_a_phone_has_roamed_beyond_the_router_meanwhile(net: Network) -> None:
+    routers = near, router, left, reached = net.line(4, link_kbps=100_000)
+    net.start(*routers)
+    caller, walker = net.phone("caller", near), net.phone("walker", left)
+    caller.lease()
+    caller.wait_to_ping(walker.lease())
+    router.kill()
+    walker.roam(reached)
+    caller.wait_to_ping(walker.address)
+    with carrying([(caller, walker, walker.address)]):
+        router.start()
+        net.settle(*routers)
+    assert was_graceful(router)
+
+
+@pytest.mark.parametrize("place", [0, 1], ids=["sender", "receiver"])
+def test_a_link_stays_as_fast_as_it_was_found_to_be(net: Network, place: int) -> None:
+    routers = net.line(2)
+    net.start(*routers)
+    sender, receiver = phones = [net.phone(f"at-{router.name}", router) for router in routers]
+    for phone in phones:
+        phone.lease()
+    sender.wait_to_ping(receiver.address)
+    with Transfer(sender, sender.address, receiver) as download:
+        wait_for("50 MB", lambda: download.received > 50_000_000, timeout=60)
+    routers[place].kill()
+    routers[place].start()
+    net.settle(*routers)
+    assert was_graceful(routers[place])
+    before = routers[0].number("kernel_over_pace")
+    with sender.socket(kind=socket.SOCK_DGRAM) as burst:
+        for _ in range(200):  # five times the configured rate
+            burst.sendto(bytes(1200), (receiver.address, 5001))
+            time.sleep(0.001)
+    assert routers[0].number("kernel_over_pace") == before
+
+
 def test_nor_when_the_new_daemon_dies_before_it_has_caught_up(net: Network, district: District) -> None:
     router = district.routers[1]
     ids = set()
@@ -131,6 +187,18 @@ def test_nor_when_the_new_daemon_dies_before_it_has_caught_up(net: Network, dist
             ids.add(router.ctl("status")["id"])
         net.settle(*district.routers)
     assert len(ids) == 3 and was_graceful(router)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new daemon has no route through an absent one")
+def test_nor_when_a_neighbours_daemon_is_away_too(net: Network, district: District) -> None:
+    edge, middle, _ = district.routers
+    with district.losing_nothing():
+        edge.kill()
+        middle.kill()
+        edge.start()
+        edge.wait_ready()
+        middle.start()
+        net.settle(*district.routers)
 
 
 @pytest.mark.parametrize("damage", ["rm /run/tidemesh/control.restart",

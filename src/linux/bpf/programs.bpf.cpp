@@ -2,6 +2,7 @@
 #include <linux/if_packet.h>
 #include <linux/pkt_cls.h>
 
+#include "linux/bpf/stand_in.hpp"
 #include "linux/bpf/way_out.hpp"
 
 using namespace tidemesh::bpf;
@@ -252,16 +253,44 @@ INLINE bool reports_hole_before_replay(__sk_buff* frame, const Packet& packet) {
          only_reports_hole(frame->len - packet.payload, byte_at);
 }
 
+// A daemon that runs wakes for its Hellos more often than this.
+INLINE bool daemon_is_away() {
+  constexpr __u32 kTicks = 600;
+  const __u32 since = tables.unattended_since;
+  const auto tick = static_cast<__u32>(helper<BPF_FUNC_ktime_get_ns, __u64>() >> kTickShift);
+  if (since == 0) tables.unattended_since = tick;
+  return since != 0 && tick - since > kTicks;
+}
+
+// Only a phone that is delivered here is answered, about the gateway or another phone that has a route.
+INLINE bool stand_in_for_arp(__sk_buff* frame) {
+  Arp arp;
+  if (!load(frame, ETH_HLEN, arp) || !arp.is_request() || arp.sender == arp.target) return false;
+  const Packet packet{.source = {{0, 0, 0, arp.sender}}, .destination = {{0, 0, 0, arp.target}}};
+  const __u32 target = index_of(packet, packet.destination);
+  return sent_by_holder(frame, packet) && (target == kGateway || host_entry(target) != 0) &&
+         answer_arp(frame, arp, tables.gateway_mac);
+}
+
+INLINE int leave_to_daemon(__sk_buff* frame) {
+  if (!daemon_is_away()) return drop(left_to_daemon);
+  const bool answered =
+      frame->protocol == swapped<__u16>(ETH_P_ARP)
+          ? stand_in_for_arp(frame)
+          : frame->protocol == swapped<__u16>(ETH_P_IPV6) && answer_solicitation(frame, tables.gateway_mac);
+  return answered ? helper<BPF_FUNC_redirect>(frame->ifindex, __u64{0}) : drop(left_to_daemon);
+}
+
 // Runs after copy_access, so the daemon sees what the kernel must not answer.
 extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (frame->vlan_present != 0) return drop(not_ip);
   // WPA's handshake. With many drivers, hostapd reads it from a packet socket behind this filter.
   if (frame->protocol == swapped<__u16>(ETH_P_PAE)) return kPass;
   if (is_banned(mac_at(frame, ETH_ALEN))) return drop(banned);
-  if (frame->protocol == swapped<__u16>(ETH_P_ARP)) return drop(left_to_daemon);
+  if (frame->protocol == swapped<__u16>(ETH_P_ARP)) return leave_to_daemon(frame);
   Packet packet;
   if (!packet.read(frame, ETH_HLEN)) return drop(not_ip);
-  if (is_control(frame, packet)) return drop(left_to_daemon);
+  if (is_control(frame, packet)) return leave_to_daemon(frame);
   __u64 gateway = 0;
   __builtin_memcpy(&gateway, tables.gateway_mac, ETH_ALEN);
   if (mac_at(frame, 0) != gateway || stays_on_link(packet)) return drop(not_for_phones);

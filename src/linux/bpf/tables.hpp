@@ -139,6 +139,9 @@ struct Tables {
   __u64 copies_paid;
   __u32 copied;
   __u32 unread_reports;  // from hostapd, since the daemon last read them
+  // The tick of the first frame that was left to the daemon since it last ran, or 0.
+  __u32 unattended_since;
+  __u32 padding;  // so that 32-bit compilers agree on what follows
   Talker talkers[kTalkers];
   Arrivals arrivals;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store

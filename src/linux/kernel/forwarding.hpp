@@ -33,6 +33,9 @@ class KernelForwarding : public Forwarding {
   void preserve_default(bool v4, babel::Distance distance) final {
     parts_.restart_file.preserve_default(v4, distance);
   }
+  void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace) final {
+    parts_.restart_file.preserve_pace(neighbour, pace);
+  }
   void take_over() final;
   void pace(const NextHop& to, uint32_t ns_per_byte) final;
   Traffic traffic(const NextHop& to) final;
@@ -59,7 +62,7 @@ class KernelForwarding : public Forwarding {
   void set_host(Ipv4 address, uint16_t entry);
 
   uint16_t* hosts_;
-  Shaper shaper_{parts_.netlink};
+  Shaper shaper_{parts_.netlink, parts_.restart_file.found().has_value()};
   std::optional<Prefix> management_;
   bool taken_over_ = false;
   uint32_t last_phone_ = 0;

@@ -71,6 +71,7 @@ Time Interfaces::look_due() const {
 
 Time Interfaces::poll(Time now) {
   kernel_.restart_file.poll(now);
+  publish(kernel_.programs.tables().unattended_since, 0U);
   if (const uint64_t refusals = kernel_.netlink.failures(); std::exchange(refusals_, refusals) != refusals)
     doubt(false);
   if (kernel_.forwarding->in_charge() && !std::exchange(in_charge_, true)) doubt(false);

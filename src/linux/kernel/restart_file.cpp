@@ -55,6 +55,7 @@ void RestartFile::read_last(const std::string& hub_alias) {
   }
   for (const Preserved::Source& source : read_up_to<Preserved::Source>(file, kMaxAnchors))
     last.routers.push_back(source.id.value != 0 ? source : Preserved::Source{});
+  last.paces = read_up_to<Preserved::Pace>(file, bpf::kHops);
   if (last.routers.empty() || last.routers.front().distance.retraction()) return;
   // The count makes this daemon's id, which no later one may have.
   if (pwrite(file.get(), &header_, sizeof header_, 0) != sizeof header_) return;
@@ -80,6 +81,10 @@ void RestartFile::preserve(Anchor anchor, const Preserved::Source& source) {
 
 void RestartFile::preserve_default(bool v4, babel::Distance distance) {
   if (std::exchange(header_.defaults.at(v4 ? 1 : 0), distance) != distance) write(file_, 0, header_);
+}
+
+void RestartFile::preserve_pace(uint8_t neighbour, const Preserved::Pace& pace) {
+  write(file_, kPacesAt + neighbour * sizeof pace, pace);
 }
 
 void RestartFile::preserve_delivery(uint32_t place, Ipv4 address, Mac phone) {

@@ -25,6 +25,7 @@ class RestartFile {
 
   void preserve(Anchor anchor, const Preserved::Source& source);
   void preserve_default(bool v4, babel::Distance distance);
+  void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace);
   // `place` is in bpf::Tables::phones. No address frees it.
   void preserve_delivery(uint32_t place, Ipv4 address = {}, Mac phone = {});
   // Replaces the last daemon's file. Until then, a daemon that follows this one needs that file and not this
@@ -34,8 +35,8 @@ class RestartFile {
   void poll(Time now);
 
  private:
-  // The file holds this, a Delivery for each place, and a Preserved::Source for each anchor. What was never
-  // written reads as zeros.
+  // The file holds this, a Delivery for each place, a Preserved::Source for each anchor, and a
+  // Preserved::Pace for each neighbour. What was never written reads as zeros.
   struct Header {
     uint32_t version = 0;
     uint32_t restarts = 0;
@@ -50,6 +51,7 @@ class RestartFile {
     uint16_t padding = 0;
   };
   static constexpr size_t kSourcesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
+  static constexpr size_t kPacesAt = kSourcesAt + kMaxAnchors * sizeof(Preserved::Source);
 
   void read_last(const std::string& hub_alias);
   template <typename T>

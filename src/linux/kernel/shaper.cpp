@@ -50,7 +50,8 @@ void Shaper::follow(int link, uint8_t place, uint32_t ns_per_byte, uint32_t held
   if (ns_per_byte == 0 || netlink_.behind()) return;
   Seen& seen = seen_[place];
   // A class that is much too slow would make a queue that the outlet does not reckon with.
-  const bool matters = seen.held != held || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4;
+  const bool matters = seen.held != held || seen.ns_per_byte > ns_per_byte + ns_per_byte / 4 ||
+                       (inherited_ && seen.link != link);
   if (!matters || (seen.link == link && seen.ns_per_byte == ns_per_byte)) return;
   seen = {link, ns_per_byte, held};
   netlink_.defer([=, this](const Netlink::Attempt& attempt) { set_pace(attempt, link, place, ns_per_byte); });

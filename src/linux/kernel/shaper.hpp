@@ -14,7 +14,8 @@ namespace tidemesh::os {
 // waits, but is charged to the parent. The bulk lane has no rate of its own, and borrows what is left.
 class Shaper {
  public:
-  explicit Shaper(Netlink& netlink) : netlink_(netlink) {}
+  // `inherited` says that the last daemon's classes are there, with the paces of other neighbours.
+  Shaper(Netlink& netlink, bool inherited) : netlink_(netlink), inherited_(inherited) {}
   ~Shaper() { netlink_.finish(); }
   Shaper(const Shaper&) = delete;
   Shaper& operator=(const Shaper&) = delete;
@@ -40,6 +41,7 @@ class Shaper {
   static int build(const Netlink::Attempt& attempt, int link, uint8_t place, uint32_t ns_per_byte);
 
   Netlink& netlink_;
+  const bool inherited_;
   std::map<uint8_t, Seen> seen_;  // by place
   std::set<int> refused_;         // links that the log has named; only set_pace uses it
 };

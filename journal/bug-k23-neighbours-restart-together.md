@@ -1,0 +1,16 @@
+# K23: neighbours that restart together take over before their routes are back
+
+**Found by** the audit, which lost one packet in a restart, and by reading. That packet was not traced.
+
+**How it showed.** In the simulator, two neighbours whose daemons started 0.8 s apart left a phone without packets for 810 ms.
+
+**Cause.** A restarting router advertises no routes, so the first to take over has none through the other.
+
+**Fix, in part.** Two that find each other restarting both wait until 1.5 s after they met. The same run then loses 10 ms. Waiting for the routes themselves would not do, since each waits for the other's.
+
+**Cost.** Such a restart takes up to 3.5 s instead of 1.5 s.
+
+**Test.** The scenario `neighbours-restart-together`.
+
+**Still open.** A daemon that takes over while its neighbour's is absent, or far from caught up, has no route through that neighbour. Its new tables would have to inherit the old ones' next hops and host routes as trails.
+That was not tried. `test_nor_when_a_neighbours_daemon_is_away_too` shows it, and is expected to fail.

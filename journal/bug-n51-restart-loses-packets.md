@@ -1,0 +1,19 @@
+# N51: a graceful restart loses packets, in five ways
+
+**Found by** the routing and stress testers (models), on real daemons.
+
+| How it showed | Cause | Fix | Cost |
+|---|---|---|---|
+| A phone whose ARP check fell in an 8 s restart dropped 3 s of its own packets. | Only the daemon answered ARP and neighbour discovery. | Once a frame has waited 0.6 s for the daemon, `access_in` answers. This serves a paused daemon too. | A phone stays content with a router whose daemon never returns. During the catch-up it gets two answers. |
+| A phone that renewed or roamed beyond the router lost 1.4 s, from the new daemon's start. | That daemon passed locations on before any route, and a location at a router with only a trail drops the host. | Such locations are not taken from a restarting neighbour until its routes have come. | A dead router's last locations may come 1 s after the take-over. |
+| Half of a 10 Mbit/s flow was dropped for 1 s after the take-over. | Both ends began again from `link_kbps`. | The pace is kept in the restart file, and by the neighbour. The shaper's inherited classes are set at once (found by reading, and with no test of its own). | 16 bytes written to RAM at each change of pace. The file's old layout is still read. |
+| 30% of a phone's packets were lost while the daemon was away. | The route was repaired onto a poor idle link to the same daemon, which noticed the silence last, and so kept the trail. | A lossy direct link takes a route only once the router has been heard on it. The same holds for a default route and its border. | One round trip more for such a repair. |
+| With 600,000 leases, a border's restart cut off the internet after 60 s. | The default route's trail was shorter than the catch-up. | It lasts five minutes, as the others do, and its feasibility distance ten. | Packets for a lost border travel toward it for longer. |
+
+**Tests.** In `test_graceful_restart.py`: `test_nor_when_a_phone_checks_its_neighbours_meanwhile`, `test_nor_when_a_phone_has_roamed_beyond_the_router_meanwhile` and
+`test_a_link_stays_as_fast_as_it_was_found_to_be`. The two `Trails` unit tests.
+
+**Not taken.** Keeping a host route whose new location names the same router: the trail's next hop may hold a version in between, which points back. Having a restarting router offer no locations:
+a neighbour that starts behind it would call itself caught up without them. A first test, in which the phone named its address again, passed without the fix, and was replaced by the roam.
+
+**Still so.** A catch-up of over five minutes outlasts every trail. By reading, a repair can still leave a trail over a poor link that is not the last hop.

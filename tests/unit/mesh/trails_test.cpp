@@ -1,0 +1,48 @@
+#include <gtest/gtest.h>
+
+#include "unit/mesh/node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+constexpr Prefix kDefault{};
+
+std::optional<size_t> way_out(MeshNetwork& net, size_t from) {
+  const std::optional<NextHop> via = net.host(from).prefixes[kDefault];
+  return via ? std::optional(router_at(via->address)) : std::nullopt;
+}
+
+TEST(Trails, KeepOffAPoorIdleLinkToADaemonThatHasStopped) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    MeshNetwork net(3, seed);
+    net.line();
+    net.link(0, 2, {.loss = 0.7});
+    net[2].speaker.announce(kDefault);
+    net.run(150s);
+    const RouterId stopped = net.context(2).id;
+    ASSERT_EQ(net.next(0, stopped), 1) << seed;
+    ASSERT_EQ(way_out(net, 0), 1) << seed;
+    net.kill(2);
+    net.run(5s);
+    EXPECT_EQ(net.next(0, stopped), 1) << seed;
+    EXPECT_EQ(net.next(1, stopped), 2) << seed;
+    EXPECT_EQ(way_out(net, 0), 1) << seed;
+    EXPECT_EQ(way_out(net, 1), 2) << seed;
+  }
+}
+
+TEST(Trails, TheDefaultRoutesLastsWhileABorderTakesMinutesToCatchUp) {
+  MeshNetwork net(3);
+  net.line();
+  net[2].speaker.announce(kDefault);
+  net.run(10s);
+  net[2].speaker.retract(kDefault);
+  net.run(290s);
+  EXPECT_EQ(way_out(net, 0), 1);
+  EXPECT_EQ(way_out(net, 1), 2);
+  net.run(20s);
+  EXPECT_EQ(way_out(net, 0), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidemesh::test
