@@ -14,6 +14,10 @@ through the table. Any router whose clock is of that era gives the record its tr
 races: the dead record is dropped at the first router of the running side. A record with such a deadline supersedes only those whose deadline is in the same era and no later, so it
 cannot take a running lease with it.
 
+**The first version failed** in a young, quiet district, as the tester of the disk fixes (a model) showed in 3 runs of 4. Routers that start together each have an era, and
+swapped them back and forth for as long as one seemed a tick ahead, and only when a batch happened to go. A lease saved meanwhile had a deadline in an era that was then given up. Now the higher era stands between
+clocks that are within a tick, a router that joins an era says so at once, and its disk is dated again.
+
 **What is left.** If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
 district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer
 lifetime, since it may have advertised it. Clocks of one era that are cut off from each other drift, and the margin for that and for slow paths is 5 s.
@@ -21,4 +25,4 @@ lifetime, since it may have advertised it. Clocks of one era that are cut off fr
 **Cost.** 3 bytes in each message of the table, 7 in each lease on the disk (35 before), and 8 of memory for each lease from a disk until it is renewed. The file is still
 version 1, and 0.3.0 reads it.
 
-**Tests.** The scenario `dead-lease-from-two-disks-that-start-alone`, and the `Deadline` tests in `tests/unit/table`.
+**Tests.** The scenario `dead-lease-from-two-disks-that-start-alone`, the `Deadline` tests in `tests/unit/table`, and the `Eras` tests.

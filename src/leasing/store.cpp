@@ -240,6 +240,15 @@ bool Store::hurry() {
   return write_by_ != kNever || disk_ == Disk::busy;
 }
 
+void Store::on_era_joined() {
+  const auto dated_here = [](const auto& entry) {
+    return !entry.second.ended() && entry.second.deadline.era == 0;
+  };
+  if (std::ranges::none_of(kept_, dated_here)) return;
+  must_replace_ = true;
+  write_within(kSoon);
+}
+
 void Store::write_within(Duration delay) {
   write_by_ = std::min(write_by_, context_.now + delay);
   if (disk_ != Disk::busy) write_timer_.set(context_.timers, write_by_, [this] { write(); });

@@ -49,6 +49,8 @@ class Store {
   // Writes now what was waiting. False once there is nothing more to wait for.
   bool hurry();
 
+  // The deadlines in the file are by a clock that may soon be gone.
+  void on_era_joined();
   void on_saved(std::string_view error);
 
  private:

@@ -96,6 +96,11 @@ class Router::Parts final : babel::Speaker::Listener,
     handover.on_outdated(move, winner);
   }
   void on_published(table::Lane lane) override { flood.on_published(lane); }
+  void on_era_joined() override {
+    // Any batch carries the clock, but a quiet district sends none.
+    flood.on_published(table::kLocations);
+    store.on_era_joined();
+  }
 
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, access::Medium medium,
                    Time arrived) override {

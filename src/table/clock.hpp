@@ -42,14 +42,17 @@ class Clock {
   }
   Time time_of(Stamp stamp) const { return epoch_ + Ticks(stamp); }
 
-  // Clocks that agree to the tick settle on one era.
+  // Two clocks that nearly agree each seem ahead at times, so between them the higher era stands.
   void observe(Reading heard) {
-    if (std::pair(heard.stamp, heard.era) > std::pair(now(), era_)) era_ = heard.era;
+    const int64_t lead = int64_t{heard.stamp} - now();
+    if (lead > 1 || (lead >= -1 && heard.era > era_)) era_ = heard.era;
     epoch_ = std::min<Time>(epoch_, context_.now - Ticks(heard.stamp));
   }
   // From a stamp on the disk. Nothing says how long it has lain there, so a jump to it begins an era.
   void resume(Stamp stamp) {
-    if (stamp > now()) observe({new_era(stamp), stamp});
+    if (stamp <= now()) return;
+    era_ = new_era(stamp);
+    observe({era_, stamp});
   }
 
  private:

@@ -51,7 +51,9 @@ Codec Table::start_reading(Reader& in) {
   const Codec codec = Codec::start_reading(context_, in);
   const Era before = clock_.era();
   if (in.ok()) clock_.observe(codec.reading());
-  if (clock_.era() != before) date_claims();
+  if (clock_.era() == before) return codec;
+  date_claims();
+  observer_.on_era_joined();
   return codec;
 }
 
@@ -59,6 +61,7 @@ void Table::resume(std::span<const Claim> disk) {
   // A loan keeps its borrower in place of an ending's stamp.
   for (const Claim& record : disk)
     clock_.resume(std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
+  observer_.on_era_joined();
 }
 
 Claim Table::dated(Claim record) const {

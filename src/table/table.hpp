@@ -19,6 +19,8 @@ class Table {
     virtual void on_moved(Ipv4 address, Location before, Location after) = 0;
     virtual void on_outdated(const Move& move, Location winner) = 0;
     virtual void on_published(Lane lane) = 0;
+    // The clock has joined an era, which the neighbours and the disk may not have.
+    virtual void on_era_joined() {}
   };
 
   Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& observer);

@@ -63,7 +63,7 @@ def test_no_address_ban_or_history_is_lost_and_a_router_that_was_off_follows(net
         assert tidemeshd(router, "--stage", "next") == ""
     wait_for("all to be ready", lambda: [row["staged"] for row in old_ctl(desk, "routers")] == ["next"] * 12)
     pier.kill()
-    wait_for("the pier to be down", lambda: old_ctl(desk, "routers")[0]["state"] == "down")
+    wait_for("the pier to be down", lambda: bool(old_ctl(desk, "routers")[0]["state"] == "down"))
 
     with Transfer(near, near.address, far) as download:
         assert old_ctl(desk, "switch", "next") == {"switching": 11, "left_behind": 0, "down": 1}
