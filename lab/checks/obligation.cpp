@@ -56,7 +56,14 @@ Duration next_packet(const Inquiry& inquiry, PhoneIndex phone, Duration t) {
   for (auto series = std::ranges::lower_bound(all, phone, {}, &Series::phone);
        series != all.end() && series->phone == phone; ++series) {
     const auto probe = std::ranges::lower_bound(series->probes, t, {}, &Probe::sent);
-    if (series->upstream && probe != series->probes.end()) first = std::min(first, probe->sent);
+    if (!series->upstream || probe == series->probes.end()) continue;
+    // A phone keeps the prefix of an earlier lease until it is told another, and that shows nothing of this
+    // one.
+    const auto earlier = [&](const Use& use) {
+      return use.begin < probe->sent && use.address != probe->address;
+    };
+    if (!series->ipv6 || std::ranges::none_of(inquiry.ledger.uses(phone), earlier))
+      first = std::min(first, probe->sent);
   }
   for (const Sight* sight : inquiry.ledger.sights(phone)) {
     if (sight->saw == Saw::request && sight->t >= t) return std::min(first, sight->t);
