@@ -10,7 +10,7 @@ deauthenticated it for the address that it had given up.
 **Fix.** The guess prefers a lease that the phone wins. So only what a phone has shown, or a lease with no alternative, gets it thrown off. The rule that a guess is good
 for one eviction is gone.
 
-**Cost.** A sleeper that does use the lost address, and also wins an older one, gets nothing after a silent roam until it speaks. A router sees the same in both cases.
+**Cost.** A sleeper that does use the lost address, and also wins an older one, gets nothing after a silent roam until it wakes ([more](bug-k19-two-waits-and-a-silent-loser.md)). A router sees the same in both cases.
 The explorer met it once in 6,500 `--sleepers` seeds (75001341), after a power cut and a merge, and no check excuses it.
 
 **Tests.** `OnePhone.ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne`, and the scenario `found-sleeper-thrown-off-on-a-guess`.

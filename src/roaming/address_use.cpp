@@ -85,6 +85,17 @@ Addresses AddressUse::won() const {
   return addresses;
 }
 
+Addresses AddressUse::suspected() const {
+  Addresses addresses;
+  if (shown_ || unconfigured_) return addresses;
+  for (const Claim& record : table_.claims().of(phone_)) {
+    if (record.live(context_.now) && table_.standing(phone_, record.address).barred() &&
+        std::ranges::count(addresses, record.address) == 0)
+      addresses.push_back(record.address);
+  }
+  return addresses;
+}
+
 bool AddressUse::has_several() const {
   const table::ClaimList records = table_.claims().of(phone_);
   return std::ranges::any_of(records, [&](const Claim& record) {

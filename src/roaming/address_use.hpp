@@ -31,6 +31,8 @@ class AddressUse {
   std::optional<Ipv4> presumed() const;
   // The addresses that it wins. Those renewed last come first.
   Addresses won() const;
+  // Those that it has lost and may be using, since it has shown none.
+  Addresses suspected() const;
   // It has a lease besides the presumed one.
   bool has_several() const;
   // When time alone may next change the winner of one of its addresses. No record marks that moment.

@@ -10,6 +10,8 @@ constexpr size_t kMaxClones = 256;
 constexpr Duration kInterval = 300ms;
 // A phone that has ignored its probes for this long is asleep or gone.
 constexpr Duration kQuiet = 3 * kInterval;
+// A location's age is in whole seconds, so this is between one and two.
+constexpr Seconds kRouteLag = 2s;
 
 }  // namespace
 
@@ -80,7 +82,10 @@ void Contests::pursue(Key key) {
   const auto answerable = answers_for(address);
   // Word that a location has lost can come before the winner itself.
   const bool winner_on_its_way = contest.beaten > location.version && context_.now < contest.opened + kQuiet;
-  if (!answerable && !winner_on_its_way) {
+  // At a merge, a location can come before the route to its router.
+  const bool route_on_its_way =
+      location.known() && location.anchor != kSelf && table_.age(location) < kRouteLag;
+  if (!answerable && !winner_on_its_way && !route_on_its_way) {
     contests_.erase(key);
     return stations_.on_contest_won(phone, address, true);
   }
@@ -151,7 +156,7 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
                            : kInterval,
                  [this, key = found->first] { pursue(key); });
   // Heard in both places, with no arrival here: one phone cannot do that.
-  if (std::min(*here, there) > (contest.clone ? contest.asked - kQuiet : contest.opened)) {
+  if (std::min(*here, there) > (contest.clone ? contest.asked - kQuiet - round_trip : contest.opened)) {
     contest.clone = true;
     report_clone(hosting.phone, hosting.address, from);
   }

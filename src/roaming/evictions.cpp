@@ -10,6 +10,13 @@ constexpr unsigned kMostDoublings = 3;
 
 }  // namespace
 
+bool Evictions::prolongs_wait(Mac phone, Duration longer) const {
+  const auto found = entries_.find(phone);
+  if (found == entries_.end()) return false;
+  const Time over = found->second.asked + kLongestSilence;
+  return over < context_.now + longer && over > context_.now - kFirstGap;
+}
+
 void Evictions::evict(Mac phone, Time heard) {
   Entry& entry = entries_[phone];
   if (entry.asked > context_.now - kLongestSilence) return;

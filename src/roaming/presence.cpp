@@ -25,6 +25,19 @@ constexpr Duration kRepeatUnclaimed = 1min;
 constexpr uint8_t kMaxReclaims = 1;
 // Clones that keep asking for the gateway seem to arrive each time, but they also keep answering.
 constexpr uint8_t kMaxEchoes = 3;
+// A route that takes this long to be won and lost again could not follow a phone that hovers.
+constexpr Duration kSlowRound = 1s;
+
+// Only the first probe counts. A phone that hovers may be back in time for the next.
+void count_echo(Whereabouts& where, Time arrived) {
+  if (std::exchange(where.echoed, arrived) >= where.displaced || arrived < where.displaced ||
+      arrived >= where.displaced + kFresh)
+    return;
+  const bool slow = std::exchange(where.last_echo, arrived) < arrived - kSlowRound && where.echoes > 0;
+  // Between far routers, the usual number of rounds would outlast a merge.
+  where.echoes = slow ? kMaxEchoes : std::min<uint8_t>(where.echoes + 1, kMaxEchoes);
+  if (slow) where.reclaims = kMaxReclaims + 1;
+}
 
 }  // namespace
 
@@ -82,10 +95,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
   if (where.displaced < context_.now - kMerge) where.echoes = 0;
-  // Only the first probe counts. A phone that hovers may be back in time for the next.
-  if (how == Sighting::answer && std::exchange(where.echoed, arrived) < where.displaced &&
-      arrived >= where.displaced && arrived < where.displaced + kFresh)
-    where.echoes = std::min<uint8_t>(where.echoes + 1, kMaxEchoes);
+  if (how == Sighting::answer) count_echo(where, arrived);
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
     if (!where.may_be_here()) where.state = State::displaced;
     return probe(phone, kAnswerWait);
@@ -292,7 +302,16 @@ void Presence::review(Mac phone, Station& station) {
       announce(phone, station, address);
     }
   }
+  if (seeks && !entitled.empty()) ask_about_lost(phone, station);
   if (context_.settings.pool.ipv6) welcome(phone, station);
+}
+
+// The guess is a lease that the phone wins. If it uses one that it has lost, only its answer can say so.
+void Presence::ask_about_lost(Mac phone, Station& station) {
+  for (const Ipv4 address : station.use.suspected()) {
+    probe_once(phone, address);
+    review_within(phone, station, kMerge / 5);
+  }
 }
 
 // Told the prefix of a lease that it is not using, a phone would change to it. So a guess is advertised only
@@ -348,7 +367,8 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     helpers_.on_barred(phone, address);
     // A claim outlasts its lease a little, and is not worth a phone's connection then.
     const Duration left = table_.standing(standing.rival->phone, address).lapses - context_.now;
-    if (left <= table::kMargin) return review_within(phone, station, left);
+    if (left <= table::kMargin && !evictions_.prolongs_wait(phone, left))
+      return review_within(phone, station, left);
     // The gateway has answered it, so it may be using the address even while it asks.
     if (station.use.answered()) evictions_.forget(phone);
     station.use.on_barred();
@@ -411,6 +431,9 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
     where.heard = std::max(where.heard, where.seen_before);
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);
+  // Whether it answers once more decides if the route is taken back.
+  if (where.echoes > 0 && where.state == State::displaced && where.displaced > context_.now - kFresh)
+    return review_within(phone, station, where.displaced + kFresh - context_.now);
   if (where.displaced < context_.now - kMerge) where.reclaims = 0;
   if (where.reclaims++ <= kMaxReclaims) return announce(phone, station, address);
   where.reclaims = 0;

@@ -82,6 +82,7 @@ class Presence : Contests::Stations {
   Addresses routed(Mac phone) const;
   std::optional<Ipv4> address_in_use(Mac phone, const Station& station) const;
   void judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled);
+  void ask_about_lost(Mac phone, Station& station);
   void welcome(Mac phone, Station& station);
   Time earliest(table::Stamp version) const;
   bool heard_here_last(const Whereabouts& where, Ipv4 address) const;

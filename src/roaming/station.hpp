@@ -22,9 +22,10 @@ struct Whereabouts {
   Ipv4 lost;                       // the address of that route
   table::Stamp beaten = 0;         // the version of the location that took it
   uint8_t reclaims = 0;            // routes taken back since it last arrived
-  uint8_t echoes = 0;  // times that it has answered just after losing its route, since it associated
-  Time echoed = Time::min();
-  Anchor came_from = kSelf;  // by the table, when it last arrived
+  uint8_t echoes = 0;         // times that it has answered just after losing its route, since it associated
+  Time echoed = Time::min();  // its last answer
+  Time last_echo = Time::min();  // the last that counted
+  Anchor came_from = kSelf;      // by the table, when it last arrived
 
   table::Stamp beaten_at(Ipv4 address) const { return address == lost ? beaten : 0; }
   Time last_seen() const { return std::max(heard, seen_before); }

@@ -334,6 +334,49 @@ TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne) {
   EXPECT_TRUE(run_until(1s, [&] { return loser.thrown_off > 0; }));
 }
 
+TEST_F(OnePhone, ALoserWithASecondLeaseThatWakesInSilenceIsAskedAboutTheLostOne) {
+  split();
+  join(3, kOther, 0);
+  join(2, address(9), 2);
+  Phone& loser = join(2, kOther, 2);
+  loser.awake = false;
+  mend(1);
+  run(10s);
+  loser.thrown_off = 0;
+  roam(loser, 1);
+  run(5s);
+  loser.awake = true;
+  EXPECT_TRUE(run_until(4s, [&] { return loser.thrown_off > 0; }));
+}
+
+TEST_F(OnePhone, ARouterThatItLeftWaitsForTheRouteThatFollowsALocation) {
+  cut(0);
+  run(3s);
+  roam(guest, 2);
+  run(1s);
+  guest.awake = false;
+  split();
+  mend(0);
+  ASSERT_TRUE(run_until(5s, [&] { return !hosts(0, guest); }));
+  EXPECT_FALSE(run_until(600ms, [&] { return hosts(0, guest); }));
+  mend(1);
+  EXPECT_FALSE(run_until(10s, [&] { return hosts(0, guest) || !hosts(2, guest); }));
+  EXPECT_EQ(guest.thrown_off, 0);
+}
+
+TEST_F(OnePhone, AsleepAfterTwoQuickAssociationsItHasItsRouteAtTheSecond) {
+  guest.awake = false;
+  for (const Duration gap : {10ms, 100ms, 240ms}) {
+    for (const auto& [first, second] : {std::pair<size_t, size_t>(1, 2), {0, 1}, {2, 0}, {2, 1}, {1, 0}}) {
+      roam(guest, first);
+      run(gap);
+      roam(guest, second);
+      run(2s);
+      ASSERT_FALSE(run_until(4s, [&] { return !hosts(guest.at, guest); })) << first << " to " << second;
+    }
+  }
+}
+
 struct DualStack : OnePhone {
   DualStack() : OnePhone(true) {}
 };

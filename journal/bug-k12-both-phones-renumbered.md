@@ -1,0 +1,11 @@
+# K12, open: both phones of a conflict are renumbered
+
+**Found by** the audit. The promises tester (a model) showed it on real daemons.
+
+**Cause.** The winner crosses the split to where its rival's lease stands, is refused there, and takes another address. A refusal ends only the claims that its router knows.
+At the merge the winner's unused claim still beats the other phone, and keeps the address until it lapses.
+
+**Why it is not fixed.** An ending for a claim that its router never saw would have to be ordered by stamps from clocks that were apart, and could end a firm lease that was granted later.
+Ending the claim when its phone answers from another address was considered, and not built: the winner would then rest on who is present, and a clone's answer would end a lease that is in use.
+
+**Test,** expected to fail: `tests/known/both-phones-renumbered`.

@@ -1,0 +1,13 @@
+# K18, open: at a merge, a rival's location takes a firm phone's packets
+
+**Found by** the audit. The promises tester (a model) showed it on real daemons: a sleeper 10 hops of 20 ms from the merge got nothing for 0.77 s.
+
+**Cause.** A location names no phone, and the later one wins. The firm phone's router takes the route back only when the rival's location has reached it.
+
+**Why it is not fixed.** These were reasoned through, and not built:
+
+- A low version for a location on credit or on a tentative lease. A phone that has crossed the split with a lease that is unknown there looks just like a squatter. Its old router's location would then take its packets at the merge.
+- Ordering by time for one phone, and by the claim's rank between two. That order has cycles, and routes are free of loops only because all routers have one order.
+- Having the routers at the merge hold a rival's location back until the firm phone's router has published a later one. That may work for a tentative rival, whose claim shows the conflict. It stalls that router's whole log meanwhile.
+
+**Tests,** expected to fail: `tests/known/squatter-takes-a-firm-route` and `tentative-rival-takes-a-firm-route`. Each loses nothing if the other phone has another address.
