@@ -16,6 +16,9 @@ stamps only within one clock's unbroken run.
 **Rejected.** A bit for "read from a disk and not renewed since" mends the first case, but not the second, where the renewal is itself read from a disk.
 Ending only the very record that was seen to go is not safe either, since an ending supersedes all lower stamps of its claim.
 
+**A fourth place** was found afterwards by the tester of the lease fixes (a model). An ending supersedes the phone's other claims that it outlasts by 30 s, and an ending
+from a disk outlasts them by the length of the outage. Endings now carry deadlines too (`Store.AnOldReleaseEndsNoOtherClaimHoweverLongItHasLainOnTheDisk`). One that 0.3.0 wrote has none.
+
 **Cost.** See K3.
 
 **Tests.** The scenarios `lease-renewed-on-a-clock-that-stood-still` and `lease-saved-on-a-clock-that-stood-still`. On 0.3.0 the second breaks none of

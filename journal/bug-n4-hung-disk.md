@@ -15,6 +15,9 @@ depend on the steward: see K26.
 At first nothing showed until the 5 s were over. The tester's script then still failed: the phones were served in 4 s, and it looked at `status` at once.
 Since borrowers give up after 2 s, the write now shows from then on.
 
+The fix then caused a bug, found by the tester of the lease fixes (a model). A replacement takes two syncs, so a disk with syncs of 2.7 s never finished one in time, and each
+failure asked for another. Now a late write that gave up no save counts as done, and no save rides on the one that cleans up (`Store.ADiskThatIsTooSlowOnlyToReplaceTheFileGoesOnSaving`).
+
 **Cost.** A disk that needs over 5 s for every sync now acknowledges nothing, and says so. Before, it did so slowly.
 
 **Tests.** `Store.AWriteThatHangsHasFailedAndSoDoAllBehindIt` and `Store.AQuietRouterFindsThatItsDiskIsMended`.

@@ -96,8 +96,7 @@ void Store::load(Bytes file) {
     if (!in.empty()) record.nonce |= in.u8() << 8;
     if (record.ended()) record.ended_at = in.empty() ? record.renewed : in.u32();
     // 0.3.0 wrote no deadline.
-    if (!record.ended() && !in.empty())
-      record.deadline = {static_cast<table::Era>(in.number(table::kEraBits / 8)), in.u32()};
+    if (!in.empty()) record.deadline = {static_cast<table::Era>(in.number(table::kEraBits / 8)), in.u32()};
     if (!in.ok() || record.state > Claim::State::lent ||
         !table::well_formed(record, context_.settings.pool)) {
       context_.count("disk_entries_ignored");
@@ -122,9 +121,8 @@ void Store::encode(Writer& file, const Claim& record) const {
   entry.u8(static_cast<uint8_t>(record.state));
   entry.u32(std::chrono::floor<Seconds>(context_.now - epoch_).count());
   entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count()).u8(record.nonce).u8(record.nonce >> 8);
-  if (record.ended()) {
-    entry.u32(record.ended_at);
-  } else {
+  if (record.ended()) entry.u32(record.ended_at);
+  if (record.state != Claim::State::lent) {
     const table::Reading deadline =
         record.deadline.era != 0 ? record.deadline : clock_.reading_at(record.until);
     entry.number(deadline.era, table::kEraBits / 8).u32(deadline.stamp);
@@ -242,7 +240,7 @@ bool Store::hurry() {
 
 void Store::on_era_joined() {
   const auto dated_here = [](const auto& entry) {
-    return !entry.second.ended() && entry.second.deadline.era == 0;
+    return entry.second.state != Claim::State::lent && entry.second.deadline.era == 0;
   };
   if (std::ranges::none_of(kept_, dated_here)) return;
   must_replace_ = true;
@@ -256,8 +254,13 @@ void Store::write_within(Duration delay) {
 
 void Store::write() {
   write_by_ = kNever;
-  syncing_ = std::exchange(waiting_, {});
-  if (foreign_ || disk_ == Disk::overdue) return answer(std::string(error_));
+  if (foreign_ || disk_ == Disk::overdue) {
+    syncing_ = std::exchange(waiting_, {});
+    return answer(std::string(error_));
+  }
+  // No save rides on the write that cleans up, or a slow disk would give that up too, and never be clean.
+  if (!std::exchange(has_given_up_, false)) syncing_ = std::exchange(waiting_, {});
+  if (!waiting_.empty()) write_by_ = context_.now;
   const bool replace = std::exchange(must_replace_, false) || written_ > 2 * kept_.size() + kSlackEntries;
   Writer file;
   if (replace) {
@@ -281,14 +284,15 @@ void Store::watch_write(Seconds taken) {
   if (taken >= kSlowWrite) error_ = fmt::format("a write has not finished in {} s", taken.count());
   if (taken < kLongestWrite) return context_.after(watch_timer_, 1s, [=, this] { watch_write(taken + 1s); });
   disk_ = Disk::overdue;
+  has_given_up_ = !syncing_.empty();
   answer(std::string(error_));
 }
 
 void Store::on_saved(std::string_view error) {
   watch_timer_.cancel();
-  if (std::exchange(disk_, Disk::idle) == Disk::busy) return answer(error);
-  // The late write has records that were given up.
-  write_within(0s);
+  disk_ = Disk::idle;
+  must_replace_ |= has_given_up_ || !error.empty();
+  has_given_up_ ? write_within(0s) : answer(error);
 }
 
 void Store::answer(std::string_view error) {
@@ -298,7 +302,6 @@ void Store::answer(std::string_view error) {
     sync_time_.sample(context_.now - last_write_);
     for (const auto& [record, done] : syncing_) keep(record);
   } else {
-    must_replace_ = true;
     if (!foreign_) write_by_ = std::min(write_by_, context_.now + kRetryAfter);
     context_.problem("disk_errors", fmt::format("cannot save leases, so none is acknowledged: {}", error));
   }

@@ -80,6 +80,7 @@ class Store {
   enum class Disk : uint8_t { idle, busy, overdue } disk_ = Disk::idle;
   // The file's tail may be torn, at a start or after a failure, so nothing is appended to it.
   bool must_replace_ = true;
+  bool has_given_up_ = false;  // on saves that an overdue write may yet put in the file
   bool foreign_ = false;
   size_t written_ = 0;  // entries in the file
   Time last_write_;

@@ -32,13 +32,14 @@ bool supersedes(const Claim& later, const Claim& earlier) {
   if (later.address != earlier.address || later.phone != earlier.phone) return false;
   if (later.generation != earlier.generation || compare_records(later, earlier) <= 0) return false;
   if (earlier.firm() && later.state == Claim::State::tentative) return false;
+  if (later.ended() && later.nonce == earlier.nonce) return true;
   // It may turn out to be over, and must not take a running lease with it.
   if (later.deadline.era != 0 &&
       (later.deadline.era != earlier.deadline.era || later.deadline.stamp < earlier.deadline.stamp))
     return false;
   // A phone that reconnects by DISCOVER would otherwise leave a record behind each time.
   if (later.nonce != earlier.nonce) return !earlier.ended() && later.until >= earlier.until + kClearlyLater;
-  return later.ended() || (!earlier.ended() && later.until >= earlier.until);
+  return !earlier.ended() && later.until >= earlier.until;
 }
 
 bool covers(const ClaimList& records, const Claim& record) {

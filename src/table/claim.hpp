@@ -30,8 +30,8 @@ struct Claim {
   State state = State::tentative;
   // Drawn afresh at each DISCOVER, so that a release which is still on its way cannot end the new lease.
   uint16_t nonce = 0;
-  // Time stands still on a disk, so a lease that comes from one has an `until` that may be far too late. This
-  // is the true one, by the clock that saved it. It is dropped once that clock is heard again.
+  // Time stands still on a disk, so a record that comes from one has an `until` that may be far too late.
+  // This is the true one, by the clock that saved it. It is dropped once that clock is heard again.
   Reading deadline;
 
   bool operator==(const Claim&) const = default;

@@ -65,7 +65,6 @@ void Table::resume(std::span<const Claim> disk) {
 }
 
 Claim Table::dated(Claim record) const {
-  if (record.ended()) record.deadline = {};
   if (record.deadline.era != clock_.era()) return record;
   record.until = std::min(record.until, clock_.time_of(std::exchange(record.deadline, {}).stamp) + kClockLag);
   return record;
@@ -80,7 +79,7 @@ void Table::date_claims() {
   for (Claim record : undated) {
     claims_.set_life(dated(record));
     const Location place = location(record.address);
-    if (!context_.settings.pool.ipv6 || !place.known() || place.anchor != kSelf) continue;
+    if (record.ended() || !context_.settings.pool.ipv6 || !place.known() || place.anchor != kSelf) continue;
     // This router may have advertised the prefix for all the time that the disk gave it.
     ++record.renewed;
     record.deadline = {};

@@ -19,6 +19,7 @@ struct Life : test::RecordingHost {
       file.insert(file.end(), bytes.begin(), bytes.end() - (error.empty() ? 0 : bytes.size() / 2));
     }
     ++syncs;
+    replaced = replace;
   }
 
   Claim lease(uint32_t number, Seconds length = 1h) const {
@@ -50,6 +51,7 @@ struct Life : test::RecordingHost {
   Store store;
   std::string error;
   int syncs = 0;
+  bool replaced = false;  // by the last write
 };
 
 TEST(Store, DowntimeDoesNotCountButUptimeDoes) {
@@ -165,9 +167,42 @@ TEST(Store, AWriteThatHangsHasFailedAndSoDoAllBehindIt) {
   EXPECT_EQ(life.syncs, 1) << "the disk takes one write at a time";
 
   life.store.on_saved({});
+  ASSERT_TRUE(life.sync({}));
   ASSERT_TRUE(life.sync({life.lease(3)}));
   EXPECT_EQ(life.store.error(), "");
   EXPECT_EQ(Life(disk).store.recall().size(), 1U) << "what was given up must not stay on the disk";
+}
+
+TEST(Store, ADiskThatIsTooSlowOnlyToReplaceTheFileGoesOnSaving) {
+  Buffer disk;
+  Life life(disk);
+  int saved = 0;
+  for (uint32_t number = 0; number < 10; ++number) {
+    life.store.save(life.lease(number), [&](bool ok) { saved += ok ? 1 : 0; });
+    life.run(100ms);
+    life.run(life.replaced ? 5400ms : 2700ms);
+    life.store.on_saved({});
+  }
+  EXPECT_GE(saved, 8);
+  EXPECT_EQ(life.store.error(), "");
+}
+
+TEST(Store, AnOldReleaseEndsNoOtherClaimHoweverLongItHasLainOnTheDisk) {
+  Buffer disk;
+  Life life(disk);
+  Claim release = life.lease(0);
+  release.renewed = release.ended_at = 900;
+  release.state = Claim::State::released;
+  ASSERT_TRUE(life.sync({release}));
+  const Time granted = life.context.now + 5s;
+
+  Life later(disk, granted + 2min);
+  Claim running = life.lease(0);
+  running.nonce = 5;
+  running.until = table::until_for(granted, 1h);
+  const Claim recalled = later.store.recall().at(0);
+  EXPECT_FALSE(supersedes(recalled, running));
+  EXPECT_TRUE(supersedes(recalled, life.lease(0)));
 }
 
 TEST(Store, APauseOfTheRouterIsNoFaultOfItsDisk) {

@@ -146,13 +146,18 @@ struct Deadline : testing::Test {
   Claim saved;
 };
 
-TEST_F(Deadline, ALeaseThatHasRunOutIsDroppedOnBothSides) {
-  for (const Duration outage : {107s, 1000s}) {
-    restart_after(outage);
-    merge();
-    EXPECT_EQ(left(running), 0s);
-    EXPECT_EQ(left(restarted), 0s);
-  }
+TEST_F(Deadline, ALeaseThatHasJustRunOutIsDroppedOnBothSides) {
+  restart_after(107s);
+  merge();
+  EXPECT_EQ(left(running), 0s);
+  EXPECT_EQ(left(restarted), 0s);
+}
+
+TEST_F(Deadline, SoIsOneThatEveryOtherRouterHasFreed) {
+  restart_after(1000s);
+  merge();
+  EXPECT_EQ(left(running), 0s);
+  EXPECT_EQ(left(restarted), 0s);
 }
 
 TEST_F(Deadline, ALeaseThatStillRunsKeepsItsTrueTime) {
