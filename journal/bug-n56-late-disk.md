@@ -15,4 +15,21 @@ fault of its rig; with a client that begins again, it lost no lease in three run
 
 **Left.** Until the disk comes, the router grants as one with an empty disk. `routers`, `neighbours` and `radios` are not merged, but learnt again, and the history from before the mount stays hidden.
 
+## Four more ways
+
+**Found by** the tester of the disk fixes (a model), in the fix above.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The files come during a sync | The version was noted by name after the write, so the stranger passed for the daemon's own, and was cut | It is noted from the descriptor. The name is checked just before a rename, and after each sync |
+| A restore over a slow link | 200 ms of stillness passed for the end of the copy, whose rest went to a file with no name | A file that was read and replaced stays open, and what is added to it is merged |
+| A stop within 2 s of a restore | No last look | The daemon looks, merges and saves before it stops |
+| `leases` and `notices` come just after another `identity` | The new router read them with no merge | The same, before the router is replaced |
+
+**Cost.** A few more `stat` calls for each write, and up to five open descriptors for each file. A stop that finds a stranger takes 0.2 s more for each file, and goes on
+trying for 3 s while a copy is being written.
+
+**Left.** A file that comes between the last `stat` and the `rename` just after it is replaced unread. A daemon that stops in the middle of a slow restore loses the rest
+of that file. One that is killed within 2 s of a restore leaves the backup's files, without what it had confirmed since. An id that was given up stays in `routers` as down.
+
 **Test.** `tests/system/test_late_disk.py`.

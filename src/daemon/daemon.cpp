@@ -1,6 +1,7 @@
 #include "daemon/daemon.hpp"
 
 #include <linux/capability.h>
+#include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/signalfd.h>
@@ -10,6 +11,9 @@
 
 namespace tidemesh::shell {
 namespace {
+
+// A service manager waits longer than this for a stop.
+constexpr Duration kLongestSettling = 3s;
 
 std::string undo_path(const Config& config) { return config.control_socket + ".undo"; }
 
@@ -37,13 +41,16 @@ os::Fd take_signals() {
 
 // Routes and interfaces need CAP_NET_ADMIN. Before Linux 5.19, changing a BPF table needs CAP_BPF. The
 // sockets of a hostapd that is not root, as on OpenWrt, need CAP_DAC_OVERRIDE, which a service manager may
-// withhold.
-void drop_capabilities() {
+// withhold. A router that takes a new id listens anew, which on a low port needs CAP_NET_BIND_SERVICE.
+void drop_capabilities(const Config& config) {
+  const auto low = [](const std::optional<Endpoint>& at) { return at && at->port < IPPORT_RESERVED; };
+  std::vector needed{CAP_NET_ADMIN, CAP_BPF, CAP_DAC_OVERRIDE};
+  if (low(config.metrics_listen) || low(config.map_listen)) needed.push_back(CAP_NET_BIND_SERVICE);
   __user_cap_header_struct self{.version = _LINUX_CAPABILITY_VERSION_3};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> given{};
   os::check(syscall(SYS_capget, &self, given.data()), "cannot read capabilities");
   decltype(given) kept{};
-  for (const int capability : {CAP_NET_ADMIN, CAP_BPF, CAP_DAC_OVERRIDE}) {
+  for (const int capability : needed) {
     __user_cap_data_struct& word = kept.at(CAP_TO_INDEX(capability));
     word.effective = word.permitted |= CAP_TO_MASK(capability) & given.at(CAP_TO_INDEX(capability)).permitted;
   }
@@ -77,7 +84,7 @@ Daemon::Daemon(std::string config_path, Config config)
       access_points_(
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
-  make_router();
+  make_router(store_.read());
   access_points_.filter_with(kernel_.programs);
   access_points_.remember_in(disk_, config_.state_dir + "/radios");
   if (!config_.interfaces.access.empty()) {
@@ -94,15 +101,15 @@ Daemon::Daemon(std::string config_path, Config config)
   }
   loop_.watch(signals_, [this] { on_signal(); });
   apply_config();
-  drop_capabilities();
+  drop_capabilities(config_);
   os::start_log();
   // The netlink back end's routes carry phones' packets, so each must be in place before it is announced.
   if (config_.forwarding == BackEnd::bpf) kernel_.netlink.write_behind();
 }
 
-void Daemon::make_router() {
+void Daemon::make_router(Buffer leases) {
   hardware_ = identity_.hardware();
-  router_.emplace(config_.settings, static_cast<Host&>(*this), boot(), os::now());
+  router_.emplace(config_.settings, static_cast<Host&>(*this), boot(std::move(leases)), os::now());
   desk_.emplace(config_, hold_, *router_, loop_, disk_,
                 [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
@@ -117,8 +124,6 @@ void Daemon::follow_identity(Time now) {
   if (id_outdated() && replace_at_ == kNever) {
     router_->drain(now);
     replace_at_ = now + config_.drain;
-    // The id may have come with a disk, which must get this router's leases before the next one reads it.
-    store_.look_soon();
   } else if (now >= replace_at_) {
     poll();
     if (store_.busy()) return;
@@ -127,14 +132,30 @@ void Daemon::follow_identity(Time now) {
   }
 }
 
+// What only this router remembers must be in the files that have the names now, which the next one reads.
+void Daemon::settle_files() {
+  for (const Time end = os::now() + kLongestSettling; os::now() < end;) {
+    router_->save_all(os::now());
+    poll();
+    const bool leases_settled = store_.settle();
+    if (disk_.settle() && leases_settled) return;
+  }
+  os::log("another program is still writing in {}; restore that backup again", config_.state_dir);
+}
+
 // This is a restart in all but the process, which no longer has the capabilities to start itself again.
 void Daemon::replace_router() {
+  settle_files();
+  // A backup may yet take the files' place while the rest waits for the disk.
+  Buffer leases = store_.read();
+  const Buffer notices = std::as_const(*router_).admin().notices.save();
   control_.reset();
   desk_.reset();
   router_->vacate();
   disk_.finish();
   control_.emplace(loop_, config_, identity_.hardware());
-  make_router();
+  make_router(std::move(leases));
+  router_->admin(os::now()).notices.load(notices);
   os::log("started again as router {}", to_string(router_->status().id));
   for (InterfaceId interface = 0; interface < config_.interfaces.mesh.size(); ++interface) {
     if (const auto& link = kernel_.next_hops.link(interface))
@@ -148,8 +169,9 @@ void Daemon::give_up_id() {
   if (!id_outdated()) identity_.give_up();
 }
 
-Boot Daemon::boot() {
-  Boot boot{.hardware = identity_.mac(), .disk = store_.read(), .preserved = kernel_.restart_file.found()};
+Boot Daemon::boot(Buffer leases) {
+  Boot boot{
+      .hardware = identity_.mac(), .disk = std::move(leases), .preserved = kernel_.restart_file.found()};
   os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
   return boot;
 }
@@ -179,6 +201,7 @@ bool Daemon::run() {
   } while (os::now() < stop_at_ && !switched);
   // A release that no router has saved would be undone when they all stop together.
   for (const Time end = os::now() + 1s; router_->save_all(os::now()) && os::now() < end;) turn();
+  settle_files();
   kernel_.netlink.finish();
   return switched && stop_at_ == kNever;
 }

@@ -37,8 +37,9 @@ class Daemon final : Host, os::Interfaces::Listener {
   void on_mesh_link(InterfaceId interface, const std::optional<os::MeshLink>& link) override;
   void on_links() override;
 
-  Boot boot();
-  void make_router();
+  Boot boot(Buffer leases);
+  void make_router(Buffer leases);
+  void settle_files();
   bool id_outdated() const { return identity_.hardware() != hardware_; }
   void follow_identity(Time now);
   void replace_router();

@@ -42,12 +42,6 @@ void StoreFile::lock_folder() {
   lock_ = std::move(folder);
 }
 
-Buffer StoreFile::read() {
-  Buffer bytes = file_.read();
-  size_ = bytes.size();
-  return bytes;
-}
-
 void StoreFile::save(Bytes bytes, bool replace) {
   waiting_ = [this, copy = Buffer(bytes.begin(), bytes.end()), replace] { write(copy, replace); };
   if (!writer_.busy()) start(std::exchange(waiting_, nullptr), true);
@@ -57,14 +51,27 @@ void StoreFile::save(Bytes bytes, bool replace) {
 Time StoreFile::poll(Time now) {
   if (now >= look_at_) {
     look_at_ = now + WatchedFile::kLookEvery;
-    if (!writer_.busy()) start([this] { found_ = file_.look(); }, false);
+    if (!writer_.busy()) look();
   }
   return look_at_;
+}
+
+void StoreFile::look() {
+  start([this] { found_ = file_.look(); }, false);
+}
+
+bool StoreFile::settle() {
+  took_in_ = false;
+  while (writer_.busy()) writer_.finish();
+  look();
+  while (writer_.busy()) writer_.finish();
+  return !took_in_ && !file_.changed();
 }
 
 void StoreFile::start(Worker::Job job, bool saving) {
   writer_.start(std::move(job), [this, saving](const std::string& error) {
     const std::optional<Buffer> found = std::exchange(found_, std::nullopt);
+    took_in_ |= found.has_value();
     if (found) on_found_(*found);
     if (!saving && !waiting_) return;
     Worker::Job next = std::exchange(waiting_, nullptr);
@@ -75,25 +82,7 @@ void StoreFile::start(Worker::Job job, bool saving) {
 
 void StoreFile::write(Bytes bytes, bool whole) {
   if (!lock_ || whole) lock_folder();
-  found_ = file_.write([&] { whole || size_ == 0 ? replace(bytes) : append(bytes); });
-}
-
-void StoreFile::append(Bytes bytes) {
-  const std::string doing = "cannot write " + path_;
-  const Fd file(check(open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), doing));
-  const size_t found = check(lseek(file.get(), 0, SEEK_END), doing);
-  if (found < size_) fail(EIO, path_ + " has been cut short");
-  // A failed append may have left a part of itself.
-  if (found > size_) check(ftruncate(file.get(), size_), doing);
-  write_all(file, bytes, doing);
-  check(fdatasync(file.get()), doing);
-  size_ += bytes.size();
-}
-
-void StoreFile::replace(Bytes bytes) {
-  replace_file(path_, bytes);
-  size_ = bytes.size();
-  check(fsync(lock_.get()), "cannot write " + path_);
+  found_ = whole ? file_.replace(bytes) : file_.append(bytes);
 }
 
 }  // namespace tidemesh::os

@@ -16,19 +16,19 @@ class StoreFile {
   // Throws only if another daemon uses the folder. With any other fault, the router can still forward.
   StoreFile(EventLoop& loop, std::string folder, Handler on_saved, OnFound on_found);
 
-  Buffer read();
+  Buffer read() { return file_.read(); }
   // One at a time.
   void save(Bytes bytes, bool replace);
   Time poll(Time now);
-  void look_soon() { look_at_ = {}; }
+  // Waits for the save, and looks once more. False if another file has come, so that more is to be saved.
+  bool settle();
   bool busy() const { return writer_.busy(); }
 
  private:
   void start(Worker::Job job, bool saving);
+  void look();
   void lock_folder();
   void write(Bytes bytes, bool whole);
-  void append(Bytes bytes);
-  void replace(Bytes bytes);
 
   const std::string folder_;
   const std::string path_;
@@ -36,10 +36,10 @@ class StoreFile {
   const OnFound on_found_;
   Worker::Job waiting_;  // a save, behind a look
   Time look_at_;
+  bool took_in_ = false;
 
   // The thread's, once it runs.
   Fd lock_;
-  size_t size_ = 0;  // as far as the core knows
   WatchedFile file_;
   std::optional<Buffer> found_;
 

@@ -1,6 +1,12 @@
 """A state folder that is mounted or restored under a running daemon loses nothing."""
 
-from rig import Network, Router, wait_for
+import time
+
+import pytest
+
+from rig import BUILD, Network, Router, wait_for
+from rig.station import DISCOVER, Station
+from rig.tracing import traced
 
 
 def holders(router: Router) -> set[str]:
@@ -18,6 +24,23 @@ def use(net: Network, router: Router, number: int) -> tuple[str, str]:
     phone.leave()
     router.ctl("ban", pest := f"02:00:00:00:99:0{number}")
     return phone.mac, pest
+
+
+def with_backup(net: Network) -> tuple[Router, set[str], set[str]]:
+    """A lone router with some of these phones and bans. Its `backup` and `backup.tar` have the rest."""
+    router, _ = net.line(2)
+    net.start(router)
+    used = [use(net, router, number) for number in range(3)]
+    router.run("tar cf backup.tar state")
+    router.kill()
+    router.run("mv state backup")
+    net.start(router)
+    used.append(use(net, router, 3))
+    return router, {phone for phone, _ in used}, {pest for _, pest in used}
+
+
+RESTORES = pytest.mark.parametrize("restore", ["mount --bind backup state", "tar xf backup.tar",
+                                               "cp -r backup/. state"])
 
 
 def test_a_disk_that_comes_late_is_taken_in_and_is_given_what_it_missed(net: Network) -> None:
@@ -44,20 +67,101 @@ def test_a_disk_that_comes_late_is_taken_in_and_is_given_what_it_missed(net: Net
 
 
 def test_a_backup_that_is_copied_over_the_files_is_neither_cut_nor_overwritten(net: Network) -> None:
-    router, _ = net.line(2)
-    net.start(router)
-    used = [use(net, router, number) for number in range(3)]
-    router.kill()
-    router.run("mv state backup")
-    net.start(router)
-    used.append(use(net, router, 3))
+    router, phones, pests = with_backup(net)
     router.run("cp -r backup/. state")
-    used.append(use(net, router, 4))
-    phones, pests = {phone for phone, _ in used}, {pest for _, pest in used}
+    phone, pest = use(net, router, 4)
+    phones, pests = phones | {phone}, pests | {pest}
     wait_for("all of both", lambda: (holders(router), bans(router)) == (phones, pests))
     router.kill()
     net.start(router)
     assert (holders(router), bans(router)) == (phones, pests)
+
+
+@RESTORES
+def test_files_that_come_while_a_lease_is_being_synced_are_taken_in(net: Network, restore: str) -> None:
+    router, phones, _ = with_backup(net)
+    station, file = Station(net.phone("late", router), "02:00:00:00:40:01"), router.folder / "state/leases"
+    with traced(router, "-f", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_exit=1500ms"):
+        size = file.stat().st_size
+        station.send_dhcp(DISCOVER)
+        wait_for("the write", lambda: file.stat().st_size != size)
+        router.run(restore)
+        wait_for("the leases of both", lambda: holders(router) >= phones)
+    router.stop()
+    net.start(router)
+    assert holders(router) >= phones
+
+
+def test_notices_that_come_while_a_ban_is_being_synced_are_taken_in(net: Network) -> None:
+    router, _, pests = with_backup(net)
+    with traced(router, "-f", "-e", "trace=fsync", "-e", "inject=fsync:delay_exit=1s"):
+        order = router.spawn("ban", BUILD / "tidemeshctl", "ban", pest := "02:00:00:00:99:09")
+        wait_for("the write", (router.folder / "state/notices.new").exists)
+        router.run("cp backup/notices state")
+    assert order.wait() == 0
+    router.kill()
+    net.start(router)
+    assert bans(router) == pests | {pest}
+
+
+@pytest.mark.parametrize("name", ["leases", "notices"])
+def test_a_copy_that_stalls_half_way_is_taken_in_whole(net: Network, name: str) -> None:
+    router, phones, pests = with_backup(net)
+    whole, file = (router.folder / "backup" / name).read_bytes(), router.folder / "state" / name
+    with file.open("wb", buffering=0) as copy:
+        inode = file.stat().st_ino
+        copy.write(whole[:len(whole) // 2])
+        wait_for("the daemon to put its own file there", lambda: file.stat().st_ino != inode)
+        copy.write(whole[len(whole) // 2:])
+    router.stop()
+    net.start(router)
+    assert holders(router) == phones if name == "leases" else bans(router) == pests
+
+
+@RESTORES
+def test_a_stop_just_after_a_restore_keeps_both(net: Network, restore: str) -> None:
+    router, phones, pests = with_backup(net)
+    router.run(restore)
+    router.stop()
+    net.start(router)
+    assert (holders(router), bans(router)) == (phones, pests)
+
+
+def test_files_that_come_just_after_another_id_are_merged(net: Network) -> None:
+    router, phones, pests = with_backup(net)
+    (router.folder / "state/identity").write_text("02:00:00:12:34:56\n")
+    router.daemon.wait_for_output("identity has been replaced")
+    time.sleep(0.2)
+    router.run("cp backup/leases backup/notices state")
+    router.daemon.wait_for_output("started again as router 123456")
+    router.wait_ready()
+    wait_for("all of both", lambda: (holders(router), bans(router)) == (phones, pests))
+
+
+def test_a_router_that_takes_another_id_goes_on_listening_on_a_low_port(net: Network) -> None:
+    router, _ = net.line(2, metrics_listen="127.0.0.1:80")
+    net.start(router)
+    file = router.folder / "state/identity"
+    wait_for("its own id", file.exists)
+    file.write_text("02:00:00:12:34:56\n")
+    router.daemon.wait_for_output("started again as router 123456")
+    assert "tidemesh_" in router.run("busybox wget -qO- http://127.0.0.1/metrics")
+
+
+def test_routers_from_one_image_start_with_their_own_ids_and_nothing_of_the_model(net: Network) -> None:
+    model, *copies = net.line(4)
+    net.start(model)
+    use(net, model, 1)
+    model.stop()
+    model.run("find state -mindepth 1 -delete")
+    for copy in copies:
+        copy.run("cp", "-a", model.folder / "state", "state")
+    net.start(*copies)
+    assert len({copy.ctl("status")["id"].split(".")[0] for copy in copies}) == len(copies)
+    for copy in copies:
+        assert (holders(copy), bans(copy)) == (set(), set())
+        assert [known["state"] for known in copy.ctl("routers")] == ["up"] * len(copies)
+        assert "started again" not in copy.daemon.output()
 
 
 def test_notices_that_cannot_be_read_are_set_aside(net: Network) -> None:

@@ -10,11 +10,25 @@ void Disk::finish() {
   }
 }
 
+bool Disk::settle() {
+  finish();
+  bool settled = true;
+  for (auto& named : files_) {
+    const File& file = named.second;
+    if (!file.watched) continue;
+    if (!file.found && !file.job) begin(named, now());
+    worker_.finish();
+    settled &= !file.found && !file.watched->changed();
+  }
+  return settled;
+}
+
 Buffer Disk::read(const std::string& path, size_t limit) {
   worker_.finish();
   File& file = files_[path];
   file.found.reset();
-  return file.watched.emplace(path, limit).read();
+  if (!file.watched) file.watched.emplace(path, limit);
+  return file.watched->read();
 }
 
 std::optional<Buffer> Disk::found(const std::string& path) {
@@ -24,14 +38,24 @@ std::optional<Buffer> Disk::found(const std::string& path) {
 }
 
 Disk::Receipt Disk::save(const std::string& path, Buffer bytes) {
-  return add(path, [path, bytes = std::move(bytes)] {
+  File& file = files_[path];
+  WatchedFile* const watched = file.watched ? &*file.watched : nullptr;
+  return ask(file, [path, watched, bytes = std::move(bytes)]() -> std::optional<Buffer> {
     make_folders(folder_of(path), 0700);
+    if (watched != nullptr) return watched->replace(bytes);
     save_durably(path, bytes);
+    return std::nullopt;
   });
 }
 
 Disk::Receipt Disk::add(const std::string& name, Worker::Job job) {
-  File& file = files_[name];
+  return ask(files_[name], [job = std::move(job)] {
+    job();
+    return std::nullopt;
+  });
+}
+
+Disk::Receipt Disk::ask(File& file, Job job) {
   if (!file.job || !file.error.empty()) file.due = now();
   file.job = std::move(job);
   return [&file, number = ++file.asked] { return file.done >= number; };
@@ -57,8 +81,7 @@ void Disk::begin(Files::value_type& named, Time now) {
   begun_ = now;
   const auto found = std::make_shared<std::optional<Buffer>>();
   const auto work = [&watched = file.watched, job = file.job, found] {
-    if (!watched) return job();
-    *found = job ? watched->write(job) : watched->look();
+    *found = job ? job() : watched->look();
   };
   worker_.start(work,
                 [this, &file, found, number = file.job ? file.asked : file.done](const std::string& error) {

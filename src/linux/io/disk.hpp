@@ -19,6 +19,8 @@ class Disk {
   ~Disk() { finish(); }
   // Tries once more what is left, and waits for it.
   void finish();
+  // The same, and looks once more at the watched files. False if found() has something, or soon will.
+  bool settle();
 
   // Waits for the disk, so it is for the start. From then on the file is watched: if another takes its place,
   // nothing is saved there until found() has given that, and a new save has come.
@@ -37,8 +39,10 @@ class Disk {
   std::string problem(Time now) const;
 
  private:
+  // Gives the file that it found in its way, if any.
+  using Job = std::function<std::optional<Buffer>()>;
   struct File {
-    Worker::Job job;  // none once the latest has succeeded
+    Job job;  // none once the latest has succeeded
     uint64_t asked = 0;
     uint64_t done = 0;
     Time due;
@@ -48,6 +52,7 @@ class Disk {
   };
   using Files = std::map<std::string, File>;
 
+  Receipt ask(File& file, Job job);
   static Time due(const Files::value_type& named);
   void begin(Files::value_type& named, Time now);
 

@@ -25,7 +25,10 @@ sockaddr_un unix_address(const std::string& path) {
 
 Buffer read_file(const std::string& path, size_t limit) {
   const std::string doing = "cannot read " + path;
-  const Fd file(check(open(path.c_str(), O_RDONLY | O_CLOEXEC), doing));
+  return read_all(Fd(check(open(path.c_str(), O_RDONLY | O_CLOEXEC), doing)), limit, doing);
+}
+
+Buffer read_all(const Fd& file, size_t limit, std::string_view doing) {
   Buffer bytes;
   std::array<uint8_t, 4096> block;
   while (const size_t count = check(read(file.get(), block.data(), block.size()), doing)) {
@@ -69,14 +72,20 @@ std::string real_path(const std::string& path) {
   return real.data();
 }
 
-void replace_file(const std::string& path, Bytes bytes, mode_t mode) {
+bool replace_file(const std::string& path, Bytes bytes, mode_t mode,
+                  const std::function<bool(const Fd&)>& confirm) {
   const std::string doing = "cannot write " + path;
   const std::string fresh = path + ".new";
   try {
     const Fd file(check(open(fresh.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), doing));
     write_all(file, bytes, doing);
     check(fsync(file.get()), doing);
+    if (confirm && !confirm(file)) {
+      unlink(fresh.c_str());
+      return false;
+    }
     check(rename(fresh.c_str(), path.c_str()), doing);
+    return true;
   } catch (const std::system_error&) {
     unlink(fresh.c_str());  // on a full disk, the lease file needs the room
     throw;

@@ -7,6 +7,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <functional>
 #include <string>
 #include <system_error>
 #include <utility>
@@ -68,6 +69,7 @@ sockaddr_un unix_address(const std::string& path);
 
 // Refuses a file of more than `limit` bytes.
 Buffer read_file(const std::string& path, size_t limit);
+Buffer read_all(const Fd& file, size_t limit, std::string_view doing);
 std::string read_text(const std::string& path);
 // Empty if it cannot be read.
 std::string read_text_if_there(const std::string& path, size_t limit = 1 << 20);
@@ -77,7 +79,9 @@ std::string folder_of(const std::string& path);
 // Absolute, and with no links.
 std::string real_path(const std::string& path);
 // Replaces the file all at once, with synced bytes. A power cut may undo that until the folder is synced.
-void replace_file(const std::string& path, Bytes bytes, mode_t mode = 0600);
+// `confirm` is shown the new file at the last moment. If it says false, so does this, and nothing changes.
+bool replace_file(const std::string& path, Bytes bytes, mode_t mode = 0600,
+                  const std::function<bool(const Fd&)>& confirm = nullptr);
 void sync_folder(const std::string& path);
 // Both of those. Like all that waits for a file, it is not for the event loop, which has Disk and Worker.
 void save_durably(const std::string& path, Bytes bytes, mode_t mode = 0600);

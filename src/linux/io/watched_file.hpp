@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <optional>
 #include <tuple>
 
@@ -9,7 +9,8 @@
 namespace tidemesh::os {
 
 // A file that is never written over unread. Another may take its place at any time, when a disk is mounted
-// late or a backup is unpacked. All of this waits for the disk, and is for one thread at a time.
+// late or a backup is unpacked. So only what went through a descriptor counts as known, and never what has
+// the name. All of this waits for the disk, and is for one thread at a time.
 class WatchedFile {
  public:
   static constexpr Duration kLookEvery = 2s;
@@ -18,21 +19,41 @@ class WatchedFile {
 
   // Empty if there is none, or it cannot be read.
   Buffer read();
-  // The same, but nothing if it is as it was last read or written.
+  // What another program has written since, if anything.
   std::optional<Buffer> look();
-  // Calls `change` unless look() finds something, which is then given. A file that cannot be read is set
-  // aside.
-  std::optional<Buffer> write(const std::function<void()>& change);
+  bool changed() const;
+  // These sync the bytes, unless another file has the name before or after, which is then given. A file that
+  // cannot be read is set aside.
+  std::optional<Buffer> replace(Bytes bytes);
+  std::optional<Buffer> append(Bytes bytes);
 
  private:
-  using Version = std::tuple<dev_t, ino_t, off_t, time_t, long>;
+  struct Version {
+    std::pair<dev_t, ino_t> inode;
+    off_t size = 0;
+    std::pair<time_t, long> written;
+    bool operator==(const Version&) const = default;
+  };
+  // A file that was read. A slow copy may go on writing it, even when it has lost its name.
+  struct Source {
+    Fd file;
+    Version known;
+    Time read_at;
+  };
 
-  Version version() const;
+  // Of the file that has the name, if no descriptor is given.
+  Version version(const Fd& file = {}) const;
+  std::optional<Buffer> look_at_name();
+  std::optional<Buffer> look_at_displaced();
+  void displace_source();
 
   const std::string path_;
   const size_t limit_;
   Version known_;
+  off_t sound_ = 0;  // the known size, without what a failed append left
   bool unread_ = false;
+  std::optional<Source> source_;  // of what has the name, until that is written here
+  std::deque<Source> displaced_;  // at most kMaxDisplaced
 };
 
 }  // namespace tidemesh::os
