@@ -63,6 +63,7 @@ struct LeaseView {
   bool holder = false;   // live, and not beaten by a rival
   uint32_t granted = 0;  // the generation; this and the next are logical stamps
   uint32_t renewed = 0;
+  Duration since_renewed{};  // too long, if the district's clock has jumped since
   Seconds remaining{};
   Seconds shown_for{};  // until the record with those stamps runs out; another may outlast it
   std::optional<LocationView> location;  // of the address

@@ -26,6 +26,7 @@ std::vector<Recorder::Sight> look(const Router& router, Ipv4 first, uint32_t cou
     if (!lease.holder) continue;
     sight.use.phone = lease.phone;
     sight.remaining = lease.remaining;
+    sight.age = lease.since_renewed;
   }
   std::vector<Recorder::Sight> sights;
   for (Ipv4 address = first; address.value - first.value < count; ++address.value) {

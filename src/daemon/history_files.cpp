@@ -19,8 +19,9 @@ using std::chrono::milliseconds;
 using Answer = HistoryFiles::Answer;
 
 constexpr std::string_view kEnding = ".2";
-// Every router knows of a lease by then.
-constexpr auto kHeardWithin = 5s;
+constexpr auto kHeardWithin = HistoryFiles::kHeardWithin;
+// No link that keeps its routes is further behind.
+constexpr auto kLatestNews = 1h;
 // A cut is noticed by then.
 constexpr auto kNoticedWithin = 15s;
 constexpr size_t kLongestLine = 256;
@@ -61,6 +62,7 @@ struct Story {
   std::vector<Change> changes;
   WallTime end = WallTime::min();  // all is recorded until then
   std::optional<WallTime> damaged;
+  std::vector<std::pair<WallTime, WallTime>> unheard;  // from a lease's grant to the late news of it
 };
 
 Use use_in(std::string_view word) {
@@ -86,6 +88,10 @@ Story story_of(const std::string& path, WallTime begun, Ipv4 address, WallTime e
     if (!time) return true;
     if (rest.starts_with('!')) {
       story.changes.push_back({*time, std::nullopt, std::string(rest.substr(1))});
+    } else if (!ends_batch && rest.substr(ours.size()).starts_with('~')) {
+      uint32_t late = 0;
+      std::from_chars(rest.begin() + ours.size() + 1, rest.end(), late);
+      story.unheard.emplace_back(*time - milliseconds(late), *time);
     } else if (!ends_batch) {
       const Use use = use_in(rest.substr(ours.size()));
       story.changes.push_back({*time, use});
@@ -173,6 +179,11 @@ std::string HistoryFiles::line(WallTime time, Ipv4 address, const Use& use) {
   return fmt::format("{} {} {}{}\n", to_text(time), to_string(address), phone, use.others ? "?" : "");
 }
 
+std::string HistoryFiles::line(WallTime time, Ipv4 address, Duration late) {
+  return fmt::format("{} {} ~{}\n", to_text(time), to_string(address),
+                     std::min<Duration>(late, kLatestNews) / 1ms);
+}
+
 std::string HistoryFiles::line(WallTime time, std::string_view doubt) {
   return fmt::format("{} !{}\n", to_text(time), doubt);
 }
@@ -202,10 +213,11 @@ std::vector<HistoryFiles::File> HistoryFiles::files() const {
 
 void HistoryFiles::write(const Batch& batch) try {
   if (batch.opening) begin(*batch.opening);
-  // A disk that was mounted since may hide it, or a backup have taken its place.
+  // A disk that was mounted since may hide it, or a backup have taken its place or been copied over it.
   struct stat named {};
   struct stat own {};
-  if (stat(path_.c_str(), &named) < 0 || fstat(file_.get(), &own) < 0 || named.st_ino != own.st_ino)
+  if (stat(path_.c_str(), &named) < 0 || fstat(file_.get(), &own) < 0 || named.st_ino != own.st_ino ||
+      named.st_dev != own.st_dev || own.st_size != size_)
     os::fail(ESTALE, "cannot go on with " + path_);
   append(batch.lines, batch.until);
 } catch (const std::system_error&) {
@@ -219,7 +231,9 @@ void HistoryFiles::begin(const Opening& opening) {
   const std::string doing = "cannot write in " + folder_;
   path_ = fmt::format("{}/{}{}", folder_, to_text(opening.begun), kEnding);
   os::make_folders(folder_, 0700);
-  file_ = os::Fd(os::check(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), doing));
+  file_ =
+      os::Fd(os::check(open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL | O_CLOEXEC, 0600), doing));
+  size_ = 0;
   try {
     append(fmt::format("boot {} {}\n", boot_, opening.uptime.time_since_epoch() / 1ms), opening.begun - 1ms);
     os::check(fsync(file_.get()), doing);
@@ -237,16 +251,19 @@ void HistoryFiles::begin(const Opening& opening) {
 }
 
 void HistoryFiles::append(const std::string& lines, WallTime until) {
-  os::write_all(file_, os::bytes_of(lines + seal(checksum(0, lines), to_text(until))),
-                "cannot write in " + folder_);
+  const std::string sealed = lines + seal(checksum(0, lines), to_text(until));
+  os::write_all(file_, os::bytes_of(sealed), "cannot write in " + folder_);
+  size_ += std::ssize(sealed);
 }
 
 Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
   std::vector<std::pair<File, Answer>> found;
+  bool late = false;
   for (const File& file : files()) {
-    if (time < file.begun || time > file.begun + kLength + 1h) continue;
+    if (time + kLatestNews < file.begun || time > file.begun + kLength + 1h) continue;
     const milliseconds slack = abs(file.shift);
-    const Story story = story_of(file.path, file.begun, address, time + slack + kNoticedWithin);
+    const Story story = story_of(file.path, file.begun, address, time + slack + kLatestNews);
+    for (const auto& [granted, heard] : story.unheard) late |= time >= granted && time < heard;
     const Answer answer = answer_from(story, file.begun, time, slack, now);
     if (answer.covered) found.emplace_back(file, answer);
   }
@@ -266,6 +283,7 @@ Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
       return {.covered = true, .doubt = "two records disagree, so this router's clock was wrong"};
     if (agreed.doubt.empty()) agreed = answer;
   }
+  if (late && agreed.covered && agreed.doubt.empty()) agreed.doubt = "news of a lease was on its way";
   return agreed;
 }
 

@@ -22,6 +22,8 @@ class HistoryFiles {
  public:
   // A file lasts no longer than this.
   static constexpr auto kLength = 24h;
+  // A lease that took longer than this to be heard of must be marked as late.
+  static constexpr auto kHeardWithin = 5s;
 
   struct Opening {
     WallTime begun;
@@ -47,6 +49,8 @@ class HistoryFiles {
   HistoryFiles(std::string folder, std::string boot) : folder_(std::move(folder)), boot_(std::move(boot)) {}
 
   static std::string line(WallTime time, Ipv4 address, const Use& use);
+  // The lease that was heard of then had begun so much earlier.
+  static std::string line(WallTime time, Ipv4 address, Duration late);
   // From then on nothing is certain, for that reason. With none, all is certain again.
   static std::string line(WallTime time, std::string_view doubt);
 
@@ -68,6 +72,7 @@ class HistoryFiles {
   const std::string boot_;
   std::string path_;  // of the file being written
   os::Fd file_;
+  off_t size_ = 0;
 };
 
 }  // namespace tidemesh::shell

@@ -11,6 +11,8 @@ constexpr uint32_t kAddressesAtOnce = 4096;
 constexpr size_t kMostUnwritten = 64 << 10;
 // A route that is being repaired, or a batch that is sent again, costs less than this.
 constexpr Duration kHarmless = 2s;
+// Routers' clocks agree more closely than this.
+constexpr Duration kAgeError = 1s;
 
 }  // namespace
 
@@ -93,9 +95,19 @@ void Recorder::update(const Sight& sight, bool moved, Time now) {
       fresh.check = now + table::kRest;
     }
   }
+  if (fresh.use.phone && fresh.use.phone != known.use.phone) note_late(sight, now);
   if (std::exchange(known, fresh).use != fresh.use && batch_)
     batch_->lines += HistoryFiles::line(batch_->until, sight.address, fresh.use);
   if (sight.use == Use{}) known_.erase(sight.address.value);
+}
+
+// A link can keep its routes and yet be far behind. Only the age of what comes over it shows that.
+void Recorder::note_late(const Sight& sight, Time now) {
+  const Duration age = sight.age + kAgeError;
+  if (!batch_ || age < HistoryFiles::kHeardWithin) return;
+  batch_->lines += HistoryFiles::line(batch_->until, sight.address, age);
+  settled_at_ = now + kSettle;
+  if (doubt_.empty()) set_doubt("news of leases was coming late");
 }
 
 void Recorder::open(Time now, WallTime wall) {

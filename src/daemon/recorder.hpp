@@ -18,6 +18,7 @@ class Recorder {
     Ipv4 address;
     Use use;
     Seconds remaining{};  // of the phone's lease
+    Duration age{};       // since it was granted or renewed
   };
   struct Source {
     // Of `count` addresses from `first`, those with a lease. Also those with only a route, as `others`.
@@ -45,6 +46,7 @@ class Recorder {
   };
 
   void update(const Sight& sight, bool moved, Time now);
+  void note_late(const Sight& sight, Time now);
   void look_round(Time now);
   void judge(std::string trouble, Time now);
   void set_doubt(std::string doubt);

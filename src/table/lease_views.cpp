@@ -43,6 +43,7 @@ void add_lease_views(const Context& context, const Table& table, const mesh::Mes
                      .holder = standing.wins(),
                      .granted = shown.generation,
                      .renewed = shown.renewed,
+                     .since_renewed = table.clock().since(shown.renewed),
                      .remaining = left(standing.lapses),
                      .shown_for = left(shown.lapses()),
                      .location = where});

@@ -4,9 +4,12 @@ import json
 import signal
 import time
 from datetime import datetime, timedelta, timezone
-from typing import Any
+from typing import Any, Iterator
+
+import pytest
 
 from rig import BUILD, GATEWAY, SOURCE, Network, Router, wait_for
+from rig.station import ACK, DISCOVER, Station
 
 
 def moment() -> str:
@@ -44,6 +47,44 @@ def test_a_keeper_that_was_cut_off_or_paused_says_so(net: Network) -> None:
         assert (answer["recorded"], answer["phone"], answer["likely"]) == (False, None, phone.mac)
         said = keeper.attempt(BUILD / "tidemeshctl", "history", address, when)
         assert said.returncode == 1 and said.stdout.startswith("NOT CERTAIN") and phone.mac in said.stdout
+
+
+def leases_beyond_a_faded_link(net: Network, keeper: Router, relay: Router,
+                               lamp: Router) -> Iterator[tuple[str, str]]:
+    """Gives each phone and its address as it is acknowledged."""
+    keeper.settings["history_days"] = 1
+    net.start(keeper, relay, lamp)
+    station = Station(net.phone("crowd", lamp), "02:00:00:00:40:00")
+    first = station.ask(DISCOVER).address
+    wait_for("certainty", lambda: bool(ask(keeper, first)["phone"] == station.mac))
+    net.links[0].set_rate(12)
+    end = time.monotonic() + 15
+    for number in range(600):
+        if time.monotonic() > end:
+            break
+        station.mac = f"02:00:00:01:{number >> 8:02x}:{number & 255:02x}"
+        if (reply := station.ask(DISCOVER)).kind == ACK:
+            yield station.mac, reply.address
+    net.links[0].set_rate(10000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only late news shows that a keeper is behind")
+def test_a_keeper_behind_a_faded_link_is_not_certain_before_the_news_comes(net: Network) -> None:
+    keeper, relay, lamp = net.line(3)
+    for phone, address in leases_beyond_a_faded_link(net, keeper, relay, lamp):
+        answer = ask(keeper, address)
+        assert not answer["recorded"] or answer["phone"] == phone
+
+
+@pytest.mark.long
+def test_a_keeper_behind_a_faded_link_leaves_no_wrong_record(net: Network) -> None:
+    keeper, relay, lamp = net.line(3)
+    leases = [(*lease, moment()) for lease in leases_beyond_a_faded_link(net, keeper, relay, lamp)]
+    phones = {phone for phone, _, _ in leases}
+    wait_for("the news", lambda: phones <= {each["phone"] for each in keeper.ctl("leases")})
+    for phone, address, when in leases:
+        answer = ask(keeper, address, when)
+        assert not answer["recorded"] or answer["phone"] == phone
 
 
 def test_an_address_that_was_set_by_hand_is_not_said_to_be_nobodys(net: Network) -> None:

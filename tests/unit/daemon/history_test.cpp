@@ -30,7 +30,8 @@ class HistoryTest : public FolderTest {
       if ((leased || routed_) && kAddress.value - first.value < count) {
         found.push_back({kAddress,
                          {leased ? holder_ : std::nullopt, !leased || rival_},
-                         std::chrono::floor<Seconds>(lapses_ - uptime_)});
+                         std::chrono::floor<Seconds>(lapses_ - uptime_),
+                         age_});
       }
       return found;
     };
@@ -77,6 +78,7 @@ class HistoryTest : public FolderTest {
   Time uptime_{1h};
   std::optional<Mac> holder_ = kAnn;
   Time lapses_{100000h};
+  Duration age_{};
   bool routed_ = false;
   bool rival_ = false;
   std::string trouble_;
@@ -101,6 +103,49 @@ TEST_F(HistoryTest, AnswersAcrossDaysAndForgetsWhatIsTooOld) {
   EXPECT_EQ(who(now_ - 47h), to_string(kBob));
   EXPECT_EQ(who(kNoon + 1h), "unknown");
   EXPECT_FALSE(std::filesystem::exists(folder_ + first_file()));
+}
+
+TEST_F(HistoryTest, EachFileGoesWithinTwoDaysOfItsFirstRecordBeingTooOld) {
+  start();
+  run(kRetention + 24h);
+  for (const auto begun : {kNoon, kNoon + 24h, kNoon + 48h}) {
+    const std::string file = folder_ + "history/" + to_text(begun) + ".2";
+    EXPECT_TRUE(std::filesystem::exists(file)) << "its last record is still wanted: " << file;
+    run(24h);
+    ASSERT_EQ(now_, begun + kRetention + 48h);
+    EXPECT_FALSE(std::filesystem::exists(file)) << file;
+  }
+}
+
+TEST_F(HistoryTest, GoesOnInANewFileWhenABackupIsCopiedOverTodays) {
+  start();
+  run(1min);
+  std::filesystem::copy_file(folder_ + first_file(), folder_ + "backup");
+  const WallTime overwritten = run(1min);
+  std::filesystem::copy_file(folder_ + "backup", folder_ + first_file(),
+                             std::filesystem::copy_options::overwrite_existing);
+  run(30s);
+  give_to(kBob);
+  EXPECT_EQ(who(run(1min)), to_string(kBob));
+  EXPECT_EQ(who(kNoon + 30s), to_string(kAnn));
+  EXPECT_EQ(who(overwritten), "unknown");
+}
+
+TEST_F(HistoryTest, IsNotCertainOfTheTimeThatALeaseTookToArrive) {
+  holder_.reset();
+  start();
+  run(23h + 58min);
+  // The second comes in the next day's file.
+  for (const Mac phone : {kAnn, kBob}) {
+    const WallTime granted = now_ + 20s;
+    run(1min);
+    age_ = 40s;
+    give_to(phone);
+    run(30s);
+    EXPECT_EQ(who(granted - 5s), phone == kAnn ? "nobody" : to_string(kAnn));
+    for (const auto after : {0s, 20s, 39s}) EXPECT_EQ(who(granted + after), "not certain");
+    EXPECT_EQ(who(granted + 60s), to_string(phone));
+  }
 }
 
 TEST_F(HistoryTest, NeverGuessesAcrossACrashOrALeapOfTheClock) {

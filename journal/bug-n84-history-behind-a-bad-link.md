@@ -1,0 +1,15 @@
+# `history` was certain that nobody had a leased address
+
+**Found by** the tester of the disk fixes (a model). With the keeper's link at 12 kbit/s, 162 of 512 answers were "nobody", and called recorded.
+
+**Cause.** The history took it that every lease is heard of within 5 s, unless a route is lost. A link can keep its routes and be far behind.
+
+**Fix.** A lease's stamp gives its age on arrival. One that is 4 s old or more gets a line that puts its address in doubt back to the grant, also in an earlier file.
+All else is in doubt for the next 10 s.
+
+**Cost.** A question reads an hour more of the record. A jump of the district's clock can make a lease seem old, and put its address in doubt for up to an hour before it.
+
+**Left.** A question that is asked before any late lease has arrived still gets a certain "nobody"; that test is expected to fail. A lease that both begins and ends
+while the keeper is behind, and a late release, are covered only by the doubt that other late leases raise.
+
+**Tests.** `IsNotCertainOfTheTimeThatALeaseTookToArrive` in `tests/unit/daemon/history_test.cpp`, and the two tests of a faded link in `tests/system/test_history.py`.
