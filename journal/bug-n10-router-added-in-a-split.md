@@ -9,6 +9,9 @@ and the tables are in step. The lease file says whether the router is still new,
 
 **Guessed wrongly.** The first version marked the whole pool as the former owner's, and the new router then borrowed from nobody either.
 
+**The fix missed** a router that has power before it has links, as the tester of the lease fixes (a model) showed: alone, it soon counted itself welcomed. It now stays new until it has met another,
+and introduces itself then. Staying new alone changed nothing. `router-powered-before-its-links` fails on 12 of 12 seeds without both.
+
 **Cost.** A router that has lost its disk cannot tell that it is not new, and does the same. The lease file has one more entry, which 0.3.0 skips.
 
 **Test.** `router-added-during-a-split`, which makes duplicates on 19 of 20 seeds without the fix.
