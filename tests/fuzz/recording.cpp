@@ -145,7 +145,8 @@ Recording record(Mode mode) {
   }
   mesh.link(0, 3, true);  // a new link, since the old one's session would just go on
   mesh.run_until(0, [](const Router& router) { return !router.conflicts().empty(); });
-  // Either may have lost, and its lease ends with its NAK.
+  // Either may have lost, and its lease ends with its NAK. That needs the word of ten routers.
+  mesh.run_until(0, [](const Router& router) { return router.status().routers == kRouters; });
   for (const uint16_t number : {20, 21}) mesh.hear(0, request(number, 20));
   mesh.run_until(0, [](const Router& router) {
     return std::ranges::any_of(router.conflicts(), &ConflictView::settled);
