@@ -16,3 +16,8 @@ The `netlink` back end keeps a map entry of about 100 bytes for each route. A ch
 **Still so.** With the `netlink` back end the loop writes routes itself, repairs too, and so waits for the routing lock. So do the first look and the take-over, once each. A root queue that is removed returns only with the next change of pace.
 
 **Tests.** `tests/system/test_kernel_drift.py`. `tests/system/test_late_kernel.py` shows that a notice does not make the loop wait.
+
+## What the fix broke
+
+The tester of the kernel fixes (a model) found that `accept_ra=0`, set on the uplink after the start, became 2. At 0 the setting was no longer wanted, so its old value of 1 was put back, and the next look made that 2.
+The daemon now forgets the old value when it finds 0. The test is `test_advertisements_that_are_turned_off_on_the_uplink_stay_off` in `tests/system/test_beside_other_settings.py`.

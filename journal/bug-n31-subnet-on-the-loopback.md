@@ -11,3 +11,14 @@
 **Still open.** If the main table reaches an IPv6 destination only by a route for a particular source, the second lookup tells nothing. There the list still guards the router's addresses, but not a range added with `ip -6 route add local`. This is by reading.
 
 **Test.** `test_every_address_that_the_kernel_takes_for_its_own_is_guarded` in `tests/system/test_guards_fail_closed.py`.
+
+## What the fix broke
+
+The tester of the kernel fixes (a model) found two bugs on a border whose IPv6 default route is behind a rule, as wg-quick sets it up. After the phones' throw route the guard asked only the main table, and took "no route" for "local".
+So it dropped all phones' IPv6, and passed a packet for an open port to a private host beyond the tunnel. By reading, another program's throw route opened a LAN in the same way, and a test confirmed it.
+
+The guard now falls back on the route that the rules give a packet with no source. With no route at all, it passes only what the border's configuration opens. On a border, an IPv6 packet that may be local must pass both the guard of the router
+and that of the way out. That takes up to five lookups; not measured.
+
+The price is that a range added with `ip -6 route add local` on a border has no open ports if it is private, nor has a LAN's IPv6 address that came while no daemon runs. And such a range is not guarded if it is inside `open_prefixes` and the border's only route to the internet is for particular sources.
+The tests are the first three of `tests/system/test_beside_other_settings.py`; the last of them expects that failure.

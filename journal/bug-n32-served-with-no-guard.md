@@ -10,3 +10,10 @@ A mesh interface with an `ingress` queue is guarded but not used, since `mesh_ou
 **Cost.** A filter of priority 1 takes an interface out of service. The guard is still missing from its removal until the daemon's next look, at most 0.1 s after the last, and for as long as no daemon runs.
 
 **Tests.** The three about queues in `tests/system/test_guards_fail_closed.py`.
+
+## What the fix broke
+
+The tester of the kernel fixes (a model) found that an egress filter of priority 1 took a mesh link out of use, because the daemon demanded first place on both sides. `mesh_out` is no guard, so it now takes the first free priority in that case.
+Packets on which the earlier filter gives a verdict are not paced, as in 0.3.0. The test is `test_an_egress_filter_of_the_first_priority_leaves_the_link_in_use` in `tests/system/test_beside_other_settings.py`.
+
+`test_a_guard_cannot_be_removed_while_no_daemon_runs` there is expected to fail, and shows the gap named under Cost.

@@ -5,8 +5,8 @@
 | What was lost | Cause | Fix |
 |---|---|---|
 | Fragments and "packet too big" for a resolver or an open port | They have no port to judge by. | Later fragments pass there, and so do errors from the gateway's address, which no phone may send from. |
-| Questions to a resolver on the border's LAN, or its answers | A public address got no entry, and the LAN's interface did not forward IPv4. | Every resolver and portal has an entry. The interface forwards, behind `lan_in`, which passes only their packets to phones. |
-| "Fragmentation needed" from a router with a default route of its own | The error had no source when it was routed, so it missed the phones' table. | Each mesh interface has the gateway's address, of link scope, and errors take the address of the interface that the packet came in by. |
+| Questions to a resolver on the border's LAN, or its answers | A public address got no entry, and the LAN's interface did not forward IPv4. | Every resolver and portal has an entry. `lan_in` lets only their packets to phones be forwarded. |
+| "Fragmentation needed" from a router with a default route of its own | The error had no source when it was routed, so it missed the phones' table. | A mesh interface with no IPv4 address gets the gateway's, of link scope, and errors take the address of the interface that the packet came in by. |
 
 A firewall mark would also have steered the errors. It was not tried, since a tunnel's outer packet can inherit a mark.
 
@@ -15,3 +15,19 @@ A firewall mark would also have steered the errors. It was not tried, since a tu
 **Still open.** IPv6 errors still follow a router's own IPv6 default route. A LAN interface with no Ethernet header needs forwarding turned on by the operator. A router that has the gateway's address in a subnet of its own sends errors as before.
 
 **Tests.** The last three of `tests/system/test_guards_fail_closed.py`.
+
+## What the fix broke
+
+The tester of the kernel fixes (a model) found these. Their tests are in `tests/system/test_beside_other_settings.py`.
+
+**The LAN.** The first fix turned the interface's forwarding on, and had `lan_in` drop the rest. That also dropped broadcasts, multicasts and frames for a macvlan guest. When the operator set `ip_forward=1` later, the daemon put its old 0 back.
+When they turned the interface's own forwarding on, the daemon could not tell, and went on dropping. Now the daemon leaves that setting alone, and `lan_in` drops nothing: it hands answers to `tidemesh0`, which forwards.
+So a firewall sees them come in by `tidemesh0`, and NAT toward such a LAN needs the operator to turn forwarding on, as in 0.3.0.
+
+**Two leads,** by reading, which tests confirmed. A LAN router's "fragmentation needed" was dropped; an error now passes if the packet that it quotes was for a host that phones may reach.
+And an open prefix was answered only by the interface toward its first address. The daemon now goes by every route into it. On a border with an IPv4 range in `open_prefixes`, each look lists the IPv4 routes for that,
+which with the `netlink` back end includes every phone's; not measured. A route with several next hops is still seen only if it leads to the first address.
+
+**The source address.** The kernel picks an address of link scope for every route of link scope, not only for errors. So the router's own broadcasts, multicasts and on-link packets on a mesh cable came from the gateway's address.
+That part is undone for an interface that has an IPv4 address of its own, where the old bug is therefore back. `test_errors_about_phones_packets_keep_off_a_routers_own_default_route` had such an address; it now runs both ways, and expects to fail with one.
+An interface with no address still lends the gateway's to such packets, and a test expects that too. So does one for IPv6 errors.

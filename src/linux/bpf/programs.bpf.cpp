@@ -171,7 +171,11 @@ INLINE int guard_destination(__sk_buff* frame, const Packet& packet) {
   const __u32 index = index_of(packet, packet.destination);
   if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr) {
     const Way way = way_out(frame, packet);
-    if (way.kind != Way::maybe_local) return guard_way_out(frame, packet, way, index != kOutside);
+    // In doubt it must pass both guards. Only a border hands its phones' default route to other tables.
+    if (is_found(way) && (!way.or_local || tables.uplink != 0)) {
+      const int verdict = guard_way_out(frame, packet, way, index != kOutside);
+      if (verdict != kPass || !way.or_local) return verdict;
+    }
   }
   return guard_router(frame, packet, index == kGateway);
 }
@@ -320,19 +324,33 @@ extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
   return arp || tagged || packet.read(frame, ETH_HLEN) ? drop(not_for_phones) : kPass;
 }
 
-// For a border's interface that forwards IPv4 only so that the hosts which phones may reach there can answer.
+// Whether it is from a host that phones may reach, or an error from a router on the way to one.
+INLINE bool answers_phone(__sk_buff* frame, const Packet& packet) {
+  const Reach reach = reach_of(packet.source);
+  const bool answers_question = is_dns(packet.ports(frame) >> 16) || packet.is_later_fragment() ||
+                                (packet.protocol == IPPROTO_ICMP && !packet.is_ping(frame));
+  if (is_open(reach) || (is_resolver(reach) && answers_question)) return true;
+  constexpr __u32 kIcmpHeader = 8;
+  const __u8 type = packet.icmp_type(frame);
+  Packet quoted;
+  // "Destination unreachable", which includes "fragmentation needed", and "time exceeded".
+  if ((type != 3 && type != 11) || !quoted.read(frame, packet.payload + kIcmpHeader)) return false;
+  const Reach asked = reach_of(quoted.destination);
+  return is_open(asked) || is_resolver(asked);
+}
+
+// For a border's interface behind which phones may reach some hosts. If it does not forward IPv4, their
+// answers come in by the hub, which does. Every other packet is left as it is.
 extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
   Packet packet;
-  if (!packet.read(frame, ETH_HLEN) || packet.v6) return kPass;
+  if (frame->pkt_type != PACKET_HOST || !packet.read(frame, ETH_HLEN) || packet.v6) return kPass;
   // A VLAN's frames are another interface's. Those of VLAN 0 only carry a priority.
   if (frame->vlan_present != 0 && (frame->vlan_tci & 0xfff) != 0) return kPass;
-  if (index_of(packet, packet.destination) != kOutside) {
-    const Reach reach = reach_of(packet.source);
-    const bool answers_question = is_dns(packet.ports(frame) >> 16) || packet.is_later_fragment() ||
-                                  (packet.protocol == IPPROTO_ICMP && !packet.is_ping(frame));
-    if (is_open(reach) || (is_resolver(reach) && answers_question)) return kPass;
-  }
-  return way_out(frame, packet).kind == Way::maybe_local ? kPass : drop(wrong_way_out);
+  if (index_of(packet, packet.destination) == kOutside || !answers_phone(frame, packet)) return kPass;
+  if (lookup<__u8>(&own_addresses, &packet.destination) != nullptr || is_found(way_out(frame, packet)))
+    return kPass;
+  if (!store(frame, 0, tables.hub_mac)) return kPass;
+  return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
 }
 
 INLINE void note_sender(__sk_buff* frame, const Packet& packet) {

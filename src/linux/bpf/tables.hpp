@@ -122,6 +122,8 @@ struct Tables {
   __u32 hub;
   __u32 uplink;
   __u8 gateway_mac[6];
+  __u8 hub_mac[6];
+  __u16 gap;  // so that 32-bit compilers agree on what follows
   __u16 open_ports[kOpenPorts];
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];

@@ -51,6 +51,29 @@ void remove_ours(Netlink& netlink, const tcmsg& place, const std::vector<Filter>
   }
 }
 
+// Before all others, or 0 if there is no room. A program on the egress side is no guard, so it may go behind.
+uint32_t priority_among(const std::vector<Filter>& filters, Side side) {
+  if (filters.empty()) return kUsualPriority;
+  const Filter& first = filters.front();
+  if (first.program != 0) return first.priority;
+  if (first.priority > 1 || side == Side::ingress) return std::min(kUsualPriority, first.priority - 1);
+  uint32_t unused = 1;
+  for (const auto& [priority, program] : filters) {
+    if (program != 0) return priority;
+    if (priority == unused) ++unused;
+  }
+  return unused;
+}
+
+// The id of our program, if one is where it should be, or 0.
+uint32_t program_in_place(const std::vector<Filter>& filters, Side side) {
+  const uint32_t wanted = priority_among(filters, side);
+  for (const auto& [priority, program] : filters) {
+    if (priority == wanted && program != 0) return program;
+  }
+  return 0;
+}
+
 bool has_egress_side(Netlink& netlink, int link) {
   bool clsact = false;
   netlink.dump<tcmsg>(RTM_GETQDISC, [&](const tcmsg& queue, const Attributes& attributes) {
@@ -74,11 +97,9 @@ void ensure_queue(Netlink& netlink, int link, Side side) {
 bool Filters::attach(Netlink& netlink, int link, Side side, const Program& program) {
   const tcmsg place = place_of(link, side);
   const std::vector<Filter> filters = read_filters(netlink, place);
-  if (!filters.empty() && filters.front().program == program.id) return false;
+  if (program_in_place(filters, side) == program.id) return false;
   ensure_queue(netlink, link, side);
-  uint32_t priority = kUsualPriority;
-  if (!filters.empty())
-    priority = std::min(priority, filters.front().priority - (filters.front().program == 0 ? 1 : 0));
+  const uint32_t priority = priority_among(filters, side);
   if (priority == 0) fail(EBUSY, "cannot attach a BPF program before another program's filter of priority 1");
   netlink.require(filter_request(RTM_NEWTFILTER, kReplace, place, priority)
                       .nest(TCA_OPTIONS,
@@ -94,12 +115,9 @@ bool Filters::attach(Netlink& netlink, int link, Side side, const Program& progr
 
 bool Filters::attach_in_turn(Netlink& netlink, int link, Side side, const Program& program) {
   const std::lock_guard lock(mutex_);
-  if (!in_charge_) {
-    const std::vector<Filter> filters = read_filters(netlink, place_of(link, side));
-    if (!filters.empty() && filters.front().program != 0) {
-      waiting_[{link, side}] = &program;
-      return false;
-    }
+  if (!in_charge_ && program_in_place(read_filters(netlink, place_of(link, side)), side) != 0) {
+    waiting_[{link, side}] = &program;
+    return false;
   }
   return attach(netlink, link, side, program);
 }

@@ -13,7 +13,7 @@ class Filters {
   enum class Side : uint8_t { ingress, egress };
 
   // Makes the program the first filter on that side, since one before it could pass a packet unseen. True if
-  // that took a change. Throws if it cannot be done.
+  // that took a change. Throws if it cannot be done, but on the egress side a later place will do.
   static bool attach(Netlink& netlink, int link, Side side, const Program& program);
   // The same, but an earlier daemon's program will do until take_over(), which replaces it with no gap.
   bool attach_in_turn(Netlink& netlink, int link, Side side, const Program& program);

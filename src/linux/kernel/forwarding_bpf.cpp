@@ -16,9 +16,14 @@ class BpfForwarding final : public KernelForwarding {
 
   void route_inside(const Prefix& prefix, const std::optional<NextHop>& via) override {
     parts_.programs.set_prefix(prefix, parts_.next_hops.route_through(via));
+    // Another interface may have the management subnet too, and its route would beat the hub's.
+    if (!parts_.routes.in_pool(prefix)) parts_.routes.to_hub({prefix});
   }
 
-  void forget_inside(const Prefix& prefix) override { parts_.programs.set_prefix(prefix, std::nullopt); }
+  void forget_inside(const Prefix& prefix) override {
+    parts_.programs.set_prefix(prefix, std::nullopt);
+    parts_.routes.remove({prefix});
+  }
 };
 
 }  // namespace

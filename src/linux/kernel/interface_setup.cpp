@@ -75,6 +75,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
       attempt(link->name, [&] { outcome_.state.mesh[id] = set_up_mesh(*link, before[id]); });
   }
   const std::set<int> lans = links_to(wishes.networks);
+  if (!lans.empty()) attempt(kHubName, [&] { forward_any_path(require(kHubName)); });
   for (const Link& link : state().links) {
     if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
   }
@@ -158,6 +159,7 @@ void InterfaceSetup::set_up_hub() {
     netlink_.require(change_link(hub.index).text(IFLA_IFALIAS, mark), "cannot mark the hub");
 
   publish(kernel_.programs.tables().hub, hub.index);
+  std::ranges::copy(hub.mac.value_or(Mac{}).bytes, kernel_.programs.tables().hub_mac);
   note_change(hub.index,
               kernel_.filters.attach_in_turn(netlink_, hub.index, Side::egress, kernel_.programs.hub_out));
   // It counts only as the hub comes up, and even to read it spins on the routing lock.
@@ -241,9 +243,10 @@ void InterfaceSetup::guard_port(const Link& port) {
 
 void InterfaceSetup::set_up_forwarding() {
   // Forwarding turns router advertisements off at 1, and the uplink must keep the routes that it learnt.
-  if (const Link* uplink = find(roles_.uplink);
-      uplink != nullptr && read_sysctl("ipv6/conf/" + uplink->name + "/accept_ra") != "0")
-    set(*uplink, "ipv6", "accept_ra", "2");
+  if (const Link* uplink = find(roles_.uplink)) {
+    const std::string accept_ra = "ipv6/conf/" + uplink->name + "/accept_ra";
+    read_sysctl(accept_ra) != "0" ? set(*uplink, "ipv6", "accept_ra", "2") : undo_.forget_sysctl(accept_ra);
+  }
   const Link all{.name = "all"};
   set(all, "ipv4", "rp_filter", "0");
   set(all, "ipv4", "send_redirects", "0");
@@ -288,47 +291,40 @@ void InterfaceSetup::set_up_uplink() {
 std::set<int> InterfaceSetup::links_to(const Networks& networks) {
   std::set<int> links;
   if (roles_.uplink.empty()) return links;
+  std::vector<Prefix> ranges;
   for (const auto& [prefix, reach] : networks) {
     if (!prefix.v4 || reach == bpf::Reach::internet || reach == bpf::Reach::closed) continue;
     links.insert(
         link_toward(netlink_, Prefix::of(Ipv4{prefix.ipv4().value + (prefix.length < 32 ? 1 : 0)}, 32)));
-    for (const LinkAddress& own : addresses_) {
-      if (prefix.contains(own.address)) links.insert(own.link);
-    }
+    if (prefix.length < 32) ranges.push_back(prefix);
   }
+  if (!ranges.empty()) links.merge(links_into(netlink_, ranges));
   for (const Link& link : state().links) {
     const bool has_role = link.name == kHubName || link.name == roles_.access || link.name == roles_.uplink ||
                           std::ranges::count(roles_.mesh, link.name) != 0;
-    if (has_role || link.name == "lo") links.erase(link.index);
+    if (has_role || !link.mac || link.name == "lo") links.erase(link.index);
   }
   return links;
 }
 
-// An interface on which the operator has turned forwarding on is left as it is.
+// Whether the interface itself forwards is the operator's to say.
 void InterfaceSetup::let_answers_in(const Link& link) {
-  const std::string forwarding = "ipv4/conf/" + link.name + "/forwarding";
-  if (!link.mac || read_sysctl("ipv4/conf/all/forwarding") != "0") return;
-  if (read_sysctl(forwarding) != "0" && !undo_.has_changed_sysctl(forwarding)) return;
+  if (read_sysctl("ipv4/conf/" + link.name + "/forwarding") != "0") return;
   undo_.note_programs(link);
-  try {
-    Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
-  } catch (const std::system_error&) {
-    undo_.set_sysctl(forwarding, "0");
-    throw;
-  }
-  undo_.set_sysctl(forwarding, "1");
+  Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
 }
 
 // An error about a packet that came in by the mesh then has a source in the pool. So it follows the phones'
-// table, and no default route of the router's own. An address of link scope is picked first for that, and
-// never for the router's other packets. A provider's gateway that has the same address needs it more.
+// table, and no default route of the router's own. An address of link scope is picked first for that, but
+// also for the router's own packets on that link, so an interface that has an address does without. And a
+// provider's gateway that has the same address needs it more.
 void InterfaceSetup::send_errors_from_gateway(const Link& link) {
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
-  const bool taken = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
+  const bool in_the_way = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
     return own.address.v4 && own.address != gateway &&
-           Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway);
+           (own.link == link.index || Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway));
   });
-  if (!taken) ensure_address(link, gateway, 32, RT_SCOPE_LINK);
+  if (!in_the_way) ensure_address(link, gateway, 32, RT_SCOPE_LINK);
 }
 
 std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std::optional<MeshLink>& before) {

@@ -111,4 +111,17 @@ int link_toward(Netlink& netlink, const Prefix& address) {
   return link;
 }
 
+std::set<int> links_into(Netlink& netlink, const std::vector<Prefix>& ranges) {
+  std::set<int> links;
+  const auto add = [&](const rtmsg& route, const Attributes& attributes) {
+    if (route.rtm_protocol == kProtocol || route.rtm_type != RTN_UNICAST || route.rtm_dst_len == 0) return;
+    const Prefix to = attributes.prefix(RTA_DST, route.rtm_family, route.rtm_dst_len);
+    if (std::ranges::any_of(ranges,
+                            [&](const Prefix& range) { return range.contains(to) || to.contains(range); }))
+      links.insert(attributes.get<int>(RTA_OIF));
+  };
+  netlink.dump<rtmsg>(RTM_GETROUTE, add, {.rtm_family = AF_INET});
+  return links;
+}
+
 }  // namespace tidemesh::os

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "linux/bpf/tables.hpp"
@@ -57,5 +58,7 @@ std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink);
 std::vector<Prefix> read_rules(Netlink& netlink);
 // The interface by which the router's own packets for that address leave, or 0.
 int link_toward(Netlink& netlink, const Prefix& address);
+// The interfaces of others' routes to any part of these IPv4 ranges, but for default routes.
+std::set<int> links_into(Netlink& netlink, const std::vector<Prefix>& ranges);
 
 }  // namespace tidemesh::os

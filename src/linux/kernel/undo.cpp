@@ -72,9 +72,9 @@ bool Undo::set_sysctl(const std::string& name, const std::string& value) {
   return true;
 }
 
-bool Undo::has_changed_sysctl(const std::string& name) const {
-  return std::ranges::any_of(
-      entries_, [&](const Entry& entry) { return entry.kind == "sysctl" && entry.subject == name; });
+void Undo::forget_sysctl(const std::string& name) {
+  const auto is_named = [&](const Entry& entry) { return entry.kind == "sysctl" && entry.subject == name; };
+  if (std::erase_if(entries_, is_named) != 0) save();
 }
 
 void Undo::set_mac(const Link& link, const Mac& mac) {

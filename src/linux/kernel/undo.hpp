@@ -16,7 +16,6 @@ class Undo {
   // `name` is a path under /proc/sys/net. True if it differed.
   bool set_sysctl(const std::string& name, const std::string& value);
   void keep_sysctl(const std::string& name) { want({"sysctl", name}, false); }  // without looking at it
-  bool has_changed_sysctl(const std::string& name) const;
   void set_mac(const Link& link, const Mac& mac);
   void add_mac(const Link& link, const Mac& mac);
   void isolate(const Link& port);
@@ -25,6 +24,9 @@ class Undo {
   void add_address(const Link& link, const LinkAddress& address);
   void keep_address(const Link& link, const Prefix& address);  // which the link has
   void note_programs(const Link& link);
+
+  // For a value that someone else has set since, and that is to stay.
+  void forget_sysctl(const std::string& name);
 
   // Puts back what has not been asked for since the last call, which bounds the list. `spares` is given an
   // interface's name, or "all". Of one that it spares, this only ends keep_down(), and forgets addresses that
