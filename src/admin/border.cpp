@@ -11,6 +11,9 @@ constexpr std::string_view kKeyStart = "B";
 // Routes change by the hundred.
 constexpr Duration kDecideAfter = 100ms;
 constexpr Duration kCountEvery = 4s;
+constexpr Duration kPulse = 1s;
+// Too short for a standby to have taken over, and long enough for the neighbours to have given up.
+constexpr Duration kStalled = 3s;
 
 }  // namespace
 
@@ -80,20 +83,25 @@ void Border::decide() {
   bool relieved = false;
   bool challenged = false;
   own_.contested = false;
+  uint32_t served_by_rivals = 0;
   for (const Standing& other : standings()) {
     if (!lives(other.id)) {
-      if (other.id.hardware() == context_.id.hardware()) resuming_ = other.active;
+      if (other.id.hardware() == context_.id.hardware())
+        resuming_ = other.active ? std::optional(other.served) : std::nullopt;
       continue;
     }
+    if (other.active) served_by_rivals += other.served;
     own_.contested |= other.active;
     challenged |= other.active && other.contested;
     relieved |= other.insists;
     best &= other.rank() < own_.rank();
   }
-  resuming_ &= !own_.contested && !changed_role_;
+  if (resuming_ && (changed_role_ || (own_.contested && !had_larger_side(*resuming_, served_by_rivals))))
+    resuming_.reset();
   own_.insists &= own_.contested;
   // The kernel still has the NAT state of a border whose daemon has only restarted.
-  if (resuming_ && own_.upstream.best() != Upstream::down) return set_active(true);
+  if (resuming_ && own_.upstream.best() != Upstream::down)
+    return set_active(true, own_.contested ? resuming_ : std::nullopt);
   // A border gives way only to one that is already serving, so that there is never none, and that knows of
   // it, since any other standing may be from before a split.
   const bool wanted = own_.active ? best || !challenged : best && own_.upstream.best() != Upstream::down;
@@ -118,13 +126,20 @@ bool Border::take_over() {
   return true;
 }
 
-void Border::set_active(bool active) {
+// A rival that relieved this border counts the same routers again. One that it meets after a split counts
+// others, so that the two counts, which may each be an eighth out, fit in the fragment.
+bool Border::had_larger_side(uint32_t served, uint32_t by_rivals) const {
+  return by_rivals != 0 && by_rivals < served && 7 * (uint64_t{served} + by_rivals) <= 8 * mesh_.reachable();
+}
+
+void Border::set_active(bool active, std::optional<uint32_t> side) {
   changing_.cancel();
   changed_role_ = true;
   own_.active = active;
-  own_.insists = active;
-  own_.served = last_count_ = mesh_.reachable();
+  own_.insists = active && !side;
+  own_.served = last_count_ = side.value_or(mesh_.reachable());
   announce();
+  active ? watch_for_stall() : pulse_.cancel();
   active ? count_served() : counting_.cancel();
   decide();
 }
@@ -138,6 +153,18 @@ void Border::count_served() {
     on_news();
   }
   context_.after(counting_, kCountEvery, [this] { count_served(); });
+}
+
+// A border that has stalled has served nobody meanwhile, whatever its routes still say when it wakes.
+void Border::watch_for_stall() {
+  context_.after(pulse_, kPulse, [this, since = context_.now] {
+    if (context_.now - since > kStalled) {
+      own_.insists = false;
+      own_.served = last_count_ = 0;
+      on_news();
+    }
+    watch_for_stall();
+  });
 }
 
 // A standing takes the place of an earlier run's. A living border with the same id keeps its own.

@@ -54,8 +54,11 @@ class Border {
   std::vector<Standing> standings() const;
   bool lives(RouterId id) const;
   void decide();
-  void set_active(bool active);
+  bool had_larger_side(uint32_t served, uint32_t by_rivals) const;
+  // `side` is the count of routers with which it goes on with a contest after a restart.
+  void set_active(bool active, std::optional<uint32_t> side = {});
   void count_served();
+  void watch_for_stall();
   void announce();
   void publish();
 
@@ -64,12 +67,14 @@ class Border {
   const mesh::Mesh& mesh_;
   Notices& notices_;
   Standing own_;
-  bool resuming_ = false;      // it was active before it restarted, and nobody has relieved it
+  // The routers that it served before it restarted, if it was active and nobody has relieved it.
+  std::optional<uint32_t> resuming_;
   bool changed_role_ = false;  // since it started, after which an earlier run counts for nothing
   size_t last_count_ = 0;
   Timer deciding_;
   Timer changing_;
   Timer counting_;
+  Timer pulse_;
 };
 
 }  // namespace tidemesh::admin

@@ -96,6 +96,44 @@ TEST_F(Borders, AfterASplitTheOneWithTheLargerSideStays) {
   }
 }
 
+TEST_F(Borders, TheOneWithTheLargerSideStaysThoughItIsRestartingAtTheMerge) {
+  net_.cut(2, 3);
+  net_.run(70s);
+  const Buffer disk = net_[11].admin.notices.save();
+  net_.start(11, Settings(net_.context(11).settings));
+  net_[11].admin.notices.load(disk);
+  net_.mend(2, 3);
+  net_.run(3s);
+  net_[11].admin.border.on_upstream(Upstream::working);
+  EXPECT_TRUE(net_[11].admin.border.active());
+  net_.run(5s);
+  expect_only(11, 20s);
+}
+
+TEST_F(Borders, OneThatReturnsWithPartOfTheDistrictStandsBy) {
+  const Settings settings = net_.context(0).settings;
+  const Buffer disk = net_[0].admin.notices.save();
+  net_.kill(0);
+  net_.cut(4, 5);
+  net_.run(70s);
+  net_.mend(4, 5);
+  restart(0, settings, disk);
+  expect_only(11, 20s);
+}
+
+TEST_F(Borders, OneThatStalledAndWasRelievedStandsBy) {
+  for (int phase = 0; phase < 40; ++phase) {
+    ASSERT_TRUE(net_[0].admin.border.take_over());
+    net_.run(11990ms + phase * 100ms);
+    net_.pause(0);
+    ASSERT_TRUE(net_.run_until([&] { return net_.peek(11).admin.border.active(); }, 20s));
+    net_.run(500ms);
+    net_.resume(0);
+    net_.run(6s);
+    expect_only(11, 10s);
+  }
+}
+
 TEST_F(Borders, OneWithAnEmptyDiskMeetsItsOwnOldStanding) {
   net_.kill(11);
   for (int i = 0; i < 9; ++i) net_[3].admin.notices.post("x", std::to_string(i));
