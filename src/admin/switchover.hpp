@@ -20,6 +20,9 @@ class Switchover {
   // The label of the change that this router is ready for, or nothing.
   void set_staged(const std::string& label);
   const std::string& staged() const { return staged_; }
+  // The keys of that change. Routers that have switched give the order under these.
+  void set_next_keys(const std::vector<Key>& keys) { context_.switch_keys = keys; }
+  const std::vector<Key>& next_keys() const { return context_.switch_keys; }
   void on_notices();
   void poll();
   bool due() const { return due_; }

@@ -204,11 +204,13 @@ void Neighbours::overhear_switch(const NextHop& from, const Ipv6& to, const Enve
   const auto tlvs = parse_body(envelope.body);
   const Switched* switched = tlvs ? babel::find<Switched>(*tlvs) : nullptr;
   if (!switched) return;
-  Settings changed{.keys = context_.settings.keys};
-  if (context_.settings.mac_algorithm == changed.mac_algorithm)
-    changed.mac_algorithm = MacAlgorithm::hmac_sha256;
-  if (changed.keys.empty() || authentic(changed, from.address, to, envelope))
-    context_.switch_heard = switched->change;
+  for (const MacAlgorithm algorithm : {MacAlgorithm::blake2s128, MacAlgorithm::hmac_sha256}) {
+    Settings changed{.keys = context_.switch_keys};
+    changed.mac_algorithm = algorithm;
+    changed.keys.insert(changed.keys.end(), context_.settings.keys.begin(), context_.settings.keys.end());
+    if (context_.settings.keys.empty() || authentic(changed, from.address, to, envelope))
+      context_.switch_heard = switched->change;
+  }
 }
 
 void Neighbours::note_stranger(const NextHop& at, std::string_view counter, std::string_view note) {

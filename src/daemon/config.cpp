@@ -291,6 +291,13 @@ void read_control_socket(const ConfigFile& file, Config& config) {
   if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
 }
 
+// 0 if none follows the last colon.
+uint16_t port_in(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  uint16_t port = 0;
+  return colon != std::string_view::npos && parse_number(text.substr(colon + 1), port, 10) ? port : 0;
+}
+
 Endpoint endpoint_in(const Value& value, const Settings& settings) {
   const std::string text = value.text();
   const size_t colon = std::min(text.rfind(':'), text.size() - 1);
@@ -298,11 +305,10 @@ Endpoint endpoint_in(const Value& value, const Settings& settings) {
   const bool bracketed = host.starts_with('[') && host.ends_with(']');
   if (bracketed) host = host.substr(1, host.size() - 2);
   const std::optional<Prefix> address = parse_address(host);
-  uint16_t port = 0;
+  const uint16_t port = port_in(text);
   const bool management = host == "management";
   if (management && !settings.management) value.refuse("needs the key management");
-  if (text[colon] != ':' || !(management || (address && address->v4 != bracketed)) ||
-      !parse_number(text.substr(colon + 1), port, 10) || port == 0) {
+  if (port == 0 || !(management || (address && address->v4 != bracketed))) {
     value.refuse(
         R"(must be an address and a port, such as "127.0.0.1:9641", "[::1]:9641" or "management:9641")");
   }
@@ -368,6 +374,17 @@ Config read_config(const std::string& path, const std::string& original, const s
 Config read_paths(const std::string& path, const std::string& original) {
   Config config;
   read_control_socket(ConfigFile(path, original, kKeys), config);
+  return config;
+}
+
+Config read_outline(const std::string& path, const std::string& original) {
+  const ConfigFile file(path, original, kKeys);
+  Config config{.settings = {.pool = read_pool(file)}};
+  if (const auto value = file.find("state_dir")) config.state_dir = value->path();
+  read_control_socket(file, config);
+  if (const auto value = file.find("metrics_listen"))
+    config.metrics_listen = {.port = port_in(value->text())};
+  if (const auto value = file.find("map_listen")) config.map_listen = {.port = port_in(value->text())};
   return config;
 }
 

@@ -61,6 +61,10 @@ Config read_config(const std::string& path, const std::string& original = {},
 // Only `control_socket`, beside which a daemon records what it has set up.
 Config read_paths(const std::string& path, const std::string& original);
 
+// Only the pools, the paths and the ports, which a change is compared with. The rest may be settings that an
+// earlier release took and this one refuses.
+Config read_outline(const std::string& path, const std::string& original);
+
 // What is allowed but is most likely a mistake, on this machine as it is now.
 std::vector<std::string> warnings_about(const Config& config);
 

@@ -73,8 +73,9 @@ void Desk::on_event(const Event& event) {
 
 Time Desk::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
-  if (const std::string staged = hold_.poll(os::now()).staged.label; staged != state.switchover.staged())
-    admin().switchover.set_staged(staged);
+  const HoldWatch::State hold = hold_.poll(os::now());
+  if (hold.staged.label != state.switchover.staged()) admin().switchover.set_staged(hold.staged.label);
+  if (hold.keys != state.switchover.next_keys()) admin().switchover.set_next_keys(hold.keys);
   past_neighbours_.poll(os::now());
   if (config_.settings.uplink_preference &&
       std::exchange(active_, state.border.active()) != state.border.active())

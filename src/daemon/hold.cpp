@@ -99,28 +99,27 @@ void Hold::stage(const Config& fresh, const std::string& label) const {
   if (std::ranges::count(spent, label) != 0)
     throw ConfigError(fmt::format(
         "an earlier switch was to {}, so this router would switch at once; choose a new label", label));
-  check_change(read_config(), fresh, config_path_);
+  check_change(read_outline(folder_ + kSettings, config_path_), fresh, config_path_);
   spent.push_back(label);
   const auto kept = std::span(spent).last(std::min(spent.size(), admin::Switchover::kRemembered));
   staging().erase();
   os::save_durably(folder_ + kSpent, os::bytes_of(fmt::format("{}", fmt::join(kept, "\n"))));
-  staging().record({label, terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file);
+  staging().record({label, terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file,
+                   fresh.settings.keys);
 }
 
 // A key file that keeps one of the held keys is a step in changing the key, and takes effect as ever. Any
-// other is part of the change. Its keys are added, so that this router can hear those that have switched.
+// other is part of the change.
 Config Hold::read_config() const {
   if (!held()) return shell::read_config(config_path_);
   const std::string settings = folder_ + kSettings;
   if (!exists(folder_ + kKeys)) return shell::read_config(settings, config_path_);
   Config config = shell::read_config(settings, config_path_, folder_ + kKeys);
-  std::vector<Key>& keys = config.settings.keys;
+  const std::vector<Key>& keys = config.settings.keys;
   try {
     Config present = shell::read_config(settings, config_path_);
     const std::vector<Key>& installed = present.settings.keys;
-    if (std::ranges::find_first_of(installed, keys) == installed.end()) {
-      keys.insert(keys.end(), installed.begin(), installed.end());
-    } else if (installed != keys) {
+    if (installed != keys && std::ranges::find_first_of(installed, keys) != installed.end()) {
       config = present;
       save_keys(folder_ + kKeys, installed);
     }

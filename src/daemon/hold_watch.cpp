@@ -11,7 +11,9 @@ constexpr Duration kHung = 2s;
 
 }  // namespace
 
-HoldWatch::State HoldWatch::read() { return hold_.held() ? State{true, staging_.change()} : State{}; }
+HoldWatch::State HoldWatch::read() {
+  return hold_.held() ? State{true, staging_.change(), staging_.keys()} : State{};
+}
 
 void HoldWatch::begin(Time now) {
   begun_ = now;
@@ -27,7 +29,7 @@ void HoldWatch::begin(Time now) {
 HoldWatch::State HoldWatch::last(Time now) const {
   const bool hung = thread_ && now - begun_ > kHung && !thread_->idle();
   const std::lock_guard lock(mutex_);
-  return {state_.held, hung ? admin::Staged{} : state_.staged};
+  return {state_.held, hung ? admin::Staged{} : state_.staged, state_.keys};
 }
 
 HoldWatch::State HoldWatch::look() {

@@ -11,6 +11,7 @@ class HoldWatch {
   struct State {
     bool held = false;
     admin::Staged staged;
+    std::vector<Key> keys;  // of that change
   };
 
   explicit HoldWatch(const Hold& hold) : hold_(hold), staging_(hold.staging()), state_(read()) {}

@@ -61,15 +61,15 @@ void refuse_taken_ports(const Config& held, const Config& fresh) {
   }
 }
 
-// Looks at files as a daemon would, which its service manager confines: in its mounts, and with no more than
-// its capabilities.
+// Acts as a daemon would at its start, which its service manager confines: it looks at files in the daemon's
+// mounts, and has no more than its capabilities.
 class Confined {
  public:
   explicit Confined(pid_t daemon)
       : root_(open(fmt::format("/proc/{}/root", daemon).c_str(), O_PATH | O_CLOEXEC)) {
     Capabilities fewer = own_;
-    const Capabilities its = capabilities_of(daemon);
-    for (size_t word = 0; word < fewer.size(); ++word) fewer.at(word).effective &= its.at(word).effective;
+    const uint64_t its = capabilities_at_start(daemon);
+    for (size_t word = 0; word < fewer.size(); ++word) fewer.at(word).effective &= its >> (32 * word);
     adopt(fewer);
   }
   ~Confined() { adopt(own_); }
@@ -86,10 +86,16 @@ class Confined {
  private:
   using Capabilities = std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3>;
 
-  static Capabilities capabilities_of(pid_t process) {
-    __user_cap_header_struct whose{_LINUX_CAPABILITY_VERSION_3, process};
+  // It has dropped most of them since, but its bounding set stays.
+  static uint64_t capabilities_at_start(pid_t daemon) {
+    constexpr std::string_view kField = "\nCapBnd:";
+    const std::string status = os::read_text(fmt::format("/proc/{}/status", daemon));
+    return std::stoull(status.substr(status.find(kField) + kField.size()), nullptr, 16);
+  }
+  static Capabilities own_capabilities() {
+    __user_cap_header_struct self{.version = _LINUX_CAPABILITY_VERSION_3};
     Capabilities found{};
-    os::check(syscall(SYS_capget, &whose, found.data()), "cannot read capabilities");
+    os::check(syscall(SYS_capget, &self, found.data()), "cannot read capabilities");
     return found;
   }
   static void adopt(const Capabilities& capabilities) {
@@ -98,16 +104,18 @@ class Confined {
   }
 
   const os::Fd root_;
-  const Capabilities own_ = capabilities_of(0);
+  const Capabilities own_ = own_capabilities();
 };
 
-void refuse_closed_files(pid_t daemon, const Config& fresh, const std::string& config_path) {
+void refuse_confined_start(pid_t daemon, const Config& held, const Config& fresh,
+                           const std::string& config_path) {
   std::string folder = os::folder_of(fresh.control_socket);
   while (access(folder.c_str(), F_OK) < 0 && folder != os::folder_of(folder)) folder = os::folder_of(folder);
   const Confined confined(daemon);
   confined.require(config_path, R_OK);
   if (!fresh.key_file.empty()) confined.require(fresh.key_file, R_OK);
   confined.require(folder, W_OK);
+  refuse_taken_ports(held, fresh);
 }
 
 }  // namespace
@@ -150,8 +158,9 @@ void check_change(const Config& held, const Config& fresh, const std::string& co
   if (running) refuse_lost_addresses({running->pool}, fresh.settings.pool);
   if (held.state_dir != fresh.state_dir)
     throw ConfigError("phones would lose their addresses: state_dir has changed");
+  if (running && running->process != 0)
+    return refuse_confined_start(running->process, held, fresh, config_path);
   refuse_taken_ports(held, fresh);
-  if (running && running->process != 0) refuse_closed_files(running->process, fresh, config_path);
 }
 
 uint32_t terms_of(const Settings& settings) {

@@ -15,6 +15,7 @@ namespace {
 // terms and one for each file.
 constexpr const char* kStaged = "/staged";
 constexpr const char* kChecked = "/checked";
+constexpr const char* kNextKeys = "/next-keys";
 // A file that is written twice in one tick of the clock may keep its times, so a small one is always read.
 constexpr off_t kSmall = 64 << 10;
 
@@ -46,8 +47,8 @@ std::string digest_of(const std::string& path) {
 
 }  // namespace
 
-void Staging::record(const admin::Staged& change, const std::string& program,
-                     const std::string& key_file) const {
+void Staging::record(const admin::Staged& change, const std::string& program, const std::string& key_file,
+                     const std::vector<Key>& keys) const {
   const std::string staged =
       fmt::format("{}\n{}\n{}\n{}", change.label, program, version_of(program), version_of(config_path_));
   std::string checked = fmt::format("{}\n{}\n", staged, change.terms);
@@ -58,6 +59,9 @@ void Staging::record(const admin::Staged& change, const std::string& program,
     const std::string mark = mark_of(status_of(path));
     checked += fmt::format("{}\t{}\t{}\n", mark, digest_of(path), path);
   }
+  Writer next;
+  for (const Key& key : keys) next.put(key);
+  os::save_durably(folder_ + kNextKeys, next.bytes());
   os::save_durably(folder_ + kChecked, os::bytes_of(checked));
   os::save_durably(folder_ + kStaged, os::bytes_of(staged));
 }
@@ -73,7 +77,7 @@ admin::Staged Staging::change() {
   const std::string staged = os::read_text_if_there(folder_ + kStaged);
   const std::vector<std::string_view> lines = os::split(staged, '\n');
   if (lines.size() != 4 || lines[2] != version_of(std::string(lines[1])) ||
-      lines[3] != version_of(config_path_) || access(folder_.c_str(), W_OK) < 0)
+      lines[3] != version_of(config_path_) || !writable())
     return {};
   const std::string checks = checks_of(staged);
   const std::string files = checks.substr(checks.find('\n') + 1);
@@ -81,6 +85,21 @@ admin::Staged Staging::change() {
     if (!line.empty() && !unchanged(std::string(line))) return {};
   }
   return {std::string(lines[0]), static_cast<uint32_t>(std::strtoul(checks.c_str(), nullptr, 10))};
+}
+
+// A file system that has stopped itself after an error may still be mounted as writable, but opens no file
+// for writing. Nothing is written, since this is asked every second.
+bool Staging::writable() const {
+  return access(folder_.c_str(), W_OK) == 0 &&
+         os::Fd(open((folder_ + kStaged).c_str(), O_WRONLY | O_CLOEXEC));
+}
+
+std::vector<Key> Staging::keys() const {
+  const std::string saved = os::read_text_if_there(folder_ + kNextKeys);
+  Reader in(os::bytes_of(saved));
+  std::vector<Key> keys(saved.size() / sizeof(Key));
+  for (Key& key : keys) key = in.array<sizeof(Key)>();
+  return keys;
 }
 
 bool Staging::unchanged(const std::string& line) {
@@ -96,7 +115,7 @@ bool Staging::unchanged(const std::string& line) {
 }
 
 void Staging::erase() const {
-  for (const char* name : {kStaged, kChecked}) unlink((folder_ + name).c_str());
+  for (const char* name : {kStaged, kChecked, kNextKeys}) unlink((folder_ + name).c_str());
 }
 
 }  // namespace tidemesh::shell

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "admin/rows.hpp"
+#include "core/settings.hpp"
 
 namespace tidemesh::shell {
 
@@ -14,15 +15,19 @@ class Staging {
       : folder_(std::move(folder)), config_path_(std::move(config_path)) {}
 
   // `key_file` may be empty.
-  void record(const admin::Staged& change, const std::string& program, const std::string& key_file) const;
+  void record(const admin::Staged& change, const std::string& program, const std::string& key_file,
+              const std::vector<Key>& keys) const;
   // Nothing if one of the files has changed since, or if the hold could not be ended.
   admin::Staged change();
+  // Those that the change signs with.
+  std::vector<Key> keys() const;
   // False if it was release 0.3.0 that staged the change.
   bool thorough() const;
   void erase() const;
 
  private:
   std::string checks_of(const std::string& staged) const;
+  bool writable() const;
   bool unchanged(const std::string& line);
 
   const std::string folder_;

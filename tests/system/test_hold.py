@@ -4,7 +4,7 @@ import os
 import re
 import shutil
 import socket
-from typing import Any
+from typing import Any, Callable
 
 import pytest
 
@@ -137,6 +137,50 @@ def test_files_that_the_confined_daemon_could_not_use_are_not_staged(net: Networ
     assert tidemeshd(router, "--stage", "wider") == ""
 
 
+def test_a_port_is_tried_with_the_rights_that_the_daemon_starts_with(net: Network) -> None:
+    confined, free = routers = net.line(2, pool=SMALL)
+    for router in routers:
+        install(router)
+    program = confined.program
+    confined.program = ["setpriv", "--bounding-set=-net_bind_service", *program]
+    net.start(*routers)
+    confined.program = program
+    for router in routers:
+        assert tidemeshd(router, "--hold") == ""
+        router.configure(map_listen="127.0.0.1:80")
+    assert "cannot listen on port 80" in tidemeshd(confined, "--stage", "map")
+    assert tidemeshd(free, "--stage", "map") == ""
+
+
+def test_a_held_setting_that_the_new_program_refuses_does_not_stop_a_stage(net: Network) -> None:
+    router, _ = started(net, 2)
+    assert tidemeshd(router, "--hold") == ""
+    # Release 0.3.0 runs with these, and holds them.
+    shutil.copy(router.configure(portal="portal.example/api", map_listen="[fe80::1]:9642"),
+                router.folder / "state/held/tidemesh.toml")
+    assert "must be a URI" in tidemeshd(router, "--stage", "next")
+    router.configure(portal="https://portal.example/api", map_listen=None)
+    assert tidemeshd(router, "--stage", "next") == ""
+
+
+def test_a_router_whose_file_system_has_stopped_itself_is_not_ready(net: Network) -> None:
+    desk, sick = routers = net.line(2, pool=SMALL)
+    state, image = sick.folder / "state", sick.folder / "disk"
+    state.mkdir()
+    if not shutil.which("mkfs.ext4"):
+        pytest.skip("needs mkfs.ext4")
+    sick.run("mkfs.ext4", "-q", image, f"{2 * (BUILD / 'tidemeshd').stat().st_size // 2**20 + 32}M")
+    if sick.attempt("mount", "-o", "loop,errors=remount-ro", image, state).returncode != 0:
+        pytest.skip("needs loop devices and ext4")
+    net.start(*routers)
+    for router in routers:
+        stage_a_wider_pool(router)
+    wait_for("it to be ready", lambda: bool(sick.ctl("status")["staged"] == "wider"))
+    sick.run("mount", "-o", "remount,abort", state)
+    wait_for("it not to be ready", lambda: sick.ctl("status")["staged"] is None)
+    assert "such as: r1" in refusal_to_switch(desk, "wider")
+
+
 def test_switch_is_refused_if_one_label_stands_for_unlike_changes(net: Network) -> None:
     *district, odd = started(net, 3)
     for router in district:
@@ -263,6 +307,48 @@ def test_a_router_that_missed_two_switches_follows_the_first(net: Network, chang
     start_as_it_is(late)
     restart_after_switch(late)
     net.settle(*routers)
+
+
+def miss_a_switch(net: Network, off: bool, change: Callable[[Router], object]) -> list[Router]:
+    """The last of the routers misses it, and has just come back."""
+    *district, late = routers = started(net, 3)
+    for router in routers:
+        assert tidemeshd(router, "--hold") == ""
+        change(router)
+        assert tidemeshd(router, "--stage", "next") == ""
+    late.kill() if off else net.links[-1].cut()
+    wait_for("it to be missed", lambda: district[0].number("routers") == 2)
+    district[0].ctl("switch", "next")
+    restart_after_switch(*district)
+    net.settle(*district)
+    start_as_it_is(late) if off else net.links[-1].mend()
+    return routers
+
+
+@pytest.mark.parametrize("off, key_file", [(False, "key"), (True, "key"), (True, "new-key")])
+def test_a_router_that_missed_a_change_of_key_follows(net: Network, off: bool, key_file: str) -> None:
+    routers = miss_a_switch(net, off, lambda router: router.configure(key_file=router.write(key_file, OTHER_KEY)))
+    restart_after_switch(routers[-1])
+    net.settle(*routers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unsigned Hello cannot order a switch")
+def test_a_router_that_missed_the_end_of_authentication_follows(net: Network) -> None:
+    late = miss_a_switch(net, False, lambda router: router.configure(authentication=False, key_file=None))[-1]
+    wait_for("it to switch", lambda: not late.daemon.running(), 12)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies go as soon as the new daemon has started")
+def test_a_router_whose_new_program_keeps_crashing_goes_back_to_its_copies(net: Network) -> None:
+    router, _ = started(net, 2)
+    stage_a_wider_pool(router)
+    router.ctl("switch", "wider", "--force")
+    restart_after_switch(router)
+    for _ in range(5):
+        if running(router) != (WIDE, "tidemeshd"):
+            break
+        crash(router)
+    assert running(router) == (SMALL, HELD)
 
 
 def test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_later(net: Network) -> None:
