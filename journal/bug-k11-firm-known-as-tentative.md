@@ -14,3 +14,5 @@ router gave the last ACK and the phone has not been away, but for being thrown o
 **Still so.** The firm phone renumbers all the same: to serve it would be to share the address. A fragment that has never heard of ten routers still refuses it.
 
 **Test.** `promoted-beyond-a-small-fragment`.
+
+**Expected to fail.** `firm-lease-in-a-fragment-that-never-knew-ten`.

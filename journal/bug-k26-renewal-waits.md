@@ -17,3 +17,5 @@ ended address for 3 minutes would close that, and was not tried, since a tight p
 
 **Tests.** `owner-keeps-crashing`, `Loans.AWinnerIsRenewedThoughItsStewardIsNeverReady`, `Loans.AWinnerThatAsksOnceIsRenewedThoughItsStewardIsSilent` and
 `Loans.AWishIsDroppedIfItsStewardIsSilent`. The lab no longer excuses a known lease or a DISCOVER.
+
+**Expected to fail.** `ExpectedToFail.AnUnknownLeaseIsAnsweredThoughItsStewardIsSilent`.

@@ -26,3 +26,5 @@ lifetime, since it may have advertised it. Clocks of one era that are cut off fr
 version 1, and 0.3.0 reads it.
 
 **Tests.** The scenario `dead-lease-from-two-disks-that-start-alone`, the `Deadline` tests in `tests/unit/table`, and the `Eras` tests.
+
+**Expected to fail.** `dead-lease-after-every-router-was-off`.

@@ -16,3 +16,5 @@ any call that names the state, the configuration or the log.
 
 **Left.** The files beside the control socket (`.undo`, `.restart`, hostapd's sockets) are still used in the loop. They are in `/run`, and the restart
 file must be written before a route is advertised. A `control_socket` on a disk that stalls can still stop the router. A start reads its files before it routes.
+
+**Expected to fail.** `test_the_event_loop_touches_no_file_beside_the_control_socket`.

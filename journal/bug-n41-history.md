@@ -20,3 +20,5 @@ phone can walk across the cut and release its address there. The files have a ne
 One that stays far ahead for over a day removes old files. A keeper knows nothing of routers that it has never heard of.
 
 **Tests.** `tests/unit/daemon/history_test.cpp`, `router_file_test.cpp` and `tests/system/test_history.py`.
+
+**Expected to fail.** The two `ExpectedToFail.History*` unit tests, and the two of `history` in `tests/system/test_known_issues.py`.

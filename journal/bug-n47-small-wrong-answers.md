@@ -15,3 +15,5 @@
 | `tidemeshctl` exited 0 on a full disk; a note could drive the terminal | No flush; only C0 controls were hidden | It exits 1; C1 and direction controls are hidden too | `test_saved_orders.py` |
 
 **Not fixed.** `topology` still waits for a running `routers` survey before its own.
+
+**Expected to fail.** `ExpectedToFail.ASurveyOfLinksDoesNotWaitForOneOfRouters` and `SixtySurveysAtOnceEachHearEveryRouter`. With one router 100 ms away, 30 surveys at once already lack rows, though the bound is 48. That was not traced.

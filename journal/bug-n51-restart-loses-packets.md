@@ -17,3 +17,5 @@
 a neighbour that starts behind it would call itself caught up without them. A first test, in which the phone named its address again, passed without the fix, and was replaced by the roam.
 
 **Still so.** A catch-up of over five minutes outlasts every trail. By reading, a repair can still leave a trail over a poor link that is not the last hop.
+
+**Expected to fail.** `ExpectedToFail.ATrailOutlastsACatchUpOfSixMinutes`, and `ATrailKeepsOffAPoorLinkThatIsNotItsLastHop`, which shows on 20 of 20 seeds what had only been read.

@@ -15,3 +15,5 @@
 **Cost.** In `day --routers 100 --seed 5` in the simulator, a router's flash writes rose from 36 to 49 MB a day.
 
 **Test.** `SideOfASplit.RemembersThePhonesThatStandInItAfterAPowerCut`.
+
+**Expected to fail.** `ExpectedToFail.ASideRemembersThePhonesThatCameJustBeforeItsPowerCut`.

@@ -1,6 +1,19 @@
 # Scenarios that are expected to fail: each shows one of the README's known issues. NAME.CHECK.jsonl passes only
 # while that check is broken, so a fix must move it to tests/scenarios.
 file(GLOB scenarios CONFIGURE_DEPENDS *.jsonl)
+
+# In a .jsonl.in file, @CROWD@ stands for 3,000 residents of router 0.
+set(CROWD "")
+foreach(phone RANGE 2999)
+  string(APPEND CROWD "{\"phone\": ${phone}, \"at\": 0}\n")
+endforeach()
+file(GLOB templates CONFIGURE_DEPENDS *.jsonl.in)
+foreach(template ${templates})
+  get_filename_component(file ${template} NAME_WLE)
+  configure_file(${template} ${file} @ONLY)
+  list(APPEND scenarios ${CMAKE_CURRENT_BINARY_DIR}/${file})
+endforeach()
+
 foreach(scenario ${scenarios})
   get_filename_component(file ${scenario} NAME)
   string(REPLACE "." ";" words ${file})
@@ -14,3 +27,9 @@ foreach(scenario ${scenarios})
            COMMAND tidemesh-lab run ${scenario} --engine sim --threads 1 --routes ${routes})
   set_tests_properties(expected_to_fail.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${check} +BROKEN")
 endforeach()
+
+# A generated workload, which is too long to keep as a file.
+add_test(NAME expected_to_fail.ferry-on-a-full-channel
+         COMMAND sh -c [["$0" generate ferry --routers 30 --phones 1500 --seconds 20 --channel-kbps 1700 >ferry.jsonl &&
+                         "$0" run ferry.jsonl --engine sim --threads 1]] $<TARGET_FILE:tidemesh-lab>)
+set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")

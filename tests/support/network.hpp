@@ -141,12 +141,13 @@ class Network {
   void cut(size_t a, size_t b) { wire(a, b).up = wire(b, a).up = false; }
   void mend(size_t a, size_t b) { wire(a, b).up = wire(b, a).up = true; }
 
-  // Starts or restarts a router, with a new RouterId and interface 0 up.
+  // Starts or restarts a router, with interface 0 up. Its RouterId is new, or `heir` in a graceful restart.
   void start(size_t i, const Settings& settings = default_settings(), std::optional<uint64_t> hardware = {},
-             Duration uptime = {}) {
+             Duration uptime = {}, std::optional<RouterId> heir = {}) {
     Key entropy{};
     for (uint8_t& byte : entropy) byte = random_.next();
-    const RouterId id{hardware.value_or(i + 1) << 40 | random_.below(uint64_t{1} << 40)};
+    const RouterId id =
+        heir.value_or(RouterId{hardware.value_or(i + 1) << 40 | random_.below(uint64_t{1} << 40)});
     routers_[i].life = std::make_unique<Life>(settings, id, random_.next(), now_ - uptime, entropy);
     (*this)[i].speaker.on_interface(0, address_of(i));
   }

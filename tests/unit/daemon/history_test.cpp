@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "daemon/recorder.hpp"
 #include "unit/daemon/folder.hpp"
 
@@ -317,6 +319,32 @@ TEST_F(HistoryTest, ReadsAFileOfTheFirstFormat) {
   EXPECT_EQ(who(kNoon - 90min), "nobody");
   EXPECT_EQ(who(kNoon - 70min), to_string(kBob));
   EXPECT_EQ(who(kNoon - 50min), "unknown");
+}
+
+using ExpectedToFail = HistoryTest;
+
+TEST_F(ExpectedToFail, HistoryNamesNoWrongPhoneThoughTheClockWasWrongForAWholeBoot) {
+  start();
+  run(1h);
+  now_ += 2h;
+  holder_ = kBob;
+  start("second");
+  const WallTime shown_for_bob = run(1h);
+  give_to(kAnn);
+  run(3h);
+  // When that time truly came, Ann had the address again.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(who(shown_for_bob), to_string(kBob)), "shown_for_bob");
+}
+
+TEST_F(ExpectedToFail, HistoryOutlastsAClockThatIsFarAheadForOverADay) {
+  start();
+  const WallTime anns = run(1h);
+  now_ += 8760h;
+  start("second");
+  run(30h);
+  now_ -= 8760h;
+  run(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(who(anns), to_string(kAnn)), "anns");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -5,14 +7,19 @@ namespace {
 
 struct SideOfASplit : Street {
   SideOfASplit() : Street(12) {}
+
+  // From all over the pool, so that most have their owner across the cut too.
+  void walk_across() {
+    for (uint16_t number = 1; number <= 8; ++number)
+      walkers.push_back(&join(number, address(number * 8000), 0));
+    for (Phone* walker : walkers) roam(*walker, 11);
+  }
+
+  std::vector<Phone*> walkers;
 };
 
 TEST_F(SideOfASplit, RemembersThePhonesThatStandInItAfterAPowerCut) {
-  // From all over the pool, so that most have their owner across the cut too.
-  std::vector<Phone*> walkers;
-  for (uint16_t number = 1; number <= 8; ++number)
-    walkers.push_back(&join(number, address(number * 8000), 0));
-  for (Phone* walker : walkers) roam(*walker, 11);
+  walk_across();
   run(5500ms);
   cut(9);
   cut_power();
@@ -23,6 +30,19 @@ TEST_F(SideOfASplit, RemembersThePhonesThatStandInItAfterAPowerCut) {
     EXPECT_EQ(known[0].address, walker->address);
     EXPECT_EQ(known[0].state, LeaseView::State::firm);
   }
+}
+
+using ExpectedToFail = SideOfASplit;
+
+TEST_F(ExpectedToFail, ASideRemembersThePhonesThatCameJustBeforeItsPowerCut) {
+  walk_across();
+  run(500ms);
+  const auto known = [&](const Phone* walker) { return !posts[11].router->leases(walker->mac).empty(); };
+  ASSERT_TRUE(std::ranges::all_of(walkers, known));
+  cut(9);
+  cut_power();
+  run(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(walkers, known)), "known");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "table/readiness.hpp"
 #include "unit/table/node.hpp"
@@ -67,6 +67,14 @@ TEST(CatchUp, DoesNotTakeALossyLinkForANarrowOne) {
     EXPECT_TRUE(net.settled(5000)) << seed;
     EXPECT_EQ(net.counted("babel_narrow_links"), 0) << seed;
   }
+}
+
+TEST(ExpectedToFail, AStartIsNotHeldUpByAVerySlowLink) {
+  TableNetwork net = with_a_narrow_link(1, 20000, babel::kMaxPacket);
+  net.link(1, 2, {.kbps = 64});
+  net.start(1);
+  // The time that a start with so many records is allowed.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(catches_up(net, 1, 10s)), "catches_up");
 }
 
 }  // namespace

@@ -1,0 +1,99 @@
+#include <gtest/gtest-spi.h>
+
+#include "unit/mesh/node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+constexpr uint64_t kSeeds = 5;
+
+// On how many seeds the first router of a ring sends to the last by the long way, once `spoil` has been at
+// the link between them.
+uint64_t seeds_going_round(size_t routers, const std::function<void(MeshNetwork&)>& spoil) {
+  uint64_t count = 0;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    MeshNetwork net(routers, seed);
+    net.ring();
+    net.run(10s);
+    spoil(net);
+    bool round = true;
+    for (int sample = 0; sample < 50; ++sample) {
+      net.run(100ms);
+      round = round && net.next(0, net.context(routers - 1).id) == 1;
+    }
+    count += round ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(ExpectedToFail, ANearlyDeadLinkLosesToFortyCleanHops) {
+  const uint64_t round = seeds_going_round(41, [](MeshNetwork& net) {
+    net.wire(0, 40).loss = net.wire(40, 0).loss = 0.8;
+    net.run(30s);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(round, kSeeds), "round");
+}
+
+TEST(ExpectedToFail, AFlappingLinkLosesToTwelveCleanHops) {
+  const auto flap = [](MeshNetwork& net) {
+    for (int turn = 0; turn < 5; ++turn) {
+      net.cut(0, net.size() - 1);
+      net.run(2s);
+      net.mend(0, net.size() - 1);
+      net.run(3s);
+    }
+  };
+  ASSERT_EQ(seeds_going_round(4, flap), kSeeds);
+  const uint64_t round = seeds_going_round(13, flap);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(round, kSeeds), "round");
+}
+
+TEST(ExpectedToFail, ALinkThatLosesAQuarterOfItsLongFramesIsLeft) {
+  const uint64_t round = seeds_going_round(3, [](MeshNetwork& net) {
+    net.admits = [sent = 0](const Packet& packet) mutable {
+      return packet.sender != 0 || packet.to != address_of(2) || packet.bytes.size() <= 1400 ||
+             ++sent % 4 != 0;
+    };
+    for (const Time end = net.now() + 2min; net.now() < end; net.run(100ms))
+      net.host(0).outlets[2].passed += 1500;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(round, kSeeds), "round");
+}
+
+// A restarting router advertises nothing until it has caught up, so its neighbours have only their trails.
+TEST(ExpectedToFail, ATrailOutlastsACatchUpOfSixMinutes) {
+  MeshNetwork net(3);
+  net.line();
+  net.run(10s);
+  const RouterId beyond = net.context(2).id;
+  net.start(1, default_settings(), {}, {}, net.context(1).id.after_restarts(1));
+  net.context(1).restarting = true;
+  net.run(4min);
+  ASSERT_EQ(net.next(0, beyond), 1);
+  net.run(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(net.next(0, beyond), 1), "beyond");
+}
+
+// Router 0 reaches router 3 through router 1, and has a poor idle link to router 2, which is beside it too.
+TEST(ExpectedToFail, ATrailKeepsOffAPoorLinkThatIsNotItsLastHop) {
+  int poor = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    MeshNetwork net(4, seed);
+    net.link(0, 1);
+    net.link(1, 3);
+    net.link(2, 3);
+    net.link(0, 2, {.loss = 0.7});
+    net.run(150s);
+    const RouterId stopped = net.context(3).id;
+    ASSERT_EQ(net.next(0, stopped), 1) << seed;
+    // Traffic makes router 1 the first to notice.
+    net.kill(3);
+    for (const Time end = net.now() + 5s; net.now() < end; net.run(10ms))
+      net.host(1).outlets[3].passed += 200;
+    poor += net.next(0, stopped) == 2 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(poor, 0), "poor");
+}
+
+}  // namespace
+}  // namespace tidemesh::test
