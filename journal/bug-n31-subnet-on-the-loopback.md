@@ -20,5 +20,5 @@ So it dropped all phones' IPv6, and passed a packet for an open port to a privat
 The guard now falls back on the route that the rules give a packet with no source. With no route at all, it passes only what the border's configuration opens. On a border, an IPv6 packet that may be local must pass both the guard of the router
 and that of the way out. That takes up to five lookups; not measured.
 
-The price is that a range added with `ip -6 route add local` on a border has no open ports if it is private, nor has a LAN's IPv6 address that came while no daemon runs. And such a range is not guarded if it is inside `open_prefixes` and the border's only route to the internet is for particular sources.
+The price is that a range added with `ip -6 route add local` on a border has no open ports if it is private, nor has a LAN's IPv6 address that came while no daemon runs. And such a range is not guarded if it is inside `open_prefixes` and the border has no IPv6 route to the internet, or only one for particular sources. That is as in 0.3.0, by reading; the first fix had closed it.
 The tests are the first three of `tests/system/test_beside_other_settings.py`; the last of them expects that failure.

@@ -192,18 +192,26 @@ def test_the_management_subnet_may_be_on_a_lan_too(net: Network, forwarding: str
         border.wait_to_ping(address, timeout=15)
 
 
-@known_issue("an ICMPv6 error is routed before it has a source, so it misses the phones' table")
-def test_packet_too_big_keeps_off_a_routers_own_default_route(net: Network) -> None:
+@pytest.mark.parametrize("own_route", ["2001:db8:cccc::/64", pytest.param("default", marks=known_issue(
+    "an ICMPv6 error is routed before it has a source, so it misses the phones' table"))])
+def test_packet_too_big_keeps_off_a_routers_own_default_route(net: Network, own_route: str) -> None:
     server, border, relay = district(net)
     far = net.router("far", ipv6=POOL6)
     net.link(relay, far)
     net.wire(relay, "wan0", net.node("provider"), "eth0")
     ip(relay, "link set to-far mtu 1400", "address add 2001:db8:dddd::2/64 dev wan0 nodad",
-       "route add default via 2001:db8:dddd::1")
+       f"route add {own_route} via 2001:db8:dddd::1")
     net.start(border, relay, far)
     phone = served_phone(net, far)
     phone.wait_to_ping(SERVER6)
-    assert "1400" in server.attempt(f"ping -n -c1 -W3 -M do -s 1420 {phone.address6()}").stdout
+    with server.socket(socket.AF_INET6) as listener, phone.socket(socket.AF_INET6) as near:
+        listener.bind((SERVER6, 80))
+        listener.listen()
+        near.settimeout(15)
+        near.connect((SERVER6, 80))
+        with listener.accept()[0] as sender:
+            sender.send(bytes(4000))
+            assert heard(near, 15)
 
 
 @known_issue("a guard is a filter, and only a running daemon puts it back")
