@@ -23,7 +23,7 @@ def history(keeper: Router, address: str) -> Any:
     return json.loads(keeper.attempt(BUILD / "tidemeshctl", "--json", "history", address).stdout)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead router may be serving phones beyond a cut")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost router may be serving beyond a cut")
 def test_history_is_certain_of_its_own_phone_though_a_router_has_died(net: Network) -> None:
     with setting_up():
         keeper, _, lamp = routers = net.line(3)
