@@ -16,3 +16,5 @@
 
 **Still open.** A change that turns authentication off is not followed, since an unsigned Hello must not order a switch. A router that still runs 0.3.0 cannot follow a change
 of `mac_algorithm` or of every key.
+
+`test_a_router_that_missed_the_end_of_authentication_follows` is expected to fail, for the first. A change of key was [not followed either](bug-n87-missed-change-of-key.md).

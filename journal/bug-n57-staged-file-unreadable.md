@@ -12,3 +12,7 @@ from 0.3.0. A newer daemon reads the files itself before it says that it is read
 **Cost.** None.
 
 **Test.** `test_files_that_the_confined_daemon_could_not_use_are_not_staged`. It takes capabilities away, and does not run under systemd.
+
+**Broken again.** The tester of the border fixes (a model) staged `map_listen` at port 80, which `--stage` tried as full root, and after 0.3.0's switch no daemon started. Ports are now tried with the daemon's rights too.
+Those are taken from its bounding set, since a running daemon has dropped the right to low ports even if it started with it. With no daemon running, its rights are not known.
+The test is `test_a_port_is_tried_with_the_rights_that_the_daemon_starts_with`.

@@ -327,7 +327,7 @@ def miss_a_switch(net: Network, off: bool, change: Callable[[Router], object]) -
 
 @pytest.mark.parametrize("off, key_file", [(False, "key"), (True, "key"), (True, "new-key")])
 def test_a_router_that_missed_a_change_of_key_follows(net: Network, off: bool, key_file: str) -> None:
-    routers = miss_a_switch(net, off, lambda router: router.configure(key_file=router.write(key_file, OTHER_KEY)))
+    routers = miss_a_switch(net, off, lambda each: each.configure(key_file=each.write(key_file, OTHER_KEY)))
     restart_after_switch(routers[-1])
     net.settle(*routers)
 
@@ -338,7 +338,7 @@ def test_a_router_that_missed_the_end_of_authentication_follows(net: Network) ->
     wait_for("it to switch", lambda: not late.daemon.running(), 12)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies go as soon as the new daemon has started")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies go once the new daemon has started")
 def test_a_router_whose_new_program_keeps_crashing_goes_back_to_its_copies(net: Network) -> None:
     router, _ = started(net, 2)
     stage_a_wider_pool(router)

@@ -81,3 +81,21 @@ def test_no_address_ban_or_history_is_lost_and_a_router_that_was_off_follows(net
         assert [(ban["phone"], ban["note"]) for ban in router.ctl("bans")] == [(PEST, "spam")]
     assert {row["name"]: row["id"] for row in desk.ctl("routers")} == ids
     assert desk.ctl("history", far.address, before)["phone"] == far.mac
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last release cannot read the new notices")
+def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
+    desk, _ = routers = net.line(2)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    desk.ctl("ban", PEST, "spam")
+    for router in routers:
+        tidemeshd(router, "--hold")
+        (router.folder / "tidemeshd").unlink()
+        install_old(router)
+        tidemeshd(router, "--stage", "back")
+    desk.ctl("switch", "back")
+    restart_after_switch(*routers)
+    net.settle(*routers)
+    assert [ban["phone"] for ban in old_ctl(desk, "bans")] == [PEST]

@@ -122,16 +122,15 @@ TEST_F(Borders, OneThatReturnsWithPartOfTheDistrictStandsBy) {
 }
 
 TEST_F(Borders, OneThatStalledAndWasRelievedStandsBy) {
-  for (int phase = 0; phase < 40; ++phase) {
-    ASSERT_TRUE(net_[0].admin.border.take_over());
-    net_.run(11990ms + phase * 100ms);
-    net_.pause(0);
-    ASSERT_TRUE(net_.run_until([&] { return net_.peek(11).admin.border.active(); }, 20s));
-    net_.run(500ms);
-    net_.resume(0);
-    net_.run(6s);
-    expect_only(11, 10s);
-  }
+  net_.pause(0);
+  ASSERT_TRUE(net_.run_until([&] { return net_.peek(11).admin.border.active(); }, 20s));
+  net_.run(500ms);
+  // It counts its routers on waking, while its routes to them still stand.
+  net_.context(0).now = net_.now();
+  net_.context(0).timers.run(net_.now());
+  net_.resume(0);
+  net_.run(6s);
+  expect_only(11, 20s);
 }
 
 TEST_F(Borders, OneWithAnEmptyDiskMeetsItsOwnOldStanding) {
