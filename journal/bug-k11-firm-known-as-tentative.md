@@ -16,3 +16,4 @@ router gave the last ACK and the phone has not been away, but for being thrown o
 **Test.** `promoted-beyond-a-small-fragment`.
 
 **Expected to fail.** `firm-lease-in-a-fragment-that-never-knew-ten`.
+So is `listed-phone-returns-promoted`, which a later leases tester (a model) found on real daemons. A phone that walks off with no word stays listed, so its router takes it never to have been away, and refuses it.

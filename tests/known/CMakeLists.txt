@@ -1,5 +1,6 @@
 # Scenarios that are expected to fail: each shows one of the README's known issues. NAME.CHECK.jsonl passes only
-# while that check is broken, so a fix must move it to tests/scenarios.
+# while that check is broken, so a fix must move it to tests/scenarios. One with `.often.` in its name
+# breaks on only some seeds, so up to 20 are tried.
 file(GLOB scenarios CONFIGURE_DEPENDS *.jsonl)
 
 # In a .jsonl.in file, @CROWD@ stands for 3,000 residents of router 0.
@@ -23,8 +24,11 @@ foreach(scenario ${scenarios})
   if(plain IN_LIST words)
     set(routes plain)
   endif()
-  add_test(NAME expected_to_fail.${name}
-           COMMAND tidemesh-lab run ${scenario} --engine sim --threads 1 --routes ${routes})
+  set(run $<TARGET_FILE:tidemesh-lab> run ${scenario} --engine sim --threads 1 --routes ${routes})
+  if(often IN_LIST words)
+    set(run sh -c [[seq 20 | xargs -I SEED sh -c '"$0" "$@" || exit 255' "$0" "$@" --seed SEED]] ${run})
+  endif()
+  add_test(NAME expected_to_fail.${name} COMMAND ${run})
   set_tests_properties(expected_to_fail.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${check} +BROKEN")
 endforeach()
 
