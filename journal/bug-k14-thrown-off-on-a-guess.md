@@ -14,3 +14,7 @@ for one eviction is gone.
 The explorer met it once in 6,500 `--sleepers` seeds (75001341), after a power cut and a merge, and no check excuses it.
 
 **Tests.** `OnePhone.ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne`, and the scenario `found-sleeper-thrown-off-on-a-guess`.
+
+**A regression,** found by the tester of the routing fixes (a model). A graceful restart forgot which address a phone had shown, so a sleeper that stood still was guessed onto its older lease, and never told of its loss.
+The restart file now marks the address in use, in what was padding: `sleeping-loser-is-told-after-a-restart`. After a power cut or a silent roam, or with plain routes, the cost above remains.
+The same reader found the unit test above weaker than the one that it replaced, whose sleeper was told. `tests/known/sleeper-on-a-lease-that-it-lost` keeps that demand, and is expected to fail.

@@ -21,3 +21,6 @@ be written it keeps the id, and `routers` says so. With a metrics or map port un
 **Tests.** `Namesakes.*` in `tests/unit/roaming/`, and `tests/system/test_identity.py`.
 
 **What failed.** At first a copy that had given way kept arguing, under its old id, with the better title of its new one. The first machine then gave way too.
+
+**A regression,** found by the tester of the routing fixes (a model). A router with a new id took its old locations for another router's, and left its sleepers to that one unless the namesake was in reach to answer.
+It now counts the id that it gave up as an earlier run: `Namesakes.OneThatTakesANewIdKeepsItsSleepersWithNobodyToAsk`. An id that changes between two processes is not passed on, so a sleeper there has no route until it wakes.

@@ -14,3 +14,6 @@ by the moment when that daemon last ran.
 an entry that the last daemon had failed to clear passes for a new one, and can take a sleeper's route until it wakes.
 
 **Tests.** `tests/system/test_listed_sleeper.py`, `OnePhone.ARouterThatItCameToInARestartTakesTheRouteThoughItSleeps` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`.
+
+**A regression,** found by the tester of the routing fixes (a model). A list's time can be up to 1 s early, so the old router's sighting could win. The new router then stopped asking, and the sleeper had no route once
+the old access point dropped it. A router whose only evidence is its list now goes on asking: `OnePhone.ARouterThatListsItAsksUntilTheOldAccessPointDropsIt`.

@@ -11,3 +11,7 @@
 **Cost.** A clone that keeps asking for the gateway, and loses the first probe, takes one more round to be held.
 
 **Test.** `OnePhone.OneThatHoversIsNoClone`. With a fixed rhythm it did not fail; it takes stays of random length.
+
+**A regression,** found by the tester of the routing fixes (a model). Clones that answered 250 ms late, and asked for the gateway twice a second, were never held. A phone that answers both the first and the second probe
+now counts too, however late, and a contest gives the other phone 0.3 s before it counts a probe as ignored: `OnePhone.ClonesThatAnswerLateAndKeepAskingSettle`.
+Counting a late answer only when no second probe had gone out was tried first, and changed nothing.

@@ -42,7 +42,7 @@ void Kernel::drop_host(Ipv4 address) { set_host(address, kDropped); }
 void Kernel::set_host(Ipv4 address, uint16_t route) {
   // Most routes are written without reading the last, which would wait for memory.
   uint16_t& host = hosts_.at(pool_.index(address));
-  phones_.erase(address.value);
+  if (phones_.erase(address.value) != 0) preserved_.in_use.erase(address);
   if (watch_.covers(address)) {
     if (host == kUntouched) watched_.push_back(address);
     watch_.suspect(index_, address);

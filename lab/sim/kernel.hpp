@@ -41,6 +41,13 @@ class Kernel : public Forwarding {
   void preserve_default(bool v4, babel::Distance distance) override {
     preserved_.defaults.at(v4 ? 1 : 0) = distance;
   }
+  void preserve_use(Ipv4 address, bool in_use) override {
+    if (in_use) {
+      preserved_.in_use.insert(address);
+    } else {
+      preserved_.in_use.erase(address);
+    }
+  }
   void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace) override {
     if (neighbour >= preserved_.paces.size()) preserved_.paces.resize(neighbour + 1);
     preserved_.paces[neighbour] = pace;

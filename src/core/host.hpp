@@ -69,6 +69,8 @@ class Forwarding {
   virtual void preserve(Anchor /*anchor*/, const Preserved::Source& /*source*/) {}
   virtual void preserve_default(bool /*v4*/, babel::Distance /*distance*/) {}
   virtual void preserve_pace(uint8_t /*neighbour*/, const Preserved::Pace& /*pace*/) {}
+  // Whether the phone has shown that it uses an address that is delivered. Each delivery begins without it.
+  virtual void preserve_use(Ipv4 /*address*/, bool /*in_use*/) {}
   // After a start with Boot::preserved, the old daemon's tables go on forwarding, and no change takes effect
   // until this.
   virtual void take_over() {}

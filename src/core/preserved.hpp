@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/address.hpp"
@@ -32,6 +33,7 @@ struct Preserved {
   std::vector<Source> routers;              // by the old daemon's anchors, so the first is that daemon
   std::array<babel::Distance, 2> defaults;  // IPv6, then IPv4
   std::map<Ipv4, Mac> delivered;
+  std::set<Ipv4> in_use;    // those of them that their phones had shown
   std::vector<Pace> paces;  // by the old daemon's numbers for its neighbours; zeros mark a gap
   uint32_t restarts = 0;    // since that daemon, this one included
 };

@@ -134,14 +134,18 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   const Time answered = context_.now - round_trip / 2;
   const Time there = hosting.silence ? answered - *hosting.silence : Time::min();
   const bool ignored = there + kInterval / 2 + round_trip < std::exchange(contest.probed, answered);
-  contest.ignored = ignored ? std::min(contest.ignored + 1, 2) : 0;
+  // The first probes come faster than a phone that saves power answers.
+  const bool had_time = answered >= contest.opened + kInterval;
+  contest.ignored = ignored && had_time ? std::min(contest.ignored + 1, 2) : 0;
   // A phone that has gone quiet here is no clone to give way for, so the later sighting counts again.
   const bool holds_back = contest.yielding && *here >= contest.asked - kQuiet;
   const bool won =
       !hosting.silence ? !hosting.shared : *here > there && (!holds_back || contest.ignored == 2);
   // A clone that is only asleep would take the route again when it woke, so it is not given up.
   // A router that only lists it waits for one access point to drop it, unless it is awake at the other.
-  const bool unheard = hosting.silence >= kLongestLease || (*here == Time::min() && there < contest.opened);
+  const bool unheard =
+      hosting.silence >= kLongestLease ||
+      ((*here == Time::min() || stations_.only_listed(hosting.phone)) && there < contest.opened);
   const bool lost = !won && !unheard && !contest.clone && !holds_back;
   if (won || lost) {
     contests_.erase(found);

@@ -44,6 +44,8 @@ class Contests {
     virtual ~Stations() = default;
     // When the phone was last heard, if it may be here.
     virtual std::optional<Time> heard(Mac phone) const = 0;
+    // Its access point lists it, and no frame has come since the time that the list gives.
+    virtual bool only_listed(Mac phone) const = 0;
     virtual std::optional<Mac> on_credit(Ipv4 address) const = 0;
     virtual void probe_once(Mac phone, Ipv4 address) = 0;
     // Each of these two ends the contest. `unopposed`: there was nobody to ask.

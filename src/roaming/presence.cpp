@@ -28,12 +28,16 @@ constexpr uint8_t kMaxEchoes = 3;
 // A route that takes this long to be won and lost again could not follow a phone that hovers.
 constexpr Duration kSlowRound = 1s;
 
-// Only the first probe counts. A phone that hovers may be back in time for the next.
+// Only the first probe counts. A phone that hovers may be back in time for the next. One that saves power
+// answers late, but answers both.
 void count_echo(Whereabouts& where, Time arrived) {
-  if (std::exchange(where.echoed, arrived) >= where.displaced || arrived < where.displaced ||
-      arrived >= where.displaced + kFresh)
-    return;
-  const bool slow = std::exchange(where.last_echo, arrived) < arrived - kSlowRound && where.echoes > 0;
+  const Time last = std::exchange(where.echoed, arrived);
+  const bool prompt = last < where.displaced && arrived < where.displaced + kFresh;
+  const bool both = last >= where.displaced && last >= where.probed && last < arrived - kFresh / 2 &&
+                    arrived < where.displaced + kAnswerWait;
+  if (arrived < where.displaced || where.last_echo > where.displaced || !(prompt || both)) return;
+  where.last_echo = arrived;
+  const bool slow = where.slow_round && where.echoes > 0;
   // Between far routers, the usual number of rounds would outlast a merge.
   where.echoes = slow ? kMaxEchoes : std::min<uint8_t>(where.echoes + 1, kMaxEchoes);
   if (slow) where.reclaims = kMaxReclaims + 1;
@@ -42,12 +46,13 @@ void count_echo(Whereabouts& where, Time arrived) {
 }  // namespace
 
 Presence::Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
-                   Helpers helpers)
+                   Helpers helpers, std::optional<uint32_t> former)
     : context_(context),
       table_(table),
       readiness_(readiness),
       mesh_(mesh),
       helpers_(std::move(helpers)),
+      former_(former),
       contests_(context, table, mesh, *this),
       evictions_(context),
       roll_call_(context, helpers_.routes,
@@ -192,6 +197,11 @@ void Presence::probe(Mac phone, Duration how_long) {
   review_within(phone, station, 0s);
 }
 
+void Presence::probe_once(Mac phone, Ipv4 address) {
+  stations_.at(phone).where.probed = context_.now;
+  helpers_.server.ask(phone, address);
+}
+
 // A phone answers only for the address that it is using.
 void Presence::probe_again(Mac phone, Duration interval) {
   Station& station = stations_.at(phone);
@@ -252,6 +262,11 @@ std::optional<Time> Presence::heard(Mac phone) const {
   return found->second.where.last_seen();
 }
 
+bool Presence::only_listed(Mac phone) const {
+  const Whereabouts& where = stations_.at(phone).where;
+  return where.listed && where.heard <= where.seen_before;
+}
+
 std::optional<Mac> Presence::on_credit(Ipv4 address) const {
   const auto guest = guests_.find(address);
   if (guest == guests_.end() || !table_.standing(guest->second, address).unclaimed()) return std::nullopt;
@@ -302,8 +317,18 @@ void Presence::review(Mac phone, Station& station) {
       announce(phone, station, address);
     }
   }
+  preserve_use(phone, station);
   if (seeks && !entitled.empty()) ask_about_lost(phone, station);
   if (context_.settings.pool.ipv6) welcome(phone, station);
+}
+
+void Presence::preserve_use(Mac phone, Station& station) {
+  auto address = station.use.shown();
+  if (address && !routed_.contains({phone, *address})) address.reset();
+  const auto last = std::exchange(station.preserved, address);
+  if (last == address) return;
+  if (last) context_.host.forwarding().preserve_use(*last, false);
+  if (address) context_.host.forwarding().preserve_use(*address, true);
 }
 
 // The guess is a lease that the phone wins. If it uses one that it has lost, only its answer can say so.
@@ -385,8 +410,7 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
 
 // One that is in reach is another router, which is about to take a new id.
 bool Presence::earlier_self(Anchor anchor) const {
-  return anchor != kSelf && mesh_.id_of(anchor).hardware() == context_.id.hardware() &&
-         !mesh_.next_hop(anchor);
+  return anchor != kSelf && own_hardware(mesh_.id_of(anchor)) && !mesh_.next_hop(anchor);
 }
 
 // The earliest that the sighting behind a location can have been.
@@ -450,11 +474,11 @@ void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
   const bool foreign = location.anchor == kSelf && helpers_.routes.has_other_origin(address);
   // A list may be minutes old, and the router that saw the phone last may only be cut off. But an ACK comes
   // with a location, so a much later one was from a router that died before that left.
-  const bool only_listed =
+  const bool list_may_be_old =
       station.where.heard == Time::min() && location.known() && !earlier_self(location.anchor) &&
       !(standing.own && table::Ticks(int64_t{standing.own->renewed} - location.version) > kMerge / 2);
   if (!entitled || !readiness_.caught_up()) return;
-  if (foreign || (unopposed && only_listed)) return contests_.open(phone, address, 0, false);
+  if (foreign || (unopposed && list_may_be_old)) return contests_.open(phone, address, 0, false);
   context_.count("routes_taken_for_sleepers");
   announce(phone, station, address);
   review_within(phone, station, 0s);
@@ -493,6 +517,7 @@ void Presence::announce(Mac phone, Station& station, Ipv4 address) {
 void Presence::withdraw(Ipv4 address) {
   const Mac phone = guests_.extract(address).mapped();
   routed_.erase({phone, address});
+  if (auto& preserved = stations_.at(phone).preserved; preserved == address) preserved.reset();
   helpers_.routes.stop_delivering(address);
   roll_call_.remove(address);
 }
@@ -501,6 +526,7 @@ void Presence::displace(Ipv4 address, table::Stamp version, State state) {
   const Mac phone = guests_.at(address);
   Whereabouts& where = stations_.at(phone).where;
   withdraw(address);
+  where.slow_round = where.last_echo >= where.displaced && where.displaced < context_.now - kSlowRound;
   where.displaced = context_.now;
   where.beaten = std::max(where.beaten_at(address), version);
   where.lost = address;
@@ -563,18 +589,19 @@ void Presence::on_rival_route(Ipv4 address, RouterId origin) {
   });
 }
 
-// A phone on credit has no claim by which it could be found again.
-void Presence::on_served_before(Mac phone, Ipv4 address) {
+// A phone on credit has no claim by which it could be found again, and claims do not say which is in use.
+void Presence::on_served_before(Mac phone, Ipv4 address, bool in_use) {
   if (!context_.settings.pool.leasable(address)) return;
   Station& station = this->station(phone);
-  if (!station.use.shown() && table_.standing(phone, address).unclaimed()) station.use.set(address);
+  if (!station.use.shown() && (in_use || table_.standing(phone, address).unclaimed()))
+    station.use.set(address);
 }
 
 void Presence::on_caught_up() {
   for (const RouterId id : mesh_.known()) {
     const Anchor anchor = *mesh_.find(id);
     // A route to the last run may linger, and a probe does no harm.
-    if (anchor == kSelf || id.hardware() != context_.id.hardware()) continue;
+    if (anchor == kSelf || !own_hardware(id)) continue;
     for (const Move& move : table_.moves_after(anchor, 0)) {
       const auto winner = table::winner(table_.claims().at(move.address), context_.now);
       if (!winner) continue;

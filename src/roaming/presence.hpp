@@ -26,8 +26,9 @@ class Presence : Contests::Stations {
     std::function<void(Mac phone, Ipv4 address)> on_barred;
   };
 
+  // `former` is as in Boot.
   Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
-           Helpers helpers);
+           Helpers helpers, std::optional<uint32_t> former);
 
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, access::Medium medium,
                    Time arrived);
@@ -47,7 +48,7 @@ class Presence : Contests::Stations {
   bool was_in_reach(table::Location location) const;
   void on_rival_route(Ipv4 address, RouterId origin);
   // By the last daemon, before a graceful restart. on_caught_up() follows.
-  void on_served_before(Mac phone, Ipv4 address);
+  void on_served_before(Mac phone, Ipv4 address, bool in_use);
   void on_caught_up();
   void on_next_hop_changed(Anchor anchor);
 
@@ -65,12 +66,16 @@ class Presence : Contests::Stations {
  private:
   using State = Whereabouts::State;
 
+  bool only_listed(Mac phone) const override;
   std::optional<Mac> on_credit(Ipv4 address) const override;
-  void probe_once(Mac phone, Ipv4 address) override { helpers_.server.ask(phone, address); }
+  void probe_once(Mac phone, Ipv4 address) override;
   void on_contest_won(Mac phone, Ipv4 address, bool unopposed) override;
   void on_contest_lost(Mac phone) override;
   void on_credit_shared(Mac phone, Ipv4 address) override;
 
+  bool own_hardware(RouterId id) const {
+    return id.hardware() == context_.id.hardware() || id.hardware() == former_;
+  }
   Station& station(Mac phone);
   void forget(Mac phone);
   void probe(Mac phone, Duration how_long);
@@ -82,6 +87,7 @@ class Presence : Contests::Stations {
   Addresses routed(Mac phone) const;
   std::optional<Ipv4> address_in_use(Mac phone, const Station& station) const;
   void judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled);
+  void preserve_use(Mac phone, Station& station);
   void ask_about_lost(Mac phone, Station& station);
   void welcome(Mac phone, Station& station);
   Time earliest(table::Stamp version) const;
@@ -96,6 +102,7 @@ class Presence : Contests::Stations {
   const table::Readiness& readiness_;
   mesh::Mesh& mesh_;
   Helpers helpers_;
+  std::optional<uint32_t> former_;
   Contests contests_;
   Evictions evictions_;
   RollCall roll_call_;

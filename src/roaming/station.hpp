@@ -25,7 +25,9 @@ struct Whereabouts {
   uint8_t echoes = 0;         // times that it has answered just after losing its route, since it associated
   Time echoed = Time::min();  // its last answer
   Time last_echo = Time::min();  // the last that counted
-  Anchor came_from = kSelf;      // by the table, when it last arrived
+  Time probed = Time::min();
+  bool slow_round = false;   // it answered after losing the route the time before, which was long ago
+  Anchor came_from = kSelf;  // by the table, when it last arrived
 
   table::Stamp beaten_at(Ipv4 address) const { return address == lost ? beaten : 0; }
   Time last_seen() const { return std::max(heard, seen_before); }
@@ -39,7 +41,8 @@ struct Station {
   Whereabouts where;
   AddressUse use;
   std::pair<std::optional<Ipv4>, bool>
-      welcomed;  // the address last advertised for, and whether it was leased
+      welcomed;                   // the address last advertised for, and whether it was leased
+  std::optional<Ipv4> preserved;  // the routed address that the next daemon will know to be in use
   Time probe_until = Time::min();
   Timer probe;
   Timer review;

@@ -56,7 +56,8 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
                }),
       presence(
           context, table, readiness, mesh,
-          {routes, handover, server, [this](Mac phone, Ipv4 address) { conflicts.on_use(phone, address); }}),
+          {routes, handover, server, [this](Mac phone, Ipv4 address) { conflicts.on_use(phone, address); }},
+          boot.former),
       due_(now) {
   if (store.routers().size() <= 1) formation.begin();
   context.restarting = is_graceful(boot);
@@ -67,6 +68,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
   speaker.restore(boot.preserved.value());
   mesh.restore(boot.preserved.value());
   served_before_ = boot.preserved.value().delivered;
+  used_before_ = boot.preserved.value().in_use;
 }
 
 Router::Parts& Router::Parts::at(Time now) {
@@ -96,7 +98,9 @@ void Router::Parts::end_restart() {
   speaker.poll();
   mesh.on_restarted();
   on_uplink(upstream_);
-  for (const auto& [address, phone] : served_before_) presence.on_served_before(phone, address);
+  for (const auto& [address, phone] : served_before_)
+    presence.on_served_before(phone, address, used_before_.contains(address));
+  used_before_.clear();
   routes.on_restarted(std::exchange(served_before_, {}));
   presence.on_caught_up();
   routes.poll();

@@ -18,6 +18,7 @@ struct Boot {
   Buffer disk;                        // the store's file, whatever state it is in
   std::optional<Preserved>
       preserved;  // only while the last daemon's tables are in the kernel, and with anchored routes
+  std::optional<uint32_t> former;  // the lasting part of the id that this router has just given up
 };
 
 // One router's protocol, with no I/O. The shell gives it any number of inputs, then calls poll().

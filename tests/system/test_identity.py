@@ -81,3 +81,18 @@ def test_a_router_keeps_its_id_when_its_interfaces_change(net: Network) -> None:
     middle.start()
     middle.wait_ready()
     assert lasting_id(middle) == before
+
+
+def test_an_id_that_changes_between_runs_takes_its_address_with_it(net: Network) -> None:
+    west, middle, _ = routers = net.line(3, management=MANAGEMENT)
+    net.start(*routers)
+    old = middle.ctl("status")["address"]
+    middle.stop()
+    identity = middle.folder / "state" / "identity"
+    _, *interfaces = identity.read_text().splitlines(keepends=True)
+    identity.write_text("02:cc:00:00:43:43\n" + "".join(interfaces))
+    middle.start()
+    net.settle(*routers)
+    assert lasting_id(middle) == "004343"
+    west.wait_to_ping(middle.ctl("status")["address"])
+    wait_for("the old address to go", lambda: f"{old}/" not in middle.run("ip -6 address"))

@@ -36,6 +36,10 @@ class KernelForwarding : public Forwarding {
   void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace) final {
     parts_.restart_file.preserve_pace(neighbour, pace);
   }
+  void preserve_use(Ipv4 address, bool in_use) final {
+    const uint16_t entry = hosts_[parts_.pool.index(address)];
+    if ((entry & bpf::kLocal) != 0) parts_.restart_file.preserve_use(entry % bpf::kPhones, in_use);
+  }
   void take_over() final;
   void pace(const NextHop& to, uint32_t ns_per_byte) final;
   Traffic traffic(const NextHop& to) final;

@@ -52,6 +52,7 @@ void RestartFile::read_last(const std::string& hub_alias) {
   Preserved last{.defaults = header_.defaults, .restarts = ++header_.restarts};
   for (const Delivery& each : read_up_to<Delivery>(file, bpf::kPhones)) {
     if (each.address != Ipv4{}) last.delivered[each.address] = each.phone;
+    if (each.in_use != 0) last.in_use.insert(each.address);
   }
   for (const Preserved::Source& source : read_up_to<Preserved::Source>(file, kMaxAnchors))
     last.routers.push_back(source.id.value != 0 ? source : Preserved::Source{});
@@ -89,6 +90,10 @@ void RestartFile::preserve_pace(uint8_t neighbour, const Preserved::Pace& pace) 
 
 void RestartFile::preserve_delivery(uint32_t place, Ipv4 address, Mac phone) {
   write(file_, sizeof header_ + place * sizeof(Delivery), Delivery{address, phone});
+}
+
+void RestartFile::preserve_use(uint32_t place, bool in_use) {
+  write(file_, sizeof header_ + place * sizeof(Delivery) + offsetof(Delivery, in_use), uint16_t{in_use});
 }
 
 void RestartFile::take_over() {

@@ -28,6 +28,7 @@ class RestartFile {
   void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace);
   // `place` is in bpf::Tables::phones. No address frees it.
   void preserve_delivery(uint32_t place, Ipv4 address = {}, Mac phone = {});
+  void preserve_use(uint32_t place, bool in_use);
   // Replaces the last daemon's file. Until then, a daemon that follows this one needs that file and not this
   // one's.
   void take_over();
@@ -48,7 +49,7 @@ class RestartFile {
   struct Delivery {
     Ipv4 address;
     Mac phone;
-    uint16_t padding = 0;
+    uint16_t in_use = 0;
   };
   static constexpr size_t kSourcesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
   static constexpr size_t kPacesAt = kSourcesAt + kMaxAnchors * sizeof(Preserved::Source);

@@ -51,5 +51,16 @@ TEST_F(Namesakes, DoNotFightOverAPhoneThatRoamsBetweenThem) {
   EXPECT_EQ(lease(1, guest).location.value().version, version);
 }
 
+TEST_F(Namesakes, OneThatTakesANewIdKeepsItsSleepersWithNobodyToAsk) {
+  Phone& guest = join(1, kAddress, 0);
+  run(3s);
+  guest.awake = false;
+  const uint32_t former = posts[0].router->status().id.hardware();
+  posts[0].hardware = phone(78);
+  start(0, former);
+  list(0, guest, 5s);
+  EXPECT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test

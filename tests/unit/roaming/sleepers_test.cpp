@@ -126,6 +126,34 @@ TEST_F(OnePhone, AsleepItKeepsItsRouteAtAMergeThoughItsRouterHasRestarted) {
   EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest) || !hosts(2, guest); }));
 }
 
+// A list's times are in whole seconds, so the old router's sighting may seem the later.
+TEST_F(OnePhone, ARouterThatListsItAsksUntilTheOldAccessPointDropsIt) {
+  run(12s);
+  ask_for_lease(guest);
+  run(500ms);
+  guest.awake = false;
+  guest.at = 1;
+  start(1);
+  list(1, guest, 1s);
+  run(20s);
+  tell(0, guest, StationEvent::disconnected);
+  EXPECT_TRUE(run_until(6s, [&] { return hosts(1, guest); }));
+}
+
+TEST_F(OnePhone, ClonesThatAnswerLateAndKeepAskingSettle) {
+  guest.dozes = 250ms;
+  Phone& clone = twin.emplace(guest);
+  roam(clone, 2);
+  int settled = 0;
+  for (int turn = 0; turn < 80; ++turn) {
+    if (turn == 40) settled = posts[0].deliveries + posts[2].deliveries;
+    const Duration ahead = turn / 2 % 3 == 0 ? 100ms : 0ms;
+    run(250ms + (turn % 2 == 0 ? -ahead : ahead));
+    greet(turn % 2 == 0 ? guest : clone);
+  }
+  EXPECT_EQ(posts[0].deliveries + posts[2].deliveries, settled);
+}
+
 // Both access points still list it, so neither reports a return.
 TEST_F(OnePhone, OneThatHoversIsNoClone) {
   Random random(1);

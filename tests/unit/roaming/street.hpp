@@ -24,6 +24,7 @@ class Street : public testing::Test {
     Ipv4 address;
     size_t at = 0;
     bool awake = true;
+    Duration dozes{};  // before it answers ARP
     int deauthentications = 0;
     int thrown_off = 0;  // those that came from the router where it was
     int advertisements = 0;
@@ -89,9 +90,9 @@ class Street : public testing::Test {
     run(5s);
   }
   // With its disk, and whether or not it was running.
-  void start(size_t index) {
+  void start(size_t index, std::optional<uint32_t> former = std::nullopt) {
     Post& post = posts[index];
-    Boot boot{.hardware = post.hardware.value_or(phone(1000 + index)), .disk = post.disk};
+    Boot boot{.hardware = post.hardware.value_or(phone(1000 + index)), .disk = post.disk, .former = former};
     for (uint8_t& byte : boot.entropy) byte = random_.next();
     post.delivered.clear();
     post.forwarded.clear();
@@ -167,6 +168,7 @@ class Street : public testing::Test {
   }
 
   std::deque<Post> posts;
+  std::optional<Phone> twin;  // a clone of one of the phones
   // Says whether a packet gets from one router to the next.
   std::function<bool(size_t from, size_t to, bool multicast)> carries = [](size_t, size_t, bool) {
     return true;
@@ -187,6 +189,8 @@ class Street : public testing::Test {
 
   void step() {
     now_ += 2ms;
+    while (!answers_.empty() && answers_.begin()->first <= now_)
+      answer(*answers_.extract(answers_.begin()).mapped());
     for (const Packet& packet : std::exchange(packets_, {})) {
       for (const size_t to : {packet.from - 1, packet.from + 1}) {
         const bool multicast = packet.to.bytes[0] == 0xff;
@@ -203,6 +207,7 @@ class Street : public testing::Test {
     for (const auto& [from, frame] : std::exchange(frames_, {})) {
       Phone& to = phones_.at({Reader(frame).array<6>()});
       if (to.at == from) receive(to, frame);
+      if (twin && twin->mac == to.mac && twin->at == from) receive(*twin, frame);
     }
   }
 
@@ -220,14 +225,16 @@ class Street : public testing::Test {
         to.prefixes += field(option, 1) == 3 ? 1 : 0;
     }
     if (type == 0x0806 && field(20, 2) == 1 && field(38, 4) == to.address.value && to.awake)
-      send(to, arp(2, to.mac, to.address, kGateway, kGatewayMac));
+      to.dozes > 0s ? void(answers_.emplace(now_ + to.dozes, &to)) : answer(to);
   }
+  void answer(const Phone& from) { send(from, arp(2, from.mac, from.address, kGateway, kGatewayMac)); }
 
   Time now_ = Time{} + 1h;
   Random random_{1};
   bool ipv6_;
   std::set<size_t> cuts_;
   std::map<Mac, Phone> phones_;
+  std::multimap<Time, const Phone*> answers_;
   std::vector<Packet> packets_;
   std::vector<std::pair<size_t, Buffer>> frames_;
 };
