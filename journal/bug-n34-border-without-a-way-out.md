@@ -17,3 +17,8 @@ several next hops, from `RTA_VIA`, and from nexthop objects and their groups. Wi
 **Tests.** `tests/system/test_way_out.py`, `BorderFamilies` and `Conversation`.
 
 **Still open.** One answering gateway vouches for all of a route's next hops. With nothing to ping, any packet that comes in counts as an answer, and an idle link is trusted.
+
+**Broken again.** The tester of the border fixes (a model) found that this fix took the internet from a border that worked on 0.3.0: one that sends phones to its uplink by `ip rule add iif ...`. The lookup named the uplink as
+the interface that the packet came in by. It is now made for each mesh and access interface that is up, which costs a lookup for each. If they disagree, the family is doubtful.
+The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`. A rule that goes by a firewall mark is still not seen, and such an uplink is called `down`:
+`test_a_rule_that_goes_by_a_firewall_mark_is_followed` is expected to fail. An interface for which there is no route at all is passed over, if another has one.

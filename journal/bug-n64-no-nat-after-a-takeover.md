@@ -11,3 +11,8 @@
 **Cost.** One more route lookup for each such packet. Operators must load the new file.
 
 **Test.** `test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover`.
+
+**Broken again.** The tester of the border fixes (a model) found that the new file dropped every phone's packet on a border that routes them by `ip rule add iif ...`, while `status` said `working`. nftables' lookup
+always comes from the loopback, so it named the wrong interface, the flow was not tracked, and it was not let out. No lookup can be made in the forward chain before Linux 5.19. So a packet that is dropped for
+this reason notes its destination, and the next one to go there marks the wrong answer as meaning the uplink. On such a border, each destination loses a packet after the file is loaded, until one is
+tried twice. If the wrong answer is a mesh interface, flows that later cross the border that way are tracked again. The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`.

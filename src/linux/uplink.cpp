@@ -1,8 +1,10 @@
 #include "linux/uplink.hpp"
 
 #include <linux/pkt_sched.h>
+#include <net/if.h>
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
+#include <sys/ioctl.h>
 
 #include "linux/io/log.hpp"
 
@@ -15,6 +17,14 @@ constexpr uint16_t kOldestEcho = 4;
 constexpr int kIcmpFilter = 1;
 
 const char* name_of(const Prefix& family) { return family.v4 ? "IPv4" : "IPv6"; }
+
+// 0 while it is down or gone. Any socket will do.
+int index_if_up(const Fd& socket, const std::string& name) {
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  const bool up = ioctl(socket.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
+  return up && ioctl(socket.get(), SIOCGIFINDEX, &request) == 0 ? request.ifr_ifindex : 0;
+}
 
 }  // namespace
 
@@ -67,9 +77,27 @@ Time Uplink::poll(Time now) {
   return std::ranges::min_element(families_, {}, &Family::due)->due;
 }
 
+// A rule may go by the interface that a packet came in by, so each is asked about. With none up, the uplink
+// stands in.
+std::vector<Exit> Uplink::exits_of(const Family& family) {
+  if (link_ == 0) return {};
+  std::vector<int> entrances;
+  for (const std::string& name : check_.entrances) {
+    if (const int index = index_if_up(icmp_.fd(), name); index != 0) entrances.push_back(index);
+  }
+  if (entrances.empty()) entrances.push_back(link_);
+  std::vector<Exit> exits;
+  for (const int entrance : entrances) {
+    for (const Exit& exit : exits_for(netlink_, family.phone, entrance)) {
+      if (std::ranges::count(exits, exit) == 0) exits.push_back(exit);
+    }
+  }
+  return exits;
+}
+
 void Uplink::run_round(Family& family) {
   const bool v4 = family.phone.v4;
-  std::vector<Exit> exits = link_ == 0 ? std::vector<Exit>() : exits_for(netlink_, family.phone, link_);
+  std::vector<Exit> exits = exits_of(family);
   const bool open =
       std::ranges::any_of(open_, [&](const Prefix& each) { return each.contains(far_away(v4)); });
   family.leaks = !open && std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; }) != 0;

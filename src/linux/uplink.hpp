@@ -13,6 +13,7 @@ struct UplinkCheck {
   bool ping = true;
   std::vector<Prefix> targets;  // single addresses; none means the default route's gateways
   Duration interval = 150ms;
+  std::vector<std::string> entrances;  // the interfaces that phones' packets come in by
 };
 
 // Finds out, for each family that phones have, whether the upstream works: their packets would leave by it,
@@ -44,6 +45,7 @@ class Uplink {
     Time due;
   };
 
+  std::vector<Exit> exits_of(const Family& family);
   void run_round(Family& family);
   // False if there is nothing to ping.
   bool ping_all(const Family& family, const std::vector<Exit>& exits);

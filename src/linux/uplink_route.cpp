@@ -48,18 +48,17 @@ Prefix far_away(bool v4) {
   return v4 ? Prefix::of(Ipv4{0xc0586301}, 32) : Prefix::of(Ipv6{{0x20, 0x00}}, 128);
 }
 
-std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int uplink) {
+std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance) {
   std::vector<Exit> exits;
   uint32_t object = 0;
   const rtmsg header{.rtm_family = family_of(phone),
                      .rtm_dst_len = phone.length,
                      .rtm_src_len = phone.length,
                      .rtm_flags = RTM_F_FIB_MATCH};
-  // The packet must come in somewhere, and the uplink is the one interface that is known to forward.
   netlink.query<rtmsg>(Request(RTM_GETROUTE, 0, header)
                            .bytes(RTA_DST, address_of(far_away(phone.v4)))
                            .bytes(RTA_SRC, address_of(phone))
-                           .number(RTA_IIF, uplink),
+                           .number(RTA_IIF, entrance),
                        [&](const rtmsg& route, const Attributes& attributes) {
                          if (route.rtm_type != RTN_UNICAST || route.rtm_protocol == kProtocol) return;
                          object = attributes.get<uint32_t>(RTA_NH_ID);

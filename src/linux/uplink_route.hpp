@@ -15,11 +15,12 @@ Prefix far_away(bool v4);
 struct Exit {
   int link = 0;
   std::optional<Prefix> gateway;  // none on a point-to-point link
+  bool operator==(const Exit&) const = default;
 };
 
-// Asks the kernel's rules and routes where a packet from `phone` for the internet would leave. Nowhere if
-// there is no route, or only one of the mesh's.
-std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int uplink);
+// Asks the kernel's rules and routes where a packet from `phone` for the internet would leave, if it came in
+// by the interface `entrance`. Nowhere if there is no route, or only one of the mesh's.
+std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance);
 
 // An interface's counts of packets.
 struct Tally {

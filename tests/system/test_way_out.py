@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from rig import Link, Network, Node, Phone, Router, holds_for, wait_for
+from rig import Link, Network, Node, Phone, Router, Transfer, holds_for, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 FAR = "203.0.113.7"  # beyond the provider's gateway
@@ -138,3 +138,53 @@ def test_a_rule_that_sends_phones_to_the_uplink_is_followed(net: Network) -> Non
                     "ip rule add to 100.64.0.0/14 lookup main priority 19999"]:
         district.main.run(command)
     district.start(net)
+
+
+@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+@pytest.mark.parametrize("own_default", ["replace default via 10.7.0.1", "delete default"], ids=["lan", "none"])
+def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network, forwarding: str,
+                                                                own_default: str) -> None:
+    district = two_borders(net, forwarding=forwarding)
+    add_office(net, district.main)
+    for command in [f"ip route {own_default}", f"ip route add default via {SERVER} table 7",
+                    "ip rule add iif to-lamp lookup 7 priority 20000",
+                    "ip rule add to 100.64.0.0/14 lookup main priority 19999"]:
+        district.main.run(command)
+    phone = district.start(net)
+    assert phone.pings(SERVER) and phone.pings(FAR)
+    district.main.run("ip rule delete priority 20000")
+    wait_for("the takeover", lambda: district.roles() == ["down", "working"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the border's lookup carries no firewall mark")
+def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network) -> None:
+    border, lamp = add_border(net, add_internet(net)), net.router("lamp")
+    net.link(border, lamp)
+    add_office(net, border)
+    border.nft("add table ip marks\n"
+               "add chain ip marks in { type filter hook prerouting priority mangle; }\n"
+               "add rule ip marks in ip saddr 100.64.0.0/14 ip daddr != 100.64.0.0/14 meta mark set 7")
+    for command in ["ip route replace default via 10.7.0.1", f"ip route add default via {SERVER} metric 300",
+                    f"ip route add default via {SERVER} table 7",
+                    "ip rule add fwmark 7 lookup 7 priority 20000"]:
+        border.run(command)
+    net.start(border, lamp)
+    wait_for("a way out", lambda: ways_out(lamp)[0] == "working", 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers leave a border that is not yet ready")
+def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(net: Network) -> None:
+    district = two_borders(net)
+    link = net.links[-2]
+    phone = district.start(net)
+    link.cut()
+    wait_for("the takeover", lambda: district.roles() == ["working", "working"])
+    phone.wait_to_ping(FAR)
+    holds_for("the main border counts its side", lambda: district.roles() == ["working", "working"], 10)
+    with Transfer(district.server, FAR, phone) as download:
+        district.spare.stop()
+        link.mend()
+        wait_for("the lamp to meet the main border", lambda: district.main.number("routers") > 1)
+        district.spare.start()
+        wait_for("the merge", lambda: district.roles() == ["standby", "working"])
+        download.wait_for_progress("the merge")
