@@ -51,6 +51,13 @@ bool declined(const Environment& env, Ipv4 address) {
                              [&](const Claim& record) { return quarantines(env, record); });
 }
 
+// Another phone that names the address may be the very one that was using it.
+bool declined_by(const Environment& env, Mac phone, Ipv4 address) {
+  return std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
+    return record.phone == phone && quarantines(env, record);
+  });
+}
+
 // A claim outlasts its lease a little, and a phone that starts from DISCOVER in that time is a new one.
 bool renews_firm(const Environment& env, const LeaseRequest& request, const Standing& standing) {
   return standing.own && standing.own->firm() &&
@@ -185,10 +192,7 @@ std::optional<Ipv4> Granter::address_for(Environment& env, Exchange& exchange) {
   table::ClaimList records = env.claims_of(request.phone);
   // A decline ends only the claims that its router knows, and another may have been on its way.
   const auto has = [&](Ipv4 address) {
-    return env.standing(request.phone, address).wins() &&
-           std::ranges::none_of(records, [&](const Claim& record) {
-             return record.address == address && quarantines(env, record);
-           });
+    return env.standing(request.phone, address).wins() && !declined_by(env, request.phone, address);
   };
   if (exchange.awaited <= env.now() - kWishPatience) exchange.wish_refused = true;
   const auto usable = [&](Ipv4 address) {
@@ -232,6 +236,8 @@ void Granter::advance(Environment& env, Exchange& exchange) {
     exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
   if (standing.barred()) return refuse(env, exchange, standing);
+  if (request.kind == Kind::init_reboot && !standing.own && declined_by(env, request.phone, *address))
+    return refuse(env, exchange, standing);
   if (!standing.own && !may_claim_another(env, request.phone)) return abandon(env, request.phone);
 
   const bool firm = renews_firm(env, request, standing);
