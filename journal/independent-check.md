@@ -478,6 +478,26 @@ Since then each change to a test or a check has been read against the promises, 
 
 These were accepted by reading. Most come with a scenario that needs the allowance, and few with a test of its far side.
 
+## The lease fixes after 0.3.0, read a second time
+
+The tester of the lease fixes (a model) read each changed test against the old one, at c413a33. It accepted the deleted allowances, `fragments.cpp` and `found-winner-changes-twice`.
+The answers below have had no second reader of their own.
+
+| What it found | What was done |
+|---|---|
+| The lab's `share.*` used the router's own ring, so an arc that the ring lost was excused | It works out the seats itself. The breaks `lose_arcs` and `borrow_from_nobody` are caught. |
+| The audit excused absent routers' arcs, and a wiped router's, for ever | The first ends after 3 minutes and 10 s. The second ends once the router has caught up and had 10 s in reach of the one before it. Both are tried from both sides. |
+| `declined_rests` excused a wish, a squatter, and all of that phone's later holds | Only an INIT-REBOOT, a renewal or a claim that still runs is excused, hold by hold |
+| The model's invariant 4 skipped generation 0 | Only after a split or a stand-in's loan |
+| `decliner-names-its-address` replaced a scenario that was right | The router sends the decliner a NAK again, and `declined-address-is-refused` is back unchanged |
+| Two unit tests had each dropped a half | Both halves are back. The steward's test tries INIT-REBOOT and renewal, after 1 s and 181 s. |
+| `conflicts.cpp` copies the router's rule for a loser that stayed, and nothing showed that it can fail | It still does, and a router that withholds that NAK got past it: the loser has a new address before the check falls due. `loser-stays-in-a-small-fragment` fails on that router, by its `expect`. |
+| No scenario's duplicates came from a split of over 3 minutes | `duplicate-after-a-long-split` |
+| Two `found-*` scenarios might no longer meet their races | They do not: `found-firm-again-after-a-revocation` and `found-sleeper-returns-with-a-new-address` pass with their fixes undone. The two `StaleEvidence` tests fail then. |
+| The demo's workload was changed after it got worse | The old one is `short-split-in-a-busy-pool`, and the manual gives its wait. The manual says that the demo's duplicates are staged. |
+| The test of deadlines reused its replicas, and did not go through `Store` | Dealt with separately, before these |
+| In 60% of the explorer's first splits the sides have never met, so old seeds are other stories | **Not done.** The explorer has not been given a share of splits of over 3 minutes. |
+
 ## What it does not cover
 
 - Scale, link delay (the kernel here has no netem) and the figures; NAT; rate limits; failing disks; the control socket's events.

@@ -1,18 +1,35 @@
 #include "checks/share.hpp"
 
-#include "ownership/environment.hpp"
+#include <algorithm>
+
 #include "world/engine.hpp"
 
 namespace tidemesh::lab {
 namespace {
 
-ownership::Ring ring_of(const Inquiry& inquiry, RouterIndex router) {
-  const Pool pool{inquiry.scenario.pool_of(router)};
-  ownership::Ring ring(pool.first_leasable(), pool.leasable_count(), RouterId::first_of(router));
-  for (RouterIndex other = 0; other < inquiry.scenario.routers.size(); ++other) {
-    if (!inquiry.timeline.spells(other).empty()) ring.on_route(RouterId::first_of(other), true, {});
+constexpr Duration kLeftAlone = 3min;
+
+struct Seat {
+  uint32_t point = 0;
+  RouterIndex router = 0;
+  auto operator<=>(const Seat&) const = default;
+};
+
+// SplitMix64's finalizer. A router's index is its hardware number.
+uint32_t point_of(RouterIndex router, uint32_t addresses) {
+  uint64_t word = uint64_t{router} + 1;
+  word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
+  word = (word ^ word >> 27) * 0x94d049bb133111eb;
+  return (word ^ word >> 31) % addresses;
+}
+
+std::vector<Seat> seats_of(const Inquiry& inquiry, uint32_t addresses) {
+  std::vector<Seat> seats;
+  for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router) {
+    if (!inquiry.timeline.spells(router).empty()) seats.push_back({point_of(router, addresses), router});
   }
-  return ring;
+  std::ranges::sort(seats);
+  return seats;
 }
 
 // It joined a running district, or has lost its disk and cannot tell.
@@ -23,33 +40,41 @@ bool seems_new(const Timeline& timeline, RouterIndex router, Duration t) {
 }  // namespace
 
 Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to)
-    : ring_(ring_of(inquiry, router)) {
+    : pool_{inquiry.scenario.pool_of(router)} {
+  const std::vector<Seat> seats = seats_of(inquiry, pool_.leasable_count());
   const Timeline& timeline = inquiry.timeline;
   const auto long_gone = [&](RouterIndex other) {
-    const Duration since = from - ownership::kLongestTransit - timeline.known_limit();
+    const Duration since = from - kLeftAlone - timeline.known_limit();
     const auto met = [&](const Fault& fault) { return timeline.together(router, other, fault.t, fault.t); };
     return since > 0s && timeline.starts(since, to).empty() &&
            !timeline.together(router, other, since, since) &&
            std::ranges::none_of(timeline.faults(since, to), met);
   };
   // A new router's arc is that of the one before it, until that one has heard.
-  const auto has_arc = [&](RouterIndex owner) {
-    if (owner != router && !timeline.together(router, owner, from, to)) return false;
-    RouterIndex last = owner;
-    for (size_t steps = 0; steps < inquiry.scenario.routers.size() && seems_new(timeline, last, to);
-         ++steps) {
-      const auto before = ring_.predecessors(RouterId::first_of(last), 1);
-      if (before.empty()) break;
-      last = router_of(before[0]);
-      if (!timeline.steady(router, last, from, to)) return false;
+  const auto has_arc = [&](size_t seat) {
+    if (seats[seat].router != router && !timeline.together(router, seats[seat].router, from, to))
+      return false;
+    for (size_t steps = 1; steps < seats.size() && seems_new(timeline, seats[seat].router, to); ++steps) {
+      seat = (seat + seats.size() - 1) % seats.size();
+      if (!timeline.steady(router, seats[seat].router, from, to)) return false;
     }
     return true;
   };
-  for (const RouterIndex owner : ring_.members()) {
-    if (!has_arc(owner) && !long_gone(owner)) continue;
-    owners_.insert(RouterId::first_of(owner));
-    size_ += ring_.owned_by(RouterId::first_of(owner)).size;
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    if (!has_arc(seat) && !long_gone(seats[seat].router)) continue;
+    const uint32_t end =
+        seat + 1 < seats.size() ? seats[seat + 1].point : seats[0].point + pool_.leasable_count();
+    arcs_.push_back({seats[seat].point, end - seats[seat].point});
+    size_ += arcs_.back().size;
   }
+}
+
+bool Share::contains(Ipv4 address) const {
+  const uint32_t count = pool_.leasable_count();
+  const uint32_t offset = address.value - pool_.first_leasable().value;
+  return offset < count && std::ranges::any_of(arcs_, [&](const Arc& arc) {
+           return (offset + count - arc.first) % count < arc.size;
+         });
 }
 
 }  // namespace tidemesh::lab

@@ -4,8 +4,10 @@ import bisect
 import ipaddress
 
 from .record import Record
+from .truth import CATCH_UP_S, MERGE_S, Truth
 
 WORD = (1 << 64) - 1
+LEFT_ALONE_S = 180
 
 
 def _mix(x: int) -> int:
@@ -14,11 +16,44 @@ def _mix(x: int) -> int:
     return x ^ x >> 31
 
 
+def _seats(record: Record) -> list[tuple[int, int, int]]:
+    return sorted((_mix(hardware + 1) % record.pool_size, hardware, router)
+                  for router, hardware in enumerate(record.hardware))
+
+
+def long_gone(truth: Truth, fragment: frozenset[int], start: float, end: float) -> frozenset[int]:
+    """The routers whose arcs that fragment may hand out by now. One that starts counts the minutes afresh."""
+    since = start - LEFT_ALONE_S - MERGE_S
+    epochs = truth.during(since, end)
+    if any(epochs[-1].woke[router] > since for router in fragment):
+        return frozenset()
+    met = (epoch.fragment[router] for epoch in epochs for router in fragment)
+    return frozenset(range(len(epochs[0].fragment))).difference(*met)
+
+
+def in_doubt(record: Record, truth: Truth, start: float, end: float) -> set[int]:
+    """Those that have lost their disks, and not since had 10 s in reach of the ones that had their arcs."""
+    wiped = {fault.router: fault.t for fault in record.faults if fault.disk == "empty" and fault.t < end}
+    order = [router for *_, router in _seats(record)]
+
+    def reassured(index: int) -> bool:
+        chain = [order[index]]
+        while chain[-1] in wiped and len(chain) < len(order):
+            chain.append(order[index - len(chain)])
+        lost = max(wiped.get(router, 0) for router in chain)
+        # The 10 s count from when it has caught up.
+        spans = ((epoch.t, epoch.t + CATCH_UP_S + MERGE_S) for epoch in truth.during(lost, start))
+        return any(lost <= began and over <= start and all(epoch.fragment[chain[0]].issuperset(chain)
+                                                           for epoch in truth.during(began, over))
+                   for began, over in spans)
+
+    return {router for index, router in enumerate(order) if router in wiped and not reassured(index)}
+
+
 def share_of(record: Record, routers: frozenset[int], wiped: set[int]) -> set[str]:
     """One that has lost its disk cannot tell that it is not new, so its arc goes with the one before."""
     first = ipaddress.ip_network(record.pool)[2]
-    seats = sorted((_mix(hardware + 1) % record.pool_size, hardware, router)
-                   for router, hardware in enumerate(record.hardware))
+    seats = _seats(record)
 
     def counts(index: int, steps: int = 0) -> bool:
         router = seats[index % len(seats)][2]

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from .checks import judge
-from .record import INTERNET, Advert, Call, Fault, Lease, Probe, Record, Sight, Spell
+from .record import INTERNET, Advert, Call, Fault, Lease, Probe, Record, Sight, Spell, Table
 from .samples import A, B, C, D, E, FIRM, TENTATIVE, ack, correct, firm_row, nak, probe, promenade, said, seen
 from .share import share_of
 
@@ -575,3 +575,43 @@ def test_a_fragment_is_full_when_its_own_addresses_are_taken(own_left: int) -> N
     said(33, 11, [Lease(address, 5, "released", False, 0, -1) for address in own[own_left:]])(record)
     seen(*(Sight(t, 4, "asked", 11) for t in range(33, 41)))(record)
     assert fails("small_fragment.served", record) == (own_left > 3)
+
+
+def starved_from(t: int, record: Record) -> bool:
+    """Routers 10 and 11 are cut off, and the arcs of those that have kept their disks are taken."""
+    record.hardware, record.end = [*range(2, 12), 0, 1], t + 20
+    record.faults.remove(next(fault for fault in record.faults if fault.what == "mend"))
+    own = sorted(share_of(record, frozenset({10, 11} - {fault.router for fault in record.faults
+                                                        if fault.disk == "empty"}), set()))
+    record.tables = [Table(t, t, 11, [Lease(address, 5, "released", False, 0, -1) for address in own], [])]
+    seen(*(Sight(t + second, 4, "asked", 11) for second in range(8)))(record)
+    return fails("small_fragment.served", record)
+
+
+@pytest.mark.parametrize("t, excused", [(215, True), (225, False)])
+def test_absent_routers_addresses_are_left_alone_for_three_minutes_only(t: int, excused: bool) -> None:
+    assert starved_from(t, correct()) != excused
+
+
+@pytest.mark.parametrize("wiped_at, excused", [(16, True), (14, False)])
+def test_a_lost_disk_excuses_an_arc_only_until_the_router_before_it_has_been_met(wiped_at: int,
+                                                                                 excused: bool) -> None:
+    record = correct()
+    record.faults += [Fault(wiped_at - 1, "kill", 10), Fault(wiped_at, "start", 10, disk="empty")]
+    assert starved_from(60, record) != excused
+
+
+@pytest.mark.parametrize("named, afresh, excused", [(D, False, True), (D, True, False), ("", True, False)])
+def test_a_declined_address_goes_only_to_a_phone_that_uses_it(named: str, afresh: bool, excused: bool) -> None:
+    record = correct()
+    record.probes = [Probe(69, 5, INTERNET, 5, INTERNET, forbidden="as another", alias=D)]
+    seen(ack(60, 4, 5, D, FIRM), Sight(60.1, 4, "declined", 5, D),
+         ack(70, 5, 5, D, FIRM)._replace(named=named, afresh=afresh))(record)
+    assert fails("dhcp.declined_rests", record) != excused
+
+
+def test_a_phone_that_has_released_a_declined_address_does_not_get_it_again_by_a_wish() -> None:
+    record = correct()
+    seen(ack(55, 4, 5, D, FIRM), Sight(55.1, 4, "declined", 5, D), ack(62, 5, 5, D, FIRM)._replace(named=D),
+         Sight(63, 5, "released", 5, D), ack(79, 5, 5, D, FIRM)._replace(named=D, afresh=True))(record)
+    assert fails("dhcp.declined_rests", record)

@@ -38,12 +38,14 @@ const char* fault_in_lease(const World& world, Index index, bool agreed) {
     const auto& theirs = world.phones[other].lease;
     if (theirs && theirs->address == lease.address) return "6: one fragment has granted an address twice";
   }
-  // Only a grant that was made in ignorance of it may take a firm lease that its owner has backed.
+  // Only a grant that was made in ignorance of it may take a firm lease. One that no owner has backed may
+  // also lose to the owner's, which takes a split or a stand-in.
   const bool safe = !history.aged_apart && !history.disk_lost;
+  const bool owner_unasked = history.split || history.stand_in_lent;
   for (const auto& router : world.routers) {
     const table::Standing standing(records_at(*router, lease.address), mac_of(index), world.now);
-    if (safe && lease.firm && standing.own && standing.own->firm() && standing.own->generation != 0 &&
-        standing.barred())
+    if (safe && lease.firm && standing.own && standing.own->firm() && standing.barred() &&
+        (standing.own->generation != 0 || !owner_unasked))
       return "4: a running firm lease is beaten";
     const bool lost = !one_fragment && standing.rival;
     if (agreed && (lease.witnessed || !history.disk_lost) && !lost && standing.lapses < lease.until)

@@ -6,7 +6,7 @@ import math
 from ..claims import ROUNDING_S
 from ..holds import Hold, Stay
 from ..record import Sight
-from ..share import share_of
+from ..share import in_doubt, long_gone, share_of
 from ..truth import MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
 from .reach import nameless
@@ -89,6 +89,14 @@ def check_double(case: Inquiry, first: Hold, second: Hold) -> None:
         case.require("lease_saved.own_share", False, two.t, f"{what}, though both had addresses of their own")
 
 
+def in_use(case: Inquiry, ack: Sight) -> bool:
+    """The phone asked by INIT-REBOOT or a renewal, or still has a claim, as when it missed the ACK to one."""
+    ended = all(claim.ending and not claim.revivals and case.truth.must_know(
+        ack.router, claim.ending._replace(lease_s=DECLINED_S), ack.asked_t)
+        for claim in case.claims.of(ack.address, ack.phone, ack.t))
+    return (ack.named == ack.address and not ack.afresh) or not (ended or is_new(case, ack))
+
+
 def check_declines(case: Inquiry) -> None:
     for declined in case.holds.all:
         decline = declined.ending
@@ -97,12 +105,11 @@ def check_declines(case: Inquiry) -> None:
             continue
         rest = decline._replace(lease_s=min(DECLINED_S, case.record.lease_s))
         later = [hold for hold in case.holds.on[decline.address] if hold.end > decline.t]
-        # A phone that was given it across a split may ask for it again, and no router can tell it from
-        # another that names it.
+        # A phone that was given it across a split may ask for it again.
         apart = {hold.phone for hold in later
-                 if (hold.phone != declined.phone and brought(case, hold.acks[0]))
-                 or not case.truth.must_know(hold.acks[0].router, rest, hold.start)}
-        early = [hold for hold in later if hold.phone not in apart]
+                 if not case.truth.must_know(hold.acks[0].router, rest, hold.start)}
+        early = [hold for hold in later if hold.phone not in apart
+                 and (hold.phone == declined.phone or not in_use(case, hold.acks[0]))]
         case.require("dhcp.declined_rests", not early, decline.t,
                      f"{declined} declined, and it went to phones {[hold.phone for hold in early]}")
 
@@ -279,9 +286,10 @@ def may_be_full(case: Inquiry, first: Sight, last: Sight) -> bool:
     tables = case.readings(last.router, first.t - REST_S, last.t) + [
         table for router in epoch.fragment[last.router]
         for table in case.readings(router, first.t - REST_S, max(first.t, epoch.merged[last.router]))]
-    # It leaves alone the addresses of routers that are out of reach.
+    # It leaves alone the addresses of routers that are out of reach, for 3 minutes.
     stayed = frozenset.intersection(*(each.fragment[last.router] or epoch.fragment[last.router]
                                       for each in case.truth.during(first.t, last.t)))
-    wiped = {fault.router for fault in case.record.faults if fault.disk == "empty" and fault.t < last.t}
+    gone = long_gone(case.truth, stayed | epoch.fragment[last.router], first.t, last.t)
+    wiped = in_doubt(case.record, case.truth, first.t, last.t)
     taken = {row.address for table in tables for row in table.leases}
-    return len(share_of(case.record, stayed, wiped) - taken) <= OFFERS
+    return len(share_of(case.record, stayed | gone, wiped) - taken) <= OFFERS

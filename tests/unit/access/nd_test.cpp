@@ -345,9 +345,11 @@ TEST_F(NdTest, PassesOnALateRequestForALeaseThatIsUnknownHere) {
   answer_for(1s);
   host(9);
   hear(naming(DhcpType::request, phone(1), address(5)).frame());
+  hear(naming(DhcpType::request, phone(1), address(9)).frame());
   EXPECT_EQ(context.counters["dhcp_naks"], 0);
   EXPECT_THAT(requests,
-              ElementsAre(Asks(phone(1), Kind::commit), Asks(phone(1), Kind::init_reboot, address(5))));
+              ElementsAre(Asks(phone(1), Kind::commit), Asks(phone(1), Kind::init_reboot, address(5)),
+                          Asks(phone(1), Kind::init_reboot, address(9))));
 }
 
 TEST_F(NdTest, RenewsForAPhoneThatAnswersOnceDhcpWouldHave) {

@@ -7,12 +7,19 @@ namespace {
 using Steward = Street;
 
 TEST_F(Steward, APhoneThatNamesAnAddressKeepsItThoughAnotherHasDeclinedIt) {
-  const Phone& first = join(1, address(7), 0);
-  send(first, naming(DhcpType::decline, first.mac, first.address).frame());
-  run(1s);
-  const Phone& second = stranger(2, address(7));
-  ask_for_lease(second);
-  EXPECT_TRUE(run_until(2s, [&] { return second.acks > 0; }));
+  uint16_t number = 0;
+  for (const Duration later : {1s, 181s}) {
+    for (const bool renews : {false, true}) {
+      number += 2;
+      const Phone& first = join(number, address(7 + number), 0);
+      send(first, naming(DhcpType::decline, first.mac, first.address).frame());
+      run(later);
+      const Phone& second = stranger(number + 1, first.address);
+      const Dhcp renewal{.type = DhcpType::request, .from = second.mac, .ciaddr = second.address};
+      renews ? send(second, renewal.frame()) : ask_for_lease(second);
+      EXPECT_TRUE(run_until(2s, [&] { return second.acks > 0; })) << number;
+    }
+  }
 }
 
 TEST_F(Steward, ARapidCommitThatHasWaitedMakesNoClaimUntilThePhoneAsksAgain) {
