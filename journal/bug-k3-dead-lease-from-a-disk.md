@@ -18,7 +18,11 @@ cannot take a running lease with it.
 swapped them back and forth for as long as one seemed a tick ahead, and only when a batch happened to go. A lease saved meanwhile had a deadline in an era that was then given up. Now the higher era stands between
 clocks that are within a tick, a router that joins an era says so at once, and its disk is dated again.
 
-**What is left.** If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
+The tester of the lease fixes (a model) then found that only the table's copy was given its true lifetime. The disk's kept the long one, passed it to the next renewal, and saved that as a true deadline.
+The disk's copies are now dated too (`Store.AnOutageDoesNotLengthenTheNextRenewalOnTheDisk`).
+
+**What is left.** That tester also showed that a router whose clock is ahead, as one with a battery is after a blackout, ends the district's era when it joins. A disk that was off then can no longer be dated, which
+0.3.0 sometimes got right. The cure is to keep former eras with their offsets and pass them on; it was not tried. The old rules are not restored, since they lost running firm leases. If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
 district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer
 lifetime, since it may have advertised it. Clocks of one era that are cut off from each other drift, and the margin for that and for slow paths is 5 s.
 

@@ -53,7 +53,7 @@ void Leasing::on_caught_up() {
   for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.started);
   std::vector<Claim> disk = helpers_.store.recall();
   table_.resume(disk);
-  for (Claim& record : disk) record = table_.dated(record);
+  for (Claim& record : disk) record = dated(record, table_.clock());
   ownership_.on_caught_up(*this, disk, restarted && !std::exchange(has_caught_up_, true));
 }
 

@@ -239,6 +239,7 @@ bool Store::hurry() {
 }
 
 void Store::on_era_joined() {
+  for (auto& [name, record] : kept_) record = dated(record, clock_);
   const auto dated_here = [](const auto& entry) {
     return entry.second.state != Claim::State::lent && entry.second.deadline.era == 0;
   };

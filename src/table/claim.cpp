@@ -5,6 +5,8 @@ namespace {
 
 // Travel lengthens a lifetime a little at each hop. Beyond this much, every router sees the same order.
 constexpr Duration kClearlyLater = 30s;
+// A clock is behind its era's by the delay of the path that it hears it over.
+constexpr Duration kClockLag = 3s;
 
 void keep_better(std::optional<Claim>& best, const Claim& claim) {
   if (!best || outranks(claim, *best)) best = claim;
@@ -17,6 +19,13 @@ void Claim::outlast(const Claim& other) {
   deadline = deadline.era == other.deadline.era
                  ? Reading{deadline.era, std::max(deadline.stamp, other.deadline.stamp)}
                  : Reading{};
+}
+
+Claim dated(Claim record, const Clock& clock) {
+  if (record.deadline.era != clock.era()) return record;
+  record.until = std::min(record.until, clock.time_of(record.deadline.stamp) + kClockLag);
+  record.deadline = {};
+  return record;
 }
 
 bool well_formed(const Claim& record, const Pool& pool) {

@@ -50,6 +50,9 @@ using ClaimList = boost::container::small_vector<Claim, 4>;
 
 inline Time until_for(Time now, Duration lease) { return now + lease + kMargin + kRest; }
 
+// With its true lifetime, if its deadline is of that clock's era.
+Claim dated(Claim record, const Clock& clock);
+
 // For a record from a disk or another router.
 bool well_formed(const Claim& record, const Pool& pool);
 

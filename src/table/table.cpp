@@ -10,9 +10,6 @@ constexpr size_t kClaimSweepParts = 16;
 constexpr size_t kOriginsPerSweep = 3;
 constexpr size_t kEntriesAtOnce = 128;
 
-// A clock is behind its era's by the delay of the path that it hears it over.
-constexpr Duration kClockLag = 3s;
-
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
 
@@ -64,12 +61,6 @@ void Table::resume(std::span<const Claim> disk) {
   observer_.on_era_joined();
 }
 
-Claim Table::dated(Claim record) const {
-  if (record.deadline.era != clock_.era()) return record;
-  record.until = std::min(record.until, clock_.time_of(std::exchange(record.deadline, {}).stamp) + kClockLag);
-  return record;
-}
-
 // A fragment that started alone from its disks has met the clock that they were written by.
 void Table::date_claims() {
   std::vector<Claim> undated;
@@ -77,7 +68,7 @@ void Table::date_claims() {
     if (record.deadline.era == clock_.era()) undated.push_back(record);
   });
   for (Claim record : undated) {
-    claims_.set_life(dated(record));
+    claims_.set_life(dated(record, clock_));
     const Location place = location(record.address);
     if (record.ended() || !context_.settings.pool.ipv6 || !place.known() || place.anchor != kSelf) continue;
     // This router may have advertised the prefix for all the time that the disk gave it.
@@ -185,7 +176,7 @@ void Table::add(LogId log, Mark seq, Claim record) {
     return context_.problem("table_full", "the lease table is full, and a record was dropped");
   }
   log_of(log).advance(seq);
-  record = dated(record);
+  record = dated(record, clock_);
   if (record.until <= context_.now) return;
   record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
   make_room(log, 1);

@@ -28,8 +28,6 @@ class Table {
   const Clock& clock() const { return clock_; }
   // Takes the clock up from the stamps of what was on the disk.
   void resume(std::span<const Claim> disk);
-  // With its true lifetime, if the clock of its deadline is this one.
-  Claim dated(Claim record) const;
   Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }

@@ -109,6 +109,21 @@ TEST(Store, ADeadlineIsThatOfTheClockWhichFirstSavedIt) {
   EXPECT_NE(deadline.era, second.clock.era());
 }
 
+TEST(Store, AnOutageDoesNotLengthenTheNextRenewalOnTheDisk) {
+  Buffer disk;
+  Life life(disk);
+  ASSERT_TRUE(life.sync({life.lease(0)}));
+  Claim renewal = life.lease(0, 1h + 1min);
+  ++renewal.renewed;
+
+  Life second(disk, life.context.now + 50min);
+  second.clock.observe(life.clock.reading_at(second.context.now));
+  second.store.on_era_joined();
+  second.store.note(renewal);
+  ASSERT_TRUE(second.sync({second.lease(1)}));
+  EXPECT_EQ(Life(disk).store.recall().at(0).deadline, life.clock.reading_at(renewal.until));
+}
+
 TEST(Store, ClaimsThatDifferOnlyInTheirNonceAreBothKept) {
   Buffer disk;
   {
