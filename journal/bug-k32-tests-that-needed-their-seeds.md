@@ -14,3 +14,13 @@
 
 **Still so.** `call-beside-downloads` fails on 14 of 1,500 seeds, and on 8 without the padded packets that try a link. In about one seed in 1,000, with or without them, one download all but stops. That is not traced.
 The downloads in the old `routes-differ-by-direction` broke `roam_reached` on 1 of 40 seeds, with full link queues. That is not traced either.
+
+**Second reading,** by the tester of the link fixes (a model). The six old unit tests still passed on their own seeds, so no limit had needed to go, and several new forms were looser.
+
+- The old limits are back on their own seeds, beside the sweeps, and the sweeps' extremes are bounded. The median of `Session.StartsAgainWhenItFallsOutOfTheRing` is bounded by 11.75 s; the reader proposed about 11.5 s, and it is now 11.6 s.
+- `call-beside-downloads` has its 30 ms again. The old workload of `routes-differ-by-direction` is back as `roams-beside-downloads`.
+- No router reverses a winner in `found-winner-changes-twice` any more, so it is now `taken-address-named-in-a-split`. No scenario shows a conflict settling across a reversal.
+- Locations are checked again beside a link of 40 kbit/s. `Routes.WakeRoutersSeldomEvenInAStorm` runs 6 seeds, since 30 took 27 s.
+- The reader saw a download stall on 4 of 1,000 seeds of `call-beside-downloads`, and on none with 0.3.0.
+  Two of those still do, and the cause is not traced. `roams-beside-downloads` breaks `roam_reached` on 7 of 120 seeds, as the downloads begin.
+  `tests/known/download-stalls-in-a-rush` and `phone-unreached-beside-downloads` show them, and are expected to fail.

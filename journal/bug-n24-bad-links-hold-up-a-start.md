@@ -14,3 +14,11 @@ Merely ceasing to wait would have served from a table that is behind a router in
 **Still so.** A start waits for as long as a slow link keeps bringing records that only it has.
 
 **Tests.** `tests/unit/table/bad_links_test.cpp`.
+
+**Broken again** by the tester of the link fixes (a model). The padded packet had 1,324 bytes, and real ones up to 1,500. So a start still stuck at an MTU of 1,400,
+and a link with an MTU of 1,300 was taken down for good although tables crossed it. Now no control packet is longer than the padded one, which fits the 1,280 bytes that IPv6 guarantees.
+That makes the longest message 1,160 bytes, where it was 1,200. The median of `Session.StartsAgainWhenItFallsOutOfTheRing` is 11.6 s, where it was 11.4 s.
+A noisy link that carried calls was also taken down after eight losses. Now it takes 78, unless the link is new or the router has just woken; on a new link the bug remains, and its test is expected to fail.
+With two HMAC keys or three BLAKE2s keys, packets exceed 1,280 bytes. The tests are in `tests/unit/table/long_frames_test.cpp`.
+
+A message of 1,128 bytes was tried first. With loads of that size, `Neighbours.AFullQueueOrASuddenDelayIsNoFailure` loses its link on 1 of 16 seeds, with or without this change. That is not traced.

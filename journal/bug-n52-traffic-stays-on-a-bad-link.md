@@ -15,3 +15,7 @@
 **Still so.** A nearly dead link is preferred to more than 32 clean hops, since metrics have 16 bits. A link that only flaps costs 500, because a storm can make every link of a long path flap.
 
 **Tests.** `tests/unit/mesh/poor_links_test.cpp`.
+
+**Broken again** by the tester of the link fixes (a model). At 2,048 each, 16 links that lost only the longest packets made an uplink look doubtful, and 32 left no route.
+Now a link counts in full only in the first part of a metric, and as poor at worst beyond that. So the cost is that, about 100 clean hops from a destination, a nearly dead link counts as it did in 0.3.0.
+`LongFrames.ALongPathThatLosesOnlyTheLongestKeepsItsRoutes` shows it.

@@ -11,3 +11,6 @@
 **Still so.** A link that loses under half of its long frames, after retries, looks clean.
 
 **Test.** `PoorLinks.OneThatLosesPhonesLongestPacketsIsLeftUntilItMends`.
+
+**Broken again** by the tester of the link fixes (a model). The receiver reported such a link as delivering 10%, so the sender also paced tables and phones as if it did, and a merge of 30,000 leases took 15 s.
+Now the report is a mark beside the true delivery, and changes only the link's cost. The merge takes 5 s. `LongFrames.LosingOnlyTheLongestDoesNotSlowAMerge` shows it.

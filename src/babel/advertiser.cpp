@@ -6,8 +6,8 @@ namespace {
 constexpr double kLinkShare = 0.3;
 constexpr double kPacketsPerSecond = 40;
 constexpr double kPacketBurst = 12;
-constexpr size_t kBatchSize = 1200;
-// With the most MACs, this still fits kMaxStockPacket.
+constexpr size_t kBatchSize = kMaxMessage;
+// With the most MACs, this still fits kSafePacket.
 constexpr size_t kStockBatchSize = 1024;
 constexpr size_t kFrameOverhead = 100;
 constexpr size_t kLongestEntry = 12 + 28;  // a Router-Id and an IPv6 Update

@@ -15,6 +15,8 @@ namespace tidemesh::babel {
 class FrameGauge {
  public:
   static constexpr int kEnough = 10;
+  // Tells a link that passes no long frame from one that passes one in ten.
+  static constexpr int kBeyondDoubt = 80;
 
   // A padded frame that arrives makes up for so many that did not.
   explicit FrameGauge(int credit) : credit_(credit) {}
@@ -23,12 +25,14 @@ class FrameGauge {
     if (ask_at_ == kNever && now >= trusted_until_) ask_at_ = now;
   }
   Time ask_at() const { return ask_at_; }
-  void on_asked(Time now, Duration gap) { ask_at_ = now + (missed_ == kEnough ? std::max(gap, kRest) : gap); }
+  void on_asked(Time now, Duration gap) {
+    ask_at_ = now + (fails_ && missed_ >= kEnough ? std::max(gap, kRest) : gap);
+  }
 
-  void on_bare(Time now) {
+  void on_bare(Time now, int enough) {
     if (std::exchange(paired_, false)) return;
-    missed_ = std::clamp(missed_ + 1, kFirstMiss, kEnough);
-    fails_ |= missed_ == kEnough;
+    missed_ = std::clamp(missed_ + 1, kFirstMiss, enough);
+    fails_ |= missed_ == enough;
     if (ask_at_ == kNever) ask_at_ = now;
   }
   void on_padded(Time now) {

@@ -16,15 +16,14 @@ Interface::Interface(Context& context, Nonces& nonces, InterfaceId id, const Ipv
       signer_(context.settings, nonces),
       hello_seqno_(context.random.next()) {}
 
-void Interface::send(const Ipv6& to, const Chunks& chunks, Urgency urgency, size_t longest) {
+void Interface::send(const Ipv6& to, const Chunks& chunks, Urgency urgency) {
   auto next = chunks.begin();
   do {
     Writer body;
     if (to == kAllRouters) write(body, Hello{.seqno = hello_seqno_++, .interval = kAdvertisedHelloInterval});
     if (to == kAllRouters && signature) write(body, *signature);
     if (next != chunks.end()) body.put(*next++);
-    while (next != chunks.end() && body.size() + next->size() <= room() - (kMaxPacket - longest))
-      body.put(*next++);
+    while (next != chunks.end() && body.size() + next->size() <= safe_room()) body.put(*next++);
     context_.host.send_mesh(id_, to, signer_.seal(address_, to, body.bytes()), urgency);
   } while (next != chunks.end());
 }

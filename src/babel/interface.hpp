@@ -20,8 +20,9 @@ class Interface {
 
   // For the TLVs of one packet.
   size_t room() const { return signer_.room(); }
-  // Chunks share a packet only up to `longest` bytes.
-  void send(const Ipv6& to, const Chunks& chunks, Urgency urgency, size_t longest = kMaxPacket);
+  size_t safe_room() const { return room() - (kMaxPacket - kSafePacket); }
+  // Chunks share a packet only within the safe room.
+  void send(const Ipv6& to, const Chunks& chunks, Urgency urgency);
 
   // Goes with every Hello once this interface's address is heard as a sender's, to show whose packet that is.
   std::optional<Identity> signature;

@@ -20,8 +20,10 @@ constexpr unsigned kUnpromptedGreetings = 3;
 constexpr unsigned kMostGreetingDoublings = 4;
 // A quarter of what the Hellos take.
 constexpr Duration kPairInterval = 10s;
-// As if one attempt in ten arrived.
-constexpr uint16_t kWeakRxcost = 2560;
+// Marks the rxcost of a weak link, whose delivery still paces what the neighbour sends.
+constexpr uint16_t kWeakMark = 0x8000;
+// The time that a start is allowed.
+constexpr Duration kHurry = 10s;
 
 // RFC 8966 appendix B, with a floor for neighbours whose timers are fast but not punctual.
 Duration hold_time(Centiseconds interval) { return std::max<Duration>(Duration(interval) * 7 / 2, 1s); }
@@ -36,7 +38,8 @@ Link::Link(const Timing& timing, uint32_t& sessions, Duration hold, Time now)
       hold_(hold),
       heard_(now),
       liveness_(timing),
-      session_(++sessions) {
+      session_(++sessions),
+      hurried_until_(now + kHurry) {
   hasten_ihus(now);
 }
 
@@ -69,7 +72,7 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
   their_session_ = probe.session;
   echoing_ = true;
   const bool hears_us = probe.rxcost != kInfinity;
-  if (hears_us) txcost_ = probe.rxcost;
+  if (hears_us) take_txcost(probe.rxcost);
   if (probe.asks) stamp_to_answer_ = probe.stamp;
   if (probe.your_session != session_) return;
 
@@ -86,7 +89,10 @@ void Link::on_probe(Time now, Time arrived, const Probe& probe) {
 void Link::on_gauge(Time now, const Gauge& gauge) {
   if (kind_ != Kind::tidemesh) return;
   if (gauge.kind == Gauge::kQuestion) pairs_owed_.at(gauge.size) = true;
-  if (gauge.kind == Gauge::kBare) gauges_.at(gauge.size).on_bare(now);
+  // The link may be the only way, and carry calls well, so it is not taken down in haste.
+  const bool patient = gauge.size == Gauge::kMessage && now >= hurried_until_;
+  if (gauge.kind == Gauge::kBare)
+    gauges_.at(gauge.size).on_bare(now, patient ? FrameGauge::kBeyondDoubt : FrameGauge::kEnough);
   if (gauge.kind == Gauge::kPadded) gauges_.at(gauge.size).on_padded(now);
   if (open_ && narrow()) close(now);
 }
@@ -114,7 +120,7 @@ void Link::on_ihu(Time now, Time arrived, const Ihu& ihu) {
   }
   if (!open_ || overtaken_) return;
   if (hears_us) {
-    txcost_ = ihu.rxcost;
+    take_txcost(ihu.rxcost);
     if (ihu.your_stamp) sample(arrived, *ihu.your_stamp);
     liveness_.on_heard_back(arrived, arrived + Duration(ihu.interval) * 7 / 6);
   } else {
@@ -140,6 +146,7 @@ void Link::doubt(Time now, bool unanswered) {
 }
 
 void Link::on_stall(Time now, bool long_one) {
+  if (long_one) hurried_until_ = now + kHurry;
   if (kind_ != Kind::tidemesh || !open_) return long_one ? close(now) : void();
   if (long_one) liveness_.give_up(now);
   liveness_.on_stall(now);
@@ -159,7 +166,7 @@ void Link::fail(Time now) {
 }
 
 void Link::close(Time now) {
-  open_ = echoing_ = false;
+  open_ = echoing_ = weak_there_ = false;
   session_ = ++sessions_;
   txcost_ = kInfinity;
   greetings_ = 0;
@@ -215,7 +222,7 @@ Probe Link::take_probe(Time now) {
                     .answers = stamp_to_answer_.has_value(),
                     .session = session_,
                     .your_session = echoing_ ? their_session_ : 0,
-                    .rxcost = open_ ? rxcost(now) : measured_rxcost(),
+                    .rxcost = marked(open_ ? rxcost(now) : history_.rxcost()),
                     .stamp = stamp_of(now),
                     .your_stamp = stamp_to_answer_.value_or(0)};
   stamp_to_answer_.reset();
@@ -232,26 +239,37 @@ std::optional<Ihu> Link::take_ihu(Time now) {
   urgent_ihus_ -= urgent ? 1 : 0;
   // Regular ones fall due together, and so share a packet.
   ihu_due_ = urgent_ihus_ > 0 ? now : now + timing_.ihu - now.time_since_epoch() % timing_.ihu;
-  Ihu ihu{rxcost(now), std::chrono::duration_cast<Centiseconds>(kIhusPerAdvertised * timing_.ihu)};
+  Ihu ihu{marked(rxcost(now)), std::chrono::duration_cast<Centiseconds>(kIhusPerAdvertised * timing_.ihu)};
   const Duration held = now - stamp_arrived_;
   if (kind_ == Kind::tidemesh && held < 10 * timing_.ihu) ihu.your_stamp = their_stamp_ + held / 1ms;
   // A neighbour that has missed the news would go on sending into the void.
   return urgent || ihu.rxcost != kInfinity || open_ ? std::optional(ihu) : std::nullopt;
 }
 
-uint16_t Link::measured_rxcost() const {
-  return std::max<uint16_t>(history_.rxcost(), weak() ? kWeakRxcost : 0);
+uint16_t Link::marked(uint16_t rxcost) const { return weak() ? rxcost | kWeakMark : rxcost; }
+
+void Link::take_txcost(uint16_t marked_rxcost) {
+  weak_there_ = marked_rxcost >= kWeakMark;
+  txcost_ = marked_rxcost % kWeakMark;
 }
 
 uint16_t Link::rxcost(Time now) const {
   const bool hearing =
       kind_ == Kind::stock ? now < heard_ + hello_hold_ : echoing_ && (!open_ || liveness_.hearing(now));
-  return hearing ? measured_rxcost() : kInfinity;
+  return hearing ? history_.rxcost() : kInfinity;
+}
+
+uint16_t Link::cost_by_hellos(Time now) const {
+  return std::max(damper_.damped(now) ? kPoorCost : kMinCost, link_cost(history_.rxcost(), txcost_));
 }
 
 uint16_t Link::cost(Time now) const {
   if (!up()) return kInfinity;
-  return std::max(damper_.damped(now) ? kPoorCost : kMinCost, link_cost(measured_rxcost(), txcost_));
+  return weak() || weak_there_ ? kMaxCost : cost_by_hellos(now);
+}
+
+uint16_t Link::least_cost(Time now) const {
+  return up() ? std::min(cost_by_hellos(now), kPoorCost) : kInfinity;
 }
 
 }  // namespace tidemesh::babel

@@ -53,8 +53,9 @@ class Link {
   FrameGauge& gauge(Gauge::Size size) { return gauges_.at(size); }
   // No table can cross the link, so it has no session.
   bool narrow() const { return kind_ == Kind::tidemesh && gauges_[Gauge::kMessage].fails(); }
-  // Phones' longest packets mostly do not cross it, so it counts as very lossy.
+  // Phones' longest packets mostly do not cross it, so it is as dear as a link can be.
   bool weak() const { return kind_ == Kind::tidemesh && gauges_[Gauge::kPacket].fails(); }
+  bool weak_there() const { return weak_there_; }
   // Phones' packets have gone to the neighbour, which is now and then sent a pair unasked.
   void on_carried(Time now);
   bool take_pair_owed(Gauge::Size size) { return std::exchange(pairs_owed_.at(size), false); }
@@ -73,6 +74,8 @@ class Link {
   uint16_t rxcost(Time now) const;
   uint16_t txcost() const { return txcost_; }
   uint16_t cost(Time now) const;
+  // What it would cost if it were poor at worst, and long frames did not matter.
+  uint16_t least_cost(Time now) const;
   bool damped(Time now) const { return up() && damper_.damped(now); }
   const RoundTrip& round_trip() const { return liveness_.round_trip(); }
   Duration queue(Time now) const { return liveness_.queue(now); }
@@ -82,7 +85,9 @@ class Link {
   void fail(Time now);
   void follow_liveness(Time now);
   void hasten_ihus(Time now);
-  uint16_t measured_rxcost() const;
+  uint16_t cost_by_hellos(Time now) const;
+  uint16_t marked(uint16_t rxcost) const;
+  void take_txcost(uint16_t marked_rxcost);
   std::optional<Duration> sample(Time arrived, uint16_t stamp);
 
   const Timing& timing_;
@@ -114,8 +119,10 @@ class Link {
   Time stamp_arrived_;
   bool overtaken_ = false;  // the packet being read was sent before one that has been read
   // A link that may be the only way is kept if any message crosses it.
-  std::array<FrameGauge, 2> gauges_{FrameGauge(FrameGauge::kEnough), FrameGauge(1)};
+  std::array<FrameGauge, 2> gauges_{FrameGauge(FrameGauge::kBeyondDoubt), FrameGauge(1)};
   std::array<bool, 2> pairs_owed_{};
+  bool weak_there_ = false;  // the neighbour finds the link weak
+  Time hurried_until_;       // a router that has started or woken may be waiting for the link
   Time pair_due_ = Time::min();
   unsigned greetings_ = 0;
   Time greeted_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -10,9 +11,14 @@ namespace tidemesh::babel {
 // A link that loses nothing, and a poor one: 130 of those still fit a 16-bit metric.
 inline constexpr uint16_t kMinCost = 64;
 inline constexpr uint16_t kPoorCost = 500;
-// Only loss that retries do not hide makes a link dearer still. A path with too many such links for a metric
-// delivers next to nothing.
+// Only loss that retries do not hide makes a link dearer still.
 inline constexpr uint16_t kMaxCost = 32 * kMinCost;
+
+// A path's metric with one more link. So that no path of working links runs out of metric, the link's `cost`
+// counts in full only up to the `ceiling`, and its `least` always does.
+constexpr uint32_t extended(uint32_t metric, uint32_t cost, uint32_t least, uint32_t ceiling) {
+  return std::max(metric + least, std::min(metric + cost, ceiling));
+}
 
 // An rxcost is 256 divided by the share of Hellos that arrive (RFC 8966 A.2.2).
 double delivery_of(uint16_t rxcost);

@@ -14,8 +14,8 @@ constexpr Duration kFirstMeasuring = 15s;
 constexpr size_t kMaxIhusPerHello = 12;
 constexpr size_t kProbeSize = 40;
 constexpr int kProbesPerGauge = 4;
-// Of a packet with one message, and the Hello and Identity that may go with it.
-constexpr size_t kLongestBody = kMaxMessage + 40;
+// The longest message in its TLVs, and a Hello. With many keys, that is more than a safe packet holds.
+constexpr size_t kLongestBody = kMaxMessage + 18;
 // A link that works at all opens sooner.
 constexpr Duration kLongestMeeting = 2s;
 // A handshake that has taken this long is late.
@@ -349,6 +349,7 @@ void Neighbours::forget_if(const std::function<bool(const Neighbour&)>& unwanted
 void Neighbours::publish(Neighbour& neighbour) {
   const Link& link = neighbour.link;
   const uint16_t cost = link.cost(context_.now);
+  neighbour.least_cost = link.least_cost(context_.now);
   if (cost == neighbour.cost && link.open() == neighbour.open && link.suspect() == neighbour.suspect) return;
   const bool was_up = neighbour.up();
   if (link.suspect() && !neighbour.suspect) context_.count("neighbour_suspicions");
@@ -530,8 +531,9 @@ void Neighbours::send_gauges(Neighbour& neighbour, Gauge::Size size) {
   const auto send = [&](Gauge::Kind kind, Use use) {
     Writer chunk;
     write(chunk, Gauge{kind, size});
+    const size_t for_messages = std::max(kLongestBody, interface.safe_room());
     if (kind == Gauge::kPadded)
-      write_padding(chunk, size == Gauge::kMessage ? kLongestBody : interface.room());
+      write_padding(chunk, size == Gauge::kMessage ? for_messages : interface.room());
     interface.airtime.spend(now, use, chunk.size());
     interface.send(neighbour.at.address, {chunk.take()}, Urgency::urgent);
   };
@@ -556,8 +558,7 @@ void Neighbours::flush_unicast(Neighbour& neighbour) {
   }
   if (neighbour.queue.empty()) return;
   neighbour.link.on_used();
-  neighbour.interface->send(neighbour.at.address, neighbour.queue, Urgency::urgent,
-                            neighbour.tidemesh ? kMaxPacket : kMaxStockPacket);
+  neighbour.interface->send(neighbour.at.address, neighbour.queue, Urgency::urgent);
   neighbour.queue.clear();
 }
 

@@ -28,6 +28,7 @@ struct Neighbour {
   bool open = false;
   bool suspect = false;
   uint16_t cost = kInfinity;
+  uint16_t least_cost = kInfinity;
   bool tidemesh = false;
 
   bool up() const { return cost != kInfinity; }

@@ -310,7 +310,11 @@ uint32_t PrefixRoutes::metric_of(const Destination& destination, const Route& ro
   const Neighbour& neighbour = *neighbours_.find(route.neighbour);
   // Host routes are too many to move for a busy link or a fade.
   const uint32_t toll = tolls_.at(route.neighbour) + (neighbour.suspect ? kLastResort : 0);
-  return uint32_t{route.distance.metric} + neighbour.cost + (destination.prefix.length == 0 ? toll : 0);
+  const uint32_t heard = route.distance.metric;
+  // Weak links alone must not make a route look like a draining one, or like a last resort.
+  const uint32_t ceiling = heard - heard % kDrainPenalty + kDrainPenalty / 2;
+  return extended(heard, neighbour.cost, neighbour.least_cost, ceiling) +
+         (destination.prefix.length == 0 ? toll : 0);
 }
 
 const Route* PrefixRoutes::choose(Destination& destination) const {

@@ -150,6 +150,11 @@ double Speaker::delivery(NeighbourId neighbour) const {
   return found && found->up() ? delivery_of(found->link.txcost()) : 0;
 }
 
+bool Speaker::weak(NeighbourId neighbour) const {
+  const Neighbour* found = parts_->neighbours.find(neighbour);
+  return found && found->link.weak_there();
+}
+
 RoundTrip Speaker::round_trip(NeighbourId neighbour) const {
   const Neighbour* found = parts_->neighbours.find(neighbour);
   return found ? found->link.round_trip() : RoundTrip();

@@ -16,8 +16,9 @@ inline constexpr uint16_t kInfinity = 0xffff;
 // Above the metric of any real path.
 inline constexpr uint16_t kLastResort = 0x8000;
 
-// The longest message. It always travels in one packet.
-inline constexpr size_t kMaxMessage = 1200;
+// The longest message. It always travels in one packet, which fits 1,280 bytes with a Hello and one key.
+// With BLAKE2s, it does with two.
+inline constexpr size_t kMaxMessage = 1160;
 
 // Babel (RFC 8966, 8967, 9229, 9467): neighbours, authentication and prefix routes. It also carries
 // tidemesh's own messages, unreliably, in experimental TLVs that stock routers skip.
@@ -94,6 +95,8 @@ class Speaker {
   bool suspect(NeighbourId neighbour) const;
   // The chance that one attempt from here reaches the neighbour.
   double delivery(NeighbourId neighbour) const;
+  // The neighbour misses most of the longest packets, whatever the delivery of short ones.
+  bool weak(NeighbourId neighbour) const;
   RoundTrip round_trip(NeighbourId neighbour) const;
   // Several times how late this router has lately run, which is nothing on one that keeps up.
   Duration grace() const;

@@ -15,8 +15,8 @@ namespace tidemesh::babel {
 inline constexpr uint16_t kPort = 6696;
 inline constexpr Ipv6 kAllRouters{{0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 6}};
 inline constexpr size_t kMaxPacket = 1500 - 40 - 8;
-// BIRD reads no more than its interface's MTU, and this fits the least that IPv6 allows.
-inline constexpr size_t kMaxStockPacket = 1280 - 40 - 8;
+// Fits the least MTU that IPv6 allows. Packets are filled no further, so they cross any tunnel.
+inline constexpr size_t kSafePacket = 1280 - 40 - 8;
 inline constexpr size_t kHeaderSize = 4;
 
 // Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a

@@ -8,6 +8,8 @@ namespace {
 
 // Ethernet, IPv6, UDP, and Babel with authentication and a Hello.
 constexpr size_t kFrameOverhead = 116;
+// About two full frames.
+constexpr size_t kAnswerBytes = 2400;
 constexpr double kMaxTries = 4;
 // Babel reports a change in loss only once it is large.
 constexpr double kLossMargin = 1.15;
@@ -199,7 +201,7 @@ void Links::on_congestion(NeighbourId neighbour) {
 }
 
 Duration Links::timeout(NeighbourId neighbour, unsigned attempt) const {
-  const Duration sending(2 * babel::kMaxMessage * 8000 / context_.settings.link_kbps);
+  const Duration sending(kAnswerBytes * 8000 / context_.settings.link_kbps);
   return RoundTrip::backed_off(round_trip(neighbour).timeout() + sending, attempt);
 }
 

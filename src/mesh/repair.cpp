@@ -133,7 +133,8 @@ void Routes::seek_shorter(Anchor anchor) {
 }
 
 bool Routes::loses_packets(NeighbourId neighbour) const {
-  return !offers_.at(neighbour).paused && speaker_.delivery(neighbour) < kLosesPackets;
+  return !offers_.at(neighbour).paused &&
+         (speaker_.delivery(neighbour) < kLosesPackets || speaker_.weak(neighbour));
 }
 
 // A distance never rises, so it hides a link that has turned bad, or that a repair took for want of a better

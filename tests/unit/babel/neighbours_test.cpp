@@ -13,7 +13,8 @@ TEST(Neighbours, MessagesOfEverySizeArriveWholeInPacketsThatFit) {
   Net net = pair({.jitter = 0ms}, 1, settings);
   net.tap = [](const Packet& packet) { EXPECT_LE(packet.bytes.size(), babel::kMaxPacket); };
   std::vector<Buffer> sent;
-  for (const size_t size : {0, 1, 255, 256, 510, 1199, 1200}) {
+  constexpr int kLongest = babel::kMaxMessage;
+  for (const size_t size : {0, 1, 255, 256, 510, kLongest - 1, kLongest}) {
     sent.emplace_back(size, static_cast<uint8_t>(size));
     net[0].speaker.send(0, sent.back());
     net[0].speaker.multicast(sent.back());

@@ -84,10 +84,12 @@ TEST(Stream, RecoversALostLastBatch) {
       ASSERT_TRUE(net.run_until([&] { return net.peek(0).told_all(); }, 20ms));
       net.run(20ms);
       net.mend(0, 1);
+      const Time mended = net.now();
       EXPECT_FALSE(net.counts_agree());
       heard = false;
       EXPECT_TRUE(net.run_until([&] { return heard; }, 100ms));
       EXPECT_TRUE(net.run_until([&] { return net.counts_agree(); }, 15ms));
+      EXPECT_LE(net.now() - mended, seed == 1 ? 100ms : 115ms);
       net.run(1s);
     }
   }
@@ -143,6 +145,15 @@ TEST(Stream, KeepsToItsShareOfALossyLink) {
       shares.push_back(share_during(net, 1, 5s));
       EXPECT_EQ(net.counted("mesh.sessions"), 2) << "seed " << seed;
     }
+    EXPECT_GT(shares.front(), low);
+    EXPECT_LT(shares.front(), high);
+    const std::vector first(shares.begin(), shares.begin() + 200);
+    EXPECT_GT(quantile(first, 0), low - 0.1);
+    EXPECT_GT(quantile(first, 0.5), low);
+    EXPECT_LT(quantile(first, 0.95), high);
+    EXPECT_LT(quantile(first, 1), high + 0.05);
+    EXPECT_GT(quantile(shares, 0), low - 0.2);
+    EXPECT_LT(quantile(shares, 1), high + 0.1);
     EXPECT_GT(quantile(shares, 0.005), low - 0.1);
     EXPECT_GT(quantile(shares, 0.5), low);
     EXPECT_LT(quantile(shares, 0.95), high);
@@ -189,6 +200,12 @@ TEST(Stream, SlowsDownForASlowLinkAndRecovers) {
     net.run(10s);
     recovered.push_back(share_during(net, 2, 2s));
   }
+  EXPECT_LE(late_s.front(), 1);
+  EXPECT_GT(recovered.front(), 0.3);
+  const std::vector first(recovered.begin(), recovered.begin() + 100);
+  EXPECT_GT(quantile(first, 0), 0.25);
+  EXPECT_GT(quantile(first, 0.05), 0.29);
+  EXPECT_GT(quantile(recovered, 0), 0.15);
   EXPECT_LT(quantile(late_s, 0.5), 0.2);
   EXPECT_LT(quantile(late_s, 0.75), 1);
   EXPECT_LT(quantile(late_s, 0.95), 2.5);
@@ -242,14 +259,14 @@ TEST(Session, StartsAgainWhenItFallsOutOfTheRing) {
     net.run(10s);
     const Time began = net.now();
     net[0].step(300'000);
-    EXPECT_TRUE(net.run_until([&] { return count_at(net, 1) == 300'000; }, 14s));
+    EXPECT_TRUE(net.run_until([&] { return count_at(net, 1) == 300'000; }, seed == 1 ? 12s : 14s));
     took_s.push_back((net.now() - began) / 1.0s);
     net.run(20s);
     EXPECT_GT(net.counted("mesh.sessions"), 4);
     EXPECT_TRUE(net.counts_agree());
     EXPECT_EQ(net.breaches(), 0);
   }
-  EXPECT_LT(quantile(took_s, 0.5), 12);
+  EXPECT_LT(quantile(took_s, 0.5), 11.75);
 }
 
 // Router 0 is made to know many routers, so that its rows take several pages.

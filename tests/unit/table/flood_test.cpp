@@ -149,6 +149,18 @@ TEST_P(Overload, LocationsGoRoundALinkThatIsTooSlow) {
   EXPECT_EQ(net.next(2, net.address(0)), 0U);
 }
 
+TEST_P(Overload, LocationsSettleBesideALinkThatIsBarelyFastEnough) {
+  TableNetwork net(3, GetParam());
+  net.link(0, 1);
+  net.link(1, 2);
+  net.link(0, 2);
+  net.run(5s);
+  net.wire(0, 2).kbps = 40;
+  crowd(net, 10'000);
+  net.run(300ms);
+  EXPECT_TRUE(net.settled(10'000));
+}
+
 // Fourteen copies of a full batch take a fifth of a second of the radio's budget.
 TEST(Flood, UrgentBatchesDoNotHoldUpARooftop) {
   constexpr uint32_t kRoams = 3000;

@@ -1,0 +1,105 @@
+#include <gtest/gtest-spi.h>
+
+#include "babel/link_cost.hpp"
+#include "unit/table/node.hpp"
+
+namespace tidemesh::test {
+namespace {
+
+void limit_mtu(TableNetwork& net, size_t mtu) {
+  net.admits = [=](const Packet& packet) { return packet.bytes.size() + 48 <= mtu; };
+}
+
+// As if phones' packets crossed every link, which is then tried with the longest ones.
+void carry(TableNetwork& net, Duration time) {
+  for (const Time end = net.now() + time; net.now() < end; net.run(1s)) {
+    for (size_t i = 0; i < net.size(); ++i) {
+      for (const NeighbourId neighbour : net.peek(i).flood.neighbours()) net[i].speaker.on_carried(neighbour);
+    }
+  }
+}
+
+void add_records(TableNetwork& net, uint32_t records) {
+  for (uint32_t number = 0; number < records; ++number) net.roam(number, 0);
+}
+
+TEST(LongFrames, TablesOfAnySizeCrossAnyMtuThatIpv6Allows) {
+  Settings settings = default_settings();
+  settings.keys = {Key{1}, Key{2}};
+  for (const size_t mtu : {1280, 1400}) {
+    for (uint32_t records = 200; records < 12'000; records += records / 16) {
+      SCOPED_TRACE(testing::Message() << records << " records, MTU " << mtu);
+      TableNetwork net(2, records, settings);
+      add_records(net, records);
+      net.run(10s);
+      net.tap = [&](const Packet& packet) { ASSERT_LE(packet.bytes.size() + 48, 1280); };
+      limit_mtu(net, mtu);
+      net.link(0, 1);
+      net.run(8s);
+      EXPECT_TRUE(net.settled(records));
+      EXPECT_EQ(net.counted("neighbour_downs"), 0);
+    }
+  }
+}
+
+TEST(LongFrames, LosingOnlyTheLongestDoesNotSlowAMerge) {
+  constexpr uint32_t kRecords = 30'000;
+  const auto merge = [](uint64_t seed, size_t mtu) {
+    TableNetwork net(2, seed);
+    net.link(0, 1);
+    limit_mtu(net, mtu);
+    carry(net, 20s);
+    EXPECT_EQ(net.peek(0).speaker.cost(0) > babel::kPoorCost, mtu < 1500);
+    net.cut(0, 1);
+    net.run(2s);
+    add_records(net, kRecords);
+    net.run(20s);
+    net.mend(0, 1);
+    const Time began = net.now();
+    while (!net.settled(kRecords) && net.now() < began + 30s) net.run(100ms);
+    return (net.now() - began) / 1.0s;
+  };
+  for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_LT(merge(seed, 1492), 1.5 * merge(seed, 1500)) << seed;
+}
+
+TEST(LongFrames, ALongPathThatLosesOnlyTheLongestKeepsItsRoutes) {
+  TableNetwork net(80);
+  for (size_t i = 1; i < net.size(); ++i) net.link(i - 1, i);
+  net[0].speaker.announce(Prefix{});
+  limit_mtu(net, 1492);
+  carry(net, 25s);
+  const TableNode& last = net.peek(net.size() - 1);
+  EXPECT_GT(last.speaker.cost(0), babel::kPoorCost);
+  EXPECT_EQ(last.mesh.reachable(), net.size());
+  EXPECT_TRUE(std::ranges::any_of(last.speaker.routes(), [](const RouteView& route) {
+    return route.prefix == Prefix{} && route.metric < babel::kLastResort / 2;
+  }));
+}
+
+// How often a link that passes one long frame in eight is taken down while a table crosses it.
+uint64_t downs_of_a_noisy_link(Duration age) {
+  uint64_t downs = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TableNetwork net(2, seed);
+    Random random(seed);
+    net.admits = [&](const Packet& packet) { return packet.bytes.size() < 600 || random.chance(0.125); };
+    net.link(0, 1);
+    net.run(age);
+    net.cut(0, 1);
+    add_records(net, 1000);
+    net.run(2s);
+    net.mend(0, 1);
+    net.run(30s);
+    downs += net.counted("babel_narrow_links");
+  }
+  return downs;
+}
+
+TEST(LongFrames, ALinkInServiceIsKeptIfAFewCrossIt) { EXPECT_EQ(downs_of_a_noisy_link(15s), 0); }
+
+TEST(ExpectedToFail, ANewLinkIsKeptIfAFewLongFramesCrossIt) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(downs_of_a_noisy_link(0s), 0), "downs_of_a_noisy_link");
+}
+
+}  // namespace
+}  // namespace tidemesh::test
