@@ -1,6 +1,6 @@
 # The journal
 
-Each file has one design decision: the problem, the options that were tried, and why one won. Its figures are from the
+Each file has one design decision, with the options that were tried and why one won, or one [bug](#bugs). Its figures are from the
 commits that it names. The [manual](../README.md#documentation) describes the present.
 
 | Subject | Files |
@@ -9,6 +9,132 @@ commits that it names. The [manual](../README.md#documentation) describes the pr
 | Roaming | [Ordered host routes, and express handover](host-routes.md); [Hard handovers, and trails](trails.md); [A roam that loses nothing](replay.md); [Sleeping phones](sleeping-phones.md); [Which address a phone uses](which-address.md) |
 | The table | [When to send a batch](batch-timing.md); [Multicast or unicast for batches](multicast-flooding.md); [Finding and moving the difference](catch-up.md); [A first start, with links that come up late](first-start.md); [The table's memory, and the time spent waiting for it](table-memory.md) |
 | Links and routes | [Why Babel is written here](babel-in-the-core.md); [Link cost](link-cost.md); [Failure detection against false alarms](failure-detection.md); [Repairing routes without seqno requests](local-repair.md); [What the slowest reroutes are made of](slowest-reroutes.md); [A default route that cannot loop](default-route.md); [A channel that never recovered](crowded-channel.md); [A ferry on one channel](probes-on-shared-air.md); [When phones fill a link](pacing.md); [Restarting without a gap](graceful-restart.md) |
-| On Linux | [Netlink against BPF](forwarding-back-ends.md); [The kernel's routing lock](the-routing-lock.md); [The event loop: wake-ups are the cost](event-loop.md); [The daemon's fixed memory](daemon-size.md); [What Linux's Wi-Fi stack showed](real-radios.md); [Rate limits on the public side](access-guards.md); [Keeping phones off a router's own networks](confining-phones.md); [Running a district from one desk](operator.md) |
+| On Linux | [Netlink against BPF](forwarding-back-ends.md); [The kernel's routing lock](the-routing-lock.md); [The event loop: wake-ups are the cost](event-loop.md); [The daemon's fixed memory](daemon-size.md); [What Linux's Wi-Fi stack showed](real-radios.md); [Rate limits on the public side](access-guards.md); [Keeping phones off a router's own networks](confining-phones.md); [Running a district from one desk](operator.md); [Switches that are off by default](switches.md) |
 | The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md) |
 | Past figures | [The baseline](baseline.md); [Tuning babeld and BIRD](peers.md); [The figures of 0.2.0](figures-0.2.0.md) |
+
+## Bugs
+
+Each says who found it, how it showed, its cause, the fix and its cost, and its test. An id that begins with K was known when 0.3.0 was released, and one with N was
+found later. Those that are still open are among the README's [known issues](../README.md#known-issues).
+
+- [N1: a late RELEASE ended the phone's next lease](bug-n1-late-release.md)
+- [N2: a running firm lease was ended, because stamps were taken for time](bug-n2-stamps-taken-for-time.md)
+- [N3: failed saves leaked loans, until healthy routers stopped lending](bug-n3-leaked-loans.md)
+- [N4: a hung disk showed as healthy, and cost phones elsewhere their leases](bug-n4-hung-disk.md)
+- [N5 and K7: a firm lease in a fragment of two](bug-n5-stale-confirmation.md)
+- [N6: a small fragment refused a firm lease, because IPv6 had asked first](bug-n6-nak-after-ipv6.md)
+- [N7: a side that lost power in a split forgot the phones that stood in it](bug-n7-side-forgets-its-phones.md)
+- [N8: a tentative lease was promoted in the middle of a merge, and beat the firm one](bug-n8-promoted-in-a-merge.md)
+- [N9: 64 releases locked a phone out](bug-n9-locked-out-by-releases.md)
+- [N10: a router that was added during a split handed out an absent router's addresses](bug-n10-router-added-in-a-split.md)
+- [N11: growing the pool while a part was cut off made duplicates](bug-n11-grown-pool.md)
+- [N12: after one slow write, an ACK waited 30 s](bug-n12-one-slow-write.md)
+- [N13: an empty pool was reported full after a power cut](bug-n13-released-addresses-rest-again.md)
+- [N14: renewals were dropped in silence at the lease file's bound](bug-n14-lease-file-bound.md)
+- [N15: a crowd at a nearly full pool stalls its router (open)](bug-n15-crowd-at-a-full-pool.md)
+- [N16: packets looped for as long as a lease lasted](bug-n16-lasting-loop.md)
+- [N17: a router that was catching up stayed unready for ten minutes](bug-n17-retired-id.md)
+- [N18: after 49.7 days of uptime, contests went wrong for good](bug-n18-fifty-days.md)
+- [N19: two routers with one id fought over a phone without end](bug-n19-two-routers-one-id.md)
+- [N20: copied disks shared an id, and an id changed for nothing](bug-n20-lasting-id.md)
+- [N21: a border spins for ever on its own old standing](bug-n21-border-spins.md)
+- [N22: the kernel's routes and settings drifted from the daemon's](bug-n22-kernel-drift.md)
+- [A stalled disk or an unread log stopped the router](bug-n23-loop-waits-for-files.md)
+- [N24: bad links kept a router from finishing its start](bug-n24-bad-links-hold-up-a-start.md)
+- [N25: one radio that could not send silenced the others](bug-n25-stuck-radio.md)
+- [N26: dead routers' ids were never forgotten](bug-n26-dead-ids.md)
+- [N27: links that reused a link-local address never came up](bug-n27-reused-link-local.md)
+- [N28: an uplink's tunnel was routed into itself](bug-n28-tunnel-routed-into-itself.md)
+- [With no descriptor left, the daemon spun](bug-n29-no-descriptors.md)
+- [N30: phones reached private hosts on a border's mesh cable](bug-n30-subnet-on-a-mesh-cable.md)
+- [N31: phones reached a router's closed ports through a subnet on its loopback](bug-n31-subnet-on-the-loopback.md)
+- [N32: a router served phones with no guards](bug-n32-served-with-no-guard.md)
+- [N33: made-up MAC addresses kept listed phones waiting](bug-n33-listed-stations-first.md)
+- [N34: a border with no way out says `working`](bug-n34-border-without-a-way-out.md)
+- [N35: a border that returns resets connections, though it then stands by](bug-n35-returning-border.md)
+- [N36: a blink of carrier, or a restart, closes the uplink for seconds](bug-n36-uplink-closed-after-a-blink.md)
+- [N37: allowed traffic was dropped](bug-n37-allowed-traffic-dropped.md)
+- [An earlier unban undid a confirmed ban](bug-n38-earlier-unban.md)
+- [A confirmed ban was on no disk](bug-n39-ban-on-no-disk.md)
+- [A lifted ban returned from an old disk](bug-n40-lifted-ban-returns.md)
+- [`history` named the wrong phone, or nobody, or was erased](bug-n41-history.md)
+- [N42: a staged router never follows a switch](bug-n42-staged-router-never-follows.md)
+- [N43: `switch` splits the district with no `--force`](bug-n43-switch-splits.md)
+- [N44: a hold or a stage leaves a router that cannot start, or loses every lease](bug-n44-hold-strands-a-router.md)
+- [`trace` said "delivers" where packets were dropped](bug-n45-trace-delivers.md)
+- [A dead router was on no list](bug-n46-dead-router-unlisted.md)
+- [Smaller wrong answers](bug-n47-small-wrong-answers.md)
+- [N48: a sleeper's packets went for minutes to the router that it had left](bug-n48-sleeper-in-a-restart.md)
+- [N49: an IPv6-only phone that slept past its lease never got another](bug-n49-ipv6-sleeper.md)
+- [N50: an IPv6-only loser that missed one frame was not told for a minute](bug-n50-loser-told-once.md)
+- [N51: a graceful restart loses packets, in five ways](bug-n51-restart-loses-packets.md)
+- [N52: traffic stayed on a bad link, or was not repaired through a stopping router](bug-n52-traffic-stays-on-a-bad-link.md)
+- [N53: a phone that roamed across babeld was never reached](bug-n53-roam-across-babeld.md)
+- [N54: a route was advertised before the kernel had it](bug-n54-advertised-before-installed.md)
+- [N55: a route stayed down for up to 8 s after its path had recovered](bug-n55-seqno-request-backoff.md)
+- [Files that were mounted or restored under a running daemon were cut or overwritten](bug-n56-late-disk.md)
+- [N57: a switch that passed every check leaves every daemon dead](bug-n57-staged-file-unreadable.md)
+- [N58: `switch` splits the district if the staged changes differ](bug-n58-unlike-changes.md)
+- [N59: an interface kept the filter of its old role](bug-n59-old-role-stays.md)
+- [N60: a staged router with a read-only disk restarts for ever at a switch](bug-n60-read-only-disk-at-a-switch.md)
+- [N61: a late disk ends the hold](bug-n61-late-disk-ends-the-hold.md)
+- [One dead radio of two rang no alert](bug-n62-dead-radio.md)
+- [N63: small faults of a stop, `--check`, `--clean` and the key recipe](bug-n63-small-operator-faults.md)
+- [N64: flows that crossed the standby leave it with no NAT](bug-n64-no-nat-after-a-takeover.md)
+- [N65: a snooping access bridge hid IPv6 solicitations](bug-n65-snooping-bridge.md)
+- [N66: a phone that had turned IPv4 off was never renewed](bug-n66-ipv6-after-ipv4.md)
+- [N67: after a restart beside babeld, the default route was refused for minutes](bug-n67-babeld-drops-seqno-request.md)
+- [N68: a sleeper that had changed band and back lost its packets for up to 30 s](bug-n68-band-change.md)
+- [N69: a crowd with rapid commit paid the router's address limit twice](bug-n69-crowd-pays-twice.md)
+- [N70: with the netlink back end, TCP was clamped only to the phone's present link](bug-n70-clamp-with-netlink.md)
+- [N71: BIRD missed routes on a link with a small MTU](bug-n71-bird-on-a-narrow-link.md)
+- [N72: with no key, babeld in a tidemesh neighbour's place never became a neighbour](bug-n72-babeld-replaces-tidemesh.md)
+- [N73: "fragmentation needed" died on a path of over 64 hops](bug-n73-errors-ttl.md)
+- [N74: ARP was answered from addresses that the documents said never get an answer](bug-n74-arp-from-a-stray-source.md)
+- [N75: a location that one side had freed never came back](bug-n75-freed-location.md)
+- [N76: a merge while routers were freeing a location left a black hole](bug-n76-half-freed-location.md)
+- [N77: a link that lost long frames kept its traffic](bug-n77-link-loses-long-frames.md)
+- [N78: after a restart in a split, the router that a sleeper had left took its route](bug-n78-restart-in-a-split.md)
+- [N79: a released lease came back at a plain restart](bug-n79-released-lease-returns.md)
+- [N80: a hovering phone was held and reported as a clone](bug-n80-hovering-phone.md)
+- [N81: a disk let a tentative renewal replace a firm lease](bug-n81-firm-lease-saved-as-tentative.md)
+- [N82: a second clash of the same two phones was not reported](bug-n82-second-clash-unreported.md)
+- [N83: a daemon that woke from a long pause was deaf to the flood](bug-n83-deaf-after-a-long-pause.md)
+- [`history` was certain that nobody had a leased address](bug-n84-history-behind-a-bad-link.md)
+- [A restore with `cp -r` spoiled the history for the rest of the day](bug-n85-restore-spoils-history.md)
+- [A router that took a new id exited if it listened on a port under 1024](bug-n86-new-id-on-a-low-port.md)
+- [N87: a staged router never follows a switch that changes the key](bug-n87-missed-change-of-key.md)
+- [N88: a border that is restarting at a merge loses to the smaller side](bug-n88-border-restarts-at-a-merge.md)
+- [N89: a border that has stalled takes the traffic back](bug-n89-stalled-border-takes-back.md)
+- [K1: one fragment granted an address twice, when a link turned slow](bug-k1-slow-link-taken-for-a-split.md)
+- [K3: a dead firm lease came back from a disk, and beat a running one](bug-k3-dead-lease-from-a-disk.md)
+- [K4: packets went to a winner whose lease was over](bug-k4-winner-lapses.md)
+- [K5: a sleeper was thrown off by the router that had heard it last](bug-k5-clocks-lag.md)
+- [K6: a first start over a slow link granted an address twice](bug-k6-late-link.md)
+- [K7: a lease is tentative among ten routers, after a link turns slow (open)](bug-k7-false-link-down.md)
+- [K2, K8 and K21: what a second run showed](bug-k8-k2-k21-run-again.md)
+- [K9: a running lease was refused where another phone had declined its address](bug-k9-declined-across-a-split.md)
+- [K10: two routers acknowledged one named address, just after its owner was back](bug-k10-two-acks-after-a-cut.md)
+- [K11: a small fragment refused a firm lease that it knew only as tentative](bug-k11-firm-known-as-tentative.md)
+- [K12, open: both phones of a conflict are renumbered](bug-k12-both-phones-renumbered.md)
+- [K13: a loser was not thrown off within 10 s](bug-k13-hold-off.md)
+- [K14: a phone was thrown off on a guess](bug-k14-thrown-off-on-a-guess.md)
+- [K15: a router that a sleeper had left took its route at a merge](bug-k15-location-before-its-route.md)
+- [K16: far clones kept taking the route from each other](bug-k16-far-clones.md)
+- [K18, open: at a merge, a rival's location takes a firm phone's packets](bug-k18-rivals-location-at-a-merge.md)
+- [K19, in part: a sleeper never got its IPv6 prefix](bug-k19-prefix-withheld.md)
+- [K19, the rest: two waits added up, a silent loser, and a fault of the check](bug-k19-two-waits-and-a-silent-loser.md)
+- [K20: routes looped for 1.4 s](bug-k20-presumed-routes.md)
+- [K22: phones are not reached on a full shared channel (open)](bug-k22-full-channel.md)
+- [K23: neighbours that restart together take over before their routes are back](bug-k23-neighbours-restart-together.md)
+- [K24, in part open: a silent phone has no route](bug-k24-silent-phone-without-a-route.md)
+- [K25: a new phone waits over 10 s for an address (open)](bug-k25-last-addresses.md)
+- [K26: a renewal waited for ever on one distant router](bug-k26-renewal-waits.md)
+- [K27 and K17: a tentative lease was not promoted while its owner was away](bug-k27-never-promoted.md)
+- [K28: leases are known late behind a lossy or thin link (open)](bug-k28-late-leases.md)
+- [K29: a list in `Contests` never shrank](bug-k29-contests-list.md)
+- [K32: tests that passed only on their own seeds](bug-k32-tests-that-needed-their-seeds.md)
+- [A phone could send to another phone's DHCPv6 client](bug-dhcpv6-client-port-open.md)
+- [A new phone is reached late from the far end of a long, lossy mesh (open)](bug-far-new-phone.md)
+- [A paused daemon stopped hostapd](bug-paused-daemon-stops-hostapd.md)
