@@ -30,7 +30,7 @@ void Quorum::confirm(Done done) {
 }
 
 bool Quorum::behind() const {
-  return !readiness_.settled() || heard_behind_ > context_.now - ownership::kLongestRetry;
+  return readiness_.catching_up() || heard_behind_ > context_.now - ownership::kLongestRetry;
 }
 
 void Quorum::call_soon() {
@@ -75,7 +75,7 @@ void Quorum::call_ballot() {
 }
 
 void Quorum::on_message(RouterId from, const Confirm& confirm) {
-  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.informed(), !readiness_.settled()}));
+  mesh_.send_routed(from, encode(Confirmed{confirm.ballot, readiness_.informed(), readiness_.catching_up()}));
 }
 
 Quorum::Spans Quorum::spans(uint32_t first) const {

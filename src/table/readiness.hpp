@@ -19,6 +19,8 @@ class Readiness {
   bool ready() const { return stage_ == Stage::ready && !draining_; }
   // Ready, and not in the middle of a merge.
   bool settled() const { return ready() && in_step(); }
+  // Unsettled for longer than an everyday gap takes to mend.
+  bool catching_up() const { return !ready() || out_of_step_since_ < context_.now - kBriefGap; }
 
   void on_paused() {
     stage_ = Stage::behind;
@@ -28,6 +30,7 @@ class Readiness {
 
   enum class Step : uint8_t { none, caught_up, ready };
   Step advance() {
+    out_of_step_since_ = in_step() ? kNever : std::min(out_of_step_since_, context_.now);
     if (context_.now < due() || !in_step() || awaits_links()) return Step::none;
     if (!caught_up()) {
       stage_ = Stage::caught_up;
@@ -48,6 +51,7 @@ class Readiness {
   static constexpr Duration kDisksHeard = 3500ms;
   // A neighbour that is itself catching up keeps bringing more.
   static constexpr Duration kQuiet = 700ms;
+  static constexpr Duration kBriefGap = 500ms;
 
   bool in_step() const { return catch_up_.behind() == 0 && !flood_.joining(); }
   bool awaits_links() const {
@@ -67,6 +71,7 @@ class Readiness {
   Stage stage_ = Stage::behind;
   bool draining_ = false;
   Time since_;
+  Time out_of_step_since_ = kNever;
 };
 
 }  // namespace tidemesh::table
