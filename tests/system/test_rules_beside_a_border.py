@@ -1,0 +1,91 @@
+"""A border's guards and firewall, beside the operator's own routing rules and NAT."""
+
+import pytest
+
+from rig import Network, Node, Router
+from rig.border import POOL6, SERVER, SERVER6
+from test_beside_other_settings import PUBLIC6, add_lan, ip
+from test_guards_fail_closed import CLOSED, district, heard, knock, listening, served_phone
+
+LAN6 = "fd00:9::2"
+
+
+def broken(value: object, reason: str) -> object:
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+def add_lan6(net: Network, border: Router) -> Node:
+    lan = add_lan(net, border)
+    ip(border, "address add fd00:9::1/64 dev lan0 nodad")
+    ip(lan, f"address add {LAN6}/64 dev eth0 nodad", "route add default via fd00:9::1")
+    return lan
+
+
+@pytest.mark.parametrize("table", ["main", broken("52", "for IPv6 the guard prefers the main table's route")])
+def test_a_network_in_a_table_of_its_own_is_closed(net: Network, table: str) -> None:
+    _, border, lamp = district(net)
+    lan, hosts = add_lan6(net, border), ["192.0.2.2", "2001:db8:eeee::2"]
+    ip(lan, *[f"address add {host} dev lo" for host in hosts])
+    ip(border, f"route add 192.0.2.0/24 via 192.168.1.53 table {table}", "-4 rule add lookup 52",
+       f"route add 2001:db8:eeee::/64 via {LAN6} table {table}", "-6 rule add lookup 52")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address)
+    for host in hosts:
+        border.wait_to_ping(host)
+        with listening(lan, host, CLOSED) as service:
+            knock(phone, host, CLOSED)
+            assert not heard(service, 2), f"a phone reached {host}"
+
+
+@pytest.mark.parametrize("start", ["192.168.1.", broken("192.0.2.", "border.nft does not track such a flow")])
+def test_the_operators_nat_toward_an_open_prefix_works(net: Network, start: str) -> None:
+    _, border, lamp = district(net, open_prefixes=[f"{start}0/24"])
+    ip(add_lan(net, border, start=start), "route delete default")
+    border.sysctl("net.ipv4.ip_forward", 1)
+    border.nft("add table ip own\nadd chain ip own out { type nat hook postrouting priority srcnat; }\n"
+               "add rule ip own out oifname lan0 masquerade")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER)
+    phone.wait_to_ping(f"{start}53", timeout=5)
+
+
+@pytest.mark.parametrize("where", ["nowhere", *[
+    broken(name, "the guard takes a thrown IPv6 packet for the router's own") for name in ["border", "lamp"]]])
+def test_another_programs_throw_route_stops_no_allowed_packet(net: Network, where: str) -> None:
+    _, border, lamp = district(net, dns=[LAN6])
+    add_lan6(net, border)
+    for router in [border, lamp]:
+        ip(router, "-6 rule add table 200 priority 5000")
+        if router.name == where:
+            ip(router, "route add throw fd00:9::/64 table 200", "route add throw 2001:db8:ffff::/64 table 200")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER)
+    for address in [LAN6, SERVER6]:
+        phone.wait_to_ping(address, timeout=5)
+
+
+BY_INTERFACE, BY_SOURCE = "iif to-lamp", f"from {POOL6}"
+NO_DEFAULT, LAN_DEFAULT = "delete default", f"replace default via {LAN6}"
+
+
+@pytest.mark.parametrize("setup", [
+    (BY_INTERFACE, NO_DEFAULT),
+    broken((BY_SOURCE, NO_DEFAULT), "the guard's lookup with no source misses the rule"),
+    broken((BY_INTERFACE, LAN_DEFAULT), "for IPv6 the guard prefers the main table's route"),
+    broken((BY_SOURCE, LAN_DEFAULT), "for IPv6 the guard prefers the main table's route"),
+], ids=["interface-none", "source-none", "interface-lan", "source-lan"])
+def test_a_rule_that_sends_phones_ipv6_to_the_uplink_is_followed(net: Network, setup: tuple[str, str]) -> None:
+    selector, own_default = setup
+    server, border, lamp = district(net)
+    add_lan6(net, border)
+    ip(server, f"address add {PUBLIC6} dev lo")
+    ip(border, f"-6 route {own_default}", f"route add default via {SERVER6} table 7",
+       f"-6 rule add {selector} lookup 7 priority 20000", f"-6 rule add to {POOL6} lookup main priority 19999")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER)
+    phone.wait_to_ping(PUBLIC6, timeout=5)
