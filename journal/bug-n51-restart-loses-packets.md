@@ -19,3 +19,10 @@ a neighbour that starts behind it would call itself caught up without them. A fi
 **Still so.** A catch-up of over five minutes outlasts every trail. By reading, a repair can still leave a trail over a poor link that is not the last hop.
 
 **Expected to fail.** `ExpectedToFail.ATrailOutlastsACatchUpOfSixMinutes`, and `ATrailKeepsOffAPoorLinkThatIsNotItsLastHop`, which shows on 20 of 20 seeds what had only been read.
+
+**The longer feasibility distance shut out a stock uplink.** The tester of the client fixes (a model) rebooted babeld with a seqno 20,000 behind. Its default route was refused for 599 s, against 177 s in 0.3.0.
+Only the borders' common origin leaves a trail, so only it now gets ten minutes, and other origins 180 s again. The test is `Stock.ItsDefaultRouteIsTakenWithinThreeMinutesOfARebootThatSetsItsSeqnoBack`.
+
+**Open: the kernel does not answer a stray source.** The same tester found that a phone which leaks packets from another interface's address, and whose ARP cache is empty in a restart, loses its own packets:
+31 of 120 in the worst case, and 62 in 0.3.0. Linux asks from the stray's address, and the kernel's stand-in answers only a holder's. It has no table by MAC address with which to make the daemon's exception.
+`test_a_phone_that_asks_from_a_stray_source_finds_the_gateway_in_a_restart` is expected to fail.

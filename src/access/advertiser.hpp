@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "access/dhcp_server.hpp"
 #include "access/frame.hpp"
@@ -73,6 +74,7 @@ class Advertiser {
   const DhcpServer& dhcp_;
   std::map<Mac, Phone> phones_;  // only its own timer erases one, so the Authority may call back at any time
   size_t strangers_ = 0;
+  std::set<Mac> ran_out_;  // phones whose lease ended while they were here; at most kMaxPhones
 };
 
 }  // namespace tidemesh::access

@@ -19,9 +19,6 @@ constexpr Duration kDuplicateRequest = 100ms;
 constexpr Duration kSweepInterval = 4s;
 constexpr uint32_t kDrainPenalty = 16384;
 
-// Feasibility orders the routes of one origin only (RFC 8966 §2.7), so all uplinks announce as one. No
-// router has this id.
-constexpr RouterId kUplinks{0xffffff'0000000000};
 // Seqnos wrap, so they stay ordered only while no uplink falls far behind the others.
 constexpr uint16_t kMaxSeqnoLag = 1024;
 // babeld drops a request that is further ahead of its route.

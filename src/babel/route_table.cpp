@@ -23,8 +23,10 @@ void Destination::advertise(RouterId id, Distance distance, RouterId self, Uptim
   // Updates are not repeated, so a source ages only once it is no longer advertised. Our own outlives
   // everyone else's copy: if the prefix returns here, its seqno must start above theirs.
   if (Source* old = advertised.retraction() ? nullptr : source_of(origin)) {
-    old->expires =
-        now + (origin == self ? 2 : 1) * (prefix.length == 0 ? kDefaultSourceLifetime : kSourceLifetime);
+    // Only the uplinks leave a trail. A stock router that returns with a lower seqno is refused for as long
+    // as its source stands.
+    const bool trails = prefix.length == 0 && origin == kUplinks;
+    old->expires = now + (origin == self ? 2 : 1) * (trails ? kDefaultSourceLifetime : kSourceLifetime);
   }
   advertised = distance;
   if (distance.retraction()) return;

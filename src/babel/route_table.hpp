@@ -25,6 +25,10 @@ struct Route {
   uint32_t border = 0;  // as Destination::border
 };
 
+// Feasibility orders the routes of one origin only (RFC 8966 §2.7), so all uplinks announce as one. No
+// router has this id.
+inline constexpr RouterId kUplinks{0xffffff'0000000000};
+
 inline constexpr Uptime kSourceLifetime = 180;
 inline constexpr Uptime kDefaultSourceLifetime = 600;  // which outlasts a default route's trail
 

@@ -133,7 +133,12 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   } else if (event == StationEvent::listed) {
     // Each of this router's radios may list it.
     station.where.seen_before = std::max(station.where.seen_before, arrived);
-    if (was_listed || !routed(phone).empty()) return;
+    if (was_listed) return;
+    if (!routed(phone).empty()) {
+      // It has connected again, unreported, while its route was still waiting for an answer.
+      if (station.where.state == State::disconnected) station.where.state = State::here;
+      return;
+    }
     station.where.state = State::displaced;
     probe(phone, 0s);
   } else if (station.where.may_be_here()) {

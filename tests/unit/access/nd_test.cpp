@@ -266,6 +266,17 @@ TEST_F(NdTest, APhoneWhosePrefixRanOutGetsALeaseByAskingForTheGateway) {
   EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }
 
+TEST_F(NdTest, AStrangerGetsALeaseBySearchingForTheGatewayButNotByCheckingIt) {
+  Buffer frame = solicit_neighbour(phone(1), kLinkLocal, kGatewayLinkLocal);
+  hear(frame);
+  answer_for(20s);
+  EXPECT_THAT(requests, IsEmpty());
+  std::ranges::copy(Buffer{0x33, 0x33, 0xff, 0, 0, 1}, frame.begin());
+  hear(frame);
+  answer_for(1s);
+  EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
+}
+
 TEST_F(NdTest, APhoneThatMissedItsPrefixIsToldWhenItAsksForTheGateway) {
   host(9);
   wait(5s);

@@ -103,6 +103,17 @@ TEST_F(Stock, IsAskedForASeqnoInStepsThatBabeldPassesOn) {
   EXPECT_TRUE(net_[0].speaker.reaches(kDefault));
 }
 
+TEST_F(Stock, ItsDefaultRouteIsTakenWithinThreeMinutesOfARebootThatSetsItsSeqnoBack) {
+  say(Update{kDefault, {}, {30000, 0}, Centiseconds(400)});
+  live(1s);
+  say(Update{.prefix = kDefault});
+  for (int second = 0; second < 190; ++second) {
+    say(Update{kDefault, {}, {10000, 0}, Centiseconds(400)});
+    live(1s);
+  }
+  EXPECT_TRUE(net_[0].speaker.reaches(kDefault));
+}
+
 TEST_F(Stock, MayTakeTheAddressOfATidemeshRouterWithNoKey) {
   say(Hello{false, seqno_++, Centiseconds(100)}, Identity{.id = RouterId{9}, .version = 1});
   live(2s);

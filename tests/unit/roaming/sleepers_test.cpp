@@ -29,6 +29,14 @@ struct OnePhone : Street {
   Phone& guest;
 };
 
+TEST_F(OnePhone, AListingJustAfterADisconnectionKeepsASleepersRoute) {
+  guest.awake = false;
+  tell(0, guest, StationEvent::disconnected);
+  run(1s);
+  tell(0, guest, StationEvent::listed);
+  EXPECT_FALSE(run_until(30s, [&] { return !hosts(0, guest); }));
+}
+
 TEST_F(OnePhone, ARouterThatItLeftTakesNoRouteInASplit) {
   run(12s);
   roam(guest, 2);
