@@ -22,3 +22,7 @@ and that of the way out. That takes up to five lookups; not measured.
 
 The price is that a range added with `ip -6 route add local` on a border has no open ports if it is private, nor has a LAN's IPv6 address that came while no daemon runs. And such a range is not guarded if it is inside `open_prefixes` and the border has no IPv6 route to the internet, or only one for particular sources. That is as in 0.3.0, by reading; the first fix had closed it.
 The tests are the first three of `tests/system/test_beside_other_settings.py`; the last of them expects that failure.
+
+The second tester of the kernel fixes (a model) found that the guard still preferred the main table's route to that of the rules, which is [N90](bug-n90-network-behind-a-rule.md). It also found two more prices of this fix, which stay, since the
+guard cannot tell either case from a local range or a LAN. Phones' IPv6 is dropped, while `status` says `working`, on a border whose only IPv6 default route is behind a rule `from POOL`. And it is dropped, on any router, for a destination under another
+program's throw route. Both work on 0.3.0. `test_a_rule_that_sends_phones_ipv6_to_the_uplink_is_followed` and `test_another_programs_throw_route_stops_no_allowed_packet` expect those failures.

@@ -16,3 +16,7 @@
 always comes from the loopback, so it named the wrong interface, the flow was not tracked, and it was not let out. No lookup can be made in the forward chain before Linux 5.19. So a packet that is dropped for
 this reason notes its destination, and the next one to go there marks the wrong answer as meaning the uplink. On such a border, each destination loses a packet after the file is loaded, until one is
 tried twice. If the wrong answer is a mesh interface, flows that later cross the border that way are tracked again. The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`.
+
+**And again.** The second tester of the kernel fixes (a model) found that the file also left untracked what went to a LAN with public addresses, so the operator's own NAT toward an open prefix did nothing. It now leaves
+untracked only what goes to or comes from a mesh interface, or passes between phones. It learns those interfaces from the daemon's Hellos, so there is nothing more to set. The price, by reading: from each load of the file until an
+interface's next Hello, and after a day with no daemon, flows that cross a standby are tracked. The test is `test_the_operators_nat_toward_an_open_prefix_works`.

@@ -21,7 +21,7 @@ def add_lan6(net: Network, border: Router) -> Node:
     return lan
 
 
-@pytest.mark.parametrize("table", ["main", broken("52", "for IPv6 the guard prefers the main table's route")])
+@pytest.mark.parametrize("table", ["main", "52"])
 def test_a_network_in_a_table_of_its_own_is_closed(net: Network, table: str) -> None:
     _, border, lamp = district(net)
     lan, hosts = add_lan6(net, border), ["192.0.2.2", "2001:db8:eeee::2"]
@@ -39,7 +39,7 @@ def test_a_network_in_a_table_of_its_own_is_closed(net: Network, table: str) -> 
             assert not heard(service, 2), f"a phone reached {host}"
 
 
-@pytest.mark.parametrize("start", ["192.168.1.", broken("192.0.2.", "border.nft does not track such a flow")])
+@pytest.mark.parametrize("start", ["192.168.1.", "192.0.2."])
 def test_the_operators_nat_toward_an_open_prefix_works(net: Network, start: str) -> None:
     _, border, lamp = district(net, open_prefixes=[f"{start}0/24"])
     ip(add_lan(net, border, start=start), "route delete default")
@@ -75,8 +75,8 @@ NO_DEFAULT, LAN_DEFAULT = "delete default", f"replace default via {LAN6}"
 @pytest.mark.parametrize("setup", [
     (BY_INTERFACE, NO_DEFAULT),
     broken((BY_SOURCE, NO_DEFAULT), "the guard's lookup with no source misses the rule"),
-    broken((BY_INTERFACE, LAN_DEFAULT), "for IPv6 the guard prefers the main table's route"),
-    broken((BY_SOURCE, LAN_DEFAULT), "for IPv6 the guard prefers the main table's route"),
+    broken((BY_INTERFACE, LAN_DEFAULT), "for IPv6 the main table's route must pass the guard too"),
+    broken((BY_SOURCE, LAN_DEFAULT), "for IPv6 the main table's route must pass the guard too"),
 ], ids=["interface-none", "source-none", "interface-lan", "source-lan"])
 def test_a_rule_that_sends_phones_ipv6_to_the_uplink_is_followed(net: Network, setup: tuple[str, str]) -> None:
     selector, own_default = setup
@@ -88,4 +88,19 @@ def test_a_rule_that_sends_phones_ipv6_to_the_uplink_is_followed(net: Network, s
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping(SERVER)
+    phone.wait_to_ping(PUBLIC6, timeout=5)
+
+
+@pytest.mark.parametrize("selector", [
+    BY_INTERFACE, broken(BY_SOURCE, "the guard's lookup with no source misses the rule"),
+], ids=["interface", "source"])
+def test_a_rule_that_keeps_phones_ipv6_out_of_a_vpn_is_followed(net: Network, selector: str) -> None:
+    server, border, lamp = district(net)
+    add_lan6(net, border)
+    ip(server, f"address add {PUBLIC6} dev lo")
+    ip(border, f"route add 2001:db8:aaaa::/64 via {LAN6} table 52", "-6 rule add lookup 52 priority 20000",
+       f"-6 rule add {selector} lookup main priority 19999")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER6)
     phone.wait_to_ping(PUBLIC6, timeout=5)

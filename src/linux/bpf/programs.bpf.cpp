@@ -170,7 +170,12 @@ INLINE int guard_destination(__sk_buff* frame, const Packet& packet) {
   if (to_management(packet)) return drop(management);
   const __u32 index = index_of(packet, packet.destination);
   if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr) {
-    const Way way = way_out(frame, packet);
+    Way other{Way::maybe_local};
+    const Way way = way_out(frame, packet, other);
+    if (is_found(other)) {
+      const int verdict = guard_way_out(frame, packet, other, index != kOutside);
+      if (verdict != kPass) return verdict;
+    }
     // In doubt it must pass both guards. Only a border hands its phones' default route to other tables.
     if (is_found(way) && (!way.or_local || tables.uplink != 0)) {
       const int verdict = guard_way_out(frame, packet, way, index != kOutside);
@@ -347,8 +352,8 @@ extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
   // A VLAN's frames are another interface's. Those of VLAN 0 only carry a priority.
   if (frame->vlan_present != 0 && (frame->vlan_tci & 0xfff) != 0) return kPass;
   if (index_of(packet, packet.destination) == kOutside || !answers_phone(frame, packet)) return kPass;
-  if (lookup<__u8>(&own_addresses, &packet.destination) != nullptr || is_found(way_out(frame, packet)))
-    return kPass;
+  if (lookup<__u8>(&own_addresses, &packet.destination) != nullptr) return kPass;
+  if (is_found(look_up(frame, packet, packet.source, packet.destination))) return kPass;
   if (!store(frame, 0, tables.hub_mac)) return kPass;
   return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
 }

@@ -55,7 +55,8 @@ INLINE Way look_up(__sk_buff* frame, const Packet& packet, const Address& source
 
 INLINE bool is_found(const Way& way) { return way.kind != Way::maybe_local; }
 
-INLINE Way way_out(__sk_buff* frame, const Packet& packet) {
+// Where the packet may take either of two ways, `other` is set to the second.
+INLINE Way way_out(__sk_buff* frame, const Packet& packet, Way& other) {
   Way way = look_up(frame, packet, packet.source, packet.destination);
   if (!packet.v6 || is_found(way)) return way;
   // For IPv6 the helper gives one answer for a local address, for no route, and for a throw route, after
@@ -63,7 +64,11 @@ INLINE Way way_out(__sk_buff* frame, const Packet& packet) {
   // routes.
   const Way by_rules = look_up(frame, packet, {}, packet.destination);
   way = look_up(frame, packet, packet.source, packet.destination, BPF_FIB_LOOKUP_DIRECT);
-  if (is_found(by_rules)) return is_found(way) ? way : by_rules;
+  if (is_found(by_rules)) {
+    // A rule for the phones' source, which neither lookup meets, may still choose the main table.
+    other = way;
+    return by_rules;
+  }
   constexpr __u32 kLoopback = 1;
   if (way.interface == kLoopback) return by_rules;
   if (!is_found(way)) way.kind = Way::unknown;
