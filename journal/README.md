@@ -107,6 +107,7 @@ found later. Those that are still open are among the README's [known issues](../
 - [N87: a staged router never follows a switch that changes the key](bug-n87-missed-change-of-key.md)
 - [N88: a border that is restarting at a merge loses to the smaller side](bug-n88-border-restarts-at-a-merge.md)
 - [N89: a border that has stalled takes the traffic back](bug-n89-stalled-border-takes-back.md)
+- [N90: phones reached a public IPv6 network that a border routes by a table of its own](bug-n90-network-behind-a-rule.md)
 - [K1: one fragment granted an address twice, when a link turned slow](bug-k1-slow-link-taken-for-a-split.md)
 - [K3: a dead firm lease came back from a disk, and beat a running one](bug-k3-dead-lease-from-a-disk.md)
 - [K4: packets went to a winner whose lease was over](bug-k4-winner-lapses.md)

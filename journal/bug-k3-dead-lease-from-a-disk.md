@@ -21,6 +21,9 @@ clocks that are within a tick, a router that joins an era says so at once, and i
 The tester of the lease fixes (a model) then found that only the table's copy was given its true lifetime. The disk's kept the long one, passed it to the next renewal, and saved that as a true deadline.
 The disk's copies are now dated too (`Store.AnOutageDoesNotLengthenTheNextRenewalOnTheDisk`).
 
+That caused a worse bug, which the second tester of the core's fixes (a model) found. A record that had ended before the file's clock began was written with a negative time, and came back after a power cut
+as firm for decades. Records that turn out to be over are now dropped as they are dated (`Store.ALeaseThatEndedBeforeTheFilesClockBeganIsNotWrittenAgain`).
+
 **What is left.** That tester also showed that a router whose clock is ahead, as one with a battery is after a blackout, ends the district's era when it joins. A disk that was off then can no longer be dated, which
 0.3.0 sometimes got right. The cure is to keep former eras with their offsets and pass them on; it was not tried. The old rules are not restored, since they lost running firm leases. If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
 district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer

@@ -12,6 +12,8 @@ and the tables are in step. The lease file says whether the router is still new,
 **The fix missed** a router that has power before it has links, as the tester of the lease fixes (a model) showed: alone, it soon counted itself welcomed. It now stays new until it has met another,
 and introduces itself then. Staying new alone changed nothing. `router-powered-before-its-links` fails on 12 of 12 seeds without both.
 
+**Still open.** Two new routers that meet each other before the district take that for their welcome, as the second tester of the core's fixes (a model) showed (`two-new-routers-meet-each-other-first`).
+
 **Cost.** A router that has lost its disk cannot tell that it is not new, and does the same. The lease file has one more entry, which 0.3.0 skips.
 
 **Test.** `router-added-during-a-split`, which makes duplicates on 19 of 20 seeds without the fix.

@@ -18,6 +18,9 @@ Since borrowers give up after 2 s, the write now shows from then on.
 The fix then caused a bug, found by the tester of the lease fixes (a model). A replacement takes two syncs, so a disk with syncs of 2.7 s never finished one in time, and each
 failure asked for another. Now a late write that gave up no save counts as done, and no save rides on the one that cleans up (`Store.ADiskThatIsTooSlowOnlyToReplaceTheFileGoesOnSaving`).
 
+**Still open.** The second tester of the core's fixes (a model) showed that on such a disk the saves that ride on a replacement are given up, so phones wait 33 s, against 18 to 22 s on 0.3.0
+(`StoreExpectedToFail.NoSaveIsGivenUpWhenASlowDiskReplacesItsFile`).
+
 **Cost.** A disk that needs over 5 s for every sync now acknowledges nothing, and says so. Before, it did so slowly.
 
 **Tests.** `Store.AWriteThatHangsHasFailedAndSoDoAllBehindIt` and `Store.AQuietRouterFindsThatItsDiskIsMended`.

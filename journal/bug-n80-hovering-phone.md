@@ -15,3 +15,6 @@
 **A regression,** found by the tester of the routing fixes (a model). Clones that answered 250 ms late, and asked for the gateway twice a second, were never held. A phone that answers both the first and the second probe
 now counts too, however late, and a contest gives the other phone 0.3 s before it counts a probe as ignored: `OnePhone.ClonesThatAnswerLateAndKeepAskingSettle`.
 Counting a late answer only when no second probe had gone out was tried first, and changed nothing.
+
+**Still open.** The second tester of the core's fixes (a model) showed that a phone which flits for 10 to 80 ms to a router 60 ms away, every second or two, is still held as a clone: 13 or 14 of 20,
+against 6 to 10 on 0.3.0. By reading, the slow round that [K16](bug-k16-far-clones.md) added needs only two echoes. It has no test yet.

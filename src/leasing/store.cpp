@@ -240,6 +240,8 @@ bool Store::hurry() {
 
 void Store::on_era_joined() {
   for (auto& [name, record] : kept_) record = dated(record, clock_);
+  // Some may have ended before the file's clock began, which it cannot express.
+  std::erase_if(kept_, [&](const auto& entry) { return entry.second.until <= context_.now; });
   const auto dated_here = [](const auto& entry) {
     return entry.second.state != Claim::State::lent && entry.second.deadline.era == 0;
   };

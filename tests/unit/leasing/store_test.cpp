@@ -1,5 +1,6 @@
 #include "leasing/store.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/network.hpp"
@@ -124,6 +125,20 @@ TEST(Store, AnOutageDoesNotLengthenTheNextRenewalOnTheDisk) {
   EXPECT_EQ(Life(disk).store.recall().at(0).deadline, life.clock.reading_at(renewal.until));
 }
 
+TEST(Store, ALeaseThatEndedBeforeTheFilesClockBeganIsNotWrittenAgain) {
+  Buffer disk;
+  Life life(disk);
+  ASSERT_TRUE(life.sync({life.lease(0)}));
+
+  Life second(disk, life.context.now + 5h);
+  second.clock.observe(life.clock.reading_at(second.context.now));
+  second.store.on_era_joined();
+  ASSERT_TRUE(second.sync({second.lease(1)}));
+  const std::vector<Claim> recalled = Life(disk).store.recall();
+  ASSERT_EQ(recalled.size(), 1U);
+  EXPECT_EQ(recalled[0].address, second.lease(1).address);
+}
+
 TEST(Store, ClaimsThatDifferOnlyInTheirNonceAreBothKept) {
   Buffer disk;
   {
@@ -200,6 +215,21 @@ TEST(Store, ADiskThatIsTooSlowOnlyToReplaceTheFileGoesOnSaving) {
   }
   EXPECT_GE(saved, 8);
   EXPECT_EQ(life.store.error(), "");
+}
+
+TEST(StoreExpectedToFail, NoSaveIsGivenUpWhenASlowDiskReplacesItsFile) {
+  Buffer disk;
+  Life life(disk);
+  bool saved = false;
+  life.store.save(life.lease(0), [&](bool ok) { saved = ok; });
+  for (int write = 0; write < 3; ++write) {
+    const int before = life.syncs;
+    life.run(100ms);
+    if (life.syncs == before) break;
+    life.run(life.replaced ? 5400ms : 2700ms);
+    life.store.on_saved({});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
 }
 
 TEST(Store, AnOldReleaseEndsNoOtherClaimHoweverLongItHasLainOnTheDisk) {
