@@ -113,14 +113,16 @@ def test_history_says_who_had_an_address_and_when_it_cannot_know(net: Network) -
     first, second = net.phone("first", lamp), net.phone("second", lamp)
     first.lease()
     early, between = time_when_held_by(first.mac), time_when_held_by(None)
+    time.sleep(5)  # "Nobody" is never certain of the 5 s before news of a lease.
     second.lease(renew=True)
     late = time_when_held_by(second.mac)
     keeper.daemon.stop(signal.SIGTERM)
     while_off = note_time()
     net.start(keeper)
 
-    assert [(ask(when)["recorded"], ask(when)["phone"]) for when in [early, between, late, while_off]] == [
-        (True, first.mac), (True, None), (True, second.mac), (False, None)]
+    answers = [ask(when) for when in [early, between, late, while_off]]
+    assert [(answer["recorded"], answer["phone"]) for answer in answers] == [
+        (True, first.mac), (True, None), (True, second.mac), (False, None)], answers
     assert ask(early)["until"] is not None and not old_file.exists()
     assert f"{first.mac} had 100.64.0.2" in keeper.run(BUILD / "tidemeshctl", "history", ONLY, early)
     assert keeper.attempt(BUILD / "tidemeshctl", "history", ONLY, "yesterday").returncode == 2
