@@ -15,6 +15,7 @@ from xml.etree import ElementTree
 SOURCE = Path(__file__).resolve().parents[1]
 BUILD = SOURCE / "build"
 SUMMARY = BUILD / "results/summary.txt"
+AUDIT = "tests/audit/test_daemons.py"
 CORES = len(os.sched_getaffinity(0))
 SHOWN_LINES = 150  # of a failure's output; the log has it all
 GIST_LINES, GIST_WIDTH = 6, 160  # of each failure, in the summary
@@ -158,7 +159,13 @@ def system(stage: Stage) -> None:
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
     # A small district mostly waits: with one on every core, frames are still only 0.3 ms late.
-    stage.pytest(max(CORES * 3 // 4, 2), "tests", "-m", "lab", root=True)
+    stage.pytest(max(CORES * 3 // 4, 2), "tests", "-m", "lab", "--ignore", AUDIT, root=True)
+
+
+def audit(stage: Stage) -> None:
+    """a short run of the audit, which checks the promises from outside"""
+    # It needs cores to itself, and the lab's threads have real-time priority over its phones.
+    stage.pytest(1, AUDIT, "-m", "lab", root=True)
 
 
 def boot(stage: Stage) -> None:
@@ -176,7 +183,7 @@ def build(stage: Stage) -> None:
 
 Work = Callable[[Stage], None]
 BUSY: list[Work] = [sanitized, tools, mips, arm64, radio, fuzz, unit]  # the longest first
-REAL_TIME: list[Work] = [system, procs, boot]
+REAL_TIME: list[Work] = [system, procs, audit, boot]
 
 
 def run(work: Work, werror: bool, jobs: int) -> Stage:

@@ -8,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .batch import BROKEN, HELD, VOID, run_seeds
+from .batch import BROKEN, CLOSING_LINES, HELD, VOID, run_seeds
 from .checks import judge
 from .history import read_lab_run
 from .record import Record
@@ -62,9 +62,11 @@ def main() -> int:
     print(verdict.summary())
     stalls = sum(fault.what == "pause" and not fault.ordered for fault in record.faults)
     void = record.lag_s > MAX_LAG_S or stalls > MAX_STALLS
-    findings = "".join(f"{check} ({len(found)}); " for check, found in sorted(verdict.broken.items()))
-    print(f"{'void' if void else 'broken' if findings else 'held'}: {findings}the machine delayed phones by "
-          f"{record.lag_s:.2f} s at most, and paused a daemon {stalls} times")
+    findings = [f"{check} ({len(found)})" for check, found in sorted(verdict.broken.items())]
+    delays = f"the machine delayed phones by {record.lag_s:.2f} s at most, and paused a daemon {stalls} times"
+    reasons = "; ".join([delays, *findings] if void else [*findings, delays])
+    print("", *verdict.firsts()[:CLOSING_LINES - 1],
+          f"{'void' if void else 'broken' if findings else 'held'}: {reasons}", sep="\n")
     return VOID if void else BROKEN if findings else HELD
 
 

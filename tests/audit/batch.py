@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 HELD, BROKEN, VOID = 0, 1, 3
+CLOSING_LINES = 5  # of a run's output, which say why it failed
 
 
 def _run(seed: int, folder: Path, words: list[str]) -> tuple[str, str]:

@@ -48,6 +48,12 @@ class Verdict:
                 lines.append(f"    t={t:.2f} {finding}{again}")
         return "\n".join(lines)
 
+    def firsts(self) -> list[str]:
+        """Each broken check's first finding. The earliest leads, since the rest may follow from it."""
+        found = sorted((min(each for alike in subjects.values() for each in alike), check)
+                       for check, subjects in self.broken.items())
+        return [f"{check} at t={t:.2f}: {finding}" for (t, finding), check in found]
+
 
 class Inquiry:
     def __init__(self, record: Record) -> None:
