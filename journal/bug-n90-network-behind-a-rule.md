@@ -4,11 +4,16 @@
 
 **Cause.** The kernel's IPv6 lookup for BPF stops at the phones' throw route. The guard then judged the main table's route, to the uplink, while the kernel followed the rule.
 
-**Fix.** The main table's route and the one that the rules give a packet with no source must both pass.
+**Fix.** The daemon has no throw route on a phone's way, so one lookup, with the packet's own source, gives the kernel's answer. A border's table for phones has no default route while the uplink is usable,
+and a rule sends IPv6 within the pool to the main table. Other programs' throw routes still stop the lookup. The daemon lists them for the guards, with whether any other table or a local range covers the same addresses.
 
-**Cost.** No more lookups. A border whose rules send phones' IPv6 into a tunnel, while its main table names the uplink, needs `2000::/3` in `open_prefixes`, as the docs already say.
-A rule `from POOL lookup main` that keeps phones out of such a table is not seen, so their packets for that table's networks are now dropped, where 0.3.0 passes them. A rule by incoming interface is seen.
+**What failed.** Two earlier fixes kept the throw routes and guessed, from up to five lookups with no source or in the main table alone. They missed every rule `from POOL`. So a network behind such a rule stayed open, a border that reached its uplink
+by one dropped phones' IPv6, and so did one whose own default route was on its LAN. They also dropped whatever lay under another program's throw route.
 
-**Still open.** By reading, a network that only a rule `from POOL` leads to is still judged by the main table's route. And a border whose own IPv6 default route is on its LAN drops phones' IPv6 though a rule sends it to the uplink, as 0.3.0 does.
+**Cost.** One more rule, and one more listing of the IPv6 routes at each comparison; not measured. A border whose rules send phones' IPv6 into a tunnel needs `2000::/3` in `open_prefixes`.
+An operator's rule after priority 11599 no longer sees IPv6 between phones. A destination under a throw route is closed if any other table has a route for it, whether or not a rule leads there, and if the route came while no daemon runs.
 
-**Tests.** `test_a_network_in_a_table_of_its_own_is_closed` in `tests/system/test_rules_beside_a_border.py`. The last two tests there expect the drops.
+**Still open.** The kernel's lookup for BPF runs before the firewall marks a packet, and for IPv6 it ignores `suppress_prefixlength`. A public network that only such a rule leads to is judged by the wrong route.
+Only a netfilter hook sees the route that was really taken, and any `nft flush ruleset` would remove a guard there; it was not built. `test_a_network_behind_a_mark_or_a_suppressed_route_is_closed` expects both failures.
+
+**Tests.** `tests/system/test_rules_beside_a_border.py`.

@@ -85,9 +85,7 @@ def test_an_open_port_reaches_no_lan_behind_another_programs_throw_route(net: Ne
     assert phone.pings(SERVER6) and not view.received(b"refuse")
 
 
-@pytest.mark.parametrize("selector", [ANY_SOURCE, pytest.param(POOL_ONLY, marks=known_issue(
-    "with no route for a packet without a source, the guard cannot tell a local range from a throw route"))],
-    ids=["any-source", "pool-only"])
+@pytest.mark.parametrize("selector", [ANY_SOURCE, POOL_ONLY], ids=["any-source", "pool-only"])
 def test_a_local_range_is_guarded_where_ipv6_is_behind_a_rule(net: Network, selector: str) -> None:
     _, border, lamp = tunnel_behind_rule(net, selector)
     ip(border, "route add local 2001:db8:ee00::/64 dev lo")

@@ -4,14 +4,10 @@ import pytest
 
 from rig import Network, Node, Router
 from rig.border import POOL6, SERVER, SERVER6
-from test_beside_other_settings import PUBLIC6, add_lan, ip
+from test_beside_other_settings import PUBLIC6, add_lan, ip, known_issue
 from test_guards_fail_closed import CLOSED, district, heard, knock, listening, served_phone
 
 LAN6 = "fd00:9::2"
-
-
-def broken(value: object, reason: str) -> object:
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 def add_lan6(net: Network, border: Router) -> Node:
@@ -21,19 +17,20 @@ def add_lan6(net: Network, border: Router) -> Node:
     return lan
 
 
-@pytest.mark.parametrize("table", ["main", "52"])
-def test_a_network_in_a_table_of_its_own_is_closed(net: Network, table: str) -> None:
+@pytest.mark.parametrize("table, selector", [("main", ""), ("52", ""), ("52", f"from {POOL6}")],
+                         ids=["main", "any-source", "pool-only"])
+def test_a_network_in_a_table_of_its_own_is_closed(net: Network, table: str, selector: str) -> None:
     _, border, lamp = district(net)
     lan, hosts = add_lan6(net, border), ["192.0.2.2", "2001:db8:eeee::2"]
     ip(lan, *[f"address add {host} dev lo" for host in hosts])
     ip(border, f"route add 192.0.2.0/24 via 192.168.1.53 table {table}", "-4 rule add lookup 52",
-       f"route add 2001:db8:eeee::/64 via {LAN6} table {table}", "-6 rule add lookup 52")
+       f"route add 2001:db8:eeee::/64 via {LAN6} table {table}", f"-6 rule add {selector} lookup 52")
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     for address in [SERVER, SERVER6]:
         phone.wait_to_ping(address)
     for host in hosts:
-        border.wait_to_ping(host)
+        border.wait_to_ping(LAN6 if selector else host)
         with listening(lan, host, CLOSED) as service:
             knock(phone, host, CLOSED)
             assert not heard(service, 2), f"a phone reached {host}"
@@ -52,8 +49,7 @@ def test_the_operators_nat_toward_an_open_prefix_works(net: Network, start: str)
     phone.wait_to_ping(f"{start}53", timeout=5)
 
 
-@pytest.mark.parametrize("where", ["nowhere", *[
-    broken(name, "the guard takes a thrown IPv6 packet for the router's own") for name in ["border", "lamp"]]])
+@pytest.mark.parametrize("where", ["nowhere", "border", "lamp"])
 def test_another_programs_throw_route_stops_no_allowed_packet(net: Network, where: str) -> None:
     _, border, lamp = district(net, dns=[LAN6])
     add_lan6(net, border)
@@ -68,15 +64,52 @@ def test_another_programs_throw_route_stops_no_allowed_packet(net: Network, wher
         phone.wait_to_ping(address, timeout=5)
 
 
+@pytest.mark.parametrize("route", [
+    f"2001:db8:eeee::/64 via {LAN6} table 52", f"default via {LAN6} table 52",
+    "local 2001:db8:eeee::/64 dev lo", "local 2001:db8:eeee::/64 dev lo table 52",
+], ids=["network", "default", "local", "local-in-a-table"])
+def test_a_throw_route_opens_nothing_that_lies_beyond_it(net: Network, route: str) -> None:
+    _, border, lamp = district(net)
+    lan, host = add_lan6(net, border), "2001:db8:eeee::2"
+    ip(lan, f"address add {host} dev lo")
+    ip(border, "-6 rule add table 200 priority 5000", "route add throw 2001:db8:eee0::/44 table 200",
+       "-6 rule add to 2001:db8:eee0::/44 table 52 priority 20000", f"-6 route add {route}")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER6)
+    border.wait_to_ping(host)
+    with listening(border if "local" in route else lan, host, CLOSED) as service:
+        knock(phone, host, CLOSED)
+        assert not heard(service, 2)
+
+
+@pytest.mark.parametrize("choice", ["none", *[pytest.param(name, marks=known_issue(
+    "the kernel's lookup for BPF does not apply it")) for name in ["mark", "suppress"]]])
+def test_a_network_behind_a_mark_or_a_suppressed_route_is_closed(net: Network, choice: str) -> None:
+    _, border, lamp = district(net)
+    lan, host = add_lan6(net, border), "2001:db8:eeee::2"
+    ip(lan, f"address add {host} dev lo")
+    ip(border, f"route add {host} via {LAN6} table 52",
+       f"-6 rule add {'fwmark 7' if choice == 'mark' else ''} table 52 priority 20000")
+    if choice == "suppress":
+        ip(border, "-6 rule add table main suppress_prefixlength 0 priority 19999")
+    border.nft("add table ip6 marks\nadd chain ip6 marks in { type filter hook prerouting priority mangle; }\n"
+               f"add rule ip6 marks in ip6 daddr {host} meta mark set 7")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER6)
+    border.wait_to_ping(LAN6)
+    with listening(lan, host, CLOSED) as service:
+        knock(phone, host, CLOSED)
+        assert not heard(service, 2)
+
+
 BY_INTERFACE, BY_SOURCE = "iif to-lamp", f"from {POOL6}"
 NO_DEFAULT, LAN_DEFAULT = "delete default", f"replace default via {LAN6}"
 
 
 @pytest.mark.parametrize("setup", [
-    (BY_INTERFACE, NO_DEFAULT),
-    broken((BY_SOURCE, NO_DEFAULT), "the guard's lookup with no source misses the rule"),
-    broken((BY_INTERFACE, LAN_DEFAULT), "for IPv6 the main table's route must pass the guard too"),
-    broken((BY_SOURCE, LAN_DEFAULT), "for IPv6 the main table's route must pass the guard too"),
+    (BY_INTERFACE, NO_DEFAULT), (BY_SOURCE, NO_DEFAULT), (BY_INTERFACE, LAN_DEFAULT), (BY_SOURCE, LAN_DEFAULT),
 ], ids=["interface-none", "source-none", "interface-lan", "source-lan"])
 def test_a_rule_that_sends_phones_ipv6_to_the_uplink_is_followed(net: Network, setup: tuple[str, str]) -> None:
     selector, own_default = setup
@@ -91,9 +124,7 @@ def test_a_rule_that_sends_phones_ipv6_to_the_uplink_is_followed(net: Network, s
     phone.wait_to_ping(PUBLIC6, timeout=5)
 
 
-@pytest.mark.parametrize("selector", [
-    BY_INTERFACE, broken(BY_SOURCE, "the guard's lookup with no source misses the rule"),
-], ids=["interface", "source"])
+@pytest.mark.parametrize("selector", [BY_INTERFACE, BY_SOURCE], ids=["interface", "source"])
 def test_a_rule_that_keeps_phones_ipv6_out_of_a_vpn_is_followed(net: Network, selector: str) -> None:
     server, border, lamp = district(net)
     add_lan6(net, border)

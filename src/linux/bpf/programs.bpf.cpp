@@ -20,6 +20,8 @@ MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
 MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, PrefixKey, __u8);
 MAP(own_addresses, BPF_MAP_TYPE_HASH, 0, kOwnAddresses, Address, __u8);
 MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
+// With room for a new list beside the old.
+MAP(throws, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, 2 * kThrows, PrefixKey, Thrown);
 // MAC addresses, in the form of Tables::phones.
 MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
 // To places in Tables::hops and Tables::outlets.
@@ -165,22 +167,37 @@ INLINE int guard_router(__sk_buff* frame, const Packet& packet, bool to_gateway)
   return drop(management);
 }
 
+INLINE Thrown thrown_to(const Address& address) {
+  const PrefixKey key{128, address};
+  const Thrown* thrown = lookup<Thrown>(&throws, &key);
+  return thrown != nullptr ? *thrown : Thrown::maybe_local;
+}
+
+// For an IPv6 packet for which the lookup found no way. It is for the router, or has no route, or has met
+// another program's throw route.
+INLINE int guard_unrouted(__sk_buff* frame, const Packet& packet, bool to_phone) {
+  constexpr __u32 kLoopback = 1;
+  const Thrown thrown = thrown_to(packet.destination);
+  if (thrown == Thrown::elsewhere) return guard_way_out(frame, packet, {Way::unknown}, to_phone);
+  // Only a border's table for phones leaves any other destination to the main table.
+  if (tables.uplink != 0 || (to_phone && thrown == Thrown::to_main)) {
+    const Way way = look_up(frame, packet, BPF_FIB_LOOKUP_DIRECT);
+    if (way.interface == kLoopback) return guard_router(frame, packet, false);
+    const int verdict = guard_way_out(frame, packet, way, to_phone);
+    if (verdict != kPass) return verdict;
+  }
+  // A throw route may be too new to be listed, so what may be local has had to pass both guards.
+  return thrown == Thrown::to_main ? kPass : guard_router(frame, packet, false);
+}
+
 // For a packet from a phone.
 INLINE int guard_destination(__sk_buff* frame, const Packet& packet) {
   if (to_management(packet)) return drop(management);
   const __u32 index = index_of(packet, packet.destination);
   if (index != kGateway && lookup<__u8>(&own_addresses, &packet.destination) == nullptr) {
-    Way other{Way::maybe_local};
-    const Way way = way_out(frame, packet, other);
-    if (is_found(other)) {
-      const int verdict = guard_way_out(frame, packet, other, index != kOutside);
-      if (verdict != kPass) return verdict;
-    }
-    // In doubt it must pass both guards. Only a border hands its phones' default route to other tables.
-    if (is_found(way) && (!way.or_local || tables.uplink != 0)) {
-      const int verdict = guard_way_out(frame, packet, way, index != kOutside);
-      if (verdict != kPass || !way.or_local) return verdict;
-    }
+    const Way way = look_up(frame, packet);
+    if (is_found(way)) return guard_way_out(frame, packet, way, index != kOutside);
+    if (packet.v6) return guard_unrouted(frame, packet, index != kOutside);
   }
   return guard_router(frame, packet, index == kGateway);
 }
@@ -353,7 +370,7 @@ extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
   if (frame->vlan_present != 0 && (frame->vlan_tci & 0xfff) != 0) return kPass;
   if (index_of(packet, packet.destination) == kOutside || !answers_phone(frame, packet)) return kPass;
   if (lookup<__u8>(&own_addresses, &packet.destination) != nullptr) return kPass;
-  if (is_found(look_up(frame, packet, packet.source, packet.destination))) return kPass;
+  if (is_found(look_up(frame, packet))) return kPass;
   if (!store(frame, 0, tables.hub_mac)) return kPass;
   return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
 }

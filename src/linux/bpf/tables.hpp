@@ -19,6 +19,7 @@ inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 256;
 inline constexpr __u32 kNetworks = 256;
+inline constexpr __u32 kThrows = 256;
 inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
@@ -89,6 +90,13 @@ enum class Reach : __u8 {
   // As those two, and a part of the internet as well.
   public_resolver,
   public_portal,
+};
+
+// Where an IPv6 packet goes on to, after another program's throw route.
+enum class Thrown : __u8 {
+  maybe_local,
+  to_main,    // no other program's table has a route for it
+  elsewhere,  // one has
 };
 
 // docs/forwarding.md explains each, under the name that Programs::counters gives it.

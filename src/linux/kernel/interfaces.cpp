@@ -105,6 +105,7 @@ void Interfaces::start_look(Time now) {
         if (!look->listing.routes) return;
         const Duration before = thread_time();
         look->listing.routes = read_routes(netlink_);
+        if (kernel_.pool.ipv6) kernel_.programs.set_throws(read_throws(netlink_));
         look->cost = thread_time() - before;
       },
       [this, look](const std::string& error) { on_look(*look, error); });

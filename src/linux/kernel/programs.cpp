@@ -59,6 +59,19 @@ void set_entry(const Fd& map, const void* key, std::optional<uint8_t> value, con
   }
 }
 
+// New entries come first, so that what is open both before and after never closes.
+template <typename Entries>
+void replace_entries(const Fd& map, Entries& known, const Entries& wanted, const char* failure) {
+  for (const auto& [prefix, value] : wanted) {
+    const bpf::PrefixKey key = key_of(prefix);
+    set_entry(map, &key, static_cast<uint8_t>(value), failure);
+  }
+  for (const auto& [prefix, value] : std::exchange(known, wanted)) {
+    const bpf::PrefixKey key = key_of(prefix);
+    if (!wanted.contains(prefix)) bpf_map_delete_elem(map.get(), &key);
+  }
+}
+
 // libbpf warns at length when the kernel refuses the programs' type information, as it does for C++, although
 // nothing needs that. So its words are kept, and shown only if loading fails.
 std::string& warnings() {
@@ -107,6 +120,7 @@ Programs::Programs(const Pool& pool) {
   prefixes_ = map("prefixes");
   own_addresses_ = map("own_addresses");
   networks_ = map("networks");
+  throws_ = map("throws");
   places_ = map("places");
   bans_ = map("bans");
   alerts_ = map("alerts");
@@ -158,16 +172,12 @@ void Programs::set_banned(Mac phone, bool banned) {
   publish(tables().bans, tables().bans + (banned ? 1 : -1));
 }
 
-// New entries come first, so that what is open both before and after never closes.
 void Programs::set_networks(const Networks& networks) {
-  for (const auto& [prefix, reach] : networks) {
-    const bpf::PrefixKey key = key_of(prefix);
-    set_entry(networks_, &key, static_cast<uint8_t>(reach), "cannot list a network");
-  }
-  for (const auto& [prefix, reach] : std::exchange(known_networks_, networks)) {
-    const bpf::PrefixKey key = key_of(prefix);
-    if (!networks.contains(prefix)) bpf_map_delete_elem(networks_.get(), &key);
-  }
+  replace_entries(networks_, known_networks_, networks, "cannot list a network");
+}
+
+void Programs::set_throws(const Throws& throws) {
+  if (throws != known_throws_) replace_entries(throws_, known_throws_, throws, "cannot list a throw route");
 }
 
 void Programs::set_own_addresses(const std::set<Prefix>& addresses) {

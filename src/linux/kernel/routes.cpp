@@ -25,10 +25,18 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
   for (const Prefix& each : pools_) {
     add({each, RouteKey::last}, RTN_BLACKHOLE);  // in case the hub is missing
     add({each, RouteKey::first, kPhonesTable}, RTN_THROW);
-    add({everything_like(each), RouteKey::last, kPhonesTable}, RTN_UNREACHABLE);
-    const int error = netlink_.attempt(add_rule(each));
+    rules_.push_back({each});
+    // The guards' IPv6 lookup would stop at that throw route.
+    if (!each.v4) rules_.push_back({each, true});
+    // A border of release 0.3.0 hides its unreachable default route behind a throw route.
+    if (netlink_.attempt(set_route({everything_like(each), RouteKey::old_uplink, kPhonesTable}, {})) == 0)
+      netlink_.attempt(set_route({everything_like(each), RouteKey::last, kPhonesTable}, {}));
+  }
+  for (const Rule& rule : rules_) {
+    const int error = netlink_.attempt(add_rule(rule));
     if (error != 0 && error != EEXIST) fail(error, "cannot add a routing rule");
   }
+  set_uplink(false);
 }
 
 void Routes::take_over() {
@@ -50,7 +58,7 @@ void Routes::take_over() {
 
 void Routes::remove_all(Netlink& netlink) {
   for (const ListedRoute& route : read_routes(netlink)) netlink.queue(set_route(route.key, {}));
-  for (const Prefix& from : read_rules(netlink)) netlink.queue(remove_rule(from));
+  for (const Rule& rule : read_rules(netlink)) netlink.queue(remove_rule(rule));
   for (const auto& [id, way] : read_nexthop_objects(netlink)) netlink.queue(set_nexthop_object(id, {}));
   for (const Neighbour& each : read_neighbours(netlink))
     netlink.queue(remove_neighbour(each.link, each.address));
@@ -145,8 +153,8 @@ void Routes::set_uplink(bool working) {
   uplink_ = working;
   for (const auto& [everything, via] : defaults_) install_default(everything);
   for (const Prefix& pool : pools_) {
-    const RouteKey key{everything_like(pool), RouteKey::uplink, kPhonesTable};
-    working ? set(key, RTN_THROW) : remove(key);
+    const RouteKey key{everything_like(pool), RouteKey::last, kPhonesTable};
+    working ? remove(key) : set(key, RTN_UNREACHABLE);
   }
 }
 
@@ -187,14 +195,14 @@ void Routes::compare(Listing listing) {
   if (listing.routes) listed_ = Comparison{std::move(*listing.routes), listing.after};
 }
 
-void Routes::compare_rules(const std::vector<Prefix>& rules) {
-  for (const Prefix& pool : pools_) {
-    if (std::ranges::count(rules, pool) != 0) continue;
-    netlink_.queue(add_rule(pool));
+void Routes::compare_rules(const std::vector<Rule>& rules) {
+  for (const Rule& rule : rules_) {
+    if (std::ranges::count(rules, rule) != 0) continue;
+    netlink_.queue(add_rule(rule));
     drifted_ = true;
   }
-  for (const Prefix& from : rules) {
-    if (in_charge_ && std::ranges::count(pools_, from) == 0) netlink_.queue(remove_rule(from));
+  for (const Rule& rule : rules) {
+    if (in_charge_ && std::ranges::count(rules_, rule) == 0) netlink_.queue(remove_rule(rule));
   }
 }
 

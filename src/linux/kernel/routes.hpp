@@ -17,7 +17,7 @@ struct Listing {
   void read(Netlink& netlink);
 
   Netlink::Batch after = 0;  // what had been done before the reading began
-  std::vector<Prefix> rules;
+  std::vector<Rule> rules;
   std::map<uint32_t, Way> objects;
   std::vector<Neighbour> neighbours;
   std::optional<std::vector<ListedRoute>> routes;  // which may be many, and are read apart
@@ -88,13 +88,14 @@ class Routes {
   void set_at_once(const RouteKey& key, const Target& target);
   void write(Wanted& wanted, const Request& request);
   bool differs(Wanted& wanted, const Way& way, const Way& found, Netlink::Batch listed_after);
-  void compare_rules(const std::vector<Prefix>& rules);
+  void compare_rules(const std::vector<Rule>& rules);
   void compare_objects(const Listing& listing);
   void install_default(const Prefix& everything);
 
   Netlink& netlink_;
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
+  std::vector<Rule> rules_;
   int hub_ = 0;
   uint32_t mtu_ = 0;
   bool in_charge_ = false;

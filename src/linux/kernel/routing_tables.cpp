@@ -14,12 +14,16 @@ struct Via {
   Ipv6 address;
 };
 
-Request rule_request(uint16_t type, uint16_t flags, const Prefix& from) {
-  const fib_rule_hdr header{
-      .family = family_of(from), .src_len = from.length, .table = kPhonesTable, .action = FR_ACT_TO_TBL};
-  return Request(type, flags, header)
-      .bytes(FRA_SRC, address_of(from))
-      .number(FRA_PRIORITY, kRulePriority)
+Request rule_request(uint16_t type, uint16_t flags, const Rule& rule) {
+  const fib_rule_hdr header{.family = family_of(rule.from),
+                            .dst_len = rule.within ? rule.from.length : uint8_t{0},
+                            .src_len = rule.from.length,
+                            .table = rule.within ? uint8_t{RT_TABLE_MAIN} : kPhonesTable,
+                            .action = FR_ACT_TO_TBL};
+  Request request(type, flags, header);
+  if (rule.within) request.bytes(FRA_DST, address_of(rule.from));
+  return request.bytes(FRA_SRC, address_of(rule.from))
+      .number(FRA_PRIORITY, rule.within ? kRulePriority - 1 : kRulePriority)
       .number(FRA_PROTOCOL, kProtocol);
 }
 
@@ -62,9 +66,9 @@ Request set_nexthop_object(uint32_t id, const Way& way) {
   return request.number(NHA_OIF, way.link).bytes(NHA_GATEWAY, way.gateway.bytes);
 }
 
-Request add_rule(const Prefix& from) { return rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, from); }
+Request add_rule(const Rule& rule) { return rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, rule); }
 
-Request remove_rule(const Prefix& from) { return rule_request(RTM_DELRULE, 0, from); }
+Request remove_rule(const Rule& rule) { return rule_request(RTM_DELRULE, 0, rule); }
 
 std::vector<ListedRoute> read_routes(Netlink& netlink) {
   std::vector<ListedRoute> routes;
@@ -92,11 +96,11 @@ std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink) {
   return objects;
 }
 
-std::vector<Prefix> read_rules(Netlink& netlink) {
-  std::vector<Prefix> rules;
+std::vector<Rule> read_rules(Netlink& netlink) {
+  std::vector<Rule> rules;
   netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
     if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol)
-      rules.push_back(attributes.prefix(FRA_SRC, header.family, header.src_len));
+      rules.push_back({attributes.prefix(FRA_SRC, header.family, header.src_len), header.dst_len != 0});
   });
   return rules;
 }

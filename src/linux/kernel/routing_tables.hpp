@@ -19,7 +19,7 @@ struct RouteKey {
     first = 512,
     host = bpf::kHostMetric,
     babel = bpf::kBabelMetric,
-    uplink = 3072,
+    old_uplink = 3072,  // of release 0.3.0's throw route
     last = 4096,
     fallback = bpf::kFallbackMetric,
   };
@@ -45,17 +45,25 @@ struct ListedRoute {
   Way way;
 };
 
+// For packets from a pool.
+struct Rule {
+  Prefix from;
+  // Those for the same pool look in the main table, by a rule before the one for the phones' table.
+  bool within = false;
+  bool operator==(const Rule&) const = default;
+};
+
 // These two add, replace or remove.
 Request set_route(const RouteKey& key, const Way& way);
 Request set_nexthop_object(uint32_t id, const Way& way);
-// The rule that sends packets from there to the phones' table. To add one that exists does nothing.
-Request add_rule(const Prefix& from);
-Request remove_rule(const Prefix& from);
+// To add one that exists does nothing.
+Request add_rule(const Rule& rule);
+Request remove_rule(const Rule& rule);
 
 // In the order of their keys, each of which comes once.
 std::vector<ListedRoute> read_routes(Netlink& netlink);
 std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink);
-std::vector<Prefix> read_rules(Netlink& netlink);
+std::vector<Rule> read_rules(Netlink& netlink);
 // The interface by which the router's own packets for that address leave, or 0.
 int link_toward(Netlink& netlink, const Prefix& address);
 // The interfaces of others' routes to any part of these IPv4 ranges, but for default routes.
