@@ -16,5 +16,7 @@
 now counts too, however late, and a contest gives the other phone 0.3 s before it counts a probe as ignored: `OnePhone.ClonesThatAnswerLateAndKeepAskingSettle`.
 Counting a late answer only when no second probe had gone out was tried first, and changed nothing.
 
-**Still open.** The second tester of the core's fixes (a model) showed that a phone which flits for 10 to 80 ms to a router 60 ms away, every second or two, is still held as a clone: 13 or 14 of 20,
-against 6 to 10 on 0.3.0. By reading, the slow round that [K16](bug-k16-far-clones.md) added needs only two echoes. It has no test yet.
+**A second regression.** The second tester of the core's fixes (a model) showed that a phone which flits for 10 to 80 ms to a router 60 ms away, every second or two, was held as a clone: 13 or 14 of 20,
+against 6 to 10 on 0.3.0. It is back before the news that it left, and so answers the first probe as a clone does. [K16](bug-k16-far-clones.md) had cut the answers needed from three to two.
+An answer no longer counts if the phone arrived within one round trip before it lost the route, unless that is a second or more. Each arrival explains one loss, so clones that take the route back and forth still count.
+The test is `OnePhone.OneThatFlitsToAFarRouterIsNoClone`.

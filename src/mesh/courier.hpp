@@ -13,7 +13,7 @@ class Courier {
           Mesh::Listener& listener)
       : context_(context), links_(links), anchors_(anchors), routes_(routes), listener_(listener) {}
 
-  void add(NeighbourId neighbour, RouterId id) { bundles_.insert_or_assign(neighbour, Bundle{.peer = id}); }
+  void add(NeighbourId neighbour, RouterId id);
   void remove(NeighbourId neighbour) { bundles_.erase(neighbour); }
 
   void send(Anchor to, Bytes payload);
@@ -32,7 +32,7 @@ class Courier {
     std::vector<Buffer> payloads;  // which `out` points into
     size_t bytes = 0;
     Ends last;
-    TokenBucket frames{70, 6};
+    TokenBucket frames;
   };
 
   void forward(Ends ends, uint8_t hops, Bytes payload);

@@ -8,6 +8,7 @@ namespace {
 
 // Ethernet, IPv6, UDP, and Babel with authentication and a Hello.
 constexpr size_t kFrameOverhead = 116;
+constexpr double kHeaderShare = 0.05;
 // About two full frames.
 constexpr size_t kAnswerBytes = 2400;
 constexpr double kMaxTries = 4;
@@ -89,6 +90,11 @@ void Links::send_express(NeighbourId neighbour, Bytes message) {
   send(neighbour, message);
 }
 
+void Links::send_letters(NeighbourId neighbour, Bytes message) {
+  budgets_.at(neighbour).letters.spend(context_.now, unicast_time(neighbour, message));
+  send(neighbour, message);
+}
+
 bool Links::crowded(NeighbourId neighbour) const {
   const babel::Airtime& radio = speaker_.airtime(neighbour);
   return radio.neighbours() > (radio.congested() ? kMaxCopiesOnFullAir : kMaxCopies);
@@ -159,6 +165,8 @@ double Links::frame_time(Bytes message) const {
   return (message.size() + kFrameOverhead) / (context_.settings.link_kbps * 125.0);
 }
 
+Duration Links::least_gap() const { return std::chrono::ceil<Duration>(frame_time({}) / kHeaderShare * 1s); }
+
 double Links::unicast_time(NeighbourId neighbour, Bytes message) const {
   // Babel's estimate is slow to move, and a new link does its heaviest work in its first seconds.
   const Budget& budget = budgets_.at(neighbour);
@@ -213,6 +221,10 @@ Time Links::repair_ready_at(NeighbourId neighbour) const {
   const Budget& budget = budgets_.at(neighbour);
   return std::max({budget.live.ready_at(context_.now, 0), budget.repairs.ready_at(context_.now, 0),
                    speaker_.airtime(neighbour).ready_at(context_.now, Use::repairs)});
+}
+
+Time Links::letters_ready_at(NeighbourId neighbour) const {
+  return budgets_.at(neighbour).letters.ready_at(context_.now, 0);
 }
 
 Time Links::bulk_ready_at(NeighbourId neighbour) const {

@@ -33,6 +33,8 @@ class Links {
   // For catch-up.
   void send_bulk(NeighbourId neighbour, Bytes message);
   void send_express(NeighbourId neighbour, Bytes message);
+  // These wait for letters_ready_at().
+  void send_letters(NeighbourId neighbour, Bytes message);
   // These two return true if the message went to all the neighbours.
   bool send_page(NeighbourId neighbour, Bytes page);
   bool repair(NeighbourId neighbour, Bytes batch);
@@ -56,6 +58,8 @@ class Links {
   // The neighbour keeps losing repairs, so the link is slower than it is said to be.
   void on_congestion(NeighbourId neighbour);
 
+  // Between short frames of one kind, whose headers alone could fill a thin link.
+  Duration least_gap() const;
   // Seconds of the link's time that messages have taken so far.
   double spent(NeighbourId neighbour) const { return budgets_.at(neighbour).spent; }
   double spent_on_bulk(NeighbourId neighbour) const { return budgets_.at(neighbour).spent_on_bulk; }
@@ -68,6 +72,7 @@ class Links {
   Duration grace() const { return speaker_.grace(); }
   Time request_ready_at(NeighbourId neighbour) const;
   Time repair_ready_at(NeighbourId neighbour) const;
+  Time letters_ready_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
   // For a multicast, which crosses every link.
   Time live_ready_at() const;
@@ -84,8 +89,9 @@ class Links {
     TokenBucket bulk{0.45, 0.02};
     TokenBucket repairs{0.35, 0.02};  // keeps one neighbour's repairs from crowding out everyone's batches
     TokenBucket express{0.25, 0.1};
-    Time last_large;      // when a message of bulk size last went
-    double batches = 10;  // and how many needed repair; a guess at first
+    TokenBucket letters{0.5, 0.1};  // senders repeat theirs, which could stop the batches that answers need
+    Time last_large;                // when a message of bulk size last went
+    double batches = 10;            // and how many needed repair; a guess at first
     double lost = 2;
     Time last_unicast;
     Time congested;

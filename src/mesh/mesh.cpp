@@ -41,7 +41,7 @@ class Mesh::Parts {
         batcher(context, links, outbox, publisher, listener),
         courier(context, links, anchors, routes, listener),
         pacer(context, speaker, links),
-        paths(context, speaker, routes) {}
+        paths(context, speaker, links, routes) {}
 
   void open(NeighbourId neighbour, RouterId id);
   void close(NeighbourId neighbour);

@@ -68,6 +68,8 @@ void Pacer::remove(NeighbourId neighbour) {
   paces_.erase(neighbour);
 }
 
+Duration Pacer::interval() const { return std::max(kInterval, links_.least_gap()); }
+
 // What the configured rate comes to after retries.
 double Pacer::bytes_per_second(NeighbourId neighbour) const {
   return context_.settings.link_kbps * 125.0 * std::max(speaker_.delivery(neighbour), 0.25);
@@ -133,7 +135,7 @@ void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   const Time sent = context_.now - 1us * (stamp_of(context_.now) - echoed.sent);
   Pace& pace = paces_.at(neighbour);
   adjust(pace, sent, wait_of(pace, echoed));
-  pace.unanswered = std::max<int64_t>((pace.echoed_at - sent) / kInterval, 0);
+  pace.unanswered = std::max<int64_t>((pace.echoed_at - sent) / interval(), 0);
   apply(neighbour, pace);
 }
 
@@ -156,7 +158,7 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   if (std::min(wait, before) > kFullQueue) {
     const bool draining = wait + kLongQueue / 2 < before;
     // The first echo after a cut meets the queue at its longest, so only the second shows whether it drains.
-    if (sent < pace.cut_at + kInterval || draining || carried <= kLeast) return;
+    if (sent < pace.cut_at + interval() || draining || carried <= kLeast) return;
     pace.capacity = std::max({carried * 0.7, pace.capacity / 2, kLeast});
     pace.ceiling = carried;
     pace.cut_at = context_.now;
@@ -164,7 +166,7 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
     return context_.count("mesh.pace_cuts");
   }
   // A pace that holds nothing back has not been put to the test.
-  if (pace.limited_at < sent - kInterval && wait < kLongQueue) return;
+  if (pace.limited_at < sent - interval() && wait < kLongQueue) return;
   const bool low = pace.capacity < kLeastOnDoubt;
   double error = 1 - 1.0 * wait / (low ? kLongQueue : kTarget);
   // A token bucket shows no wait until it is well overdrawn, so the pace creeps past the configured rate and
@@ -187,7 +189,7 @@ uint16_t Pacer::toll(NeighbourId neighbour) const {
 
 Time Pacer::poll() {
   if (look_at_ <= context_.now) {
-    look_at_ = context_.now + kInterval;
+    look_at_ = context_.now + interval();
     busy_ = false;
     for (auto& [neighbour, pace] : paces_) look(neighbour, pace);
   }

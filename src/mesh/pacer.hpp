@@ -57,6 +57,7 @@ class Pacer {
     Preserved::Pace preserved() const { return {id, hop.interface, static_cast<float>(capacity)}; }
   };
 
+  Duration interval() const;
   void look(NeighbourId neighbour, Pace& pace);
   Duration wait_of(Pace& pace, const Echoed& echoed) const;
   void adjust(Pace& pace, Time sent, Duration wait);

@@ -24,7 +24,9 @@ Duration PathTimer::timeout(Anchor to, unsigned attempt) const {
   if (path != paths_.end()) return path->second.round_trip.timeout(attempt);
   const auto via = routes_.next_hop(to);
   const Duration link = (via ? speaker_.round_trip(*via) : RoundTrip()).smoothed();
-  return RoundTrip::backed_off(kTurnaround + 2 * hops(to) * std::max(link, per_hop_.smoothed()), attempt);
+  // On a thin link, a letter and its answer may each wait for a frame.
+  const Duration turnaround = std::max(kTurnaround, 2 * links_.least_gap());
+  return RoundTrip::backed_off(turnaround + 2 * hops(to) * std::max(link, per_hop_.smoothed()), attempt);
 }
 
 void PathTimer::sweep() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/round_trip.hpp"
+#include "mesh/links.hpp"
 #include "mesh/routes.hpp"
 
 namespace tidemesh::mesh {
@@ -8,8 +9,8 @@ namespace tidemesh::mesh {
 // Round trips of routed exchanges with other routers.
 class PathTimer {
  public:
-  PathTimer(const Context& context, const babel::Speaker& speaker, const Routes& routes)
-      : context_(context), speaker_(speaker), routes_(routes) {}
+  PathTimer(const Context& context, const babel::Speaker& speaker, const Links& links, const Routes& routes)
+      : context_(context), speaker_(speaker), links_(links), routes_(routes) {}
 
   void sample(Anchor to, Duration trip);
   Duration timeout(Anchor to, unsigned attempt) const;
@@ -26,6 +27,7 @@ class PathTimer {
 
   const Context& context_;
   const babel::Speaker& speaker_;
+  const Links& links_;
   const Routes& routes_;
   boost::unordered_flat_map<Anchor, Path> paths_;
   RoundTrip per_hop_{0ms};  // of all paths

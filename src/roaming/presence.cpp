@@ -35,7 +35,8 @@ void count_echo(Whereabouts& where, Time arrived) {
   const bool prompt = last < where.displaced && arrived < where.displaced + kFresh;
   const bool both = last >= where.displaced && last >= where.probed && last < arrived - kFresh / 2 &&
                     arrived < where.displaced + kAnswerWait;
-  if (arrived < where.displaced || where.last_echo > where.displaced || !(prompt || both)) return;
+  if (arrived < where.displaced || where.last_echo > where.displaced || where.outran || !(prompt || both))
+    return;
   where.last_echo = arrived;
   const bool slow = where.slow_round && where.echoes > 0;
   // Between far routers, the usual number of rounds would outlast a merge.
@@ -112,6 +113,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     station.probe.cancel();
     station.probe_until = Time::min();
   }
+  if (how == Sighting::arrival) where.arrived = arrived;
   if (how == Sighting::arrival && where.echoes < kMaxEchoes) {
     where.reclaims = 0;
     contests_.on_arrival(phone);
@@ -532,6 +534,9 @@ void Presence::displace(Ipv4 address, table::Stamp version, State state) {
   Whereabouts& where = stations_.at(phone).where;
   withdraw(address);
   where.slow_round = where.last_echo >= where.displaced && where.displaced < context_.now - kSlowRound;
+  // One arrival explains one loss. Between far routers it would explain them all.
+  const Duration trip = mesh_.timeout(table_.location(address).anchor, 0);
+  where.outran = trip < kSlowRound && where.arrived > std::max(where.displaced, context_.now - trip);
   where.displaced = context_.now;
   where.beaten = std::max(where.beaten_at(address), version);
   where.lost = address;

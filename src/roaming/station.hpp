@@ -18,6 +18,7 @@ struct Whereabouts {
   bool listed = false;             // by its access point
   Time seen_before = Time::min();  // by that list, or by a location of this router's last run
   Time heard = Time::min();        // a frame or an association
+  Time arrived = Time::min();      // an association, or a request for the gateway
   Time displaced = Time::min();    // when it last lost its route
   Ipv4 lost;                       // the address of that route
   table::Stamp beaten = 0;         // the version of the location that took it
@@ -26,6 +27,7 @@ struct Whereabouts {
   Time echoed = Time::min();  // its last answer
   Time last_echo = Time::min();  // the last that counted
   Time probed = Time::min();
+  bool outran = false;       // it may have been back before the news that last took its route
   bool slow_round = false;   // it answered after losing the route the time before, which was long ago
   Anchor came_from = kSelf;  // by the table, when it last arrived
 

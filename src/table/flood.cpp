@@ -228,8 +228,12 @@ void Flood::write_batch(Writer& out, size_t room) {
   if (room < Codec::kMaxRecordSize) return;
   const Codec codec = table_.start_writing(out);
   RunWriter writer(codec, out, limit);
-  for (const Lane lane : {kGrants, kRenewals, kLocations}) {
-    if (!write_lane(writer, lane)) break;
+  const auto full = std::ranges::find_if_not(order_, [&](Lane lane) { return write_lane(writer, lane); });
+  // A lane that fills a batch goes last in the next, so that on a full link none waits for ever.
+  if (full == order_.end()) {
+    order_ = kClaimsFirst;
+  } else {
+    std::rotate(full, full + 1, order_.end());
   }
   writer.finish();
   urgent_ = false;

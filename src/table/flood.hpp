@@ -63,6 +63,8 @@ class Flood {
   std::vector<Mark> take_shown(Anchor origin);
 
  private:
+  static constexpr std::array kClaimsFirst{kGrants, kRenewals, kLocations};
+
   struct Progress {
     Marks sent{};
     std::array<bool, kLanes.size()> mark_only{};
@@ -101,6 +103,7 @@ class Flood {
   std::array<std::vector<Heard>, babel::kMaxNeighbours> heard_;  // by anchor
   std::vector<Progress> progress_;                               // by anchor
   std::array<Queue, kLanes.size()> queues_;
+  std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
   Vouching vouching_;
   std::map<Anchor, Recheck> rechecks_;
   bool urgent_ = false;

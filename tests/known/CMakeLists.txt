@@ -3,18 +3,6 @@
 # breaks on only some seeds, so up to 20 are tried.
 file(GLOB scenarios CONFIGURE_DEPENDS *.jsonl)
 
-# In a .jsonl.in file, @CROWD@ stands for 3,000 residents of router 0.
-set(CROWD "")
-foreach(phone RANGE 2999)
-  string(APPEND CROWD "{\"phone\": ${phone}, \"at\": 0}\n")
-endforeach()
-file(GLOB templates CONFIGURE_DEPENDS *.jsonl.in)
-foreach(template ${templates})
-  get_filename_component(file ${template} NAME_WLE)
-  configure_file(${template} ${file} @ONLY)
-  list(APPEND scenarios ${CMAKE_CURRENT_BINARY_DIR}/${file})
-endforeach()
-
 foreach(scenario ${scenarios})
   get_filename_component(file ${scenario} NAME)
   string(REPLACE "." ";" words ${file})

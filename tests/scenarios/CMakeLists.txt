@@ -1,4 +1,17 @@
 file(GLOB scenarios CONFIGURE_DEPENDS *.jsonl)
+
+# In a .jsonl.in file, @CROWD@ stands for 3,000 residents of router 0.
+set(CROWD "")
+foreach(phone RANGE 2999)
+  string(APPEND CROWD "{\"phone\": ${phone}, \"at\": 0}\n")
+endforeach()
+file(GLOB templates CONFIGURE_DEPENDS *.jsonl.in)
+foreach(template ${templates})
+  get_filename_component(file ${template} NAME_WLE)
+  configure_file(${template} ${file} @ONLY)
+  list(APPEND scenarios ${CMAKE_CURRENT_BINARY_DIR}/${file})
+endforeach()
+
 foreach(scenario ${scenarios})
   get_filename_component(name ${scenario} NAME_WLE)
   set(routes anchored)

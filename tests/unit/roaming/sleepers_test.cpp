@@ -174,6 +174,24 @@ TEST_F(OnePhone, OneThatHoversIsNoClone) {
   for (const size_t index : {0, 1}) EXPECT_TRUE(posts[index].router->conflicts().empty());
 }
 
+// It is back before the news that it left, and so answers as soon as it has lost its route.
+TEST_F(OnePhone, OneThatFlitsToAFarRouterIsNoClone) {
+  delay = 30ms;
+  run(12s);
+  Random random(1);
+  for (int turn = 0; turn < 40; ++turn) {
+    guest.at = 2;
+    greet(guest);
+    run(random.between(10ms, 80ms));
+    guest.at = 0;
+    greet(guest);
+    run(300ms);
+    ASSERT_TRUE(hosts(0, guest)) << turn;
+    run(random.between(700ms, 1700ms));
+  }
+  for (const size_t index : {0, 2}) EXPECT_TRUE(posts[index].router->conflicts().empty());
+}
+
 TEST_F(OnePhone, AnAssociationFromBeforeItsLocationTakesNoRouteInASplit) {
   run(12s);
   roam(guest, 2);

@@ -37,7 +37,8 @@ class Street : public testing::Test {
     Post(Street& street, size_t index) : street_(street), index_(index) {}
 
     void send_mesh(InterfaceId /*interface*/, const Ipv6& to, Bytes packet, Urgency /*urgency*/) override {
-      street_.packets_.push_back({index_, to, Buffer(packet.begin(), packet.end())});
+      street_.packets_.push_back(
+          {index_, to, Buffer(packet.begin(), packet.end()), street_.now_ + street_.delay});
     }
     void send_access(Bytes frame) override {
       street_.frames_.emplace_back(index_, Buffer(frame.begin(), frame.end()));
@@ -169,6 +170,7 @@ class Street : public testing::Test {
 
   std::deque<Post> posts;
   std::optional<Phone> twin;  // a clone of one of the phones
+  Duration delay{};           // of each link
   // Says whether a packet gets from one router to the next.
   std::function<bool(size_t from, size_t to, bool multicast)> carries = [](size_t, size_t, bool) {
     return true;
@@ -179,6 +181,7 @@ class Street : public testing::Test {
     size_t from = 0;
     Ipv6 to;
     Buffer bytes;
+    Time due;
   };
 
   static Ipv6 link_local(size_t index) {
@@ -191,7 +194,11 @@ class Street : public testing::Test {
     now_ += 2ms;
     while (!answers_.empty() && answers_.begin()->first <= now_)
       answer(*answers_.extract(answers_.begin()).mapped());
-    for (const Packet& packet : std::exchange(packets_, {})) {
+    const auto later =
+        std::ranges::find_if(packets_, [&](const Packet& packet) { return packet.due > now_; });
+    const std::vector<Packet> due(packets_.begin(), later);
+    packets_.erase(packets_.begin(), later);
+    for (const Packet& packet : due) {
       for (const size_t to : {packet.from - 1, packet.from + 1}) {
         const bool multicast = packet.to.bytes[0] == 0xff;
         const bool addressed =

@@ -48,6 +48,23 @@ TEST_P(Overload, VersionsNeverFallAlongAPath) {
 
 INSTANTIATE_TEST_SUITE_P(Flood, Overload, testing::Range<uint64_t>(1, 11));
 
+TEST(Flood, ALocationCrossesALinkThatClaimsFill) {
+  Settings settings = default_settings();
+  settings.link_kbps = 64;
+  TableNetwork net(2, 1, settings);
+  net.link(0, 1);
+  net.run(3s);
+  uint32_t claims = 0;
+  for (int tenth = 0; tenth < 50; ++tenth) {
+    for (int i = 0; i < 100; ++i, ++claims)
+      net[0].table.publish(grant(net[0].table, net.context(0).now, Mac::of(claims + 2), net.address(claims)));
+    if (tenth == 30) net.roam(0, 0);
+    net.run(100ms);
+  }
+  ASSERT_LT(net[1].table.claims().size(), claims * 3 / 4);
+  EXPECT_TRUE(net.settled(1));
+}
+
 // Router 2 starts late, and skips a location. It is the only way to router 3 once a link has failed.
 class Skipped : public testing::Test {
  protected:
