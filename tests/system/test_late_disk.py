@@ -1,6 +1,8 @@
 """A state folder that is mounted or restored under a running daemon loses nothing."""
 
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -116,6 +118,45 @@ def test_a_copy_that_stalls_half_way_is_taken_in_whole(net: Network, name: str) 
     router.stop()
     net.start(router)
     assert holders(router) == phones if name == "leases" else bans(router) == pests
+
+
+@pytest.mark.parametrize("name", ["leases", "notices"])
+def test_a_copy_that_outlasts_the_daemon_is_taken_in_by_the_next(net: Network, name: str) -> None:
+    router, phones, pests = with_backup(net)
+    whole, file = (router.folder / "backup" / name).read_bytes(), router.folder / "state" / name
+    with file.open("wb", buffering=0) as copy:
+        inode = file.stat().st_ino
+        copy.write(whole[:len(whole) // 2])
+        wait_for("the daemon to put its own file there", lambda: file.stat().st_ino != inode)
+        router.stop()
+        copy.write(whole[len(whole) // 2:])
+    net.start(router)
+    wait_for("all of both", lambda: holders(router) == phones if name == "leases" else bans(router) == pests)
+    wait_for("the second name to go", lambda: not list(file.parent.glob("*.part*")))
+
+
+def test_a_stop_in_a_copy_that_never_stands_still_keeps_both(net: Network) -> None:
+    router, phones, _ = with_backup(net)
+    whole = (router.folder / "backup/leases").read_bytes()
+    with (router.folder / "state/leases").open("wb", buffering=0) as copy, ThreadPoolExecutor() as pool:
+        copy.write(whole)
+        stop = pool.submit(router.stop)
+        while not stop.done():
+            copy.write(bytes(1))
+            time.sleep(0.02)
+        stop.result()
+    net.start(router)
+    wait_for("the leases of both", lambda: holders(router) == phones)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has overwritten the only copy")
+def test_a_kill_just_after_a_restore_keeps_both(net: Network) -> None:
+    router, phones, _ = with_backup(net)
+    router.daemon.send(signal.SIGSTOP)
+    router.run("cp -r backup/. state")
+    router.kill()
+    net.start(router)
+    assert holders(router) == phones
 
 
 @RESTORES

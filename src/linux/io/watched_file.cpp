@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <thread>
 
@@ -16,6 +17,19 @@ constexpr auto kStill = 200ms;
 constexpr Duration kAbandoned = 20min;
 constexpr size_t kMaxDisplaced = 4;
 
+std::string second_name(const std::string& path, size_t number) {
+  return fmt::format("{}.part{}", path, number);
+}
+
+// The kernel gives no read lease on a file that is open for writing. A writer that comes during the lease
+// raises a signal, which must be one that is ignored.
+bool being_written(const Fd& file) {
+  if (fcntl(file.get(), F_SETSIG, SIGURG) < 0) return false;
+  if (fcntl(file.get(), F_SETLEASE, F_RDLCK) < 0) return errno == EAGAIN;
+  fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  return false;
+}
+
 }  // namespace
 
 WatchedFile::Version WatchedFile::version(const Fd& file) const {
@@ -27,6 +41,7 @@ WatchedFile::Version WatchedFile::version(const Fd& file) const {
 Buffer WatchedFile::read() {
   known_ = version();
   source_.reset();
+  find_unfinished();
   try {
     const std::string doing = "cannot read " + path_;
     Fd file(check(open(path_.c_str(), O_RDONLY | O_CLOEXEC), doing));
@@ -44,8 +59,16 @@ Buffer WatchedFile::read() {
 }
 
 bool WatchedFile::changed() const {
-  return version() != known_ || std::ranges::any_of(displaced_, [&](const Source& each) {
-           return version(each.file) != each.known;
+  return !name_is_known() || std::ranges::any_of(displaced_, [&](const Source& each) {
+    return version(each.file) != each.known && (each.second_name.empty() || !being_written(each.file));
+  });
+}
+
+// One that has a second name is followed by its descriptor, and may lose the first however it has grown.
+bool WatchedFile::name_is_known() const {
+  const Version named = version();
+  return named == known_ || std::ranges::any_of(displaced_, [&](const Source& each) {
+           return !each.second_name.empty() && each.known.inode == named.inode;
          });
 }
 
@@ -56,11 +79,11 @@ std::optional<Buffer> WatchedFile::look() {
 
 std::optional<Buffer> WatchedFile::look_at_name() {
   const Version before = known_;
-  if (version() == before && !unread_) return std::nullopt;
+  if (name_is_known() && !unread_) return std::nullopt;
   Buffer bytes = read();
   if (known_ == before && bytes.empty()) return std::nullopt;
   std::this_thread::sleep_for(kStill);
-  if (version() != known_) {
+  if (version() != known_ && !keep_unfinished()) {
     known_ = before;
     fail(EBUSY, "another program is writing " + path_);
   }
@@ -79,10 +102,46 @@ std::optional<Buffer> WatchedFile::look_at_displaced() {
     const std::string doing = "cannot read the rest of a copy to " + path_;
     check(lseek(source.file.get(), 0, SEEK_SET), doing);
     log("more of a copy to {} has come, and is taken in", path_);
-    return read_all(source.file, limit_, doing);
+    source.taken = Source::Taken::not_yet;
+    Buffer bytes = read_all(source.file, limit_, doing);
+    source.taken = Source::Taken::given;
+    return bytes;
   }
-  std::erase_if(displaced_, [](const Source& each) { return now() - each.read_at > kAbandoned; });
+  forget_finished();
   return std::nullopt;
+}
+
+bool WatchedFile::keep_unfinished() {
+  if (!source_ || version().inode != source_->known.inode || !being_written(source_->file)) return false;
+  for (size_t number = 0; number < kMaxDisplaced; ++number) {
+    const std::string name = second_name(path_, number);
+    if (link(path_.c_str(), name.c_str()) < 0) continue;
+    source_->second_name = name;
+    displace_source();
+    return true;
+  }
+  return false;
+}
+
+void WatchedFile::find_unfinished() {
+  for (size_t number = 0; number < kMaxDisplaced && displaced_.size() < kMaxDisplaced; ++number) {
+    const std::string name = second_name(path_, number);
+    if (std::ranges::count(displaced_, name, &Source::second_name) > 0) continue;
+    Fd file(open(name.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) continue;
+    const Version unread{.inode = version(file).inode};
+    displaced_.push_back({std::move(file), unread, now(), name, Source::Taken::not_yet});
+  }
+}
+
+void WatchedFile::forget_finished() {
+  std::erase_if(displaced_, [&](const Source& each) {
+    if (each.second_name.empty()) return now() - each.read_at > kAbandoned;
+    if (each.taken != Source::Taken::saved || being_written(each.file) || version(each.file) != each.known)
+      return false;
+    unlink(each.second_name.c_str());
+    return true;
+  });
 }
 
 void WatchedFile::displace_source() {
@@ -103,13 +162,18 @@ std::optional<Buffer> WatchedFile::replace(Bytes bytes) {
   Version written;
   const bool replaced = replace_file(path_, bytes, 0600, [&](const Fd& file) {
     written = version(file);
-    return version() == known_;
+    keep_unfinished();
+    return name_is_known();
   });
   if (replaced) {
     known_ = written;
     sound_ = known_.size;
     displace_source();
     sync_folder(folder_of(path_));
+    for (Source& source : displaced_) {
+      if (source.taken == Source::Taken::given) source.taken = Source::Taken::saved;
+    }
+    forget_finished();
   }
   std::optional<Buffer> found = look_at_name();
   if (!found && !replaced) fail(EBUSY, "another program is moving " + path_);

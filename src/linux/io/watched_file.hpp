@@ -39,13 +39,20 @@ class WatchedFile {
     Fd file;
     Version known;
     Time read_at;
+    std::string second_name;  // which lets the next daemon read the rest
+    enum class Taken : uint8_t { not_yet, given, saved } taken = Taken::given;
   };
 
   // Of the file that has the name, if no descriptor is given.
   Version version(const Fd& file = {}) const;
+  bool name_is_known() const;
   std::optional<Buffer> look_at_name();
   std::optional<Buffer> look_at_displaced();
   void displace_source();
+  // If another program is still writing the source, gives it a second name. False if not.
+  bool keep_unfinished();
+  void find_unfinished();
+  void forget_finished();
 
   const std::string path_;
   const size_t limit_;
