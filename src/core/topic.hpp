@@ -26,6 +26,7 @@ enum class Topic : uint8_t {
   agreed,
   compare,
   forming,
+  former_eras,
   // To any router.
   handed_over = 32,
   outdated,

@@ -182,7 +182,7 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
   if (admin.on_direct(neighbour, in)) return;
   const auto topic = static_cast<Topic>(in.u8());
   const auto takes = [&](auto&... parts) { return (dispatch(parts, neighbour, topic, in) || ...); };
-  if (takes(catch_up, audit, formation)) return;
+  if (takes(catch_up, audit, formation, eras)) return;
   if (!in.ok()) return context.count("malformed_messages");
   switch (topic) {
     case Topic::handover:

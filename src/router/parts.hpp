@@ -5,6 +5,7 @@
 #include "mesh/namesakes.hpp"
 #include "roaming/presence.hpp"
 #include "router/router.hpp"
+#include "table/eras.hpp"
 
 namespace tidemesh {
 
@@ -34,6 +35,7 @@ class Router::Parts final : babel::Speaker::Listener,
   table::Formation formation;
   table::Readiness readiness;
   table::Audit audit;
+  table::Eras eras{context, table, flood, mesh};
 
   leasing::Store store;
   leasing::Quorum quorum;
@@ -57,13 +59,19 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   void on_rival_origin(const Prefix& prefix, RouterId origin) override;
 
-  void on_session_opened(NeighbourId neighbour) override { flood.on_session_opened(neighbour); }
+  void on_session_opened(NeighbourId neighbour) override {
+    flood.on_session_opened(neighbour);
+    eras.tell(neighbour);
+  }
   void on_session_synced(NeighbourId) override {}
   void on_session_paused(NeighbourId neighbour) override {
     flood.on_session_paused(neighbour);
     catch_up.on_session_closed(neighbour);
   }
-  void on_session_resumed(NeighbourId neighbour) override { flood.on_session_resumed(neighbour); }
+  void on_session_resumed(NeighbourId neighbour) override {
+    flood.on_session_resumed(neighbour);
+    eras.tell(neighbour);
+  }
   void on_neighbour_restarted(NeighbourId neighbour) override { flood.review(neighbour); }
   void on_session_closed(NeighbourId neighbour) override;
   void write_row(Anchor anchor, Writer& out) override { flood.write_row(anchor, out); }
@@ -99,6 +107,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_era_joined() override {
     // Any batch carries the clock, but a quiet district sends none.
     flood.on_published(table::kLocations);
+    eras.tell_all();
     store.on_era_joined();
   }
 

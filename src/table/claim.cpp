@@ -22,8 +22,9 @@ void Claim::outlast(const Claim& other) {
 }
 
 Claim dated(Claim record, const Clock& clock) {
-  if (record.deadline.era != clock.era()) return record;
-  record.until = std::min(record.until, clock.time_of(record.deadline.stamp) + kClockLag);
+  const auto deadline = record.deadline.era != 0 ? clock.time_of(record.deadline) : std::nullopt;
+  if (!deadline) return record;
+  record.until = std::min(record.until, *deadline + kClockLag);
   record.deadline = {};
   return record;
 }

@@ -50,7 +50,7 @@ using ClaimList = boost::container::small_vector<Claim, 4>;
 
 inline Time until_for(Time now, Duration lease) { return now + lease + kMargin + kRest; }
 
-// With its true lifetime, if its deadline is of that clock's era.
+// With its true lifetime, if that clock knows the era of its deadline.
 Claim dated(Claim record, const Clock& clock);
 
 // For a record from a disk or another router.

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "core/context.hpp"
 
@@ -27,6 +30,16 @@ struct Reading {
 // it hears, whose era it then takes. It starts at 1 and lasts 30 years.
 class Clock {
  public:
+  static constexpr size_t kMaxFormerEras = 16;
+
+  // One that the district has left. It is kept running, since a disk that was off has deadlines in it.
+  struct FormerEra {
+    Stamp left = 0;  // by the clock that took its place, so that all routers drop the same one first
+    Era era = 0;
+    Time epoch;
+    auto operator<=>(const FormerEra&) const = default;
+  };
+
   explicit Clock(const Context& context)
       : context_(context), epoch_(context.started - Ticks(1)), era_(new_era(1)) {}
 
@@ -41,26 +54,54 @@ class Clock {
     return {era_, static_cast<Stamp>(std::chrono::ceil<Ticks>(time - epoch_).count())};
   }
   Time time_of(Stamp stamp) const { return epoch_ + Ticks(stamp); }
+  // Nothing if its era is unknown here.
+  std::optional<Time> time_of(Reading reading) const {
+    if (reading.era == era_) return time_of(reading.stamp);
+    const auto former = std::ranges::find(former_, reading.era, &FormerEra::era);
+    return former == former_.end() ? std::nullopt : std::optional(former->epoch + Ticks(reading.stamp));
+  }
+  const std::vector<FormerEra>& former_eras() const { return former_; }
+  // False if it is no news.
+  bool remember(const FormerEra& former) {
+    if (time_of({former.era, 0})) return false;
+    if (former_.size() == kMaxFormerEras) {
+      if (former < former_.front()) return false;
+      former_.erase(former_.begin());
+    }
+    former_.insert(std::ranges::upper_bound(former_, former), former);
+    return true;
+  }
+  // The table has had a claim, so some disk may have a deadline by this clock.
+  void on_used() { used_ = true; }
 
   // Two clocks that nearly agree each seem ahead at times, so between them the higher era stands.
   void observe(Reading heard) {
     const int64_t lead = int64_t{heard.stamp} - now();
-    if (lead > 1 || (lead >= -1 && heard.era > era_)) era_ = heard.era;
+    if (lead > 1 || (lead >= -1 && heard.era > era_)) enter(heard);
+    shared_ = shared_ || heard.era == era_;
     epoch_ = std::min<Time>(epoch_, context_.now - Ticks(heard.stamp));
   }
   // From a stamp on the disk. Nothing says how long it has lain there, so a jump to it begins an era.
   void resume(Stamp stamp) {
     if (stamp <= now()) return;
-    era_ = new_era(stamp);
-    observe({era_, stamp});
+    enter({new_era(stamp), stamp});
+    epoch_ = context_.now - Ticks(stamp);
   }
 
  private:
+  // An era that was this router's alone is only on its own disk, which is dated again.
+  void enter(Reading first) {
+    const Era left = std::exchange(era_, first.era);
+    if (left != era_ && std::exchange(shared_, false) && used_) remember({first.stamp, left, epoch_});
+  }
   Era new_era(Stamp first) const { return 1 + mix(mix(context_.id.value) + first) % ((1 << kEraBits) - 1); }
 
   const Context& context_;
   Time epoch_;
   Era era_;
+  bool shared_ = false;  // another router has been heard in this era
+  bool used_ = false;
+  std::vector<FormerEra> former_;  // in order; at most kMaxFormerEras
 };
 
 }  // namespace tidemesh::table

@@ -61,11 +61,19 @@ void Table::resume(std::span<const Claim> disk) {
   observer_.on_era_joined();
 }
 
+void Table::remember(std::span<const Clock::FormerEra> eras) {
+  bool news = false;
+  for (const Clock::FormerEra& former : eras) news = clock_.remember(former) || news;
+  if (!news) return;
+  date_claims();
+  observer_.on_era_joined();
+}
+
 // A fragment that started alone from its disks has met the clock that they were written by.
 void Table::date_claims() {
   std::vector<Claim> undated;
   claims_.for_each([&](const Claim& record) {
-    if (record.deadline.era == clock_.era()) undated.push_back(record);
+    if (record.deadline.era != 0 && clock_.time_of(record.deadline)) undated.push_back(record);
   });
   for (Claim record : undated) {
     claims_.set_life(dated(record, clock_));
@@ -176,6 +184,7 @@ void Table::add(LogId log, Mark seq, Claim record) {
     return context_.problem("table_full", "the lease table is full, and a record was dropped");
   }
   log_of(log).advance(seq);
+  clock_.on_used();
   record = dated(record, clock_);
   if (record.until <= context_.now) return;
   record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed

@@ -19,7 +19,7 @@ class Table {
     virtual void on_moved(Ipv4 address, Location before, Location after) = 0;
     virtual void on_outdated(const Move& move, Location winner) = 0;
     virtual void on_published(Lane lane) = 0;
-    // The clock has joined an era, which the neighbours and the disk may not have.
+    // The clock has joined an era or learnt of one, which the neighbours and the disk may not have.
     virtual void on_era_joined() {}
   };
 
@@ -28,6 +28,7 @@ class Table {
   const Clock& clock() const { return clock_; }
   // Takes the clock up from the stamps of what was on the disk.
   void resume(std::span<const Claim> disk);
+  void remember(std::span<const Clock::FormerEra> eras);
   Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
