@@ -10,6 +10,8 @@ namespace {
 // Routers that start together then cost one write.
 constexpr Duration kRingSettles = 1s;
 constexpr Duration kReviewEvery = 2s;
+// Strangers have answered by then, even over slow links.
+constexpr Duration kJoining = 30s;
 
 }  // namespace
 
@@ -23,13 +25,18 @@ Leasing::Leasing(Context& context, table::Table& table, const table::Readiness& 
       on_granted_(std::move(on_granted)),
       ring_(context.settings.pool.first_leasable(), context.settings.pool.leasable_count(), context.id) {
   for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.now);
+  ring_.resume(helpers_.store.absences());
   if (helpers_.store.routers().contains(context_.id.hardware()))
     agreed_size_ = helpers_.store.agreed_size().value_or(ring_.size());
   if (agreed_size_ != 0 && agreed_size_ < ring_.size()) ring_.on_grown(agreed_size_);
 }
 
+// To a router that it hears of only from a stranger, this one is new, whichever others it has met.
 void Leasing::on_former_owner(uint32_t hardware) {
-  if (agreed_size_ == 0) ring_.on_former_owner(hardware, context_.now);
+  const bool unheard_of = context_.now < joining_until_ && !ring_.seated(hardware);
+  if (agreed_size_ != 0 && !unheard_of) return;
+  ring_.on_former_owner(hardware, context_.now);
+  if (std::exchange(agreed_size_, 0) != 0) save_ring();
 }
 
 void Leasing::request(const access::LeaseRequest& request) {
@@ -78,7 +85,7 @@ void Leasing::save_ring() {
   const bool welcomed = ownership_.steward.open() && (agreed_size_ != 0 || ring_.members().size() > 1);
   if (readiness_.settled() && ring_.review_former_owners(context_.now) && welcomed)
     agreed_size_ = ring_.size();
-  helpers_.store.set_ring(ring_.members(), agreed_size_);
+  helpers_.store.set_ring(ring_.members(), agreed_size_, ring_.absences(context_.now));
   const Duration wait = agreed_size_ == ring_.size() ? ownership::Ring::kForgottenAfter / 24 : kReviewEvery;
   context_.after(ring_timer_, wait, [this] { save_ring(); });
 }
@@ -91,8 +98,16 @@ void Leasing::on_next_hop_changed(Anchor anchor) {
     ownership_.steward.on_paused(*this);
   if (ring_.on_route(id, mesh_.next_hop(anchor).has_value(), context_.now) && readiness_.caught_up())
     ownership_.steward.on_rejoined(*this, id);
-  const bool unsaved = readiness_.ready() && !helpers_.store.routers().contains(id.hardware());
-  if (unsaved && ring_timer_.due() > context_.now + kRingSettles)
+  if (helpers_.store.routers().contains(id.hardware())) return;
+  // Where two whole districts meet, each has absent routers all round the ring, and no arc would be left.
+  if (const size_t known = helpers_.store.routers().size(); known > 0 && known < Quorum::kRouters)
+    joining_until_ = context_.now + kJoining;
+  if (!readiness_.ready()) return;
+  if (context_.now < joining_until_ && ownership_.steward.on_met(*this, id)) {
+    // The router before this one may be new too, and have been asked before it knew.
+    context_.after(stranger_timer_, kRingSettles, [=, this] { ownership_.steward.on_met(*this, id); });
+  }
+  if (ring_timer_.due() > context_.now + kRingSettles)
     context_.after(ring_timer_, kRingSettles, [this] { save_ring(); });
 }
 

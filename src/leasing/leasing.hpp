@@ -103,8 +103,10 @@ class Leasing final : ownership::Environment {
   std::vector<Message> to_self_;                // two at most for each open exchange
   Timer to_self_timer_;
   Timer ring_timer_;
-  Time merged_ = Time::min();   // the routers that were back by then have brought their leases
-  bool has_caught_up_ = false;  // it does so again after a long pause, which loses nothing
+  Timer stranger_timer_;
+  Time joining_until_ = Time::min();  // it knew only a few routers, and has met others
+  Time merged_ = Time::min();         // the routers that were back by then have brought their leases
+  bool has_caught_up_ = false;        // it does so again after a long pause, which loses nothing
 };
 
 }  // namespace tidemesh::leasing

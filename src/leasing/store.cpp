@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "ownership/ring.hpp"
 #include "store/log.hpp"
 
 namespace tidemesh::leasing {
@@ -14,8 +13,10 @@ constexpr size_t kMaxUnwritten = 4096;
 constexpr size_t kSlackEntries = 1024;
 constexpr Duration kLongestLaziness = 30s;
 constexpr Duration kSoon = table::kRest / 2;
+// A crowd's arrivals share a write, and the phones' own requests are ahead of it.
+constexpr Duration kAtOnce = 250ms;
 // Far beyond a sync on worn flash, and soon enough for a phone to be served by other means in its 10 s.
-constexpr Seconds kLongestWrite = 5s;
+constexpr Seconds kLongestSync = 5s;
 // Borrowers give a steward up after this long, so from then on the operator is shown why.
 constexpr Seconds kSlowWrite = 2s;
 // After a failure, so that a quiet router learns that its disk is mended.
@@ -24,6 +25,8 @@ constexpr Duration kRetryAfter = 10s;
 constexpr size_t kRoutersInEntry = 80;
 // One that starts with this has the ring's agreed size.
 constexpr Ipv4 kSizeEntry{1};
+// And one with this, a router and the hours for which it has been absent.
+constexpr Ipv4 kAbsenceEntry{2};
 
 void encode_ring(Writer& file, const std::set<uint32_t>& routers, std::optional<uint32_t> agreed_size) {
   if (agreed_size) store::write_entry(file, Writer().u32(kSizeEntry.value).u32(*agreed_size).bytes());
@@ -83,6 +86,11 @@ void Store::load(Bytes file) {
     }
     if (record.address == kSizeEntry) {
       agreed_size_ = in.u32();
+      continue;
+    }
+    if (record.address == kAbsenceEntry) {
+      const uint32_t hardware = in.number(3);
+      if (routers_.contains(hardware)) absences_[hardware] = 1h * in.u8();
       continue;
     }
     record.generation = in.u32();
@@ -198,7 +206,9 @@ void Store::note_ending(const Claim& ending) {
 }
 
 void Store::note_soon(const Claim& record) {
-  if (add_note(record) || !unwritten_.empty()) write_within(kSoon);
+  const auto same = [&](const Claim& waiting) { return waiting.same_claim(record); };
+  const bool unsaved = !keeps(record) || std::ranges::any_of(unwritten_, same);
+  if (add_note(record) || !unwritten_.empty()) write_within(unsaved ? kAtOnce : kSoon);
 }
 
 bool Store::erase_loan(const Claim& loan) {
@@ -223,9 +233,11 @@ void Store::write_lazily(const Claim& record) {
   write_within(std::min<Duration>(kLongestLaziness, context_.settings.lease / 4));
 }
 
-void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size) {
+void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
+                     ownership::Ring::Absences absences) {
   std::set<uint32_t> now(routers.begin(), routers.end());
-  if (now == routers_ && agreed_size == agreed_size_) return;
+  if (now == routers_ && agreed_size == agreed_size_ && absences == absences_) return;
+  absences_ = std::move(absences);
   agreed_size_ = agreed_size;
   routers_ = std::move(now);
   must_replace_ = true;
@@ -269,6 +281,9 @@ void Store::write() {
   if (replace) {
     store::write_header(file);
     encode_ring(file, routers_, agreed_size_);
+    for (const auto& [hardware, hours] : absences_)
+      store::write_entry(file,
+                         Writer().u32(kAbsenceEntry.value).number(hardware, 3).u8(hours.count()).bytes());
     unwritten_.clear();
     for (const auto& [key, record] : kept_) unwritten_.push_back(record);
     written_ = 0;
@@ -278,14 +293,15 @@ void Store::write() {
   written_ += std::exchange(unwritten_, {}).size();
   disk_ = Disk::busy;
   last_write_ = context_.now;
-  watch_write(0s);
+  // A new file and its folder are synced in turn.
+  watch_write(0s, replace ? 2 * kLongestSync : kLongestSync);
   context_.host.save(file.bytes(), replace);
 }
 
 // Second by second, since a pause of the whole router is not the disk's fault.
-void Store::watch_write(Seconds taken) {
+void Store::watch_write(Seconds taken, Seconds limit) {
   if (taken >= kSlowWrite) error_ = fmt::format("a write has not finished in {} s", taken.count());
-  if (taken < kLongestWrite) return context_.after(watch_timer_, 1s, [=, this] { watch_write(taken + 1s); });
+  if (taken < limit) return context_.after(watch_timer_, 1s, [=, this] { watch_write(taken + 1s, limit); });
   disk_ = Disk::overdue;
   has_given_up_ = !syncing_.empty();
   answer(std::string(error_));

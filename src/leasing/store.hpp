@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/round_trip.hpp"
+#include "ownership/ring.hpp"
 #include "table/claim.hpp"
 
 namespace tidemesh::leasing {
@@ -25,6 +26,7 @@ class Store {
   // Another file has taken the place of this one, or none. What it holds is added, and is there to recall.
   void absorb(Bytes file);
   const std::set<uint32_t>& routers() const { return routers_; }
+  const ownership::Ring::Absences& absences() const { return absences_; }
   // The size of the pool when the ring was last the same on every router; 0 if it never was. 0.3.0 saved
   // none.
   std::optional<uint32_t> agreed_size() const { return agreed_size_; }
@@ -39,12 +41,13 @@ class Store {
   void save(const Claim& record, Done done);
   // These are not worth a page of flash each, so they wait a little for the next write.
   void note(const Claim& record);
-  // The same, but within 5 s.
+  // The same, but within 5 s, and at once if the file lacks the claim.
   void note_soon(const Claim& record);
   // Only if it ends something that is kept.
   void note_ending(const Claim& ending);
   void forget_loan(Claim loan);
-  void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size);
+  void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
+                ownership::Ring::Absences absences = {});
 
   // Writes now what was waiting. False once there is nothing more to wait for.
   bool hurry();
@@ -62,15 +65,16 @@ class Store {
   void write_within(Duration delay);
   void write_lazily(const Claim& record);
   void write();
-  void watch_write(Seconds taken);
+  void watch_write(Seconds taken, Seconds limit);
   void answer(std::string_view error);
   void prune();
 
   Context& context_;
   const table::Clock& clock_;
-  Time epoch_;                         // when the file's clock read zero
-  std::map<Claim::Name, Claim> kept_;  // at most kMaxKept
-  std::set<uint32_t> routers_;         // at most Ring::kMaxSeats
+  Time epoch_;                          // when the file's clock read zero
+  std::map<Claim::Name, Claim> kept_;   // at most kMaxKept
+  std::set<uint32_t> routers_;          // at most Ring::kMaxSeats
+  ownership::Ring::Absences absences_;  // as many
   std::optional<uint32_t> agreed_size_;
   std::vector<Claim> recalled_;
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten

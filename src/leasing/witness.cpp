@@ -22,7 +22,8 @@ void Witness::on_neighbour_up(babel::NeighbourId neighbour, RouterId id) {
 }
 
 void Witness::find(const Claim& record, Done done) {
-  if (searches_.size() == kMaxSearches) return;
+  // There are more searches than exchanges, so the oldest has most likely been abandoned.
+  if (searches_.size() == kMaxSearches) finish(searches_.begin()->first, false);
   const uint32_t number = next_search_++;
   Search& search = searches_[number];
   search.record = record;

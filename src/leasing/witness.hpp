@@ -38,8 +38,8 @@ class Witness {
     if (neighbours_.empty()) start_again();
   }
 
-  // Calls `done` later, unless too many searches are open: with true when another router has synced the
-  // record, or when there is no other.
+  // Calls `done` later: with true when another router has synced the record, or when there is no other. If
+  // too many searches are open, the oldest fails now.
   void find(const Claim& record, Done done);
 
   void on_message(RouterId from, const Keep& keep);

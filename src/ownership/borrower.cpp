@@ -1,5 +1,6 @@
 #include "ownership/borrower.hpp"
 
+#include "base/random.hpp"
 #include "ownership/vacancy.hpp"
 
 namespace tidemesh::ownership {
@@ -15,12 +16,12 @@ constexpr size_t kMostRefusals = 6;
 // trip.
 constexpr Duration kAskAgain = 250ms;
 
-uint32_t vacancies(const Environment& env, RouterId router, Mac phone, Grade grade) {
+uint32_t vacancies(Environment& env, RouterId router, Mac phone, Grade grade, uint32_t most) {
+  const auto usable = [&](Ipv4 address) { return vacant(env, address, phone, grade); };
   const Ring::Arc arc = arc_of(env, router, grade);
-  uint32_t found = 0;
-  for (uint32_t offset = 0; offset < arc.size && found < kLotsOfLender; ++offset)
-    found += vacant(env, env.ring().at(arc, offset), phone, grade) ? 1 : 0;
-  return found;
+  // A draw may go on from this search, and two routers that share an arc must not draw alike.
+  const uint32_t start = arc.size > 0 ? mix(env.self().value + env.stamp()) % arc.size : 0;
+  return env.searches.find(env, {arc, start, grade}, most, usable).size();
 }
 
 bool among(const std::vector<RouterId>& routers, RouterId router) {
@@ -53,10 +54,12 @@ void Borrower::ask_steward(Environment& env, const Borrow& wanted) {
 std::optional<RouterId> Borrower::choose(Environment& env, Mac phone,
                                          const std::vector<RouterId>& routers) const {
   std::vector<RouterId> lots;
+  const uint32_t most = routers.size() == 1 ? 1 : kLotsOfLender;
   for (size_t i = 0; i < routers.size() && lots.size() < kLots; ++i) {
     const auto left = left_.find(routers[i]);
     if (left != left_.end() && left->second > grade_) continue;
-    const uint32_t found = std::max<uint32_t>(vacancies(env, routers[i], phone, grade_), left != left_.end());
+    const uint32_t found =
+        std::max<uint32_t>(vacancies(env, routers[i], phone, grade_, most), left != left_.end());
     lots.insert(lots.end(), found, routers[i]);
   }
   return lots.empty() ? std::nullopt : std::optional(lots[env.random(lots.size())]);

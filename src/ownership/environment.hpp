@@ -2,7 +2,7 @@
 
 #include "access/lease_request.hpp"
 #include "ownership/messages.hpp"
-#include "ownership/ring.hpp"
+#include "ownership/searches.hpp"
 
 namespace tidemesh::ownership {
 
@@ -86,6 +86,8 @@ class Environment {
 
   Duration since(Stamp earlier) const { return table::Ticks(int64_t{stamp()} - earlier); }
   table::Standing standing(Mac phone, Ipv4 address) const { return {claims_at(address), phone, now()}; }
+
+  Searches searches;
 };
 
 }  // namespace tidemesh::ownership

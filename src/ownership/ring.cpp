@@ -51,8 +51,24 @@ bool Ring::remember(uint32_t hardware, Time now) {
   return true;
 }
 
+Ring::Absences Ring::absences(Time now) const {
+  Absences found;
+  for (const Seat& seat : seats_) {
+    if (seat.absence(now) >= 1h)
+      found[seat.id.hardware()] = std::chrono::floor<std::chrono::hours>(seat.absence(now));
+  }
+  return found;
+}
+
+void Ring::resume(const Absences& absences) {
+  for (Seat& seat : seats_) {
+    if (const auto found = absences.find(seat.id.hardware()); found != absences.end())
+      seat.absent_before = found->second;
+  }
+}
+
 void Ring::forget_long_absent(Time now) {
-  std::erase_if(seats_, [&](const Seat& seat) { return seat.left <= now - kForgottenAfter; });
+  std::erase_if(seats_, [&](const Seat& seat) { return seat.absence(now) >= kForgottenAfter; });
 }
 
 std::vector<uint32_t> Ring::members() const {

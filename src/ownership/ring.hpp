@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -20,6 +21,9 @@ class Ring {
   static constexpr Duration kAbsentAfter = 2s;
   static constexpr Duration kForgottenAfter = 24h;
 
+  // By hardware address.
+  using Absences = std::map<uint32_t, std::chrono::hours>;
+
   // Addresses in order, which go on from the pool's first after its last.
   struct Arc {
     uint32_t first = 0;
@@ -32,6 +36,9 @@ class Ring {
   bool on_route(RouterId id, bool in_reach, Time now);
   // For a router that is known to exist. False if it has a seat already.
   bool remember(uint32_t hardware, Time now);
+  // Those of an hour or more. A router that restarts takes them up again, or it might never forget a seat.
+  Absences absences(Time now) const;
+  void resume(const Absences& absences);
   void forget_long_absent(Time now);
   std::vector<uint32_t> members() const;
 
@@ -54,6 +61,7 @@ class Ring {
   Ipv4 at(Arc arc, uint32_t offset) const { return {first_.value + (arc.first + offset) % size_}; }
 
   bool in_reach(RouterId id) const { return find(id).has_value(); }
+  bool seated(uint32_t hardware) const { return !seats_of(hardware).empty(); }
   bool absent(uint32_t hardware, Time now) const;
   // The router was absent, and has been in reach again for less than kAbsentAfter.
   bool just_back(RouterId id, Time now) const;
@@ -83,8 +91,10 @@ class Ring {
     RouterId id;
     Time left = kNever;
     Time back = Time::min();
+    Duration absent_before{};  // in this router's earlier runs
 
     bool in_reach() const { return left == kNever; }
+    Duration absence(Time now) const { return in_reach() ? 0s : now - left + absent_before; }
     bool absent(Time now) const { return left <= now - kAbsentAfter; }
     auto fields() { return std::tie(id, left, back); }
     auto operator<=>(const Seat&) const = default;

@@ -108,11 +108,10 @@ std::optional<Ipv4> Steward::draw(Environment& env, const Borrow& borrow, Grade 
   if (grade == Grade::unused && env.now() < wary_until_) return std::nullopt;
   const Ring::Arc arc = arc_of(env, env.self(), grade);
   const uint32_t start = arc.size > 0 ? env.random(arc.size) : 0;
-  for (uint32_t step = 0; step < arc.size; ++step) {
-    const Ipv4 address = env.ring().at(arc, (start + step) % arc.size);
-    if (vacant(env, address, phone, grade) && !reserved(env, address, phone)) return address;
-  }
-  return std::nullopt;
+  const std::vector<Ipv4> found = env.searches.find(env, {arc, start, grade}, 1, [&](Ipv4 address) {
+    return vacant(env, address, phone, grade) && !reserved(env, address, phone);
+  });
+  return found.empty() ? std::nullopt : std::optional(found.front());
 }
 
 void Steward::on_message(Environment& env, RouterId from, const Borrow& borrow) {
@@ -250,6 +249,15 @@ void Steward::on_rejoined(Environment& env, RouterId other) {
   env.wake(std::nullopt, 0s);
 }
 
+bool Steward::on_met(Environment& env, RouterId stranger) {
+  if (!open_ || std::ranges::count(env.ring().predecessors(env.self(), kPredecessors), stranger) == 0)
+    return false;
+  met_ = true;
+  introductions_ = {};
+  env.wake(std::nullopt, 0s);
+  return true;
+}
+
 // Until a stand-in has a route to this router, it lends the addresses that phones name.
 bool Steward::awaits_stand_in(Environment& env, const Borrow& borrow) {
   if (!borrow.address || env.standing(borrow.phone, *borrow.address).wins()) return false;
@@ -262,7 +270,7 @@ void Steward::on_timeout(Environment& env) { introduce(env, true); }
 
 // The predecessors are worked out afresh each time, so one that dies is not waited for.
 void Steward::introduce(Environment& env, bool again) {
-  if (open_ && !rejoined_) return;
+  if (open_ && !rejoined_ && !met_) return;
   std::optional<Duration> wait;
   for (const RouterId to :
        env.ring().predecessors(env.self(), env.keeps(Safeguard::introduction) ? kPredecessors : 0)) {
@@ -277,7 +285,7 @@ void Steward::introduce(Environment& env, bool again) {
   if (wait) return env.wake(std::nullopt, *wait);
   open_ = env.ready();
   if (!open_) return;
-  rejoined_ = false;
+  rejoined_ = met_ = false;
   introductions_ = {};
 }
 
@@ -316,8 +324,8 @@ void Steward::on_message(Environment& env, RouterId from, const Welcome& welcome
         std::ranges::none_of(loans_, same))
       loans_.push_back({.claim = loan});
   }
-  env.remember_router(welcome.successor);
   if (welcome.former_owner) env.on_former_owner(*welcome.former_owner);
+  env.remember_router(welcome.successor);
   asked->offset = welcome.next;
   if (welcome.next) env.send(from, Introduce{*welcome.next});
   introduce(env, false);

@@ -20,6 +20,9 @@ class Steward {
   void on_paused(Environment& env);
   // The same goes for one that is back from across a split, though in a large pool only for named addresses.
   void on_rejoined(Environment& env, RouterId other);
+  // The two have never met, so it may know of a router that has this one's arc too. No phone waits for that.
+  // False if it is not to be asked.
+  bool on_met(Environment& env, RouterId stranger);
   // Also for when the router becomes ready.
   void on_timeout(Environment& env);
 
@@ -34,7 +37,7 @@ class Steward {
 
   bool open() const { return open_; }
   auto fields() {
-    return std::tie(loans_, introductions_, repeated_, open_, rejoined_, merging_until_, wary_until_);
+    return std::tie(loans_, introductions_, repeated_, open_, rejoined_, met_, merging_until_, wary_until_);
   }
 
  private:
@@ -74,6 +77,7 @@ class Steward {
   bool repeated_ = false;  // the wait doubles only once, since this router hands out nothing meanwhile
   bool open_ = false;
   bool rejoined_ = false;  // it is open, but has yet to hear which named addresses a stand-in lent
+  bool met_ = false;       // it is open, but has yet to hear from a stranger
   Time merging_until_ = Time::min();
   Time wary_until_ = Time::min();
 };

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "leasing/store.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -32,9 +31,7 @@ TEST_F(SideOfASplit, RemembersThePhonesThatStandInItAfterAPowerCut) {
   }
 }
 
-using ExpectedToFail = SideOfASplit;
-
-TEST_F(ExpectedToFail, ASideRemembersThePhonesThatCameJustBeforeItsPowerCut) {
+TEST_F(SideOfASplit, RemembersThePhonesThatCameJustBeforeItsPowerCut) {
   walk_across();
   run(500ms);
   const auto known = [&](const Phone* walker) { return !posts[11].router->leases(walker->mac).empty(); };
@@ -42,7 +39,24 @@ TEST_F(ExpectedToFail, ASideRemembersThePhonesThatCameJustBeforeItsPowerCut) {
   cut(9);
   cut_power();
   run(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::all_of(walkers, known)), "known");
+  EXPECT_TRUE(std::ranges::all_of(walkers, known));
+}
+
+TEST_F(Street, ADeadRoutersSeatIsForgottenThoughTheOthersRestartTwiceADay) {
+  const auto seats = [&] {
+    Context context(settings(false), posts[0], {1}, 1, Time{});
+    return leasing::Store(context, table::Clock(context), posts[0].disk).routers().size();
+  };
+  posts[2].router.reset();
+  for (int hour = 1; hour <= 30; ++hour) {
+    grow_older(1h);
+    if (hour % 12 < 2) start(hour % 12);
+    run(5s);
+    if (hour == 23) {
+      EXPECT_EQ(seats(), 3U);
+    }
+  }
+  EXPECT_EQ(seats(), 2U);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "leasing/store.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/network.hpp"
@@ -180,6 +179,9 @@ TEST(Store, AFailureIsReportedAndSpoilsNothing) {
 TEST(Store, AWriteThatHangsHasFailedAndSoDoAllBehindIt) {
   Buffer disk;
   Life life(disk);
+  life.store.set_ring({}, 0);
+  ASSERT_TRUE(life.sync({}));
+  life.syncs = 0;
   std::vector<bool> answers;
   const auto save = [&](uint32_t number) {
     life.store.save(life.lease(number), [&](bool saved) { answers.push_back(saved); });
@@ -203,6 +205,18 @@ TEST(Store, AWriteThatHangsHasFailedAndSoDoAllBehindIt) {
   EXPECT_EQ(Life(disk).store.recall().size(), 1U) << "what was given up must not stay on the disk";
 }
 
+TEST(Store, AReplacementThatHangsHasFailedAfterTheTimeOfTwoSyncs) {
+  Buffer disk;
+  Life life(disk);
+  std::optional<bool> answer;
+  life.store.save(life.lease(0), [&](bool saved) { answer = saved; });
+  life.run(2100ms);
+  ASSERT_TRUE(life.replaced);
+  EXPECT_NE(life.store.error(), "");
+  life.run(8s);
+  EXPECT_EQ(answer, false);
+}
+
 TEST(Store, ADiskThatIsTooSlowOnlyToReplaceTheFileGoesOnSaving) {
   Buffer disk;
   Life life(disk);
@@ -217,7 +231,7 @@ TEST(Store, ADiskThatIsTooSlowOnlyToReplaceTheFileGoesOnSaving) {
   EXPECT_EQ(life.store.error(), "");
 }
 
-TEST(StoreExpectedToFail, NoSaveIsGivenUpWhenASlowDiskReplacesItsFile) {
+TEST(Store, NoSaveIsGivenUpWhenASlowDiskReplacesItsFile) {
   Buffer disk;
   Life life(disk);
   bool saved = false;
@@ -229,7 +243,7 @@ TEST(StoreExpectedToFail, NoSaveIsGivenUpWhenASlowDiskReplacesItsFile) {
     life.run(life.replaced ? 5400ms : 2700ms);
     life.store.on_saved({});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
+  EXPECT_TRUE(saved);
 }
 
 TEST(Store, AnOldReleaseEndsNoOtherClaimHoweverLongItHasLainOnTheDisk) {
