@@ -5,25 +5,31 @@
 namespace tidemesh::admin {
 namespace {
 
-// 0.3.0 kept a ban as a record: "b" and the MAC address, and then "!" and the note.
 void read_first_format(Reader& in, Notices::Records& out) {
   while (!in.empty()) {
     Notices::Record record;
     wire::get(in, record);
-    Mac phone;
-    if (!record.key.starts_with('b') || record.key.size() != 1 + phone.bytes.size()) {
+    const std::optional<Mac> phone = Notices::banned_by(record.key);
+    if (!phone) {
       out.records.push_back(record);
       continue;
     }
-    std::ranges::copy(record.key.substr(1), phone.bytes.begin());
     const BanList::News news = BanList::from_notice(
-        phone, record.stamp, record.value.empty() ? std::nullopt : std::optional(record.value.substr(1)));
+        *phone, record.stamp, record.value.empty() ? std::nullopt : std::optional(record.value.substr(1)));
     std::ranges::copy(news.lifted, std::back_inserter(out.bans.lifted));
     std::ranges::copy(news.bans, std::back_inserter(out.bans.bans));
   }
 }
 
 }  // namespace
+
+// 0.3.0 keeps a ban as a record: "b" and the MAC address, and then "!" and the note.
+std::optional<Mac> Notices::banned_by(std::string_view key) {
+  Mac phone;
+  if (!key.starts_with('b') || key.size() != 1 + phone.bytes.size()) return std::nullopt;
+  std::ranges::copy(key.substr(1), phone.bytes.begin());
+  return phone;
+}
 
 void Notices::post(const std::string& key, std::string value) {
   merge({.records = {{key, clock_ + 1, std::move(value)}}}, std::nullopt);

@@ -52,6 +52,8 @@ class Notices {
   Buffer save() const;
   // False if it is damaged. It is then passed over, and the neighbours fill the gap.
   bool load(Bytes saved);
+  // The phone, if a file of 0.3.0 has its ban under that key.
+  static std::optional<Mac> banned_by(std::string_view key);
 
   void on_neighbour_up(NeighbourId neighbour);
   void on_neighbour_down(NeighbourId neighbour) { owed_.erase(neighbour); }

@@ -85,7 +85,7 @@ Time Desk::poll() {
 }
 
 void Desk::load_notices(Bytes file) {
-  if (!admin().notices.load(file))
+  if (!notices_file_.load(file, admin().notices))
     os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config_));
 }
 
@@ -95,7 +95,7 @@ void Desk::save_notices() {
   const admin::Admin& state = std::as_const(router_).admin();
   if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision() && !found) return;
   bans_.on_notices(state.notices);
-  notices_saved_ = disk_.save(notices_path(config_), state.notices.save());
+  notices_saved_ = disk_.save(notices_path(config_), notices_file_.save(state.notices));
 }
 
 Reply Desk::once_saved(Answer answer) {

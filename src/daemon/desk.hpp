@@ -4,6 +4,7 @@
 #include "daemon/config.hpp"
 #include "daemon/history.hpp"
 #include "daemon/hold_watch.hpp"
+#include "daemon/notices_file.hpp"
 #include "daemon/past_neighbours.hpp"
 #include "daemon/replies.hpp"
 #include "daemon/roster.hpp"
@@ -57,6 +58,7 @@ class Desk {
   Roster roster_;
   PastNeighbours past_neighbours_;
   Bans bans_;
+  NoticesFile notices_file_;
   std::optional<History> history_;
   bool active_ = false;  // as a border, when last logged
   uint64_t notices_seen_ = 0;

@@ -24,12 +24,22 @@ std::optional<WallTime> from_minutes(uint32_t minutes) {
   return minutes == 0 ? std::nullopt : std::optional(WallTime(1min * minutes));
 }
 
+// The checksum comes last, behind bytes that begin no entry, so that 0.3.0 reads all before them and stops.
+Buffer with_checksum(Bytes contents) {
+  return Writer().put(contents).u64(UINT64_MAX).u32(checksum(contents)).take();
+}
+
+// A file of 0.3.0 has none.
+Bytes without_checksum(Bytes file) {
+  const Bytes contents = file.first(file.size() - std::min(file.size(), with_checksum({}).size()));
+  return std::ranges::equal(with_checksum(contents), file) ? contents : file;
+}
+
 }  // namespace
 
-// A file of 0.3.0 has the same contents with no seal.
 RouterFile::Entries RouterFile::load() {
   const std::string text = os::read_text_if_there(path_, 4 << 20);
-  const Bytes contents = unseal(os::bytes_of(text)).value_or(os::bytes_of(text));
+  const Bytes contents = without_checksum(os::bytes_of(text));
   Entries entries;
   for (Reader in(contents); !in.empty();) {
     Saved saved;
@@ -53,7 +63,7 @@ void RouterFile::save(const Entries& entries) {
                          to_minutes(known.down_since)});
   }
   const uint32_t sum = checksum(out.bytes());
-  if (std::exchange(saved_, sum) != sum) disk_.save(path_, seal(out.bytes()));
+  if (std::exchange(saved_, sum) != sum) disk_.save(path_, with_checksum(out.bytes()));
 }
 
 }  // namespace tidemesh::shell

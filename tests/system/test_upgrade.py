@@ -12,7 +12,7 @@ from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
 from rig.switching import install, restart_after_switch, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
-PEST = "02:00:00:00:99:01"
+PEST, FORGIVEN = "02:00:00:00:99:01", "02:00:00:00:99:02"
 
 pytestmark = pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
 
@@ -83,19 +83,44 @@ def test_no_address_ban_or_history_is_lost_and_a_router_that_was_off_follows(net
     assert desk.ctl("history", far.address, before)["phone"] == far.mac
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last release cannot read the new notices")
 def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
-    desk, _ = routers = net.line(2)
+    *district, late = routers = net.line(3)
+    desk = district[0]
     for router in routers:
         install(router)
     net.start(*routers)
     desk.ctl("ban", PEST, "spam")
+    desk.ctl("ban", FORGIVEN)
+    wait_for("the bans", lambda: len(late.ctl("bans")) == 2)
+    late.ctl("ban", FORGIVEN, "which this router has now saved")
+    names = [row["name"] for row in desk.ctl("routers")]
     for router in routers:
-        tidemeshd(router, "--hold")
+        assert tidemeshd(router, "--hold") == ""
         (router.folder / "tidemeshd").unlink()
         install_old(router)
-        tidemeshd(router, "--stage", "back")
+        assert tidemeshd(router, "--stage", "back") == ""
+    wait_for("the note", lambda: all(ban["note"] for ban in desk.ctl("bans")))
+    late.kill()
+    wait_for("it to be missed", lambda: desk.number("routers") == 2)
+    desk.ctl("unban", FORGIVEN)
     desk.ctl("switch", "back")
-    restart_after_switch(*routers)
+    restart_after_switch(*district)
+    net.settle(*district)
+    start_as_it_is(late)
+    restart_after_switch(late)
     net.settle(*routers)
-    assert [ban["phone"] for ban in old_ctl(desk, "bans")] == [PEST]
+
+    def bans() -> list[list[tuple[str, str]]]:
+        return [[(ban["phone"], ban["note"]) for ban in old_ctl(router, "bans")] for router in routers]
+
+    wait_for("the one ban everywhere", lambda: bans() == [[(PEST, "spam")]] * 3)
+    assert [row["name"] for row in old_ctl(desk, "routers")] == names
+
+    # What 0.3.0 then changes counts, when the district comes forward again.
+    old_ctl(desk, "unban", PEST)
+    old_ctl(desk, "ban", FORGIVEN, "again")
+    desk.stop()
+    (desk.folder / "tidemeshd").unlink()
+    install(desk)
+    net.start(desk)
+    assert [(ban["phone"], ban["note"]) for ban in desk.ctl("bans")] == [(FORGIVEN, "again")]

@@ -1,0 +1,72 @@
+#include "daemon/notices_file.hpp"
+
+#include "core/sealed.hpp"
+#include "linux/io/system.hpp"
+
+namespace tidemesh::shell {
+namespace {
+
+using admin::Notices;
+
+constexpr std::string_view kWhole = "notices since 0.4.0";
+static_assert(kWhole.size() > Notices::kLongestKey);
+
+std::string key_of(Mac phone) { return std::string("b").append(phone.bytes.begin(), phone.bytes.end()); }
+
+uint32_t latest_stamp(const admin::BanList::News& all) {
+  uint32_t latest = 0;
+  for (const admin::BanList::Span& span : all.lifted) latest = std::max(latest, span.stamp);
+  for (const admin::BanList::Ban& ban : all.bans) latest = std::max(latest, ban.stamp);
+  return latest;
+}
+
+}  // namespace
+
+bool NoticesFile::load(Bytes file, Notices& notices) {
+  std::string whole;
+  for (Reader in(checked(file).value_or(Bytes())); in.ok() && !in.empty();) {
+    Notices::Record record;
+    wire::get(in, record);
+    if (record.key == kWhole) whole = record.value;
+    const std::optional<Mac> phone = Notices::banned_by(record.key);
+    if (!phone) continue;
+    if (record.value.empty()) {
+      note_lifted(*phone, record.stamp);
+    } else {
+      banned_.insert(*phone);
+    }
+  }
+  return notices.load(whole.empty() ? file : os::bytes_of(whole));
+}
+
+void NoticesFile::note_lifted(Mac phone, uint32_t stamp) {
+  lifted_[phone] = std::max(lifted_[phone], stamp);
+  if (lifted_.size() > kMostLifted)
+    lifted_.erase(std::ranges::min_element(lifted_, {}, [](const auto& each) { return each.second; }));
+}
+
+// In 0.3.0 the higher stamp wins, so what stands now gets the highest.
+Buffer NoticesFile::save(const Notices& notices) {
+  const uint32_t latest = latest_stamp(notices.bans().all());
+  const std::map<Mac, std::string> notes = notices.bans().notes();
+  for (const Mac phone : std::exchange(banned_, {})) {
+    if (!notes.contains(phone)) note_lifted(phone, latest);
+  }
+  Writer out;
+  for (const auto& [phone, note] : notes) {
+    banned_.insert(phone);
+    lifted_.erase(phone);
+    wire::put(out, Notices::Record{key_of(phone), latest, "!" + note});
+  }
+  for (const auto& [phone, stamp] : lifted_) wire::put(out, Notices::Record{key_of(phone), stamp});
+  // Of the orders to switch, 0.3.0 keeps only the last. Borders' standings are the same in both.
+  const std::vector<Notices::Record> orders = notices.starting_with("s");
+  if (const auto last = std::ranges::max_element(orders, {}, &Notices::Record::stamp); last != orders.end())
+    wire::put(out, Notices::Record{"s", last->stamp, last->value});
+  for (const Notices::Record& standing : notices.starting_with("B")) wire::put(out, standing);
+  const Buffer whole = notices.save();
+  wire::put(out, Notices::Record{std::string(kWhole), 0, {whole.begin(), whole.end()}});
+  return Writer().u32(checksum(out.bytes())).put(out.bytes()).take();
+}
+
+}  // namespace tidemesh::shell
