@@ -5,7 +5,7 @@
 namespace tidemesh::admin {
 namespace {
 
-// A longer message waits for room in the link's budget, as catch-up does.
+// A longer parcel waits for room in the link's budget, as catch-up does.
 constexpr size_t kSmall = 200;
 
 }  // namespace
@@ -29,15 +29,32 @@ void Channels::send(NeighbourId to, Buffer message) {
   if (channel.queue.size() == 1) transmit(to);
 }
 
+bool Channels::has_room(NeighbourId neighbour) const {
+  size_t size = 0;
+  for (const Buffer& message : channels_.at(neighbour).queue) size += message.size();
+  return size < kMaxMessage;
+}
+
 void Channels::transmit(NeighbourId to) {
   Channel& channel = channels_.at(to);
-  const Buffer& message = channel.queue.front();
-  const Duration wait = message.size() > kSmall ? mesh_.bulk_ready_at(to) - context_.now : 0s;
+  Parcel parcel;
+  size_t size = 0;
+  for (const Buffer& message : channel.queue) {
+    const size_t count = parcel.messages.size();
+    // Each further message takes two bytes at most for its length, and the count may take one more.
+    const bool fits = count == 0 || size + message.size() + 2 * count + 1 <= kMaxMessage;
+    if (channel.attempt == 0 ? !fits : count == channel.packed) break;
+    parcel.messages.emplace_back(message);
+    size += message.size();
+  }
+  const Duration wait = size > kSmall ? mesh_.bulk_ready_at(to) - context_.now : 0s;
   if (wait > 0s) return context_.after(channel.timer, wait, [this, to] { transmit(to); });
   if (channel.attempt == 0) channel.number = next_number_++;
-  mesh_.send_bulk(to, encode(Parcel{channel.number, message}));
-  context_.count("admin.bytes", message.size());
-  const Duration on_air = 1us * (message.size() * 8000 / context_.settings.link_kbps);
+  channel.packed = parcel.messages.size();
+  parcel.number = channel.number;
+  mesh_.send_bulk(to, encode(parcel));
+  context_.count("admin.bytes", size);
+  const Duration on_air = 1us * (size * 8000 / context_.settings.link_kbps);
   context_.after(channel.timer, mesh_.direct_timeout(to, channel.attempt++) + 2 * on_air,
                  [this, to] { transmit(to); });
 }
@@ -47,7 +64,7 @@ void Channels::on_message(NeighbourId from, const Parcel& parcel) {
   uint32_t& last = channels_.at(from).received;
   if (parcel.number <= last) return;
   last = parcel.number;
-  listener_.on_parcel(from, parcel.message);
+  for (const Bytes message : parcel.messages) listener_.on_parcel(from, message);
 }
 
 void Channels::on_message(NeighbourId from, const Receipt& receipt) {
@@ -55,7 +72,7 @@ void Channels::on_message(NeighbourId from, const Receipt& receipt) {
   if (channel.attempt == 0 || receipt.number != channel.number) return;
   channel.attempt = 0;
   channel.timer.cancel();
-  channel.queue.pop_front();
+  for (; channel.packed > 0; --channel.packed) channel.queue.pop_front();
   channel.queue.empty() ? listener_.on_idle(from) : transmit(from);
 }
 

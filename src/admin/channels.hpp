@@ -9,17 +9,18 @@ namespace tidemesh::admin {
 
 using mesh::NeighbourId;
 
-// Delivers messages to each neighbour once and in order, one at a time, for as long as the link is up.
+// Delivers messages to each neighbour once and in order, for as long as the link is up. One parcel is under
+// way at a time, with as many messages as fit.
 class Channels {
  public:
   static constexpr size_t kMaxMessage = mesh::kMaxPayload - 10;
-  static constexpr size_t kMaxQueued = 128;  // for each neighbour; more are dropped
+  static constexpr size_t kMaxQueued = 512;  // for each neighbour; more are dropped
 
   struct Parcel {
     static constexpr Topic kTopic = Topic::parcel;
     uint32_t number = 0;
-    Bytes message;
-    auto fields() { return std::tie(number, message); }
+    std::vector<Bytes> messages;
+    auto fields() { return std::tie(number, messages); }
   };
   struct Receipt {
     static constexpr Topic kTopic = Topic::receipt;
@@ -46,6 +47,8 @@ class Channels {
 
   void send(NeighbourId to, Buffer message);
   bool idle(NeighbourId neighbour) const { return channels_.at(neighbour).queue.empty(); }
+  // Less is queued than would fill a parcel.
+  bool has_room(NeighbourId neighbour) const;
   std::vector<NeighbourId> neighbours() const;
   RouterId id_of(NeighbourId neighbour) const { return channels_.at(neighbour).id; }
 
@@ -53,7 +56,8 @@ class Channels {
   struct Channel {
     RouterId id;
     std::list<Buffer> queue;
-    uint32_t number = 0;  // of the first in the queue, once it has been sent
+    uint32_t number = 0;  // of the parcel that is under way
+    size_t packed = 0;    // how many of the queue it has
     unsigned attempt = 0;
     uint32_t received = 0;
     Timer timer;

@@ -80,8 +80,8 @@ void Echo::advance(uint32_t number) {
     if (complete) end(number);
     return;
   }
-  // Rows that wait here for the link fill the next page.
-  if (!channels_.idle(*wave.parent)) return;
+  // Rows that wait here for the link fill the next page. The last rows of several waves can share a parcel.
+  if (!(complete ? channels_.has_room(*wave.parent) : channels_.idle(*wave.parent))) return;
   if (!complete && size_of(wave.rows) < (wave.hurried ? 1 : kPageWorth)) return;
   const Buffer page = pack_rows(wave.rows, kPageRoom);
   const bool last = complete && wave.rows.empty();

@@ -12,7 +12,7 @@ namespace tidemesh::admin {
 // it, so the rows share frames and compress together.
 class Echo {
  public:
-  static constexpr size_t kMaxWaves = 48;               // at once; a router gives no rows to another
+  static constexpr size_t kMaxWaves = 128;              // at once; a router gives no rows to another
   static constexpr size_t kMaxRows = 16 * kMaxAnchors;  // held for all of them
 
   struct Question {

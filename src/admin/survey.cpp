@@ -37,13 +37,20 @@ bool Survey::repeat(Time since) {
   return view_.asked >= since;
 }
 
+// A survey with links also answers those who are waiting for one without, and so takes its place.
 void Survey::begin(bool links) {
-  if (coming_) return;
+  if (coming_ && (coming_->links || !links)) return;
   coming_ = DistrictView{.asked = context_.now, .links = links};
   spent_ = 0;
   repeated_ = false;
   context_.count("admin.surveys");
-  echo.ask(links, kLimit, [this](const std::vector<Buffer>& rows, size_t bytes) { on_rows(rows, bytes); });
+  ask(kLimit);
+}
+
+void Survey::ask(Duration limit) {
+  echo.ask(coming_->links, limit, [this, wave = ++waves_](const std::vector<Buffer>& rows, size_t bytes) {
+    if (wave == waves_) on_rows(rows, bytes);
+  });
 }
 
 void Survey::on_rows(const std::vector<Buffer>& rows, size_t bytes) {
@@ -66,10 +73,7 @@ void Survey::on_rows(const std::vector<Buffer>& rows, size_t bytes) {
   }
   // A link that fails during a wave takes the rows behind it.
   const Duration left = view.asked + kLimit - context_.now;
-  if (!silent.empty() && left > kLimit / 2 && !std::exchange(repeated_, true)) {
-    return echo.ask(view.links, left,
-                    [this](const std::vector<Buffer>& more, size_t size) { on_rows(more, size); });
-  }
+  if (!silent.empty() && left > kLimit / 2 && !std::exchange(repeated_, true)) return ask(left);
   view.finished = context_.now;
   const double bytes_per_second = kLinkShare * context_.settings.link_kbps * 125;
   stale_at_ = view.asked + std::chrono::ceil<Duration>(spent_ / bytes_per_second * 1s);

@@ -45,6 +45,7 @@ class Survey {
 
  private:
   void begin(bool links);
+  void ask(Duration limit);
   std::vector<Buffer> own_rows(bool links) const;
   std::vector<Link> own_links() const;
   void on_rows(const std::vector<Buffer>& rows, size_t bytes);
@@ -61,6 +62,7 @@ class Survey {
   std::optional<DistrictView> coming_;
   size_t spent_ = 0;  // on the coming view
   bool repeated_ = false;
+  uint64_t waves_ = 0;  // only the last one counts
 };
 
 }  // namespace tidemesh::admin

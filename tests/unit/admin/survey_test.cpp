@@ -71,6 +71,36 @@ TEST(Survey, ARouterThatDiesDuringItHidesNoOther) {
   }
 }
 
+// How many of the surveys that so many routers begin at once lack a router.
+size_t incomplete_of(size_t surveys) {
+  AdminNet net = town(60, 2);
+  // Slow links at the far end keep every wave open until the last has begun.
+  for (const size_t from : {57, 58}) net.wire(from, 59).delay = net.wire(59, from).delay = 100ms;
+  net.run(5s);
+  for (size_t i = 0; i < surveys; ++i) net[i].admin.survey.refresh(net.now(), false);
+  net.run(15s);
+  size_t count = 0;
+  for (size_t i = 0; i < surveys; ++i)
+    count += net.peek(i).admin.survey.view().rows.size() < net.size() ? 1 : 0;
+  return count;
+}
+
+TEST(Survey, SixtyAtOnceEachHearEveryRouter) {
+  for (const size_t surveys : {5, 30, 60}) EXPECT_EQ(incomplete_of(surveys), 0U) << surveys;
+}
+
+TEST(Survey, OneOfLinksDoesNotWaitForOneOfRouters) {
+  AdminNet net = town(10, 2);
+  const Time asked = net.now();
+  net[0].admin.survey.refresh(asked, false);
+  const admin::DistrictView& view = survey_from(net, 0, true);
+  EXPECT_EQ(view.asked, asked);
+  EXPECT_EQ(names(view, true).size(), 10U);
+  net.run(5s);
+  EXPECT_TRUE(net[0].admin.survey.refresh(asked, false));
+  EXPECT_TRUE(view.links);
+}
+
 TEST(Rows, PagesFitAndADamagedOneGivesNothing) {
   Random random(1);
   std::vector<Buffer> rows(300);
