@@ -9,6 +9,8 @@
 
 #include <csignal>
 
+#include "daemon/run_files.hpp"
+
 namespace tidemesh::shell {
 namespace {
 
@@ -71,9 +73,9 @@ Daemon::Daemon(std::string config_path, Config config)
           [this](Bytes file) { router_->on_disk_found(os::now(), file); }),
       identity_(config_.state_dir, config_.interfaces.mesh, all_links(), disk_),
       control_(std::in_place, loop_, config_, identity_.hardware()),
-      kernel_(config_.settings.pool, undo_path(config_),
+      kernel_(config_.settings.pool, keep_in_memory(undo_path(config_)),
               config_.forwarding == BackEnd::bpf ? os::make_bpf_forwarding : os::make_netlink_forwarding,
-              restarts_gracefully(config_) ? restart_path(config_) : ""),
+              restarts_gracefully(config_) ? keep_in_memory(restart_path(config_)) : ""),
       interfaces_(config_.interfaces, loop_, kernel_, *this),
       mesh_(babel_port_, loop_, kernel_.netlink, kernel_.next_hops,
             [this](Time arrived, const NextHop& from, const Ipv6& to, Bytes packet) {
@@ -377,8 +379,9 @@ Json Daemon::status() {
 void clean(const Config& config) {
   const os::DatagramSocket no_daemon_runs = os::bind_babel_port();
   os::Netlink netlink;
-  os::Undo(undo_path(config), netlink).restore();
-  os::RestartFile::remove(restart_path(config));
+  os::Undo(kept_at(undo_path(config)), netlink).restore();
+  os::RestartFile::remove(kept_at(restart_path(config)));
+  for (const std::string& link : {undo_path(config), restart_path(config)}) unlink(link.c_str());
   os::Routes::remove_all(netlink);
   os::Interfaces::remove_hub(netlink);
 }

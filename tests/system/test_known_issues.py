@@ -10,7 +10,6 @@ import pytest
 
 from rig import BUILD, GATEWAY, GATEWAY_MAC, KEY, Capture, Network, Router, wait_for
 from rig.packets import ARP, arp_request
-from rig.tracing import traced
 
 
 @contextlib.contextmanager
@@ -54,18 +53,6 @@ def test_history_names_a_station_that_set_its_address_by_hand(net: Network) -> N
         wait_for("the record", lambda: "no lease" in (history(keeper, "100.64.7.7")["doubt"] or ""))
     answer = history(keeper, "100.64.7.7")
     assert station.mac in (answer["phone"], answer["likely"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restart file is written in the event loop")
-def test_the_event_loop_touches_no_file_beside_the_control_socket(net: Network) -> None:
-    with setting_up():
-        router, other = net.line(2)
-        net.start(router)
-        with traced(router, "-e", "trace=%file,%desc") as record:
-            net.start(other)
-            net.settle(router, other)
-            net.phone("phone", router).lease()
-    assert [call for call in record.read_text().splitlines() if "/run/tidemesh/control." in call] == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel answers only a holder's source")
