@@ -1,7 +1,10 @@
 #include "admin/switchover.hpp"
 
+#include <blake2.h>
 #include <fmt/format.h>
 #include <zlib.h>
+
+#include <utility>
 
 namespace tidemesh::admin {
 namespace {
@@ -16,6 +19,13 @@ uint32_t hash_of(const std::string& label) {
   return crc32(0, bytes.data(), bytes.size()) | 1;
 }
 
+// No label has its first character.
+std::string password(const std::string& label, const Key& key) {
+  std::array<uint8_t, 8> digest{};
+  blake2s(digest.data(), label.data(), key.data(), digest.size(), label.size(), key.size());
+  return fmt::format("#{:016x}", Reader(digest).u64());
+}
+
 }  // namespace
 
 void Switchover::order(const std::string& label) {
@@ -26,7 +36,7 @@ void Switchover::order(const std::string& label) {
 
 void Switchover::set_staged(const std::string& label) {
   staged_ = label;
-  due_ = false;
+  due_ = passwords_given_ = false;
   timer_.cancel();
   review();
 }
@@ -43,6 +53,21 @@ void Switchover::poll() {
         hash_of(orders_[(context_.now - context_.started) / kTurn % orders_.size()].value);
   // The rest of the district has switched, and can no longer pass notices to this part of it.
   if (!staged_.empty() && context_.switch_heard == hash_of(staged_)) order(staged_);
+  for (const uint32_t heard : {context_.switch_heard, std::exchange(context_.switch_unsigned, 0)}) {
+    if (heard != 0 && std::ranges::count(passwords(), heard, hash_of) != 0) order(staged_);
+  }
+  if (timer_.due() != kNever && !std::exchange(passwords_given_, true)) {
+    for (const std::string& word : passwords()) order(word);
+  }
+}
+
+// After a change that ends authentication, no Hello is signed, and a label can be guessed. So the order goes
+// under a second name too, which nobody without the key can know until then.
+std::vector<std::string> Switchover::passwords() const {
+  std::vector<std::string> words;
+  if (staged_.empty() || !next_keys().empty()) return words;
+  for (const Key& key : context_.settings.keys) words.push_back(password(staged_, key));
+  return words;
 }
 
 void Switchover::review() {

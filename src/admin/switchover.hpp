@@ -31,6 +31,7 @@ class Switchover {
 
  private:
   void review();
+  std::vector<std::string> passwords() const;
 
   Context& context_;
   Notices& notices_;
@@ -38,6 +39,7 @@ class Switchover {
   std::vector<Notices::Record> orders_;  // the latest first
   Timer timer_;
   bool due_ = false;
+  bool passwords_given_ = false;
 };
 
 }  // namespace tidemesh::admin

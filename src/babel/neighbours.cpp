@@ -204,6 +204,7 @@ void Neighbours::overhear_switch(const NextHop& from, const Ipv6& to, const Enve
   const auto tlvs = parse_body(envelope.body);
   const Switched* switched = tlvs ? babel::find<Switched>(*tlvs) : nullptr;
   if (!switched) return;
+  context_.switch_unsigned = switched->change;
   for (const MacAlgorithm algorithm : {MacAlgorithm::blake2s128, MacAlgorithm::hmac_sha256}) {
     Settings changed{.keys = context_.switch_keys};
     changed.mac_algorithm = algorithm;

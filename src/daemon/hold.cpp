@@ -23,6 +23,12 @@ constexpr const char* kSettings = "/tidemesh.toml";
 constexpr const char* kKeys = "/key";
 // In the state folder. The hold has its next version ready, since the disk may be full by the switch.
 constexpr const char* kSpent = "/switched";
+// Second names of the program and its settings. A daemon of release 0.3.0 removes the first as it switches.
+constexpr const char* kSpareProgram = "/spare";
+constexpr const char* kSpareSettings = "/spare.toml";
+// While a change is on trial, this has the machine's boot id once for each start since the last clean stop.
+constexpr const char* kStarts = "/starts";
+constexpr ptrdiff_t kMostCrashes = 5;
 
 bool exists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
 
@@ -55,7 +61,13 @@ std::vector<std::string> spent_labels(const Config& config) {
   return labels;
 }
 
-bool Hold::held() const { return exists(program()); }
+// A backup that is restored during a trial brings the program back, but not the hold.
+bool Hold::held() const { return exists(program()) && !on_trial(); }
+
+bool Hold::on_trial() const {
+  struct stat status {};
+  return stat(set_aside().c_str(), &status) == 0 && S_ISREG(status.st_mode);
+}
 
 // The link comes last, since that is what begins the hold.
 void Hold::begin(const Config& config) const {
@@ -73,7 +85,8 @@ void Hold::begin(const Config& config) const {
   const std::string place = os::real_path(config.state_dir + "/held");
   const std::string copy = place + "/tidemeshd";
   try {
-    for (const char* left : {"/staged", "/previous", kKeys}) unlink((place + left).c_str());
+    for (const char* left : {"/staged", "/previous", kKeys, kSpareProgram, kSpareSettings, kStarts})
+      unlink((place + left).c_str());
     os::save_durably(place + kSettings, os::bytes_of(os::read_text(config_path_)));
     if (!config.settings.keys.empty()) save_keys(place + kKeys, config.settings.keys);
     // That can be read even if a package has since taken its place.
@@ -104,6 +117,13 @@ void Hold::stage(const Config& fresh, const std::string& label) const {
   const auto kept = std::span(spent).last(std::min(spent.size(), admin::Switchover::kRemembered));
   staging().erase();
   os::save_durably(folder_ + kSpent, os::bytes_of(fmt::format("{}", fmt::join(kept, "\n"))));
+  // A file system with no hard links only loses the way back from a switch by 0.3.0.
+  for (const auto& [first, second] :
+       {std::pair(folder_ + kSettings, kSpareSettings), {program(), kSpareProgram}}) {
+    unlink((folder_ + second).c_str());
+    std::ignore = link(first.c_str(), (folder_ + second).c_str());
+  }
+  unlink((folder_ + kStarts).c_str());
   staging().record({label, terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file,
                    fresh.settings.keys);
 }
@@ -154,14 +174,11 @@ void Hold::enter(char** argv) const {
 
 // The program goes first, since that is what ends the hold. Without the link, a backup cannot bring it back.
 void Hold::release() const {
-  if (held()) os::check(unlink(program().c_str()), "cannot remove " + program());
-  remove_copies();
-}
-
-void Hold::remove_copies() const {
+  if (exists(program())) os::check(unlink(program().c_str()), "cannot remove " + program());
   unlink(set_aside().c_str());
   staging().erase();
-  for (const char* name : {kSettings, kKeys, kSpent}) unlink((folder_ + name).c_str());
+  for (const char* name : {kSettings, kKeys, kSpent, kSpareProgram, kSpareSettings, kStarts})
+    unlink((folder_ + name).c_str());
   if (exists(folder_)) os::sync_folder(folder_);
   if (unlink(folder_.c_str()) == 0) os::sync_folder(os::folder_of(folder_));
 }
@@ -185,17 +202,42 @@ bool Hold::switch_over(const Config& config) const {
   return !held();
 }
 
-void Hold::on_started() const try {
-  if (exists(folder_) && !held()) remove_copies();
+// A power cut is no fault of the program's, so only the starts of this boot count.
+Hold::Start Hold::note_start() const try {
+  if (!exists(folder_) || held()) return Start::usual;
+  if (!on_trial() && exists(folder_ + kSpareProgram) && staging().installed()) {
+    if (exists(folder_ + kSpareSettings)) move_durably(folder_ + kSpareSettings, folder_ + kSettings);
+    move_durably(folder_ + kSpareProgram, set_aside());
+  }
+  if (!on_trial()) {
+    release();
+    return Start::usual;
+  }
+  const bool first = !exists(folder_ + kStarts);
+  const std::string boot = os::read_text_if_there("/proc/sys/kernel/random/boot_id") + '\n';
+  std::string starts = os::read_text_if_there(folder_ + kStarts);
+  if (!starts.starts_with(boot)) starts.clear();
+  if (std::ssize(starts) >= kMostCrashes * std::ssize(boot)) return Start::after_crashes;
+  os::save_durably(folder_ + kStarts, os::bytes_of(starts + boot));
+  return first ? Start::first : Start::usual;
+} catch (const std::system_error& error) {
+  os::log_line(error.what());
+  return on_trial() && !exists(folder_ + kStarts) ? Start::first : Start::usual;
+}
+
+void Hold::note_stop() const {
+  if (on_trial()) std::ignore = truncate((folder_ + kStarts).c_str(), 0);
+}
+
+void Hold::end_trial() const try {
+  if (on_trial()) release();
 } catch (const std::system_error& error) {
   os::log_line(error.what());
 }
 
-bool Hold::fall_back() const {
-  if (!exists(set_aside())) return false;
+void Hold::fall_back() const {
   staging().erase();
   move_durably(set_aside(), program());
-  return true;
 }
 
 }  // namespace tidemesh::shell

@@ -34,16 +34,21 @@ class Hold {
   void release() const;
   // Ends the hold, and remembers that the label is spent. False, with the reason logged, if the hold stands.
   bool switch_over(const Config& config) const;
-  // The copies outlast a switch until one of these two says how the new daemon's start went. The second is
-  // false if there is nothing to go back to.
-  void on_started() const;
-  bool fall_back() const;
+
+  // After a switch the change is on trial: the copies stay until a daemon has run for this long.
+  static constexpr Duration kTrial = 40s;
+  enum class Start : uint8_t { usual, first, after_crashes };  // the last two only during a trial
+  Start note_start() const;
+  void note_stop() const;
+  void end_trial() const;
+  // Holds the router again, with nothing staged. It must be on trial.
+  void fall_back() const;
 
  private:
   std::string program() const { return folder_ + "/tidemeshd"; }
   std::string set_aside() const { return folder_ + "/previous"; }
   void await_disk() const;
-  void remove_copies() const;
+  bool on_trial() const;
 
   const std::string config_path_;
   const std::string folder_;

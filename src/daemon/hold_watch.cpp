@@ -17,7 +17,10 @@ HoldWatch::State HoldWatch::read() {
 
 void HoldWatch::begin(Time now) {
   begun_ = now;
-  thread_->add([this] {
+  const bool proven = now >= trial_ends_;
+  if (proven) trial_ends_ = kNever;
+  thread_->add([this, proven] {
+    if (proven) hold_.end_trial();
     const Time start = os::now();
     State state = read();
     const std::lock_guard lock(mutex_);

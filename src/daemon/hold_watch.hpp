@@ -2,10 +2,11 @@
 
 #include "daemon/hold.hpp"
 #include "linux/io/errands.hpp"
+#include "linux/io/system.hpp"
 
 namespace tidemesh::shell {
 
-// Tells the event loop how the hold stands. A thread reads the files.
+// Tells the event loop how the hold stands. A thread reads the files, and ends a change's trial.
 class HoldWatch {
  public:
   struct State {
@@ -32,6 +33,7 @@ class HoldWatch {
   State state_;
   bool slow_ = false;
   Time begun_;
+  Time trial_ends_ = state_.held ? kNever : os::now() + Hold::kTrial;
   std::optional<os::Errands> thread_;  // last, since its jobs use the rest
 };
 

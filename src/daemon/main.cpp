@@ -37,17 +37,25 @@ shell::Config warned(shell::Config config, const std::string& path) {
 }
 
 int run_daemon(const shell::Hold& hold, const std::string& path) {
+  using enum shell::Hold::Start;
   os::queue_log();
+  const auto go_back = [&](const std::string& why) {
+    hold.fall_back();
+    os::log("{}, so this router goes back to its held copy", why);
+    return kStartAgain;
+  };
+  const shell::Hold::Start start = hold.note_start();
+  if (start == after_crashes) return go_back("the change keeps crashing");
   std::optional<shell::Daemon> daemon;
   try {
     daemon.emplace(path, warned(hold.read_config(), path));
   } catch (const std::exception& error) {
-    if (!hold.fall_back()) throw;
-    os::log("{}; the change does not start, so this router goes back to its held copy", error.what());
-    return kStartAgain;
+    if (start != first) throw;
+    return go_back(fmt::format("{}; the change does not start", error.what()));
   }
-  hold.on_started();
-  return daemon->run() ? kStartAgain : 0;
+  if (daemon->run()) return kStartAgain;
+  hold.note_stop();
+  return 0;
 }
 
 int run(Action action, const std::string& path, const std::string& label, char** argv) {

@@ -73,12 +73,20 @@ std::string Staging::checks_of(const std::string& staged) const {
 
 bool Staging::thorough() const { return !checks_of(os::read_text_if_there(folder_ + kStaged)).empty(); }
 
+bool Staging::in_place(const std::vector<std::string_view>& lines) const {
+  return lines.size() >= 4 && lines[2] == version_of(std::string(lines[1])) &&
+         lines[3] == version_of(config_path_);
+}
+
+bool Staging::installed() const {
+  const std::string checked = os::read_text_if_there(folder_ + kChecked);
+  return in_place(os::split(checked, '\n'));
+}
+
 admin::Staged Staging::change() {
   const std::string staged = os::read_text_if_there(folder_ + kStaged);
   const std::vector<std::string_view> lines = os::split(staged, '\n');
-  if (lines.size() != 4 || lines[2] != version_of(std::string(lines[1])) ||
-      lines[3] != version_of(config_path_) || !writable())
-    return {};
+  if (lines.size() != 4 || !in_place(lines) || !writable()) return {};
   const std::string checks = checks_of(staged);
   const std::string files = checks.substr(checks.find('\n') + 1);
   for (const std::string_view line : os::split(files, '\n')) {

@@ -23,10 +23,13 @@ class Staging {
   std::vector<Key> keys() const;
   // False if it was release 0.3.0 that staged the change.
   bool thorough() const;
+  // The program and configuration that were staged are still in place, even if 0.3.0 has ended the hold.
+  bool installed() const;
   void erase() const;
 
  private:
   std::string checks_of(const std::string& staged) const;
+  bool in_place(const std::vector<std::string_view>& lines) const;
   bool writable() const;
   bool unchanged(const std::string& line);
 

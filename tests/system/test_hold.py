@@ -252,6 +252,7 @@ def test_the_recipe_adds_a_key_to_any_file_and_clean_needs_none(net: Network) ->
     assert tidemeshd(router, "--clean") == "" and "tidemesh0" not in router.run("ip link")
 
 
+@pytest.mark.long
 def test_a_backup_does_not_bring_the_hold_back(net: Network) -> None:
     router, _ = started(net, 2)
     state, backup = router.folder / "state", router.folder / "backup"
@@ -259,11 +260,14 @@ def test_a_backup_does_not_bring_the_hold_back(net: Network) -> None:
     shutil.copytree(state, backup)
     router.ctl("switch", "wider", "--force")
     restart_after_switch(router)
-    assert running(router) == (WIDE, "tidemeshd") and not any((state / "held").iterdir())
-    router.stop()
-    shutil.copytree(backup, state, dirs_exist_ok=True)
-    start_as_it_is(router)
     assert running(router) == (WIDE, "tidemeshd")
+    for on_trial in [True, False]:
+        if not on_trial:
+            wait_for("the copies to go", lambda: not any((state / "held").iterdir()), 60)
+        router.stop()
+        shutil.copytree(backup, state, dirs_exist_ok=True)
+        start_as_it_is(router)
+        assert running(router) == (WIDE, "tidemeshd")
 
 
 def test_switch_asks_again_however_fresh_the_last_survey(net: Network) -> None:
@@ -332,23 +336,60 @@ def test_a_router_that_missed_a_change_of_key_follows(net: Network, off: bool, k
     net.settle(*routers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unsigned Hello cannot order a switch")
-def test_a_router_that_missed_the_end_of_authentication_follows(net: Network) -> None:
-    late = miss_a_switch(net, False, lambda router: router.configure(authentication=False, key_file=None))[-1]
-    wait_for("it to switch", lambda: not late.daemon.running(), 12)
+def end_authentication(router: Router) -> None:
+    router.configure(authentication=False, key_file=None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copies go once the new daemon has started")
-def test_a_router_whose_new_program_keeps_crashing_goes_back_to_its_copies(net: Network) -> None:
+@pytest.mark.parametrize("off", [False, True])
+def test_a_router_that_missed_the_end_of_authentication_follows(net: Network, off: bool) -> None:
+    routers = miss_a_switch(net, off, end_authentication)
+    restart_after_switch(routers[-1])
+    net.settle(*routers)
+
+
+def test_a_router_without_the_key_cannot_order_the_end_of_authentication(net: Network) -> None:
+    router, outsider = net.line(2, pool=SMALL)
+    outsider.settings["key_file"] = outsider.write("other-key", OTHER_KEY)
+    for each in [router, outsider]:
+        install(each)
+        net.start(each)
+        assert tidemeshd(each, "--hold") == ""
+        end_authentication(each)
+        assert tidemeshd(each, "--stage", "next") == ""
+    outsider.ctl("switch", "next", "--force")
+    restart_after_switch(outsider)
+    wait_for("its Hellos", lambda: bool(router.ctl("status")["counters"].get("babel_no_mac")))
+    holds_for("the router stays", router.daemon.running, 8)
+
+
+def switched_alone(net: Network) -> Router:
     router, _ = started(net, 2)
     stage_a_wider_pool(router)
     router.ctl("switch", "wider", "--force")
     restart_after_switch(router)
-    for _ in range(5):
-        if running(router) != (WIDE, "tidemeshd"):
-            break
+    return router
+
+
+def test_a_router_whose_new_program_keeps_crashing_goes_back_to_its_copies(net: Network) -> None:
+    router = switched_alone(net)
+    for _ in range(4):
+        assert running(router) == (WIDE, "tidemeshd")
         crash(router)
-    assert running(router) == (SMALL, HELD)
+    assert running(router) == (WIDE, "tidemeshd")
+    crash(router)
+    restart_after_switch(router)
+    assert running(router) == (SMALL, HELD) and router.ctl("status")["staged"] is None
+
+
+def test_restarts_and_a_few_crashes_do_not_undo_a_switch(net: Network) -> None:
+    router = switched_alone(net)
+    for _ in range(3):
+        assert running(router) == (WIDE, "tidemeshd")
+        router.stop()
+        start_as_it_is(router)
+        assert running(router) == (WIDE, "tidemeshd")
+        crash(router)
+    assert running(router) == (WIDE, "tidemeshd")
 
 
 def test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_later(net: Network) -> None:

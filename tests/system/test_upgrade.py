@@ -3,13 +3,14 @@
 import json
 import os
 import shutil
+import socket
 from datetime import datetime, timezone
 from typing import Any
 
 import pytest
 
 from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
-from rig.switching import install, restart_after_switch, start_as_it_is, tidemeshd
+from rig.switching import install, restart_after_switch, running, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
 PEST, FORGIVEN = "02:00:00:00:99:01", "02:00:00:00:99:02"
@@ -124,3 +125,22 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     install(desk)
     net.start(desk)
     assert [(ban["phone"], ban["note"]) for ban in desk.ctl("bans")] == [(FORGIVEN, "again")]
+
+
+def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Network) -> None:
+    router, _ = net.line(2)
+    install_old(router)
+    net.start(router)
+    old_ctl(router, "ban", PEST, "spam")
+    assert tidemeshd(router, "--hold") == ""
+    install(router)
+    router.configure(metrics_listen="127.0.0.1:9100")
+    assert tidemeshd(router, "--stage", "next") == ""
+    with router.inside():
+        squatter = socket.create_server(("127.0.0.1", 9100))
+    with squatter:
+        old_ctl(router, "switch", "next")
+        restart_after_switch(router)
+        restart_after_switch(router)
+        assert running(router)[1] == "state/held/tidemeshd"
+    assert [ban["phone"] for ban in old_ctl(router, "bans")] == [PEST]
