@@ -6,6 +6,6 @@
 
 **Fix.** Every network datagram socket has its send limit lifted, so each interface's own queue is the bound, as it is for forwarded frames. A socket for each interface would not have helped the ports of one bridge.
 
-**Cost.** A stuck queue fills to its own limit. In a user namespace the kernel keeps the limit at `net.core.wmem_max`, and the fault remains. Nothing is logged about the stuck radio beyond its neighbours going down.
+**Cost.** A stuck queue fills to its own limit. In a user namespace the kernel would keep the limit at `net.core.wmem_max`. No test can show that: started there, the daemon stops with "cannot load the BPF programs". A delegated BPF token was not tried. Nothing is logged about the stuck radio beyond its neighbours going down.
 
 **Tests.** The first two of `tests/system/test_odd_links.py`.

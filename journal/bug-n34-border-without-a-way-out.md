@@ -20,5 +20,9 @@ several next hops, from `RTA_VIA`, and from nexthop objects and their groups. Wi
 
 **Broken again.** The tester of the border fixes (a model) found that this fix took the internet from a border that worked on 0.3.0: one that sends phones to its uplink by `ip rule add iif ...`. The lookup named the uplink as
 the interface that the packet came in by. It is now made for each mesh and access interface that is up, which costs a lookup for each. If they disagree, the family is doubtful.
-The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`. A rule that goes by a firewall mark is still not seen, and such an uplink is called `down`:
-`test_a_rule_that_goes_by_a_firewall_mark_is_followed` is expected to fail. An interface for which there is no route at all is passed over, if another has one.
+The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`.
+
+A rule that goes by a firewall mark was not seen either, and such an uplink was called `down`, though with no other default route 0.3.0 carries phones' packets by it. Now, if unmarked packets have no route, the border asks again with each mark that a rule names.
+It cannot know that phones' packets get the mark, so the uplink is then `doubtful`: used, but as a last resort. The guard took a packet with no route for the router's own, so a border has a last rule and table that refuse it, which the guard can tell.
+`test_a_rule_that_goes_by_a_firewall_mark_is_followed` shows it. Its other case, where unmarked packets leave by an office's network, is expected to fail; 0.3.0's guard drops those too.
+ An interface for which there is no route at all is passed over, if another has one.

@@ -6,15 +6,15 @@
 |---|---|---|
 | Fragments and "packet too big" for a resolver or an open port | They have no port to judge by. | Later fragments pass there, and so do errors from the gateway's address, which no phone may send from. |
 | Questions to a resolver on the border's LAN, or its answers | A public address got no entry, and the LAN's interface did not forward IPv4. | Every resolver and portal has an entry. `lan_in` lets only their packets to phones be forwarded. |
-| "Fragmentation needed" from a router with a default route of its own | The error had no source when it was routed, so it missed the phones' table. | A mesh interface with no IPv4 address gets the gateway's, of link scope, and errors take the address of the interface that the packet came in by. |
+| "Fragmentation needed" from a router with a default route of its own | The error had no source when it was routed, so it missed the phones' table. | Errors take the address of the interface that the packet came in by. `mesh_in` hands a packet that will draw one to `tidemesh0`, which has the gateway's. |
 
 A firewall mark would also have steered the errors. It was not tried, since a tunnel's outer packet can inherit a mark.
 
-**Cost.** One more address on each mesh interface, one sysctl, and a filter on a border's LAN interface.
+**Cost.** One more address, one sysctl, a route lookup for each packet that is longer than the router's narrowest link, and a filter on a border's LAN interface.
 
-**Still open.** IPv6 errors still follow a router's own IPv6 default route. A LAN interface with no Ethernet header needs forwarding turned on by the operator. A router that has the gateway's address in a subnet of its own sends errors as before.
+**Still open.** IPv6 errors still follow a router's own IPv6 default route. IPv6 has no such sysctl, and a rule for all "too big" errors would also take those about the router's other traffic. Nor is a packet that comes by multipoint GRE handed over. A LAN interface with no Ethernet header needs forwarding turned on by the operator. A router that has the gateway's address in a subnet of its own sends errors as before.
 
-**Tests.** The last three of `tests/system/test_guards_fail_closed.py`.
+**Tests.** The last four of `tests/system/test_guards_fail_closed.py`.
 
 ## What the fix broke
 
@@ -28,6 +28,5 @@ So a firewall sees them come in by `tidemesh0`, and NAT toward such a LAN needs 
 And an open prefix was answered only by the interface toward its first address. The daemon now goes by every route into it. On a border with an IPv4 range in `open_prefixes`, each look lists the IPv4 routes for that,
 which with the `netlink` back end includes every phone's; not measured. A route with several next hops is still seen only if it leads to the first address.
 
-**The source address.** The kernel picks an address of link scope for every route of link scope, not only for errors. So the router's own broadcasts, multicasts and on-link packets on a mesh cable came from the gateway's address.
-That part is undone for an interface that has an IPv4 address of its own, where the old bug is therefore back. `test_errors_about_phones_packets_keep_off_a_routers_own_default_route` had such an address; it now runs both ways, and expects to fail with one.
-An interface with no address still lends the gateway's to such packets, and a test expects that too. So does one for IPv6 errors.
+**The source address.** The first fix gave each mesh interface the gateway's address, of link scope. The kernel picks such an address for every route of link scope, not only for errors. So the router's own broadcasts, multicasts and on-link packets on a mesh cable
+came from the gateway's address. Leaving out interfaces that have an address brought the old bug back there, and did not help the others. The address is now on `tidemesh0` alone, which has no such routes.

@@ -18,5 +18,5 @@ this reason notes its destination, and the next one to go there marks the wrong 
 tried twice. If the wrong answer is a mesh interface, flows that later cross the border that way are tracked again. The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`.
 
 **And again.** The second tester of the kernel fixes (a model) found that the file also left untracked what went to a LAN with public addresses, so the operator's own NAT toward an open prefix did nothing. It now leaves
-untracked only what goes to or comes from a mesh interface, or passes between phones. It learns those interfaces from the daemon's Hellos, so there is nothing more to set. The price, by reading: from each load of the file until an
-interface's next Hello, and after a day with no daemon, flows that cross a standby are tracked. The test is `test_the_operators_nat_toward_an_open_prefix_works`.
+untracked only what goes to or comes from a mesh interface, or passes between phones. It learns those interfaces from the daemon's Hellos, so there is nothing more to set. Until an interface's next Hello after a load, flows that crossed a standby were tracked again. So for its first 3 s the file takes
+every interface but the uplink for a mesh interface, and the operator's NAT toward such a LAN waits that long. The first test's `loaded-meanwhile` case shows it. By reading, flows are still tracked if no daemon runs in those seconds, or for a day. The test is `test_the_operators_nat_toward_an_open_prefix_works`.

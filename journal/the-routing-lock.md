@@ -26,7 +26,7 @@ That made 2,175 duplicates, and broke every promise. The likely cause is that ne
 The queues are made when first needed again (2cea223). That run started nearly as fast, held every promise, and gave a p99 of 49 ms. The two tests fill the link first. A router now [waits for such links](first-start.md).
 
 The loop still waits up to 10 ms for the thread, so that a route is normally in the kernel before it is announced. Past that, a default route can lag what the router has
-said. The netlink back end has phones' routes in the kernel, so it keeps waiting. A pace is simply not sent while the thread is behind, which needs no queue and no rate limit.
+said. The netlink back end has phones' routes in the kernel, so it keeps waiting, which `test_the_event_loop_leaves_changes_of_route_to_a_thread` expects. A pace is simply not sent while the thread is behind, which needs no queue and no rate limit.
 
 ## Proved: it is the number of requests
 

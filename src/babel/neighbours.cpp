@@ -141,6 +141,7 @@ void Neighbours::on_packet(Time arrived, const NextHop& from, const Ipv6& to, By
   if (const auto* hello = babel::find<Hello>(*tlvs); hello && multicast) count_hello(*neighbour, *hello);
   if (!neighbour->up()) note_heard(*neighbour, *tlvs);
   if (!check_freshness(*neighbour, *tlvs, multicast)) return;
+  context_.host.forwarding().on_authentic(from, true);
   read_link_tlvs(*neighbour, arrived, interface->address(), *tlvs);
   if (std::exchange(neighbour->awaited, false) && neighbour->up()) observer_.on_changed(*neighbour, true);
   if (neighbour->up()) observer_.on_tlvs(*neighbour, *tlvs, multicast);
@@ -247,6 +248,7 @@ bool Neighbours::check_freshness(Neighbour& neighbour, const std::vector<Tlv>& t
       return true;
     case Freshness::Verdict::challenged:
       if (neighbour.challenges.size() > before) airtime.spend(context_.now, Use::probes, kProbeSize, 2);
+      context_.host.forwarding().on_authentic(neighbour.at, false);
       context_.count("babel_challenged");
       return false;
     case Freshness::Verdict::replayed:

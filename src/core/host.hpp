@@ -75,6 +75,9 @@ class Forwarding {
   // until this.
   virtual void take_over() {}
 
+  // The packet that is being read has a right MAC, if any is needed. Unless `fresh`, it may be a replay.
+  virtual void on_authentic(const NextHop& /*from*/, bool /*fresh*/) {}
+
   // Phones' packets to that neighbour wait, or are dropped, if they come faster than this, which is not 0.
   virtual void pace(const NextHop& to, uint32_t ns_per_byte) = 0;
   virtual Traffic traffic(const NextHop& to) = 0;

@@ -278,6 +278,7 @@ void Daemon::on_links() {
   if (uplink_) {
     const os::Link* link = interfaces_.find(config_.interfaces.uplink);
     uplink_->set_link(link != nullptr && link->up ? link->index : 0);
+    uplink_->set_marks(interfaces_.marks());
   }
   update_hostapd();
 }

@@ -52,6 +52,7 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
     const Fd& fd = each->fd();
     set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+    set_option(fd, IPPROTO_IPV6, kFlowInfo, 1);
     set_option(fd, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
     set_option(fd, IPPROTO_IPV6, IPV6_UNICAST_HOPS, 1);
     set_option(fd, IPPROTO_IPV6, IPV6_TCLASS, each == &routine_ ? kRoutineTrafficClass : IPTOS_CLASS_CS6);
@@ -93,7 +94,7 @@ void MeshSocket::on_datagram(const Datagram& datagram) {
       !IN6_IS_ADDR_LINKLOCAL(&datagram.from.sin6_addr))
     return;
   const NextHop from{*interface, std::bit_cast<Ipv6>(datagram.from.sin6_addr)};
-  next_hops_.on_heard(from, datagram.arrived);
+  next_hops_.on_packet(datagram.arrived, datagram.flow & bpf::kLabelMask);
   handler_(datagram.arrived, from, std::bit_cast<Ipv6>(datagram.to.ipi6_addr), datagram.bytes);
 }
 

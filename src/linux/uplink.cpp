@@ -79,7 +79,7 @@ Time Uplink::poll(Time now) {
 
 // A rule may go by the interface that a packet came in by, so each is asked about. With none up, the uplink
 // stands in.
-std::vector<Exit> Uplink::exits_of(const Family& family) {
+std::vector<Exit> Uplink::exits_of(const Family& family, uint32_t mark) {
   if (link_ == 0) return {};
   std::vector<int> entrances;
   for (const std::string& name : check_.entrances) {
@@ -88,7 +88,7 @@ std::vector<Exit> Uplink::exits_of(const Family& family) {
   if (entrances.empty()) entrances.push_back(link_);
   std::vector<Exit> exits;
   for (const int entrance : entrances) {
-    for (const Exit& exit : exits_for(netlink_, family.phone, entrance)) {
+    for (const Exit& exit : exits_for(netlink_, family.phone, entrance, mark)) {
       if (std::ranges::count(exits, exit) == 0) exits.push_back(exit);
     }
   }
@@ -97,7 +97,12 @@ std::vector<Exit> Uplink::exits_of(const Family& family) {
 
 void Uplink::run_round(Family& family) {
   const bool v4 = family.phone.v4;
-  std::vector<Exit> exits = exits_of(family);
+  std::vector<Exit> exits = exits_of(family, 0);
+  family.marked = exits.empty() && std::ranges::any_of(marks_, [&](uint32_t mark) {
+                    exits = exits_of(family, mark);
+                    std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; });
+                    return !exits.empty();
+                  });
   const bool open =
       std::ranges::any_of(open_, [&](const Prefix& each) { return each.contains(far_away(v4)); });
   family.leaks = !open && std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; }) != 0;
@@ -115,6 +120,8 @@ void Uplink::run_round(Family& family) {
     const Tally tally = tally_of(netlink_, exits.front().link);
     if (family.conversation.on_round(tally.sent, tally.received)) family.verdict.on_proof();
   }
+  if (family.marked)
+    remark = "needs a firewall mark, so it is only a last resort; add a rule by source beside it";
   note(family, family.leaks ? "leaves by another interface, where phones' packets are dropped" : remark);
 }
 
@@ -171,7 +178,8 @@ void Uplink::note(Family& family, std::string_view text) const {
 void Uplink::tell() {
   constexpr std::array kNews{"has failed", "does not answer, and is used only as a last resort", "works"};
   const auto state_of = [](const Family& family) {
-    return std::min(family.verdict.state(), family.leaks ? Upstream::doubtful : Upstream::working);
+    return std::min(family.verdict.state(),
+                    family.leaks || family.marked ? Upstream::doubtful : Upstream::working);
   };
   const Upstreams states{state_of(families_.front()), state_of(families_.back())};
   const Upstreams before = std::exchange(told_, states);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/settings.hpp"
 #include "core/upstreams.hpp"
 #include "linux/io/datagrams.hpp"
@@ -28,6 +30,8 @@ class Uplink {
   void configure(UplinkCheck check, std::vector<Prefix> open);
   // 0 while it is down or gone.
   void set_link(int index);
+  // The firewall marks that the routing rules go by.
+  void set_marks(const std::set<uint32_t>& marks) { marks_ = marks; }
   Time poll(Time now);
   Upstreams states() const { return told_; }
 
@@ -37,7 +41,8 @@ class Uplink {
     uint16_t identifier = 0;
     UplinkVerdict verdict;
     Conversation conversation;
-    bool leaks = false;  // some of its packets would be dropped, since they would leave by another interface
+    bool leaks = false;   // some of its packets would be dropped, since they would leave by another interface
+    bool marked = false;  // only packets with a firewall mark have a route, and phones' may get none
     std::string_view note;  // as last logged
     uint16_t round = 0;
     uint16_t answered = 0;  // the last round that was
@@ -45,7 +50,7 @@ class Uplink {
     Time due;
   };
 
-  std::vector<Exit> exits_of(const Family& family);
+  std::vector<Exit> exits_of(const Family& family, uint32_t mark);
   void run_round(Family& family);
   // False if there is nothing to ping.
   bool ping_all(const Family& family, const std::vector<Exit>& exits);
@@ -62,6 +67,7 @@ class Uplink {
   DatagramSocket icmp6_;
   UplinkCheck check_;
   std::vector<Prefix> open_;
+  std::set<uint32_t> marks_;
   int link_ = 0;
   std::vector<Family> families_;  // IPv4 first
   Upstreams told_;

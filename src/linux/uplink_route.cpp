@@ -48,7 +48,7 @@ Prefix far_away(bool v4) {
   return v4 ? Prefix::of(Ipv4{0xc0586301}, 32) : Prefix::of(Ipv6{{0x20, 0x00}}, 128);
 }
 
-std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance) {
+std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance, uint32_t mark) {
   std::vector<Exit> exits;
   uint32_t object = 0;
   const rtmsg header{.rtm_family = family_of(phone),
@@ -58,7 +58,8 @@ std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance)
   netlink.query<rtmsg>(Request(RTM_GETROUTE, 0, header)
                            .bytes(RTA_DST, address_of(far_away(phone.v4)))
                            .bytes(RTA_SRC, address_of(phone))
-                           .number(RTA_IIF, entrance),
+                           .number(RTA_IIF, entrance)
+                           .number(RTA_MARK, mark),
                        [&](const rtmsg& route, const Attributes& attributes) {
                          if (route.rtm_type != RTN_UNICAST || route.rtm_protocol == kProtocol) return;
                          object = attributes.get<uint32_t>(RTA_NH_ID);

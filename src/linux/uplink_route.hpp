@@ -19,8 +19,9 @@ struct Exit {
 };
 
 // Asks the kernel's rules and routes where a packet from `phone` for the internet would leave, if it came in
-// by the interface `entrance`. Nowhere if there is no route, or only one of the mesh's.
-std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance);
+// by the interface `entrance` and had that firewall mark. Nowhere if there is no route, or only one of the
+// mesh's.
+std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance, uint32_t mark);
 
 // An interface's counts of packets.
 struct Tally {

@@ -7,7 +7,7 @@ import pytest
 
 from rig import GATEWAY, Capture, Network, Node, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6
-from rig.packets import udp_packet
+from rig.packets import octets, udp_packet
 from test_guards_fail_closed import (CLOSED, OPEN, assert_only_open_port, district, first_filter, heard, knock,
                                      listening, served_phone)
 
@@ -169,8 +169,7 @@ def test_an_egress_filter_of_the_first_priority_leaves_the_link_in_use(net: Netw
     assert filters.count("mesh_out:") == 1 and filters.count("match") == 2
 
 
-@pytest.mark.parametrize("interface", ["to-r1", pytest.param("lo", marks=known_issue(
-    "a mesh interface with no address of its own lends the gateway's to routes of link scope"))])
+@pytest.mark.parametrize("interface", ["to-r1", "lo"])
 def test_a_routers_own_packets_on_a_mesh_cable_keep_their_source(net: Network, interface: str) -> None:
     router, neighbour = net.line(2)
     net.start(router, neighbour)
@@ -225,7 +224,6 @@ def test_a_guard_cannot_be_removed_while_no_daemon_runs(net: Network) -> None:
         assert not heard(closed, 3)
 
 
-@known_issue("the kernel notes a sender's MAC address before the daemon has authenticated the packet")
 def test_a_neighbours_mac_address_comes_only_from_an_authentic_packet(net: Network) -> None:
     first, second = net.line(2)
     net.start(first, second)
@@ -235,5 +233,43 @@ def test_a_neighbours_mac_address_comes_only_from_an_authentic_packet(net: Netwo
         second.kill()
         Capture(second, "to-r0").send("33:33:00:01:00:06", "02:00:00:00:0b:ad", *forgery)
     wait_for("the forgery to be counted", lambda: "babel_no_mac" in first.ctl("status")["counters"])
+    wait_for_looks(first)
+    assert "0b:ad" not in first.run("ip neighbour")
+
+
+def test_a_neighbour_that_returns_with_another_mac_address_is_reached(net: Network) -> None:
+    first, second = net.line(2)
+    second.run("ip -6 address flush dev to-r0")
+    second.run("ip address add fe80::2/64 dev to-r0 nodad")
+    net.start(first, second)
+    second.kill()
+    second.run("ip link set to-r0 address 02:00:00:00:60:0d")
+    second.start()
+    wait_for("the new address",
+             lambda: "fe80::2 dev to-r1 lladdr 02:00:00:00:60:0d" in first.run("ip neighbour"))
+    phones = [net.phone(f"at-{router.name}", router) for router in [first, second]]
+    phones[0].lease()
+    phones[0].wait_to_ping(phones[1].lease())
+
+
+@known_issue("a challenge must be able to reach a neighbour that has come back with another MAC address")
+def test_a_replay_does_not_change_the_mac_address_of_a_neighbour_that_is_away(net: Network) -> None:
+    first, second = net.line(2)
+    view = Capture(first, "to-r1")
+    net.start(first, second)
+    group = "33:33:00:01:00:06"
+    recorded = [frame.data for frame in view.received() if frame.data.startswith(octets(group))][-1]
+    second.kill()
+    first.kill()
+    first.start()
+    first.wait_ready()
+    # A virtual cable leaves the checksum unfinished, so the packet is made anew.
+    replay = udp_packet(socket.inet_ntop(socket.AF_INET6, recorded[22:38]), "ff02::1:6", recorded[62:], 6696, 1)
+
+    def challenged() -> bool:
+        Capture(second, "to-r0").send(group, "02:00:00:00:0b:ad", *replay)
+        return "babel_challenged" in first.ctl("status")["counters"]
+
+    wait_for("the replay to be challenged", challenged)
     wait_for_looks(first)
     assert "0b:ad" not in first.run("ip neighbour")

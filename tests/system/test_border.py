@@ -168,7 +168,8 @@ def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Netwo
     wait_for_roles("working", "standby")
 
 
-def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(net: Network) -> None:
+@pytest.mark.parametrize("reloaded", [False, True], ids=["loaded-before", "loaded-meanwhile"])
+def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(net: Network, reloaded: bool) -> None:
     server = add_internet(net)
     main = add_border(net, server, "main", 1, uplink_preference=200)
     spare = add_border(net, server, "spare", 3, uplink_preference=100)
@@ -194,5 +195,12 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(net: Netw
             return str(sender[0])
 
         assert [wait_for("a packet", seen_as) for _ in range(3)] == [PUBLIC] * 3
+        if reloaded:
+            for _ in range(3):  # so that a packet comes before the next Hello at least once
+                spare.run("nft", "-f", SOURCE / "packaging/border.nft")
+                assert wait_for("a packet", seen_as) == PUBLIC
+        wait_for("the file to settle",
+                 lambda: "expires" not in spare.run("nft list set inet tidemesh_border learning"))
+        assert wait_for("a packet", seen_as) == PUBLIC
         main.run("ip link set wan0 down")
         assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"

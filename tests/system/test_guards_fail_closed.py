@@ -10,6 +10,7 @@ import pytest
 
 from rig import GATEWAY, Capture, Network, Node, Phone, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from test_forwarding import tunnel
 
 GATEWAY6 = "2001:db8:0:1::1"
 CLOSED, OPEN = 22, 8080
@@ -241,9 +242,7 @@ def test_a_resolver_on_the_borders_lan_can_answer_and_do_nothing_else(net: Netwo
 
 
 @pytest.mark.parametrize("access", [True, False])
-@pytest.mark.parametrize("numbered", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an error takes the address that the mesh interface has"))],
-    ids=["unnumbered", "numbered"])
+@pytest.mark.parametrize("numbered", [False, True], ids=["unnumbered", "numbered"])
 def test_errors_about_phones_packets_keep_off_a_routers_own_default_route(
         net: Network, access: bool, numbered: bool) -> None:
     server = add_internet(net)
@@ -273,3 +272,21 @@ def test_errors_about_phones_packets_keep_off_a_routers_own_default_route(
             assert heard(near, 15) and near.recv(4000)
     too_big, *_ = [frame for frame in errors.received() if frame.icmp_type == 3]
     assert too_big.ttl > 250, "the error would not have crossed a long path"
+
+
+def test_so_do_errors_about_packets_that_came_by_a_tunnel(net: Network) -> None:
+    server, border, lamp = district(net)
+    relay, far = net.router("relay", False, ipv6=POOL6), net.router("far", ipv6=POOL6)
+    net.link(relay, far)
+    net.wire(relay, "wan0", net.node("provider"), "eth0")
+    for command in ["link set to-far mtu 1400", "address add 192.168.1.2/24 dev wan0",
+                    "route add default via 192.168.1.1"]:
+        relay.run(f"ip {command}")
+    border.run("nft flush ruleset")
+    server.run("ip route add 100.64.0.0/14 via 198.51.100.1")
+    with tunnel(lamp, relay, mtu=1500):
+        net.start(border, lamp, relay, far)
+        address = served_phone(net, far).address
+        server.wait_to_ping(address)
+        answer = server.attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
+        assert f"From {GATEWAY} " in answer and "1400" in answer

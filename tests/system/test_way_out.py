@@ -11,6 +11,7 @@ from rig import Link, Network, Node, Phone, Router, Transfer, holds_for, wait_fo
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 FAR = "203.0.113.7"  # beyond the provider's gateway
+FAR6 = "2001:db8:aaaa::7"
 SECOND_GATEWAY = "198.51.100.20"
 
 
@@ -156,20 +157,31 @@ def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network, fo
     wait_for("the takeover", lambda: district.roles() == ["down", "working"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the border's lookup carries no firewall mark")
-def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network) -> None:
-    border, lamp = add_border(net, add_internet(net)), net.router("lamp")
+@pytest.mark.parametrize("office", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the guard sees the route that a packet with no mark takes"))],
+    ids=["no-other-route", "office"])
+def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: bool) -> None:
+    server = add_internet(net)
+    border, lamp = add_border(net, server, "border", 1, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
     net.link(border, lamp)
     add_office(net, border)
-    border.nft("add table ip marks\n"
-               "add chain ip marks in { type filter hook prerouting priority mangle; }\n"
-               "add rule ip marks in ip saddr 100.64.0.0/14 ip daddr != 100.64.0.0/14 meta mark set 7")
-    for command in ["ip route replace default via 10.7.0.1", f"ip route add default via {SERVER} metric 300",
-                    f"ip route add default via {SERVER} table 7",
-                    "ip rule add fwmark 7 lookup 7 priority 20000"]:
-        border.run(command)
+    border.nft("add table inet marks\n"
+               "add chain inet marks in { type filter hook prerouting priority mangle; }\n"
+               f"add rule inet marks in ip daddr {FAR} meta mark set 7\n"
+               f"add rule inet marks in ip6 daddr {FAR6} meta mark set 7")
+    for family, far, gateway, own in [("-4", FAR, SERVER, "10.7.0.1"), ("-6", FAR6, SERVER6, "fd07::1")]:
+        server.run(f"ip address add {far} dev lo")
+        for command in [f"route replace default via {own}" if office else "route delete default",
+                        f"route add default via {gateway} table 7",
+                        "rule add fwmark 7 lookup 7 priority 20000"]:
+            border.run(f"ip {family} {command}")
     net.start(border, lamp)
-    wait_for("a way out", lambda: ways_out(lamp)[0] == "working", 5)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.address6()
+    for far in [FAR, FAR6]:
+        phone.wait_to_ping(far, timeout=15)
+    assert ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers leave a border that is not yet ready")

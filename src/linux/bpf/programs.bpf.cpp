@@ -361,6 +361,11 @@ INLINE bool answers_phone(__sk_buff* frame, const Packet& packet) {
   return is_open(asked) || is_resolver(asked);
 }
 
+INLINE int come_in_by_hub(__sk_buff* frame) {
+  if (!store(frame, 0, tables.hub_mac)) return kPass;
+  return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
+}
+
 // For a border's interface behind which phones may reach some hosts. If it does not forward IPv4, their
 // answers come in by the hub, which does. Every other packet is left as it is.
 extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
@@ -371,8 +376,7 @@ extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
   if (index_of(packet, packet.destination) == kOutside || !answers_phone(frame, packet)) return kPass;
   if (lookup<__u8>(&own_addresses, &packet.destination) != nullptr) return kPass;
   if (is_found(look_up(frame, packet))) return kPass;
-  if (!store(frame, 0, tables.hub_mac)) return kPass;
-  return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
+  return come_in_by_hub(frame);
 }
 
 INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
@@ -381,6 +385,10 @@ INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
   sender.address = packet.source;
   sender.interface = frame->ifindex;
   __builtin_memcpy(sender.mac, &mac, ETH_ALEN);
+  __u32 start = 0;
+  if (!load(frame, ETH_HLEN, start)) return;
+  start = swapped((swapped(start) & ~kLabelMask) | label_of(mac, tables.salt));
+  store(frame, ETH_HLEN, start, BPF_F_RECOMPUTE_CSUM);
 }
 
 // Of the neighbour whose MAC address is at that offset of the frame.
@@ -395,15 +403,49 @@ INLINE void watch_sent(__u8 place, __u64 now) {
   if (alert.alarm != Alarm::none) helper<BPF_FUNC_ringbuf_output>(&alerts, &alert, sizeof alert, __u64{0});
 }
 
+// Whether the kernel will drop this IPv4 packet and tell its sender why.
+INLINE bool draws_error(__sk_buff* frame, const Packet& packet, __u32 offset) {
+  constexpr __u16 kDontFragment = 0x4000;
+  __u32 length = frame->len - offset;
+  if (frame->gso_size != 0) {  // each of the merged packets counts by itself
+    __u8 tcp_words = 0;
+    load(frame, packet.payload + 12, tcp_words);
+    length = packet.payload - offset + (packet.protocol == IPPROTO_TCP ? (tcp_words >> 4) * 4 : 8) +
+             frame->gso_size;
+  }
+  __u16 fragment = 0;
+  const bool may_not_fit = length > tables.hub_mtu &&
+                           load(frame, offset + __builtin_offsetof(iphdr, frag_off), fragment) &&
+                           (swapped(fragment) & kDontFragment) != 0;
+  if (packet.ttl > 1 && !may_not_fit) return false;
+  const Way way = look_up(frame, packet, 0, length);
+  return way.kind == Way::forwarded && (packet.ttl <= 1 || way.too_narrow);
+}
+
+// An error takes the address of the interface that the packet came in by. The hub's is the gateway's, so the
+// error follows the phones' table, and no default route of this router's own or of any on the way.
+INLINE int err_from_gateway(__sk_buff* frame, bool ethernet) {
+  if (ethernet) return come_in_by_hub(frame);
+  if (helper<BPF_FUNC_skb_change_head>(frame, ETH_HLEN, __u64{0}) != 0) return kPass;
+  store(frame, 2 * ETH_ALEN, swapped<__u16>(ETH_P_IP));
+  return come_in_by_hub(frame);
+}
+
 extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   Packet packet;
   const bool ethernet = is_ethernet(frame);
-  if (!packet.read(frame, ethernet ? ETH_HLEN : offset_in_tunnel(frame))) return kPass;
+  const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
+  if (!packet.read(frame, offset)) return kPass;
   if (const __u8* place = place_of(frame, ethernet, ETH_ALEN)) {
     tables.watches[*place].on_heard(helper<BPF_FUNC_ktime_get_ns, __u64>(), !stays_on_link(packet));
   }
   if (index_of(packet, packet.source) != kOutside) return guard_destination(frame, packet);
-  if (packet.v6 && ethernet && packet.port(frame) == kBabelPort) note_sender(frame, packet);
+  const bool for_us = ethernet ? frame->pkt_type == PACKET_HOST && frame->vlan_present == 0 : offset == 0;
+  if (!packet.v6 && for_us && index_of(packet, packet.destination) != kOutside &&
+      draws_error(frame, packet, offset))
+    return err_from_gateway(frame, ethernet);
+  if (packet.v6 && ethernet && packet.port(frame) == kBabelPort && stays_on_link(packet))
+    note_sender(frame, packet);
   return kPass;
 }
 

@@ -123,6 +123,7 @@ struct Tables {
   __u32 size;
   __u64 pool6;       // the first /64, or 0
   __u64 management;  // the routers' /64, or 0
+  __u64 salt;        // for label_of()
   __u32 bans;        // how many MAC addresses are banned
   __u32 isolate_phones;
   // Interfaces, or 0.
@@ -131,7 +132,7 @@ struct Tables {
   __u32 uplink;
   __u8 gateway_mac[6];
   __u8 hub_mac[6];
-  __u16 gap;  // so that 32-bit compilers agree on what follows
+  __u16 hub_mtu;
   __u16 open_ports[kOpenPorts];
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
@@ -160,6 +161,12 @@ struct Tables {
 inline __u32 spread(__u32 value) { return value * 0x9e3779b1 >> 16; }
 
 inline __u32 talker_slot(__u32 index) { return spread(index) % kTalkers; }
+
+// The flow label that a Babel packet is given as it arrives, by which the daemon can tell whether its Sender
+// is still that packet's. Whoever does not know the salt cannot choose a MAC address to match another's
+// label.
+inline constexpr __u32 kLabelMask = 0xfffff;
+inline __u32 label_of(__u64 mac, __u64 salt) { return mac * (salt | 1) >> 44; }
 
 inline __u32 sender_slot(__u32 interface, const Address& address) {
   return spread(spread(address.words[2] + interface) + address.words[3]) % kSenders;

@@ -18,14 +18,17 @@ struct Way {
   __u32 interface;
   // The route's metric, if its next hop is a link-local address, as those of the daemon's routes are.
   __u32 metric;
+  bool too_narrow;  // for the length that was asked about
 };
 
 // For IPv6 the kernel's helper stops at a throw route, so the daemon has none on a phone's way.
-INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u64 flags = 0) {
+INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u64 flags = 0, __u16 length = 0) {
   constexpr __u8 kInet = 2;  // AF_INET and AF_INET6 are only in the C library's headers
   constexpr __u8 kInet6 = 10;
-  bpf_fib_lookup route{
-      .family = packet.v6 ? kInet6 : kInet, .l4_protocol = packet.protocol, .ifindex = frame->ifindex};
+  bpf_fib_lookup route{.family = packet.v6 ? kInet6 : kInet,
+                       .l4_protocol = packet.protocol,
+                       .tot_len = length,
+                       .ifindex = frame->ifindex};
   if (packet.v6) {
     __builtin_memcpy(route.ipv6_src, &packet.source, sizeof packet.source);
     __builtin_memcpy(route.ipv6_dst, &packet.destination, sizeof packet.destination);
@@ -33,12 +36,14 @@ INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u64 flags = 0) {
     route.ipv4_src = packet.source.words[3];
     route.ipv4_dst = packet.destination.words[3];
   }
-  switch (helper<BPF_FUNC_fib_lookup>(frame, &route, sizeof route, flags)) {
+  const long result = helper<BPF_FUNC_fib_lookup>(frame, &route, sizeof route, flags);
+  switch (result) {
     case BPF_FIB_LKUP_RET_SUCCESS:
     case BPF_FIB_LKUP_RET_NO_NEIGH:
     case BPF_FIB_LKUP_RET_FRAG_NEEDED: {
       const bool link_local = route.family == kInet6 && route.ipv6_dst[0] == swapped(0xfe800000);
-      return {Way::forwarded, route.ifindex, link_local ? route.rt_metric : 0};
+      return {Way::forwarded, route.ifindex, link_local ? route.rt_metric : 0,
+              result == BPF_FIB_LKUP_RET_FRAG_NEEDED};
     }
     case BPF_FIB_LKUP_RET_BLACKHOLE:
     case BPF_FIB_LKUP_RET_UNREACHABLE:

@@ -12,8 +12,8 @@ constexpr int kBatchesAtOnce = 32;
 struct Slot {
   sockaddr_in6 from;
   iovec vector;
-  alignas(
-      cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo)) +
+                                           CMSG_SPACE(sizeof(uint32_t))> control;
 };
 
 // One set serves every socket, since only one is read at a time.
@@ -101,7 +101,8 @@ void DatagramSocket::receive(const std::function<void(const Datagram&)>& handle)
       handle({.bytes = Bytes(batch.frames[i]).first(batch.headers[i].msg_len),
               .arrived = std::clamp(read_at - age, emptied_, read_at),
               .from = batch.slots[i].from,
-              .to = ancillary<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO)});
+              .to = ancillary<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO),
+              .flow = ntohl(ancillary<uint32_t>(header, IPPROTO_IPV6, kFlowInfo))});
     }
     if (count < kBatch) {
       emptied_ = read_at;

@@ -8,12 +8,16 @@
 
 namespace tidemesh::os {
 
+// From linux/in6.h, which cannot be included beside the C library's headers.
+inline constexpr int kFlowInfo = 11;
+
 struct Datagram {
   Bytes bytes;
   Time arrived;
-  // These two are for IPv6 sockets.
+  // These three are for IPv6 sockets.
   sockaddr_in6 from;
   in6_pktinfo to;
+  uint32_t flow;  // the traffic class and the flow label, if the socket has kFlowInfo set
 };
 
 // A socket that is read in batches, with the time at which the kernel got each datagram.

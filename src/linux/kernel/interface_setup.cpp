@@ -68,6 +68,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   attempt(roles_.access, [&] { guard_access(); });
   publish(kernel_.programs.tables().access, state().access);
   attempt("all", [&] { set_up_forwarding(); });
+  attempt(kHubName, [&] { take_packets_in(require(kHubName)); });
   attempt(roles_.access, [&] { set_up_access(); });
   attempt(roles_.uplink, [&] { set_up_uplink(); });
   for (InterfaceId id = 0; id < before.size(); ++id) {
@@ -75,7 +76,6 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
       attempt(link->name, [&] { outcome_.state.mesh[id] = set_up_mesh(*link, before[id]); });
   }
   const std::set<int> lans = links_to(wishes.networks);
-  if (!lans.empty()) attempt(kHubName, [&] { forward_any_path(require(kHubName)); });
   for (const Link& link : state().links) {
     if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
   }
@@ -159,6 +159,7 @@ void InterfaceSetup::set_up_hub() {
     netlink_.require(change_link(hub.index).text(IFLA_IFALIAS, mark), "cannot mark the hub");
 
   publish(kernel_.programs.tables().hub, hub.index);
+  publish(kernel_.programs.tables().hub_mtu, mtu);
   std::ranges::copy(hub.mac.value_or(Mac{}).bytes, kernel_.programs.tables().hub_mac);
   note_change(hub.index,
               kernel_.filters.attach_in_turn(netlink_, hub.index, Side::egress, kernel_.programs.hub_out));
@@ -284,7 +285,9 @@ void InterfaceSetup::set_up_access() {
 void InterfaceSetup::set_up_uplink() {
   const Link* link = find(roles_.uplink);
   publish(kernel_.programs.tables().uplink, link != nullptr ? link->index : 0);
-  if (link != nullptr) forward_any_path(*link);
+  if (link == nullptr) return;
+  forward_any_path(*link);
+  outcome_.state.marks = read_marks(netlink_);
 }
 
 // The interfaces with no role behind which a border has IPv4 hosts that phones may reach.
@@ -314,17 +317,16 @@ void InterfaceSetup::let_answers_in(const Link& link) {
   Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
 }
 
-// An error about a packet that came in by the mesh then has a source in the pool. So it follows the phones'
-// table, and no default route of the router's own. An address of link scope is picked first for that, but
-// also for the router's own packets on that link, so an interface that has an address does without. And a
-// provider's gateway that has the same address needs it more.
-void InterfaceSetup::send_errors_from_gateway(const Link& link) {
+// For those that lan_in and mesh_in hand to the hub. With link scope, the gateway's address is picked for
+// errors about them, and for nothing else. A provider's gateway that has the same address needs it more.
+void InterfaceSetup::take_packets_in(const Link& hub) {
+  forward_any_path(hub);
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
   const bool in_the_way = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
     return own.address.v4 && own.address != gateway &&
-           (own.link == link.index || Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway));
+           Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway);
   });
-  if (!in_the_way) ensure_address(link, gateway, 32, RT_SCOPE_LINK);
+  if (!in_the_way) ensure_address(hub, gateway, 32, RT_SCOPE_LINK);
 }
 
 std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std::optional<MeshLink>& before) {
@@ -336,7 +338,6 @@ std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std:
   forward_any_path(link);
   // ICMP errors from other routers come from the gateway's address, which is ours too.
   set(link, "ipv4", "accept_local", "1");
-  send_errors_from_gateway(link);
   set(link, "ipv6", "forwarding", "1");
   set(link, "ipv6", "accept_dad", "0");
   set(link, "ipv6", "disable_ipv6", "0");

@@ -22,7 +22,8 @@ struct InterfaceState {
   std::vector<std::optional<MeshLink>> mesh;
   int hub = 0;
   int access = 0;
-  uint32_t least_mtu = 0;  // of the mesh and access interfaces, or 0 if none is below Ethernet's
+  uint32_t least_mtu = 0;    // of the mesh and access interfaces, or 0 if none is below Ethernet's
+  std::set<uint32_t> marks;  // that a border's routing rules go by
 };
 
 // Compares each interface with what its role needs, and changes what differs: the hub, filters, sysctls and
@@ -62,7 +63,7 @@ class InterfaceSetup {
   void set_up_uplink();
   std::set<int> links_to(const Networks& networks);
   void let_answers_in(const Link& link);
-  void send_errors_from_gateway(const Link& link);
+  void take_packets_in(const Link& hub);
   std::optional<MeshLink> set_up_mesh(const Link& link, const std::optional<MeshLink>& before);
   Ipv6 link_local(const Link& link, const std::optional<MeshLink>& before);
   void forward_any_path(const Link& link);

@@ -38,6 +38,7 @@ class Interfaces {
   int access() const { return state_.access; }
   // The access interface and its bridge ports.
   std::vector<std::string> access_names() const;
+  const std::set<uint32_t>& marks() const { return state_.marks; }
 
  private:
   // What the thread is given, and fills in.

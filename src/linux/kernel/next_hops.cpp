@@ -3,7 +3,7 @@
 namespace tidemesh::os {
 namespace {
 
-// A packet's MAC address is not authenticated, so one that is still in use is not given up for another.
+// A MAC address that fresh packets still come from is not given up for another.
 constexpr Duration kMacHold = 5s;
 
 }  // namespace
@@ -13,6 +13,7 @@ void NextHops::set_link(InterfaceId interface, const std::optional<MeshLink>& li
   for (Entry& entry : entries_) {
     if (entry.hop.interface != interface) continue;
     entry.mac.reset();
+    entry.held_until = {};
     close(entry);
   }
 }
@@ -38,11 +39,35 @@ void NextHops::compare(const std::vector<Neighbour>& listed) {
   }
 }
 
-void NextHops::on_heard(const NextHop& from, Time when) {
-  const auto found = std::ranges::find(entries_, from, &Entry::hop);
-  if (found == entries_.end()) return;
-  found->heard = when;
-  learn(*found);
+// A packet that is not known to be fresh may be a replay, but the challenge that settles it needs an address
+// to go to. So its address is taken, and not held.
+void NextHops::on_authentic(const NextHop& from, bool fresh) {
+  const std::optional<MeshLink>& own = link(from.interface);
+  if (!own) return;
+  Entry& entry = find_or_add(from);
+  entry.heard = packet_.arrived;
+  if (own->mac) {
+    const std::optional<Mac> mac = mac_of_packet(own->index, from.address);
+    if (!mac || (entry.mac && entry.mac != mac && entry.heard < entry.held_until)) return;
+    if (fresh) entry.held_until = entry.heard + kMacHold;
+    if (std::exchange(entry.mac, mac) != mac) {
+      std::ranges::copy(own->mac->bytes,
+                        std::ranges::copy(mac->bytes, tables_.hops[place_of(entry)].macs).out);
+      netlink_.queue(add_neighbour(own->index, from.address, *mac));
+    }
+  }
+  open(entry, own->index);
+}
+
+// None if another sender has just overwritten the slot. The neighbour's next packet will do.
+std::optional<Mac> NextHops::mac_of_packet(int link, const Ipv6& from) const {
+  const bpf::Sender sender = tables_.senders[bpf::sender_slot(link, std::bit_cast<bpf::Address>(from))];
+  __u64 mac = 0;
+  std::memcpy(&mac, sender.mac, sizeof sender.mac);
+  if (std::cmp_not_equal(sender.interface, link) || std::bit_cast<Ipv6>(sender.address) != from ||
+      bpf::label_of(mac, tables_.salt) != packet_.label)
+    return std::nullopt;
+  return Mac{std::to_array(sender.mac)};
 }
 
 uint8_t NextHops::route_through(const std::optional<NextHop>& via) {
@@ -67,30 +92,8 @@ NextHops::Entry& NextHops::find_or_add(const NextHop& hop) {
       netlink_.queue(remove_neighbour(old->index, found->hop.address));
   }
   *found = {.hop = hop, .heard = now()};
-  learn(*found);
+  if (const auto& own = link(hop.interface); own && !own->mac) open(*found, own->index);
   return *found;
-}
-
-void NextHops::learn(Entry& entry) {
-  const std::optional<MeshLink>& own = link(entry.hop.interface);
-  if (!own) return;
-  bpf::Hop& hop = tables_.hops[place_of(entry)];
-  if (own->mac) {
-    const auto address = std::bit_cast<bpf::Address>(entry.hop.address);
-    const bpf::Sender sender = tables_.senders[bpf::sender_slot(own->index, address)];
-    // If another neighbour has just overwritten the slot, this one's next packet will do.
-    if (std::cmp_not_equal(sender.interface, own->index) ||
-        std::bit_cast<Ipv6>(sender.address) != entry.hop.address)
-      return;
-    const Mac mac{std::to_array(sender.mac)};
-    if (entry.mac == mac) entry.confirmed = entry.heard;
-    if (entry.mac && entry.heard - entry.confirmed < kMacHold) return;
-    entry.confirmed = entry.heard;
-    entry.mac = mac;
-    std::ranges::copy(own->mac->bytes, std::ranges::copy(mac.bytes, hop.macs).out);
-    netlink_.queue(add_neighbour(own->index, entry.hop.address, mac));
-  }
-  open(entry, own->index);
 }
 
 void NextHops::open(Entry& entry, int interface) {

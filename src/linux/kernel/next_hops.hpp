@@ -14,8 +14,8 @@ struct MeshLink {
   bool operator==(const MeshLink&) const = default;
 };
 
-// The neighbours that packets are sent to. Their MAC addresses come from their Babel packets, so nothing
-// waits for neighbour discovery over a lossy link.
+// The neighbours that packets are sent to. Their MAC addresses come from their authentic Babel packets, so
+// nothing waits for neighbour discovery over a lossy link.
 class NextHops {
  public:
   NextHops(Netlink& netlink, Programs& programs)
@@ -30,7 +30,9 @@ class NextHops {
   // Gives the kernel again each neighbour that it does not list.
   void compare(const std::vector<Neighbour>& listed);
 
-  void on_heard(const NextHop& from, Time when);
+  // Of the packet that the core is about to be given.
+  void on_packet(Time arrived, uint32_t label) { packet_ = {arrived, label}; }
+  void on_authentic(const NextHop& from, bool fresh);
   // Makes the neighbour ready to be sent to.
   void prepare(const NextHop& to) { find_or_add(to); }
   // Does that too, and gives its place in bpf::Tables::hops. No next hop gives the place that drops.
@@ -45,12 +47,12 @@ class NextHops {
     std::optional<Mac> mac;
     std::optional<bpf::HopKey> key;
     Time heard;
-    Time confirmed;  // last heard from that MAC address
+    Time held_until;  // no other MAC address is taken before then
     bool routed = false;
   };
 
   Entry& find_or_add(const NextHop& hop);
-  void learn(Entry& entry);
+  std::optional<Mac> mac_of_packet(int link, const Ipv6& from) const;
   void open(Entry& entry, int interface);
   void close(Entry& entry);
   uint8_t place_of(const Entry& entry) const { return &entry - entries_.data() + 1; }
@@ -59,6 +61,10 @@ class NextHops {
   Programs& programs_;
   bpf::Tables& tables_;
   std::array<std::optional<MeshLink>, bpf::kMeshInterfaces> links_;
+  struct {
+    Time arrived;
+    uint32_t label = 0;
+  } packet_;
   std::vector<Entry> entries_;  // fewer than bpf::kHops
 };
 

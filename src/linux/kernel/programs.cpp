@@ -4,6 +4,7 @@
 #include <bpf/libbpf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/random.h>
 
 #include <cstdio>
 #include <cstring>
@@ -139,6 +140,7 @@ Programs::Programs(const Pool& pool) {
 
   tables().pool = pool.at(0).value;
   tables().size = pool.size();
+  check(getrandom(&tables().salt, sizeof tables().salt, 0), "cannot get random bytes");
   if (pool.ipv6) tables().pool6 = Reader(pool.ipv6->bytes).u64();
   std::ranges::copy(kGatewayMac.bytes, tables().gateway_mac);
   set_networks(networks_behind_border({}, {}));

@@ -27,7 +27,7 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
     add({each, RouteKey::first, kPhonesTable}, RTN_THROW);
     rules_.push_back({each});
     // The guards' IPv6 lookup would stop at that throw route.
-    if (!each.v4) rules_.push_back({each, true});
+    if (!each.v4) rules_.push_back({each, RT_TABLE_MAIN});
     // A border of release 0.3.0 hides its unreachable default route behind a throw route.
     if (netlink_.attempt(set_route({everything_like(each), RouteKey::old_uplink, kPhonesTable}, {})) == 0)
       netlink_.attempt(set_route({everything_like(each), RouteKey::last, kPhonesTable}, {}));
@@ -155,6 +155,12 @@ void Routes::set_uplink(bool working) {
   for (const Prefix& pool : pools_) {
     const RouteKey key{everything_like(pool), RouteKey::last, kPhonesTable};
     working ? remove(key) : set(key, RTN_UNREACHABLE);
+    // The guards could not tell a packet with no route from one for the router, and a firewall's mark may yet
+    // give it one.
+    if (const Rule last{pool, kLastTable}; working && std::ranges::count(rules_, last) == 0) {
+      netlink_.queue(add_rule(rules_.emplace_back(last)));
+      set_at_once({everything_like(pool), RouteKey::last, kLastTable}, RTN_UNREACHABLE);
+    }
   }
 }
 

@@ -7,6 +7,8 @@ namespace tidemesh::os {
 namespace {
 
 constexpr uint32_t kRulePriority = 11600;
+constexpr uint32_t kLastPriority = 2'000'000'000;
+constexpr size_t kMostMarks = 8;
 
 // An IPv4 route's IPv6 gateway.
 struct Via {
@@ -15,15 +17,17 @@ struct Via {
 };
 
 Request rule_request(uint16_t type, uint16_t flags, const Rule& rule) {
+  const bool within = rule.table == RT_TABLE_MAIN;
+  const uint32_t priority = rule.table == kLastTable ? kLastPriority : kRulePriority - (within ? 1 : 0);
   const fib_rule_hdr header{.family = family_of(rule.from),
-                            .dst_len = rule.within ? rule.from.length : uint8_t{0},
+                            .dst_len = within ? rule.from.length : uint8_t{0},
                             .src_len = rule.from.length,
-                            .table = rule.within ? uint8_t{RT_TABLE_MAIN} : kPhonesTable,
+                            .table = rule.table,
                             .action = FR_ACT_TO_TBL};
   Request request(type, flags, header);
-  if (rule.within) request.bytes(FRA_DST, address_of(rule.from));
+  if (within) request.bytes(FRA_DST, address_of(rule.from));
   return request.bytes(FRA_SRC, address_of(rule.from))
-      .number(FRA_PRIORITY, rule.within ? kRulePriority - 1 : kRulePriority)
+      .number(FRA_PRIORITY, priority)
       .number(FRA_PROTOCOL, kProtocol);
 }
 
@@ -100,9 +104,18 @@ std::vector<Rule> read_rules(Netlink& netlink) {
   std::vector<Rule> rules;
   netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
     if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol)
-      rules.push_back({attributes.prefix(FRA_SRC, header.family, header.src_len), header.dst_len != 0});
+      rules.push_back({attributes.prefix(FRA_SRC, header.family, header.src_len), header.table});
   });
   return rules;
+}
+
+std::set<uint32_t> read_marks(Netlink& netlink) {
+  std::set<uint32_t> marks;
+  netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr&, const Attributes& attributes) {
+    if (const auto mark = attributes.get<uint32_t>(FRA_FWMARK); mark != 0 && marks.size() < kMostMarks)
+      marks.insert(mark);
+  });
+  return marks;
 }
 
 int link_toward(Netlink& netlink, const Prefix& address) {

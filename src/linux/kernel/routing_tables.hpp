@@ -11,6 +11,8 @@
 namespace tidemesh::os {
 
 inline constexpr uint8_t kPhonesTable = kProtocol;
+// On a border, it refuses phones' packets that no other table has a route for.
+inline constexpr uint8_t kLastTable = kProtocol + 1;
 
 // Names a route.
 struct RouteKey {
@@ -48,8 +50,7 @@ struct ListedRoute {
 // For packets from a pool.
 struct Rule {
   Prefix from;
-  // Those for the same pool look in the main table, by a rule before the one for the phones' table.
-  bool within = false;
+  uint8_t table = kPhonesTable;  // the main table is only for those to the same pool
   bool operator==(const Rule&) const = default;
 };
 
@@ -64,6 +65,8 @@ Request remove_rule(const Rule& rule);
 std::vector<ListedRoute> read_routes(Netlink& netlink);
 std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink);
 std::vector<Rule> read_rules(Netlink& netlink);
+// The firewall marks that any rule goes by, or the first few of them.
+std::set<uint32_t> read_marks(Netlink& netlink);
 // The interface by which the router's own packets for that address leave, or 0.
 int link_toward(Netlink& netlink, const Prefix& address);
 // The interfaces of others' routes to any part of these IPv4 ranges, but for default routes.
