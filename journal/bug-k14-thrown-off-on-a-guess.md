@@ -13,8 +13,12 @@ for one eviction is gone.
 **Cost.** A sleeper that does use the lost address, and also wins an older one, gets nothing after a silent roam until it wakes ([more](bug-k19-two-waits-and-a-silent-loser.md)). A router sees the same in both cases.
 The explorer met it once in 6,500 `--sleepers` seeds (75001341), after a power cut and a merge, and no check excuses it.
 
-**Tests.** `OnePhone.ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne`, and the scenario `found-sleeper-thrown-off-on-a-guess`.
+**Tests.** `TwoLeases.ItIsThrownOffForTheEarlierOnlyOnceItUsesThat`, and the scenario `found-sleeper-thrown-off-on-a-guess`.
 
 **A regression,** found by the tester of the routing fixes (a model). A graceful restart forgot which address a phone had shown, so a sleeper that stood still was guessed onto its older lease, and never told of its loss.
 The restart file now marks the address in use, in what was padding: `sleeping-loser-is-told-after-a-restart`. After a power cut or a silent roam, or with plain routes, the cost above remains.
-The same reader found the unit test above weaker than the one that it replaced, whose sleeper was told. `tests/known/sleeper-on-a-lease-that-it-lost` keeps that demand, and is expected to fail.
+The same reader found the unit test above weaker than the one that it replaced, whose sleeper was told.
+
+**The cost, mostly removed.** A router does not see quite the same in both cases: a phone asks for another address only when it has given up the one before. So a lost lease is now taken to be in use if it is later
+than every lease that the phone wins. A power cut makes stamps too early and lifetimes too long, so both must show that order. The tests are `TwoLeases.ASleeperIsThrownOffIfItHasLostTheLater`,
+`sleeper-on-a-lease-that-it-lost` and `found-sleeper-on-its-later-lease-after-a-power-cut` (`--sleepers` 310000155). Where the two disagree, the sleeper still waits until it wakes.

@@ -22,5 +22,5 @@ The downloads in the old `routes-differ-by-direction` broke `roam_reached` on 1 
 - No router reverses a winner in `found-winner-changes-twice` any more, so it is now `taken-address-named-in-a-split`. No scenario shows a conflict settling across a reversal.
 - Locations are checked again beside a link of 40 kbit/s. `Routes.WakeRoutersSeldomEvenInAStorm` runs 6 seeds, since 30 took 27 s.
 - The reader saw a download stall on 4 of 1,000 seeds of `call-beside-downloads`, and on none with 0.3.0.
-  Two of those still do, and the cause is not traced. `roams-beside-downloads` breaks `roam_reached` on 7 of 120 seeds, as the downloads begin.
-  `tests/known/download-stalls-in-a-rush` and `phone-unreached-beside-downloads` show them, and are expected to fail.
+  `roams-beside-downloads` broke `roam_reached` on 7 of 120 seeds, as the downloads begin.
+  [Both are traced](bug-downloads-in-a-rush.md).

@@ -99,6 +99,7 @@ void Pacer::look(NeighbourId neighbour, Pace& pace) {
     share += ((spent - std::exchange(seen, spent)) / seconds - share) / 4;
   };
   pace.seen_at = now;
+  pace.least_trip = std::min(pace.least_trip, links_.round_trip(neighbour).smoothed());
   const double latest = passed / seconds / bytes_per_second(neighbour);
   pace.phones = (pace.phones + latest) / 2;
   follow(pace.control, pace.control_seen, links_.spent(neighbour));
@@ -134,8 +135,14 @@ void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
 void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   const Time sent = context_.now - 1us * (stamp_of(context_.now) - echoed.sent);
   Pace& pace = paces_.at(neighbour);
-  adjust(pace, sent, wait_of(pace, echoed));
-  pace.unanswered = std::max<int64_t>((pace.echoed_at - sent) / interval(), 0);
+  const int later = std::max<int64_t>((pace.echoed_at - sent) / interval(), 0);
+  const Duration wait = wait_of(pace, echoed);
+  // A queue that drops echoes is full. If there was one already when the link was first timed, most of it
+  // shows only in the round trip.
+  const int lost = std::exchange(pace.unanswered, later) - later - 1;
+  const bool overflows = lost > 0 && context_.now - sent - wait - kFullQueue > pace.least_trip;
+  if (overflows) pace.wait = kFullQueue + kTarget;
+  adjust(pace, sent, overflows ? std::max(wait, pace.wait) : wait);
   apply(neighbour, pace);
 }
 

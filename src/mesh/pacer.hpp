@@ -53,6 +53,7 @@ class Pacer {
     // The one-way delay with no queue, plus the difference between the two clocks.
     std::optional<uint32_t> base_delay;
     Time answered_at;
+    Duration least_trip = Duration::max();  // by Babel, which times a link before phones use it
 
     Preserved::Pace preserved() const { return {id, hop.interface, static_cast<float>(capacity)}; }
   };

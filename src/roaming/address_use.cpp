@@ -54,19 +54,31 @@ void AddressUse::note_alternative(Ipv4 lease) {
   if (std::exchange(alternative_, lease) != lease) since_ = context_.now;
 }
 
+// A phone asks for another address only when it has given up the one before. A power cut makes stamps too
+// early and lifetimes too long, so the order is known only if both agree.
+bool AddressUse::follows(const Claim& later, const Claim& earlier) const {
+  const auto granted = [&](const Claim& record) {
+    return record.until - (record.firm() ? context_.settings.lease : context_.settings.tentative_lease());
+  };
+  return later.renewed > earlier.renewed && granted(later) > granted(earlier);
+}
+
 std::optional<Ipv4> AddressUse::presumed() const {
   if (shown_) return shown_;
-  // A guess must cost a phone nothing, so a lease that it has lost counts only if it wins none. Nor
-  // does the guess leave a prefix that has been advertised, which would withdraw it.
-  const auto rank = [&](const Claim& record) {
-    return std::tuple(table_.standing(phone_, record.address).wins(), record.address == told_, record.renewed,
-                      record.until);
+  table::ClaimList records = table_.claims().of(phone_);
+  const auto over = std::ranges::remove_if(records, [&](const Claim& c) { return !c.live(context_.now); });
+  records.erase(over.begin(), over.end());
+  const auto wins = [&](const Claim& record) { return table_.standing(phone_, record.address).wins(); };
+  // A guess must cost a phone nothing, so a lease that it has lost counts only if it has left those that it
+  // wins. Nor does the guess leave a prefix that has been advertised, which would withdraw it.
+  const auto left = [&](const Claim& record) {
+    return std::ranges::any_of(records,
+                               [&](const Claim& other) { return !wins(other) && follows(other, record); });
   };
-  std::optional<Claim> latest;
-  for (const Claim& record : table_.claims().of(phone_)) {
-    if (record.live(context_.now) && (!latest || rank(record) > rank(*latest))) latest = record;
-  }
-  return latest ? std::optional(latest->address) : std::nullopt;
+  const auto latest = std::ranges::max_element(records, {}, [&](const Claim& record) {
+    return std::tuple(!left(record), wins(record), record.address == told_, record.renewed, record.until);
+  });
+  return latest != records.end() ? std::optional(latest->address) : std::nullopt;
 }
 
 std::optional<Ipv4> AddressUse::fallback() const {

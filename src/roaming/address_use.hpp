@@ -52,6 +52,8 @@ class AddressUse {
   void on_barred() { answered_ = false; }
 
  private:
+  bool follows(const table::Claim& later, const table::Claim& earlier) const;
+
   const Context& context_;
   const table::Table& table_;
   Mac phone_;

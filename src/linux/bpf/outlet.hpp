@@ -50,9 +50,16 @@ inline __u64 scattered(__u64 value) { return value * 0x9e3779b97f4a7c15; }
 // out for long. The lightest are forgotten first, which loses little.
 class Usage {
  public:
-  __attribute__((always_inline)) __u32& of(__u64 now, __u32 link, __u32 phone, __u32 ports) {
+  struct Entry {
+    __u32 bytes;
+    __u16 tag : 15;
+    __u16 dropped : 1;  // its last packet was
+    __u16 tick;
+  };
+
+  __attribute__((always_inline)) Entry& of(__u64 now, __u32 link, __u32 phone, __u32 ports) {
     const __u64 hash = scattered(__u64{ports} << 32 | (phone ^ link << 22));
-    const auto tag = static_cast<__u16>(hash >> 40);
+    const auto tag = static_cast<__u16>(hash >> 40 & 0x7fff);
     const auto tick = static_cast<__u16>(now >> 20);
     auto& set = sets_[hash >> 56];
     Entry* lightest = set;
@@ -60,21 +67,15 @@ class Usage {
       const __u16 passed = tick - entry.tick;
       entry.bytes = passed < kTicks ? __u64{entry.bytes} * (kTicks - passed) / kTicks : 0;
       entry.tick = tick;
-      if (entry.tag == tag) return entry.bytes;
+      if (entry.tag == tag) return entry;
       if (entry.bytes < lightest->bytes) lightest = &entry;
     }
     *lightest = {.tag = tag, .tick = tick};
-    return lightest->bytes;
+    return *lightest;
   }
 
  private:
   static constexpr __u32 kTicks = 64;  // of about a millisecond
-
-  struct Entry {
-    __u32 bytes;
-    __u16 tag;
-    __u16 tick;
-  };
 
   Entry sets_[256][4];
 };
@@ -103,13 +104,18 @@ struct Outlet {
     const __u64 airtime = __u64{bytes} * pace;
     const __u64 wait = bulk_wait(now, queue);
 
-    __u32& flow = usage.of(now, link, phone, ports);
-    __u32& all_sparse = usage.of(now, link, phone, ~1U);
-    __u32& all = usage.of(now, link, phone, ~0U);
+    Usage::Entry& entry = usage.of(now, link, phone, ports);
+    __u32& flow = entry.bytes;
+    __u32& all_sparse = usage.of(now, link, phone, ~1U).bytes;
+    __u32& all = usage.of(now, link, phone, ~0U).bytes;
     const bool small = flow + bytes <= kSparseBytes && all_sparse <= 4 * kSparseBytes;
     const bool sparse = small && sparse_has_room(now, flow, bytes);
     const __u64 chance = small ? 0 : signal_chance(wait, flow, all, bytes);
-    const bool signal = draw(now) < chance;
+    // A sender that has lost its last packet and paused can slow down no further. Each loss doubles its
+    // pause.
+    const bool spared = entry.dropped && flow == 0 && wait <= kLongestQueue;
+    const bool signal = !spared && draw(now) < chance;
+    entry.dropped = false;
     if (sparse) {
       // That leaves a ninth of the link to bulk flows.
       sparse_empty_at = (sparse_empty_at > now ? sparse_empty_at : now) + airtime + airtime / 8;
@@ -117,6 +123,7 @@ struct Outlet {
       all_sparse += bytes;
     } else if (small ? wait > 3 * kTargetQueue : signal && (!markable || chance > kMostMarks)) {
       dropped += bytes;
+      entry.dropped = true;
       return {Lane::dropped, false};
     } else if (queue > kShaperBurst) {
       queued += bytes;

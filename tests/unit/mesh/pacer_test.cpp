@@ -146,6 +146,21 @@ TEST(FairDrop, APhonesTrafficOnOneLinkCostsItNothingOnAnother) {
   EXPECT_EQ(passed, 10U);
 }
 
+TEST(FairDrop, ASenderThatPausesAfterALossIsSparedTheNext) {
+  bpf::Usage usage{};
+  bpf::Outlet outlet{.ns_per_byte = 4000};
+  int losses = 0;
+  bool lost = false;
+  for (int64_t now = 1s / 1ns; now < 100s / 1ns; now += 200ms / 1ns) {
+    outlet.empty_at = now + 250ms / 1ns;
+    const bool before =
+        std::exchange(lost, outlet.admit(now, {1500, 1, 7, 0}, usage).lane == bpf::Lane::dropped);
+    ASSERT_FALSE(lost && before);
+    losses += lost;
+  }
+  EXPECT_GT(losses, 100);
+}
+
 TEST_F(Pacer, ManyFlowsGetAPhoneEightSharesAtMost) {
   connect({});
   flows.assign(200, {10ms, 100, 1000});
@@ -243,6 +258,16 @@ TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
   offer(6s);
   offer(2s);
   EXPECT_EQ(flows[1].carried, flows[1].sent);
+}
+
+TEST_F(Pacer, FindsALinkSlowerThanConfiguredThatIsFullFromItsFirstPacket) {
+  connect({.kbps = 1000});
+  flows = {kCall, flood(8000)};
+  // The queue is most of the way up before the first echo.
+  net.wire(0, 1).free_at = net.now() + 70ms;
+  offer(1500ms);
+  offer(5s);
+  EXPECT_GT(flows[0].carried, flows[0].sent * 0.95);
 }
 
 TEST_F(Pacer, DoesNotTakeATokenBucketForAFastLink) {

@@ -371,34 +371,42 @@ TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeases) {
   EXPECT_TRUE(hosts(1, guest, kAddress) && hosts(1, guest, kOther));
 }
 
-TEST_F(OnePhone, ALoserWithASecondLeaseIsThrownOffOnlyOnceItUsesTheLostOne) {
-  split();
-  join(3, kOther, 0);
-  join(2, address(9), 2);
-  Phone& loser = join(2, kOther, 2);
-  loser.awake = false;
-  mend(1);
-  run(10s);
-  ASSERT_FALSE(lease(1, loser).holder);
-  loser.thrown_off = 0;
-  roam(loser, 1);
+// Across a split, a phone is given the two addresses in turn, and one of them loses. It then roams asleep.
+struct TwoLeases : OnePhone {
+  Phone& roam_asleep(Ipv4 first, Ipv4 second) {
+    split();
+    join(3, kOther, 0);
+    join(2, first, 2);
+    Phone& sleeper = join(2, second, 2);
+    sleeper.awake = false;
+    mend(1);
+    run(10s);
+    EXPECT_FALSE(lease(1, sleeper, kOther).holder);
+    sleeper.thrown_off = 0;
+    roam(sleeper, 1);
+    return sleeper;
+  }
+};
+
+TEST_F(TwoLeases, ASleeperIsThrownOffIfItHasLostTheLater) {
+  const Phone& loser = roam_asleep(address(9), kOther);
+  EXPECT_TRUE(run_until(2s, [&] { return loser.thrown_off > 0; }));
+}
+
+TEST_F(TwoLeases, ItIsThrownOffForTheEarlierOnlyOnceItUsesThat) {
+  Phone& loser = roam_asleep(kOther, address(9));
   EXPECT_FALSE(run_until(10s, [&] { return loser.thrown_off > 0; }));
   EXPECT_TRUE(hosts(1, loser, address(9)));
+  loser.address = kOther;
   greet(loser);
   EXPECT_TRUE(run_until(1s, [&] { return loser.thrown_off > 0; }));
 }
 
-TEST_F(OnePhone, ALoserWithASecondLeaseThatWakesInSilenceIsAskedAboutTheLostOne) {
-  split();
-  join(3, kOther, 0);
-  join(2, address(9), 2);
-  Phone& loser = join(2, kOther, 2);
-  loser.awake = false;
-  mend(1);
-  run(10s);
-  loser.thrown_off = 0;
-  roam(loser, 1);
+TEST_F(TwoLeases, OneThatWakesInSilenceIsAskedAboutTheEarlier) {
+  Phone& loser = roam_asleep(kOther, address(9));
   run(5s);
+  ASSERT_EQ(loser.thrown_off, 0);
+  loser.address = kOther;
   loser.awake = true;
   EXPECT_TRUE(run_until(4s, [&] { return loser.thrown_off > 0; }));
 }
