@@ -25,6 +25,13 @@ struct StatusView {
   Counters counters;
 };
 
+// The table's clock, which runs on while this router is off. Two readings of one era are as far apart as they
+// say, and others cannot be compared.
+struct DistrictTime {
+  uint32_t era = 0;
+  Duration time{};
+};
+
 struct NeighbourView {
   NextHop at;
   bool up = false;

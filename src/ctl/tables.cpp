@@ -143,7 +143,9 @@ std::string format_history(const Json& line) {
   if (certain && phone.is_null()) return fmt::format("Nobody had {}.\n", at);
   if (certain) return fmt::format("{} had {}: {}.\n", cell(phone), at, stay);
   const std::string likely =
-      fmt::format(" As far as this router knew, {} had the lease: {}.", cell(phone), stay);
+      line.at("from").is_null()
+          ? fmt::format(" {} was seen using it.", cell(phone))
+          : fmt::format(" As far as this router knew, {} had the lease: {}.", cell(phone), stay);
   return fmt::format("NOT CERTAIN for {}: {}.{}\n", at, cell(line.at("doubt")),
                      phone.is_null() ? "" : likely);
 }

@@ -56,15 +56,18 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop
   if (config.history == std::chrono::days(0)) {
     disk.add(folder, [folder] { HistoryFiles(folder, {}).remove_all(); });
   } else {
-    history_.emplace(loop, folder, config.history, config.settings.pool, router,
-                     [this] { return why_unheard(); });
+    history_.emplace(loop, folder, config.history, config.settings.pool, router, [this] { return reach(); });
   }
 }
 
-std::string Desk::why_unheard() const {
-  if (const size_t missing = roster_.out_of_reach(); missing != 0)
-    return fmt::format("{} {} out of reach", missing, missing == 1 ? "router was" : "routers were");
-  return std::as_const(router_).admin().views.settled() ? "" : "this router was catching up, or stopping";
+// In a tight pool, routers beyond a cut soon hand out addresses that are not their own.
+Recorder::Reach Desk::reach() const {
+  const admin::Admin::Views& views = std::as_const(router_).admin().views;
+  Roster::Missing missing = roster_.out_of_reach();
+  std::string trouble = views.settled() ? "" : "this router was catching up, or stopping";
+  if (!missing.routers.empty() && (missing.most || views.tight()))
+    trouble = Recorder::out_of_reach(missing.routers.size());
+  return {std::move(trouble), std::move(missing.routers)};
 }
 
 void Desk::on_event(const Event& event) {

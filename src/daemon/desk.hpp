@@ -44,7 +44,7 @@ class Desk {
   Reply ban(const Json& request);
   Answer list_bans() const;
   Reply history(const Json& request);
-  std::string why_unheard() const;
+  Recorder::Reach reach() const;
   void load_notices(Bytes file);
   void save_notices();
   Answer take_over();

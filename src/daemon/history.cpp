@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kMostJobs = 64;
 // tidemeshctl waits 15 s.
 constexpr Duration kAnswerWithin = 14s;
+// Half of the inquiries are left for questions.
+constexpr size_t kMostStrangers = admin::Inquiry::kMaxOpen / 2;
+// A phone's lease mostly follows its route within this time.
+constexpr Duration kLeaseFollows = 1s;
 
 std::string boot_id(const Router& router) {
   const std::string id(os::trim(os::read_text_if_there("/proc/sys/kernel/random/boot_id")));
@@ -27,12 +31,16 @@ std::vector<Recorder::Sight> look(const Router& router, Ipv4 first, uint32_t cou
     sight.use.phone = lease.phone;
     sight.remaining = lease.remaining;
     sight.age = lease.since_renewed;
+    const admin::Admin::Stewardship stewardship = router.admin().views.stewardship(lease.address);
+    sight.owner = stewardship.owner;
+    sight.use.exposed = stewardship.former_owner;
+    if (lease.location) sight.host = lease.location->router.hardware();
   }
   std::vector<Recorder::Sight> sights;
   for (Ipv4 address = first; address.value - first.value < count; ++address.value) {
     if (const auto found = leased.find(address); found != leased.end()) {
       sights.push_back(found->second);
-    } else if (router.admin().views.located(address)) {
+    } else if (router.admin().views.host(address)) {
       sights.push_back({address, {.others = true}});
     }
   }
@@ -48,22 +56,59 @@ Json to_json(Ipv4 address, WallTime time, const HistoryFiles::Answer& answer) {
           {"recorded", certain},
           {"phone", certain ? phone : Json()},
           {"doubt", answer.doubt.empty() ? Json() : Json(answer.doubt)},
-          {"likely", certain ? Json() : phone},
+          {"likely", certain          ? Json()
+                     : answer.station ? Json(*answer.station)
+                                      : phone},
           {"from", answer.phone ? Json(to_text(answer.from)) : Json()},
           {"until", answer.phone && answer.until ? Json(to_text(*answer.until)) : Json()}};
 }
 
+Answer failure(const std::string& error) { return once(line_of({{"error", error}, {"failed", true}})); }
+
+Answer too_slow() { return failure("this router's disk is too slow to answer"); }
+
+std::optional<Mac> holder_of(const Router& router, Ipv4 address) {
+  for (const LeaseView& lease : router.leases(address, 1)) {
+    if (lease.holder) return lease.phone;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
+struct History::Question {
+  Ipv4 address;
+  WallTime time;
+  Time limit;
+  // Each is null if it need not be asked.
+  std::shared_ptr<const admin::Inquiry::Result> steward;
+  std::shared_ptr<const admin::Inquiry::Result> host;
+  std::optional<Mac> holder;  // when the host was asked
+  bool searching = false;
+  HistoryFiles::Answer found;  // the thread's
+  Answer answer;
+
+  void add_doubts() {
+    if (!found.covered || !found.doubt.empty()) return;
+    if (steward && !steward->facts) {
+      found.doubt = "news of a lease may still be on its way";
+    } else if (host && found.apart && found.phone == holder &&
+               (!host->facts || host->facts->station != holder)) {
+      found.doubt = "the phone may have gone to a router that is out of reach";
+    }
+  }
+};
+
 History::History(os::EventLoop& loop, std::string folder, std::chrono::days retention, const Pool& pool,
-                 const Router& router, std::function<std::string()> trouble)
+                 Router& router, std::function<Recorder::Reach()> reach)
     : retention_(retention),
       pool_(pool),
+      router_(router),
       files_(std::move(folder), boot_id(router)),
-      recorder_(
-          pool,
-          {[&router](Ipv4 first, uint32_t count) { return look(router, first, count); }, std::move(trouble)},
-          [this](HistoryFiles::Batch batch) { write(std::move(batch)); }),
+      recorder_(pool,
+                {[&router](Ipv4 first, uint32_t count) { return look(router, first, count); },
+                 std::move(reach), std::as_const(router).admin().views.clock},
+                [this](HistoryFiles::Batch batch) { write(std::move(batch)); }),
       worker_(loop) {}
 
 History::~History() {
@@ -73,12 +118,33 @@ History::~History() {
 
 void History::on_event(const Event& event) {
   ready_ |= event.kind == EventKind::ready;
-  if (ready_ && pool_.leasable(event.address))
-    recorder_.touch(event.address, event.kind == EventKind::location);
+  if (!ready_ || !pool_.leasable(event.address)) return;
+  const bool moved = event.kind == EventKind::location;
+  recorder_.touch(event.address, moved);
+  if (event.kind == EventKind::released || event.kind == EventKind::revoked)
+    recorder_.on_ended(event.address);
+  if (event.kind == EventKind::lease) strangers_.erase(event.address);
+  if (moved && !recorder_.leased(event.address) && strangers_.size() < kMostStrangers)
+    strangers_.try_emplace(event.address, Stranger{os::now() + kLeaseFollows});
+}
+
+// A location carries no MAC address, so the station's router is asked.
+void History::name_strangers(Time now) {
+  for (auto next = strangers_.begin(); next != strangers_.end();) {
+    auto& [address, stranger] = *next;
+    const bool leased = recorder_.leased(address);
+    if (!leased && !stranger.asked && now >= stranger.ask_at)
+      stranger.asked = router_.admin(os::now()).ask_host(address);
+    const bool told = stranger.asked && stranger.asked->finished;
+    if (told && stranger.asked->facts && stranger.asked->facts->station)
+      recorder_.on_station(address, *stranger.asked->facts->station);
+    next = leased || told ? strangers_.erase(next) : std::next(next);
+  }
 }
 
 Time History::poll(Time now) {
   const Time due = ready_ ? recorder_.poll(os::now(), wall_now()) : kNever;
+  name_strangers(now);
   if (now >= tidy_at_ && jobs_.empty()) {
     tidy_at_ = now + 30min;
     jobs_.push_back({[this] { files_.remove_old(retention_, wall_now()); },
@@ -114,20 +180,38 @@ Reply History::ask(Ipv4 address, std::optional<WallTime> asked) {
   const WallTime now = wall_now();
   const WallTime time = asked.value_or(now);
   if (time < now - retention_) return one_object(to_json(address, time, {}));
-  const Answer too_slow =
-      once(line_of({{"error", "this router's disk is too slow to answer"}, {"failed", true}}));
-  if (jobs_.size() >= kMostJobs / 2) return too_slow;
+  const auto question = std::make_shared<Question>(Question{address, time, os::now() + kAnswerWithin});
+  admin::Admin& admin = router_.admin(os::now());
+  if (ready_ && time >= now - HistoryFiles::kLatestNews)
+    question->steward = admin.agree_with_steward(address);
+  // A phone that has left its router may have walked across the cut, and given the address up there.
+  question->holder = holder_of(router_, address);
+  if (question->holder && recorder_.routers_missing()) question->host = admin.ask_host(address);
+  return Reply::later([this, question] { return answer(question); });
+}
+
+Answer History::answer(const std::shared_ptr<Question>& question) {
+  const auto pending = [](const auto& inquiry) { return inquiry && !inquiry->finished; };
+  if (!question->searching && !pending(question->steward) && !pending(question->host)) {
+    if (jobs_.size() >= kMostJobs / 2) return too_slow();
+    search(question);
+  }
+  return question->answer || os::now() < question->limit ? question->answer : too_slow();
+}
+
+void History::search(const std::shared_ptr<Question>& question) {
+  question->searching = true;
+  const WallTime now = wall_now();
   if (ready_) recorder_.flush(os::now(), now);
-  const auto found = std::make_shared<HistoryFiles::Answer>();
-  const auto answer = std::make_shared<Answer>();
-  jobs_.push_back({[=, this] { *found = files_.search(address, time, now); },
-                   [=](const std::string& error) {
-                     *answer = error.empty() ? one_object(to_json(address, time, *found))
-                                             : once(line_of({{"error", error}, {"failed", true}}));
+  jobs_.push_back({[=, this] { question->found = files_.search(question->address, question->time, now); },
+                   [question](const std::string& error) {
+                     question->add_doubts();
+                     question->answer =
+                         error.empty()
+                             ? one_object(to_json(question->address, question->time, question->found))
+                             : failure(error);
                    }});
   start_next();
-  return Reply::later(
-      [=, limit = os::now() + kAnswerWithin] { return *answer || os::now() < limit ? *answer : too_slow; });
 }
 
 std::string History::error() const {

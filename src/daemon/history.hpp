@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "admin/inquiry.hpp"
 #include "daemon/recorder.hpp"
 #include "daemon/replies.hpp"
 #include "linux/io/worker.hpp"
@@ -13,9 +14,9 @@ namespace tidemesh::shell {
 // writing.
 class History {
  public:
-  // `trouble` is as in Recorder::Source.
+  // `reach` is as in Recorder::Source.
   History(os::EventLoop& loop, std::string folder, std::chrono::days retention, const Pool& pool,
-          const Router& router, std::function<std::string()> trouble);
+          Router& router, std::function<Recorder::Reach()> reach);
   // Writes what is left.
   ~History();
 
@@ -31,13 +32,25 @@ class History {
     os::Worker::Done done;
   };
 
+  struct Question;
+  // An address that has a route and no lease.
+  struct Stranger {
+    Time ask_at;
+    std::shared_ptr<const admin::Inquiry::Result> asked;
+  };
+
+  void name_strangers(Time now);
+  Answer answer(const std::shared_ptr<Question>& question);
+  void search(const std::shared_ptr<Question>& question);
   void write(HistoryFiles::Batch batch);
   void start_next();
 
   const std::chrono::days retention_;
   const Pool pool_;
+  Router& router_;
   HistoryFiles files_;  // the thread's
   Recorder recorder_;
+  std::map<Ipv4, Stranger> strangers_;  // at most kMostStrangers
   bool ready_ = false;
   Time tidy_at_;
   std::string error_;

@@ -7,6 +7,7 @@
 
 #include <charconv>
 #include <functional>
+#include <set>
 
 #include "linux/io/text.hpp"
 
@@ -20,8 +21,11 @@ using Answer = HistoryFiles::Answer;
 
 constexpr std::string_view kEnding = ".2";
 constexpr auto kHeardWithin = HistoryFiles::kHeardWithin;
-// No link that keeps its routes is further behind.
-constexpr auto kLatestNews = 1h;
+constexpr auto kLatestNews = HistoryFiles::kLatestNews;
+// A router that has been out of reach for longer is taken to be dead.
+constexpr auto kLongestAbsence = 24h;
+// A router repeats the location of a station with no lease more often than this.
+constexpr auto kStationSeenWithin = 90s;
 // A cut is noticed by then.
 constexpr auto kNoticedWithin = 15s;
 constexpr size_t kLongestLine = 256;
@@ -56,6 +60,7 @@ struct Change {
   WallTime time;
   std::optional<Use> use;  // none if it is the doubt that changes
   std::string doubt;
+  bool absence = false;  // that doubt is only of free and exposed addresses
 };
 
 struct Story {
@@ -63,11 +68,13 @@ struct Story {
   WallTime end = WallTime::min();  // all is recorded until then
   std::optional<WallTime> damaged;
   std::vector<std::pair<WallTime, WallTime>> unheard;  // from a lease's grant to the late news of it
+  std::vector<std::pair<WallTime, Mac>> stations;
 };
 
 Use use_in(std::string_view word) {
-  const bool others = word.ends_with('?');
-  return {parse_mac(word.substr(0, word.size() - (others ? 1 : 0))), others};
+  const std::string_view marks = word.substr(std::min(word.find_first_of("?^"), word.size()));
+  return {parse_mac(word.substr(0, word.size() - marks.size())), marks.starts_with('?'),
+          marks.ends_with('^')};
 }
 
 // Reads on past `enough` only to find how long a phone stayed.
@@ -82,12 +89,16 @@ Story story_of(const std::string& path, WallTime begun, Ipv4 address, WallTime e
     const std::string_view when = line.substr(0, line.find_first_of(" \n"));
     const std::string_view rest = os::trim(line.substr(when.size()));
     const bool ends_batch = sealed ? rest.starts_with('=') : rest.empty();
-    const bool matters = ends_batch || rest.starts_with(ours) || rest.starts_with('!');
+    const bool doubts = rest.starts_with('!') || rest.starts_with('^');
+    const bool matters = ends_batch || rest.starts_with(ours) || doubts;
     const std::optional<WallTime> time = matters ? parse_wall_time(when) : std::nullopt;
     if (!time || !ends_batch) sum = checksum(sum, line);
     if (!time) return true;
-    if (rest.starts_with('!')) {
-      story.changes.push_back({*time, std::nullopt, std::string(rest.substr(1))});
+    if (doubts) {
+      story.changes.push_back({*time, std::nullopt, std::string(rest.substr(1)), rest.starts_with('^')});
+    } else if (!ends_batch && rest.substr(ours.size()).starts_with('@')) {
+      if (const auto station = parse_mac(rest.substr(ours.size() + 1)))
+        story.stations.emplace_back(*time, *station);
     } else if (!ends_batch && rest.substr(ours.size()).starts_with('~')) {
       uint32_t late = 0;
       std::from_chars(rest.begin() + ours.size() + 1, rest.end(), late);
@@ -109,37 +120,54 @@ Story story_of(const std::string& path, WallTime begun, Ipv4 address, WallTime e
   return story;
 }
 
+std::optional<Mac> station_near(const Story& story, WallTime time) {
+  const auto distance = [&](const auto& seen) { return abs(seen.first - time); };
+  const auto nearest = std::ranges::min_element(story.stations, {}, distance);
+  if (nearest == story.stations.end() || distance(*nearest) > kStationSeenWithin) return std::nullopt;
+  return nearest->second;
+}
+
+// News takes time. An address rests for longer than that between two phones, so a name is safe unless another
+// follows it at once.
+bool news_on_its_way(const Story& story, std::optional<Mac> phone, WallTime time, WallTime now) {
+  const auto unsettles = [&](const Change& change) {
+    if (change.time <= time) return false;
+    if (!change.use) return !phone && change.time <= time + kNoticedWithin;
+    return change.time <= time + kHeardWithin &&
+           (change.use->others || (change.use->phone && change.use->phone != phone));
+  };
+  return std::ranges::any_of(story.changes, unsettles) ||
+         (!phone && story.end < std::min(time + kHeardWithin, now));
+}
+
 // `slack` is how far the file's times may be out.
 Answer answer_from(const Story& story, WallTime begun, WallTime time, milliseconds slack, WallTime now) {
   Answer answer{.covered = time >= begun && time <= story.end};
-  bool others = false;
+  Use use;
+  std::string absence;
   bool steady = time - slack >= begun && time + slack <= story.end;
-  std::optional<Change> next;
   for (const Change& change : story.changes) {
     steady &= change.time <= time - slack || change.time > time + slack;
     if (change.time > time) {
-      if (!next) next = change;
       if (change.use && change.use->phone != answer.phone && !answer.until) answer.until = change.time;
     } else if (change.use) {
-      if (std::exchange(answer.phone, change.use->phone) != answer.phone) answer.from = change.time;
-      others = change.use->others;
+      use = *change.use;
+      if (std::exchange(answer.phone, use.phone) != answer.phone) answer.from = change.time;
     } else {
-      answer.doubt = change.doubt;
+      (change.absence ? absence : answer.doubt) = change.doubt;
     }
   }
-  // News takes time. An address rests for longer than that between two phones, so a name is safe unless
-  // another follows it at once.
-  const bool newcomer = next && next->use && next->time <= time + kHeardWithin &&
-                        (next->use->others || (next->use->phone && next->use->phone != answer.phone));
-  const bool unheard = !answer.phone && (next ? !next->use && next->time <= time + kNoticedWithin
-                                              : story.end < std::min(time + kHeardWithin, now));
+  answer.apart = !absence.empty();
   if (story.damaged && *story.damaged <= time + (answer.phone ? 0s : kNoticedWithin)) {
     answer = {.covered = answer.covered, .doubt = "the file is damaged"};
   } else if (!steady) {
-    answer.doubt = fmt::format("this router's clock was later changed by {} s", slack / 1s);
-  } else if (others) {
+    answer.doubt = fmt::format("this router's clock may have been out by {} s", slack / 1s);
+  } else if (use.others) {
     answer.doubt = answer.phone ? "two phones had leases" : "a station with no lease may have used it";
-  } else if (answer.doubt.empty() && (newcomer || unheard)) {
+    if (!answer.phone) answer.station = station_near(story, time);
+  } else if (answer.doubt.empty() && answer.apart && (use.exposed || !answer.phone)) {
+    answer.doubt = absence;
+  } else if (answer.doubt.empty() && news_on_its_way(story, answer.phone, time, now)) {
     answer.doubt = "news of a lease may have been on its way";
   }
   return answer;
@@ -154,6 +182,11 @@ struct HistoryFiles::File {
   milliseconds uptime{};
   // How far the clock was set on between this file and the last of its boot.
   milliseconds shift{};
+  DistrictTime district;
+  // How far its boot's clock was ahead of another boot's, if none agrees with it. Either may be the wrong
+  // one.
+  milliseconds skew{};
+  bool set = false;  // during its boot, which is taken to have put it right
 
   void read_first_line();
 };
@@ -163,11 +196,15 @@ void HistoryFiles::File::read_first_line() try {
   read_lines(path, [&](std::string_view line) {
     if (first.empty()) return !(first = line).empty();
     const std::vector<std::string_view> words = os::split(os::trim(first), ' ');
-    if (words.size() != 3 || line != seal(checksum(0, first), to_text(begun - 1ms))) return false;
-    int64_t count = 0;
-    std::from_chars(words[2].begin(), words[2].end(), count);
+    if (words.size() != 5 || line != seal(checksum(0, first), to_text(begun - 1ms))) return false;
+    const auto number = [&](size_t index) {
+      int64_t value = 0;
+      std::from_chars(words[index].begin(), words[index].end(), value);
+      return value;
+    };
     boot = words[1];
-    uptime = milliseconds(count);
+    uptime = milliseconds(number(2));
+    district = {static_cast<uint32_t>(number(3)), milliseconds(number(4))};
     return false;
   });
 } catch (const std::system_error&) {
@@ -176,12 +213,21 @@ void HistoryFiles::File::read_first_line() try {
 
 std::string HistoryFiles::line(WallTime time, Ipv4 address, const Use& use) {
   const std::string phone = use.phone ? to_string(*use.phone) : use.others ? "" : "-";
-  return fmt::format("{} {} {}{}\n", to_text(time), to_string(address), phone, use.others ? "?" : "");
+  return fmt::format("{} {} {}{}{}\n", to_text(time), to_string(address), phone, use.others ? "?" : "",
+                     use.exposed ? "^" : "");
 }
 
 std::string HistoryFiles::line(WallTime time, Ipv4 address, Duration late) {
   return fmt::format("{} {} ~{}\n", to_text(time), to_string(address),
                      std::min<Duration>(late, kLatestNews) / 1ms);
+}
+
+std::string HistoryFiles::line(WallTime time, Ipv4 address, Mac station) {
+  return fmt::format("{} {} @{}\n", to_text(time), to_string(address), to_string(station));
+}
+
+std::string HistoryFiles::absence_line(WallTime time, std::string_view routers) {
+  return fmt::format("{} ^{}\n", to_text(time), routers);
 }
 
 std::string HistoryFiles::line(WallTime time, std::string_view doubt) {
@@ -208,7 +254,55 @@ std::vector<HistoryFiles::File> HistoryFiles::files() const {
     const milliseconds shift = booted.try_emplace(file.boot, own).first->second - own;
     if (abs(shift) >= 1s) file.shift = shift;
   }
+  compare_boots(found);
   return found;
+}
+
+// The district's clock ran on between two boots, and so shows whether their times of day fit together.
+void HistoryFiles::compare_boots(std::vector<File>& files) {
+  std::ranges::sort(files, {},
+                    [](const File& file) { return std::pair(file.district.era, file.district.time); });
+  std::vector<const File*> edges;
+  for (size_t i = 1; i < files.size(); ++i) {
+    if (files[i - 1].boot != files[i].boot) edges.insert(edges.end(), {&files[i - 1], &files[i]});
+  }
+  std::map<std::string, milliseconds> skews;
+  std::set<std::string> agreed;
+  for (const File* one : edges) {
+    for (const File* other : edges) {
+      if (one->district.era == 0 || one->district.era != other->district.era || one->boot == other->boot)
+        continue;
+      const auto between = std::chrono::floor<milliseconds>(one->district.time - other->district.time);
+      const milliseconds skew = one->begun + one->shift - (other->begun + other->shift) - between;
+      // The district's clock follows its fastest crystal.
+      if (abs(skew) <= 2s + abs(between) / 5000) agreed.insert(one->boot);
+      if (abs(skew) > abs(skews[one->boot])) skews[one->boot] = skew;
+    }
+  }
+  std::set<std::string> set;
+  for (const File& file : files) {
+    if (file.shift != 0ms) set.insert(file.boot);
+  }
+  for (File& file : files) {
+    if (!agreed.contains(file.boot)) file.skew = skews[file.boot];
+    file.set = set.contains(file.boot);
+  }
+}
+
+// Whether a merge since then has brought a rival, an ending or a late lease. Nothing shows since when the far
+// side had it.
+bool HistoryFiles::disputed(const std::vector<File>& files, Ipv4 address, WallTime time) {
+  const WallTime last = time + kLongestAbsence;
+  const auto after = [&](WallTime heard) { return heard > time && heard <= last; };
+  const auto rival = [&](const Change& change) {
+    return change.use && change.use->phone && change.use->others && after(change.time);
+  };
+  return std::ranges::any_of(files, [&](const File& file) {
+    if (last < file.begun || time > file.begun + kLength + 1h) return false;
+    const Story story = story_of(file.path, file.begun, address, last);
+    return std::ranges::any_of(story.changes, rival) ||
+           std::ranges::any_of(story.unheard, [&](const auto& late) { return after(late.second); });
+  });
 }
 
 void HistoryFiles::write(const Batch& batch) try {
@@ -235,7 +329,9 @@ void HistoryFiles::begin(const Opening& opening) {
       os::Fd(os::check(open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL | O_CLOEXEC, 0600), doing));
   size_ = 0;
   try {
-    append(fmt::format("boot {} {}\n", boot_, opening.uptime.time_since_epoch() / 1ms), opening.begun - 1ms);
+    append(fmt::format("boot {} {} {} {}\n", boot_, opening.uptime.time_since_epoch() / 1ms,
+                       opening.district.era, opening.district.time / 1ms),
+           opening.begun - 1ms);
     os::check(fsync(file_.get()), doing);
     os::sync_folder(folder_);
     std::string lines;
@@ -259,9 +355,10 @@ void HistoryFiles::append(const std::string& lines, WallTime until) {
 Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
   std::vector<std::pair<File, Answer>> found;
   bool late = false;
-  for (const File& file : files()) {
+  const std::vector<File> all = files();
+  for (const File& file : all) {
     if (time + kLatestNews < file.begun || time > file.begun + kLength + 1h) continue;
-    const milliseconds slack = abs(file.shift);
+    const milliseconds slack = abs(file.shift) + (file.set ? 0ms : abs(file.skew));
     const Story story = story_of(file.path, file.begun, address, time + slack + kLatestNews);
     for (const auto& [granted, heard] : story.unheard) late |= time >= granted && time < heard;
     const Answer answer = answer_from(story, file.begun, time, slack, now);
@@ -284,18 +381,23 @@ Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
     if (agreed.doubt.empty()) agreed = answer;
   }
   if (late && agreed.covered && agreed.doubt.empty()) agreed.doubt = "news of a lease was on its way";
+  if (agreed.apart && agreed.doubt.empty() && disputed(all, address, time))
+    agreed.doubt = "a router that was out of reach came back with other news of the address";
   return agreed;
 }
 
 // The clock is believed only once the files show that it has run for a day, or a wrong one would erase them
-// all.
+// all. Nor is it believed over that of an earlier boot, if the district's clock shows that they differ.
 void HistoryFiles::remove_old(std::chrono::days retention, WallTime now) const {
   const std::vector<File> all = files();
   const bool believed = std::ranges::any_of(all, [&](const File& file) {
     return abs(file.shift) < 1h && file.begun <= now - kLength && file.begun >= now - 2 * kLength - 1h;
   });
+  const auto own = std::ranges::find(all, boot_, &File::boot);
+  const milliseconds ahead = own == all.end() ? 0ms : std::max(own->skew, 0ms);
   for (const File& file : all) {
-    const WallTime begun = file.begun + std::max(file.shift, file.begun > now ? file.shift : 0ms);
+    const WallTime begun = file.begun + std::max(file.shift, file.begun > now ? file.shift : 0ms) +
+                           (file.boot == boot_ ? 0ms : ahead);
     if (begun + retention + 2 * kLength - 1h > now) continue;
     if (believed || story_of(file.path, file.begun, {}, file.begun).end < file.begun)
       unlink(file.path.c_str());

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/address.hpp"
+#include "core/views.hpp"
 #include "daemon/wall_time.hpp"
 #include "linux/io/system.hpp"
 
@@ -11,7 +12,8 @@ namespace tidemesh::shell {
 // What the history says of an address.
 struct Use {
   std::optional<Mac> phone;
-  bool others = false;  // a rival, or a station with no lease, may be using it
+  bool others : 1 = false;   // a rival, or a station with no lease, may be using it
+  bool exposed : 1 = false;  // a router that is out of reach may have given it to another phone
   bool operator==(const Use&) const = default;
 };
 
@@ -25,10 +27,14 @@ class HistoryFiles {
   // A lease that took longer than this to be heard of must be marked as late.
   static constexpr auto kHeardWithin = 5s;
 
+  // No link that keeps its routes is further behind.
+  static constexpr auto kLatestNews = 1h;
+
   struct Opening {
     WallTime begun;
     // The same moment by the machine's own clock, which shows later whether the time of day was set since.
     Time uptime;
+    DistrictTime district;
     std::vector<std::pair<Ipv4, Use>> uses;
   };
   // Continues the last one with no gap, unless it opens a file.
@@ -43,6 +49,8 @@ class HistoryFiles {
     std::optional<Mac> phone;
     WallTime from;  // this may be the start of the file, so the phone may have had the address before
     std::optional<WallTime> until;
+    bool apart = false;          // some routers were out of reach
+    std::optional<Mac> station;  // seen using it with no lease
   };
 
   // `boot` is the same for as long as the machine's own clock runs on.
@@ -51,6 +59,10 @@ class HistoryFiles {
   static std::string line(WallTime time, Ipv4 address, const Use& use);
   // The lease that was heard of then had begun so much earlier.
   static std::string line(WallTime time, Ipv4 address, Duration late);
+  // That station was using it with no lease.
+  static std::string line(WallTime time, Ipv4 address, Mac station);
+  // From then on those routers may have given a free or exposed address to a phone. With none, that ends.
+  static std::string absence_line(WallTime time, std::string_view routers);
   // From then on nothing is certain, for that reason. With none, all is certain again.
   static std::string line(WallTime time, std::string_view doubt);
 
@@ -65,6 +77,8 @@ class HistoryFiles {
   struct File;
 
   std::vector<File> files() const;
+  static void compare_boots(std::vector<File>& files);
+  static bool disputed(const std::vector<File>& files, Ipv4 address, WallTime time);
   void begin(const Opening& opening);
   void append(const std::string& lines, WallTime until);
 

@@ -16,18 +16,46 @@ constexpr Duration kAgeError = 1s;
 
 }  // namespace
 
-void Recorder::touch(Ipv4 address, bool moved) {
+std::string Recorder::out_of_reach(size_t routers) {
+  return fmt::format("{} {} out of reach", routers, routers == 1 ? "router was" : "routers were");
+}
+
+bool Recorder::leased(Ipv4 address) const {
   const auto known = known_.find(address.value);
-  if (!moved || known == known_.end() || !known->second.use.phone) touched_[address] |= moved;
+  return known != known_.end() && known->second.use.phone;
+}
+
+void Recorder::touch(Ipv4 address, bool moved) {
+  if (!moved || routers_missing() || !leased(address)) touched_[address] |= moved;
+}
+
+// If it came with a merge, the phone may have walked across the cut and given the address up there, at any
+// time since. The next look round shows whether it did.
+void Recorder::on_ended(Ipv4 address) {
+  if (routers_missing()) ended_.push_back(address);
+}
+
+void Recorder::on_station(Ipv4 address, Mac station) {
+  if (batch_) batch_->lines += HistoryFiles::line(batch_->until, address, station);
+}
+
+void Recorder::list_more(Time now) {
+  const uint32_t count = std::min(kAddressesAtOnce, pool_.size() - listed_);
+  for (const Sight& sight : source_.look(pool_.at(listed_), count)) update(sight, !batch_, now);
+  listed_ += count;
 }
 
 Time Recorder::poll(Time now, WallTime wall) {
-  if (listed_ < pool_.size()) {
-    const uint32_t count = std::min(kAddressesAtOnce, pool_.size() - listed_);
-    for (const Sight& sight : source_.look(pool_.at(listed_), count)) update(sight, true, now);
-    if ((listed_ += count) < pool_.size()) return now;
-    polled_ = now;
+  if (!batch_) {
     // Nothing is harmless that has lasted since the start.
+    if (listed_ == 0) {
+      const std::set<uint32_t> missing = source_.reach().missing;
+      for (const uint32_t router : missing) missed_[router] = now - kHarmless;
+      note_missing(missing, now);
+    }
+    list_more(now);
+    if (listed_ < pool_.size()) return now;
+    polled_ = now;
     troubled_since_ = now - kHarmless;
   }
   if (now - std::exchange(polled_, now) > kHarmless) {
@@ -41,17 +69,19 @@ Time Recorder::poll(Time now, WallTime wall) {
   batch_->until = std::max(batch_->until, wall);
 
   if (now >= look_at_) look_round(now);
+  if (listed_ < pool_.size()) list_more(now);
   for (const auto& [address, moved] : std::exchange(touched_, {})) {
     const std::vector<Sight> sights = source_.look(address, 1);
     update(sights.empty() ? Sight{address} : sights.front(), moved, now);
   }
   if (now >= write_at_ || batch_->lines.size() > kMostUnwritten) write(now);
-  return look_at_;
+  return listed_ < pool_.size() ? now : look_at_;
 }
 
 void Recorder::flush(Time now, WallTime wall) {
   look_at_ = now;
-  poll(now, wall);
+  while (poll(now, wall) == now) {
+  }
   if (batch_) write(now);
 }
 
@@ -60,7 +90,26 @@ void Recorder::look_round(Time now) {
   for (const auto& [address, known] : known_) {
     if (known.check <= now) touched_.try_emplace({address}, false);
   }
-  judge(source_.trouble(), now);
+  Reach reach = source_.reach();
+  judge(std::move(reach.trouble), now);
+  note_missing(reach.missing, now);
+  for (const Ipv4 address : std::exchange(ended_, {})) {
+    if (merging_) batch_->lines += HistoryFiles::line(batch_->until, address, Duration{});
+  }
+}
+
+void Recorder::note_missing(const std::set<uint32_t>& missing, Time now) {
+  std::erase_if(missed_, [&](const auto& each) { return !missing.contains(each.first); });
+  for (const uint32_t router : missing) {
+    const bool lasting = now - missed_.try_emplace(router, now).first->second >= kHarmless;
+    if ((lasting || apart_.contains(router)) && apart_.insert_or_assign(router, now).second) listed_ = 0;
+  }
+  const auto merged = [&](const auto& each) { return now >= std::max(each.second + kSettle, settled_at_); };
+  if (std::erase_if(apart_, merged) != 0) listed_ = 0;
+  merging_ = std::ranges::any_of(apart_, [&](const auto& each) { return each.second != now; });
+  const std::string absence = apart_.empty() ? "" : out_of_reach(apart_.size());
+  if (std::exchange(absence_, absence) != absence && batch_)
+    batch_->lines += HistoryFiles::absence_line(batch_->until, absence_);
 }
 
 void Recorder::judge(std::string trouble, Time now) {
@@ -84,6 +133,9 @@ void Recorder::set_doubt(std::string doubt) {
 void Recorder::update(const Sight& sight, bool moved, Time now) {
   Known& known = known_[sight.address.value];
   Known fresh{sight.use, now + (sight.use.others ? 1s : sight.remaining)};
+  // Beyond a cut, a phone can give its address up, and an owner hands its own addresses out.
+  fresh.use.exposed = sight.use.phone && (sight.use.exposed || apart_.contains(sight.owner) ||
+                                          (sight.host && apart_.contains(*sight.host)));
   // A route outlasts its lease. One that is new, or is still there when the address is free again, has a
   // user.
   if (!sight.use.phone && sight.use.others) {
@@ -116,11 +168,12 @@ void Recorder::open(Time now, WallTime wall) {
         std::max(batch_->until, begun_ + std::chrono::floor<std::chrono::milliseconds>(now - opened_));
     write(now);
   }
-  HistoryFiles::Opening opening{wall, now};
+  HistoryFiles::Opening opening{wall, now, source_.clock()};
   for (const auto& [address, known] : known_) {
     if (known.use != Use{}) opening.uses.emplace_back(Ipv4{address}, known.use);
   }
   batch_ = {std::move(opening), doubt_.empty() ? "" : HistoryFiles::line(wall, doubt_), wall};
+  if (!absence_.empty()) batch_->lines += HistoryFiles::absence_line(wall, absence_);
   begun_ = wall;
   opened_ = look_at_ = write_at_ = now;
   lost_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "core/settings.hpp"
 #include "daemon/history_files.hpp"
@@ -17,21 +18,35 @@ class Recorder {
   struct Sight {
     Ipv4 address;
     Use use;
-    Seconds remaining{};  // of the phone's lease
-    Duration age{};       // since it was granted or renewed
+    Seconds remaining{};           // of the phone's lease
+    Duration age{};                // since it was granted or renewed
+    uint32_t owner = 0;            // routers are given as RouterId::hardware
+    std::optional<uint32_t> host;  // where the phone was last seen
+  };
+  struct Reach {
+    std::string trouble;         // why news of any lease may not reach this router now, or nothing
+    std::set<uint32_t> missing;  // routers that may be dead, or may be serving phones beyond a cut
   };
   struct Source {
     // Of `count` addresses from `first`, those with a lease. Also those with only a route, as `others`.
     std::function<std::vector<Sight>(Ipv4 first, uint32_t count)> look;
-    // Why news of a lease may not reach this router now, or nothing.
-    std::function<std::string()> trouble;
+    std::function<Reach()> reach;
+    std::function<DistrictTime()> clock;
   };
 
   Recorder(const Pool& pool, Source source, std::function<void(HistoryFiles::Batch)> write)
       : pool_(pool), source_(std::move(source)), write_(std::move(write)) {}
 
+  static std::string out_of_reach(size_t routers);
+
   // A lease on it has changed, or only its route.
   void touch(Ipv4 address, bool moved);
+  // A lease on it has been released or revoked.
+  void on_ended(Ipv4 address);
+  // That station uses it with no lease.
+  void on_station(Ipv4 address, Mac station);
+  bool leased(Ipv4 address) const;
+  bool routers_missing() const { return !apart_.empty(); }
   // Recording begins with the first call, which should wait until the router has caught up.
   Time poll(Time now, WallTime wall);
   // Writes all that is recorded up to now.
@@ -45,10 +60,12 @@ class Recorder {
     Time check;  // no event says that a lease has run out, or a route has gone
   };
 
+  void list_more(Time now);
   void update(const Sight& sight, bool moved, Time now);
   void note_late(const Sight& sight, Time now);
   void look_round(Time now);
   void judge(std::string trouble, Time now);
+  void note_missing(const std::set<uint32_t>& missing, Time now);
   void set_doubt(std::string doubt);
   void open(Time now, WallTime wall);
   void write(Time now);
@@ -58,7 +75,8 @@ class Recorder {
   const std::function<void(HistoryFiles::Batch)> write_;
   boost::unordered_flat_map<uint32_t, Known> known_;  // by address, as the file has them
   std::map<Ipv4, bool> touched_;
-  uint32_t listed_ = 0;  // how much of the pool has been looked at, before the first file
+  // How much of the pool has been looked at: before the first file, and again whenever `apart_` changes.
+  uint32_t listed_ = 0;
 
   std::optional<HistoryFiles::Batch> batch_;  // its `until` is the time of the last poll
   bool lost_ = false;
@@ -71,6 +89,13 @@ class Recorder {
   std::string doubt_;
   Time troubled_since_ = kNever;
   Time settled_at_;
+
+  // These two have no more than the routers that are known.
+  std::map<uint32_t, Time> missed_;  // since when, for each that is missing now
+  std::map<uint32_t, Time> apart_;   // those that stayed missing, and when each was last found to be
+  bool merging_ = false;             // one of those is back
+  std::vector<Ipv4> ended_;          // since the last look round
+  std::string absence_;              // as the file has it
 };
 
 }  // namespace tidemesh::shell

@@ -127,7 +127,7 @@ bool Roster::names_all_in_reach(uint32_t self) {
 
 // A router that has been silent for a day is taken to be dead, unless it is this one that is in the smaller
 // part.
-size_t Roster::out_of_reach() const {
+Roster::Missing Roster::out_of_reach() const {
   std::set<uint32_t> lately = admin_.views.seats();
   std::set<uint32_t> ever = lately;
   const auto add = [&, now = os::now()](uint32_t hardware, Time lost) {
@@ -138,10 +138,12 @@ size_t Roster::out_of_reach() const {
   for (const auto& [hardware, lost] : admin_.survey.lost()) add(hardware, lost);
   for (const auto& [hardware, known] : admin_.acquaintances.all()) add(hardware, known.lost);
   const std::set<uint32_t> routed = admin_.survey.routed();
-  const auto missing = [&](const std::set<uint32_t>& routers) -> size_t {
-    return std::ranges::count_if(routers, [&](uint32_t hardware) { return !routed.contains(hardware); });
-  };
-  return missing(ever) >= routed.size() ? missing(ever) : missing(lately);
+  for (const uint32_t hardware : routed) {
+    ever.erase(hardware);
+    lately.erase(hardware);
+  }
+  const bool most = ever.size() >= routed.size();
+  return {most ? std::move(ever) : std::move(lately), most};
 }
 
 Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management) {

@@ -34,8 +34,12 @@ class Roster {
   // Null if it is not known.
   Json name_of(uint32_t hardware);
   bool names_all_in_reach(uint32_t self);
-  // How many routers may be running where this one cannot hear them.
-  size_t out_of_reach() const;
+  // The routers that may be running where this one cannot hear them.
+  struct Missing {
+    std::set<uint32_t> routers;
+    bool most = false;  // at least as many as are in reach
+  };
+  Missing out_of_reach() const;
 
  private:
   void absorb(const admin::DistrictView& view);

@@ -6,6 +6,7 @@
 #include "leasing/stays.hpp"
 #include "leasing/witness.hpp"
 #include "ownership/ownership.hpp"
+#include "ownership/vacancy.hpp"
 
 namespace tidemesh::leasing {
 
@@ -42,12 +43,15 @@ class Leasing final : ownership::Environment {
   void on_claim_merged(const Claim& record);
   void on_message(RouterId from, const Message& message) { ownership_.on_message(*this, from, message); }
 
+  const ownership::Ring& ring() const override { return ring_; }
+  std::vector<Mac> lent(Ipv4 address) const { return ownership_.steward.lent(address, context_.now); }
+  bool tight() const { return ownership::tight(*this); }
+
  private:
   using Ticket = ownership::Ticket;
 
   RouterId self() const override { return context_.id; }
   const Settings& settings() const override { return context_.settings; }
-  const ownership::Ring& ring() const override { return ring_; }
   Time now() const override { return context_.now; }
   table::Stamp stamp() const override { return table_.clock().now(); }
   bool caught_up() const override { return readiness_.caught_up(); }

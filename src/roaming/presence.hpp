@@ -56,6 +56,10 @@ class Presence : Contests::Stations {
   const Contests& contests() const { return contests_; }
   size_t hosted() const { return routed_.size(); }
   bool hosts(Mac phone, Ipv4 address) const { return routed_.contains({phone, address}); }
+  std::optional<Mac> station_at(Ipv4 address) const {
+    const auto found = std::ranges::find(routed_, address, &std::pair<Mac, Ipv4>::second);
+    return found == routed_.end() ? std::nullopt : std::optional(found->first);
+  }
   // The phone is known to use an address that is routed to it, so a frame from another address is a stray.
   bool has_own_address(Mac phone) const;
   // The address that the phone seems to use, if it is routed here.

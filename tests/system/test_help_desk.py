@@ -99,10 +99,15 @@ def test_history_says_who_had_an_address_and_when_it_cannot_know(net: Network) -
     def ask(*when: str) -> Any:
         return json.loads(keeper.attempt(BUILD / "tidemeshctl", "--json", "history", ONLY, *when).stdout)
 
-    def time_when_held_by(mac: str | None) -> str:
-        wait_for(f"{mac} to hold it",
-                 lambda: bool((answer := ask())["recorded"] and answer["phone"] == mac), 90)
-        return note_time()
+    def time_when_held_by(mac: str | None, wait_s: float = 0) -> str:
+        """A stall of the keeper puts a moment in doubt. After `wait_s`, no later stall can."""
+        def certain() -> str:
+            when = note_time()
+            time.sleep(wait_s)
+            answer = ask(when)
+            return when if answer["recorded"] and answer["phone"] == mac else ""
+
+        return wait_for(f"{mac} to hold it", certain, 90)
 
     def note_time() -> str:
         time.sleep(0.01)
@@ -111,20 +116,26 @@ def test_history_says_who_had_an_address_and_when_it_cannot_know(net: Network) -
         return now
 
     first, second = net.phone("first", lamp), net.phone("second", lamp)
-    first.lease()
-    early, between = time_when_held_by(first.mac), time_when_held_by(None)
-    time.sleep(5)  # "Nobody" is never certain of the 5 s before news of a lease.
+    before = time_when_held_by(None, 15.1)
+    first.lease(renew=True)
+    early = time_when_held_by(first.mac)
+    first.leave()
+    (between,) = wait_for("its lease to end", lambda: [each["time"] for each in [ask()] if each["from"] is None])
     second.lease(renew=True)
     late = time_when_held_by(second.mac)
     keeper.daemon.stop(signal.SIGTERM)
     while_off = note_time()
     net.start(keeper)
 
-    answers = [ask(when) for when in [early, between, late, while_off]]
-    assert [(answer["recorded"], answer["phone"]) for answer in answers] == [
-        (True, first.mac), (True, None), (True, second.mac), (False, None)], answers
+    # The lamp has to confirm each answer, which it may be too slow to do.
+    for when, phone in [(before, None), (early, first.mac), (late, second.mac)]:
+        answer = wait_for(f"certainty of {when}", lambda: [each for each in [ask(when)] if each["recorded"]])
+        assert answer[0]["phone"] == phone
+    assert ask(between)["phone"] is None
+    assert (ask(while_off)["recorded"], ask(while_off)["phone"], ask(while_off)["doubt"]) == (False, None, None)
     assert ask(early)["until"] is not None and not old_file.exists()
-    assert f"{first.mac} had 100.64.0.2" in keeper.run(BUILD / "tidemeshctl", "history", ONLY, early)
+    wait_for("it to say so", lambda: keeper.attempt(
+        BUILD / "tidemeshctl", "history", ONLY, early).stdout.startswith(f"{first.mac} had 100.64.0.2"))
     assert keeper.attempt(BUILD / "tidemeshctl", "history", ONLY, "yesterday").returncode == 2
     refusal = lamp.attempt(BUILD / "tidemeshctl", "history", ONLY)
     assert "keeps no history" in refusal.stderr and not (lamp.folder / "state/history").exists()

@@ -8,7 +8,8 @@ from typing import Any, Iterator
 
 import pytest
 
-from rig import BUILD, GATEWAY, SOURCE, Network, Router, wait_for
+from rig import BUILD, GATEWAY, SOURCE, Network, Phone, Router, holds_for, wait_for
+from rig.access_point import AccessPoint
 from rig.station import ACK, DISCOVER, Station
 
 
@@ -49,6 +50,69 @@ def test_a_keeper_that_was_cut_off_or_paused_says_so(net: Network) -> None:
         assert said.returncode == 1 and said.stdout.startswith("NOT CERTAIN") and phone.mac in said.stdout
 
 
+def test_a_lost_router_leaves_other_routers_phones_certain(net: Network) -> None:
+    keeper, relay, lamp = routers = net.line(3)
+    keeper.settings["history_days"] = 7
+    net.start(*routers)
+    *safe, lost = phones = [net.phone(f"at-{router.name}", router) for router in routers]
+    for phone in phones:
+        phone.lease()
+        wait_for("the record", lambda: bool(ask(keeper, phone.address)["phone"] == phone.mac))
+    lamp.kill()
+    wait_for("the doubt", lambda: bool(ask(keeper, lost.address)["doubt"] == "1 router was out of reach"))
+    safe.append(net.phone("newcomer", relay))
+    safe[-1].lease()
+    for phone in safe:
+        wait_for("certainty", lambda: bool(ask(keeper, phone.address)["phone"] == phone.mac))
+    assert not ask(keeper, "100.64.7.7")["recorded"] and not ask(keeper, lost.address)["recorded"]
+
+
+def phone_beside_a_cut(net: Network) -> tuple[list[Router], Phone]:
+    """It has got its lease at the middle router, after the last was cut off."""
+    keeper, relay, _ = routers = net.line(3)
+    keeper.settings["history_days"] = 7
+    net.start(*routers)
+    net.links[1].cut()
+    wait_for("the doubt", lambda: bool(ask(keeper, "100.64.7.7")["doubt"] == "1 router was out of reach"))
+    phone = net.phone("phone", relay)
+    phone.lease()
+    return routers, phone
+
+
+def certain_moment(keeper: Router, phone: Phone) -> str:
+    def certain() -> str:
+        when = moment()
+        return when if ask(keeper, phone.address, when)["phone"] == phone.mac else ""
+
+    return wait_for("certainty", certain)
+
+
+def test_a_phone_that_may_have_walked_across_a_cut_is_not_certain(net: Network) -> None:
+    (keeper, relay, lamp), phone = phone_beside_a_cut(net)
+    point = AccessPoint(relay)
+    point.command("new_sta", phone)
+    when = certain_moment(keeper, phone)
+    phone.roam(lamp)
+    point.command("deauthenticate", phone)
+    wait_for("the doubt", lambda: "may have gone" in (ask(keeper, phone.address, when)["doubt"] or ""))
+
+
+def test_a_rival_from_beyond_a_cut_puts_the_time_of_the_cut_in_doubt(net: Network) -> None:
+    (keeper, _, lamp), phone = phone_beside_a_cut(net)
+    net.phone("rival", lamp).claim(phone.address, lamp)
+    when = certain_moment(keeper, phone)
+    time.sleep(6)  # so that it is not the last few seconds that are in doubt
+    net.links[1].mend()
+    wait_for("the doubt", lambda: "other news" in (ask(keeper, phone.address, when)["doubt"] or ""))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut-off router cannot be told from a dead one")
+def test_a_rival_that_names_the_address_beyond_a_cut_is_reckoned_with_before_the_merge(net: Network) -> None:
+    (keeper, _, lamp), phone = phone_beside_a_cut(net)
+    net.phone("rival", lamp).claim(phone.address, lamp)
+    holds_for("it is not certain", lambda: not ask(keeper, phone.address)["recorded"], 30)
+
+
 def leases_beyond_a_faded_link(net: Network, keeper: Router, relay: Router,
                                lamp: Router) -> Iterator[tuple[str, str]]:
     """Gives each phone and its address as it is acknowledged."""
@@ -68,7 +132,6 @@ def leases_beyond_a_faded_link(net: Network, keeper: Router, relay: Router,
     net.links[0].set_rate(10000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only late news shows that a keeper is behind")
 def test_a_keeper_behind_a_faded_link_is_not_certain_before_the_news_comes(net: Network) -> None:
     keeper, relay, lamp = net.line(3)
     for phone, address in leases_beyond_a_faded_link(net, keeper, relay, lamp):
@@ -96,6 +159,8 @@ def test_an_address_that_was_set_by_hand_is_not_said_to_be_nobodys(net: Network)
     station.run("ip address add 100.64.7.7/14 dev wlan0")
     station.wait_to_ping(GATEWAY)
     wait_for("the doubt", lambda: "no lease" in (ask(keeper, "100.64.7.7")["doubt"] or ""))
+    wait_for("its name", lambda: bool(ask(keeper, "100.64.7.7")["likely"] == station.mac))
+    assert f"{station.mac} was seen" in keeper.attempt(BUILD / "tidemeshctl", "history", "100.64.7.7").stdout
 
 
 def test_a_lease_ends_in_the_record_when_it_ends_for_find(net: Network) -> None:

@@ -10,6 +10,10 @@ const WallTime kNoon = *parse_wall_time("2027-01-05T12:00:00Z");
 constexpr Ipv4 kAddress{0x64400009};
 constexpr Mac kAnn{{2, 0, 0, 0, 0, 1}};
 constexpr Mac kBob{{2, 0, 0, 0, 0, 2}};
+// Routers: the one whose arc has the address, the one where the phone is, and any other.
+constexpr uint32_t kOwner = 1;
+constexpr uint32_t kHost = 2;
+constexpr uint32_t kOther = 3;
 
 TEST(WallTime, ReadsTimesAsPeopleWriteThem) {
   for (const char* text :
@@ -26,6 +30,7 @@ class HistoryTest : public FolderTest {
   // The daemon, and with a new `boot` its machine too.
   void start(const std::string& boot = "first") {
     files_.emplace(folder_ + "history", boot);
+    if (!district_runs_on_) ++era_;
     const auto look = [this](Ipv4 first, uint32_t count) {
       const bool leased = holder_ && uptime_ < lapses_;
       std::vector<Recorder::Sight> found;
@@ -33,21 +38,30 @@ class HistoryTest : public FolderTest {
         found.push_back({kAddress,
                          {leased ? holder_ : std::nullopt, !leased || rival_},
                          std::chrono::floor<Seconds>(lapses_ - uptime_),
-                         age_});
+                         age_,
+                         kOwner,
+                         host_});
       }
       return found;
     };
-    recorder_.emplace(Pool{*parse_prefix("100.64.0.0/18")},
-                      Recorder::Source{look, [this] { return trouble_; }},
-                      [this](const HistoryFiles::Batch& batch) {
-                        try {
-                          files_->write(batch);
-                          error_.clear();
-                        } catch (const std::system_error& error) {
-                          error_ = error.what();
-                          recorder_->on_lost();
-                        }
-                      });
+    recorder_.emplace(
+        Pool{*parse_prefix("100.64.0.0/18")},
+        Recorder::Source{look,
+                         [this] {
+                           return Recorder::Reach{trouble_, missing_};
+                         },
+                         [this] {
+                           return DistrictTime{era_, uptime_.time_since_epoch() + district_lead_};
+                         }},
+        [this](const HistoryFiles::Batch& batch) {
+          try {
+            files_->write(batch);
+            error_.clear();
+          } catch (const std::system_error& error) {
+            error_ = error.what();
+            recorder_->on_lost();
+          }
+        });
     while (recorder_->poll(uptime_, now_) == uptime_) {
     }
   }
@@ -84,6 +98,11 @@ class HistoryTest : public FolderTest {
   bool routed_ = false;
   bool rival_ = false;
   std::string trouble_;
+  std::set<uint32_t> missing_;
+  uint32_t host_ = kHost;
+  bool district_runs_on_ = false;  // while this router restarts
+  uint32_t era_ = 1;
+  Duration district_lead_{};
   std::string error_;
   std::optional<HistoryFiles> files_;
   std::optional<Recorder> recorder_;
@@ -321,9 +340,128 @@ TEST_F(HistoryTest, ReadsAFileOfTheFirstFormat) {
   EXPECT_EQ(who(kNoon - 50min), "unknown");
 }
 
+TEST_F(HistoryTest, ALostRouterPutsInDoubtOnlyItsOwnAddressesAndPhonesAndFreeAddresses) {
+  start();
+  run(1min);
+  std::map<WallTime, std::string> expected;
+  for (const uint32_t lost : {kOther, kOwner, kHost}) {
+    missing_ = {lost};
+    // The second is in the next day's file.
+    for (const auto time : {1h, 24h}) expected[run(time)] = lost == kOther ? to_string(kAnn) : "not certain";
+    missing_.clear();
+    expected[run(8s)] = lost == kOther ? to_string(kAnn) : "not certain";
+    expected[run(1min)] = to_string(kAnn);
+    for (const auto& [time, answer] : std::exchange(expected, {})) EXPECT_EQ(who(time), answer) << lost;
+  }
+  missing_ = {kHost};
+  run(1min);
+  host_ = kOther;
+  recorder_->touch(kAddress, true);
+  EXPECT_EQ(who(run(1min)), to_string(kAnn));
+  give_to(std::nullopt);
+  EXPECT_EQ(who(run(1min)), "not certain");
+}
+
+TEST_F(HistoryTest, AStartWithThePhonesRouterOutOfReachIsInDoubtFromItsFirstMoment) {
+  missing_ = {kHost};
+  start();
+  run(1min);
+  EXPECT_EQ(who(kNoon), "not certain");
+}
+
+TEST_F(HistoryTest, NewsOfTheAddressFromBeyondACutPutsTheWholeCutInDoubt) {
+  const auto release = [&] {
+    give_to(std::nullopt);
+    recorder_->on_ended(kAddress);
+  };
+  const auto rival = [&] {
+    rival_ = true;
+    give_to(kAnn);
+  };
+  const auto late_lease = [&] {
+    age_ = 20s;
+    give_to(kBob);
+  };
+  start();
+  for (const std::function<void()>& news : std::vector<std::function<void()>>{release, rival, late_lease}) {
+    const WallTime before = run(1h);
+    missing_ = {kOther};
+    const WallTime cut = run(20h);
+    EXPECT_EQ(who(cut), to_string(kAnn));
+    missing_.clear();
+    run(1s);
+    news();
+    run(1min);
+    EXPECT_EQ(who(cut), "not certain");
+    EXPECT_EQ(who(before), to_string(kAnn));
+    rival_ = false;
+    age_ = {};
+    give_to(kAnn);
+  }
+  missing_ = {kOther};
+  const WallTime cut = run(1h);
+  release();
+  run(1min);
+  EXPECT_EQ(who(cut), to_string(kAnn)) << "it was released on this side";
+}
+
+TEST_F(HistoryTest, NamesNoWrongPhoneThoughTheClockWasWrongForAWholeBoot) {
+  district_runs_on_ = true;
+  start();
+  const WallTime anns = run(1h);
+  now_ += 2h;
+  holder_ = kBob;
+  start("second");
+  const WallTime shown_for_bob = run(1h);
+  give_to(kAnn);
+  run(3h);
+  // When that time truly came, Ann had the address again.
+  EXPECT_EQ(who(shown_for_bob), "not certain");
+  // A third boot shows which of the two was right.
+  now_ -= 2h;
+  start("third");
+  run(1min);
+  EXPECT_EQ(who(anns), to_string(kAnn));
+  EXPECT_EQ(who(shown_for_bob), "not certain");
+}
+
+TEST_F(HistoryTest, AClockThatWasSetIsBelievedOverThatOfAnEarlierBoot) {
+  district_runs_on_ = true;
+  start();
+  const WallTime anns = run(1h);
+  start("second");
+  run(1min);
+  now_ += 3h;
+  EXPECT_EQ(who(run(1h)), to_string(kAnn));
+  EXPECT_EQ(who(anns), "not certain");
+}
+
+TEST_F(HistoryTest, TheDriftOfTheDistrictsClockIsNoSignOfAWrongOne) {
+  district_runs_on_ = true;
+  start();
+  run(20h);
+  district_lead_ = 7s;
+  start("second");
+  run(1min);
+  give_to(kBob);
+  EXPECT_EQ(who(run(4s)), to_string(kBob));
+}
+
+TEST_F(HistoryTest, OutlastsAClockThatIsFarAheadForOverADay) {
+  district_runs_on_ = true;
+  start();
+  const WallTime anns = run(1h);
+  now_ += 8760h;
+  start("second");
+  run(30h);
+  now_ -= 8760h;
+  run(1min);
+  EXPECT_EQ(who(anns), to_string(kAnn));
+}
+
 using ExpectedToFail = HistoryTest;
 
-TEST_F(ExpectedToFail, HistoryNamesNoWrongPhoneThoughTheClockWasWrongForAWholeBoot) {
+TEST_F(ExpectedToFail, HistoryNoticesAWrongClockAfterTheWholeDistrictLostPower) {
   start();
   run(1h);
   now_ += 2h;
@@ -332,19 +470,7 @@ TEST_F(ExpectedToFail, HistoryNamesNoWrongPhoneThoughTheClockWasWrongForAWholeBo
   const WallTime shown_for_bob = run(1h);
   give_to(kAnn);
   run(3h);
-  // When that time truly came, Ann had the address again.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(who(shown_for_bob), to_string(kBob)), "shown_for_bob");
-}
-
-TEST_F(ExpectedToFail, HistoryOutlastsAClockThatIsFarAheadForOverADay) {
-  start();
-  const WallTime anns = run(1h);
-  now_ += 8760h;
-  start("second");
-  run(30h);
-  now_ -= 8760h;
-  run(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(who(anns), to_string(kAnn)), "anns");
 }
 
 }  // namespace
