@@ -10,8 +10,8 @@
 takes no route in a split. The simulator's access points give that time too. Where hostapd gives none, a graceful restart dates a station that the last daemon did not serve
 by the moment when that daemon last ran.
 
-**Cost.** The restart file is touched every second, and not every five. The association must come about 2 s or more after the old router's last location. Without `connected_time`,
-an entry that the last daemon had failed to clear passes for a new one, and can take a sleeper's route until it wakes.
+**Cost.** The restart file is touched every second, and not every five. The association must come about 2 s or more after the old router's last location. The first fix also let an undated entry
+that the last daemon had failed to clear pass for a new one: see [that bug](bug-stale-entry-after-a-restart.md).
 
 **Tests.** `tests/system/test_listed_sleeper.py`, `OnePhone.ARouterThatItCameToInARestartTakesTheRouteThoughItSleeps` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`.
 

@@ -18,8 +18,9 @@ class RestartFile {
 
   // What the last daemon left, until take_over().
   const std::optional<Preserved>& found() const { return found_; }
-  // A station that is here, and that the last daemon did not serve, came after this. Time::min() if unknown.
-  Time came_after(Mac phone) const { return served_.contains(phone) ? Time::min() : last_alive_; }
+  // A station that is here, and that the last daemon neither served nor had in a list, came after this.
+  // Time::min() if unknown.
+  Time came_after(Mac phone) const { return known_.contains(phone) ? Time::min() : last_alive_; }
   // For the hub's alias.
   std::string mark() const;
 
@@ -29,6 +30,7 @@ class RestartFile {
   // `place` is in bpf::Tables::phones. No address frees it.
   void preserve_delivery(uint32_t place, Ipv4 address = {}, Mac phone = {});
   void preserve_use(uint32_t place, bool in_use);
+  void preserve_listing(Mac phone, bool listed);
   // Replaces the last daemon's file. Until then, a daemon that follows this one needs that file and not this
   // one's.
   void take_over();
@@ -36,8 +38,8 @@ class RestartFile {
   void poll(Time now);
 
  private:
-  // The file holds this, a Delivery for each place, a Preserved::Source for each anchor, and a
-  // Preserved::Pace for each neighbour. What was never written reads as zeros.
+  // The file holds this, a Delivery for each place, a Preserved::Source for each anchor, a
+  // Preserved::Pace for each neighbour, and the listed stations. What was never written reads as zeros.
   struct Header {
     uint32_t version = 0;
     uint32_t restarts = 0;
@@ -53,6 +55,8 @@ class RestartFile {
   };
   static constexpr size_t kSourcesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
   static constexpr size_t kPacesAt = kSourcesAt + kMaxAnchors * sizeof(Preserved::Source);
+  static constexpr size_t kListedAt = kPacesAt + bpf::kHops * sizeof(Preserved::Pace);
+  static constexpr size_t kMaxListed = 8192;
 
   void read_last(const std::string& hub_alias);
   template <typename T>
@@ -63,7 +67,9 @@ class RestartFile {
   Fd file_;
   Fd last_file_;
   std::optional<Preserved> found_;
-  std::set<Mac> served_;  // by the last daemon; at most bpf::kPhones
+  std::set<Mac> known_;           // to the last daemon; at most bpf::kPhones + kMaxListed
+  std::map<Mac, size_t> listed_;  // with their places in the file
+  std::vector<size_t> vacated_;   // with listed_, at most kMaxListed
   Time last_alive_ = Time::min();
 };
 
