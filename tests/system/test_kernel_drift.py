@@ -60,7 +60,7 @@ def test_whatever_differs_is_put_right(net: Network, routes: str, forwarding: st
     made = street(net, routes=routes, forwarding=forwarding)
     lamp, whole = made.lamp, kernel_state(made.lamp)
     changes = [
-        *map(lose_addresses, ["to-border", "to-r1", "tidemesh0"]),
+        *map(lose_addresses, ["to-border", "tidemesh0"]),
         ["ip link set lo down", "ip link set lo up"],
         ["sysctl net.ipv4.conf.to-border.rp_filter=2"],
         ["sysctl net.ipv4.conf.all.rp_filter=1"],
@@ -75,6 +75,8 @@ def test_whatever_differs_is_put_right(net: Network, routes: str, forwarding: st
         ["ip -6 route replace default via fe80::99 dev to-r1 table 116 metric 2048 proto 116"],
         ["ip route add blackhole 198.51.100.0/25 table 116 proto 116"],
     ]
+    if routes == "plain":  # or no IPv4 route names that interface
+        changes.append(lose_addresses("to-r1"))
     if (routes, forwarding) == ("anchored", "netlink"):
         changes.append([f"ip -6 nexthop replace id {hop['id']} blackhole protocol 116"
                         for hop in json.loads(lamp.run("ip -json nexthop"))])

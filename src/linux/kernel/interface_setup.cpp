@@ -68,7 +68,6 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   attempt(roles_.access, [&] { guard_access(); });
   publish(kernel_.programs.tables().access, state().access);
   attempt("all", [&] { set_up_forwarding(); });
-  attempt(kHubName, [&] { take_packets_in(require(kHubName)); });
   attempt(roles_.access, [&] { set_up_access(); });
   attempt(roles_.uplink, [&] { set_up_uplink(); });
   for (InterfaceId id = 0; id < before.size(); ++id) {
@@ -171,6 +170,7 @@ void InterfaceSetup::set_up_hub() {
   for (const char* family : {"ipv4", "ipv6"}) set(hub, family, "ignore_routes_with_linkdown", "0");
   if (!hub.enabled) netlink_.require(enable_link(hub.index, true), "cannot bring the hub up");
   outcome_.state.hub = hub.index;
+  take_packets_in(hub);
   // ICMPv6 errors, such as "packet too big", need a source that can be routed.
   if (kernel_.pool.ipv6) ensure_address(hub, Prefix::of(gateway6(kernel_.pool), 128), 128);
 }

@@ -158,7 +158,7 @@ void Routes::set_uplink(bool working) {
     // The guards could not tell a packet with no route from one for the router, and a firewall's mark may yet
     // give it one.
     if (const Rule last{pool, kLastTable}; working && std::ranges::count(rules_, last) == 0) {
-      netlink_.queue(add_rule(rules_.emplace_back(last)));
+      rules_written_ = netlink_.queue(add_rule(rules_.emplace_back(last)));
       set_at_once({everything_like(pool), RouteKey::last, kLastTable}, RTN_UNREACHABLE);
     }
   }
@@ -193,7 +193,7 @@ bool Routes::differs(Wanted& wanted, const Way& way, const Way& found, Netlink::
 }
 
 void Routes::compare(Listing listing) {
-  compare_rules(listing.rules);
+  if (rules_written_ <= listing.after) compare_rules(listing.rules);
   compare_objects(listing);
   if (hub_ != 0 && std::ranges::count(listing.neighbours, Neighbour{hub_, kHubNeighbour, kGatewayMac}) == 0)
     netlink_.queue(add_neighbour(hub_, kHubNeighbour, kGatewayMac));

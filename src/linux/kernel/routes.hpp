@@ -96,6 +96,7 @@ class Routes {
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
   std::vector<Rule> rules_;
+  Netlink::Batch rules_written_ = 0;
   int hub_ = 0;
   uint32_t mtu_ = 0;
   bool in_charge_ = false;
