@@ -241,11 +241,7 @@ void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Locati
         mesh.send_routed(after.anchor, encode(*peers));
     }
   }
-  // The phone is cut off until the routers round its old one have heard, since its packets end there.
-  if (before.known() && before.anchor != kSelf && mesh.lost_nearby(before.anchor) &&
-      table.clock().since(after.version) < 3s) {
-    flood.hurry();
-  }
+  flood.on_moved(address, before, after);
   context.host.report({.kind = EventKind::location,
                        .address = address,
                        .router = mesh.id_of(after.anchor),

@@ -14,6 +14,12 @@ constexpr Duration kStillSpreading = 4s;
 // A link that has been up for longer is not the one that a merge is crossing.
 constexpr Duration kLongestMerge = 10s;
 
+// A location has one path to each router, and would use up a new phone's 2 s by waiting for a batch at each
+// hop.
+constexpr Duration kNewPhoneIsLate = 750ms;
+// An older location is part of a backlog.
+constexpr Duration kLongestHurry = 3s;
+
 // More than a batch can hold, so only a full batch leaves a log unfinished.
 constexpr size_t kMaxRunRecords = 512;
 constexpr size_t kPrefetched = 64;
@@ -151,10 +157,25 @@ void Flood::queue(LogId log) {
   queues_[log.lane].origins.insert(log.origin);
 }
 
+bool Flood::first_of_its_lease(Ipv4 address, Location before) const {
+  if (!before.known()) return true;
+  const auto claim = winner(table_.claims().at(address), context_.now);
+  return claim && (claim->generation != 0 ? claim->generation : claim->renewed) > before.version;
+}
+
+// After a roam the old router turns the phone's packets. If that one is lost, they end at the routers round
+// it. A new phone has no old router at all.
+void Flood::on_moved(Ipv4 address, Location before, Location after) {
+  const Duration age = table_.clock().since(after.version);
+  if (age >= kLongestHurry) return;
+  if (before.known() && before.anchor != kSelf && mesh_.lost_nearby(before.anchor)) hurry();
+  if (age >= kNewPhoneIsLate && before.anchor != after.anchor && first_of_its_lease(address, before)) hurry();
+}
+
 mesh::Mesh::Listener::News Flood::news() const {
   size_t logs = 0;
   for (const Queue& queue : queues_) logs += queue.origins.size();
-  // A new phone has no old router to turn its packets, so only its grant must hurry.
+  // A new phone's location follows its grant, and no other news is waited for.
   return {logs, urgent_, queues_[kGrants].origins.empty()};
 }
 

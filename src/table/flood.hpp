@@ -36,6 +36,8 @@ class Flood {
   void on_published(Lane lane) { queue({kSelf, lane}); }
   // Asks for the next batch to go early.
   void hurry() { urgent_ = true; }
+  // Hurries if a phone is cut off until that location has spread.
+  void on_moved(Ipv4 address, Location before, Location after);
   mesh::Mesh::Listener::News news() const;
   void write_batch(Writer& out, size_t room);
   void read_batch(NeighbourId neighbour, Reader& in, Duration age);
@@ -89,6 +91,7 @@ class Flood {
   void note(NeighbourId neighbour, Anchor origin, const Run& run);
   void note_shown(NeighbourId neighbour, Anchor origin, const Run& run);
   void queue(LogId log);
+  bool first_of_its_lease(Ipv4 address, Location before) const;
   void prefetch(Lane lane, std::span<const Anchor> origins) const;
   bool write_run(RunWriter& writer, LogId log, bool records);
   bool write_log(RunWriter& writer, LogId log);
