@@ -14,7 +14,9 @@ that neither waits for the other's disk. The log has a queue of 512 kB, past whi
 **Test.** `tests/system/test_stalls.py`. Its first test traces the loop's thread through bans, surveys, a stage and a reload, and fails on
 any call that names the state, the configuration or the log.
 
-**Left.** The files beside the control socket (`.undo`, `.restart`, hostapd's sockets) are still used in the loop. They are in `/run`, and the restart
-file must be written before a route is advertised. A `control_socket` on a disk that stalls can still stop the router. A start reads its files before it routes.
+**Later.** The restart file must be written before a route is advertised, so no thread can take it, and a `control_socket` on a stalled disk stopped the router within a second. If that folder is
+not in memory, the restart and undo files now live in `/run/tidemesh`, with links in their old places. The tests are in `tests/system/test_socket_on_a_disk.py`; the first replaces one that traced
+the files in `/run`, which cannot stall.
 
-**Expected to fail.** `test_the_event_loop_touches_no_file_beside_the_control_socket`.
+**Left.** The socket for hostapd's answers is still made beside `control_socket`, since the operator chooses that folder so that hostapd may enter it. Attaching during a stall stops the router:
+`test_nor_when_it_attaches_to_hostapd` is expected to fail. A start reads its files before it routes.

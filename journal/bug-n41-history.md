@@ -12,13 +12,15 @@
 | A lease runs out | The line waited for the sweep | The recorder looks again when the lease is due to end |
 | A flipped bit | No checksum | Each batch has one, as has `routers` |
 
-**Cost.** A dead router cannot be told from one that serves phones beyond a cut. So for a day after any router is lost, answers are "not certain", and give the
-recorded name as `likely`. In a large district that is most of the time. Judging each address by where its phone was last seen was considered, and dropped: a
-phone can walk across the cut and release its address there. The files have a new format and name, which 0.3.0 passes over; its own are read as before, with no marks.
-
-**Left.** A station with no lease is not named, since locations carry no MAC address. A clock that is wrong for a whole boot, and overlaps no other record, is not noticed.
-One that stays far ahead for over a day removes old files. A keeper knows nothing of routers that it has never heard of.
+**Cost.** The files have a new format and name, which 0.3.0 passes over; its own are read as before, with no marks.
 
 **Tests.** `tests/unit/daemon/history_test.cpp`, `router_file_test.cpp` and `tests/system/test_history.py`.
 
-**Expected to fail.** The two `ExpectedToFail.History*` unit tests, and the two of `history` in `tests/system/test_known_issues.py`.
+**Later.** At first any lost router put every answer in doubt, which was [a bug of its own](bug-history-never-certain.md). Two more were found by reading:
+
+| What showed | Fix | Cost |
+|---|---|---|
+| A clock that was wrong for a whole boot named the wrong phone, and one far ahead for over a day removed old files | Each file also has the district's clock, which runs on through the keeper's reboot. Boots that disagree are in doubt, and remove none of each other's files early | Nothing shows which of two is wrong, so both are in doubt until a third agrees with one, or the clock is set |
+| A station with no lease was not named, since a location has no MAC address | The keeper asks its router, and gives the name as `likely` | One message each way, and a line, for each such location |
+
+**Left.** If the whole district was off, nothing dates the boot: `ExpectedToFail.HistoryNoticesAWrongClockAfterTheWholeDistrictLostPower`. A keeper knows nothing of routers that it has never heard of.

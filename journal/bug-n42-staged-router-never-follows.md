@@ -14,7 +14,8 @@
 **Tests.** `test_a_router_that_missed_two_switches_follows_the_first` and `test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_later`, in
 `tests/system/test_hold.py`.
 
-**Still open.** A change that turns authentication off is not followed, since an unsigned Hello must not order a switch. A router that still runs 0.3.0 cannot follow a change
-of `mac_algorithm` or of every key.
+**Later.** A change that turned authentication off was not followed, since an unsigned Hello must not order a switch and a label can be guessed. Routers that still have the key now give that order
+under a second name too, a keyed hash of the label. Only that is believed unsigned; it has 31 bits, and takes one of the eight places for each key. The tests are
+`test_a_router_that_missed_the_end_of_authentication_follows` and `test_a_router_without_the_key_cannot_order_the_end_of_authentication`. A change of key was [not followed either](bug-n87-missed-change-of-key.md).
 
-`test_a_router_that_missed_the_end_of_authentication_follows` is expected to fail, for the first. A change of key was [not followed either](bug-n87-missed-change-of-key.md).
+**Still open.** A router that still runs 0.3.0 cannot follow a change of `mac_algorithm`, of every key, or to no key.

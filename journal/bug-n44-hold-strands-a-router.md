@@ -23,11 +23,10 @@ not at all once the disk has been slower than that.
 
 **Tests.** The first six of `tests/system/test_hold.py`.
 
-**Still open.** There is no way back from a new program that starts and then crashes, nor at a switch that a 0.3.0 daemon makes. A 0.3.0 daemon does not tell its `ipv6` prefix, so an edit
+**Still open.** A 0.3.0 daemon does not tell its `ipv6` prefix, so an edit
 of that before its `--hold` goes unnoticed. The unit's new line has not run under systemd.
 
 **Broken again.** The tester of the border fixes (a model) found that `--stage` read the held copy by the new rules. A value that 0.3.0 took and this release refuses, such as a `portal` with no scheme, stopped the stage even
 once the file was mended. Of the copy it now reads only the pools, paths and ports. The test is `test_a_held_setting_that_the_new_program_refuses_does_not_stop_a_stage`.
 
-The same tester found that going back to 0.3.0 by a switch loses every ban, since 0.3.0 cannot read the new `notices`. That stands; docs/operating.md gives the steps that keep them.
-`test_bans_outlast_a_switch_back_to_the_last_release` is expected to fail, and so is `test_a_router_whose_new_program_keeps_crashing_goes_back_to_its_copies`, for the first point that is open above.
+The same tester found that [going back to 0.3.0 lost every ban](bug-bans-lost-going-back.md). Nor was there a way back from [a program that starts and then crashes](bug-crashing-change.md).

@@ -14,6 +14,6 @@
 | The history stayed after `history_days = 0` | Nothing removed it | It is removed at the start | `test_history.py` |
 | `tidemeshctl` exited 0 on a full disk; a note could drive the terminal | No flush; only C0 controls were hidden | It exits 1; C1 and direction controls are hidden too | `test_saved_orders.py` |
 
-**Not fixed.** `topology` still waits for a running `routers` survey before its own.
-
-**Expected to fail.** `ExpectedToFail.ASurveyOfLinksDoesNotWaitForOneOfRouters` and `SixtySurveysAtOnceEachHearEveryRouter`. With one router 100 ms away, 30 surveys at once already lack rows, though the bound is 48. That was not traced.
+**Later.** With one router 100 ms away, 30 surveys at once lacked rows. A link carried one message for each round trip, so the questions alone took longer than a survey may. A parcel now takes as many
+messages as fit, and 128 surveys may pass a router. `topology` no longer waits for a running `routers`, but takes its place. The tests are `Survey.SixtyAtOnceEachHearEveryRouter` and
+`OneOfLinksDoesNotWaitForOneOfRouters`, on 60 and 10 routers. Each survey still carries its own rows, so at 1,200 routers dozens at once need more than a link's budget; that was not measured.

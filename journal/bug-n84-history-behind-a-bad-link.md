@@ -9,7 +9,9 @@ All else is in doubt for the next 10 s.
 
 **Cost.** A question reads an hour more of the record. A jump of the district's clock can make a lease seem old, and put its address in doubt for up to an hour before it.
 
-**Left.** A question that is asked before any late lease has arrived still gets a certain "nobody"; that test is expected to fail. A lease that both begins and ends
-while the keeper is behind, and a late release, are covered only by the doubt that other late leases raise.
+**Later.** A question that was asked before any late lease had arrived still got a certain "nobody". The steward knows of a lease before its phone does, so a question about the last hour now
+waits until the steward lists the same phones as the keeper. That costs a round trip, or 5 s and "not certain".
+
+**Left.** A lease that both begins and ends while the keeper is behind is covered only by the doubt that other late leases raise.
 
 **Tests.** `IsNotCertainOfTheTimeThatALeaseTookToArrive` in `tests/unit/daemon/history_test.cpp`, and the two tests of a faded link in `tests/system/test_history.py`.
