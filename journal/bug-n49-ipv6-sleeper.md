@@ -11,10 +11,12 @@ An association alone does not count: a silent phone may have a lease across a sp
 
 **Cost.** One more advertisement whenever a phone checks that its gateway is there, as for ARP already.
 
-**Tests.** `NdTest.APhoneWhosePrefixRanOutGetsALeaseByAskingForTheGateway`, `NdTest.APhoneThatMissedItsPrefixIsToldWhenItAsksForTheGateway` and `test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another`.
+**Tests.** `NdTest.APhoneWhosePrefixRanOutGetsALeaseOnceItSendsWithoutOne`, `NdTest.APhoneThatMissedItsPrefixIsToldWhenItAsksForTheGateway` and `test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another`.
 
 **The fix broke a phone that crosses a split.** The tester of the client fixes (a model) found it. Linux checks a gateway that it knows from its link-local address, whether or not it has a prefix.
-So an awake phone whose lease was across a split got a second prefix, and its first ran out under its open flows. Such a check, which is unicast, now counts only at a router that saw the phone's lease end (it remembers 8,192 phones, in RAM).
+So an awake phone whose lease was across a split got a second prefix, and its first ran out under its open flows. Such a check, which is unicast, no longer counts.
 A search by multicast still counts anywhere. The test is `NdTest.AStrangerGetsALeaseBySearchingForTheGatewayButNotByCheckingIt`.
-By reading, two gaps remain, with no test. A phone with no prefix that keeps its neighbour cache, and wakes at another router or a restarted one, gets no lease until it solicits or searches.
-A phone that renewed across a split, and returns to the router where its lease seemed to end, can still get a second prefix.
+
+**Two gaps, found by reading.** For a while the check still counted at a router that had seen the lease end. A phone that woke elsewhere with its neighbour cache then got no lease, and one that had renewed across a split could get a second.
+The sign is now the packet that causes the check: one for beyond the link, from a link-local address. An idle phone gets its lease only once it sends such a packet, which is lost.
+`test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another_elsewhere` shows the first gap, and the first unit test above both.

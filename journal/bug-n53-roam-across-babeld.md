@@ -15,6 +15,10 @@ A router that is not beside the stock one, and hears no route at all from it or 
 
 **Tests.** `test_packets_follow_a_phone_across_babeld` and `test_a_phone_that_answers_no_probe_keeps_its_packets_across_babeld`. No test has a roam across BIRD.
 
-**Open: a phone that sleeps just after such a roam.** The tester of the client fixes (a model) found that it is not reached, as in 0.3.0. With babeld's default timers an awake phone took 11 to 18 s, and not the 5 to 15 s first documented.
-That is longer than the 10 s that a new route has to win, so both routes become last resorts, and the old one keeps the packets. A longer time would slow every roam after a short stay, and was not tried.
-`test_packets_follow_a_phone_that_sleeps_after_a_roam_across_babeld` is expected to fail. It slows babeld's smoothing, since with the default the phone was reached in 2 of 6 runs. The tester also saw the reverse once, which has no test: a phone that came home and slept was given up for the router that it had left.
+**A phone that sleeps just after such a roam.** The tester of the client fixes (a model) found that it is not reached, as in 0.3.0. With babeld's default timers an awake phone took 11 to 18 s, and not the 5 to 15 s first documented.
+That is longer than the 10 s that a new route had to win, so both routes became last resorts, and the old one kept the packets. A longer time would slow every roam after a short stay.
+So a route waits longer, up to 2 minutes, only while a neighbour still offers another origin's last resort: babeld stops offering that once it has changed over.
+`test_packets_follow_a_phone_that_sleeps_after_a_roam_across_babeld` slows babeld's smoothing, since with the default the phone was reached in 2 of 6 runs without the fix.
+
+The tester also saw the reverse once: a phone that came home and slept was given up for the router that it had left. The 10 s now start again whenever the phone asks for the gateway, which should end that, and has no test.
+It can put off a roam by up to 6 s.

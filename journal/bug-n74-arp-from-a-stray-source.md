@@ -10,3 +10,6 @@ The answer gives the phone no route and no claim, and the kernel drops the stray
 **Fix.** docs/phones.md gives both exceptions. The code is unchanged, so the tester's case still reports the answers.
 
 **Test.** `ArpTest.AStraySourceFindsOnlyTheGatewayAndOnlyForAGuest` holds the code to the exception for sources outside the pool. It passed before, too.
+
+**The kernel's stand-in had no such exception,** so such a phone lost 31 of 120 of its own packets in a restart. The tester of the client fixes (a model) found it. The kernel now answers a request for the gateway from any address outside the pool.
+It cannot look a phone up by MAC address, so a station with no lease gets that answer too, as it does for IPv6. The test is `test_a_phone_that_asks_from_a_stray_source_finds_the_gateway_in_a_restart`.

@@ -46,8 +46,8 @@ void Advertiser::on_frame(const Frame& frame) {
   // gateway, from its link-local address.
   const bool may_lack_prefix = frame.how == Sighting::arrival && link_local(*frame.source6);
   // But any phone checks a gateway that it knows in that way, by unicast, and its lease may be across a
-  // split. A search by multicast comes from the source of a waiting packet.
-  const bool lacks_prefix = may_lack_prefix && (!frame.unicast || ran_out_.contains(mac));
+  // split. A search by multicast comes from the source of a waiting packet, which says as much as the packet.
+  const bool lacks_prefix = frame.needs_prefix || (may_lack_prefix && !frame.unicast);
   // Nor does it when its prefix is deprecated, so a loser's answer to a probe stands for that.
   const bool loser_answers = frame.how == Sighting::answer && known != phones_.end() &&
                              known->second.withdrawn && !authority_.lost(mac).empty();
@@ -164,7 +164,6 @@ void Advertiser::withdraw(Phone& phone, Ipv4 address) const {
 }
 
 void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
-  ran_out_.erase(mac);
   // The table's figure leaves out the time that saving took, and a sleeping phone would lose its prefix
   // early.
   if (phone.granted == held.address && phone.granted_until > context_.now + held.remaining)
@@ -201,10 +200,6 @@ void Advertiser::serve_unhosted(Mac mac, Phone& phone) {
   const auto holder = last ? authority_.holder(*last) : std::nullopt;
   const bool lost = last && authority_.ready() && (holder ? holder != mac : now < phone.lease_ends);
   if (lost) withdraw(phone, *last);
-  if (last && (!holder || now >= phone.lease_ends)) {
-    if (ran_out_.size() == kMaxPhones) ran_out_.erase(ran_out_.begin());
-    ran_out_.insert(mac);
-  }
   const bool wanted = now < phone.wanted_until;
   const bool untold = still_loses(mac, phone);
   if (phone.withdrawn && (lost || wanted || untold)) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "access/dhcp_server.hpp"
 #include "access/frame.hpp"
@@ -74,7 +73,6 @@ class Advertiser {
   const DhcpServer& dhcp_;
   std::map<Mac, Phone> phones_;  // only its own timer erases one, so the Authority may call back at any time
   size_t strangers_ = 0;
-  std::set<Mac> ran_out_;  // phones whose lease ended while they were here; at most kMaxPhones
 };
 
 }  // namespace tidemesh::access

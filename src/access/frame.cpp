@@ -101,6 +101,7 @@ class Decoder {
     const Ipv6 to{in_.array<16>()};
     if (!in_.ok() || version != 6 || from.bytes[0] == 0xff) return kBadHeader;
     frame_.source6 = from;
+    frame_.needs_prefix = for_gateway_ && from.link_local() && !to.link_local() && to.bytes[0] != 0xff;
     if (pool_.ipv6) frame_.address = pool_.address_of(from);
     if (next_header != kIcmpv6 || !for_gateway_) return std::nullopt;
 

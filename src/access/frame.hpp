@@ -16,6 +16,7 @@ struct Frame {
   std::optional<Ipv4> address;  // the leasable address that it came from, or whose /64 it came from
   bool foreign = false;         // it came from an IPv4 address outside the pool
   std::optional<Ipv6> source6;
+  bool needs_prefix = false;  // it is to be routed, and yet came from a link-local address
   // Empty unless it is ARP, DHCP or neighbour discovery, and meant for the gateway or for everyone.
   std::variant<std::monostate, ArpMessage, DhcpMessage, NdMessage> message;
 };

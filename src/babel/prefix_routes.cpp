@@ -24,6 +24,9 @@ constexpr uint16_t kMaxSeqnoLag = 1024;
 // babeld drops a request that is further ahead of its route.
 constexpr uint16_t kLongestStockStep = 100;
 
+// For copies of a lost route to be retracted.
+constexpr Uptime kRetractedAfter = 15;
+
 // As long as the trails to routers, for a border that restarts and has the largest table to catch up with. A
 // trail is free of loops only while feasibility distances stand.
 constexpr Duration kTrailLifetime = 5min;
@@ -43,6 +46,16 @@ bool clearly_less(uint32_t metric, uint32_t than) { return metric + kMinCost / 4
 // A last resort most likely leads nowhere.
 bool is_starved(const Destination& destination) {
   return destination.installed != Installed::route || destination.advertised.metric >= kLastResort;
+}
+
+// A stock router that has rebooted may have any seqno, and rises only slowly when asked. No late copy of a
+// route that was advertised here is that far behind, so the distance guards against nothing.
+bool outlived(const Source& source, const Destination& destination, Uptime now) {
+  return source.origin != kUplinks && source.expires < now + kSourceLifetime - kRetractedAfter &&
+         std::ranges::any_of(destination.routes, [&](const Route& route) {
+           return route.origin == source.origin &&
+                  newer(source.feasibility.seqno, route.distance.seqno + kLongestStockStep);
+         });
 }
 
 // RFC 8966 appendix C.
@@ -251,6 +264,13 @@ void PrefixRoutes::vacate() {
 bool PrefixRoutes::reaches(const Prefix& prefix) const {
   const auto index = table_.find(prefix);
   return index && table_[*index].installed == Installed::route;
+}
+
+bool PrefixRoutes::hears_last_resort(const Prefix& prefix) const {
+  const auto index = table_.find(prefix);
+  return index && std::ranges::any_of(table_[*index].routes, [](const Route& route) {
+           return route.distance.metric >= kLastResort;
+         });
 }
 
 // Each prefix has a seqno of its own, so that a request for one phone does not flood all the others.
@@ -482,8 +502,11 @@ void PrefixRoutes::sweep() {
   const auto expired = [now = uptime()](const auto& entry) { return entry.expires < now; };
   table_.for_each([&](Index index) {
     Destination& destination = table_[index];
+    const auto needless = [&](const Source& source) {
+      return expired(source) || outlived(source, destination, uptime());
+    };
     const size_t gone =
-        std::erase_if(destination.sources, expired) + std::erase_if(destination.routes, expired);
+        std::erase_if(destination.sources, needless) + std::erase_if(destination.routes, expired);
     gone > 0 ? select(index) : settle(index);
   });
 }

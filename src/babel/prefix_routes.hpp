@@ -24,6 +24,7 @@ class PrefixRoutes {
   void drain();
   void vacate();
   bool reaches(const Prefix& prefix) const;
+  bool hears_last_resort(const Prefix& prefix) const;
 
   void poll();
   Time flush();

@@ -100,6 +100,10 @@ void Speaker::retract(const Prefix& prefix) { parts_->routes.retract(prefix); }
 
 bool Speaker::reaches(const Prefix& prefix) const { return parts_->routes.reaches(prefix); }
 
+bool Speaker::hears_last_resort(const Prefix& prefix) const {
+  return parts_->routes.hears_last_resort(prefix);
+}
+
 void Speaker::set_toll(NeighbourId neighbour, uint16_t toll) { parts_->routes.set_toll(neighbour, toll); }
 
 void Speaker::send(NeighbourId neighbour, Bytes message) {

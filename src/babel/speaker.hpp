@@ -64,6 +64,8 @@ class Speaker {
   void retract(const Prefix& prefix);
   // Whether a route to exactly this prefix is installed, through some neighbour.
   bool reaches(const Prefix& prefix) const;
+  // Some neighbour has nothing better for it than another origin's last resort.
+  bool hears_last_resort(const Prefix& prefix) const;
 
   // Adds to the link's cost for default routes alone, since host routes are too many to move.
   void set_toll(NeighbourId neighbour, uint16_t toll);

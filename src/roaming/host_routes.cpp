@@ -31,6 +31,11 @@ bool HostRoutes::has_other_origin(Ipv4 address) const {
   return std::ranges::any_of(prefixes(address), [&](const Prefix& each) { return speaker_.reaches(each); });
 }
 
+bool HostRoutes::hears_last_resort(Ipv4 address) const {
+  return std::ranges::any_of(prefixes(address),
+                             [&](const Prefix& each) { return speaker_.hears_last_resort(each); });
+}
+
 bool HostRoutes::meet_stock_routers() const {
   const auto stock = [](const NeighbourView& neighbour) { return neighbour.up && !neighbour.tidemesh; };
   const auto foreign = [&](const RouteView& route) {

@@ -24,6 +24,7 @@ class HostRoutes {
   void stop_delivering(Ipv4 address);
   // Only plain routes can have one.
   bool has_other_origin(Ipv4 address) const;
+  bool hears_last_resort(Ipv4 address) const;
   // A stock Babel router is a neighbour, or some route comes from one or from beyond one.
   bool meet_stock_routers() const;
   // Of an address that is delivered. Any other router's route to it beats a last resort.

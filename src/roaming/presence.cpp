@@ -58,6 +58,7 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
       evictions_(context),
       roll_call_(context, helpers_.routes,
                  {.heard = [this](Mac phone) { return stations_.at(phone).where.heard; },
+                  .arrived = [this](Mac phone) { return stations_.at(phone).where.arrived; },
                   .ask = [this](Mac phone, Ipv4 address) { helpers_.server.ask(phone, address); },
                   .on_gone = [this](Ipv4 address) { displace(address, 0, State::displaced); }}) {}
 

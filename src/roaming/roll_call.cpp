@@ -10,6 +10,8 @@ constexpr Duration kQuiet = 2s;
 constexpr int kMaxUnanswered = 2;
 // A phone may sleep as soon as it has come, and its route must first beat the one that it left.
 constexpr Duration kTimeToWin = 10s;
+// babeld may be slower than that to leave a last resort, and would keep to it if this route became one too.
+constexpr Duration kLongestToWin = 2min;
 constexpr Duration kSleepersGap = 10s;
 // A look reads every route.
 constexpr Duration kLookGap = 5s;
@@ -45,7 +47,10 @@ void RollCall::call(Ipv4 address, Guest& guest) {
   const Time heard = phones_.heard(guest.phone);
   if (!needed_ || heard >= guest.asked) guest.unanswered = 0;
   const bool silent = guest.unanswered == kMaxUnanswered;
-  const bool doubted = silent && now >= guest.came + kTimeToWin;
+  // It may have been away, unnoticed, at a router that is still trying to win.
+  guest.came = std::max(guest.came, phones_.arrived(guest.phone));
+  const bool winning = silent && !guest.doubted && routes_.hears_last_resort(address);
+  const bool doubted = silent && now >= guest.came + (winning ? kLongestToWin : kTimeToWin);
   if (std::exchange(guest.doubted, doubted) != doubted) routes_.set_last_resort(address, doubted);
   if (!needed_ || heard > now - kQuiet || (doubted && guest.asked > now - kSleepersGap)) return;
   guest.asked = now;

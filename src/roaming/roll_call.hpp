@@ -13,6 +13,7 @@ class RollCall {
  public:
   struct Phones {
     std::function<Time(Mac phone)> heard;
+    std::function<Time(Mac phone)> arrived;
     std::function<void(Mac phone, Ipv4 address)> ask;
     // It does not answer, and another router announces its address.
     std::function<void(Ipv4 address)> on_gone;

@@ -2,11 +2,12 @@
 
 import json
 import signal
+import time
 from typing import Any
 
 import pytest
 
-from rig import KEY, Network, Node, Process, Router, holds_for, wait_for
+from rig import KEY, Capture, Network, Node, Process, Router, holds_for, wait_for
 
 ALGORITHMS = ["blake2s128", "hmac-sha256"]
 IPV6_POOL = "2001:db8::/46"
@@ -150,6 +151,38 @@ def test_packets_follow_a_phone_across_babeld(net: Network, beside_babeld: bool,
     phone.roam(new)
     wait_for("the old router to let go", lambda: int(old.ctl("status")["phones"]) == 1, 25)
     peer.wait_to_ping(phone.address)
+
+
+@pytest.mark.long
+def test_packets_follow_a_phone_that_sleeps_after_a_roam_across_babeld(net: Network) -> None:
+    old, edge, new = (net.router(name, routes="plain") for name in ["old", "edge", "new"])
+    stock = net.node("stock")
+    for one, another in [(old, edge), (edge, stock), (stock, new)]:
+        net.link(one, another)
+    # With babeld's own half-life of 4 s, the new route sometimes wins in time.
+    config = (f"key id mesh type blake2s128 value {KEY}\ndefault key mesh type wireless\n"
+              "smoothing-half-life 12\ninterface to-edge\ninterface to-new\n")
+    stock.sysctl("net.ipv4.ip_forward", 1)
+    stock.spawn("babeld", "babeld", "-c", stock.write("babeld.conf", config))
+    net.start(old, edge)
+    net.start(new)
+    sleeper, caller = net.phone("sleeper", old), net.phone("caller", edge)
+    sleeper.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
+    caller.lease(renew=True)
+    resident = net.phone("resident", new)
+    resident.lease(renew=True)
+    resident.wait_to_ping(sleeper.lease(), 60)
+    time.sleep(12)  # so that the old route may become a last resort at once
+    sleeper.roam(new)
+    wait_for("the new router to serve it", lambda: int(new.ctl("status")["phones"]) == 2)
+    sleeper.run("ip link set wlan0 arp off")
+    wire = Capture(sleeper)
+
+    def reached() -> bool:
+        caller.send_udp(caller.address, sleeper.address, b"wake up")
+        return bool(wire.received(b"wake up"))
+
+    wait_for("a packet at the new router", reached, timeout=30)
 
 
 def test_a_phone_that_answers_no_probe_keeps_its_packets_across_babeld(net: Network) -> None:

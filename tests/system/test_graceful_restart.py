@@ -11,7 +11,8 @@ from typing import Callable, Iterator
 
 import pytest
 
-from rig import Network, Node, Phone, Router, Transfer, wait_for
+from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Node, Phone, Router, Transfer, wait_for
+from rig.packets import ARP, arp_request
 from rig.waiting import repeating
 
 INTERNET = ["198.51.100.2", "2001:db8:ffff::2"]
@@ -221,3 +222,22 @@ def test_a_router_that_does_not_return_is_given_up(district: District) -> None:
     wait_for("the default route to go", lambda: "via" not in edge.run("ip route show table 116"))
     assert not district.phones[0].pings(district.phones[2].address)
     assert not district.phones[0].pings(INTERNET[0])
+
+
+def test_a_phone_that_asks_from_a_stray_source_finds_the_gateway_in_a_restart(net: Network) -> None:
+    router, other = net.line(2)
+    net.start(router, other)
+    phone = net.phone("phone", router)
+    phone.lease()
+    wire = Capture(phone)
+
+    def answered(source: str) -> bool:
+        wire.send(GATEWAY_MAC, phone.mac, *arp_request(phone.mac, source, GATEWAY))
+        return any(frame.kind == ARP and frame.data[38:42] == socket.inet_aton(source)
+                   for frame in wire.received())
+
+    wait_for("the daemon's answer", lambda: answered("192.168.8.1"))
+    router.kill()
+    wire = Capture(phone)
+    wait_for("the kernel to stand in", lambda: answered(phone.address))
+    wait_for("the kernel's answer", lambda: answered("192.168.8.2"), timeout=3)

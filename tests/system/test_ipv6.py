@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from rig import POOL, Network, Phone, Router, Transfer, holds_for, wait_for
+from rig import GATEWAY_MAC, POOL, Network, Phone, Router, Transfer, holds_for, wait_for
 
 POOL6 = "2001:db8::/46"
 
@@ -140,6 +140,21 @@ def test_the_loser_of_a_conflict_deprecates_its_prefix_and_gets_another(net: Net
              lambda: [IPv6Address(address) in subnet_of(disputed) for address in preferred(loser)] == [False])
     assert IPv6Address(wait_for_address(winner)) in subnet_of(disputed)
     winner.wait_to_ping(wait_for_address(loser))
+
+
+def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another_elsewhere(net: Network) -> None:
+    router, neighbour = net.line(2, ipv6=POOL6, lease_s=20)
+    net.start(router, neighbour)
+    phone = join(net, "phone", router)
+    wait_for_address(phone)
+
+    phone.leave()
+    wait_for("the lease to run out", lambda: not addresses(phone) and not leases_of(phone, neighbour), 30)
+    # It knows its gateway, and so never searches for it.
+    phone.run(f"ip -6 neighbour replace fe80::1 dev wlan0 lladdr {GATEWAY_MAC} router nud permanent")
+    phone.associate(neighbour)
+    phone.attempt("ping", "-c", "1", "-W", "1", "2001:db8:ffff::2")
+    assert IPv6Address(wait_for_address(phone)) in subnet_of(leases_of(phone, neighbour)[0])
 
 
 def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another(net: Network) -> None:

@@ -288,13 +288,16 @@ INLINE bool daemon_is_away() {
   return since != 0 && tick - since > kTicks;
 }
 
-// Only a phone that is delivered here is answered, about the gateway or another phone that has a route.
+// A phone that is delivered here is answered about the gateway, or another phone that has a route. Linux asks
+// from the source of the packet that is waiting, which may have strayed from another interface.
 INLINE bool stand_in_for_arp(__sk_buff* frame) {
   Arp arp;
   if (!load(frame, ETH_HLEN, arp) || !arp.is_request() || arp.sender == arp.target) return false;
   const Packet packet{.source = {{0, 0, 0, arp.sender}}, .destination = {{0, 0, 0, arp.target}}};
   const __u32 target = index_of(packet, packet.destination);
-  return sent_by_holder(frame, packet) && (target == kGateway || host_entry(target) != 0) &&
+  const bool may_ask =
+      index_of(packet, packet.source) == kOutside ? target == kGateway : sent_by_holder(frame, packet);
+  return may_ask && (target == kGateway || host_entry(target) != 0) &&
          answer_arp(frame, arp, tables.gateway_mac);
 }
 

@@ -255,13 +255,17 @@ TEST_F(NdTest, TellsAnIdleLoserAgainUntilItHasGone) {
   EXPECT_EQ(context.timers.next(), kNever);
 }
 
-TEST_F(NdTest, APhoneWhosePrefixRanOutGetsALeaseByAskingForTheGateway) {
+TEST_F(NdTest, APhoneWhosePrefixRanOutGetsALeaseOnceItSendsWithoutOne) {
   host(9, 120s);
   wait(121s);
   holders.clear();
   stop_hosting();
   wait(10min);
+  // It may have renewed across a split.
   hear(solicit_neighbour(phone(1), kLinkLocal, kGatewayLinkLocal));
+  answer_for(20s);
+  EXPECT_THAT(requests, IsEmpty());
+  hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_request, Buffer(8), *parse_ipv6("2001:db8:ffff::2")));
   answer_for(1s);
   EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }

@@ -103,11 +103,11 @@ TEST_F(Stock, IsAskedForASeqnoInStepsThatBabeldPassesOn) {
   EXPECT_TRUE(net_[0].speaker.reaches(kDefault));
 }
 
-TEST_F(Stock, ItsDefaultRouteIsTakenWithinThreeMinutesOfARebootThatSetsItsSeqnoBack) {
+TEST_F(Stock, ItsDefaultRouteIsTakenSoonAfterARebootThatSetsItsSeqnoBack) {
   say(Update{kDefault, {}, {30000, 0}, Centiseconds(400)});
   live(1s);
   say(Update{.prefix = kDefault});
-  for (int second = 0; second < 190; ++second) {
+  for (int second = 0; second < 25; ++second) {
     say(Update{kDefault, {}, {10000, 0}, Centiseconds(400)});
     live(1s);
   }
