@@ -37,6 +37,22 @@ bool seems_new(const Timeline& timeline, RouterIndex router, Duration t) {
   return timeline.spells(router).front().begin >= 0s || !timeline.disk_kept(router, 0s, t);
 }
 
+// It began among fewer than ten, has met others, and has never been settled with that router.
+bool seems_new_to(const Inquiry& inquiry, RouterIndex router, RouterIndex other, Duration t) {
+  const Timeline& timeline = inquiry.timeline;
+  const auto knew = [&](RouterIndex each) { return timeline.together(router, each, 0s, 0s); };
+  const auto settled_with = [&](Duration at) { return timeline.bound(router, other, at); };
+  if (timeline.largest_size(router, 0s, 0s) >= kQuorum || knew(other) ||
+      std::ranges::any_of(timeline.checkpoints(0s, t), settled_with))
+    return false;
+  return std::ranges::any_of(timeline.merges(), [&](const Merge& merge) {
+    for (RouterIndex each = 0; each < inquiry.scenario.routers.size() && merge.t <= t; ++each) {
+      if (!knew(each) && timeline.together(router, each, merge.t, merge.t)) return true;
+    }
+    return false;
+  });
+}
+
 }  // namespace
 
 Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to)
@@ -54,9 +70,14 @@ Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration
   const auto has_arc = [&](size_t seat) {
     if (seats[seat].router != router && !timeline.together(router, seats[seat].router, from, to))
       return false;
-    for (size_t steps = 1; steps < seats.size() && seems_new(timeline, seats[seat].router, to); ++steps) {
+    std::vector<RouterIndex> heirs;
+    while (heirs.size() + 1 < seats.size()) {
+      heirs.push_back(seats[seat].router);
       seat = (seat + seats.size() - 1) % seats.size();
-      if (!timeline.steady(router, seats[seat].router, from, to)) return false;
+      if (timeline.steady(router, seats[seat].router, from, to)) continue;
+      return !std::ranges::all_of(heirs, [&](RouterIndex heir) {
+        return seems_new(timeline, heir, to) || seems_new_to(inquiry, heir, seats[seat].router, to);
+      });
     }
     return true;
   };
