@@ -74,10 +74,12 @@ Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration
     while (heirs.size() + 1 < seats.size()) {
       heirs.push_back(seats[seat].router);
       seat = (seat + seats.size() - 1) % seats.size();
-      if (timeline.steady(router, seats[seat].router, from, to)) continue;
-      return !std::ranges::all_of(heirs, [&](RouterIndex heir) {
-        return seems_new(timeline, heir, to) || seems_new_to(inquiry, heir, seats[seat].router, to);
-      });
+      const RouterIndex former = seats[seat].router;
+      const auto is_new = [&](RouterIndex heir) {
+        return seems_new(timeline, heir, to) || seems_new_to(inquiry, heir, former, to);
+      };
+      if (!timeline.steady(router, former, from, to) && std::ranges::all_of(heirs, is_new)) return false;
+      if (!timeline.together(router, former, from, to)) break;
     }
     return true;
   };
