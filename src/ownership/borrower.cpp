@@ -39,6 +39,7 @@ void Borrower::send(Environment& env, RouterId to, const Borrow& wanted) {
     attempts_ = 0;
   }
   waiting_ = true;
+  resting_ = false;
   env.send(to, borrow_);
   // A crowd's repeats must not fill a thin link, so its long wait is not cut short. A phone that names an
   // address has only seconds.
@@ -73,7 +74,7 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
   const auto wait = [&](bool full) {
     if (borrow_.address) give_back(env);
     borrow_.address.reset();
-    waiting_ = true;
+    waiting_ = resting_ = true;
     passed_.clear();
     left_.clear();
     env.wake(wanted.phone, kAskAgain);
@@ -135,7 +136,8 @@ void Borrower::on_timeout(const Environment& env) {
   if (lender_ && attempts_ < UINT8_MAX) ++attempts_;
   if (lender_ && borrow_.address && !env.keeps(Safeguard::no_consent))
     loan_ = Loan{borrow_.ticket, Loan::Verdict::backed, *borrow_.address, env.stamp()};
-  if (!lender_ || among(passed_, *lender_)) return;
+  // A new round asks the lender again, however long it has been silent.
+  if (!lender_ || resting_ || among(passed_, *lender_)) return;
   // Each silent lender is given twice as long as the last, since a lost packet or a slow path is no reason to
   // tie up a second address.
   if (env.now() - asked_ < env.timeout(*lender_, silences_ + 1) && env.ring().in_reach(*lender_)) return;

@@ -22,6 +22,8 @@ class Borrower {
   bool waiting_for(std::optional<Ipv4> address) const { return waiting_ && borrow_.address == address; }
   // The borrower has a loan with that nonce, or has asked for one.
   bool may_use(uint16_t nonce) const { return lender_ && borrow_.nonce == nonce; }
+  // The lender that was asked last may have lent an address, in an answer that was lost.
+  bool unanswered() const { return lender_ && !left_.contains(*lender_); }
   bool awaits(RouterId from, Ticket ticket) const {
     return lender_ == from && borrow_.ticket == ticket && !loan_;
   }
@@ -52,8 +54,8 @@ class Borrower {
   }
 
   auto fields() {
-    return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, refused_, put_off_,
-                    grade_, left_, passed_);
+    return std::tie(lender_, borrow_, asked_, loan_, attempts_, silences_, waiting_, resting_, refused_,
+                    put_off_, grade_, left_, passed_);
   }
 
  private:
@@ -67,6 +69,7 @@ class Borrower {
   uint8_t attempts_ = 0;  // at this lender
   uint8_t silences_ = 0;  // lenders that have been given up
   bool waiting_ = false;  // for an answer or a timeout
+  bool resting_ = false;  // between two rounds of a search
   bool refused_ = false;
   bool put_off_ = false;
   Grade grade_ = Grade::unused;

@@ -274,7 +274,9 @@ void Granter::borrow(Environment& env, Exchange& exchange, std::optional<Ipv4> a
                       .address = address,
                       .in_use = !request.has_no_lease()};
   if (address) return exchange.borrower.ask_steward(env, wanted);
-  if (env.now() < full_until_) return env.wake(request.phone, full_until_ - env.now());
+  // The pool may seem full to the others only because its last address is on loan for this phone.
+  if (env.now() < full_until_ && !exchange.borrower.unanswered())
+    return env.wake(request.phone, full_until_ - env.now());
   if (exchange.borrower.ask_anyone(env, wanted)) return;
   full_until_ = env.now() + kFullFor;
   env.report_full();

@@ -109,5 +109,38 @@ TEST_F(Loans, AWishIsDroppedIfItsStewardIsSilent) {
   EXPECT_EQ(seats.owner(offers[0]), kSelf);
 }
 
+// The table shows one address free, which its steward has lent to kPhone in an answer that was lost.
+struct LastAddress : Counter {
+  LastAddress() {
+    chosen.pool = {*parse_prefix("100.64.0.0/26")};
+    seats = Ring(chosen.pool.first_leasable(), chosen.pool.leasable_count(), kSelf);
+    seats.on_route(kOther, true, time);
+    for (uint32_t offset = 0; offset < seats.size(); ++offset) {
+      const Ipv4 address = seats.at({0, seats.size()}, offset);
+      if (address != address_of(kOther))
+        claims.push_back({time + 1h, address, 7, 7, 0, Mac{{6, 0, 0, 0, 9, 9}}, Claim::State::firm});
+    }
+  }
+};
+
+TEST_F(LastAddress, IsAskedForAgainThoughOtherPhonesFindThePoolFull) {
+  start();
+  ask(Kind::discover);
+  sent.clear();
+  size_t repeats = 0;
+  for (uint8_t step = 0; step < 250; ++step) {
+    if (step < 20)
+      rules.granter.on_request(*this, {Mac{{2, 0, 0, 0, 0, step}}, Kind::discover, std::nullopt, 1});
+    for (const Borrow& borrow : take<Borrow>()) {
+      if (borrow.phone != kPhone)
+        rules.on_message(*this, kOther, Loan{borrow.ticket, Loan::Verdict::refused});
+      repeats += borrow.phone == kPhone ? 1 : 0;
+    }
+    pass(10ms);
+  }
+  ASSERT_TRUE(pool_full);
+  EXPECT_GE(repeats, 3U);
+}
+
 }  // namespace
 }  // namespace tidemesh::ownership
