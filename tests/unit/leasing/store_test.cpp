@@ -1,5 +1,6 @@
 #include "leasing/store.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/network.hpp"
@@ -293,6 +294,20 @@ TEST(Store, AQuietRouterFindsThatItsDiskIsMended) {
   ASSERT_EQ(life.syncs, 2);
   life.store.on_saved({});
   EXPECT_EQ(life.store.error(), "");
+}
+
+TEST(StoreExpectedToFail, ADiskWithNoRoomForASecondCopyGoesOnSaving) {
+  Buffer disk;
+  Life first(disk);
+  ASSERT_TRUE(first.sync({first.lease(0)}));
+  Life life(disk);
+  bool saved = false;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    life.store.save(life.lease(1), [&](bool ok) { saved = saved || ok; });
+    life.run(100ms);
+    life.store.on_saved(life.replaced ? "No space left on device" : "");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
 }
 
 TEST(Store, AFullFileStillTakesRenewalsAndRefusesTheRestAloud) {
