@@ -24,14 +24,17 @@ The disk's copies are now dated too (`Store.AnOutageDoesNotLengthenTheNextRenewa
 That caused a worse bug, which the second tester of the core's fixes (a model) found. A record that had ended before the file's clock began was written with a negative time, and came back after a power cut
 as firm for decades. Records that turn out to be over are now dropped as they are dated (`Store.ALeaseThatEndedBeforeTheFilesClockBeganIsNotWrittenAgain`).
 
-**What is left.** That tester also showed that a router whose clock is ahead, as one with a battery is after a blackout, ends the district's era when it joins. A disk that was off then can no longer be dated, which
-0.3.0 sometimes got right. The cure is to keep former eras with their offsets and pass them on; it was not tried. The old rules are not restored, since they lost running firm leases. If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
+That tester also showed that a router whose clock is ahead, as one with a battery is after a blackout, ends the district's era when it joins. A disk that was off then could no longer be dated, which
+0.3.0 sometimes got right. Routers now keep the last 16 eras that they have left running, and pass them on. Only an era that two routers shared is kept, and only by a router that has known a lease,
+or every restart would push one out. The message is some 12 bytes for each era, once a minute on each link.
+
+**What is left.** The old rules are not restored, since they lost running firm leases. If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
 district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer
-lifetime, since it may have advertised it. Clocks of one era that are cut off from each other drift, and the margin for that and for slow paths is 5 s.
+lifetime, since it may have advertised it. If it restarts before it meets the rest, it forgets that, and the prefix outlasts the lease. Clocks of one era that are cut off from each other drift, and the margin for that and for slow paths is 5 s.
 
 **Cost.** 3 bytes in each message of the table, 7 in each lease on the disk (35 before), and 8 of memory for each lease from a disk until it is renewed. The file is still
 version 1, and 0.3.0 reads it.
 
-**Tests.** The scenario `dead-lease-from-two-disks-that-start-alone`, the `Deadline` tests in `tests/unit/table`, and the `Eras` tests.
+**Tests.** The scenario `dead-lease-from-two-disks-that-start-alone`, the `Deadline` tests in `tests/unit/table`, the `Eras` and `FormerEra` tests, and `dead-lease-after-an-older-clock-joins`, which fails on 20 of 20 seeds without former eras.
 
-**Expected to fail.** `dead-lease-after-every-router-was-off`.
+**Expected to fail.** `dead-lease-after-every-router-was-off`, and `APrefixThatWasAdvertisedFromAnOldDiskStaysLeased`.

@@ -12,7 +12,16 @@ and the tables are in step. The lease file says whether the router is still new,
 **The fix missed** a router that has power before it has links, as the tester of the lease fixes (a model) showed: alone, it soon counted itself welcomed. It now stays new until it has met another,
 and introduces itself then. Staying new alone changed nothing. `router-powered-before-its-links` fails on 12 of 12 seeds without both.
 
-**Still open.** Two new routers that meet each other before the district take that for their welcome, as the second tester of the core's fixes (a model) showed (`two-new-routers-meet-each-other-first`).
+**It also missed** two new routers that meet each other before the district, and take that for their welcome, as the second tester of the core's fixes (a model) showed. A router that knows fewer than ten
+now introduces itself to strangers that come before it on the ring, and is new again if they name a former owner that it has never heard of. `two-new-routers-meet-each-other-first` fails on 20 of 20 seeds without that.
+The first version did so for any number of routers, and was narrowed: where two districts meet, each with absent routers, hardly an arc is left.
+
+**Still so.** Ten or more new routers that meet each other first count as a district, and their duplicates are settled at the merge.
+
+The explorer's seeds 720001529, 720002366 (both `--slow`) and 7701760 are the price of this fix. A router that began alone meets a split district, learns that its arc is an absent router's, and may have no address to give for 3 minutes
+(`lone-router-meets-a-split-district`, expected to fail). The lab's check of a side's share knew that rule only for routers that start late, and now knows it for these.
+Seed 720000974 is another: a former owner counts until 10 to 12 s after a merge, so an address that a phone names then is tentative until its first renewal (`named-address-just-after-a-merge`, expected to fail).
+With 7 s in place of 10 it passes, but a merge may take 10 s to bring a rival.
 
 **Cost.** A router that has lost its disk cannot tell that it is not new, and does the same. The lease file has one more entry, which 0.3.0 skips.
 

@@ -18,8 +18,12 @@ Since borrowers give up after 2 s, the write now shows from then on.
 The fix then caused a bug, found by the tester of the lease fixes (a model). A replacement takes two syncs, so a disk with syncs of 2.7 s never finished one in time, and each
 failure asked for another. Now a late write that gave up no save counts as done, and no save rides on the one that cleans up (`Store.ADiskThatIsTooSlowOnlyToReplaceTheFileGoesOnSaving`).
 
-**Still open.** The second tester of the core's fixes (a model) showed that on such a disk the saves that ride on a replacement are given up, so phones wait 33 s, against 18 to 22 s on 0.3.0
-(`StoreExpectedToFail.NoSaveIsGivenUpWhenASlowDiskReplacesItsFile`).
+The second tester of the core's fixes (a model) showed that on such a disk the saves that ride on a replacement were still given up, so phones waited 33 s, against 18 to 22 s on 0.3.0.
+A replacement now has 10 s, the time of its two syncs (`Store.NoSaveIsGivenUpWhenASlowDiskReplacesItsFile`). A disk that hangs just then still shows after 2 s, and fails its saves 5 s later than before.
+Keeping saves off a replacement would not do, since those that wait behind it fail with it.
+
+**Still open.** After a start or a failed write the file is only ever replaced, so a disk with no room for a second copy saves nothing, and says so, until room is made
+(`StoreExpectedToFail.ADiskWithNoRoomForASecondCopyGoesOnSaving`). No fix was built. Appending would use up that room within one round of renewals, and rewriting in place could lose leases in a power cut.
 
 **Cost.** A disk that needs over 5 s for every sync now acknowledges nothing, and says so. Before, it did so slowly.
 

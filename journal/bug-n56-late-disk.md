@@ -29,7 +29,14 @@ fault of its rig; with a client that begins again, it lost no lease in three run
 **Cost.** A few more `stat` calls for each write, and up to five open descriptors for each file. A stop that finds a stranger takes 0.2 s more for each file, and goes on
 trying for 3 s while a copy is being written.
 
-**Left.** A file that comes between the last `stat` and the `rename` just after it is replaced unread. A daemon that stops in the middle of a slow restore loses the rest
-of that file. One that is killed within 2 s of a restore leaves the backup's files, without what it had confirmed since. An id that was given up stays in `routers` as down.
+**Left.** A file that comes between the last `stat` and the `rename` just after it is replaced unread. A daemon
+that is killed within 2 s of a restore leaves the backup's files, without what it had confirmed since (`test_a_kill_just_after_a_restore_keeps_both`, expected to fail). The restore has then overwritten
+the only copy on that disk, as it does under a stopped daemon. No second name helps, since a backup has that name too. An id that was given up stays in `routers` as down.
+
+## A stop in the middle of a copy
+
+The rest of a slow copy went to a file that only the daemon's descriptor kept, and a copy that never stood still kept the daemon from saving at all. A file that is open for writing,
+which the kernel shows by refusing a read lease, now gets a second name before it is replaced. Any later daemon merges it, and removes it once it is closed and saved.
+Without hard links or leases, the old behaviour remains.
 
 **Test.** `tests/system/test_late_disk.py`.

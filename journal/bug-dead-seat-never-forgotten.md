@@ -1,0 +1,11 @@
+# A dead router's seat was never forgotten where routers restart daily
+
+**Found by** the leases and stress testers (each a model), as a lead.
+
+**Cause.** A seat is kept for a day after its router was last in reach, and that day began again at each start. Its arc then went out only as a last resort, at generation 0.
+
+**Fix.** The lease file has the whole hours for which each seat has been absent, and a start goes on from them. The 3 minutes for which an absent router's addresses are left alone still begin again.
+
+**Cost.** The file is rewritten hourly while some router has been absent for 1 to 24 hours. It has one more kind of entry, which 0.3.0 skips. A router that never runs for an hour still forgets nothing.
+
+**Test.** `Street.ADeadRoutersSeatIsForgottenThoughTheOthersRestartTwiceADay`.
