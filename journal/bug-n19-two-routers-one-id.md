@@ -23,4 +23,8 @@ be written it keeps the id, and `routers` says so. With a metrics or map port un
 **What failed.** At first a copy that had given way kept arguing, under its old id, with the better title of its new one. The first machine then gave way too.
 
 **A regression,** found by the tester of the routing fixes (a model). A router with a new id took its old locations for another router's, and left its sleepers to that one unless the namesake was in reach to answer.
-It now counts the id that it gave up as an earlier run: `Namesakes.OneThatTakesANewIdKeepsItsSleepersWithNobodyToAsk`. An id that changes between two processes is not passed on, so a sleeper there has no route until it wakes.
+It now counts the id that it gave up as an earlier run: `Namesakes.OneThatTakesANewIdKeepsItsSleepersWithNobodyToAsk`. An id that changed between two processes was not passed on, so a sleeper there had no route until it woke. It now comes from
+the restart file, whatever its age: `test_its_sleeping_phone_is_still_reached`.
+
+**Left.** With `"netlink"` or `"plain"` there is no restart file. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
+Going by the name would hide a dead router where two share one. `test_its_old_id_is_not_listed_as_down` is expected to fail.

@@ -174,7 +174,7 @@ void Daemon::give_up_id() {
 Boot Daemon::boot(Buffer leases) {
   Boot boot{
       .hardware = identity_.mac(), .disk = std::move(leases), .preserved = kernel_.restart_file.found()};
-  if (router_) boot.former = hardware_;
+  boot.former = router_ ? hardware_ : kernel_.restart_file.last_hardware();
   os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
   return boot;
 }

@@ -47,8 +47,11 @@ std::string RestartFile::mark() const { return fmt::format("tidemesh {:016x}", h
 void RestartFile::read_last(const std::string& hub_alias) {
   Fd file(open(path_.c_str(), O_RDWR | O_CLOEXEC));
   if (!file || read(file.get(), &header_, sizeof header_) != sizeof header_) return;
-  if (header_.version != kVersion || mark() != hub_alias || header_.alive < now() - Preserved::kLifetime)
-    return;
+  if (header_.version != kVersion || mark() != hub_alias) return;
+  if (Preserved::Source own;
+      pread(file.get(), &own, sizeof own, kSourcesAt) == sizeof own && own.id.value != 0)
+    last_hardware_ = own.id.hardware();
+  if (header_.alive < now() - Preserved::kLifetime) return;
   Preserved last{.defaults = header_.defaults, .restarts = ++header_.restarts};
   for (const Delivery& each : read_up_to<Delivery>(file, bpf::kPhones)) {
     if (each.address != Ipv4{}) last.delivered[each.address] = each.phone;

@@ -21,6 +21,8 @@ class RestartFile {
   // A station that is here, and that the last daemon neither served nor had in a list, came after this.
   // Time::min() if unknown.
   Time came_after(Mac phone) const { return known_.contains(phone) ? Time::min() : last_alive_; }
+  // The lasting part of the last daemon's id, however long ago it stopped in this boot.
+  std::optional<uint32_t> last_hardware() const { return last_hardware_; }
   // For the hub's alias.
   std::string mark() const;
 
@@ -70,6 +72,7 @@ class RestartFile {
   std::set<Mac> known_;           // to the last daemon; at most bpf::kPhones + kMaxListed
   std::map<Mac, size_t> listed_;  // with their places in the file
   std::vector<size_t> vacated_;   // with listed_, at most kMaxListed
+  std::optional<uint32_t> last_hardware_;
   Time last_alive_ = Time::min();
 };
 

@@ -146,6 +146,24 @@ TEST_F(Borders, OneWithAnEmptyDiskMeetsItsOwnOldStanding) {
   net_.mend(0, 1);
   expect_only(0, 20s);
   EXPECT_EQ(net_[0].admin.notices.save(), net_[10].admin.notices.save());
+  const std::string standing = net_[10].admin.notices.starting_with("B000001").at(0).value;
+  EXPECT_EQ(Reader(Buffer(standing.begin(), standing.end())).u64(), net_.context(0).id.value);
+}
+
+TEST_F(Borders, NoneGivesWayToAStandingThatDoesNotKnowOfIt) {
+  const auto post_rival = [&](uint8_t contested) {
+    Writer out;
+    wire::put(out, net_.context(5).id);
+    out.put(Buffer{2, 100, 1, 0, 100, contested, 2});  // working and active, with 100 routers
+    net_[5].admin.notices.post("B000006", {out.bytes().begin(), out.bytes().end()});
+  };
+  net_.kill(11);
+  net_.run(5s);
+  post_rival(0);
+  expect_only(0, 10s);
+  post_rival(1);
+  net_.run(3s);
+  EXPECT_FALSE(net_[0].admin.border.active());
 }
 
 TEST_F(Borders, TwoWithOneIdChooseOneAndFallQuiet) {

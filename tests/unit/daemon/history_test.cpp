@@ -204,7 +204,8 @@ TEST_F(HistoryTest, IsNotCertainWhileCutOffNorUntilTheTablesHaveMerged) {
   give_to(kBob);
   const WallTime after = run(1min);
   EXPECT_EQ(who(before), to_string(kAnn));
-  for (const WallTime time : {cut_off, merging - 1min, merging}) EXPECT_EQ(who(time), "not certain");
+  for (const WallTime time : {cut_off, merging - 1min, merging - 3s, merging})
+    EXPECT_EQ(who(time), "not certain");
   EXPECT_EQ(files_->search(kAddress, cut_off, now_).phone, kAnn);
   EXPECT_EQ(who(after), to_string(kBob));
 }
@@ -220,7 +221,7 @@ TEST_F(HistoryTest, IsNotCertainOfAPauseOrOfAStartOutOfReach) {
   run(1min);
   EXPECT_EQ(who(kNoon), "not certain");
   EXPECT_EQ(who(well), to_string(kAnn));
-  EXPECT_EQ(who(well + 45s), "not certain");
+  for (const auto after : {35s, 45s, 55s}) EXPECT_EQ(who(well + after), "not certain");
 }
 
 TEST_F(HistoryTest, DoesNotSayNobodyWhileNewsMayBeOnItsWay) {
@@ -305,6 +306,17 @@ TEST_F(HistoryTest, AClockThatIsFarOutErasesNothing) {
   }
   run(100h);
   EXPECT_LE(std::distance(std::filesystem::directory_iterator(folder_ + "history"), {}), 5);
+}
+
+TEST_F(HistoryTest, ABootWithAClockThatIsFarAheadErasesNothingInItsFirstDay) {
+  start();
+  const WallTime anns = run(1h);
+  now_ += 8760h;
+  start("second");
+  run(20h);
+  now_ -= 8760h;
+  run(1min);
+  EXPECT_EQ(who(anns), to_string(kAnn));
 }
 
 TEST_F(HistoryTest, NoFlippedBitGivesAWrongAnswer) {

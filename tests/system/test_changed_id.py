@@ -1,0 +1,54 @@
+"""A router whose id changes while its daemon is stopped."""
+
+import time
+
+import pytest
+
+from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Router, wait_for
+from rig.access_point import AccessPoint
+
+
+def change_id(router: Router) -> None:
+    identity = router.folder / "state/identity"
+    _, *interfaces = identity.read_text().splitlines(keepends=True)
+    identity.write_text("02:cc:00:00:43:43\n" + "".join(interfaces))
+
+
+@pytest.mark.parametrize("stopped_s", [0, 11])
+def test_its_sleeping_phone_is_still_reached(net: Network, stopped_s: int) -> None:
+    router, other = routers = net.line(2)
+    net.start(*routers)
+    point = AccessPoint(router)
+    sleeper, caller = net.phone("sleeper", router), net.phone("caller", other)
+    sleeper.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
+    point.command("new_sta", sleeper)
+    caller.lease()
+    caller.wait_to_ping(sleeper.lease())
+    sleeper.sysctl("net.ipv4.conf.all.arp_ignore", 8)
+    sleeper.run(f"ip neighbour replace {GATEWAY} lladdr {GATEWAY_MAC} dev wlan0 nud permanent")
+    time.sleep(5)  # Clocks cannot order closer sightings.
+    router.stop()
+    change_id(router)
+    time.sleep(stopped_s)
+    router.start()
+    net.settle(*routers)
+    wait_for("the route", lambda: router.hosts(sleeper.address), 15)
+    wire = Capture(sleeper)
+
+    def reached() -> bool:
+        caller.send_udp(caller.address, sleeper.address, b"wake up")
+        return bool(wire.received(b"wake up"))
+
+    wait_for("a packet", reached, timeout=15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is told that the id was given up")
+def test_its_old_id_is_not_listed_as_down(net: Network) -> None:
+    router, other = routers = net.line(2)
+    net.start(*routers)
+    other.ctl("routers")
+    router.stop()
+    change_id(router)
+    router.start()
+    net.settle(*routers)
+    wait_for("one row for each", lambda: [row["state"] for row in other.ctl("routers")] == ["up", "up"], 8)
