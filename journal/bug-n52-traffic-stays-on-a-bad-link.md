@@ -12,10 +12,13 @@
 
 **Cost.** Extra seqnos where a link delivers under 55%. Three storms of 200 routers in the simulator asked for none.
 
-**Still so.** A nearly dead link is preferred to more than 32 clean hops, since metrics have 16 bits. A link that only flaps costs 500, because a storm can make every link of a long path flap.
+**Still so.** A nearly dead link is preferred to more than 32 clean hops, since metrics have 16 bits.
 
 **Tests.** `tests/unit/mesh/poor_links_test.cpp`.
 
 **Broken again** by the tester of the link fixes (a model). At 2,048 each, 16 links that lost only the longest packets made an uplink look doubtful, and 32 left no route.
 Now a link counts in full only in the first part of a metric, and as poor at worst beyond that. So the cost is that, about 100 clean hops from a destination, a nearly dead link counts as it did in 0.3.0.
 `LongFrames.ALongPathThatLosesOnlyTheLongestKeepsItsRoutes` shows it.
+
+**A flapping link** cost 500, and so was preferred to eight clean hops, lest a storm use up a long path's metric. The rule above prevents that, so the cost now doubles at the fourth failure and the fifth.
+The test is `LongWayRound.AFlappingLinkLosesToTwelveCleanHops`.

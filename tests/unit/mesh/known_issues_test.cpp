@@ -34,7 +34,7 @@ TEST(ExpectedToFail, ANearlyDeadLinkLosesToFortyCleanHops) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(round, kSeeds), "round");
 }
 
-TEST(ExpectedToFail, AFlappingLinkLosesToTwelveCleanHops) {
+TEST(LongWayRound, AFlappingLinkLosesToTwelveCleanHops) {
   const auto flap = [](MeshNetwork& net) {
     for (int turn = 0; turn < 5; ++turn) {
       net.cut(0, net.size() - 1);
@@ -44,8 +44,7 @@ TEST(ExpectedToFail, AFlappingLinkLosesToTwelveCleanHops) {
     }
   };
   ASSERT_EQ(seeds_going_round(4, flap), kSeeds);
-  const uint64_t round = seeds_going_round(13, flap);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(round, kSeeds), "round");
+  EXPECT_EQ(seeds_going_round(13, flap), kSeeds);
 }
 
 TEST(ExpectedToFail, ALinkThatLosesAQuarterOfItsLongFramesIsLeft) {
