@@ -171,6 +171,7 @@ class Street : public testing::Test {
   std::deque<Post> posts;
   std::optional<Phone> twin;  // a clone of one of the phones
   Duration delay{};           // of each link
+  Duration tick = 2ms;        // a long test may move time in longer steps
   // Says whether a packet gets from one router to the next.
   std::function<bool(size_t from, size_t to, bool multicast)> carries = [](size_t, size_t, bool) {
     return true;
@@ -191,7 +192,7 @@ class Street : public testing::Test {
   }
 
   void step() {
-    now_ += 2ms;
+    now_ += tick;
     while (!answers_.empty() && answers_.begin()->first <= now_)
       answer(*answers_.extract(answers_.begin()).mapped());
     const auto later =
