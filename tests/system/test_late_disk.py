@@ -2,6 +2,7 @@
 
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -106,15 +107,20 @@ def test_notices_that_come_while_a_ban_is_being_synced_are_taken_in(net: Network
     assert bans(router) == pests | {pest}
 
 
-@pytest.mark.parametrize("name", ["leases", "notices"])
-def test_a_copy_that_stalls_half_way_is_taken_in_whole(net: Network, name: str) -> None:
-    router, phones, pests = with_backup(net)
+def copy_in_halves(router: Router, name: str, between: Callable[[], None]) -> None:
     whole, file = (router.folder / "backup" / name).read_bytes(), router.folder / "state" / name
     with file.open("wb", buffering=0) as copy:
         inode = file.stat().st_ino
         copy.write(whole[:len(whole) // 2])
         wait_for("the daemon to put its own file there", lambda: file.stat().st_ino != inode)
+        between()
         copy.write(whole[len(whole) // 2:])
+
+
+@pytest.mark.parametrize("name", ["leases", "notices"])
+def test_a_copy_that_stalls_half_way_is_taken_in_whole(net: Network, name: str) -> None:
+    router, phones, pests = with_backup(net)
+    copy_in_halves(router, name, between=lambda: None)
     router.stop()
     net.start(router)
     assert holders(router) == phones if name == "leases" else bans(router) == pests
@@ -123,16 +129,10 @@ def test_a_copy_that_stalls_half_way_is_taken_in_whole(net: Network, name: str) 
 @pytest.mark.parametrize("name", ["leases", "notices"])
 def test_a_copy_that_outlasts_the_daemon_is_taken_in_by_the_next(net: Network, name: str) -> None:
     router, phones, pests = with_backup(net)
-    whole, file = (router.folder / "backup" / name).read_bytes(), router.folder / "state" / name
-    with file.open("wb", buffering=0) as copy:
-        inode = file.stat().st_ino
-        copy.write(whole[:len(whole) // 2])
-        wait_for("the daemon to put its own file there", lambda: file.stat().st_ino != inode)
-        router.stop()
-        copy.write(whole[len(whole) // 2:])
+    copy_in_halves(router, name, between=router.stop)
     net.start(router)
     wait_for("all of both", lambda: holders(router) == phones if name == "leases" else bans(router) == pests)
-    wait_for("the second name to go", lambda: not list(file.parent.glob("*.part*")))
+    wait_for("the second name to go", lambda: not list(router.folder.glob("state/*.part*")))
 
 
 def test_a_stop_in_a_copy_that_never_stands_still_keeps_both(net: Network) -> None:
