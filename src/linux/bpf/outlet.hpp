@@ -62,8 +62,14 @@ class Usage {
     const auto tag = static_cast<__u16>(hash >> 40 & 0x7fff);
     const auto tick = static_cast<__u16>(now >> 20);
     auto& set = sets_[hash >> 56];
-    Entry* lightest = set;
-    for (Entry& entry : set) {
+    // The kernel's verifier cannot tell that this is 0, so the entries look alike to it. Otherwise it checks
+    // the rest of the program once for each choice of them, which is more than Linux 6.1 allows.
+    __u64 zero = hash;
+    asm volatile("" : "+r"(zero));
+    zero ^= hash;
+    Entry* lightest = &set[zero % kWays];
+    for (__u32 way = 0; way < kWays; ++way) {
+      Entry& entry = set[(zero + way) % kWays];
       const __u16 passed = tick - entry.tick;
       entry.bytes = passed < kTicks ? __u64{entry.bytes} * (kTicks - passed) / kTicks : 0;
       entry.tick = tick;
@@ -76,8 +82,9 @@ class Usage {
 
  private:
   static constexpr __u32 kTicks = 64;  // of about a millisecond
+  static constexpr __u32 kWays = 4;
 
-  Entry sets_[256][4];
+  Entry sets_[256][kWays];
 };
 
 // The way out to one neighbour. A program cannot see the shaper's queue, so the outlet reckons it.
