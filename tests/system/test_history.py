@@ -55,7 +55,7 @@ def test_a_lost_router_leaves_other_routers_phones_certain(net: Network) -> None
     keeper.settings["history_days"] = 7
     net.start(*routers)
     *safe, lost = phones = [net.phone(f"at-{router.name}", router) for router in routers]
-    for phone in phones:
+    for phone in reversed(phones):
         phone.lease()
         wait_for("the record", lambda: bool(ask(keeper, phone.address)["phone"] == phone.mac))
     lamp.kill()
