@@ -196,7 +196,8 @@ Answer History::answer(const std::shared_ptr<Question>& question) {
     if (jobs_.size() >= kMostJobs / 2) return too_slow();
     search(question);
   }
-  return question->answer || os::now() < question->limit ? question->answer : too_slow();
+  if (!question->answer && os::now() >= question->limit) return too_slow();
+  return question->answer;
 }
 
 void History::search(const std::shared_ptr<Question>& question) {

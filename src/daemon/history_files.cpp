@@ -21,7 +21,6 @@ using Answer = HistoryFiles::Answer;
 
 constexpr std::string_view kEnding = ".2";
 constexpr auto kHeardWithin = HistoryFiles::kHeardWithin;
-constexpr auto kLatestNews = HistoryFiles::kLatestNews;
 // A router that has been out of reach for longer is taken to be dead.
 constexpr auto kLongestAbsence = 24h;
 // A router repeats the location of a station with no lease more often than this.

@@ -120,7 +120,7 @@ def test_history_says_who_had_an_address_and_when_it_cannot_know(net: Network) -
     first.lease(renew=True)
     early = time_when_held_by(first.mac)
     first.leave()
-    (between,) = wait_for("its lease to end", lambda: [each["time"] for each in [ask()] if each["from"] is None])
+    (between,) = wait_for("its end", lambda: [each["time"] for each in [ask()] if each["from"] is None])
     second.lease(renew=True)
     late = time_when_held_by(second.mac)
     keeper.daemon.stop(signal.SIGTERM)

@@ -23,7 +23,8 @@ def with_socket_on_disk(net: Network) -> tuple[Router, Router, Path]:
 
 
 def status(router: Router) -> Any:
-    asked = router.attempt(BUILD / "tidemeshctl", "--socket", router.folder / "sockets/control", "--json", "status")
+    asked = router.attempt(BUILD / "tidemeshctl", "--socket", router.folder / "sockets/control", "--json",
+                           "status")
     return json.loads(asked.stdout or "{}")
 
 
@@ -61,9 +62,11 @@ def test_files_that_were_left_on_the_disk_serve_a_restart_and_a_clean(net: Netwo
         router.kill()
         if on_disk:  # as release 0.3.0 leaves them
             for name in ["control.undo", "control.restart"]:
-                router.run("sh", "-c", f"cd {folder} && cp -L {name} copy && rm $(readlink {name}) && mv copy {name}")
+                move = f"cd {folder} && cp -L {name} copy && rm $(readlink {name}) && mv copy {name}"
+                router.run("sh", "-c", move)
         router.start()
-        wait_for("a graceful restart", lambda: bool(status(router).get("counters", {}).get("graceful_restarts")))
+        wait_for("a graceful restart",
+                 lambda: bool(status(router).get("counters", {}).get("graceful_restarts")))
     assert (folder / "control.undo").is_symlink() and "sysctl" in router.run("cat", folder / "control.undo")
     router.stop()
     router.run(*router.program, "--config", router.configure(), "--clean")
