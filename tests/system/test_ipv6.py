@@ -142,14 +142,20 @@ def test_the_loser_of_a_conflict_deprecates_its_prefix_and_gets_another(net: Net
     winner.wait_to_ping(wait_for_address(loser))
 
 
-def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another_elsewhere(net: Network) -> None:
+def away_past_its_lease(net: Network) -> tuple[Phone, Router, Router]:
     router, neighbour = net.line(2, ipv6=POOL6, lease_s=20)
     net.start(router, neighbour)
     phone = join(net, "phone", router)
     wait_for_address(phone)
 
     phone.leave()
-    wait_for("the lease to run out", lambda: not addresses(phone) and not leases_of(phone, neighbour), 30)
+    wait_for("the lease to run out",
+             lambda: not (addresses(phone) or leases_of(phone, router) or leases_of(phone, neighbour)), 30)
+    return phone, router, neighbour
+
+
+def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another_elsewhere(net: Network) -> None:
+    phone, _, neighbour = away_past_its_lease(net)
     # It knows its gateway, and so never searches for it.
     phone.run(f"ip -6 neighbour replace fe80::1 dev wlan0 lladdr {GATEWAY_MAC} router nud permanent")
     phone.associate(neighbour)
@@ -158,13 +164,7 @@ def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another_elsewhere(net
 
 
 def test_an_ipv6_only_phone_that_slept_past_its_lease_gets_another(net: Network) -> None:
-    router, neighbour = net.line(2, ipv6=POOL6, lease_s=20)
-    net.start(router, neighbour)
-    phone = join(net, "phone", router)
-    wait_for_address(phone)
-
-    phone.leave()
-    wait_for("the lease to run out", lambda: not addresses(phone) and not leases_of(phone, router), 30)
+    phone, router, _ = away_past_its_lease(net)
     phone.associate(router)
     # It still has its router, so all that it sends is a solicitation for the gateway.
     phone.run("ip -6 neighbour flush dev wlan0")
