@@ -26,5 +26,5 @@ be written it keeps the id, and `routers` says so. With a metrics or map port un
 It now counts the id that it gave up as an earlier run: `Namesakes.OneThatTakesANewIdKeepsItsSleepersWithNobodyToAsk`. An id that changed between two processes was not passed on, so a sleeper there had no route until it woke. It now comes from
 the restart file, whatever its age: `test_its_sleeping_phone_is_still_reached`.
 
-**Left.** With `"netlink"` or `"plain"` there is no restart file. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
+**Left.** With `"netlink"` or `"plain"` there is no restart file, and that test is expected to fail with the first. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
 Going by the name would hide a dead router where two share one. `test_its_old_id_is_not_listed_as_down` is expected to fail.

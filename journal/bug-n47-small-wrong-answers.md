@@ -16,4 +16,4 @@
 
 **Later.** With one router 100 ms away, 30 surveys at once lacked rows. A link carried one message for each round trip, so the questions alone took longer than a survey may. A parcel now takes as many
 messages as fit, and 128 surveys may pass a router. `topology` no longer waits for a running `routers`, but takes its place. The tests are `Survey.SixtyAtOnceEachHearEveryRouter` and
-`OneOfLinksDoesNotWaitForOneOfRouters`, on 60 and 10 routers. Each survey still carries its own rows, so at 1,200 routers dozens at once need more than a link's budget; that was not measured.
+`OneOfLinksDoesNotWaitForOneOfRouters`, on 60 and 10 routers. Each survey still carries its own rows, so dozens at once can need more than a link's budget, as among 200 routers at 64 kbit/s: `ExpectedToFail.SurveysAtOnceHearEveryRouterThoughTheirRowsOverfillALink`. 1,200 routers were not measured.

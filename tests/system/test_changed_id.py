@@ -14,9 +14,10 @@ def change_id(router: Router) -> None:
     identity.write_text("02:cc:00:00:43:43\n" + "".join(interfaces))
 
 
-@pytest.mark.parametrize("stopped_s", [0, 11])
-def test_its_sleeping_phone_is_still_reached(net: Network, stopped_s: int) -> None:
-    router, other = routers = net.line(2)
+@pytest.mark.parametrize("forwarding, stopped_s", [("bpf", 0), ("bpf", 11), pytest.param(
+    "netlink", 0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart file"))])
+def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stopped_s: int) -> None:
+    router, other = routers = net.line(2, forwarding=forwarding)
     net.start(*routers)
     point = AccessPoint(router)
     sleeper, caller = net.phone("sleeper", router), net.phone("caller", other)

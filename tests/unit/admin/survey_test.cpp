@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "admin/pages.hpp"
 #include "unit/admin/town.hpp"
 
@@ -87,6 +89,16 @@ size_t incomplete_of(size_t surveys) {
 
 TEST(Survey, SixtyAtOnceEachHearEveryRouter) {
   for (const size_t surveys : {5, 30, 60}) EXPECT_EQ(incomplete_of(surveys), 0U) << surveys;
+}
+
+TEST(ExpectedToFail, SurveysAtOnceHearEveryRouterThoughTheirRowsOverfillALink) {
+  AdminNet net = town(200, 2, 1, [](size_t, Settings& settings) { settings.link_kbps = 64; });
+  ASSERT_EQ(survey_from(net, 100, false).rows.size(), net.size());
+  for (size_t i = 0; i < 60; ++i) net[i].admin.survey.refresh(net.now(), false);
+  net.run(5s);
+  size_t fewest = net.size();
+  for (size_t i = 0; i < 60; ++i) fewest = std::min(fewest, net.peek(i).admin.survey.view().rows.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fewest, net.size()), "fewest");
 }
 
 TEST(Survey, OneOfLinksDoesNotWaitForOneOfRouters) {
