@@ -3,7 +3,9 @@
 **Found by** the audit, in a full run on seed 702 (`roam_reached.probe`).
 
 **How it showed.** A phone left router 0, whose access point went on listing it. Twenty seconds later that daemon was restarted, and published a location for the phone, which stood at router 5.
-Router 5 took the route back at once, and one packet was lost. A sleeping phone loses its route for longer.
+Router 5 took the route back at once, and one packet was lost.
+
+Seeds 705, 706 and 707 showed the same: each has a location, dated at a restart, from a router that the phone had left. In 707 a sleeper was without its route for 14 s.
 
 **Cause.** Where hostapd gives no `connected_time`, a listed station that the last daemon did not serve was taken to have come as that daemon stopped. An old entry is not served either.
 The fix for [N48](bug-n48-sleeper-in-a-restart.md) had accepted that as a cost.

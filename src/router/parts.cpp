@@ -8,6 +8,8 @@ using table::Claim;
 // A router that is called this late has been paused, and may have missed anything. After a shorter stall its
 // sessions resume, and it is soon no further behind than a router at the end of a slow link.
 constexpr Duration kPause = 5s;
+// Any busy router is called a little late.
+constexpr Duration kStall = 100ms;
 
 // A router that has lost its identity is another router.
 bool is_graceful(const Boot& boot) {
@@ -76,6 +78,10 @@ Router::Parts& Router::Parts::at(Time now) {
   if (now <= due_) return *this;
   const Duration late = now - std::exchange(due_, now);
   leases.on_late(late);
+  if (late > kStall) {
+    formation.on_stalled(late);
+    readiness.on_stalled(late);
+  }
   if (late > kPause) {
     context.count("pauses");
     readiness.on_paused();

@@ -12,13 +12,15 @@ constexpr Duration kLongestOpening = 3min;
 
 }  // namespace
 
+Time Formation::growth_ends() const { return context_.started + stalled_ + kLongestGrowth; }
+
 void Formation::poll() {
   if (!watching_) return;
   const Time now = context_.now;
   const bool grew = mesh_.reachable() > most_reached_;
   if (mesh_.meeting() || grew) grew_ = now;
   most_reached_ = std::max(most_reached_, mesh_.reachable());
-  const bool opening = mesh_.meeting() && now < context_.started + kLongestGrowth;
+  const bool opening = mesh_.meeting() && now < growth_ends();
   joining_since_ = opening || mesh_.joining() ? std::min(joining_since_, now) : kNever;
   // Once a link has been late, the routes over it may be too, and so may those over each link beyond.
   const bool late = link_awaited_ != Time::min();
@@ -40,7 +42,7 @@ Time Formation::over_at() const {
   Duration slowest{};
   for (const NeighbourId neighbour : flood_.neighbours())
     slowest = std::max(slowest, mesh_.round_trip(neighbour).smoothed());
-  return std::max(std::min(grew_ + kQuiet, context_.started + kLongestGrowth),
+  return std::max(std::min(grew_ + kQuiet, growth_ends()),
                   std::min(link_awaited_ + kQuiet + 2 * slowest, context_.started + kLongestOpening));
 }
 

@@ -25,7 +25,10 @@ class Readiness {
   void on_paused() {
     stage_ = Stage::behind;
     since_ = context_.now;
+    stalled_ = 0s;
   }
+  // Silence says nothing of the time for which the router did not run.
+  void on_stalled(Duration stall) { stalled_ += stall; }
   void drain() { draining_ = true; }
 
   enum class Step : uint8_t { none, caught_up, ready };
@@ -49,18 +52,21 @@ class Readiness {
   static constexpr Duration kLateLinksUp = 3500ms;
   // After a power cut every router reads its disk at kLinksUp, and that must cross the district.
   static constexpr Duration kDisksHeard = 3500ms;
+  // A router that has stalled still runs for this long.
+  static constexpr Duration kLeastListening = 2500ms;
   // A neighbour that is itself catching up keeps bringing more.
   static constexpr Duration kQuiet = 700ms;
   static constexpr Duration kBriefGap = 500ms;
 
   bool in_step() const { return catch_up_.behind() == 0 && !flood_.joining(); }
   bool awaits_links() const {
-    return !caught_up() && context_.now < since_ + kLateLinksUp && flood_.meeting();
+    return !caught_up() && context_.now < since_ + stalled_ + kLateLinksUp && flood_.meeting();
   }
   Time due() const {
     if (stage_ == Stage::ready) return kNever;
-    if (stage_ == Stage::behind) return since_ + kLinksUp;
-    const Time informed = std::max(since_ + kDisksHeard, catch_up_.last_pulled_claims() + kQuiet);
+    if (stage_ == Stage::behind) return since_ + stalled_ + kLinksUp;
+    const Time informed = std::max(
+        {since_ + kDisksHeard, since_ + stalled_ + kLeastListening, catch_up_.last_pulled_claims() + kQuiet});
     return stage_ == Stage::informed ? std::max(informed, formation_.over_at()) : informed;
   }
 
@@ -71,6 +77,7 @@ class Readiness {
   Stage stage_ = Stage::behind;
   bool draining_ = false;
   Time since_;
+  Duration stalled_{};  // since then
   Time out_of_step_since_ = kNever;
 };
 
