@@ -20,3 +20,6 @@ tried twice. If the wrong answer is a mesh interface, flows that later cross the
 **And again.** The second tester of the kernel fixes (a model) found that the file also left untracked what went to a LAN with public addresses, so the operator's own NAT toward an open prefix did nothing. It now leaves
 untracked only what goes to or comes from a mesh interface, or passes between phones. It learns those interfaces from the daemon's Hellos, so there is nothing more to set. Until an interface's next Hello after a load, flows that crossed a standby were tracked again. So for its first 3 s the file takes
 every interface but the uplink for a mesh interface, and the operator's NAT toward such a LAN waits that long. The first test's `loaded-meanwhile` case shows it. By reading, flows are still tracked if no daemon runs in those seconds, or for a day. The test is `test_the_operators_nat_toward_an_open_prefix_works`.
+
+**Private hosts.** The clients tester (a model) found that a flow to a private host beyond the uplink, in `open_prefixes`, was still tracked across a standby. The file made an exception for private addresses, from before it knew the mesh interfaces.
+That is gone. The price, by reading: the operator's own NAT and stateful rules do not see phones' traffic with a private subnet on a mesh cable. The first test's `private` case shows the fix.

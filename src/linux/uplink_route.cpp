@@ -44,8 +44,9 @@ std::vector<nexthop_grp> add_object(Netlink& netlink, uint32_t id, std::vector<E
 
 }  // namespace
 
+// Unused addresses of AS112's networks (RFC 7534). Those are routed, so no list of bogons has them.
 Prefix far_away(bool v4) {
-  return v4 ? Prefix::of(Ipv4{0xc0586301}, 32) : Prefix::of(Ipv6{{0x20, 0x00}}, 128);
+  return v4 ? Prefix::of(Ipv4{0xc0af30fe}, 32) : Prefix::of(Ipv6{{0x26, 0x20, 0x00, 0x4f, 0x80, 0x00}}, 128);
 }
 
 std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance, uint32_t mark) {

@@ -168,11 +168,14 @@ def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Netwo
     wait_for_roles("working", "standby")
 
 
-@pytest.mark.parametrize("reloaded", [False, True], ids=["loaded-before", "loaded-meanwhile"])
-def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(net: Network, reloaded: bool) -> None:
+@pytest.mark.parametrize("host, reloaded", [(SERVER, False), (SERVER, True), ("10.9.0.5", False)],
+                         ids=["loaded-before", "loaded-meanwhile", "private"])
+def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
+        net: Network, host: str, reloaded: bool) -> None:
     server = add_internet(net)
-    main = add_border(net, server, "main", 1, uplink_preference=200)
-    spare = add_border(net, server, "spare", 3, uplink_preference=100)
+    server.run("ip address add 10.9.0.5/32 dev lo")
+    main = add_border(net, server, "main", 1, uplink_preference=200, open_prefixes=["10.9.0.0/24"])
+    spare = add_border(net, server, "spare", 3, uplink_preference=100, open_prefixes=["10.9.0.0/24"])
     lamp = net.router("lamp")
     net.link(main, spare)
     net.link(spare, lamp)
@@ -182,11 +185,11 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(net: Netw
     phone.wait_to_ping(SERVER)
     with server.socket(socket.AF_INET, socket.SOCK_DGRAM) as far, \
             phone.socket(socket.AF_INET, socket.SOCK_DGRAM) as near:
-        far.bind((SERVER, 4500))
+        far.bind((host, 4500))
         far.settimeout(0.2)
 
         def seen_as() -> str | None:
-            near.sendto(b"out", (SERVER, 4500))
+            near.sendto(b"out", (host, 4500))
             try:
                 _, sender = far.recvfrom(16)
             except TimeoutError:

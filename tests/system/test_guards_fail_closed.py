@@ -290,3 +290,19 @@ def test_so_do_errors_about_packets_that_came_by_a_tunnel(net: Network) -> None:
         server.wait_to_ping(address)
         answer = server.attempt(f"ping -n -c1 -W5 -M do -s 1420 {address}").stdout
         assert f"From {GATEWAY} " in answer and "1400" in answer
+
+
+@pytest.mark.parametrize("opened", [[], ["192.168.1.0/24", "fd00:2::/64"]], ids=["alone", "in-an-open-prefix"])
+def test_a_resolver_on_the_border_itself_is_reached_and_nothing_beside_it(
+        net: Network, opened: list[str]) -> None:
+    resolvers = ["192.168.1.1", "fd00:2::1"]
+    _, border, lamp = district(net, dns=resolvers, open_prefixes=opened)
+    for address in [*resolvers, "192.168.1.2"]:
+        border.run(f"ip address add {address} dev lo")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    for address in resolvers:
+        assert_only_open_port(phone, border, address, port=53)
+    with listening(border, "192.168.1.2", 53) as service:
+        knock(phone, "192.168.1.2", 53)
+        assert not heard(service, 1)

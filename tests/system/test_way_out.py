@@ -200,3 +200,13 @@ def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(net: Netw
         district.spare.start()
         wait_for("the merge", lambda: district.roles() == ["standby", "working"])
         download.wait_for_progress("the merge")
+
+
+def test_null_routes_for_bogons_leave_the_uplink_in_use(net: Network) -> None:
+    border = add_border(net, add_internet(net), "border", 1, ipv6=POOL6)
+    for bogon in ["192.88.99.0/24", "192.0.2.0/24", "198.18.0.0/15", "240.0.0.0/4", "2000::/16", "3ffe::/16"]:
+        border.run(f"ip route add blackhole {bogon}")
+    lamp = net.router("lamp", ipv6=POOL6)
+    net.link(border, lamp)
+    net.start(border, lamp)
+    wait_for("a way out", lambda: ways_out(lamp) == ("working",) * 3, 15)

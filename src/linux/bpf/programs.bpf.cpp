@@ -115,9 +115,13 @@ INLINE Reach reach_of(const Address& address) {
   return reach != nullptr ? *reach : Reach::internet;
 }
 
-INLINE bool is_open(Reach reach) { return reach == Reach::open || reach == Reach::public_portal; }
+INLINE bool is_open(Reach reach) {
+  return reach == Reach::open || reach == Reach::open_resolver || reach == Reach::public_portal;
+}
 
-INLINE bool is_resolver(Reach reach) { return reach == Reach::resolver || reach == Reach::public_resolver; }
+INLINE bool is_resolver(Reach reach) {
+  return reach == Reach::resolver || reach == Reach::open_resolver || reach == Reach::public_resolver;
+}
 
 INLINE bool is_internet(Reach reach) { return reach == Reach::internet || reach >= Reach::public_resolver; }
 
@@ -155,9 +159,12 @@ INLINE int guard_way_out(__sk_buff* frame, const Packet& packet, const Way& way,
   return way.kind == Way::refused ? kPass : drop(wrong_way_out);
 }
 
-// Of the router itself, a phone may reach only the gateway's ping and the open ports.
+// Of the router itself, a phone may reach only the gateway's ping, the open ports, and a border's resolver.
 INLINE int guard_router(__sk_buff* frame, const Packet& packet, bool to_gateway) {
   if (to_gateway && packet.is_ping(frame)) return kPass;
+  if (!to_gateway && tables.uplink != 0 && is_resolver(reach_of(packet.destination)) &&
+      suits_resolver(frame, packet))
+    return kPass;
   if ((to_gateway || tables.open_ports[0] != 0) && serves_a_flow(frame, packet)) return kPass;
   const __u16 port = packet.port(frame);
   if (port == 0) return drop(management);

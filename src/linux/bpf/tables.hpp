@@ -85,9 +85,10 @@ struct Talker {
 enum class Reach : __u8 {
   internet,  // all of it, but only through the uplink
   closed,
-  resolver,  // DNS and ping
-  open,      // all of it, through any interface
-  // As those two, and a part of the internet as well.
+  resolver,       // DNS and ping
+  open,           // all of it, through any interface
+  open_resolver,  // as both, which differs from `open` only at the border's own address
+  // As `resolver` and `open`, and a part of the internet as well.
   public_resolver,
   public_portal,
 };

@@ -33,18 +33,23 @@ Networks networks_behind_border(const Settings& settings, const std::vector<Pref
   Networks networks{{Prefix{.v4 = true}, bpf::Reach::internet}};
   for (const char* range : kPrivate) networks[*parse_prefix(range)] = bpf::Reach::closed;
 
+  std::vector<Prefix> resolvers;
+  resolvers.reserve(settings.dns.size() + settings.dns6.size());
+  for (const Ipv4 resolver : settings.dns) resolvers.push_back(Prefix::of(resolver, 32));
+  for (const Ipv6& resolver : settings.dns6) resolvers.push_back(Prefix::of(resolver, 128));
   // One with a public address may be on the border's LAN too.
-  const auto allow_resolver = [&](const Prefix& address) {
+  for (const Prefix& address : resolvers)
     networks[address] = is_private(address) ? bpf::Reach::resolver : bpf::Reach::public_resolver;
-  };
-  for (const Ipv4 resolver : settings.dns) allow_resolver(Prefix::of(resolver, 32));
-  for (const Ipv6& resolver : settings.dns6) allow_resolver(Prefix::of(resolver, 128));
   if (const auto portal = address_in(settings.portal))
     networks[*portal] = is_private(*portal) ? bpf::Reach::open : bpf::Reach::public_portal;
 
   for (const Prefix& prefix : open) {
     std::erase_if(networks, [&](const auto& each) { return prefix.contains(each.first); });
     networks[prefix] = bpf::Reach::open;
+  }
+  for (const Prefix& address : resolvers) {
+    if (std::ranges::any_of(open, [&](const Prefix& prefix) { return prefix.contains(address); }))
+      networks[address] = bpf::Reach::open_resolver;
   }
   return networks;
 }
