@@ -100,8 +100,9 @@ def test_a_network_behind_a_mark_or_a_suppressed_route_is_closed(net: Network, c
     phone.wait_to_ping(SERVER6)
     border.wait_to_ping(LAN6)
     with listening(lan, host, CLOSED) as service:
-        knock(phone, host, CLOSED)
-        assert not heard(service, 2)
+        for _ in range(4):
+            knock(phone, host, CLOSED)
+            assert not heard(service, 1)
 
 
 BY_INTERFACE, BY_SOURCE = "iif to-lamp", f"from {POOL6}"
