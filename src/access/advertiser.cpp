@@ -42,16 +42,13 @@ void Advertiser::on_frame(const Frame& frame) {
     request(known->second, {mac, kept ? LeaseRequest::Kind::renewing : LeaseRequest::Kind::commit, kept});
     if (frame.how == Sighting::answer) return;
   }
-  // A phone that still has a router does not solicit one when its prefix runs out. It only asks for the
-  // gateway, from its link-local address.
+  // A phone that still has a router does not solicit one when its prefix runs out. It asks for the gateway
+  // from its link-local address. But so does one whose lease is across a split, so only a packet is proof.
   const bool may_lack_prefix = frame.how == Sighting::arrival && link_local(*frame.source6);
-  // But any phone checks a gateway that it knows in that way, by unicast, and its lease may be across a
-  // split. A search by multicast comes from the source of a waiting packet, which says as much as the packet.
-  const bool lacks_prefix = frame.needs_prefix || (may_lack_prefix && !frame.unicast);
-  // Nor does it when its prefix is deprecated, so a loser's answer to a probe stands for that.
+  // Nor does it solicit when its prefix is deprecated, so a loser's answer to a probe stands for that.
   const bool loser_answers = frame.how == Sighting::answer && known != phones_.end() &&
                              known->second.withdrawn && !authority_.lost(mac).empty();
-  const bool wants = !held && (solicits || lacks_prefix || loser_answers);
+  const bool wants = !held && (solicits || frame.needs_prefix || loser_answers);
   // As INIT-REBOOT does, this names an address. Its lease may be across a split: a free address is
   // claimed, and a taken one is reported as a conflict.
   const bool names = !held && !solicits && frame.how == Sighting::arrival && frame.address &&
@@ -132,6 +129,16 @@ void Advertiser::probe(Mac mac) {
   context_.host.send_access(target ? neighbour_solicitation(mac, *target) : echo_request(mac));
 }
 
+// A phone answers a global address from its prefix if it has one, and otherwise shows that it needs one. It
+// needs a route to answer by, and dhcpcd takes no default route while it has no prefix.
+void Advertiser::ask_for_prefix(Mac mac) {
+  const Ipv6 gateway = global_gateway(context_.settings.pool);
+  const std::array route{
+      PrefixInformation{.prefix = Prefix::of(gateway, 64), .valid = 1min, .on_link = true}};
+  context_.host.send_access(router_advertisement(context_.settings, mac, route));
+  context_.host.send_access(echo_request(mac, gateway));
+}
+
 Advertiser::Phone* Advertiser::track(Mac mac, bool leased) {
   const bool stranger = !leased && !guard_.listed(mac);
   const bool room =
@@ -174,6 +181,8 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
   // asked.
   const bool withheld =
       phone.unheard && phone.granted == held.address && phone.last_advertised >= phone.granted_at;
+  if (phone.advertised != held.address || phone.lease_ends < context_.now + held.remaining - kRetry)
+    phone.changed = context_.now;
   phone.advertised = held.address;
   phone.last_advertised = context_.now;
   phone.lease_ends = context_.now + held.remaining;
@@ -189,7 +198,8 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
   // Several advertisements fit in any lifetime, so one or two may be lost.
   const Duration interval =
       std::clamp<Duration>(Duration(held.remaining) / 4, kLeastGap, context_.random.between(300s, 600s));
-  schedule(mac, phone, interval);
+  // But a phone that missed the news lives by what it was told before, perhaps by another router.
+  schedule(mac, phone, std::min(interval, std::max(kRetry, 3 * (context_.now - phone.changed))));
 }
 
 void Advertiser::serve_unhosted(Mac mac, Phone& phone) {

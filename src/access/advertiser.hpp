@@ -32,6 +32,8 @@ class Advertiser {
   void on_hosting_changed(Mac phone);
   // Asks the phone whether it is here.
   void probe(Mac phone);
+  // Asks it which prefix it has, if any.
+  void ask_for_prefix(Mac phone);
 
  private:
   using Held = Server::Authority::Held;
@@ -43,6 +45,7 @@ class Advertiser {
     Time granted_at;
     Time granted_until = Time::min();
     Time lease_ends;                // of `advertised`
+    Time changed;                   // when `advertised` last did, or its lease grew longer
     std::optional<Ipv4> withdrawn;  // deprecated in every advertisement until `withdrawn_until`
     Time withdrawn_until = Time::min();
     Time last_advertised = Time::min();

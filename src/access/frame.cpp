@@ -117,6 +117,9 @@ class Decoder {
       if (message->solicited && to == kGatewayLinkLocal) frame_.how = Sighting::answer;
     } else if (type == router_solicitation || message->target == kGatewayLinkLocal) {
       frame_.how = Sighting::arrival;
+    } else if (pool_.ipv6 && message->target == global_gateway(pool_)) {
+      // A solicitation has the source of the packet that waits for it.
+      frame_.needs_prefix = from.link_local();
     }
     frame_.message = *message;
     return std::nullopt;

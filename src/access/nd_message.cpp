@@ -8,6 +8,7 @@ namespace {
 constexpr uint32_t kRouterFlag = 0x8000'0000;
 constexpr uint32_t kSolicitedFlag = 0x4000'0000;
 constexpr uint32_t kOverrideFlag = 0x2000'0000;
+constexpr uint8_t kOnLinkFlag = 0x80;
 constexpr uint8_t kAutonomousFlag = 0x40;
 constexpr Prefix kSolicitedNodes{false, 104, {0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff}};
 // Paths across a district are longer than the usual 64 hops.
@@ -58,15 +59,22 @@ std::optional<NdMessage> parse_nd(const Ipv6& from, const Ipv6& to, uint8_t hop_
   return parsed;
 }
 
+Ipv6 global_gateway(const Pool& pool) {
+  Ipv6 address{pool.subnet_of(pool.gateway()).bytes};
+  address.bytes.back() = 1;
+  return address;
+}
+
 Buffer router_advertisement(const Settings& settings, Mac phone,
                             std::span<const PrefixInformation> prefixes) {
   // The router lifetime is never zero: after that, Android may accept no IPv6 router until it reconnects.
   Writer out = icmpv6_header(Icmpv6Type::router_advertisement);
   out.u8(kHopLimit).u8(0).u16(kAdvertisedLifetime.count()).zeros(8);
   put_option(out, kSourceLinkAddress, kGatewayMac.bytes);
-  for (const auto& [prefix, valid, preferred] : prefixes) {
+  for (const auto& [prefix, valid, preferred, on_link] : prefixes) {
     Writer value;
-    value.u8(prefix.length).u8(kAutonomousFlag).u32(valid.count()).u32(preferred.count());
+    value.u8(prefix.length).u8(on_link ? kOnLinkFlag : kAutonomousFlag);
+    value.u32(valid.count()).u32(preferred.count());
     put_option(out, kPrefixInformation, value.zeros(4).put(prefix.bytes).bytes());
   }
   if (!settings.dns6.empty()) {
@@ -99,8 +107,8 @@ Buffer neighbour_solicitation(Mac phone, const Ipv6& target) {
   return icmpv6_frame(phone, target, std::move(out));
 }
 
-Buffer echo_request(Mac phone) {
-  return icmpv6_frame(phone, kAllNodes, icmpv6_header(Icmpv6Type::echo_request).zeros(4));
+Buffer echo_request(Mac phone, const Ipv6& from) {
+  return icmpv6_frame(phone, kAllNodes, icmpv6_header(Icmpv6Type::echo_request).zeros(4), from);
 }
 
 }  // namespace tidemesh::access

@@ -29,7 +29,11 @@ struct PrefixInformation {
   Prefix prefix;
   Seconds valid{};
   Seconds preferred{};
+  bool on_link = false;  // and so not for the phone to take an address from
 };
+
+// In the /64 that goes with the gateway's IPv4 address, which no phone has. It only ever asks a question.
+Ipv6 global_gateway(const Pool& pool);
 
 inline constexpr Seconds kAdvertisedLifetime = 1h;
 
@@ -37,6 +41,6 @@ inline constexpr Seconds kAdvertisedLifetime = 1h;
 Buffer router_advertisement(const Settings& settings, Mac phone, std::span<const PrefixInformation> prefixes);
 Buffer neighbour_advertisement(Mac phone, const Ipv6& solicitor);
 Buffer neighbour_solicitation(Mac phone, const Ipv6& target);
-Buffer echo_request(Mac phone);
+Buffer echo_request(Mac phone, const Ipv6& from = kGatewayLinkLocal);
 
 }  // namespace tidemesh::access

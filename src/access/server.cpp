@@ -75,6 +75,10 @@ class Server::Parts {
     if (advertiser_) advertiser_->probe(phone);
   }
 
+  void ask_for_prefix(Mac phone) {
+    if (advertiser_) advertiser_->ask_for_prefix(phone);
+  }
+
   void grant(Mac phone, Ipv4 address, Seconds lease) {
     dhcp_.grant(phone, address, lease);
     if (advertiser_) advertiser_->on_granted(phone, address, lease);
@@ -143,6 +147,7 @@ void Server::offer(Mac phone, Ipv4 address) { parts_->offer(phone, address); }
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }
 void Server::refuse(Mac phone) { parts_->refuse(phone); }
 void Server::ask(Mac phone, Ipv4 address) { parts_->ask(phone, address); }
+void Server::ask_for_prefix(Mac phone) { parts_->ask_for_prefix(phone); }
 void Server::on_hosting_changed(Mac phone) { parts_->on_hosting_changed(phone); }
 
 }  // namespace tidemesh::access

@@ -94,6 +94,8 @@ class Server {
 
   // Asks the phone whether it is here.
   void ask(Mac phone, Ipv4 address);
+  // Asks a station that has shown no address whether it has an IPv6 prefix, or needs one.
+  void ask_for_prefix(Mac phone);
   // This router has begun or ceased to host the phone, or hosts it at another address.
   void on_hosting_changed(Mac phone);
 

@@ -1,7 +1,5 @@
 #include "access/wire.hpp"
 
-#include "core/settings.hpp"
-
 namespace tidemesh::access {
 
 uint16_t checksum(std::initializer_list<Bytes> parts) {
@@ -38,11 +36,11 @@ Buffer udp_frame(Mac phone, Ipv4 from, uint16_t from_port, Ipv4 to, uint16_t to_
   return ethernet_header(phone, EtherType::ipv4).put(ip.bytes()).put(udp.bytes()).put(payload).take();
 }
 
-Buffer icmpv6_frame(Mac phone, const Ipv6& to, Writer message) {
-  message.patch(2, icmpv6_checksum(kGatewayLinkLocal, to, message.bytes()), 2);
+Buffer icmpv6_frame(Mac phone, const Ipv6& to, Writer message, const Ipv6& from) {
+  message.patch(2, icmpv6_checksum(from, to, message.bytes()), 2);
   Writer frame = ethernet_header(phone, EtherType::ipv6);
   frame.u32(0x6000'0000).u16(message.size()).u8(kIcmpv6).u8(255);
-  return frame.put(kGatewayLinkLocal.bytes).put(to.bytes).put(message.bytes()).take();
+  return frame.put(from.bytes).put(to.bytes).put(message.bytes()).take();
 }
 
 }  // namespace tidemesh::access

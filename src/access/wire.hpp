@@ -2,6 +2,7 @@
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
+#include "core/settings.hpp"
 
 // The headers that the access side's protocols share.
 namespace tidemesh::access {
@@ -22,6 +23,6 @@ uint16_t icmpv6_checksum(const Ipv6& from, const Ipv6& to, Bytes message);
 Writer ethernet_header(Mac phone, EtherType type);
 Buffer udp_frame(Mac phone, Ipv4 from, uint16_t from_port, Ipv4 to, uint16_t to_port, Bytes payload);
 // Fills in the message's checksum.
-Buffer icmpv6_frame(Mac phone, const Ipv6& to, Writer message);
+Buffer icmpv6_frame(Mac phone, const Ipv6& to, Writer message, const Ipv6& from = kGatewayLinkLocal);
 
 }  // namespace tidemesh::access

@@ -284,8 +284,8 @@ void PrefixRoutes::originate(Index index, uint16_t raise) {
                                                     (uplink && draining_ ? kDrainPenalty : 0))};
   if (const Source* own = destination.source_of(origin)) {
     distance.seqno = own->feasibility.seqno + raise;
-  } else if (!uplink) {
-    distance.seqno = context_.random.next();
+  } else {
+    distance.seqno = uplink ? context_.host.kept_uplink_seqno(destination.prefix.v4) : context_.random.next();
   }
   const std::optional<uint8_t> preference = uplink ? context_.settings.uplink_preference : std::nullopt;
   destination.border = preference ? context_.id.hardware() << 8 | *preference : 0;
@@ -402,9 +402,11 @@ void PrefixRoutes::advertise(Index index, RouterId origin, Distance distance, bo
   const bool moved = clearly_less(distance.metric, old.metric) || clearly_less(old.metric, distance.metric);
   if (!news && !moved && !next_hop_changed) return;
   destination.advertise(origin, distance, context_.id, uptime());
-  if (origin == kUplinks && destination.prefix.length == 0)
-    context_.host.forwarding().preserve_default(destination.prefix.v4,
-                                                destination.source_of(origin)->feasibility);
+  if (origin == kUplinks && destination.prefix.length == 0) {
+    const Distance feasibility = destination.source_of(origin)->feasibility;
+    context_.host.forwarding().preserve_default(destination.prefix.v4, feasibility);
+    context_.host.keep_uplink_seqno(destination.prefix.v4, feasibility.seqno);
+  }
   const bool urgent = news || destination.prefix.length == 0;
   for (auto& [id, advertiser] : advertisers_) advertiser.offer(index, urgent);
 }

@@ -120,6 +120,10 @@ class Host {
   // told, again and again, until the shell has put a router with another in its place.
   virtual uint8_t title_to_id() const { return 0; }
   virtual void give_up_id() {}
+
+  // The uplinks' seqno, for a border to start from after a reboot. The one kept may be a little behind.
+  virtual void keep_uplink_seqno(bool /*v4*/, uint16_t /*seqno*/) {}
+  virtual uint16_t kept_uplink_seqno(bool /*v4*/) const { return 0; }
 };
 
 }  // namespace tidemesh

@@ -2,6 +2,7 @@
 
 #include "daemon/control.hpp"
 #include "daemon/identity.hpp"
+#include "daemon/seqno_file.hpp"
 #include "daemon/supervisor.hpp"
 #include "linux/access_points.hpp"
 #include "linux/access_socket.hpp"
@@ -33,6 +34,10 @@ class Daemon final : Host, os::Interfaces::Listener {
   void report(const Event& event) override;
   uint8_t title_to_id() const override { return id_outdated() ? 0 : identity_.title(); }
   void give_up_id() override;
+  void keep_uplink_seqno(bool v4, uint16_t seqno) override {
+    if (!config_.interfaces.uplink.empty()) seqnos_.keep(v4, seqno);
+  }
+  uint16_t kept_uplink_seqno(bool v4) const override { return seqnos_.kept(v4); }
 
   void on_mesh_link(InterfaceId interface, const std::optional<os::MeshLink>& link) override;
   void on_links() override;
@@ -65,6 +70,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   os::StoreFile store_;
   os::Disk disk_{loop_};
   Identity identity_;
+  SeqnoFile seqnos_{disk_, config_.state_dir + "/seqnos"};
   std::optional<Control> control_;
 
   os::Kernel kernel_;

@@ -45,10 +45,11 @@ class Borrower {
   struct Spent {
     RouterId lender;
     Ticket ticket = 0;
-    auto fields() { return std::tie(lender, ticket); }
+    Mac phone;
+    auto fields() { return std::tie(lender, ticket, phone); }
   };
   Spent spend() {
-    const Spent spent{*lender_, borrow_.ticket};
+    const Spent spent{*lender_, borrow_.ticket, borrow_.phone};
     *this = {};
     return spent;
   }

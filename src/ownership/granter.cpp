@@ -230,6 +230,9 @@ bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const
 void Granter::advance(Environment& env, Exchange& exchange) {
   if (!env.ready() || exchange.saving) return;
   const LeaseRequest& request = exchange.request;
+  // The lease that is being saved for an earlier request will do for this one too.
+  const auto earlier = [&](const auto& entry) { return entry.second.phone == request.phone; };
+  if (request.takes_any() && std::ranges::any_of(unsaved_, earlier)) return;
   exchange.borrower.expire(env);
   const auto address = address_for(env, exchange);
   if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
@@ -329,10 +332,13 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
 // A saved claim is a lease, whether or not its phone ever hears of it.
 void Granter::on_saved(Environment& env, const Claim& record, Ticket ticket, bool saved) {
   if (saved) env.publish(record);
-  if (const auto loan = unsaved_.extract(ticket); loan && !saved && env.keeps(Safeguard::given_back))
+  const auto loan = unsaved_.extract(ticket);
+  if (loan && !saved && env.keeps(Safeguard::given_back))
     env.send(loan.mapped().lender, GiveBack{loan.mapped().ticket});
-  if (find(env, record.phone, ticket) == nullptr) return;
-  saved ? env.witness(record, ticket) : abandon(env, record.phone);
+  if (find(env, record.phone, ticket) != nullptr)
+    return saved ? env.witness(record, ticket) : abandon(env, record.phone);
+  if (Exchange* next = find(env, record.phone); next != nullptr && loan && next->request.takes_any())
+    advance(env, *next);
 }
 
 void Granter::on_witnessed(Environment& env, const Claim& record, Ticket ticket, bool kept) {

@@ -3,9 +3,15 @@
 #include <utility>
 
 namespace tidemesh::roaming {
+namespace {
 
 using access::Medium;
 using table::Claim;
+
+// A phone that has answered neither of two requests has turned IPv4 off.
+constexpr Duration kArpPatience = 3s;
+
+}  // namespace
 
 // For a phone with a lease, the table says more than its last visit does. The exception is an address on
 // credit that it used after that lease was last renewed.
@@ -26,7 +32,10 @@ void AddressUse::on_connected() {
 }
 
 void AddressUse::on_frame(std::optional<Ipv4> address, Medium medium) {
-  ipv4_ = ipv4_ || medium == Medium::dhcp || medium == Medium::ipv4;
+  if (medium == Medium::dhcp || medium == Medium::ipv4) {
+    ipv4_ = true;
+    ipv4_asked_ = kNever;
+  }
   ipv6_ = ipv6_ || medium == Medium::ipv6;
   if (address) set(address);
 }
@@ -65,9 +74,10 @@ bool AddressUse::follows(const Claim& later, const Claim& earlier) const {
 
 std::optional<Ipv4> AddressUse::presumed() const {
   if (shown_) return shown_;
-  table::ClaimList records = table_.claims().of(phone_);
-  const auto over = std::ranges::remove_if(records, [&](const Claim& c) { return !c.live(context_.now); });
-  records.erase(over.begin(), over.end());
+  table::ClaimList records;
+  for (const Claim& record : table_.claims().of(phone_)) {
+    if (record.live(context_.now)) records.push_back(record);
+  }
   const auto wins = [&](const Claim& record) { return table_.standing(phone_, record.address).wins(); };
   // A guess must cost a phone nothing, so a lease that it has lost counts only if it has left those that it
   // wins. Nor does the guess leave a prefix that has been advertised, which would withdraw it.
@@ -130,7 +140,9 @@ Time AddressUse::next_lapse() const {
 }
 
 access::Server::Authority::Use AddressUse::summary() const {
-  return {ipv4_, shown_ && table_.standing(phone_, *shown_).unclaimed() ? shown_ : std::nullopt};
+  const bool unclaimed = shown_ && table_.standing(phone_, *shown_).unclaimed();
+  const bool ipv4_off = unclaimed && ipv4_asked_ < context_.now - kArpPatience;
+  return {ipv4_ && !ipv4_off, unclaimed ? shown_ : std::nullopt};
 }
 
 }  // namespace tidemesh::roaming

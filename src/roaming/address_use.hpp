@@ -20,6 +20,7 @@ class AddressUse {
   void on_request(const access::LeaseRequest& request);
   void on_granted(Ipv4 address);
   void on_told(std::optional<Ipv4> prefix_of) { told_ = prefix_of; }
+  void on_asked_by_arp() { ipv4_asked_ = std::min(ipv4_asked_, context_.now); }
   void set(std::optional<Ipv4> address);
 
   // The last that it sent from or was given.
@@ -62,6 +63,7 @@ class AddressUse {
   std::optional<Ipv4> told_;  // by an advertisement, in this visit
   std::optional<Ipv4> alternative_;
   Time since_;
+  Time ipv4_asked_ = kNever;  // while on credit, with no sign of IPv4 since
   bool unconfigured_ = false;
   bool answered_ = false;
   bool ipv4_ = false;

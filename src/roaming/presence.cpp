@@ -129,6 +129,8 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::connected) {
     station.use.on_connected();
     station.where.echoes = 0;
+    // It cannot answer from its prefix while it checks that address for duplicates.
+    station.unleased_since = kNever;
     // Its first frames may have outrun the report.
     if (station.where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
     station.where.state = State::here;
@@ -327,7 +329,9 @@ void Presence::review(Mac phone, Station& station) {
   }
   preserve_use(phone, station);
   if (seeks && !entitled.empty()) ask_about_lost(phone, station);
-  if (context_.settings.pool.ipv6) welcome(phone, station);
+  if (!context_.settings.pool.ipv6) return;
+  ask_unleased(phone, station);
+  welcome(phone, station);
 }
 
 void Presence::preserve_use(Mac phone, Station& station) {
@@ -345,6 +349,30 @@ void Presence::ask_about_lost(Mac phone, Station& station) {
     probe_once(phone, address);
     review_within(phone, station, kMerge / 5);
   }
+}
+
+// A phone with no DHCP asks for a lease only by answering, and soon gives up soliciting. So it is asked for
+// as long as it has none. One that has shown no address first has time to speak for itself.
+void Presence::ask_unleased(Mac phone, Station& station) {
+  const auto address = address_hosted(phone);
+  const bool credit = address && on_credit(*address);
+  const bool silent = station.where.listed && station.where.may_be_here() && readiness_.ready() &&
+                      !station.use.summary().ipv4 && !address_in_use(phone, station);
+  if (!credit && !silent) {
+    station.unleased_since = kNever;
+    return;
+  }
+  if (station.unleased_since == kNever) station.unleased_since = station.asked_unleased = context_.now;
+  const auto due = [&] {
+    const Duration waited = station.asked_unleased - station.unleased_since;
+    return station.asked_unleased + (credit ? std::clamp(waited, kMerge / 5, kMerge) : kMerge);
+  };
+  if (context_.now >= due()) {
+    station.asked_unleased = context_.now;
+    if (credit) station.use.on_asked_by_arp();
+    credit ? probe_once(phone, *address) : helpers_.server.ask_for_prefix(phone);
+  }
+  review_within(phone, station, due() - context_.now);
 }
 
 // Told the prefix of a lease that it is not using, a phone would change to it. So a guess is advertised only
@@ -510,6 +538,7 @@ void Presence::announce(Mac phone, Station& station, Ipv4 address) {
     routed_.emplace(phone, address);
     helpers_.routes.deliver(address, phone);
     roll_call_.add(address, phone);
+    station.unleased_since = kNever;
     if (station.use.ipv6_only() && on_credit(address)) probe_once(phone, address);
   }
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.

@@ -93,6 +93,7 @@ class Presence : Contests::Stations {
   void judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled);
   void preserve_use(Mac phone, Station& station);
   void ask_about_lost(Mac phone, Station& station);
+  void ask_unleased(Mac phone, Station& station);
   void welcome(Mac phone, Station& station);
   Time earliest(table::Stamp version) const;
   bool heard_here_last(const Whereabouts& where, Ipv4 address) const;

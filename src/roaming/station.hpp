@@ -45,6 +45,8 @@ struct Station {
   std::pair<std::optional<Ipv4>, bool>
       welcomed;                   // the address last advertised for, and whether it was leased
   std::optional<Ipv4> preserved;  // the routed address that the next daemon will know to be in use
+  Time unleased_since = kNever;   // it may need an IPv6 lease, and has none
+  Time asked_unleased;
   Time probe_until = Time::min();
   Timer probe;
   Timer review;

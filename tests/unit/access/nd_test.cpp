@@ -177,9 +177,21 @@ TEST_F(NdTest, AdvertisesANewLeaseOnlyOnceUntilThePhoneIsHeard) {
   lease(phone(1), address(9), 120s);
   server.grant(phone(1), address(9), 120s);
   EXPECT_EQ(type_of(only(wait(0s))), Icmpv6Type::router_advertisement);
-  EXPECT_EQ(type_of(only(wait(30s))), Icmpv6Type::echo_request);
+  const std::vector<Buffer> probes = wait(30s);
+  EXPECT_THAT(probes, SizeIs(2));
+  for (const Buffer& probe : probes) EXPECT_EQ(type_of(probe), Icmpv6Type::echo_request);
   hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::echo_reply, Buffer(4)));
-  EXPECT_EQ(type_of(only(wait(30s))), Icmpv6Type::router_advertisement);
+  EXPECT_EQ(type_of(only(wait(10s))), Icmpv6Type::router_advertisement);
+}
+
+TEST_F(NdTest, RepeatsALongerLifetimeBeforeTheShorterOneEndsAndThenGrowsQuiet) {
+  host(9, 120s);
+  wait(80s);
+  host(9);
+  const std::vector<Buffer> repeats = wait(40s);
+  EXPECT_THAT(repeats, SizeIs(3));
+  for (const Buffer& repeat : repeats) EXPECT_GT(std::get<1>(prefixes_in(repeat).at(0)), 3500);
+  EXPECT_THAT(wait(5min), SizeIs(1));
 }
 
 TEST_F(NdTest, DeprecatesAPrefixThatWasLostElsewhere) {
@@ -270,14 +282,34 @@ TEST_F(NdTest, APhoneWhosePrefixRanOutGetsALeaseOnceItSendsWithoutOne) {
   EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }
 
-TEST_F(NdTest, AStrangerGetsALeaseBySearchingForTheGatewayButNotByCheckingIt) {
+TEST_F(NdTest, AStrangerGetsNoLeaseByCheckingTheGatewayOrSearchingForIt) {
   Buffer frame = solicit_neighbour(phone(1), kLinkLocal, kGatewayLinkLocal);
   hear(frame);
   answer_for(20s);
   EXPECT_THAT(requests, IsEmpty());
   std::ranges::copy(Buffer{0x33, 0x33, 0xff, 0, 0, 1}, frame.begin());
   hear(frame);
-  answer_for(1s);
+  answer_for(20s);
+  EXPECT_THAT(requests, IsEmpty());
+}
+
+TEST_F(NdTest, AStationThatIsAskedForItsPrefixGetsALeaseOnlyIfItHasNone) {
+  server.ask_for_prefix(phone(1));
+  const std::vector<Buffer> frames = wait(0s);
+  ASSERT_THAT(frames, SizeIs(2));
+  const Ipv6 asker{Reader(Bytes(frames[1]).subspan(22)).array<16>()};
+  EXPECT_FALSE(asker.link_local() || context.settings.pool.address_of(asker));
+  const Buffer route = only(options_in(frames[0], 3));
+  EXPECT_EQ(field(route, 0, 2), 64 << 8 | 0x80);  // on-link, and not autonomous
+  EXPECT_EQ(field(route, 14, 8), Reader(asker.bytes).u64());
+
+  for (const Ipv6& source : {address6(9), kLinkLocal}) {
+    EXPECT_THAT(requests, IsEmpty());
+    const Buffer search = icmpv6(phone(1), source, Icmpv6Type::neighbour_solicitation,
+                                 Writer().zeros(4).put(asker.bytes).take(), *parse_ipv6("ff02::1:ff00:1"));
+    hear(search);
+    answer_for(2s);
+  }
   EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }
 

@@ -27,5 +27,20 @@ TEST(Uplink, AnnouncesTheDefaultRouteOnlyOnceItHasCaughtUp) {
   EXPECT_TRUE(announces_after(10ms));
 }
 
+TEST(Uplink, StartsFromTheSeqnoThatItsDiskHasKept) {
+  struct Border : IdleHost {
+    void keep_uplink_seqno(bool v4, uint16_t seqno) override { latest[v4] = seqno; }
+    uint16_t kept_uplink_seqno(bool v4) const override { return v4 ? 640 : 0; }
+    std::map<bool, uint16_t> latest;
+  } host;
+  Time now = Time{} + 1h;
+  Router router(default_settings(), host, {}, now);
+  router.on_interface(now, 0, address_of(0));
+  router.on_uplink(now, Upstream::working);
+  for (const Time end = now + 3s; now < end; now += 10ms) router.poll(now);
+  EXPECT_EQ(router.routes().at(0).seqno, 640);
+  EXPECT_EQ(host.latest[true], 640);
+}
+
 }  // namespace
 }  // namespace tidemesh::test

@@ -45,6 +45,16 @@ TEST_F(Loans, OneWhoseClaimIsBeingSavedIsKeptThoughThePhoneStartsAgain) {
   EXPECT_THAT(take<GiveBack>(), IsEmpty());
 }
 
+TEST_F(Loans, ADiscoverWhileALeaseIsBeingSavedIsOfferedThatLease) {
+  start();
+  ask(Kind::commit, address_of(kOther), 0);
+  lend_as_asked();
+  rules.granter.on_request(*this, {kPhone, Kind::discover, address_of(kOther, 1), 2});
+  EXPECT_THAT(take<Borrow>(), IsEmpty());
+  pass(0s);
+  EXPECT_THAT(offers, ElementsAre(address_of(kOther)));
+}
+
 TEST_F(Loans, OneThatIsNeitherUsedNorGivenBackIsRecalled) {
   start();
   borrow(1);

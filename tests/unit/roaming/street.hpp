@@ -30,6 +30,7 @@ class Street : public testing::Test {
     int advertisements = 0;
     size_t prefixes = 0;  // in the last of them
     int acks = 0;
+    std::function<void()> on_ipv6_probe;
   };
 
   class Post : public IdleHost {
@@ -232,6 +233,8 @@ class Street : public testing::Test {
       for (size_t option = 70; option < frame.size(); option += 8 * field(option + 1, 1))
         to.prefixes += field(option, 1) == 3 ? 1 : 0;
     }
+    if (type == 0x86dd && (field(54, 1) == 128 || field(54, 1) == 135) && to.on_ipv6_probe)
+      to.on_ipv6_probe();
     if (type == 0x0806 && field(20, 2) == 1 && field(38, 4) == to.address.value && to.awake)
       to.dozes > 0s ? void(answers_.emplace(now_ + to.dozes, &to)) : answer(to);
   }

@@ -1,0 +1,64 @@
+#include "unit/roaming/street.hpp"
+
+// Phones that have no lease here, and no DHCP with which to ask for one.
+namespace tidemesh::roaming::test {
+namespace {
+
+struct Unleased : Street {
+  Unleased() : Street(3, true) {}
+
+  // It answers no ARP request, and misses that many IPv6 probes.
+  void answer_over_ipv6(Phone& guest, int missed) {
+    guest.awake = false;
+    guest.on_ipv6_probe = [=, this, &guest]() mutable {
+      if (missed-- <= 0) send(guest, answer_solicitation(guest.mac));
+    };
+  }
+  bool holds(const Phone& guest) const {
+    return std::ranges::any_of(posts[guest.at].router->leases(guest.mac), [&](const LeaseView& view) {
+      return view.address == guest.address && view.holder;
+    });
+  }
+};
+
+TEST_F(Unleased, APhoneOnCreditIsAskedUntilItClaimsItsPrefix) {
+  Phone& guest = stranger(1, address(9));
+  answer_over_ipv6(guest, 3);
+  send(guest, ping6(guest.mac, address6(9)));
+  EXPECT_TRUE(run_until(15s, [&] { return holds(guest); }));
+}
+
+TEST_F(Unleased, OneThatHasTurnedIpv4OffClaimsThePrefixThatItGoesOnUsing) {
+  Phone& guest = join(1, address(9), 0);
+  answer_over_ipv6(guest, 0);
+  send(guest, Dhcp{.type = DhcpType::release, .ciaddr = guest.address}.frame());
+  run(20s);
+  EXPECT_FALSE(holds(guest));
+  send(guest, ping6(guest.mac, address6(9)));
+  EXPECT_TRUE(run_until(10s, [&] { return holds(guest); }));
+}
+
+TEST_F(Unleased, OneThatAnswersArpIsLeftToDhcp) {
+  Phone& guest = stranger(1, address(9));
+  answer_over_ipv6(guest, 0);
+  guest.awake = true;
+  roam(guest, 0);
+  EXPECT_FALSE(run_until(1min, [&] { return holds(guest); }));
+}
+
+TEST_F(Unleased, ASilentStationIsAskedForItsPrefixForAsLongAsItIsListed) {
+  Phone& guest = stranger(1, address(9));
+  int probes = 0;
+  guest.on_ipv6_probe = [&] { ++probes; };
+  tell(0, guest, StationEvent::listed);
+  run(9s);
+  EXPECT_EQ(probes, 0);
+  run(26s);
+  EXPECT_EQ(probes, 3);
+  tell(0, guest, StationEvent::disconnected);
+  run(30s);
+  EXPECT_EQ(probes, 3);
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming::test
