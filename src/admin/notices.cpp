@@ -5,13 +5,24 @@
 namespace tidemesh::admin {
 namespace {
 
+constexpr uint8_t kHandedOver = 'h';
+
+std::optional<BanList::Span> names_in(const Notices::Record& record) {
+  const Buffer key(record.key.begin(), record.key.end());
+  Reader in(key);
+  if (in.u8() != kHandedOver) return std::nullopt;
+  const BanList::Span names{{RouterId{in.u64()}, in.u32()}, record.stamp, record.stamp};
+  return in.ok() ? std::optional(names) : std::nullopt;
+}
+
 void read_first_format(Reader& in, Notices::Records& out) {
   while (!in.empty()) {
     Notices::Record record;
     wire::get(in, record);
     const std::optional<Mac> phone = Notices::banned_by(record.key);
     if (!phone) {
-      out.records.push_back(record);
+      const std::optional<BanList::Span> names = names_in(record);
+      names ? out.bans.lifted.push_back(*names) : out.records.push_back(record);
       continue;
     }
     const BanList::News news = BanList::from_notice(
@@ -29,6 +40,12 @@ std::optional<Mac> Notices::banned_by(std::string_view key) {
   if (!key.starts_with('b') || key.size() != 1 + phone.bytes.size()) return std::nullopt;
   std::ranges::copy(key.substr(1), phone.bytes.begin());
   return phone;
+}
+
+// Of two spans that begin alike, the longer wins. With no value, it never takes the room of a ban.
+Notices::Record Notices::handed_over(const BanList::Span& names) {
+  const Buffer key = Writer().u8(kHandedOver).u64(names.first.run.value).u32(names.first.number).take();
+  return {{key.begin(), key.end()}, names.last};
 }
 
 void Notices::post(const std::string& key, std::string value) {

@@ -12,6 +12,7 @@ enum class UplinkRole : uint8_t { none, down, doubtful, working, standby };
 struct Staged {
   std::string label;   // empty if there is none
   uint32_t terms = 0;  // a checksum of what routers must then agree on
+  bool operator==(const Staged&) const = default;
   auto fields() { return std::tie(label, terms); }
 };
 

@@ -19,6 +19,9 @@ uint32_t hash_of(const std::string& label) {
   return crc32(0, bytes.data(), bytes.size()) | 1;
 }
 
+// It sorts before the order's key, and so is sent first.
+std::string terms_key(const std::string& label) { return fmt::format("S{:08x}", hash_of(label)); }
+
 // No label has its first character.
 std::string password(const std::string& label, const Key& key) {
   std::array<uint8_t, 8> digest{};
@@ -30,13 +33,22 @@ std::string password(const std::string& label, const Key& key) {
 
 void Switchover::order(const std::string& label) {
   if (std::ranges::count(orders_, label, &Notices::Record::value) != 0) return;
-  if (orders_.size() >= kRemembered) notices_.post(std::string(orders_.back().key), "");
+  if (orders_.size() >= kRemembered) {
+    const Notices::Record oldest = orders_.back();
+    notices_.post(oldest.key, "");
+    if (!notices_.starting_with(terms_key(oldest.value)).empty()) notices_.post(terms_key(oldest.value), "");
+  }
   notices_.post(fmt::format("{}{:08x}", kKeyStart, hash_of(label)), label);
 }
 
-void Switchover::set_staged(const std::string& label) {
-  staged_ = label;
-  due_ = passwords_given_ = false;
+void Switchover::order(const Staged& change) {
+  notices_.post(terms_key(change.label), std::to_string(change.terms));
+  order(change.label);
+}
+
+void Switchover::set_staged(const Staged& change) {
+  staged_ = change;
+  due_ = overheard_ = passwords_given_ = false;
   timer_.cancel();
   review();
 }
@@ -52,10 +64,12 @@ void Switchover::poll() {
     context_.switch_ordered =
         hash_of(orders_[(context_.now - context_.started) / kTurn % orders_.size()].value);
   // The rest of the district has switched, and can no longer pass notices to this part of it.
-  if (!staged_.empty() && context_.switch_heard == hash_of(staged_)) order(staged_);
+  bool overheard = !staged_.label.empty() && context_.switch_heard == hash_of(staged_.label);
   for (const uint32_t heard : {context_.switch_heard, std::exchange(context_.switch_unsigned, 0)}) {
-    if (heard != 0 && std::ranges::count(passwords(), heard, hash_of) != 0) order(staged_);
+    overheard |= heard != 0 && std::ranges::count(passwords(), heard, hash_of) != 0;
   }
+  if (overheard) order(staged_.label);
+  if (overheard && !std::exchange(overheard_, true)) review();
   if (timer_.due() != kNever && !std::exchange(passwords_given_, true)) {
     for (const std::string& word : passwords()) order(word);
   }
@@ -65,14 +79,26 @@ void Switchover::poll() {
 // under a second name too, which nobody without the key can know until then.
 std::vector<std::string> Switchover::passwords() const {
   std::vector<std::string> words;
-  if (staged_.empty() || !next_keys().empty()) return words;
-  for (const Key& key : context_.settings.keys) words.push_back(password(staged_, key));
+  if (staged_.label.empty() || !next_keys().empty()) return words;
+  for (const Key& key : context_.settings.keys) words.push_back(password(staged_.label, key));
   return words;
 }
 
+// A router that the switch has left apart has nothing to lose, and the keys may have changed since the order.
+bool Switchover::ordered() {
+  if (std::ranges::count(orders_, staged_.label, &Notices::Record::value) == 0) return false;
+  const std::vector<Notices::Record> terms = notices_.starting_with(terms_key(staged_.label));
+  if (overheard_ || terms.empty() || terms.front().value == std::to_string(staged_.terms)) return true;
+  context_.problem(
+      "admin.unlike_change",
+      fmt::format("this router does not switch to {}: it has staged other pools, keys, routes or "
+                  "wire format than most",
+                  staged_.label));
+  return false;
+}
+
 void Switchover::review() {
-  if (timer_.due() == kNever && std::ranges::count(orders_, staged_, &Notices::Record::value) != 0)
-    context_.after(timer_, kDelay, [this] { due_ = true; });
+  if (timer_.due() == kNever && ordered()) context_.after(timer_, kDelay, [this] { due_ = ordered(); });
 }
 
 }  // namespace tidemesh::admin

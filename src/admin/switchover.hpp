@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/notices.hpp"
+#include "admin/rows.hpp"
 
 namespace tidemesh::admin {
 
@@ -17,9 +18,11 @@ class Switchover {
 
   // Does nothing if that order is known.
   void order(const std::string& label);
-  // The label of the change that this router is ready for, or nothing.
-  void set_staged(const std::string& label);
-  const std::string& staged() const { return staged_; }
+  // The same, but only for routers that have staged it on those terms.
+  void order(const Staged& change);
+  // The change that this router is ready for, or nothing.
+  void set_staged(const Staged& change);
+  const Staged& staged() const { return staged_; }
   // The keys of that change. Routers that have switched give the order under these.
   void set_next_keys(const std::vector<Key>& keys) { context_.switch_keys = keys; }
   const std::vector<Key>& next_keys() const { return context_.switch_keys; }
@@ -31,14 +34,16 @@ class Switchover {
 
  private:
   void review();
+  bool ordered();
   std::vector<std::string> passwords() const;
 
   Context& context_;
   Notices& notices_;
-  std::string staged_;
+  Staged staged_;
   std::vector<Notices::Record> orders_;  // the latest first
   Timer timer_;
   bool due_ = false;
+  bool overheard_ = false;  // the order came in a Hello
   bool passwords_given_ = false;
 };
 

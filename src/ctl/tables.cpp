@@ -136,7 +136,8 @@ Row ban_row(const Json& line) { return {cell(line.at("phone")), cell(line.at("no
 std::string format_history(const Json& line) {
   const std::string at = fmt::format("{} at {}", cell(line.at("address")), cell(line.at("time")));
   const bool certain = line.at("recorded");
-  if (!certain && line.at("doubt").is_null()) return fmt::format("This router has no record of {}.\n", at);
+  if (!certain && line.value("doubt", Json()).is_null())
+    return fmt::format("This router has no record of {}.\n", at);
   const Json& phone = line.at(certain ? "phone" : "likely");
   const std::string stay = fmt::format("from {} or earlier{}", cell(line.at("from")),
                                        line.at("until").is_null() ? "" : ", until " + cell(line.at("until")));

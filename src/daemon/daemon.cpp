@@ -312,13 +312,15 @@ void Daemon::on_signal() {
 void Daemon::reload() {
   reload_wanted_ = false;
   const auto fresh = std::make_shared<Config>();
-  reloader_.start([this, fresh] { *fresh = hold_.read_config(); },
-                  [this, fresh](std::string error) {
-                    if (const auto key = error.empty() ? needs_restart(config_, *fresh) : std::nullopt)
-                      error = fmt::format("{}: a change of {} needs a restart", config_path_, *key);
-                    error.empty() ? take_config(std::move(*fresh))
-                                  : os::log("{}; keeping the old settings", error);
-                  });
+  const StatusView view = router_->status();
+  const bool apart = 2 * view.routers <= view.known_routers;
+  reloader_.start(
+      [this, fresh, keys = config_.settings.keys, apart] { *fresh = hold_.read_config(keys, apart); },
+      [this, fresh](std::string error) {
+        if (const auto key = error.empty() ? needs_restart(config_, *fresh) : std::nullopt)
+          error = fmt::format("{}: a change of {} needs a restart", config_path_, *key);
+        error.empty() ? take_config(std::move(*fresh)) : os::log("{}; keeping the old settings", error);
+      });
 }
 
 void Daemon::take_config(Config fresh) {

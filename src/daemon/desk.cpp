@@ -77,7 +77,7 @@ void Desk::on_event(const Event& event) {
 Time Desk::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
   const HoldWatch::State hold = hold_.poll(os::now());
-  if (hold.staged.label != state.switchover.staged()) admin().switchover.set_staged(hold.staged.label);
+  if (hold.staged != state.switchover.staged()) admin().switchover.set_staged(hold.staged);
   if (hold.keys != state.switchover.next_keys()) admin().switchover.set_next_keys(hold.keys);
   past_neighbours_.poll(os::now());
   if (config_.settings.uplink_preference &&

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "admin/switchover.hpp"
@@ -36,6 +37,15 @@ void save_keys(const std::string& path, const std::vector<Key>& keys) {
   std::string text;
   for (const Key& key : keys) text += fmt::format("{:02x}\n", fmt::join(key, ""));
   os::save_durably(path, os::bytes_of(text));
+}
+
+// What earlier holds and backups have left there goes.
+std::string new_folder_in(const std::string& parent) {
+  os::make_folders(parent, 0700);
+  for (const auto& left : std::filesystem::directory_iterator(parent)) std::filesystem::remove_all(left);
+  std::string path = os::real_path(parent) + "/XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) os::fail(errno, "cannot make a folder in " + parent);
+  return path;
 }
 
 void move_durably(const std::string& from, const std::string& to) {
@@ -81,12 +91,9 @@ void Hold::begin(const Config& config) const {
         config_path_));
   }
   release();
-  os::make_folders(config.state_dir + "/held", 0700);
-  const std::string place = os::real_path(config.state_dir + "/held");
+  const std::string place = new_folder_in(config.state_dir + "/held");
   const std::string copy = place + "/tidemeshd";
   try {
-    for (const char* left : {"/staged", "/previous", kKeys, kSpareProgram, kSpareSettings, kStarts})
-      unlink((place + left).c_str());
     os::save_durably(place + kSettings, os::bytes_of(os::read_text(config_path_)));
     if (!config.settings.keys.empty()) save_keys(place + kKeys, config.settings.keys);
     // That can be read even if a package has since taken its place.
@@ -96,6 +103,7 @@ void Hold::begin(const Config& config) const {
     if (!runs(copy, {"--config", config_path_, "--check"}))
       throw ConfigError(
           fmt::format("the copy {} does not run with {}; is that disk mounted noexec?", copy, config_path_));
+    os::sync_folder(os::folder_of(place));
     os::sync_folder(config.state_dir);
     os::check(symlink(place.c_str(), folder_.c_str()), "cannot make " + folder_);
   } catch (const std::exception&) {
@@ -128,21 +136,40 @@ void Hold::stage(const Config& fresh, const std::string& label) const {
                    fresh.settings.keys);
 }
 
-// A key file that keeps one of the held keys is a step in changing the key, and takes effect as ever. Any
-// other is part of the change.
-Config Hold::read_config() const {
+std::string Hold::key_copy(size_t version) const {
+  return folder_ + kKeys + (version == 0 ? "" : fmt::format(".{}", version));
+}
+
+size_t Hold::key_copies() const {
+  size_t count = 0;
+  while (exists(key_copy(count))) ++count;
+  return count;
+}
+
+// A key file that keeps one of the router's keys is a step in changing the key, and takes effect as ever. Any
+// other is part of the change, unless the old keys no longer reach the district.
+Config Hold::read_config(const std::vector<Key>& in_use, bool apart) const {
   if (!held()) return shell::read_config(config_path_);
   const std::string settings = folder_ + kSettings;
-  if (!exists(folder_ + kKeys)) return shell::read_config(settings, config_path_);
-  Config config = shell::read_config(settings, config_path_, folder_ + kKeys);
-  const std::vector<Key>& keys = config.settings.keys;
+  const size_t copies = key_copies();
+  if (copies == 0) return shell::read_config(settings, config_path_);
+  Config config = shell::read_config(settings, config_path_, key_copy(copies - 1));
+  const std::vector<Key> saved = config.settings.keys;
+  // The disk may have been too full for those in use.
+  const std::vector<Key>& keys = in_use.empty() ? saved : in_use;
+  config.settings.keys = keys;
   try {
     Config present = shell::read_config(settings, config_path_);
     const std::vector<Key>& installed = present.settings.keys;
-    if (installed != keys && std::ranges::find_first_of(installed, keys) != installed.end()) {
+    if (apart || std::ranges::find_first_of(installed, keys) != installed.end()) {
       config = present;
-      save_keys(folder_ + kKeys, installed);
+    } else {
+      os::log(
+          "{} has none of this held router's keys, so it waits for the switch, or for a reload while most "
+          "routers are out of reach",
+          present.key_file);
     }
+    if (config.settings.keys != saved) save_keys(key_copy(copies), config.settings.keys);
   } catch (const std::runtime_error& error) {
     os::log("{}; this router is held, and has a copy of its keys", error.what());
   }
@@ -152,6 +179,8 @@ Config Hold::read_config() const {
 Config Hold::read_paths() const {
   return shell::read_paths(held() ? folder_ + kSettings : config_path_, config_path_);
 }
+
+Config Hold::read_former_paths() const { return shell::read_paths(folder_ + kSettings, config_path_); }
 
 // The link goes when a hold ends, and the folder stays, so a link that leads nowhere means a missing disk.
 void Hold::await_disk() const {
@@ -177,7 +206,8 @@ void Hold::release() const {
   if (exists(program())) os::check(unlink(program().c_str()), "cannot remove " + program());
   unlink(set_aside().c_str());
   staging().erase();
-  for (const char* name : {kSettings, kKeys, kSpent, kSpareProgram, kSpareSettings, kStarts})
+  for (size_t copies = key_copies(); copies > 0;) unlink(key_copy(--copies).c_str());
+  for (const char* name : {kSettings, kSpent, kSpareProgram, kSpareSettings, kStarts})
     unlink((folder_ + name).c_str());
   if (exists(folder_)) os::sync_folder(folder_);
   if (unlink(folder_.c_str()) == 0) os::sync_folder(os::folder_of(folder_));

@@ -9,7 +9,8 @@ namespace tidemesh::shell {
 // installs new ones in the usual places. Switching is then only a matter of setting the copy aside.
 //
 // The copy is in the state folder, which is all that the daemon may write. A link beside the configuration
-// leads there, so that the copy is found even while the new configuration cannot be read.
+// leads there, so that the copy is found even while the new configuration cannot be read. A backup may be
+// restored at any time, so each hold has a folder with a new name, and each set of keys a new file.
 //
 // All of this waits for files. The event loop has HoldWatch.
 class Hold {
@@ -22,8 +23,9 @@ class Hold {
   void begin(const Config& config) const;
   // Run by the new program, on the new configuration.
   void stage(const Config& fresh, const std::string& label) const;
-  // The configuration that the daemon is to use.
-  Config read_config() const;
+  // The configuration that the daemon is to use. At a reload, it says which keys it has, and whether it is
+  // `apart` from most of the district.
+  Config read_config(const std::vector<Key>& in_use = {}, bool apart = false) const;
   // Only what --clean needs of it, so that no other mistake stands in the way.
   Config read_paths() const;
 
@@ -41,12 +43,16 @@ class Hold {
   Start note_start() const;
   void note_stop() const;
   void end_trial() const;
+  // What --clean would need of the settings that the change replaced. It must be on trial.
+  Config read_former_paths() const;
   // Holds the router again, with nothing staged. It must be on trial.
   void fall_back() const;
 
  private:
   std::string program() const { return folder_ + "/tidemeshd"; }
   std::string set_aside() const { return folder_ + "/previous"; }
+  std::string key_copy(size_t version) const;
+  size_t key_copies() const;
   void await_disk() const;
   bool on_trial() const;
 

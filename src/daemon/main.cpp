@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "daemon/daemon.hpp"
+#include "daemon/run_files.hpp"
 
 namespace {
 
@@ -36,16 +37,27 @@ shell::Config warned(shell::Config config, const std::string& path) {
   return config;
 }
 
+// A change may move the control socket, and what is kept beside it must follow, there or back.
+void follow_socket(const shell::Hold& hold, bool back) try {
+  const std::string former = hold.read_former_paths().control_socket;
+  const std::string present = hold.read_paths().control_socket;
+  shell::move_run_files(back ? present : former, back ? former : present);
+} catch (const std::runtime_error& error) {
+  os::log_line(error.what());
+}
+
 int run_daemon(const shell::Hold& hold, const std::string& path) {
   using enum shell::Hold::Start;
   os::queue_log();
   const auto go_back = [&](const std::string& why) {
+    follow_socket(hold, true);
     hold.fall_back();
     os::log("{}, so this router goes back to its held copy", why);
     return kStartAgain;
   };
   const shell::Hold::Start start = hold.note_start();
   if (start == after_crashes) return go_back("the change keeps crashing");
+  if (start == first) follow_socket(hold, false);
   std::optional<shell::Daemon> daemon;
   try {
     daemon.emplace(path, warned(hold.read_config(), path));

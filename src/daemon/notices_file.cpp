@@ -10,6 +10,8 @@ using admin::Notices;
 
 constexpr std::string_view kWhole = "notices since 0.4.0";
 static_assert(kWhole.size() > Notices::kLongestKey);
+// With the bans and the unbans, they must fit among the 2,048 records of 0.3.0.
+constexpr size_t kMostSpans = 384;
 
 std::string key_of(Mac phone) { return std::string("b").append(phone.bytes.begin(), phone.bytes.end()); }
 
@@ -18,6 +20,19 @@ uint32_t latest_stamp(const admin::BanList::News& all) {
   for (const admin::BanList::Span& span : all.lifted) latest = std::max(latest, span.stamp);
   for (const admin::BanList::Ban& ban : all.bans) latest = std::max(latest, ban.stamp);
   return latest;
+}
+
+// The names of all the bans that this release has given, lifted or not, the latest first. Those that came
+// from 0.3.0 have even ids, and are replaced by a higher stamp alone.
+std::vector<admin::BanList::Span> names_given(admin::BanList::News all) {
+  for (const admin::BanList::Ban& ban : all.bans)
+    all.lifted.push_back({ban.name, ban.name.number, ban.stamp});
+  std::erase_if(all.lifted, [](const admin::BanList::Span& span) { return span.first.run.value % 2 == 0; });
+  admin::BanList joined;
+  joined.merge({.lifted = all.lifted});
+  std::vector<admin::BanList::Span> spans = joined.all().lifted;
+  std::ranges::stable_sort(spans, std::greater(), &admin::BanList::Span::stamp);
+  return spans;
 }
 
 }  // namespace
@@ -59,6 +74,10 @@ Buffer NoticesFile::save(const Notices& notices) {
     wire::put(out, Notices::Record{key_of(phone), latest, "!" + note});
   }
   for (const auto& [phone, stamp] : lifted_) wire::put(out, Notices::Record{key_of(phone), stamp});
+  // Once 0.3.0 has dropped the rest, only these keep an older copy of a ban from coming back.
+  const std::vector<admin::BanList::Span> given = names_given(notices.bans().all());
+  for (const admin::BanList::Span& names : std::span(given).first(std::min(given.size(), kMostSpans)))
+    wire::put(out, Notices::handed_over(names));
   // Of the orders to switch, 0.3.0 keeps only the last. Borders' standings are the same in both.
   const std::vector<Notices::Record> orders = notices.starting_with("s");
   if (const auto last = std::ranges::max_element(orders, {}, &Notices::Record::stamp); last != orders.end())

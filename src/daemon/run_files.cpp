@@ -4,6 +4,7 @@
 #include <sys/vfs.h>
 
 #include <climits>
+#include <filesystem>
 
 #include "core/sealed.hpp"
 #include "linux/io/log.hpp"
@@ -52,6 +53,21 @@ std::string keep_in_memory(const std::string& path) try {
 std::string kept_at(const std::string& path) {
   std::array<char, PATH_MAX> target{};
   return readlink(path.c_str(), target.data(), target.size() - 1) > 0 ? target.data() : path;
+}
+
+void move_run_files(const std::string& from_socket, const std::string& to_socket) try {
+  for (const char* ending : {".undo", ".restart"}) {
+    const std::string from = from_socket + ending;
+    const std::string to = to_socket + ending;
+    if (access(from.c_str(), F_OK) < 0) continue;
+    os::make_folders(os::folder_of(to), 0755);
+    if (std::error_code absent; std::filesystem::equivalent(from, to, absent)) continue;
+    os::replace_file(to, os::read_file(from, kLargestFile));
+    unlink(kept_at(from).c_str());
+    unlink(from.c_str());
+  }
+} catch (const std::runtime_error& error) {
+  os::log("{}; --clean may miss something", error.what());
 }
 
 }  // namespace tidemesh::shell

@@ -12,5 +12,7 @@ namespace tidemesh::shell {
 std::string keep_in_memory(const std::string& path);
 // Where it is now.
 std::string kept_at(const std::string& path);
+// For a daemon that is to start with another control socket than the last. A failure is only logged.
+void move_run_files(const std::string& from_socket, const std::string& to_socket);
 
 }  // namespace tidemesh::shell

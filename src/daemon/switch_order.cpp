@@ -11,6 +11,7 @@ struct Census {
   size_t ready = 0;
   size_t down = 0;
   std::vector<std::string> unready;  // names
+  uint32_t terms = 0;                // of those that are ready
 
   size_t up() const { return ready + unready.size(); }
 };
@@ -32,6 +33,7 @@ Census take_census(const Roster::List& list, const StatusView& status, const std
       ++census.down;
     } else if (terms_at(entry) && terms_at(entry) == usual->first) {
       ++census.ready;
+      census.terms = usual->first;
     } else {
       const std::string name = entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name;
       census.unready.push_back(
@@ -78,7 +80,7 @@ Reply order_switch(const Json& request, Router& router, Roster& roster,
     const Census census = take_census(*roster.list(), status, label);
     if (const std::string error = objection(census, status, label, force); !error.empty())
       return once(line_of({{"error", error}}));
-    admin.switchover.order(label);
+    admin.switchover.order(admin::Staged{label, census.terms});
     // The daemon is about to stop, and then saves the label even on a full disk.
     ordered = [census, saved = save_notices(),
                latest = os::now() + admin::Switchover::kDelay / 2]() -> Answer {

@@ -4,35 +4,19 @@ import os
 import re
 import shutil
 import socket
-from typing import Any, Callable
+from typing import Callable
 
 import pytest
 
 from rig import BUILD, GATEWAY, KEY, SOURCE, Network, Router, holds_for, wait_for
-from rig.switching import (SMALL, WIDE, install, restart_after_switch, running, stage_a_wider_pool,
-                           start_as_it_is, tidemeshd)
-
-HELD = "state/held/tidemeshd"
-OTHER_KEY = "c3" * 32
-
-
-def started(net: Network, count: int, **settings: Any) -> list[Router]:
-    routers = net.line(count, pool=SMALL, **settings)
-    for router in routers:
-        install(router)
-    net.start(*routers)
-    return routers
+from rig.switching import (HELD, OTHER_KEY, SMALL, WIDE, crash, install, restart_after_switch, running,
+                           stage_a_wider_pool, start_as_it_is, started, tidemeshd)
 
 
 def refusal_to_switch(router: Router, *words: str) -> str:
     done = router.attempt(BUILD / "tidemeshctl", "switch", *words)
     assert done.returncode == 2, done.stdout
     return done.stderr
-
-
-def crash(router: Router) -> None:
-    router.kill()
-    start_as_it_is(router)
 
 
 def test_a_copy_that_cannot_run_neither_holds_nor_stops_a_router(net: Network) -> None:
@@ -66,7 +50,7 @@ def test_what_is_held_is_what_runs(net: Network) -> None:
     assert (router.folder / HELD).stat().st_size == (BUILD / "tidemeshd").stat().st_size
 
     # As release 0.3.0 leaves it, if the file is edited before the hold.
-    shutil.copy(router.configure(pool="10.0.0.0/16"), router.folder / "state/held/tidemesh.toml")
+    shutil.copy(router.configure(pool="10.0.0.0/16"), router.folder / "tidemesh.toml.held/tidemesh.toml")
     assert "would lose their addresses" in tidemeshd(router, "--stage", "moved")
 
 
@@ -157,7 +141,7 @@ def test_a_held_setting_that_the_new_program_refuses_does_not_stop_a_stage(net: 
     assert tidemeshd(router, "--hold") == ""
     # Release 0.3.0 runs with these, and holds them.
     shutil.copy(router.configure(portal="portal.example/api", map_listen="[fe80::1]:9642"),
-                router.folder / "state/held/tidemesh.toml")
+                router.folder / "tidemesh.toml.held/tidemesh.toml")
     assert "must be a URI" in tidemeshd(router, "--stage", "next")
     router.configure(portal="https://portal.example/api", map_listen=None)
     assert tidemeshd(router, "--stage", "next") == ""
@@ -203,7 +187,7 @@ def test_a_router_that_cannot_end_its_hold_is_not_ready_and_keeps_running(net: N
     for router in routers:
         stage_a_wider_pool(router)
     locked.run("mount", "-o", "remount,bind,ro", locked.folder / "state")
-    (jammed.folder / "state/held/previous").mkdir()
+    (jammed.folder / "tidemesh.toml.held/previous").mkdir()
     assert "1 of 3 routers have not staged wider, such as: r1" in refusal_to_switch(desk, "wider")
     desk.ctl("switch", "wider", "--force")
     jammed.daemon.wait_for_output("does not switch")
@@ -263,7 +247,7 @@ def test_a_backup_does_not_bring_the_hold_back(net: Network) -> None:
     assert running(router) == (WIDE, "tidemeshd")
     for on_trial in [True, False]:
         if not on_trial:
-            wait_for("the copies to go", lambda: not any((state / "held").iterdir()), 60)
+            wait_for("the copies to go", lambda: not any(state.glob("held/*/*")), 60)
         router.stop()
         shutil.copytree(backup, state, dirs_exist_ok=True)
         start_as_it_is(router)

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from rig import BUILD, Network, Transfer, holds_for, wait_for
-from rig.switching import (SMALL, WIDE, install, restart_after_switch, running, stage_a_wider_pool,
+from rig.switching import (HELD, SMALL, WIDE, install, restart_after_switch, running, stage_a_wider_pool,
                            start_as_it_is, tidemeshd)
 
 
@@ -34,7 +34,7 @@ def test_all_switch_together_and_those_that_were_off_follow(net: Network) -> Non
 
     district[10].kill()
     start_as_it_is(district[10])
-    assert running(district[10]) == (SMALL, "state/held/tidemeshd")
+    assert running(district[10]) == (SMALL, HELD)
     pier[0].kill()
     wait_for("the pier to be out of reach",
              lambda: [row["state"] for row in desk.ctl("routers")] == ["down"] * 2 + ["up"] * 12)
@@ -93,7 +93,7 @@ def test_only_a_change_that_is_checked_and_loses_no_address_is_staged(net: Netwo
     assert router.attempt(BUILD / "tidemeshctl", "switch", "a", "--force").returncode == 2
     router.kill()
     start_as_it_is(router)
-    assert running(router) == (SMALL, "state/held/tidemeshd")
+    assert running(router) == (SMALL, HELD)
 
     router.configure()
     assert tidemeshd(router, "--stage", "a") == ""

@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 
 from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
-from rig.switching import install, restart_after_switch, running, start_as_it_is, tidemeshd
+from rig.switching import HELD, install, restart_after_switch, running, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
 PEST, FORGIVEN = "02:00:00:00:99:01", "02:00:00:00:99:02"
@@ -94,6 +94,7 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     desk.ctl("ban", FORGIVEN)
     wait_for("the bans", lambda: len(late.ctl("bans")) == 2)
     late.ctl("ban", FORGIVEN, "which this router has now saved")
+    desk.run("tar cf backup.tar state/notices")
     names = [row["name"] for row in desk.ctl("routers")]
     for router in routers:
         assert tidemeshd(router, "--hold") == ""
@@ -125,6 +126,16 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     install(desk)
     net.start(desk)
     assert [(ban["phone"], ban["note"]) for ban in desk.ctl("bans")] == [(FORGIVEN, "again")]
+    desk.run("tar xf backup.tar")
+    holds_for("the backup is in vain", lambda: [ban["phone"] for ban in desk.ctl("bans")] == [FORGIVEN], 3)
+
+
+def test_this_tidemeshctl_reads_the_last_releases_history(net: Network) -> None:
+    router, _ = net.line(2, history_days=1)
+    install_old(router)
+    net.start(router)
+    said = router.attempt(BUILD / "tidemeshctl", "history", "100.64.0.9", "2020-01-01T00:00:00Z")
+    assert "no record" in said.stdout, said.stderr
 
 
 def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Network) -> None:
@@ -142,5 +153,5 @@ def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Ne
         old_ctl(router, "switch", "next")
         restart_after_switch(router)
         restart_after_switch(router)
-        assert running(router)[1] == "state/held/tidemeshd"
+        assert running(router)[1] == HELD
     assert [ban["phone"] for ban in old_ctl(router, "bans")] == [PEST]

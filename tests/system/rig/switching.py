@@ -3,11 +3,15 @@
 import os
 import shutil
 import time
+from typing import Any
 
+from .network import Network
 from .router import BUILD, Router
 
 SMALL, WIDE = "100.64.0.0/22", "100.64.0.0/14"
+OTHER_KEY = "c3" * 32
 START_AGAIN = 75
+HELD = "tidemesh.toml.held/tidemeshd"
 
 
 def install(router: Router) -> None:
@@ -27,6 +31,19 @@ def start_as_it_is(router: Router) -> None:
     router.launch(router.folder / "tidemesh.toml")
 
 
+def started(net: Network, count: int, **settings: Any) -> list[Router]:
+    routers = net.line(count, pool=SMALL, **settings)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    return routers
+
+
+def crash(router: Router) -> None:
+    router.kill()
+    start_as_it_is(router)
+
+
 def stage_a_wider_pool(router: Router) -> None:
     assert tidemeshd(router, "--hold") == ""
     install(router)
@@ -42,7 +59,8 @@ def restart_after_switch(*routers: Router) -> None:
 
 
 def running(router: Router) -> tuple[str, str]:
-    """Its pool and its program."""
+    """Its pool and its program, which is HELD for the copy that the present hold has."""
     router.wait_ready()
-    program = os.path.relpath(os.readlink(f"/proc/{router.daemon.pid}/exe"), router.folder)
+    path = os.readlink(f"/proc/{router.daemon.pid}/exe")
+    program = HELD if path == os.path.realpath(router.folder / HELD) else os.path.relpath(path, router.folder)
     return router.ctl("status")["pool"], program

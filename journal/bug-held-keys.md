@@ -1,0 +1,12 @@
+# A held router ignored its new key, or went back to a revoked one
+
+**Found by** the operator tester (a model), on real daemons. The router had missed both steps of a change of key, had a full disk at the first, or had a backup restored. Its log said only `reloaded`.
+
+**Cause.** The key file was taken only if it shared a key with the one copy on the disk, which a restore overwrote.
+
+**Fix.** A reload compares the file with the keys in use. It takes any file while half or more of the known routers are out of reach, and logs one that it passes over.
+Each set of keys is saved under a new name, and the last counts, so a restore cannot replace it.
+
+**Cost.** A held router that is cut off and reloaded takes a key that was meant for the switch, and is apart until then. A start alone takes no unrelated key, since that is what a hold is for.
+
+**Tests.** The first three of `test_held_router.py`.

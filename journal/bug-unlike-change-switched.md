@@ -1,0 +1,12 @@
+# A router that had staged another change switched anyway
+
+**Found by** the operator tester (a model), on real daemons. `switch` reported it as left behind or down, but it switched to its other pool and left the mesh.
+
+**Cause.** The order held only the label.
+
+**Fix.** A second notice has the terms of the change that most routers staged. A router with other terms logs that and stays held, until it is staged anew.
+One that hears the order in a Hello still follows: it is apart already, and the keys, which are among the terms, may have changed since.
+
+**Cost.** One more notice for each of the last eight switches.
+
+**Test.** `test_a_router_that_staged_another_change_switches_only_once_it_has_the_same`.

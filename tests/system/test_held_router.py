@@ -1,0 +1,120 @@
+"""A held router keeps the keys and the change that its operator gave it, through faults and restores."""
+
+import pytest
+
+from rig import BUILD, GATEWAY, KEY, Network, Router, holds_for, wait_for
+from rig.switching import (HELD, OTHER_KEY, SMALL, WIDE, crash, install, restart_after_switch, running,
+                           stage_a_wider_pool, start_as_it_is, started, tidemeshd)
+
+
+def hold(*routers: Router) -> None:
+    for router in routers:
+        assert tidemeshd(router, "--hold") == ""
+
+
+def reload_with(keys: list[str], *routers: Router) -> None:
+    for router in routers:
+        before = router.daemon.output().count("reloaded")
+        router.write("key", "\n".join(keys))
+        router.reload()
+        wait_for("the reload", lambda: router.daemon.output().count("reloaded") > before)
+
+
+def test_an_unrelated_key_is_taken_only_by_a_router_that_is_apart(net: Network) -> None:
+    *district, late = routers = started(net, 3)
+    hold(late)
+    reload_with([OTHER_KEY], late)
+    assert "waits for the switch" in late.daemon.output()
+    holds_for("it stays in the mesh", lambda: district[0].number("routers") == 3, 3)
+    late.stop()
+    reload_with([KEY, OTHER_KEY], *district)
+    reload_with([OTHER_KEY], *district)
+    start_as_it_is(late)
+    late.wait_ready()
+    reload_with([OTHER_KEY], late)
+    net.settle(*routers)
+    crash(late)
+    net.settle(*routers)
+
+
+def test_a_disk_that_is_full_at_the_first_step_does_not_undo_a_change_of_key(net: Network) -> None:
+    *_, router = routers = net.line(3, pool=SMALL)
+    state = router.folder / "state"
+    state.mkdir()
+    router.run("mount", "-t", "tmpfs", "-o", f"size={2 * (BUILD / 'tidemeshd').stat().st_size}", "tmpfs", state)
+    install(router)
+    net.start(*routers)
+    hold(router)
+    router.attempt("dd", "if=/dev/zero", f"of={state}/filler")
+    reload_with([KEY, OTHER_KEY], *routers)
+    router.run("rm", state / "filler")
+    reload_with([OTHER_KEY], *reversed(routers))
+    crash(router)
+    net.settle(*routers)
+
+
+def test_a_backup_does_not_bring_a_revoked_key_back(net: Network) -> None:
+    router, _ = routers = started(net, 2)
+    hold(router)
+    router.run("tar cf backup.tar state")
+    reload_with([KEY, OTHER_KEY], *routers)
+    reload_with([OTHER_KEY], *routers)
+    router.stop()
+    router.run("tar xf backup.tar")
+    start_as_it_is(router)
+    net.settle(*routers)
+
+
+def test_a_backup_from_an_earlier_hold_leaves_the_present_one_alone(net: Network) -> None:
+    router, _ = started(net, 2)
+    stage_a_wider_pool(router)
+    router.run("tar cf backup.tar state")
+    router.ctl("switch", "wider", "--force")
+    restart_after_switch(router)
+    router.wait_ready()
+    hold(router)
+    router.run("tar xf backup.tar")
+    holds_for("it does not switch", router.daemon.running, 5)
+    crash(router)
+    assert running(router) == (WIDE, HELD)
+    assert tidemeshd(router, "--release") == ""
+    hold(router)
+    assert len(list(router.folder.glob("state/held/*"))) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cp cannot write over a running program")
+def test_plain_cp_restores_a_router_that_runs_its_held_copy(net: Network) -> None:
+    router, _ = started(net, 2)
+    hold(router)
+    crash(router)
+    router.wait_ready()
+    router.run("cp -r state backup")
+    assert router.attempt("cp", "-r", f"{router.folder}/backup/.", router.folder / "state").returncode == 0
+
+
+def test_a_router_that_staged_another_change_switches_only_once_it_has_the_same(net: Network) -> None:
+    *district, odd = routers = started(net, 3)
+    hold(*routers)
+    odd.configure(pool=WIDE)
+    for router in routers:
+        assert tidemeshd(router, "--stage", "next") == ""
+    assert district[0].ctl("switch", "next", "--force")["left_behind"] == 1
+    restart_after_switch(*district)
+    holds_for("it keeps running", odd.daemon.running, 4)
+    assert "does not switch to next" in odd.daemon.output()
+    odd.configure(pool=SMALL)
+    assert tidemeshd(odd, "--stage", "next") == ""
+    restart_after_switch(odd)
+    net.settle(*routers)
+
+
+def test_clean_undoes_what_was_set_up_before_the_control_socket_moved(net: Network) -> None:
+    router, _ = started(net, 2)
+    hold(router)
+    router.configure(control_socket="/run/tidemesh/moved")
+    assert tidemeshd(router, "--stage", "moved") == ""
+    router.ctl("switch", "moved", "--force")
+    restart_after_switch(router)
+    router.daemon.wait_for_output("started as")
+    router.stop()
+    assert tidemeshd(router, "--clean") == "" and f"inet {GATEWAY}/" not in router.run("ip address")
