@@ -28,7 +28,9 @@ That tester also showed that a router whose clock is ahead, as one with a batter
 0.3.0 sometimes got right. Routers now keep the last 16 eras that they have left running, and pass them on. Only an era that two routers shared is kept, and only by a router that has known a lease,
 or every restart would push one out. The message is some 12 bytes for each era, once a minute on each link.
 
-**What is left.** The old rules are not restored, since they lost running firm leases. If every router of the era has been off, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
+Later finds are [dead leases after a blackout or a switch](bug-dead-lease-from-a-lost-era.md).
+
+**What is left.** The old rules are not restored, since they lost running firm leases. If no router or disk of the fragment saw the lease's era pass its deadline, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
 district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer
 lifetime, since it may have advertised it. If it restarts before it meets the rest, it forgets that, and the prefix outlasts the lease. Clocks of one era that are cut off from each other drift, and the margin for that and for slow paths is 5 s.
 

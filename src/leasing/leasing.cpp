@@ -59,7 +59,7 @@ void Leasing::on_caught_up() {
   // The lease file may have come since the start.
   for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.started);
   std::vector<Claim> disk = helpers_.store.recall();
-  table_.resume(disk);
+  table_.resume(disk, helpers_.store.clocks());
   for (Claim& record : disk) record = dated(record, table_.clock());
   ownership_.on_caught_up(*this, disk, restarted && !std::exchange(has_caught_up_, true));
 }

@@ -27,6 +27,8 @@ constexpr size_t kRoutersInEntry = 80;
 constexpr Ipv4 kSizeEntry{1};
 // And one with this, a router and the hours for which it has been absent.
 constexpr Ipv4 kAbsenceEntry{2};
+// And one with this, the table's clock and those of its eras.
+constexpr Ipv4 kClocksEntry{3};
 
 void encode_ring(Writer& file, const std::set<uint32_t>& routers, std::optional<uint32_t> agreed_size) {
   if (agreed_size) store::write_entry(file, Writer().u32(kSizeEntry.value).u32(*agreed_size).bytes());
@@ -53,6 +55,7 @@ void Store::absorb(Bytes file) {
   Store other(context_, clock_, file);
   foreign_ = other.foreign_;
   if (foreign_) error_ = other.error_;
+  clocks_ = other.clocks_;
   for (const Claim& record : other.recall()) {
     if (kept_.size() >= kMaxKept && !keeps(record)) continue;
     keep(record);
@@ -88,6 +91,10 @@ void Store::load(Bytes file) {
       agreed_size_ = in.u32();
       continue;
     }
+    if (record.address == kClocksEntry) {
+      read_clocks(in);
+      continue;
+    }
     if (record.address == kAbsenceEntry) {
       const uint32_t hardware = in.number(3);
       if (routers_.contains(hardware)) absences_[hardware] = 1h * in.u8();
@@ -117,6 +124,10 @@ void Store::load(Bytes file) {
     record.until = epoch_ + until;
     if (record.until > context_.now) {
       keep(record);
+      // It was written to cover the earlier entries, whose deadlines may be of another era.
+      if (Claim& kept = kept_.at(record.name());
+          record.until >= kept.until && record.state != Claim::State::lent)
+        kept.deadline = record.deadline;
     } else if (record.state == Claim::State::lent) {
       erase_loan(record);
     }
@@ -128,7 +139,9 @@ void Store::encode(Writer& file, const Claim& record) const {
   entry.u32(record.address.value).u32(record.generation).u32(record.renewed).put(record.phone.bytes);
   entry.u8(static_cast<uint8_t>(record.state));
   entry.u32(std::chrono::floor<Seconds>(context_.now - epoch_).count());
-  entry.u32(std::chrono::ceil<Seconds>(record.until - epoch_).count()).u8(record.nonce).u8(record.nonce >> 8);
+  entry.u32(std::chrono::ceil<Seconds>(std::max(record.until, epoch_) - epoch_).count())
+      .u8(record.nonce)
+      .u8(record.nonce >> 8);
   if (record.ended()) entry.u32(record.ended_at);
   if (record.state != Claim::State::lent) {
     const table::Reading deadline =
@@ -136,6 +149,34 @@ void Store::encode(Writer& file, const Claim& record) const {
     entry.number(deadline.era, table::kEraBits / 8).u32(deadline.stamp);
   }
   store::write_entry(file, entry.bytes());
+}
+
+// Time that passes after this entry is not counted, which only leaves those clocks further behind.
+void Store::encode_clocks(Writer& file) const {
+  Writer entry;
+  entry.u32(kClocksEntry.value).u32(clock_.now());
+  for (const table::Clock::FormerEra& former : clock_.eras_to_save()) {
+    entry.u32(former.left).number(former.era, table::kEraBits / 8);
+    entry.u32(std::chrono::floor<table::Ticks>(context_.now - former.epoch).count());
+  }
+  store::write_entry(file, entry.bytes());
+}
+
+void Store::read_clocks(Reader& in) {
+  table::SavedClocks saved{.stamp = in.u32()};
+  while (!in.empty() && in.ok()) {
+    const table::Clock::FormerEra former{in.u32(), static_cast<table::Era>(in.number(table::kEraBits / 8)),
+                                         context_.now - table::Ticks(in.u32())};
+    if (table::plausible(former.left) && former.era != 0) saved.eras.push_back(former);
+  }
+  if (in.ok() && table::plausible(saved.stamp)) clocks_ = std::move(saved);
+}
+
+Claim Store::covering(Claim record) const {
+  const auto kept = kept_.find(record.name());
+  if (kept != kept_.end() && kept->second.state != Claim::State::lent && record.state != Claim::State::lent)
+    record.outlast(kept->second);
+  return record;
 }
 
 // A loan has the name of the claim that follows it, and gives way to that.
@@ -172,6 +213,7 @@ bool Store::saving(Ipv4 address) const {
 }
 
 bool Store::add_note(const Claim& record) {
+  if (record.until <= context_.now) return false;
   if (!keeps(record) && kept_.size() >= kMaxKept / 2) return false;
   if (keeps(record) && copies(kept_.at(record.name()), record)) return false;
   keep(record);
@@ -252,12 +294,12 @@ bool Store::hurry() {
 
 void Store::on_era_joined() {
   for (auto& [name, record] : kept_) record = dated(record, clock_);
-  // Some may have ended before the file's clock began, which it cannot express.
-  std::erase_if(kept_, [&](const auto& entry) { return entry.second.until <= context_.now; });
+  const size_t over =
+      std::erase_if(kept_, [&](const auto& entry) { return entry.second.until <= context_.now; });
   const auto dated_here = [](const auto& entry) {
     return entry.second.state != Claim::State::lent && entry.second.deadline.era == 0;
   };
-  if (std::ranges::none_of(kept_, dated_here)) return;
+  if (over == 0 && std::ranges::none_of(kept_, dated_here)) return;
   must_replace_ = true;
   write_within(kSoon);
 }
@@ -281,6 +323,7 @@ void Store::write() {
   if (replace) {
     store::write_header(file);
     encode_ring(file, routers_, agreed_size_);
+    encode_clocks(file);
     for (const auto& [hardware, hours] : absences_)
       store::write_entry(file,
                          Writer().u32(kAbsenceEntry.value).number(hardware, 3).u8(hours.count()).bytes());
@@ -289,7 +332,7 @@ void Store::write() {
     written_ = 0;
   }
   for (const auto& [record, done] : syncing_) unwritten_.push_back(record);
-  for (const Claim& record : unwritten_) encode(file, record);
+  for (const Claim& record : unwritten_) encode(file, covering(record));
   written_ += std::exchange(unwritten_, {}).size();
   disk_ = Disk::busy;
   last_write_ = context_.now;
@@ -309,9 +352,11 @@ void Store::watch_write(Seconds taken, Seconds limit) {
 
 void Store::on_saved(std::string_view error) {
   watch_timer_.cancel();
-  disk_ = Disk::idle;
-  must_replace_ |= has_given_up_ || !error.empty();
-  has_given_up_ ? write_within(0s) : answer(error);
+  // A disk is mended only when a write has finished in time.
+  const bool late = std::exchange(disk_, Disk::idle) == Disk::overdue;
+  const std::string failure = late && error.empty() ? error_ : std::string(error);
+  must_replace_ |= !failure.empty();
+  has_given_up_ ? write_within(0s) : answer(failure);
 }
 
 void Store::answer(std::string_view error) {

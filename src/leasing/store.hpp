@@ -25,6 +25,8 @@ class Store {
   std::vector<Claim> recall() { return std::exchange(recalled_, {}); }
   // Another file has taken the place of this one, or none. What it holds is added, and is there to recall.
   void absorb(Bytes file);
+  // As the file last read had them.
+  const table::SavedClocks& clocks() const { return clocks_; }
   const std::set<uint32_t>& routers() const { return routers_; }
   const ownership::Ring::Absences& absences() const { return absences_; }
   // The size of the pool when the ring was last the same on every router; 0 if it never was. 0.3.0 saved
@@ -59,9 +61,13 @@ class Store {
  private:
   void load(Bytes file);
   void keep(const Claim& record);
+  // As it must be written, so that it lasts as long as what is kept under its name.
+  Claim covering(Claim record) const;
   bool add_note(const Claim& record);
   bool erase_loan(const Claim& loan);
   void encode(Writer& file, const Claim& record) const;
+  void encode_clocks(Writer& file) const;
+  void read_clocks(Reader& in);
   void write_within(Duration delay);
   void write_lazily(const Claim& record);
   void write();
@@ -76,6 +82,7 @@ class Store {
   std::set<uint32_t> routers_;          // at most Ring::kMaxSeats
   ownership::Ring::Absences absences_;  // as many
   std::optional<uint32_t> agreed_size_;
+  table::SavedClocks clocks_;
   std::vector<Claim> recalled_;
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
   std::vector<std::pair<Claim, Done>> waiting_;

@@ -373,8 +373,7 @@ void Granter::acknowledge(Environment& env, Exchange& exchange, const Claim& rec
 void Granter::end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State how, Duration at_least) {
   for (Claim record : env.claims_at(address)) {
     if (record.phone != phone || !record.live(env.now())) continue;
-    record.state = how;
-    record.ended_at = env.stamp();
+    record = table::ending(record, how, env.stamp());
     record.until = std::max(record.until, env.now() + at_least);
     env.publish(record);
   }

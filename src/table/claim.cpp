@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kClearlyLater = 30s;
 // A clock is behind its era's by the delay of the path that it hears it over.
 constexpr Duration kClockLag = 3s;
+// A router that lengthens a record gives it the next stamp, though the phone has renewed nothing.
+constexpr Stamp kLengthenings = 8;
 
 void keep_better(std::optional<Claim>& best, const Claim& claim) {
   if (!best || outranks(claim, *best)) best = claim;
@@ -25,7 +27,16 @@ Claim dated(Claim record, const Clock& clock) {
   const auto deadline = record.deadline.era != 0 ? clock.time_of(record.deadline) : std::nullopt;
   if (!deadline) return record;
   record.until = std::min(record.until, *deadline + kClockLag);
-  record.deadline = {};
+  // A former era may yet turn out to be further on.
+  if (record.deadline.era == clock.era()) record.deadline = {};
+  return record;
+}
+
+// A true renewal after the ending has a later stamp than these, if its router has heard this clock at all.
+Claim ending(Claim record, Claim::State how, Stamp now) {
+  if (now > record.renewed + kLengthenings + kClockLag / Ticks(1)) record.renewed += kLengthenings;
+  record.state = how;
+  record.ended_at = now;
   return record;
 }
 

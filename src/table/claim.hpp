@@ -50,8 +50,11 @@ using ClaimList = boost::container::small_vector<Claim, 4>;
 
 inline Time until_for(Time now, Duration lease) { return now + lease + kMargin + kRest; }
 
-// With its true lifetime, if that clock knows the era of its deadline.
+// With no more of its lifetime than may be left, if that clock knows the era of its deadline.
 Claim dated(Claim record, const Clock& clock);
+
+// Ends that record, and any that routers have made of it by lengthening it.
+Claim ending(Claim record, Claim::State how, Stamp now);
 
 // For a record from a disk or another router.
 bool well_formed(const Claim& record, const Pool& pool);

@@ -32,7 +32,8 @@ class Clock {
  public:
   static constexpr size_t kMaxFormerEras = 16;
 
-  // One that the district has left. It is kept running, since a disk that was off has deadlines in it.
+  // One that the district has left, or that a disk names. It is kept running, since a disk that was off has
+  // deadlines in it. It may be far behind the true one, and is never ahead.
   struct FormerEra {
     Stamp left = 0;  // by the clock that took its place, so that all routers drop the same one first
     Era era = 0;
@@ -63,13 +64,28 @@ class Clock {
   const std::vector<FormerEra>& former_eras() const { return former_; }
   // False if it is no news.
   bool remember(const FormerEra& former) {
-    if (time_of({former.era, 0})) return false;
+    if (former.era == era_) return false;
+    if (const auto known = std::ranges::find(former_, former.era, &FormerEra::era); known != former_.end()) {
+      if (former.epoch >= known->epoch - kWorthCorrecting) return false;
+      known->epoch = former.epoch;
+      return true;
+    }
     if (former_.size() == kMaxFormerEras) {
       if (former < former_.front()) return false;
       former_.erase(former_.begin());
     }
     former_.insert(std::ranges::upper_bound(former_, former), former);
     return true;
+  }
+  // Those that a disk should name, with the present one if another disk may have deadlines in it.
+  std::vector<FormerEra> eras_to_save() const {
+    std::vector<FormerEra> eras = former_;
+    if (shared_ && used_) eras.push_back(from_disk(era_, epoch_));
+    return eras;
+  }
+  // Routers that start together pass through many brief eras, which must not push out that of their disks.
+  FormerEra from_disk(Era era, Time epoch) const {
+    return {static_cast<Stamp>(now() + Ticks(1h).count()), era, epoch};
   }
   // The table has had a claim, so some disk may have a deadline by this clock.
   void on_used() { used_ = true; }
@@ -89,6 +105,8 @@ class Clock {
   }
 
  private:
+  static constexpr Duration kWorthCorrecting = 1s;
+
   // An era that was this router's alone is only on its own disk, which is dated again.
   void enter(Reading first) {
     const Era left = std::exchange(era_, first.era);
@@ -102,6 +120,13 @@ class Clock {
   bool shared_ = false;  // another router has been heard in this era
   bool used_ = false;
   std::vector<FormerEra> former_;  // in order; at most kMaxFormerEras
+};
+
+// What a disk says of the time, apart from its records. A clock that began again at 1 would rank new leases
+// below dead ones.
+struct SavedClocks {
+  Stamp stamp = 0;
+  std::vector<Clock::FormerEra> eras;  // at most kMaxFormerEras and one
 };
 
 }  // namespace tidemesh::table

@@ -54,10 +54,18 @@ Codec Table::start_reading(Reader& in) {
   return codec;
 }
 
-void Table::resume(std::span<const Claim> disk) {
+void Table::resume(std::span<const Claim> disk, const SavedClocks& saved) {
+  clock_.resume(saved.stamp);
   // A loan keeps its borrower in place of an ending's stamp.
   for (const Claim& record : disk)
     clock_.resume(std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
+  // A record has no more left than its disk says, so its era has come at least that near to its deadline.
+  for (const Claim& record : disk) {
+    if (record.deadline.era != 0)
+      clock_.remember(clock_.from_disk(record.deadline.era, record.until - Ticks(record.deadline.stamp)));
+  }
+  for (const Clock::FormerEra& former : saved.eras) clock_.remember(former);
+  date_claims();
   observer_.on_era_joined();
 }
 
@@ -73,10 +81,12 @@ void Table::remember(std::span<const Clock::FormerEra> eras) {
 void Table::date_claims() {
   std::vector<Claim> undated;
   claims_.for_each([&](const Claim& record) {
-    if (record.deadline.era != 0 && clock_.time_of(record.deadline)) undated.push_back(record);
+    if (record.deadline.era != 0 && dated(record, clock_) != record) undated.push_back(record);
   });
   for (Claim record : undated) {
-    claims_.set_life(dated(record, clock_));
+    const Claim cut = dated(record, clock_);
+    claims_.set_life(cut);
+    if (cut.until == record.until) continue;
     const Location place = location(record.address);
     if (record.ended() || !context_.settings.pool.ipv6 || !place.known() || place.anchor != kSelf) continue;
     // This router may have advertised the prefix for all the time that the disk gave it.
@@ -204,6 +214,8 @@ void Table::reconcile(const Claim& dropped, const Claim& standing) {
   if (dropped.until <= standing.until + kMargin || !dropped.live(context_.now)) return;
   Claim longer = dropped;
   longer.outlast(standing);
+  // The routers agree on its era's clock, which cuts every copy alike.
+  if (longer.deadline.era != 0) return;
   // The routers that have the shorter need a later record. The margin lets that supersede the longer too.
   ++longer.renewed;
   longer.until += kMargin;

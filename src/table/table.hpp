@@ -27,7 +27,7 @@ class Table {
 
   const Clock& clock() const { return clock_; }
   // Takes the clock up from the stamps of what was on the disk.
-  void resume(std::span<const Claim> disk);
+  void resume(std::span<const Claim> disk, const SavedClocks& saved);
   void remember(std::span<const Clock::FormerEra> eras);
   Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }

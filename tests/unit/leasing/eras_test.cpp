@@ -89,6 +89,129 @@ TEST_F(FormerEra, DatesADiskWhoseRouterStartsAlone) {
   for (Post& post : posts) EXPECT_TRUE(post.router->leases(phone(1)).empty());
 }
 
+// Phone 1 has a firm lease from router 0, and has gone.
+struct DeadLease : Eras {
+  DeadLease() {
+    grow_older(1h);
+    gone = &join(1, address(100), 0);
+    run(3s);
+    ask_for_lease(*gone);
+    run(3s);
+    gone->awake = false;
+  }
+  void black_out() {
+    cut_power();
+    run(15s);
+  }
+  void expect_that_nobody_has_it() {
+    for (Post& post : posts) {
+      for (const LeaseView& view : post.router->leases(gone->mac))
+        EXPECT_LE(view.remaining, 0s) << "it runs again";
+    }
+  }
+
+  Phone* gone = nullptr;
+};
+
+TEST_F(DeadLease, StaysDeadIfItsRouterWentOffAfterABlackout) {
+  black_out();
+  posts[0].router.reset();
+  grow_older(2h);
+  start(0);
+  run(10s);
+  expect_that_nobody_has_it();
+}
+
+TEST_F(DeadLease, StaysDeadIfItWasRenewedAfterTheBlackout) {
+  black_out();
+  grow_older(10min);
+  ask_for_lease(*gone);
+  run(3s);
+  const Buffer backup = posts[0].disk;
+  posts[0].router.reset();
+  grow_older(2h);
+  posts[0].disk = backup;
+  start(0);
+  run(10s);
+  expect_that_nobody_has_it();
+}
+
+TEST_F(DeadLease, StaysDeadIfABackupIsRestoredAfterEveryRouterHasRestartedTwice) {
+  const Buffer backup = posts[0].disk;
+  grow_older(2h);
+  run(1min);
+  black_out();
+  black_out();
+  posts[0].disk = backup;
+  start(0);
+  run(10s);
+  expect_that_nobody_has_it();
+}
+
+TEST_F(DeadLease, FromABackupTakesNoAddressFromARunningOneThoughEveryDiskWasLost) {
+  const Buffer backup = posts[0].disk;
+  for (Post& post : posts) post.disk.clear();
+  black_out();
+  Phone& here = join(2, address(100), 5);
+  run(3s);
+  ask_for_lease(here);
+  run(3s);
+  posts[0].disk = backup;
+  start(0);
+  run(10s);
+  EXPECT_TRUE(lease(5, here).holder && hosts(5, here));
+}
+
+// Router 0's copy comes back a little longer than the others', which have not heard of the release.
+TEST_F(Eras, AReleaseStandsThoughItsLeaseIsLengthenedAcrossASplit) {
+  Phone& walker = join(1, address(100), 5);
+  for (const size_t to : {0, 9}) {
+    roam(walker, to);
+    run(6s);
+  }
+  posts[0].router.reset();
+  for (const size_t link : {0, 8}) cut(link);
+  send(walker, Dhcp{.type = DhcpType::release, .ciaddr = walker.address}.frame());
+  run(10s);
+  start(0);
+  for (const size_t link : {0, 8}) {
+    run(10s);
+    mend(link);
+  }
+  run(10s);
+  for (Post& post : posts) {
+    for (const LeaseView& view : post.router->leases(walker.mac)) EXPECT_FALSE(view.holder);
+  }
+}
+
+using DeadLeaseExpectedToFail = DeadLease;
+
+TEST_F(DeadLeaseExpectedToFail, IsNotRenewedAsFirmByARouterThatStartsAlone) {
+  posts[0].router.reset();
+  grow_older(2h);
+  cut(0);
+  start(0);
+  run(10s);
+  const int acks = gone->acks;
+  ask_for_lease(*gone);
+  ASSERT_TRUE(run_until(4s, [&] { return gone->acks > acks; }));
+  const bool tentative = lease(0, *gone).state == LeaseView::State::tentative;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tentative), "tentative");
+}
+
+TEST(Ending, CoversARecordThatWasLengthenedAcrossASplitButNoLaterRenewal) {
+  using table::Claim;
+  const Claim lease{.until = Time{} + 1h, .generation = 40, .renewed = 45, .state = Claim::State::firm};
+  const Claim release = table::ending(lease, Claim::State::released, 300);
+  Claim later = lease;
+  later.renewed = 47;
+  EXPECT_TRUE(table::supersedes(release, later));
+  later.renewed = 290;
+  EXPECT_FALSE(table::supersedes(release, later));
+  later.renewed = 47;
+  EXPECT_FALSE(table::supersedes(table::ending(lease, Claim::State::released, 46), later));
+}
+
 struct ErasExpectedToFail : Street {
   ErasExpectedToFail() : Street(3, true) {}
 };

@@ -139,6 +139,42 @@ TEST(Store, ALeaseThatEndedBeforeTheFilesClockBeganIsNotWrittenAgain) {
   EXPECT_EQ(recalled[0].address, second.lease(1).address);
 }
 
+TEST(Store, NorIsOneThatTheTableHasNotSweptYet) {
+  Buffer disk;
+  Life life(disk);
+  Claim spent = life.lease(0);
+  spent.until = life.context.now - 5h;
+  life.store.note(spent);
+  ASSERT_TRUE(life.sync({life.lease(1)}));
+  EXPECT_EQ(Life(disk).store.recall().size(), 1U);
+}
+
+TEST(Store, ALeaseThatTurnsOutToBeOverLeavesTheFile) {
+  Buffer disk;
+  Life life(disk);
+  ASSERT_TRUE(life.sync({life.lease(0)}));
+
+  Life second(disk, life.context.now + 5h);
+  second.clock.observe(life.clock.reading_at(second.context.now));
+  second.store.on_era_joined();
+  second.run(6s);
+  EXPECT_TRUE(Life(disk).store.recall().empty());
+}
+
+TEST(Store, ADiskWhoseWritesAllFinishLateStaysFailing) {
+  Buffer disk;
+  Life life(disk);
+  life.store.save(life.lease(0), [](bool) {});
+  for (int write = 0; write < 3; ++write) {
+    life.run(25s);
+    life.store.on_saved({});
+    EXPECT_NE(life.store.error(), "");
+  }
+  for (const int before = life.syncs; life.syncs == before;) life.run(100ms);
+  life.store.on_saved({});
+  EXPECT_EQ(life.store.error(), "");
+}
+
 TEST(Store, ClaimsThatDifferOnlyInTheirNonceAreBothKept) {
   Buffer disk;
   {

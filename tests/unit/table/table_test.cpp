@@ -128,7 +128,7 @@ struct Deadline : testing::Test {
   void restart_after(Duration outage) {
     running.run(outage);
     saved.until = until_for(restarted.context.now, 100s);
-    restarted.table.resume(std::span(&saved, 1));
+    restarted.table.resume(std::span(&saved, 1), {});
     restarted.table.publish(saved);
   }
   void merge() {

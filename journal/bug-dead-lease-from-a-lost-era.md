@@ -1,0 +1,24 @@
+# A dead lease came back from a disk or a backup after a blackout or a switch
+
+**Found by** the core tester and the operator tester (both models), on real daemons.
+
+**How it showed.** A router went off some time after a blackout, or missed a switch, or was given an older backup. Leases that had long run out ran again, and took their addresses from running firm ones.
+After one restore, 27 of 40 phones got a NAK, and `history` named a phone that had gone.
+
+**Cause.** A disk's [deadlines](bug-k3-dead-lease-from-a-disk.md) were of an era that ended when every daemon stopped, so nobody could date them. The clock was saved only in leases, so with none running it began again at 1,
+and new leases had lower generations than the dead. Two entries of one lease with deadlines of two eras were also read as having none.
+
+**Fix.**
+- A lease on a disk shows how far its era had come at least. So a router that starts runs that era on from there, and routers take the latest reading that they hear. That can only leave a lease too long, never too short.
+- The lease file also has the clock and the readings of its eras.
+- An entry is written to cover the earlier ones of its name, and its deadline then stands for them all.
+- If every disk was lost, nothing can date a backup. Its lease is then published at generation 0 where it would beat a running firm one.
+
+**What failed.** Not publishing that lease at all broke `rival-known-only-from-disk`: it may be running, and its phone must be told that it has lost.
+
+**What is left.** A router that is alone cannot tell a second without power from a day, and must renew a firm lease as firm. So it renews one that has run out, if its phone asks
+(`DeadLeaseExpectedToFail.IsNotRenewedAsFirmByARouterThatStartsAlone`). Nor can anyone date a lease that such a router renewed before it went off again.
+
+**Cost.** Up to 201 bytes in the lease file, in an entry that 0.3.0 skips.
+
+**Tests.** `DeadLease.*` in `tests/unit/leasing/eras_test.cpp`.

@@ -1,0 +1,13 @@
+# A released lease ran again after a merge
+
+**Found by** the core tester (a model), on real daemons.
+
+**How it showed.** A phone released its lease in a split, while routers on the other side came back from their disks. After the merge the lease was firm again, and took the address from its new holder.
+
+**Cause.** A router that drops the longer of two copies publishes it again with the next stamp, like a renewal. A release ends only the renewals that its router knew.
+
+**Fix.** Copies that have a deadline are not published again, since their era cuts them alike. An ending also covers the next eight stamps, if it comes over 5 s after the renewal, so that no true renewal after it can have one of them.
+
+**Not chosen.** A field that marks a lengthened record would have had to be packed too, or a blackout would cost each router some megabytes.
+
+**Tests.** `Eras.AReleaseStandsThoughItsLeaseIsLengthenedAcrossASplit`, and `Ending.*`.
