@@ -42,7 +42,9 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop
   installation.version = TIDEMESH_VERSION;
   installation.has_uplink = !config.interfaces.uplink.empty();
   installation.staged = [this] { return hold_.look().staged; };
-  installation.disk_failing = [&disk] { return !disk.problem(os::now()).empty(); };
+  installation.disk_failing = [this] {
+    return !disk_.problem(os::now()).empty() || (history_ && !history_->error().empty());
+  };
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
@@ -79,6 +81,7 @@ Time Desk::poll() {
   const HoldWatch::State hold = hold_.poll(os::now());
   if (hold.staged != state.switchover.staged()) admin().switchover.set_staged(hold.staged);
   if (hold.keys != state.switchover.next_keys()) admin().switchover.set_next_keys(hold.keys);
+  roster_.poll();
   past_neighbours_.poll(os::now());
   if (config_.settings.uplink_preference &&
       std::exchange(active_, state.border.active()) != state.border.active())

@@ -10,19 +10,25 @@ constexpr Duration kIntroductionsEvery = 2s;
 
 }  // namespace
 
-// One that was there at the last save has been gone since this start, for all that is known.
 PastNeighbours::PastNeighbours(os::Disk& disk, std::string path, admin::Acquaintances& acquaintances)
     : file_(disk, std::move(path)), acquaintances_(acquaintances), saved_at_(os::now()) {
+  remember(file_.load(), saved_at_);
+}
+
+// One that was there at the last save has been gone since now, for all that is known.
+void PastNeighbours::remember(const RouterFile::Entries& entries, Time now) {
   const WallTime wall = wall_now();
-  for (const auto& [hardware, known] : file_.load()) {
+  for (const auto& [hardware, known] : entries) {
     const Duration gone = std::max<Duration>(wall - known.down_since.value_or(wall), 0s);
-    acquaintances.remember({RouterId::first_of(hardware), known.name, known.position, saved_at_ - gone});
+    acquaintances_.remember({RouterId::first_of(hardware), known.name, known.position, now - gone});
   }
 }
 
 void PastNeighbours::poll(Time now) {
+  const std::optional<RouterFile::Entries> found = file_.found();
+  if (found) remember(*found, now);
   const bool met = introductions_ != acquaintances_.introductions();
-  if (now < saved_at_ + (met ? kIntroductionsEvery : kLossesEvery)) return;
+  if (!found && now < saved_at_ + (met ? kIntroductionsEvery : kLossesEvery)) return;
   saved_at_ = now;
   introductions_ = acquaintances_.introductions();
   RouterFile::Entries entries;

@@ -14,8 +14,10 @@ class PastNeighbours {
   void poll(Time now);
 
  private:
+  void remember(const RouterFile::Entries& entries, Time now);
+
   RouterFile file_;
-  const admin::Acquaintances& acquaintances_;
+  admin::Acquaintances& acquaintances_;
   uint64_t introductions_ = 0;  // when last saved
   Time saved_at_;
 };

@@ -23,6 +23,16 @@ std::string short_id(uint32_t hardware) { return fmt::format("{:06x}", hardware)
 Roster::Roster(os::Disk& disk, std::string path, const admin::Admin& admin)
     : file_(disk, std::move(path)), admin_(admin), memory_(file_.load()) {}
 
+void Roster::poll() {
+  std::optional<RouterFile::Entries> found = file_.found();
+  if (!found) return;
+  for (auto& [hardware, theirs] : *found) {
+    RouterFile::Entry& own = memory_.try_emplace(hardware, theirs).first->second;
+    if (own.name.empty()) std::tie(own.name, own.position) = std::tie(theirs.name, theirs.position);
+  }
+  file_.save(memory_);
+}
+
 void Roster::absorb(const admin::DistrictView& view) {
   if (std::exchange(absorbed_, view.finished) == view.finished) return;
   const WallTime asked = in_seconds(wall_time_of(view.asked));

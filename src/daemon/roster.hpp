@@ -30,6 +30,8 @@ class Roster {
 
   Roster(os::Disk& disk, std::string path, const admin::Admin& admin);
 
+  // Takes in the file of a late disk or a backup.
+  void poll();
   std::shared_ptr<const List> list();
   // Null if it is not known.
   Json name_of(uint32_t hardware);

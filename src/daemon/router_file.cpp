@@ -37,9 +37,17 @@ Bytes without_checksum(Bytes file) {
 
 }  // namespace
 
-RouterFile::Entries RouterFile::load() {
-  const std::string text = os::read_text_if_there(path_, 4 << 20);
-  const Bytes contents = without_checksum(os::bytes_of(text));
+RouterFile::Entries RouterFile::load() { return parse(disk_.read(path_, 4 << 20)); }
+
+std::optional<RouterFile::Entries> RouterFile::found() {
+  const std::optional<Buffer> file = disk_.found(path_);
+  if (!file) return std::nullopt;
+  saved_ = 0;
+  return parse(*file);
+}
+
+RouterFile::Entries RouterFile::parse(Bytes file) {
+  const Bytes contents = without_checksum(file);
   Entries entries;
   for (Reader in(contents); !in.empty();) {
     Saved saved;

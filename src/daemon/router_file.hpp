@@ -23,10 +23,14 @@ class RouterFile {
 
   // Empty if it is damaged. It waits for the disk, so it is for the start.
   Entries load();
+  // Those of a file that has taken this one's place. Nothing more is saved until this has given them.
+  std::optional<Entries> found();
   // Only if the file would change.
   void save(const Entries& entries);
 
  private:
+  Entries parse(Bytes file);
+
   os::Disk& disk_;
   const std::string path_;
   uint32_t saved_ = 0;  // the contents' checksum

@@ -56,7 +56,7 @@ def test_a_disk_that_is_full_at_the_first_step_does_not_undo_a_change_of_key(net
 def test_a_backup_does_not_bring_a_revoked_key_back(net: Network) -> None:
     router, _ = routers = started(net, 2)
     hold(router)
-    router.run("tar cf backup.tar state")
+    router.run("tar cf backup.tar state/held")
     reload_with([KEY, OTHER_KEY], *routers)
     reload_with([OTHER_KEY], *routers)
     router.stop()
@@ -68,7 +68,7 @@ def test_a_backup_does_not_bring_a_revoked_key_back(net: Network) -> None:
 def test_a_backup_from_an_earlier_hold_leaves_the_present_one_alone(net: Network) -> None:
     router, _ = started(net, 2)
     stage_a_wider_pool(router)
-    router.run("tar cf backup.tar state")
+    router.run("tar cf backup.tar state/held")
     router.ctl("switch", "wider", "--force")
     restart_after_switch(router)
     router.wait_ready()

@@ -94,7 +94,7 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     desk.ctl("ban", FORGIVEN)
     wait_for("the bans", lambda: len(late.ctl("bans")) == 2)
     late.ctl("ban", FORGIVEN, "which this router has now saved")
-    desk.run("tar cf backup.tar state/notices")
+    backup = (desk.folder / "state/notices").read_bytes()
     names = [row["name"] for row in desk.ctl("routers")]
     for router in routers:
         assert tidemeshd(router, "--hold") == ""
@@ -126,7 +126,7 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     install(desk)
     net.start(desk)
     assert [(ban["phone"], ban["note"]) for ban in desk.ctl("bans")] == [(FORGIVEN, "again")]
-    desk.run("tar xf backup.tar")
+    (desk.folder / "state/notices").write_bytes(backup)
     holds_for("the backup is in vain", lambda: [ban["phone"] for ban in desk.ctl("bans")] == [FORGIVEN], 3)
 
 
