@@ -66,6 +66,7 @@ void Advertiser::on_frame(const Frame& frame) {
   if (newly_wanted) phone->wanted_from = context_.now + kDhcpHeadStart;
   if (wants) phone->wanted_until = context_.now + kWantLifetime;
   if (held && may_lack_prefix) advertise_again(mac, *phone);
+  if (!held && may_lack_prefix && !frame.unicast && !wants && !use.ipv4) ask_for_prefix(mac);
   if (solicits || newly_wanted) schedule(mac, *phone, 0s);
   if (names) request(*phone, {mac, LeaseRequest::Kind::renewing, frame.address});
   if (keeps) request(*phone, {mac, LeaseRequest::Kind::renewing, use.unclaimed});

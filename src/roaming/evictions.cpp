@@ -10,6 +10,11 @@ constexpr unsigned kMostDoublings = 3;
 
 }  // namespace
 
+void Evictions::forget_request(Mac phone, Time before) {
+  const auto found = entries_.find(phone);
+  if (found != entries_.end() && found->second.asked < before) found->second.asked = Time::min();
+}
+
 bool Evictions::prolongs_wait(Mac phone, Duration longer) const {
   const auto found = entries_.find(phone);
   if (found == entries_.end()) return false;

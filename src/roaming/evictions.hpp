@@ -19,6 +19,8 @@ class Evictions {
   void on_asking(Mac phone) { entries_[phone].asked = context_.now; }
   // It had no address when it asked, and has one now, perhaps from another router.
   void on_configured(Mac phone) { entries_[phone].asked = Time::min(); }
+  // It has connected anew, so it is not waiting for the answer to a request from `before`.
+  void forget_request(Mac phone, Time before);
   // Waiting this much longer would add to the time that the phone has been given to ask again.
   bool prolongs_wait(Mac phone, Duration longer) const;
   void forget(Mac phone) { entries_.erase(phone); }

@@ -17,6 +17,8 @@ constexpr Duration kFresh = 200ms;
 constexpr Duration kAnswerWait = 700ms;
 // Clocks tick coarsely, and each is a little behind those that it hears.
 constexpr Duration kClockSkew = 750ms;
+// An access point's list dates an association up to this much too early.
+constexpr Duration kListError = 1s;
 // A merge is over within this time. A phone with no route is remembered as long, in case its lease is on the
 // way.
 constexpr Duration kMerge = 10s;
@@ -133,6 +135,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     station.unleased_since = kNever;
     // Its first frames may have outrun the report.
     if (station.where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
+    evictions_.forget_request(phone, arrived - kFresh);
     station.where.state = State::here;
     on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
   } else if (event == StationEvent::listed) {
@@ -486,9 +489,10 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
     if (both_awake || !later) return on_credit_shared(phone, address);
   }
   // An entry in a list is a sighting only if it is the latest: the phone may have left since, unreported.
+  // Then it gets the benefit of the list's error, since a phone is often heard just before it moves.
   if (const Location last = table_.location(address);
-      last.known() && where.seen_before > earliest(last.version) + 2 * kClockSkew)
-    where.heard = std::max(where.heard, where.seen_before);
+      last.known() && where.seen_before > std::max(where.heard, earliest(last.version) + 2 * kClockSkew))
+    where.heard = where.seen_before = std::min(context_.now, where.seen_before + kListError);
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);
   // Whether it answers once more decides if the route is taken back.

@@ -288,7 +288,7 @@ TEST_F(NdTest, AStrangerGetsNoLeaseByCheckingTheGatewayOrSearchingForIt) {
   answer_for(20s);
   EXPECT_THAT(requests, IsEmpty());
   std::ranges::copy(Buffer{0x33, 0x33, 0xff, 0, 0, 1}, frame.begin());
-  hear(frame);
+  EXPECT_EQ(type_of(hear(frame).back()), Icmpv6Type::echo_request) << "it is asked for its prefix instead";
   answer_for(20s);
   EXPECT_THAT(requests, IsEmpty());
 }

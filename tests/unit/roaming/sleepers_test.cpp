@@ -148,6 +148,19 @@ TEST_F(OnePhone, ARouterThatListsItAsksUntilTheOldAccessPointDropsIt) {
   EXPECT_TRUE(run_until(6s, [&] { return hosts(1, guest); }));
 }
 
+TEST_F(OnePhone, OneThatCameInARestartIsFollowedThoughItsListedTimeIsALittleEarly) {
+  run(10s);
+  greet(guest);
+  run(300ms);
+  guest.awake = false;
+  guest.at = 1;
+  start(1);
+  list(1, guest, 900ms);
+  EXPECT_TRUE(run_until(6s, [&] { return hosts(1, guest); }));
+  run(2s);
+  EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest) || !hosts(1, guest); }));
+}
+
 TEST_F(OnePhone, ClonesThatAnswerLateAndKeepAskingSettle) {
   guest.dozes = 250ms;
   Phone& clone = twin.emplace(guest);

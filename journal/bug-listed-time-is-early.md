@@ -1,0 +1,19 @@
+# A sleeper that roamed into a restart stayed routed to its old router
+
+**Found by** the core tester (a model), on real daemons. It is partly fixed.
+
+**How it showed.** Ten phones asked their router for the gateway, roamed within 0.4 s to one whose daemon was restarting, and slept. Seven got no packets.
+
+**Cause.** hostapd's `connected_time` is in whole seconds, and the earliest time was taken. So the old router's last sighting seemed the later.
+
+**Fix.** An association that is clearly later than the phone's location is given the latest time that it can have. Nine of the ten are then reached in 1.6 s.
+
+**Cost.** A phone that visits a restarting router for under a second, goes back and sleeps at once can be routed to the wrong one until it wakes.
+
+**Test.** `OnePhone.OneThatCameInARestartIsFollowedThoughItsListedTimeIsALittleEarly`.
+
+**Still open.** If the old router's location is itself within about 2 s of the association, that router keeps the route until the phone wakes or its access point drops it:
+`ExpectedToFail.ASleeperThatCameInARestartJustAfterALocationIsFollowed`. The tenth phone came just as the daemon stopped, and is thought to be such a case.
+
+**What failed.** Giving every association its latest time reached all ten. But it took the route of a phone that had passed a router in 0.1 s and slept at the next (`--sleepers --most-routers 24`, seed 7101216).
+A rule in the contest alone did nothing, since the new router takes the route without one, and the old wins it back. Comparing the two routers' times of association is untried; it needs a new field in `Hosting`.
