@@ -15,7 +15,7 @@ An association alone does not count: a silent phone may have a lease across a sp
 
 **The fix broke a phone that crosses a split.** The tester of the client fixes (a model) found it. Linux checks a gateway that it knows from its link-local address, whether or not it has a prefix.
 So an awake phone whose lease was across a split got a second prefix, and its first ran out under its open flows. Such a check, which is unicast, no longer counts.
-A search by multicast still counts anywhere. The test is `NdTest.AStrangerGetsALeaseBySearchingForTheGatewayButNotByCheckingIt`.
+[Nor does a search by multicast](bug-router-probe-brings-a-second-prefix.md). The test is `NdTest.AStrangerGetsNoLeaseByCheckingTheGatewayOrSearchingForIt`.
 
 **Two gaps, found by reading.** For a while the check still counted at a router that had seen the lease end. A phone that woke elsewhere with its neighbour cache then got no lease, and one that had renewed across a split could get a second.
 The sign is now the packet that causes the check: one for beyond the link, from a link-local address. An idle phone gets its lease only once it sends such a packet, which is lost.
