@@ -35,4 +35,4 @@ def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Netw
     given.parent.mkdir(exist_ok=True)
     given.write_text("0 5000\n")
     net.start(old, new)
-    wait_for("the seqno on the other's disk", lambda: kept.exists() and int(kept.read_text().split()[1]) >= 5000)
+    wait_for("the other to keep it", lambda: kept.exists() and int(kept.read_text().split()[1]) >= 5000)
