@@ -34,5 +34,7 @@ def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Netw
     given, kept = (Path(str(border.settings["state_dir"])) / "seqnos" for border in [old, new])
     given.parent.mkdir(exist_ok=True)
     given.write_text("0 5000\n")
+    # A seqno that is heard from a running border outranks the disk.
+    new.run("ip link set wan0 down")
     net.start(old, new)
     wait_for("the other to keep it", lambda: kept.exists() and int(kept.read_text().split()[1]) >= 5000)
