@@ -10,4 +10,5 @@
 
 **Tests.** `Uplink.StartsFromTheSeqnoThatItsDiskHasKept`, `SeqnoFileTest.*` and `test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there`. The tester's case, with babeld, passed once by hand.
 
-**Limit.** By reading, a border that has lost its disk, or is over 100 behind another that has just died, still waits for babeld to forget the old seqno. Stock routers cannot be asked what they remember.
+**Still open.** A border that has lost its disk waits for babeld to forget the old seqno: `test_a_border_that_has_lost_its_disk_is_used_again_by_babeld`. By reading, so does one that is
+over 100 behind another that has just died.

@@ -5,10 +5,17 @@ from pathlib import Path
 
 import pytest
 
-from rig import Network, wait_for
+from rig import Network, Router, wait_for
 from rig.access_point import AccessPoint
 from rig.border import add_border, add_internet
+from test_babel_interop import has_route, start_babeld
 from test_ipv6 import POOL6, preferred
+
+
+def seqno_file(border: Router) -> Path:
+    folder = Path(str(border.settings["state_dir"]))
+    folder.mkdir(exist_ok=True)
+    return folder / "seqnos"
 
 
 @pytest.mark.long
@@ -31,10 +38,26 @@ def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Netw
     server = add_internet(net)
     old, new = add_border(net, server, "old", 1), add_border(net, server, "new", 3)
     net.link(old, new)
-    given, kept = (Path(str(border.settings["state_dir"])) / "seqnos" for border in [old, new])
-    given.parent.mkdir(exist_ok=True)
-    given.write_text("0 5000\n")
+    seqno_file(old).write_text("0 5000\n")
+    kept = seqno_file(new)
     # A seqno that is heard from a running border outranks the disk.
     new.run("ip link set wan0 down")
     net.start(old, new)
     wait_for("the other to keep it", lambda: kept.exists() and int(kept.read_text().split()[1]) >= 5000)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="babeld ignores a seqno that is far behind")
+def test_a_border_that_has_lost_its_disk_is_used_again_by_babeld(net: Network) -> None:
+    border, stock = add_border(net, add_internet(net), routes="plain"), net.node("stock")
+    net.link(border, stock)
+    start_babeld(stock, ["to-border"])
+    seqno_file(border).write_text("0 5000\n")
+    net.start(border)
+    wait_for("the default route", lambda: has_route(stock, 4, "default"), 60)
+    time.sleep(5)  # babeld remembers a seqno once it has passed it on
+    border.stop()
+    seqno_file(border).unlink()
+    time.sleep(40)
+    net.start(border)
+    wait_for("the default route again", lambda: has_route(stock, 4, "default"), 20)
