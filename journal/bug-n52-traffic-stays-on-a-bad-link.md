@@ -20,5 +20,5 @@
 Now a link counts in full only in the first part of a metric, and as poor at worst beyond that. So the cost is that, about 100 clean hops from a destination, a nearly dead link counts as it did in 0.3.0.
 `LongFrames.ALongPathThatLosesOnlyTheLongestKeepsItsRoutes` shows it.
 
-**A flapping link** cost 500, and so was preferred to eight clean hops, lest a storm use up a long path's metric. The rule above prevents that, so the cost now doubles at the fourth failure and the fifth.
-The test is `LongWayRound.AFlappingLinkLosesToTwelveCleanHops`.
+**A flapping link** costs 500, and so is preferred to eight or more clean hops. Doubling that at the fourth failure and the fifth was tried, and [undone](bug-healed-link-is-shunned.md).
+`AFlappingLinkLosesToTwelveCleanHops` is expected to fail.

@@ -9,3 +9,6 @@
 **Cost.** If an origin jumps forward by over 100 and is lost again at once, a copy from before the jump that is still about 15 s later could loop until it is retracted.
 
 **Test.** `Stock.ItsDefaultRouteIsTakenSoonAfterARebootThatSetsItsSeqnoBack`.
+
+**Incomplete at first.** The tester of the routing fixes (a model) showed that each further hop added about 2 s, which made 62 s at hop 24. A source was dropped only in the sweep, every 4 s,
+and a router hears the route only once the one before it has taken it. It is now dropped as the update arrives, too: `Stock.ARouteThatIsFarBehindOneLongLostIsTakenAsItArrives`.

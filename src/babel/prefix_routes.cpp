@@ -174,6 +174,9 @@ void PrefixRoutes::on_update(const Neighbour& neighbour, const Update& update) {
               update.interval == kNoRefresh ? kForever : uptime() + hold,
               neighbour.id,
               border};
+    // Left to the sweep, this would hold the route up at every hop.
+    std::erase_if(destination.sources,
+                  [&](const Source& source) { return outlived(source, destination, uptime()); });
   } else if (route) {
     destination.routes.erase(destination.routes.begin() + (route - destination.routes.data()));
   }

@@ -114,6 +114,17 @@ TEST_F(Stock, ItsDefaultRouteIsTakenSoonAfterARebootThatSetsItsSeqnoBack) {
   EXPECT_TRUE(net_[0].speaker.reaches(kDefault));
 }
 
+TEST_F(Stock, ARouteThatIsFarBehindOneLongLostIsTakenAsItArrives) {
+  say(Update{kDefault, {}, {30000, 0}, Centiseconds(400)});
+  live(1s);
+  say(Update{.prefix = kDefault});
+  live(18s);
+  ASSERT_FALSE(net_[0].speaker.reaches(kDefault));
+  say(Update{kDefault, {}, {10000, 0}, Centiseconds(400)});
+  net_.run(50ms);
+  EXPECT_TRUE(net_[0].speaker.reaches(kDefault));
+}
+
 TEST_F(Stock, MayTakeTheAddressOfATidemeshRouterWithNoKey) {
   say(Hello{false, seqno_++, Centiseconds(100)}, Identity{.id = RouterId{9}, .version = 1});
   live(2s);

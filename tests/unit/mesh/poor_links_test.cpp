@@ -43,6 +43,23 @@ TEST(PoorLinks, OneThatIsNearlyDeadLosesToManyCleanHops) {
   }
 }
 
+TEST(PoorLinks, OneThatIsVeryLossyLosesToOneThatHasStoppedFlapping) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    MeshNetwork net(3, seed);
+    net.line();
+    net.link(0, 2, {.loss = 0.7});
+    net.run(150s);
+    for (int turn = 0; turn < 5; ++turn) {
+      net.cut(0, 1);
+      net.run(2s);
+      net.mend(0, 1);
+      net.run(3s);
+    }
+    net.run(5s);
+    EXPECT_EQ(share_by(net, 0, 1, 1, 30s), 1) << seed;
+  }
+}
+
 TEST(PoorLinks, OneThatLosesPhonesLongestPacketsIsLeftUntilItMends) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     MeshNetwork net(3, seed);
