@@ -133,7 +133,8 @@ def test_nor_when_a_phone_checks_its_neighbours_meanwhile(net: Network, district
             phone.run(f"sysctl -w net.{family}.neigh.wlan0.{setting}")
     with district.losing_nothing():
         router.kill()
-        phone.run("ip neighbour flush dev wlan0")
+        # `flush` repeats until nothing matches, so it must spare the new entries, which hold packets.
+        phone.run("ip neighbour flush dev wlan0 nud reachable nud stale nud delay nud probe")
         time.sleep(5.5)  # long enough for a phone that gets no answer to drop what it has held back
         router.start()
         net.settle(*district.routers)
