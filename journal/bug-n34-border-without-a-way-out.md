@@ -26,3 +26,6 @@ A rule that goes by a firewall mark was not seen either, and such an uplink was 
 It cannot know that phones' packets get the mark, so the uplink is then `doubtful`: used, but as a last resort. The guard took a packet with no route for the router's own, so a border has a last rule and table that refuse it, which the guard can tell.
 `test_a_rule_that_goes_by_a_firewall_mark_is_followed` shows it. Its other case, where unmarked packets leave by an office's network, is expected to fail; 0.3.0's guard drops those too.
  An interface for which there is no route at all is passed over, if another has one.
+
+**Still open, from that fix.** The tester of the border fixes (a model) found that a border that loses its default route is only `doubtful` if a mark's table still names the uplink, though phones' packets may never get that mark.
+A standby that is itself doubtful then does not take over. The fix stays, since without it a border that routes phones by a mark has no internet at all. `test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby` expects the failure.

@@ -18,8 +18,14 @@ this reason notes its destination, and the next one to go there marks the wrong 
 tried twice. If the wrong answer is a mesh interface, flows that later cross the border that way are tracked again. The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`.
 
 **And again.** The second tester of the kernel fixes (a model) found that the file also left untracked what went to a LAN with public addresses, so the operator's own NAT toward an open prefix did nothing. It now leaves
-untracked only what goes to or comes from a mesh interface, or passes between phones. It learns those interfaces from the daemon's Hellos, so there is nothing more to set. Until an interface's next Hello after a load, flows that crossed a standby were tracked again. So for its first 3 s the file takes
-every interface but the uplink for a mesh interface, and the operator's NAT toward such a LAN waits that long. The first test's `loaded-meanwhile` case shows it. By reading, flows are still tracked if no daemon runs in those seconds, or for a day. The test is `test_the_operators_nat_toward_an_open_prefix_works`.
+untracked only what goes to or comes from a mesh interface, or passes between phones. It learns those interfaces from the daemon's Hellos, so there is nothing more to set. Until an interface's next Hello after a load, flows that crossed a standby were tracked again. So a load flushes the table's rules and keeps
+what it has learned. The first test's `loaded-meanwhile` case shows it. The test is `test_the_operators_nat_toward_an_open_prefix_works`.
 
 **Private hosts.** The clients tester (a model) found that a flow to a private host beyond the uplink, in `open_prefixes`, was still tracked across a standby. The file made an exception for private addresses, from before it knew the mesh interfaces.
 That is gone. The price, by reading: the operator's own NAT and stateful rules do not see phones' traffic with a private subnet on a mesh cable. The first test's `private` case shows the fix.
+
+**What failed.** For a while the file took every interface but the uplink for a mesh interface during its first 3 s. The tester of the border fixes (a model) found that each load then reset TCP connections through the operator's NAT toward a LAN.
+The test is `test_loading_the_firewall_again_leaves_the_operators_nat_at_work`.
+
+**Still open.** After a first load, or one that follows `nft flush ruleset`, flows that cross a standby are tracked until the next Hello. By reading, so are they once no daemon has run for a day.
+`test_a_firewall_that_is_loaded_afresh_knows_the_mesh_interfaces` expects the failure.

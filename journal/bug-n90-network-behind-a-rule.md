@@ -16,4 +16,11 @@ An operator's rule after priority 11599 no longer sees IPv6 between phones. A de
 **Still open.** The kernel's lookup for BPF runs before the firewall marks a packet, and for IPv6 it ignores `suppress_prefixlength`. A public network that only such a rule leads to is judged by the wrong route.
 Only a netfilter hook sees the route that was really taken, and any `nft flush ruleset` would remove a guard there; it was not built. `test_a_network_behind_a_mark_or_a_suppressed_route_is_closed` expects both failures.
 
+The same blindness drops all phones' IPv6 at a border whose rules suppress a default route on its LAN, while it says `working`. With that route in a table other than the main one, 0.3.0 carried them.
+`test_a_suppressed_default_route_stops_no_ipv6` expects the failure.
+
+**Broken again.** The tester of the border fixes (a model) found that a lamppost passed a packet under another program's throw route with no lookup, trusting the phones' rule to come next. With an earlier rule to the main table, or without the phones' rule,
+phones reached its LAN. Every router now checks the main table's route. So a lamppost with an IPv6 default route of its own drops what lies under such a throw route;
+`test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route` expects that failure.
+
 **Tests.** `tests/system/test_rules_beside_a_border.py`.

@@ -9,3 +9,6 @@
 **Cost.** One more table lookup for a packet to a border itself.
 
 **Test.** `test_a_resolver_on_the_border_itself_is_reached_and_nothing_beside_it` in `tests/system/test_guards_fail_closed.py`.
+
+**Incomplete at first.** The tester of the border fixes (a model) found the resolver still closed if `portal` named the same address, whose entry replaced the resolver's. An entry can now say both.
+The test is `test_a_resolver_on_the_border_is_reached_at_the_portals_address`.

@@ -95,7 +95,9 @@ Daemon::Daemon(std::string config_path, Config config)
     });
   }
   if (!config_.interfaces.uplink.empty()) {
-    for (const bool v4 : {true, false}) kernel_.routes.throw_to_main(os::far_away(v4));
+    for (const bool v4 : {true, false}) {
+      for (const Prefix& address : os::far_away(v4)) kernel_.routes.throw_to_main(address);
+    }
     uplink_.emplace(
         loop_, config_.interfaces.uplink, config_.settings.pool,
         [this](bool v4) { return kernel_.programs.uplink_replies(v4); },

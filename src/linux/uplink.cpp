@@ -103,8 +103,10 @@ void Uplink::run_round(Family& family) {
                     std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; });
                     return !exits.empty();
                   });
-  const bool open =
-      std::ranges::any_of(open_, [&](const Prefix& each) { return each.contains(far_away(v4)); });
+  const auto is_open = [&](const Prefix& address) {
+    return std::ranges::any_of(open_, [&](const Prefix& each) { return each.contains(address); });
+  };
+  const bool open = std::ranges::count_if(far_away(v4), is_open) > 1;
   family.leaks = !open && std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; }) != 0;
   if (const uint64_t replies = replies_(v4); std::exchange(family.replies, replies) != replies)
     family.verdict.on_proof();

@@ -42,14 +42,8 @@ std::vector<nexthop_grp> add_object(Netlink& netlink, uint32_t id, std::vector<E
   return members;
 }
 
-}  // namespace
-
-// Unused addresses of AS112's networks (RFC 7534). Those are routed, so no list of bogons has them.
-Prefix far_away(bool v4) {
-  return v4 ? Prefix::of(Ipv4{0xc0af30fe}, 32) : Prefix::of(Ipv6{{0x26, 0x20, 0x00, 0x4f, 0x80, 0x00}}, 128);
-}
-
-std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance, uint32_t mark) {
+std::vector<Exit> exits_toward(Netlink& netlink, const Prefix& to, const Prefix& phone, int entrance,
+                               uint32_t mark) {
   std::vector<Exit> exits;
   uint32_t object = 0;
   const rtmsg header{.rtm_family = family_of(phone),
@@ -57,7 +51,7 @@ std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance,
                      .rtm_src_len = phone.length,
                      .rtm_flags = RTM_F_FIB_MATCH};
   netlink.query<rtmsg>(Request(RTM_GETROUTE, 0, header)
-                           .bytes(RTA_DST, address_of(far_away(phone.v4)))
+                           .bytes(RTA_DST, address_of(to))
                            .bytes(RTA_SRC, address_of(phone))
                            .number(RTA_IIF, entrance)
                            .number(RTA_MARK, mark),
@@ -72,6 +66,22 @@ std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance,
   if (object == 0) return exits;
   for (const nexthop_grp& member : add_object(netlink, object, exits)) add_object(netlink, member.id, exits);
   return exits;
+}
+
+}  // namespace
+
+// Unused addresses in the networks of AS112 (RFC 7534), AMT (RFC 7450) and a root server, which are routed.
+std::array<Prefix, 3> far_away(bool v4) {
+  const auto of = [&](const char* ipv4, const char* ipv6) { return *parse_prefix(v4 ? ipv4 : ipv6); };
+  return {of("192.175.48.254/32", "2620:4f:8000::/128"), of("192.52.193.254/32", "2001:3::/128"),
+          of("198.41.0.254/32", "2001:503:ba3e::/128")};
+}
+
+std::vector<Exit> exits_for(Netlink& netlink, const Prefix& phone, int entrance, uint32_t mark) {
+  const auto [first, second, third] = far_away(phone.v4);
+  std::vector<Exit> exits = exits_toward(netlink, first, phone, entrance, mark);
+  if (exits == exits_toward(netlink, second, phone, entrance, mark)) return exits;
+  return exits_toward(netlink, third, phone, entrance, mark);
 }
 
 Tally tally_of(Netlink& netlink, int link) {

@@ -7,9 +7,10 @@
 
 namespace tidemesh::os {
 
-// An address that only a default route should cover. It is looked up, and nothing is sent to it. The phones'
-// table must throw it, so that the answer is the same whether or not the uplink is in use.
-Prefix far_away(bool v4);
+// Addresses that only a default route should cover. They are looked up, and get no packets. The phones'
+// table must throw them, so that the answer is the same whether or not the uplink is in use.
+// There are three, so that a route of the operator's for any one is outvoted.
+std::array<Prefix, 3> far_away(bool v4);
 
 // One next hop of a route.
 struct Exit {

@@ -202,8 +202,16 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
             for _ in range(3):  # so that a packet comes before the next Hello at least once
                 spare.run("nft", "-f", SOURCE / "packaging/border.nft")
                 assert wait_for("a packet", seen_as) == PUBLIC
-        wait_for("the file to settle",
-                 lambda: "expires" not in spare.run("nft list set inet tidemesh_border learning"))
-        assert wait_for("a packet", seen_as) == PUBLIC
         main.run("ip link set wan0 down")
         assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new table learns only from the next Hello")
+def test_a_firewall_that_is_loaded_afresh_knows_the_mesh_interfaces(net: Network) -> None:
+    border, lamp = add_border(net, add_internet(net)), net.router("lamp")
+    net.link(border, lamp)
+    net.start(border, lamp)
+    with border.paused():
+        border.nft("flush ruleset")
+        border.run("nft", "-f", SOURCE / "packaging/border.nft")
+        assert "to-lamp" in border.run("nft list set inet tidemesh_border mesh")

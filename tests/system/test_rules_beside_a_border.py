@@ -2,10 +2,11 @@
 
 import pytest
 
-from rig import Network, Node, Router
+from rig import SOURCE, Network, Node, Router
 from rig.border import POOL6, SERVER, SERVER6
 from test_beside_other_settings import PUBLIC6, add_lan, ip, known_issue
-from test_guards_fail_closed import CLOSED, district, heard, knock, listening, served_phone
+from test_guards_fail_closed import (CLOSED, assert_only_open_port, district, heard, knock, listening,
+                                     served_phone)
 
 LAN6 = "fd00:9::2"
 
@@ -30,7 +31,13 @@ def test_a_network_in_a_table_of_its_own_is_closed(net: Network, table: str, sel
     for address in [SERVER, SERVER6]:
         phone.wait_to_ping(address)
     for host in hosts:
-        border.wait_to_ping(LAN6 if selector else host)
+        if selector and ":" in host:  # only a source in the pool has a route there
+            assert "dev lan0" in border.run(f"ip route get {host} from {phone.address6()} iif to-lamp")
+            ip(border, f"route add {host} via {LAN6}")
+            border.wait_to_ping(host)
+            ip(border, f"route delete {host}")
+        else:
+            border.wait_to_ping(host)
         with listening(lan, host, CLOSED) as service:
             knock(phone, host, CLOSED)
             assert not heard(service, 2), f"a phone reached {host}"
@@ -136,3 +143,71 @@ def test_a_rule_that_keeps_phones_ipv6_out_of_a_vpn_is_followed(net: Network, se
     phone = served_phone(net, lamp)
     phone.wait_to_ping(SERVER6)
     phone.wait_to_ping(PUBLIC6, timeout=5)
+
+
+@pytest.mark.parametrize("way", ["rule", "no-rule"])
+def test_a_throw_route_opens_no_lan_of_a_lamppost(net: Network, way: str) -> None:
+    _, border, lamp = district(net)
+    lan = add_lan6(net, lamp)
+    ip(lamp, "-6 rule add table 200 priority 5000", "route add throw fd00:9::/64 table 200")
+    if way == "rule":
+        ip(lamp, "-6 rule add to fd00:9::/64 table main priority 6000")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER6)
+    lamp.wait_to_ping(LAN6)
+    if way == "no-rule":
+        lamp.stop()
+        ip(lamp, "-6 rule delete priority 11600")
+    with listening(lan, LAN6, CLOSED) as service:
+        for _ in range(3):
+            knock(phone, LAN6, CLOSED)
+            assert not heard(service, 1)
+
+
+@known_issue("under a throw route the guard judges by the main table")
+def test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route(net: Network) -> None:
+    _, border, lamp = district(net)
+    add_lan6(net, lamp)
+    ip(lamp, "-6 rule add table 200 priority 5000", f"route add throw {SERVER6} table 200",
+       f"route add default via {LAN6}")
+    net.start(border, lamp)
+    served_phone(net, lamp).wait_to_ping(SERVER6, timeout=8)
+
+
+def test_loading_the_firewall_again_leaves_the_operators_nat_at_work(net: Network) -> None:
+    _, border, lamp = district(net, open_prefixes=["192.168.1.0/24"])
+    lan = add_lan(net, border)
+    border.sysctl("net.ipv4.ip_forward", 1)
+    border.nft("add table ip own\nadd chain ip own out { type nat hook postrouting priority srcnat; }\n"
+               "add rule ip own out oifname lan0 masquerade")
+    lan.nft("add table ip seen\nadd chain ip seen in { type filter hook input priority filter; }\n"
+            "add rule ip seen in ip saddr 100.64.0.0/14 counter")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping("192.168.1.53")
+    border.run("nft", "-f", SOURCE / "packaging/border.nft")
+    phone.wait_to_ping("192.168.1.53")
+    assert "packets 0 " in lan.run("nft list table ip seen"), "the LAN saw a phone's own address"
+
+
+@pytest.mark.parametrize("address", ["192.168.1.1", "192.0.2.1"])
+def test_a_resolver_on_the_border_is_reached_at_the_portals_address(net: Network, address: str) -> None:
+    _, border, lamp = district(net, dns=[address], portal=f"https://{address}/")
+    ip(border, f"address add {address} dev lo")
+    net.start(border, lamp)
+    assert_only_open_port(served_phone(net, lamp), border, address, port=53)
+
+
+@pytest.mark.parametrize("suppressed", [False, pytest.param(True, marks=known_issue(
+    "the kernel's lookup for BPF takes the suppressed route"))], ids=["no-default", "suppressed-default"])
+def test_a_suppressed_default_route_stops_no_ipv6(net: Network, suppressed: bool) -> None:
+    server, border, lamp = district(net)
+    add_lan6(net, border)
+    ip(server, f"address add {PUBLIC6} dev lo")
+    ip(border, "-6 rule add table 52 suppress_prefixlength 0 priority 20000",
+       f"route add {'default' if suppressed else '2001:db8:eeee::/64'} via {LAN6} table 52")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER)
+    phone.wait_to_ping(PUBLIC6, timeout=8)

@@ -180,8 +180,11 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     phone.lease()
     phone.address6()
     for far in [FAR, FAR6]:
+        if "dev wan0" not in border.attempt(f"ip route get {far} mark 7").stdout:
+            pytest.fail("the mark does not lead to the uplink")  # which is not the expected failure
+    for far in [FAR, FAR6]:
         phone.wait_to_ping(far, timeout=15)
-    assert ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
+    assert office or ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers leave a border that is not yet ready")
@@ -210,3 +213,33 @@ def test_null_routes_for_bogons_leave_the_uplink_in_use(net: Network) -> None:
     net.link(border, lamp)
     net.start(border, lamp)
     wait_for("a way out", lambda: ways_out(lamp) == ("working",) * 3, 15)
+
+
+@pytest.mark.parametrize("networks", [
+    ("192.175.48.0/24", "2620:4f:8000::/48"), ("192.52.193.0/24", "2001:3::/32"),
+    ("198.41.0.0/24", "2001:503:ba3e::/48")], ids=["as112", "amt", "root"])
+def test_no_single_network_decides_about_the_uplink(net: Network, networks: tuple[str, str]) -> None:
+    border = add_border(net, add_internet(net), "border", 1, ipv6=POOL6)
+    add_office(net, border)
+    border.run(f"ip route add {networks[0]} via 10.7.0.1")
+    border.run(f"ip route add blackhole {networks[1]}")
+    lamp = net.router("lamp", ipv6=POOL6)
+    net.link(border, lamp)
+    net.start(border, lamp)
+    wait_for("a way out", lambda: ways_out(lamp) == ("working",) * 3, 15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a route for marked packets makes it doubtful")
+def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network) -> None:
+    district = two_borders(net)
+    district.server.nft("add table ip mute\nadd chain ip mute in { type filter hook input priority filter; }\n"
+                        f"add rule ip mute in ip saddr 198.51.100.3 ip daddr {SERVER} drop")
+    district.main.run(f"ip route add default via {SERVER} table 7")
+    district.main.run("ip rule add fwmark 7 lookup 7 priority 20000")
+    net.start(district.main, district.spare, district.lamp)
+    wait_for("the main border to be chosen", lambda: district.roles()[0] == "working")
+    phone = net.phone("phone", district.lamp)
+    phone.lease()
+    phone.wait_to_ping(FAR)
+    district.main.run("ip route delete default")
+    phone.wait_to_ping(FAR, timeout=10)

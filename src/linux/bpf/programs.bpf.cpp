@@ -116,11 +116,13 @@ INLINE Reach reach_of(const Address& address) {
 }
 
 INLINE bool is_open(Reach reach) {
-  return reach == Reach::open || reach == Reach::open_resolver || reach == Reach::public_portal;
+  return reach == Reach::open || reach == Reach::open_resolver || reach == Reach::public_portal ||
+         reach == Reach::public_portal_resolver;
 }
 
 INLINE bool is_resolver(Reach reach) {
-  return reach == Reach::resolver || reach == Reach::open_resolver || reach == Reach::public_resolver;
+  return reach == Reach::resolver || reach == Reach::open_resolver || reach == Reach::public_resolver ||
+         reach == Reach::public_portal_resolver;
 }
 
 INLINE bool is_internet(Reach reach) { return reach == Reach::internet || reach >= Reach::public_resolver; }
@@ -186,8 +188,8 @@ INLINE int guard_unrouted(__sk_buff* frame, const Packet& packet, bool to_phone)
   constexpr __u32 kLoopback = 1;
   const Thrown thrown = thrown_to(packet.destination);
   if (thrown == Thrown::elsewhere) return guard_way_out(frame, packet, {Way::unknown}, to_phone);
-  // Only a border's table for phones leaves any other destination to the main table.
-  if (tables.uplink != 0 || (to_phone && thrown == Thrown::to_main)) {
+  // On any router the main table may come next, by another rule or for want of the phones' rule.
+  if (tables.uplink != 0 || thrown == Thrown::to_main) {
     const Way way = look_up(frame, packet, BPF_FIB_LOOKUP_DIRECT);
     if (way.interface == kLoopback) return guard_router(frame, packet, false);
     const int verdict = guard_way_out(frame, packet, way, to_phone);

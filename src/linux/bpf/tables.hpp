@@ -88,9 +88,10 @@ enum class Reach : __u8 {
   resolver,       // DNS and ping
   open,           // all of it, through any interface
   open_resolver,  // as both, which differs from `open` only at the border's own address
-  // As `resolver` and `open`, and a part of the internet as well.
+  // As those three, and a part of the internet as well.
   public_resolver,
   public_portal,
+  public_portal_resolver,
 };
 
 // Where an IPv6 packet goes on to, after another program's throw route.

@@ -40,8 +40,14 @@ Networks networks_behind_border(const Settings& settings, const std::vector<Pref
   // One with a public address may be on the border's LAN too.
   for (const Prefix& address : resolvers)
     networks[address] = is_private(address) ? bpf::Reach::resolver : bpf::Reach::public_resolver;
-  if (const auto portal = address_in(settings.portal))
-    networks[*portal] = is_private(*portal) ? bpf::Reach::open : bpf::Reach::public_portal;
+  if (const auto portal = address_in(settings.portal)) {
+    const bool resolves = std::ranges::count(resolvers, *portal) != 0;
+    if (is_private(*portal)) {
+      networks[*portal] = resolves ? bpf::Reach::open_resolver : bpf::Reach::open;
+    } else {
+      networks[*portal] = resolves ? bpf::Reach::public_portal_resolver : bpf::Reach::public_portal;
+    }
+  }
 
   for (const Prefix& prefix : open) {
     std::erase_if(networks, [&](const auto& each) { return prefix.contains(each.first); });
