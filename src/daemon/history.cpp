@@ -180,6 +180,8 @@ Reply History::ask(Ipv4 address, std::optional<WallTime> asked) {
   const WallTime now = wall_now();
   const WallTime time = asked.value_or(now);
   if (time < now - retention_) return one_object(to_json(address, time, {}));
+  // A lease that has just run out would otherwise end in the record only after the time in question.
+  if (ready_ && !asked && jobs_.size() < kMostJobs / 2) recorder_.flush(os::now(), now);
   const auto question = std::make_shared<Question>(Question{address, time, os::now() + kAnswerWithin});
   admin::Admin& admin = router_.admin(os::now());
   if (ready_ && time >= now - HistoryFiles::kLatestNews)

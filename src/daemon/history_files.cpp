@@ -144,18 +144,22 @@ Answer answer_from(const Story& story, WallTime begun, WallTime time, millisecon
   Answer answer{.covered = time >= begun && time <= story.end};
   Use use;
   std::string absence;
+  std::set<Mac> gone;  // during this absence, so they may be renewing beyond the cut
   bool steady = time - slack >= begun && time + slack <= story.end;
   for (const Change& change : story.changes) {
     steady &= change.time <= time - slack || change.time > time + slack;
     if (change.time > time) {
       if (change.use && change.use->phone != answer.phone && !answer.until) answer.until = change.time;
     } else if (change.use) {
+      if (use.phone && use.phone != change.use->phone && !absence.empty()) gone.insert(*use.phone);
       use = *change.use;
       if (std::exchange(answer.phone, use.phone) != answer.phone) answer.from = change.time;
     } else {
       (change.absence ? absence : answer.doubt) = change.doubt;
+      if (absence.empty()) gone.clear();
     }
   }
+  if (answer.phone) gone.erase(*answer.phone);
   answer.apart = !absence.empty();
   if (story.damaged && *story.damaged <= time + (answer.phone ? 0s : kNoticedWithin)) {
     answer = {.covered = answer.covered, .doubt = "the file is damaged"};
@@ -164,7 +168,7 @@ Answer answer_from(const Story& story, WallTime begun, WallTime time, millisecon
   } else if (use.others) {
     answer.doubt = answer.phone ? "two phones had leases" : "a station with no lease may have used it";
     if (!answer.phone) answer.station = station_near(story, time);
-  } else if (answer.doubt.empty() && answer.apart && (use.exposed || !answer.phone)) {
+  } else if (answer.doubt.empty() && answer.apart && (use.exposed || !answer.phone || !gone.empty())) {
     answer.doubt = absence;
   } else if (answer.doubt.empty() && news_on_its_way(story, answer.phone, time, now)) {
     answer.doubt = "news of a lease may have been on its way";
@@ -288,20 +292,30 @@ void HistoryFiles::compare_boots(std::vector<File>& files) {
   }
 }
 
-// Whether a merge since then has brought a rival, an ending or a late lease. Nothing shows since when the far
-// side had it.
+// Whether there has been a merge since then, or a gap in the record that may hide one. A lease that has run
+// out on the far side leaves no trace.
 bool HistoryFiles::disputed(const std::vector<File>& files, Ipv4 address, WallTime time) {
   const WallTime last = time + kLongestAbsence;
   const auto after = [&](WallTime heard) { return heard > time && heard <= last; };
   const auto rival = [&](const Change& change) {
-    return change.use && change.use->phone && change.use->others && after(change.time);
+    return after(change.time) &&
+           (change.use ? change.use->phone && change.use->others : change.doubt == kCameBack);
   };
-  return std::ranges::any_of(files, [&](const File& file) {
-    if (last < file.begun || time > file.begun + kLength + 1h) return false;
+  std::map<WallTime, WallTime> recorded;
+  for (const File& file : files) {
+    if (last < file.begun || time > file.begun + kLength + 1h) continue;
     const Story story = story_of(file.path, file.begun, address, last);
-    return std::ranges::any_of(story.changes, rival) ||
-           std::ranges::any_of(story.unheard, [&](const auto& late) { return after(late.second); });
-  });
+    if (std::ranges::any_of(story.changes, rival) ||
+        std::ranges::any_of(story.unheard, [&](const auto& late) { return after(late.second); }))
+      return true;
+    recorded[file.begun] = story.end;
+  }
+  WallTime reached = time;
+  for (const auto& [begun, end] : recorded) {
+    if (begun > reached + 1s) return true;
+    reached = std::max(reached, end);
+  }
+  return false;
 }
 
 void HistoryFiles::write(const Batch& batch) try {
@@ -381,7 +395,7 @@ Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
   }
   if (late && agreed.covered && agreed.doubt.empty()) agreed.doubt = "news of a lease was on its way";
   if (agreed.apart && agreed.doubt.empty() && disputed(all, address, time))
-    agreed.doubt = "a router that was out of reach came back with other news of the address";
+    agreed.doubt = "a router that was out of reach may have had other news of the address";
   return agreed;
 }
 

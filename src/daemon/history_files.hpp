@@ -22,6 +22,8 @@ struct Use {
 // disk.
 class HistoryFiles {
  public:
+  // An absence line with these words is followed at once by one for the routers that are still missing.
+  static constexpr std::string_view kCameBack = "a router came back";
   // A file lasts no longer than this.
   static constexpr auto kLength = 24h;
   // A lease that took longer than this to be heard of must be marked as late.

@@ -246,10 +246,11 @@ Hold::Start Hold::note_start() const try {
   const bool first = !exists(folder_ + kStarts);
   const std::string boot = os::read_text_if_there("/proc/sys/kernel/random/boot_id") + '\n';
   std::string starts = os::read_text_if_there(folder_ + kStarts);
+  const Start later = starts.empty() ? Start::usual : Start::again;
   if (!starts.starts_with(boot)) starts.clear();
   if (std::ssize(starts) >= kMostCrashes * std::ssize(boot)) return Start::after_crashes;
   os::save_durably(folder_ + kStarts, os::bytes_of(starts + boot));
-  return first ? Start::first : Start::usual;
+  return first ? Start::first : later;
 } catch (const std::system_error& error) {
   os::log_line(error.what());
   return on_trial() && !exists(folder_ + kStarts) ? Start::first : Start::usual;

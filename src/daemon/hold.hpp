@@ -39,7 +39,7 @@ class Hold {
 
   // After a switch the change is on trial: the copies stay until a daemon has run for this long.
   static constexpr Duration kTrial = 40s;
-  enum class Start : uint8_t { usual, first, after_crashes };  // the last two only during a trial
+  enum class Start : uint8_t { usual, first, again, after_crashes };  // the last three only during a trial
   Start note_start() const;
   void note_stop() const;
   void end_trial() const;

@@ -62,7 +62,9 @@ int run_daemon(const shell::Hold& hold, const std::string& path) {
   try {
     daemon.emplace(path, warned(hold.read_config(), path));
   } catch (const std::exception& error) {
-    if (start != first) throw;
+    // The service manager does not try refused settings again, so they would never count as crashes.
+    const bool refused = dynamic_cast<const shell::ConfigError*>(&error) != nullptr;
+    if (start != first && (start != again || !refused)) throw;
     return go_back(fmt::format("{}; the change does not start", error.what()));
   }
   if (daemon->run()) return kStartAgain;

@@ -60,18 +60,21 @@ void NoticesFile::note_lifted(Mac phone, uint32_t stamp) {
     lifted_.erase(std::ranges::min_element(lifted_, {}, [](const auto& each) { return each.second; }));
 }
 
-// In 0.3.0 the higher stamp wins, so what stands now gets the highest.
+// In 0.3.0 the higher stamp wins, so a ban keeps its own, which an unban that is not known here beats.
 Buffer NoticesFile::save(const Notices& notices) {
   const uint32_t latest = latest_stamp(notices.bans().all());
   const std::map<Mac, std::string> notes = notices.bans().notes();
   for (const Mac phone : std::exchange(banned_, {})) {
     if (!notes.contains(phone)) note_lifted(phone, latest);
   }
+  std::map<Mac, uint32_t> stamps;
+  for (const admin::BanList::Ban& ban : notices.bans().all().bans)
+    stamps[ban.phone] = std::max(stamps[ban.phone], ban.stamp);
   Writer out;
   for (const auto& [phone, note] : notes) {
     banned_.insert(phone);
     lifted_.erase(phone);
-    wire::put(out, Notices::Record{key_of(phone), latest, "!" + note});
+    wire::put(out, Notices::Record{key_of(phone), stamps[phone], "!" + note});
   }
   for (const auto& [phone, stamp] : lifted_) wire::put(out, Notices::Record{key_of(phone), stamp});
   // Once 0.3.0 has dropped the rest, only these keep an older copy of a ban from coming back.

@@ -13,6 +13,8 @@ constexpr size_t kMostUnwritten = 64 << 10;
 constexpr Duration kHarmless = 2s;
 // Routers' clocks agree more closely than this.
 constexpr Duration kAgeError = 1s;
+// A router that has been silent for a day is no longer counted as missing, though it has not come back.
+constexpr Duration kGivenUpAfter = 24h - 5min;
 
 }  // namespace
 
@@ -99,6 +101,13 @@ void Recorder::look_round(Time now) {
 }
 
 void Recorder::note_missing(const std::set<uint32_t>& missing, Time now) {
+  const bool back = std::ranges::any_of(missed_, [&](const auto& each) {
+    return !missing.contains(each.first) && apart_.contains(each.first) && now - each.second < kGivenUpAfter;
+  });
+  if (back && batch_) {
+    batch_->lines += HistoryFiles::absence_line(batch_->until, HistoryFiles::kCameBack);
+    batch_->lines += HistoryFiles::absence_line(batch_->until, absence_);
+  }
   std::erase_if(missed_, [&](const auto& each) { return !missing.contains(each.first); });
   for (const uint32_t router : missing) {
     const bool lasting = now - missed_.try_emplace(router, now).first->second >= kHarmless;

@@ -155,3 +155,28 @@ def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Ne
         restart_after_switch(router)
         assert running(router)[1] == HELD
     assert [ban["phone"] for ban in old_ctl(router, "bans")] == [PEST]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the one order that is kept is the second key's")
+def test_a_router_that_was_off_follows_a_switch_back_by_routers_with_a_second_key(net: Network) -> None:
+    desk, relay, sleeper = routers = net.line(3)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    for router in [desk, relay]:
+        key = router.folder / "key"
+        key.write_text(key.read_text() + "d4" * 32 + "\n")
+        router.reload()
+    holds_for("all stay together", lambda: desk.number("routers") == 3, 2)
+    for router in routers:
+        assert tidemeshd(router, "--hold") == ""
+        (router.folder / "tidemeshd").unlink()
+        install_old(router)
+        assert tidemeshd(router, "--stage", "back") == ""
+    sleeper.kill()
+    wait_for("its loss", lambda: desk.number("routers") == 2)
+    desk.ctl("switch", "back")
+    restart_after_switch(desk, relay)
+    net.settle(desk, relay)
+    start_as_it_is(sleeper)
+    wait_for("its switch", lambda: not sleeper.daemon.running(), 15)

@@ -374,6 +374,17 @@ TEST_F(HistoryTest, ALostRouterPutsInDoubtOnlyItsOwnAddressesAndPhonesAndFreeAdd
   EXPECT_EQ(who(run(1min)), "not certain");
 }
 
+TEST_F(HistoryTest, ANewHolderIsInDoubtWhileTheLastOneMayBeRenewingBeyondACut) {
+  start();
+  run(1min);
+  missing_ = {kOther};
+  run(1min);
+  give_to(std::nullopt);
+  run(1min);
+  give_to(kBob);
+  EXPECT_EQ(who(run(1min)), "not certain");
+}
+
 TEST_F(HistoryTest, AStartWithThePhonesRouterOutOfReachIsInDoubtFromItsFirstMoment) {
   missing_ = {kHost};
   start();

@@ -59,6 +59,16 @@ TEST_F(NoticesFileTest, ABanOutlastsGoingBackAndCanThenBeLiftedForGood) {
   EXPECT_FALSE(banned());
 }
 
+TEST_F(NoticesFileTest, ALaterBanDoesNotRenewOneFromTheLastRelease) {
+  notices().on_message({}, Notices::Records{.bans = admin::BanList::from_notice(kPhone, 1, "")});
+  notices().on_message({},
+                       Notices::Records{.bans = admin::BanList::from_notice({{2, 0, 0, 0, 0, 2}}, 2, "")});
+  const Buffer returning = through_last_release(save());
+  notices().unban(kPhone);
+  load(returning);
+  EXPECT_FALSE(banned());
+}
+
 using NoticesFileExpectedToFail = NoticesFileTest;
 
 TEST_F(NoticesFileExpectedToFail, ARouterThatWentBackAloneDoesNotBringALiftedBanBack) {
