@@ -12,11 +12,13 @@ and new leases had lower generations than the dead. Two entries of one lease wit
 - A lease on a disk shows how far its era had come at least. So a router that starts runs that era on from there, and routers take the latest reading that they hear. That can only leave a lease too long, never too short.
 - The lease file also has the clock and the readings of its eras.
 - An entry is written to cover the earlier ones of its name, and its deadline then stands for them all.
-- If every disk was lost, nothing can date a backup. Its lease is then published at generation 0 where it would beat a running firm one.
 
-**What failed.** Not publishing that lease at all broke `rival-known-only-from-disk`: it may be running, and its phone must be told that it has lost.
+**What failed.** If every disk was lost, nothing can date a backup, and its generations are by a clock that the district has forgotten. Two rules were tried for a lease from it that would beat a running firm one, and both were undone.
+- Not publishing it broke `rival-known-only-from-disk`: it may be running, and its phone must be told that it has lost.
+- Publishing it at generation 0 lost running firm leases, as the tester of the lease fixes (a model) showed on real daemons. The rival that seemed to be running could be a stale copy of a released lease, and the next power cut brought the old generation back.
 
-**What is left.** A router that is alone cannot tell a second without power from a day, and must renew a firm lease as firm. So it renews one that has run out, if its phone asks
+**What is left.** That case (`DeadLeaseExpectedToFail.FromABackupTakesNoAddressFromARunningOneThoughEveryDiskWasLost`).
+And a router that is alone cannot tell a second without power from a day, and must renew a firm lease as firm. So it renews one that has run out, if its phone asks
 (`DeadLeaseExpectedToFail.IsNotRenewedAsFirmByARouterThatStartsAlone`). Nor can anyone date a lease that such a router renewed before it went off again.
 
 **Cost.** Up to 201 bytes in the lease file, in an entry that 0.3.0 skips.

@@ -1,21 +1,6 @@
 #include "ownership/ownership.hpp"
 
 namespace tidemesh::ownership {
-namespace {
-
-// A record that cannot be dated may be long over, and its generation may be by a clock that the district has
-// forgotten. So it does not set that generation against a firm lease that is known to be running.
-Claim as_published(const Environment& env, Claim record) {
-  const auto beats_running = [&](const Claim& other) {
-    return other.phone != record.phone && other.firm() && other.live(env.now()) && other.deadline.era == 0 &&
-           outranks(record, other);
-  };
-  if (record.deadline.era != 0 && std::ranges::any_of(env.claims_at(record.address), beats_running))
-    record.generation = 0;
-  return record;
-}
-
-}  // namespace
 
 void Ownership::on_caught_up(Environment& env, std::span<const Claim> disk, bool restarted) {
   for (const Claim& record : disk) {
@@ -23,7 +8,7 @@ void Ownership::on_caught_up(Environment& env, std::span<const Claim> disk, bool
     if (record.state == Claim::State::lent) {
       steward.recall(record);
     } else if (!covers(env.claims_at(record.address), record)) {
-      env.publish(as_published(env, record));
+      env.publish(record);
     }
   }
   steward.on_caught_up(env, restarted);
