@@ -158,8 +158,8 @@ def system(stage: Stage) -> None:
 
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
-    # A small district mostly waits: with one on every core, frames are still only 0.3 ms late.
-    stage.pytest(max(CORES * 3 // 4, 2), "tests", "-m", "lab", "--ignore", AUDIT, root=True)
+    # Each lab wakes thousands of times a second. On a virtual machine whose host is busy, that takes over two cores.
+    stage.pytest(max(CORES * 3 // 8, 2), "tests", "-m", "lab", "--ignore", AUDIT, root=True)
 
 
 def audit(stage: Stage) -> None:

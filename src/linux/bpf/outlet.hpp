@@ -62,27 +62,39 @@ class Usage {
     const auto tag = static_cast<__u16>(hash >> 40 & 0x7fff);
     const auto tick = static_cast<__u16>(now >> 20);
     auto& set = sets_[hash >> 56];
-    // The kernel's verifier cannot tell that this is 0, so the entries look alike to it. Otherwise it checks
-    // the rest of the program once for each choice of them, which is more than Linux 6.1 allows.
-    __u64 zero = hash;
-    asm volatile("" : "+r"(zero));
-    zero ^= hash;
-    Entry* lightest = &set[zero % kWays];
+    // The kernel's verifier follows each branch through the rest of the program, and gives up on too many. So
+    // this has none: it ranks the ways, with the one that matches before the lightest.
+    __u64 best = kWorstRank;
+    __u64 searching = 1;
     for (__u32 way = 0; way < kWays; ++way) {
-      Entry& entry = set[(zero + way) % kWays];
-      const __u16 passed = tick - entry.tick;
-      entry.bytes = passed < kTicks ? __u64{entry.bytes} * (kTicks - passed) / kTicks : 0;
-      entry.tick = tick;
-      if (entry.tag == tag) return entry;
-      if (entry.bytes < lightest->bytes) lightest = &entry;
+      Entry& entry = set[way];
+      const __u64 passed = static_cast<__u16>(tick - entry.tick) * searching;
+      entry.bytes = entry.bytes * (kTicks - passed) * is_below(passed, kTicks) / kTicks;
+      entry.tick += passed;
+      const __u64 differs = is_below(0, entry.tag ^ tag);
+      const __u64 rank = (entry.bytes + __u64{1}) * differs * kWays + way;
+      best -= (best - rank) * is_below(rank, best);
+      searching *= differs;
     }
-    *lightest = {.tag = tag, .tick = tick};
-    return *lightest;
+    Entry& chosen = set[opaque(best) % kWays];
+    if (searching != 0) chosen = {.tag = tag, .tick = tick};
+    return chosen;
   }
 
  private:
   static constexpr __u32 kTicks = 64;  // of about a millisecond
   static constexpr __u32 kWays = 4;
+  static constexpr __u64 kWorstRank = __u64{1} << 40;
+
+  // Keeps the compiler from making a branch of the arithmetic.
+  __attribute__((always_inline)) static __u64 opaque(__u64 value) {
+    asm volatile("" : "+r"(value));
+    return value;
+  }
+  // 1 or 0.
+  __attribute__((always_inline)) static __u64 is_below(__u64 value, __u64 limit) {
+    return opaque(opaque(value - limit) >> 63);
+  }
 
   Entry sets_[256][kWays];
 };
