@@ -101,8 +101,11 @@ void MeshSocket::on_datagram(const Datagram& datagram) {
 bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
   const std::optional<MeshLink>& link = next_hops_.link(interface);
   if (!link) return false;
-  if (to != babel::kAllRouters) next_hops_.prepare({interface, to});
-  netlink_.flush();
+  if (to == babel::kAllRouters) {
+    netlink_.flush();
+  } else if (!next_hops_.prepare({interface, to})) {
+    return false;  // the kernel would ask for the address, and take anyone's word for it
+  }
   const in6_pktinfo from{std::bit_cast<in6_addr>(link->address), static_cast<unsigned>(link->index)};
   return send_from((urgency == Urgency::routine ? routine_ : urgent_).fd(), from, babel_at(to), packet);
 }

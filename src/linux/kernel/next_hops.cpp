@@ -53,7 +53,7 @@ void NextHops::on_authentic(const NextHop& from, bool fresh) {
     if (std::exchange(entry.mac, mac) != mac) {
       std::ranges::copy(own->mac->bytes,
                         std::ranges::copy(mac->bytes, tables_.hops[place_of(entry)].macs).out);
-      netlink_.queue(add_neighbour(own->index, from.address, *mac));
+      entry.told = netlink_.queue(add_neighbour(own->index, from.address, *mac));
     }
   }
   open(entry, own->index);
@@ -68,6 +68,12 @@ std::optional<Mac> NextHops::mac_of_packet(int link, const Ipv6& from) const {
       bpf::label_of(mac, tables_.salt) != packet_.label)
     return std::nullopt;
   return Mac{std::to_array(sender.mac)};
+}
+
+bool NextHops::prepare(const NextHop& to) {
+  const Entry& entry = find_or_add(to);
+  netlink_.flush();
+  return entry.key && netlink_.progress().done >= entry.told;
 }
 
 uint8_t NextHops::route_through(const std::optional<NextHop>& via) {

@@ -33,8 +33,8 @@ class NextHops {
   // Of the packet that the core is about to be given.
   void on_packet(Time arrived, uint32_t label) { packet_ = {arrived, label}; }
   void on_authentic(const NextHop& from, bool fresh);
-  // Makes the neighbour ready to be sent to.
-  void prepare(const NextHop& to) { find_or_add(to); }
+  // Makes the neighbour ready to be sent to. False until the kernel has its MAC address.
+  bool prepare(const NextHop& to);
   // Does that too, and gives its place in bpf::Tables::hops. No next hop gives the place that drops.
   uint8_t route_through(const std::optional<NextHop>& via);
   const NextHop& at(uint8_t place) const { return entries_.at(place - 1).hop; }
@@ -47,7 +47,8 @@ class NextHops {
     std::optional<Mac> mac;
     std::optional<bpf::HopKey> key;
     Time heard;
-    Time held_until;  // no other MAC address is taken before then
+    Time held_until;          // no other MAC address is taken before then
+    Netlink::Batch told = 0;  // the one that gives the kernel its MAC address
     bool routed = false;
   };
 
