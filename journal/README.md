@@ -32,7 +32,7 @@ found later. Those that are still open are among the README's [known issues](../
 - [N12: after one slow write, an ACK waited 30 s](bug-n12-one-slow-write.md)
 - [N13: an empty pool was reported full after a power cut](bug-n13-released-addresses-rest-again.md)
 - [N14: renewals were dropped in silence at the lease file's bound](bug-n14-lease-file-bound.md)
-- [N15: a crowd at a nearly full pool stalls its router (open)](bug-n15-crowd-at-a-full-pool.md)
+- [N15: a crowd at a nearly full pool stalls its router](bug-n15-crowd-at-a-full-pool.md)
 - [N16: packets looped for as long as a lease lasted](bug-n16-lasting-loop.md)
 - [N17: a router that was catching up stayed unready for ten minutes](bug-n17-retired-id.md)
 - [N18: after 49.7 days of uptime, contests went wrong for good](bug-n18-fifty-days.md)
@@ -133,9 +133,49 @@ found later. Those that are still open are among the README's [known issues](../
 - [K25: a new phone waits over 10 s for an address (open)](bug-k25-last-addresses.md)
 - [K26: a renewal waited for ever on one distant router](bug-k26-renewal-waits.md)
 - [K27 and K17: a tentative lease was not promoted while its owner was away](bug-k27-never-promoted.md)
-- [K28: leases are known late behind a lossy or thin link (open)](bug-k28-late-leases.md)
+- [K28: leases are known late behind a lossy or thin link (in part open)](bug-k28-late-leases.md)
 - [K29: a list in `Contests` never shrank](bug-k29-contests-list.md)
+- [K30: a forged packet diverted a neighbour's traffic](bug-k30-forged-mac-address.md)
 - [K32: tests that passed only on their own seeds](bug-k32-tests-that-needed-their-seeds.md)
+- [The audit's short run was void on a busy machine](bug-audit-starves-its-phones.md)
+- [After going back to 0.3.0 and forward again, an old backup brought a lifted ban back](bug-backup-after-going-back.md)
+- [A backup from an earlier hold replaced or ended the present one](bug-backup-of-an-earlier-hold.md)
+- [Going back to 0.3.0 lost every ban](bug-bans-lost-going-back.md)
+- [A null route for a bogon made a working uplink `down`](bug-bogon-route-stops-the-uplink.md)
+- [A border that rebooted beside babeld was refused for three minutes](bug-border-reboots-beside-babeld.md)
+- [`--clean` left the gateway's address after a switch that moved `control_socket`](bug-clean-after-moved-socket.md)
+- [No way back from a change that starts and then keeps crashing](bug-crashing-change.md)
+- [A dead lease came back from a disk or a backup after a blackout or a switch](bug-dead-lease-from-a-lost-era.md)
+- [A dead router's seat was never forgotten where routers restart daily](bug-dead-seat-never-forgotten.md)
 - [A phone could send to another phone's DHCPv6 client](bug-dhcpv6-client-port-open.md)
-- [A new phone is reached late from the far end of a long, lossy mesh (open)](bug-far-new-phone.md)
+- [When many downloads began at once, one stalled, or a phone got nothing](bug-downloads-in-a-rush.md)
+- [A new phone was reached late from the far end of a long mesh](bug-far-new-phone.md)
+- [A restart test could lose a datagram by itself](bug-flush-drops-a-datagram.md)
+- [A healed link lost to a very lossy one](bug-healed-link-is-shunned.md)
+- [A held router ignored its new key, or went back to a revoked one](bug-held-keys.md)
+- [`history` was certain of the wrong phone](bug-history-certain-after-a-split.md)
+- [`history` was hardly ever certain in a large district](bug-history-never-certain.md)
+- [`tidemeshctl history` printed a JSON exception during the upgrade](bug-history-of-a-held-old-daemon.md)
+- [The kernel asked for a neighbour's MAC address, which anyone could answer](bug-kernel-asks-for-a-neighbour.md)
+- [Half of the tests on real processes failed together, twice](bug-labs-starve-each-other.md)
+- [The last address stayed on loan for a phone that never got it](bug-last-address-stays-on-loan.md)
+- [Among slowed routers, a new phone's route took 2.4 s to cross the district](bug-late-location-among-slow-routers.md)
+- [`routers` forgot a dead router after a late disk, and ignored a failing history](bug-list-of-routers-and-disks.md)
+- [A sleeper that roamed into a restart stayed routed to its old router](bug-listed-time-is-early.md)
+- [A loser that came back to a router was not thrown off in time](bug-loser-returns-after-asking.md)
 - [A paused daemon stopped hostapd](bug-paused-daemon-stops-hostapd.md)
+- [A phone's IPv6 prefix rested on one frame](bug-prefix-rests-on-one-frame.md)
+- [A router whose start was slow became ready without having listened](bug-ready-without-listening.md)
+- [A released lease ran again after a merge](bug-release-undone.md)
+- [A resolver at the border's own address was not reached](bug-resolver-on-the-border.md)
+- [A route lookup across a split brought a second prefix](bug-router-probe-brings-a-second-prefix.md)
+- [A switch that meets a second fault](bug-second-faults-in-a-switch.md)
+- [A DISCOVER during the save of another lease could make two](bug-second-lease-during-a-save.md)
+- [A disk that saved no lease kept showing as sound](bug-slow-disk-turns-ok.md)
+- [A lease that was found to be over stayed on the disk, or went back on it for decades](bug-spent-lease-on-the-disk.md)
+- [A router that restarted took the route of a phone that had left it long before](bug-stale-entry-after-a-restart.md)
+- [A stock uplink that rebooted was refused for three minutes](bug-stock-uplink-far-behind.md)
+- [Unit tests of bans, history and borders that had never failed](bug-tests-that-could-not-fail.md)
+- [A router that had staged another change switched anyway](bug-unlike-change-switched.md)
+- [The daemon could not start on Linux 6.18](bug-verifier-gives-up.md)
+- [A search for a witness was dropped with no answer](bug-witness-search-dropped.md)
