@@ -158,7 +158,7 @@ def system(stage: Stage) -> None:
 
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
-    # Each lab wakes thousands of times a second. On a virtual machine whose host is busy, that takes over two cores.
+    # A lab wakes thousands of times a second, which takes over two cores if a virtual machine's host is busy.
     stage.pytest(max(CORES * 3 // 8, 2), "tests", "-m", "lab", "--ignore", AUDIT, root=True)
 
 
