@@ -9,6 +9,8 @@ BASE, GATEWAY6 = 0x20010DB8 << 96, "fe80::1"
 FIRST_OF_POOL = 100 << 24 | 64 << 16
 PING, PONG, SOLICIT_ROUTER, ADVERTISE_ROUTER, SOLICIT, ADVERTISE = 128, 129, 133, 134, 135, 136
 PREFIX_OPTION = 3
+# Sent with the ping that asks a silent phone for its prefix. It is not autonomous, so it gives no address.
+WAY_TO_THE_GATEWAY = ("100.64.0.1", 60, 0, "unicast from fe80::1 for 3600 s, 255 hops, MO=00 LA=10 /64")
 
 
 def _text(address: int) -> str:
@@ -66,4 +68,5 @@ def read_advert(frame: bytes) -> list[tuple[str, int, int, str]]:
                           f"{'multicast' if frame[0] & 1 else 'unicast'} from {sender} for {lifetime} s, "
                           f"{hops} hops, MO={flags >> 6:02b} LA={kind >> 6:02b} /{length}"))
         at += 8 * frame[at + 1]
+    found = [prefix for prefix in found if prefix != WAY_TO_THE_GATEWAY]
     return sorted(found, key=lambda prefix: prefix[1])
