@@ -22,8 +22,11 @@ The second tester of the core's fixes (a model) showed that on such a disk the s
 A replacement now has 10 s, the time of its two syncs (`Store.NoSaveIsGivenUpWhenASlowDiskReplacesItsFile`). A disk that hangs just then still shows after 2 s, and fails its saves 5 s later than before.
 Keeping saves off a replacement would not do, since those that wait behind it fail with it.
 
-**Still open.** After a start or a failed write the file is only ever replaced, so a disk with no room for a second copy saves nothing, and says so, until room is made
-(`StoreExpectedToFail.ADiskWithNoRoomForASecondCopyGoesOnSaving`). No fix was built. Appending would use up that room within one round of renewals, and rewriting in place could lose leases in a power cut.
+**No room for a second copy.** After a start or a failed write the file was only ever replaced, so such a disk saved nothing. Now a replacement that fails is followed at once by an append of what is new, since
+the reader finds entries beyond a torn tail. Endings and the ring wait for it through failed writes. Nothing is appended to a restored file, whose clock differs, or after a write that hung.
+The folder is synced before a daemon's first append, since the last one may have stopped between its rename and that sync. Each write on such a disk first fails to make the copy.
+The room lasts for less than one round of renewals, and the disk is then full, and says so. Rewriting in place would last longer, and could lose leases in a power cut.
+The tests are `Cramped.*` and `test_a_disk_with_no_room_for_a_second_copy_goes_on_saving`.
 
 **Cost.** A disk that needs over 5 s for every sync now acknowledges nothing, and says so. Before, it did so slowly.
 

@@ -28,6 +28,6 @@ torn by the simulator at any byte.
   brought back a firm loser in a fragment too small to revoke it again. They are rare, so each now gets a sync.
 - The file has its own clock, which moves only when something is written. A router with no phones would then recall long-gone
   leases, so it rewrites the file once they have expired.
-- The first write after a start replaces the file. That is simpler than finding where a torn tail begins.
+- The first write after a start replaces the file. That is simpler than finding where a torn tail begins. It appends only if that fails.
 
 [store-framing.md](store-framing.md) covers the checksums.

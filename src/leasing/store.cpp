@@ -30,22 +30,12 @@ constexpr Ipv4 kAbsenceEntry{2};
 // And one with this, the table's clock and those of its eras.
 constexpr Ipv4 kClocksEntry{3};
 
-void encode_ring(Writer& file, const std::set<uint32_t>& routers, std::optional<uint32_t> agreed_size) {
-  if (agreed_size) store::write_entry(file, Writer().u32(kSizeEntry.value).u32(*agreed_size).bytes());
-  for (auto next = routers.begin(); next != routers.end();) {
-    Writer entry;
-    entry.u32(0);
-    for (size_t count = 0; count < kRoutersInEntry && next != routers.end(); ++count)
-      entry.number(*next++, 3);
-    store::write_entry(file, entry.bytes());
-  }
-}
-
 }  // namespace
 
 Store::Store(Context& context, const table::Clock& clock, Bytes file)
     : context_(context), clock_(clock), epoch_(context.now), last_write_(context.now) {
   load(file);
+  can_append_ = !file.empty();
   for (const auto& [key, record] : kept_) recalled_.push_back(record);
   prune();
 }
@@ -65,6 +55,7 @@ void Store::absorb(Bytes file) {
     if (routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(hardware);
   }
   must_replace_ = true;
+  can_append_ = false;
   write_within(0s);
 }
 
@@ -149,6 +140,19 @@ void Store::encode(Writer& file, const Claim& record) const {
     entry.number(deadline.era, table::kEraBits / 8).u32(deadline.stamp);
   }
   store::write_entry(file, entry.bytes());
+}
+
+void Store::encode_ring(Writer& file) const {
+  if (agreed_size_) store::write_entry(file, Writer().u32(kSizeEntry.value).u32(*agreed_size_).bytes());
+  for (auto next = routers_.begin(); next != routers_.end();) {
+    Writer entry;
+    entry.u32(0);
+    for (size_t count = 0; count < kRoutersInEntry && next != routers_.end(); ++count)
+      entry.number(*next++, 3);
+    store::write_entry(file, entry.bytes());
+  }
+  for (const auto& [hardware, hours] : absences_)
+    store::write_entry(file, Writer().u32(kAbsenceEntry.value).number(hardware, 3).u8(hours.count()).bytes());
 }
 
 // Time that passes after this entry is not counted, which only leaves those clocks further behind.
@@ -271,6 +275,7 @@ void Store::write_lazily(const Claim& record) {
     unwritten_.push_back(record);
   } else {
     must_replace_ = true;
+    can_append_ = false;
   }
   write_within(std::min<Duration>(kLongestLaziness, context_.settings.lease / 4));
 }
@@ -282,7 +287,7 @@ void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
   absences_ = std::move(absences);
   agreed_size_ = agreed_size;
   routers_ = std::move(now);
-  must_replace_ = true;
+  must_replace_ = ring_unwritten_ = true;
   write_within(0s);
 }
 
@@ -318,22 +323,28 @@ void Store::write() {
   // No save rides on the write that cleans up, or a slow disk would give that up too, and never be clean.
   if (!std::exchange(has_given_up_, false)) syncing_ = std::exchange(waiting_, {});
   if (!waiting_.empty()) write_by_ = context_.now;
-  const bool replace = std::exchange(must_replace_, false) || written_ > 2 * kept_.size() + kSlackEntries;
+  writing_ = std::exchange(unwritten_, {});
+  ring_writing_ = std::exchange(ring_unwritten_, false);
+  send(std::exchange(must_replace_, false) || written_ > 2 * kept_.size() + kSlackEntries);
+}
+
+void Store::send(bool replace, bool in_its_stead) {
   Writer file;
   if (replace) {
     store::write_header(file);
-    encode_ring(file, routers_, agreed_size_);
+    encode_ring(file);
     encode_clocks(file);
-    for (const auto& [hardware, hours] : absences_)
-      store::write_entry(file,
-                         Writer().u32(kAbsenceEntry.value).number(hardware, 3).u8(hours.count()).bytes());
-    unwritten_.clear();
-    for (const auto& [key, record] : kept_) unwritten_.push_back(record);
-    written_ = 0;
+    for (const auto& [key, record] : kept_) encode(file, covering(record));
+    written_ = kept_.size();
+  } else {
+    if (ring_writing_) encode_ring(file);
+    if (in_its_stead) encode_clocks(file);
+    for (const Claim& record : writing_) encode(file, covering(record));
+    written_ += writing_.size();
   }
-  for (const auto& [record, done] : syncing_) unwritten_.push_back(record);
-  for (const Claim& record : unwritten_) encode(file, covering(record));
-  written_ += std::exchange(unwritten_, {}).size();
+  for (const auto& [record, done] : syncing_) encode(file, covering(record));
+  written_ += syncing_.size();
+  replacing_ = replace;
   disk_ = Disk::busy;
   last_write_ = context_.now;
   // A new file and its folder are synced in turn.
@@ -347,6 +358,7 @@ void Store::watch_write(Seconds taken, Seconds limit) {
   if (taken < limit) return context_.after(watch_timer_, 1s, [=, this] { watch_write(taken + 1s, limit); });
   disk_ = Disk::overdue;
   has_given_up_ = !syncing_.empty();
+  can_append_ = false;
   answer(std::string(error_));
 }
 
@@ -355,6 +367,13 @@ void Store::on_saved(std::string_view error) {
   // A disk is mended only when a write has finished in time.
   const bool late = std::exchange(disk_, Disk::idle) == Disk::overdue;
   const std::string failure = late && error.empty() ? error_ : std::string(error);
+  // A disk may have room for more leases, though not for a second copy of the file.
+  if (!failure.empty() && replacing_ && can_append_) {
+    context_.problem("disk_cramped", "cannot replace the lease file, so it can only grow: " + failure);
+    must_replace_ = true;
+    return send(false, true);
+  }
+  can_append_ |= failure.empty() && replacing_ && !must_replace_;
   must_replace_ |= !failure.empty();
   has_given_up_ ? write_within(0s) : answer(failure);
 }
@@ -366,9 +385,14 @@ void Store::answer(std::string_view error) {
     sync_time_.sample(context_.now - last_write_);
     for (const auto& [record, done] : syncing_) keep(record);
   } else {
+    ring_unwritten_ |= ring_writing_;
+    unwritten_.insert(unwritten_.begin(), writing_.begin(), writing_.end());
+    if (unwritten_.size() > kMaxUnwritten) can_append_ = false;
+    if (!can_append_) unwritten_.clear();  // the next write replaces the file
     if (!foreign_) write_by_ = std::min(write_by_, context_.now + kRetryAfter);
     context_.problem("disk_errors", fmt::format("cannot save leases, so none is acknowledged: {}", error));
   }
+  writing_.clear();
   for (const auto& [record, done] : std::exchange(syncing_, {})) done(error.empty());
   if (write_by_ != kNever) write_within(write_by_ - context_.now);
 }

@@ -70,7 +70,10 @@ class Store {
   void read_clocks(Reader& in);
   void write_within(Duration delay);
   void write_lazily(const Claim& record);
+  void encode_ring(Writer& file) const;
   void write();
+  // An append that is `in_its_stead` follows a replacement that has failed.
+  void send(bool replace, bool in_its_stead = false);
   void watch_write(Seconds taken, Seconds limit);
   void answer(std::string_view error);
   void prune();
@@ -85,12 +88,18 @@ class Store {
   table::SavedClocks clocks_;
   std::vector<Claim> recalled_;
   std::vector<Claim> unwritten_;  // at most kMaxUnwritten
+  std::vector<Claim> writing_;    // what was unwritten, until the disk answers
   std::vector<std::pair<Claim, Done>> waiting_;
   std::vector<std::pair<Claim, Done>> syncing_;
   std::vector<Done> refused_;  // since the last poll
   enum class Disk : uint8_t { idle, busy, overdue } disk_ = Disk::idle;
-  // The file's tail may be torn, at a start or after a failure, so nothing is appended to it.
+  // The file's tail may be torn, at a start or after a failure, or it has what is no longer kept.
   bool must_replace_ = true;
+  // The file has this clock, and lacks only what is unwritten. So a replacement that fails can be put off.
+  bool can_append_ = false;
+  bool replacing_ = false;
+  bool ring_unwritten_ = false;
+  bool ring_writing_ = false;
   bool has_given_up_ = false;  // on saves that an overdue write may yet put in the file
   bool foreign_ = false;
   size_t written_ = 0;  // entries in the file

@@ -1,6 +1,5 @@
 #include "leasing/store.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/network.hpp"
@@ -332,18 +331,57 @@ TEST(Store, AQuietRouterFindsThatItsDiskIsMended) {
   EXPECT_EQ(life.store.error(), "");
 }
 
-TEST(StoreExpectedToFail, ADiskWithNoRoomForASecondCopyGoesOnSaving) {
-  Buffer disk;
-  Life first(disk);
-  ASSERT_TRUE(first.sync({first.lease(0)}));
-  Life life(disk);
-  bool saved = false;
-  for (int attempt = 0; attempt < 5; ++attempt) {
-    life.store.save(life.lease(1), [&](bool ok) { saved = saved || ok; });
-    life.run(100ms);
-    life.store.on_saved(life.replaced ? "No space left on device" : "");
+// A start on a file with one lease, where nothing can replace it.
+struct Cramped : testing::Test {
+  static Buffer file_with_a_lease() {
+    Buffer file;
+    Life first(file);
+    first.sync({first.lease(0)});
+    return file;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved), "saved");
+  bool save(uint32_t number, const std::string& append_error = {}) {
+    std::optional<bool> saved;
+    life.store.save(life.lease(number), [&](bool ok) { saved = ok; });
+    life.error = kNoSpace;
+    life.run(100ms);
+    life.error = append_error;
+    life.store.on_saved(kNoSpace);
+    if (!saved) life.store.on_saved(append_error);
+    return saved.value();
+  }
+
+  static constexpr const char* kNoSpace = "No space left on device";
+  Buffer disk = file_with_a_lease();
+  Life life{disk};
+};
+
+TEST_F(Cramped, ADiskWithNoRoomForASecondCopyGoesOnSaving) {
+  disk.insert(disk.end(), {0xa7, 0x23, 0x64});  // a torn tail
+  EXPECT_TRUE(save(1));
+  EXPECT_TRUE(save(2));
+  EXPECT_EQ(life.store.error(), "");
+  EXPECT_EQ(Life(disk).store.recall().size(), 3U);
+  ASSERT_TRUE(life.sync({life.lease(3)}));
+  EXPECT_TRUE(life.replaced) << "once there is room";
+}
+
+TEST_F(Cramped, AnEndingAndTheRingOutlastAFailedAppend) {
+  life.store.note_ending(table::ending(life.lease(0), Claim::State::released, 10));
+  life.store.set_ring(std::array{5U, 6U}, 509);
+  const Buffer before = disk;
+  EXPECT_FALSE(save(1, kNoSpace));
+  disk = before;
+  EXPECT_TRUE(save(2));
+  Life later(disk);
+  const std::vector<Claim> recalled = later.store.recall();
+  ASSERT_EQ(recalled.size(), 2U);
+  EXPECT_TRUE(recalled[0].ended());
+  EXPECT_EQ(later.store.routers().size(), 2U);
+}
+
+TEST_F(Cramped, NothingIsAppendedToAFileWithAnotherClock) {
+  life.store.absorb(file_with_a_lease());
+  EXPECT_FALSE(save(1));
 }
 
 TEST(Store, AFullFileStillTakesRenewalsAndRefusesTheRestAloud) {
