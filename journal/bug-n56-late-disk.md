@@ -29,14 +29,23 @@ fault of its rig; with a client that begins again, it lost no lease in three run
 **Cost.** A few more `stat` calls for each write, and up to five open descriptors for each file. A stop that finds a stranger takes 0.2 s more for each file, and goes on
 trying for 3 s while a copy is being written.
 
-**Left.** A file that comes between the last `stat` and the `rename` just after it is replaced unread. A daemon
-that is killed within 2 s of a restore leaves the backup's files, without what it had confirmed since (`test_a_kill_just_after_a_restore_keeps_both`, expected to fail). The restore has then overwritten
-the only copy on that disk, as it does under a stopped daemon. No second name helps, since a backup has that name too. An id that was given up stays in `routers` as down.
+**Left.** A file that comes between the last `stat` and the `rename` just after it is replaced unread. An id that was given up stays in `routers` as down.
 
 ## A stop in the middle of a copy
 
 The rest of a slow copy went to a file that only the daemon's descriptor kept, and a copy that never stood still kept the daemon from saving at all. A file that is open for writing,
 which the kernel shows by refusing a read lease, now gets a second name before it is replaced. Any later daemon merges it, and removes it once it is closed and saved.
 Without hard links or leases, the old behaviour remains.
+
+## A kill just after a restore
+
+A daemon that was killed before its next look left the backup's files, without the leases and bans that it had confirmed since. No second name in `state_dir` helps, since a backup has that name too.
+So `os::Spare` keeps a copy of `leases` and `notices` in `/run`, written after each sync. A daemon that finds more there than in the file merges it, as it would a restored file.
+The copy counts only for the same folder, by inode and time of birth, and only if the file exists, so that a disk which was swapped or emptied stays so. A clean stop removes it.
+
+**Cost.** Memory in `/run` for both files, and one more `write` for each append.
+
+**Left.** A power cut within those 2 s takes the copy too (`test_a_power_cut_just_after_a_restore_keeps_both`, expected to fail). A lasting copy would have to lie outside `state_dir`, and was not built: it would
+take a second sync for each lease, and double [the wear](store.md) to over its budget. A lease also has its witness, so only a router with no neighbour loses one.
 
 **Test.** `tests/system/test_late_disk.py`.

@@ -86,7 +86,7 @@ Daemon::Daemon(std::string config_path, Config config)
       access_points_(
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
-  make_router(store_.read());
+  make_router(store_.read(spare_for(config_.control_socket, "leases")));
   access_points_.filter_with(kernel_.programs);
   access_points_.remember_in(disk_, config_.state_dir + "/radios");
   if (!config_.interfaces.access.empty()) {
@@ -137,14 +137,15 @@ void Daemon::follow_identity(Time now) {
 }
 
 // What only this router remembers must be in the files that have the names now, which the next one reads.
-void Daemon::settle_files() {
+bool Daemon::settle_files() {
   for (const Time end = os::now() + kLongestSettling; os::now() < end;) {
     router_->save_all(os::now());
     poll();
     const bool leases_settled = store_.settle();
-    if (disk_.settle() && leases_settled) return;
+    if (disk_.settle() && leases_settled) return true;
   }
   os::log("another program is still writing in {}; restore that backup again", config_.state_dir);
+  return false;
 }
 
 // This is a restart in all but the process, which no longer has the capabilities to start itself again.
@@ -206,7 +207,7 @@ bool Daemon::run() {
   } while (os::now() < stop_at_ && !switched);
   // A release that no router has saved would be undone when they all stop together.
   for (const Time end = os::now() + 1s; router_->save_all(os::now()) && os::now() < end;) turn();
-  settle_files();
+  if (settle_files()) remove_spares(config_.control_socket);
   kernel_.netlink.finish();
   return switched && stop_at_ == kNever;
 }
@@ -388,6 +389,7 @@ void clean(const Config& config) {
   os::Undo(kept_at(undo_path(config)), netlink).restore();
   os::RestartFile::remove(kept_at(restart_path(config)));
   for (const std::string& link : {undo_path(config), restart_path(config)}) unlink(link.c_str());
+  remove_spares(config.control_socket);
   os::Routes::remove_all(netlink);
   os::Interfaces::remove_hub(netlink);
 }

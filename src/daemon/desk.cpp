@@ -1,5 +1,6 @@
 #include "daemon/desk.hpp"
 
+#include "daemon/run_files.hpp"
 #include "daemon/switch_order.hpp"
 
 namespace tidemesh::shell {
@@ -48,7 +49,7 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  load_notices(disk.read(notices_path(config), kLargestNotices));
+  load_notices(disk.read(notices_path(config), kLargestNotices, spare_for(config.control_socket, "notices")));
   notices_seen_ = admin().notices.revision();
   bans_.on_notices(admin().notices);
   // The disk may have been too full for the order itself, and routers that missed it are still to follow.

@@ -55,6 +55,17 @@ std::string kept_at(const std::string& path) {
   return readlink(path.c_str(), target.data(), target.size() - 1) > 0 ? target.data() : path;
 }
 
+std::string spare_for(const std::string& socket, std::string_view name) {
+  return keep_in_memory(fmt::format("{}.{}", socket, name));
+}
+
+void remove_spares(const std::string& socket) {
+  for (const std::string& path : {socket + ".leases", socket + ".notices"}) {
+    unlink(kept_at(path).c_str());
+    unlink(path.c_str());
+  }
+}
+
 void move_run_files(const std::string& from_socket, const std::string& to_socket) try {
   for (const char* ending : {".undo", ".restart"}) {
     const std::string from = from_socket + ending;

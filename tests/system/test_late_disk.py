@@ -149,14 +149,54 @@ def test_a_stop_in_a_copy_that_never_stands_still_keeps_both(net: Network) -> No
     wait_for("the leases of both", lambda: holders(router) == phones)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has overwritten the only copy")
-def test_a_kill_just_after_a_restore_keeps_both(net: Network) -> None:
+@pytest.mark.parametrize("restore", ["tar xf backup.tar", "cp -r backup/. state"])
+def test_a_kill_just_after_a_restore_keeps_both(net: Network, restore: str) -> None:
+    router, phones, pests = with_backup(net)
+    router.daemon.send(signal.SIGSTOP)
+    router.run(restore)
+    router.kill()
+    net.start(router)
+    assert (holders(router), bans(router)) == (phones, pests)
+    router.kill()
+    router.run("rm /run/tidemesh/control.leases /run/tidemesh/control.notices")
+    net.start(router)
+    assert (holders(router), bans(router)) == (phones, pests), "the disk has them again"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has overwritten the only lasting copy")
+def test_a_power_cut_just_after_a_restore_keeps_both(net: Network) -> None:
     router, phones, _ = with_backup(net)
     router.daemon.send(signal.SIGSTOP)
     router.run("cp -r backup/. state")
     router.kill()
+    router.run("find /run/tidemesh -mindepth 1 -delete")
     net.start(router)
     assert holders(router) == phones
+
+
+def test_files_that_are_removed_after_a_kill_are_forgotten(net: Network) -> None:
+    router, _, _ = with_backup(net)
+    router.kill()
+    router.run("find state -mindepth 1 -delete")
+    net.start(router)
+    assert (holders(router), bans(router)) == (set(), set())
+
+
+def test_a_disk_with_no_room_for_a_second_copy_goes_on_saving(net: Network) -> None:
+    router, _ = net.line(2, state_dir="/run/flash/state")
+    router.run("mkdir /run/flash")
+    router.run("mount -t tmpfs -o size=256k tmpfs /run/flash")
+    net.start(router)
+    first, _ = use(net, router, 1)
+    router.kill()
+    router.attempt("dd if=/dev/zero of=/run/flash/ballast")
+    net.start(router)
+    phone = net.phone("second", router)
+    phone.run("busybox udhcpc -i wlan0 -s /bin/true -fnq -t 10 -T 1")
+    assert router.number("disk_cramped") > 0
+    router.kill()
+    net.start(router)
+    assert holders(router) == {first, phone.mac}
 
 
 @RESTORES

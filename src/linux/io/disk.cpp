@@ -23,12 +23,12 @@ bool Disk::settle() {
   return settled;
 }
 
-Buffer Disk::read(const std::string& path, size_t limit) {
+Buffer Disk::read(const std::string& path, size_t limit, const std::string& spare) {
   worker_.finish();
   File& file = files_[path];
   file.found.reset();
   if (!file.watched) file.watched.emplace(path, limit);
-  return file.watched->read();
+  return file.watched->read(spare);
 }
 
 std::optional<Buffer> Disk::found(const std::string& path) {

@@ -24,7 +24,7 @@ class Disk {
 
   // Waits for the disk, so it is for the start. From then on the file is watched: if another takes its place,
   // nothing is saved there until found() has given that, and a new save has come.
-  Buffer read(const std::string& path, size_t limit);
+  Buffer read(const std::string& path, size_t limit, const std::string& spare = {});
   // Empty if the file has gone.
   std::optional<Buffer> found(const std::string& path);
 

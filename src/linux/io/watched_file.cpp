@@ -58,6 +58,12 @@ Buffer WatchedFile::read() {
   }
 }
 
+Buffer WatchedFile::read(const std::string& spare) {
+  Buffer bytes = read();
+  if (!spare_ && !spare.empty()) spare_.emplace(spare, path_, bytes, limit_);
+  return bytes;
+}
+
 bool WatchedFile::changed() const {
   return !name_is_known() || std::ranges::any_of(displaced_, [&](const Source& each) {
     return version(each.file) != each.known && (each.second_name.empty() || !being_written(each.file));
@@ -78,6 +84,10 @@ std::optional<Buffer> WatchedFile::look() {
 }
 
 std::optional<Buffer> WatchedFile::look_at_name() {
+  if (std::optional<Buffer> lost = spare_ ? spare_->take_lost() : std::nullopt) {
+    log("{} lacks what the last daemon had saved, which is taken in", path_);
+    return lost;
+  }
   const Version before = known_;
   if (name_is_known() && !unread_) return std::nullopt;
   Buffer bytes = read();
@@ -150,6 +160,11 @@ void WatchedFile::displace_source() {
   displaced_.push_back(*std::exchange(source_, std::nullopt));
 }
 
+void WatchedFile::sync_name() {
+  if (!name_synced_) sync_folder(folder_of(path_));
+  name_synced_ = true;
+}
+
 std::optional<Buffer> WatchedFile::replace(Bytes bytes) {
   if (std::optional<Buffer> found = look_at_name()) return found;
   // What could not be read may yet be saved by hand.
@@ -169,7 +184,9 @@ std::optional<Buffer> WatchedFile::replace(Bytes bytes) {
     known_ = written;
     sound_ = known_.size;
     displace_source();
-    sync_folder(folder_of(path_));
+    if (spare_) spare_->replace(bytes);
+    name_synced_ = false;
+    sync_name();
     for (Source& source : displaced_) {
       if (source.taken == Source::Taken::given) source.taken = Source::Taken::saved;
     }
@@ -192,13 +209,15 @@ std::optional<Buffer> WatchedFile::append(Bytes bytes) {
     known_ = version(file);
   }
   // Any other size shows that a copy was written over it meanwhile.
-  while (!bytes.empty()) {
-    const ssize_t count = check(write(file.get(), bytes.data(), bytes.size()), doing);
+  for (Bytes rest = bytes; !rest.empty();) {
+    const ssize_t count = check(write(file.get(), rest.data(), rest.size()), doing);
     if (const Version after = version(file); after.size == known_.size + count) known_ = after;
-    bytes = bytes.subspan(count);
+    rest = rest.subspan(count);
   }
   check(fdatasync(file.get()), doing);
+  sync_name();
   sound_ = known_.size;
+  if (spare_) spare_->append(bytes);
   return look_at_name();
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <tuple>
 
-#include "linux/io/system.hpp"
+#include "linux/io/spare.hpp"
 
 namespace tidemesh::os {
 
@@ -19,6 +19,9 @@ class WatchedFile {
 
   // Empty if there is none, or it cannot be read.
   Buffer read();
+  // The same, and from then on it has a Spare at that path, if one is given. What only that has is found by
+  // the next look.
+  Buffer read(const std::string& spare);
   // What another program has written since, if anything.
   std::optional<Buffer> look();
   bool changed() const;
@@ -53,12 +56,15 @@ class WatchedFile {
   bool keep_unfinished();
   void find_unfinished();
   void forget_finished();
+  void sync_name();
 
   const std::string path_;
   const size_t limit_;
   Version known_;
   off_t sound_ = 0;  // the known size, without what a failed append left
   bool unread_ = false;
+  bool name_synced_ = false;  // a replacement may have got only as far as its rename
+  std::optional<Spare> spare_;
   std::optional<Source> source_;  // of what has the name, until that is written here
   std::deque<Source> displaced_;  // at most kMaxDisplaced
 };
