@@ -163,7 +163,7 @@ def test_a_kill_just_after_a_restore_keeps_both(net: Network, restore: str) -> N
     assert (holders(router), bans(router)) == (phones, pests), "the disk has them again"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has overwritten the only lasting copy")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup overwrites the only lasting copy")
 def test_a_power_cut_just_after_a_restore_keeps_both(net: Network) -> None:
     router, phones, _ = with_backup(net)
     router.daemon.send(signal.SIGSTOP)
