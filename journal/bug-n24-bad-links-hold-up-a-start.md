@@ -19,6 +19,7 @@ Merely ceasing to wait would have served from a table that is behind a router in
 and a link with an MTU of 1,300 was taken down for good although tables crossed it. Now no control packet is longer than the padded one, which fits the 1,280 bytes that IPv6 guarantees.
 That makes the longest message 1,160 bytes, where it was 1,200. The median of `Session.StartsAgainWhenItFallsOutOfTheRing` is 11.6 s, where it was 11.4 s.
 A noisy link that carried calls was also taken down after eight losses. Now it takes 78, unless the link is new or the router has just woken; on a new link the bug remains, and its test is expected to fail.
-With two HMAC keys or three BLAKE2s keys, packets exceed 1,280 bytes. The tests are in `tests/unit/table/long_frames_test.cpp`.
+With [more keys](bug-second-key-overfills-a-packet.md), packets still exceeded 1,280 bytes. The tests are in `tests/unit/table/long_frames_test.cpp`.
 
-A message of 1,128 bytes was tried first. With loads of that size, `Neighbours.AFullQueueOrASuddenDelayIsNoFailure` loses its link on 1 of 16 seeds, with or without this change. That is not traced.
+A message of 1,128 bytes was tried first. With loads of that size, `Neighbours.AFullQueueOrASuddenDelayIsNoFailure` loses its link on 1 of 16 seeds, with or without this change. It is chance: both queues are
+always full, and 50 probes in a row go unanswered while the neighbour is heard. Over 40 seeds with no such limit, 328 checks took 10 to 19 probes, 61 took 20 to 29, nine took more, and two of those 50 or more.

@@ -197,7 +197,7 @@ std::optional<Buffer> Advertiser::take() {
 
 void Advertiser::write_batch(Writer& out) {
   Batch batch{.number = static_cast<uint16_t>(batches_ + 1), .sent = context_.now};
-  const size_t longest = neighbour_.tidemesh ? kBatchSize : kStockBatchSize;
+  const size_t longest = neighbour_.tidemesh ? longest_message(context_.settings) : kStockBatchSize;
   const size_t room = longest - kMaxAckBytes - kLongestEntry;
   Writer updates;
   if (resetting_) {

@@ -57,9 +57,9 @@ Nonce Nonces::next() {
   return nonce;
 }
 
-size_t Signer::room() const {
-  const size_t macs = signing_keys(settings_).size() * (2 + mac_size(settings_.mac_algorithm));
-  return kMaxPacket - kHeaderSize - kCounterTlvSize - macs;
+size_t packet_overhead(const Settings& settings) {
+  const size_t macs = signing_keys(settings).size() * (2 + mac_size(settings.mac_algorithm));
+  return kHeaderSize + kCounterTlvSize + macs;
 }
 
 Buffer Signer::seal(const Ipv6& from, const Ipv6& to, Bytes body) {

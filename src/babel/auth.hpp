@@ -24,6 +24,9 @@ class Nonces {
   uint64_t drawn_ = 0;
 };
 
+// The most that a packet has besides its body.
+size_t packet_overhead(const Settings& settings);
+
 // Turns bodies into packets for one interface.
 class Signer {
  public:
@@ -31,7 +34,7 @@ class Signer {
       : settings_(settings), nonces_(nonces), index_(nonces.next()), counter_(first_counter) {}
 
   // The longest body that seal() takes.
-  size_t room() const;
+  size_t room() const { return kMaxPacket - packet_overhead(settings_); }
   Buffer seal(const Ipv6& from, const Ipv6& to, Bytes body);
 
  private:

@@ -14,8 +14,6 @@ constexpr Duration kFirstMeasuring = 15s;
 constexpr size_t kMaxIhusPerHello = 12;
 constexpr size_t kProbeSize = 40;
 constexpr int kProbesPerGauge = 4;
-// The longest message in its TLVs, and a Hello. With many keys, that is more than a safe packet holds.
-constexpr size_t kLongestBody = kMaxMessage + 18;
 // A link that works at all opens sooner.
 constexpr Duration kLongestMeeting = 2s;
 // A handshake that has taken this long is late.
@@ -534,7 +532,8 @@ void Neighbours::send_gauges(Neighbour& neighbour, Gauge::Size size) {
   const auto send = [&](Gauge::Kind kind, Use use) {
     Writer chunk;
     write(chunk, Gauge{kind, size});
-    const size_t for_messages = std::max(kLongestBody, interface.safe_room());
+    const size_t for_messages =
+        std::max(longest_message(context_.settings) + kMessageOverhead, interface.safe_room());
     if (kind == Gauge::kPadded)
       write_padding(chunk, size == Gauge::kMessage ? for_messages : interface.room());
     interface.airtime.spend(now, use, chunk.size());

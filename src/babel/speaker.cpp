@@ -17,6 +17,11 @@ Buffer message_chunk(Bytes message) {
 
 }  // namespace
 
+size_t longest_message(const Settings& settings) {
+  return std::clamp(kSafePacket - packet_overhead(settings) - kMessageOverhead, kLeastLongestMessage,
+                    kMaxMessage);
+}
+
 class Speaker::Parts final : public Neighbours::Observer {
  public:
   Parts(Context& context, Listener& listener, const Key& entropy)

@@ -16,9 +16,11 @@ inline constexpr uint16_t kInfinity = 0xffff;
 // Above the metric of any real path.
 inline constexpr uint16_t kLastResort = 0x8000;
 
-// The longest message. It always travels in one packet, which fits 1,280 bytes with a Hello and one key.
-// With BLAKE2s, it does with two.
+// A message always travels in one packet. The longest leaves room in 1,280 bytes for a Hello and the keys'
+// MACs, unless those are so many that it would be under kLeastLongestMessage.
 inline constexpr size_t kMaxMessage = 1160;
+inline constexpr size_t kLeastLongestMessage = 1128;
+size_t longest_message(const Settings& settings);
 
 // Babel (RFC 8966, 8967, 9229, 9467): neighbours, authentication and prefix routes. It also carries
 // tidemesh's own messages, unreliably, in experimental TLVs that stock routers skip.

@@ -17,6 +17,8 @@ inline constexpr Ipv6 kAllRouters{{0xff, 0x02, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 
 inline constexpr size_t kMaxPacket = 1500 - 40 - 8;
 // Fits the least MTU that IPv6 allows. Packets are filled no further, so they cross any tunnel.
 inline constexpr size_t kSafePacket = 1280 - 40 - 8;
+// The headers of the longest message's TLVs, and a Hello.
+inline constexpr size_t kMessageOverhead = 18;
 inline constexpr size_t kHeaderSize = 4;
 
 // Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a

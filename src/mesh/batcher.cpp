@@ -13,7 +13,6 @@ constexpr size_t kUrgentWeight = 20;
 // How long a routine route change waits for a batch that is going anyway.
 constexpr Duration kRoutineDelay = 250ms;
 
-constexpr size_t kRoom = babel::kMaxMessage - Batch::kMaxHeader;
 constexpr size_t kLeastUsefulRoom = 200;
 
 }  // namespace
@@ -44,14 +43,15 @@ void Batcher::send() {
                                      (news.items > 0 && news.urgent && urgent_news_.try_spend(now)));
   const bool live = news.items + publisher_.live() > 0;
 
+  const size_t whole = babel::longest_message(context_.settings) - Batch::kMaxHeader;
   EntryWriter entries;
-  publisher_.write_changes(entries, publisher_.owes_definitions() ? kRoom : kRoom - held_.size());
-  const size_t room = std::min(kRoom - entries.size(), kMaxPayload);
+  publisher_.write_changes(entries, publisher_.owes_definitions() ? whole : whole - held_.size());
+  const size_t room = std::min(whole - entries.size(), kMaxPayload);
   if (news.items > 0 && held_.empty() && !publisher_.owes_definitions() && room >= kLeastUsefulRoom) {
     listener_.write_batch(held_, room);
     assert(held_.size() <= room);
   }
-  const bool fits = !publisher_.owes_definitions() && entries.size() + held_.size() <= kRoom;
+  const bool fits = !publisher_.owes_definitions() && entries.size() + held_.size() <= whole;
   const Buffer written = fits ? std::exchange(held_, {}).take() : Buffer();
   const Batch batch{outbox_.next(), 0s, span_, draining_, entries.bytes(), written};
 

@@ -4,15 +4,17 @@ namespace tidemesh::mesh {
 namespace {
 
 constexpr uint8_t kHopLimit = 255;
-constexpr size_t kRoom = babel::kMaxMessage - 3;
+constexpr size_t kBundleHeader = 3;
+static_assert(kBundleHeader + Letter::kMaxHeader + kMaxPayload <= babel::kLeastLongestMessage);
 constexpr double kFramesPerSecond = 70;
 constexpr double kFramesAtOnce = 6;
 
 }  // namespace
 
 void Courier::add(NeighbourId neighbour, RouterId id) {
-  const double rate = std::min(kFramesPerSecond, 1.0 * 1s / links_.least_gap());
-  bundles_.insert_or_assign(neighbour, Bundle{.peer = id, .frames{rate, kFramesAtOnce}});
+  bundles_.insert_or_assign(neighbour, Bundle{.peer = id,
+                                              .frames{kFramesPerSecond, kFramesAtOnce},
+                                              .headers{1.0 * 1s / links_.least_gap(), kFramesAtOnce}});
 }
 
 void Courier::send(Anchor to, Bytes payload) { forward({anchors_.id_of(to), context_.id}, 0, payload); }
@@ -22,7 +24,8 @@ void Courier::forward(Ends ends, uint8_t hops, Bytes payload) {
   const auto via = to ? routes_.next_hop(*to) : std::nullopt;
   if (!via || hops == kHopLimit || payload.size() > kMaxPayload) return context_.count("mesh.routed_dropped");
   Bundle& bundle = bundles_.at(*via);
-  if (bundle.bytes + Letter::kMaxHeader + payload.size() > kRoom) {
+  const size_t room = babel::longest_message(context_.settings) - kBundleHeader;
+  if (bundle.bytes + Letter::kMaxHeader + payload.size() > room) {
     if (links_.letters_ready_at(*via) > context_.now) return context_.count("mesh.routed_dropped");
     flush(*via, bundle);
   }
@@ -55,17 +58,25 @@ void Courier::flush(NeighbourId neighbour, Bundle& bundle) {
 }
 
 Time Courier::poll() {
+  const Time now = context_.now;
   Time due = kNever;
   if (!std::exchange(waiting_, false)) return due;
   for (auto& [neighbour, bundle] : bundles_) {
     if (bundle.payloads.empty()) continue;
     const Time ready = links_.letters_ready_at(neighbour);
-    if (ready <= context_.now && (links_.frame_going(neighbour) || bundle.frames.try_spend(context_.now))) {
-      flush(neighbour, bundle);
-    } else {
+    const bool rides = links_.frame_going(neighbour);
+    const Time own_frame = std::max(bundle.frames.ready_at(now, 1),
+                                    std::min(bundle.headers.ready_at(now, 1), links_.spare_at(neighbour)));
+    if (ready > now || (!rides && own_frame > now)) {
       waiting_ = true;
-      due = std::min(due, std::max(ready, bundle.frames.ready_at(context_.now, 1)));
+      due = std::min(due, std::max(ready, own_frame));
+      continue;
     }
+    if (!rides) {
+      bundle.frames.spend(now, 1);
+      bundle.headers.try_spend(now);
+    }
+    flush(neighbour, bundle);
   }
   return due;
 }

@@ -33,6 +33,7 @@ class Courier {
     size_t bytes = 0;
     Ends last;
     TokenBucket frames;
+    TokenBucket headers;  // of frames that a link with nothing to spare must carry all the same
   };
 
   void forward(Ends ends, uint8_t hops, Bytes payload);

@@ -227,6 +227,11 @@ Time Links::letters_ready_at(NeighbourId neighbour) const {
   return budgets_.at(neighbour).letters.ready_at(context_.now, 0);
 }
 
+Time Links::spare_at(NeighbourId neighbour) const {
+  const TokenBucket& bulk = budgets_.at(neighbour).bulk;
+  return bulk.ready_at(context_.now, bulk.burst() / 2);
+}
+
 Time Links::bulk_ready_at(NeighbourId neighbour) const {
   const auto found = budgets_.find(neighbour);
   if (found == budgets_.end()) return kNever;

@@ -73,6 +73,8 @@ class Links {
   Time request_ready_at(NeighbourId neighbour) const;
   Time repair_ready_at(NeighbourId neighbour) const;
   Time letters_ready_at(NeighbourId neighbour) const;
+  // When the link will have time that not even a catch-up wants.
+  Time spare_at(NeighbourId neighbour) const;
   Time bulk_ready_at(NeighbourId neighbour) const;
   // For a multicast, which crosses every link.
   Time live_ready_at() const;

@@ -140,7 +140,8 @@ bool Mesh::Parts::send_page(NeighbourId neighbour, const Fetch& fetch) {
   for (const RouterId id : fetch.routers)
     publisher.write_known(entries, anchors.find(id).value_or(kMaxAnchors));
   Anchor next = fetch.first;
-  while (next < anchors.end() && entries.size() + Entry::kMaxSize + Page::kMaxHeader <= babel::kMaxMessage) {
+  const size_t room = babel::longest_message(context.settings) - Page::kMaxHeader;
+  while (next < anchors.end() && entries.size() + Entry::kMaxSize <= room) {
     publisher.write_known(entries, next++);
   }
   const Buffer page = encode(Page{outbox.next(), fetch.first, next < anchors.end() ? next : Page::kNoMore,
