@@ -10,6 +10,6 @@ This made `test_a_lease_ends_in_the_record_when_it_ends_for_find` fail by chance
 
 **Cost.** Beside a dead router, any other router's return, or a restart of the keeper, puts the day before in doubt. A merge adds two lines to the file.
 
-**Left.** Before the merge, the earlier holder is looked for only in the same day's file. A router that comes back after about a day is not taken for a merge.
+**Left.** The earlier holder is looked for only in the same day's file. A router that comes back after about a day is not taken for a merge.
 
-**Tests.** `test_a_merge_that_brings_no_news_still_puts_the_cut_in_doubt` and `ANewHolderIsInDoubtWhileTheLastOneMayBeRenewingBeyondACut`.
+**Tests.** `test_a_merge_that_brings_no_news_still_puts_the_cut_in_doubt` and `ADeadRouterLeavesInDoubtAFreeAddressAndItsNextHolderButNotAPhoneThatCameAway`.

@@ -13,7 +13,6 @@ late lease that comes with a merge puts the day before in doubt.
 **What lost.** Proof that no other phone had the address needs every lost router to have known the lease, which ends one lease length after the loss. Asking for a later sign of the phone on this side
 leaves the end of every visit in doubt, and all of a short one.
 
-**Left.** The far side grants an address of this side's to a phone that names it, or after 3 minutes when its own are used up. Until the merge the keeper is certain of its own side's phone, which
-does have a lease, unless it released it over there. [A later fix](bug-history-certain-after-a-split.md) doubts the whole cut once any router is back. `test_a_rival_that_names_the_address_beyond_a_cut_is_reckoned_with_before_the_merge` is expected to fail.
+**Later.** This left a certain answer about an address that the far side had given to a second phone. The narrow doubt now applies only [once the routers have stayed away for a day](bug-history-certain-before-a-merge.md).
 
-**Tests.** The three of a cut or a lost router that follow the first in `tests/system/test_history.py`, and `ALostRouterPutsInDoubtOnly...` and `NewsOfTheAddressFromBeyondACut...` in `history_test.cpp`.
+**Tests.** The two `ADeadRouterLeavesInDoubt...` and `NewsOfTheAddressFromBeyondACut...` in `history_test.cpp`.

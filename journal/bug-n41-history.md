@@ -23,4 +23,4 @@
 | A clock that was wrong for a whole boot named the wrong phone, and one far ahead for over a day removed old files | Each file also has the district's clock, which runs on through the keeper's reboot. Boots that disagree are in doubt, and remove none of each other's files early | Nothing shows which of two is wrong, so both are in doubt until a third agrees with one, or the clock is set |
 | A station with no lease was not named, since a location has no MAC address | The keeper asks its router, and gives the name as `likely` | One message each way, and a line, for each such location |
 
-**Left.** If the whole district was off, nothing dates the boot: `ExpectedToFail.HistoryNoticesAWrongClockAfterTheWholeDistrictLostPower`. A keeper knows nothing of routers that it has never heard of.
+**Left.** A boot after the whole district was off has [its own entry](bug-history-after-a-blackout.md). A keeper knows nothing of routers that it has never heard of.

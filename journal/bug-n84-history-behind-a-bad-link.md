@@ -12,6 +12,9 @@ All else is in doubt for the next 10 s.
 **Later.** A question that was asked before any late lease had arrived still got a certain "nobody". The steward knows of a lease before its phone does, so a question about the last hour now
 waits until the steward lists the same phones as the keeper. That costs a round trip, or 5 s and "not certain".
 
-**Left.** A lease that both begins and ends while the keeper is behind is covered only by the doubt that other late leases raise.
+The tester of the operator's tools (a model) then read that the age was the last renewal's. It is now the generation's, and an ending of a lease that the record never had gets the line too
+(`IsNotCertainOfALeaseThatWasRenewedOrReleasedBeforeItWasHeardOf`).
+
+**Left.** A lease that runs out before any news of it arrives is covered only by the doubt that other late leases raise. One at generation 0 still goes by its renewal.
 
 **Tests.** `IsNotCertainOfTheTimeThatALeaseTookToArrive` in `tests/unit/daemon/history_test.cpp`, and the two tests of a faded link in `tests/system/test_history.py`.

@@ -3,6 +3,7 @@
 #include "admin/admin.hpp"
 #include "linux/io/disk.hpp"
 #include "linux/io/text.hpp"
+#include "table/clock.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -21,6 +22,12 @@ std::string boot_id(const Router& router) {
   return id.empty() ? to_string(router.status().id) : id;
 }
 
+// A generation is a reading of the clock, unless it is 0.
+Duration since_granted(const LeaseView& lease) {
+  const bool known = lease.granted != 0 && lease.granted < lease.renewed;
+  return lease.since_renewed + table::Ticks(known ? lease.renewed - lease.granted : 0);
+}
+
 std::vector<Recorder::Sight> look(const Router& router, Ipv4 first, uint32_t count) {
   std::map<Ipv4, Recorder::Sight> leased;
   for (const LeaseView& lease : router.leases(first, count)) {
@@ -31,6 +38,7 @@ std::vector<Recorder::Sight> look(const Router& router, Ipv4 first, uint32_t cou
     sight.use.phone = lease.phone;
     sight.remaining = lease.remaining;
     sight.age = lease.since_renewed;
+    sight.held = since_granted(lease);
     const admin::Admin::Stewardship stewardship = router.admin().views.stewardship(lease.address);
     sight.owner = stewardship.owner;
     sight.use.exposed = stewardship.former_owner;
@@ -67,35 +75,20 @@ Answer failure(const std::string& error) { return once(line_of({{"error", error}
 
 Answer too_slow() { return failure("this router's disk is too slow to answer"); }
 
-std::optional<Mac> holder_of(const Router& router, Ipv4 address) {
-  for (const LeaseView& lease : router.leases(address, 1)) {
-    if (lease.holder) return lease.phone;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 struct History::Question {
   Ipv4 address;
   WallTime time;
   Time limit;
-  // Each is null if it need not be asked.
-  std::shared_ptr<const admin::Inquiry::Result> steward;
-  std::shared_ptr<const admin::Inquiry::Result> host;
-  std::optional<Mac> holder;  // when the host was asked
+  std::shared_ptr<const admin::Inquiry::Result> steward;  // null if it need not be asked
   bool searching = false;
   HistoryFiles::Answer found;  // the thread's
   Answer answer;
 
   void add_doubts() {
-    if (!found.covered || !found.doubt.empty()) return;
-    if (steward && !steward->facts) {
+    if (found.covered && found.doubt.empty() && steward && !steward->facts)
       found.doubt = "news of a lease may still be on its way";
-    } else if (host && found.apart && found.phone == holder &&
-               (!host->facts || host->facts->station != holder)) {
-      found.doubt = "the phone may have gone to a router that is out of reach";
-    }
   }
 };
 
@@ -107,7 +100,7 @@ History::History(os::EventLoop& loop, std::string folder, std::chrono::days rete
       files_(std::move(folder), boot_id(router)),
       recorder_(pool,
                 {[&router](Ipv4 first, uint32_t count) { return look(router, first, count); },
-                 std::move(reach), std::as_const(router).admin().views.clock},
+                 std::move(reach), std::as_const(router).admin().views.clock, wall_time_synchronised},
                 [this](HistoryFiles::Batch batch) { write(std::move(batch)); }),
       worker_(loop) {}
 
@@ -121,8 +114,11 @@ void History::on_event(const Event& event) {
   if (!ready_ || !pool_.leasable(event.address)) return;
   const bool moved = event.kind == EventKind::location;
   recorder_.touch(event.address, moved);
-  if (event.kind == EventKind::released || event.kind == EventKind::revoked)
-    recorder_.on_ended(event.address);
+  if (event.kind == EventKind::released || event.kind == EventKind::revoked) {
+    for (const LeaseView& lease : router_.leases(event.address, 1)) {
+      if (lease.phone == event.phone) recorder_.on_ended(event.address, lease.phone, since_granted(lease));
+    }
+  }
   if (event.kind == EventKind::lease) strangers_.erase(event.address);
   if (moved && !recorder_.leased(event.address) && strangers_.size() < kMostStrangers)
     strangers_.try_emplace(event.address, Stranger{os::now() + kLeaseFollows});
@@ -183,18 +179,13 @@ Reply History::ask(Ipv4 address, std::optional<WallTime> asked) {
   // A lease that has just run out would otherwise end in the record only after the time in question.
   if (ready_ && !asked && jobs_.size() < kMostJobs / 2) recorder_.flush(os::now(), now);
   const auto question = std::make_shared<Question>(Question{address, time, os::now() + kAnswerWithin});
-  admin::Admin& admin = router_.admin(os::now());
   if (ready_ && time >= now - HistoryFiles::kLatestNews)
-    question->steward = admin.agree_with_steward(address);
-  // A phone that has left its router may have walked across the cut, and given the address up there.
-  question->holder = holder_of(router_, address);
-  if (question->holder && recorder_.routers_missing()) question->host = admin.ask_host(address);
+    question->steward = router_.admin(os::now()).agree_with_steward(address);
   return Reply::later([this, question] { return answer(question); });
 }
 
 Answer History::answer(const std::shared_ptr<Question>& question) {
-  const auto pending = [](const auto& inquiry) { return inquiry && !inquiry->finished; };
-  if (!question->searching && !pending(question->steward) && !pending(question->host)) {
+  if (!question->searching && (!question->steward || question->steward->finished)) {
     if (jobs_.size() >= kMostJobs / 2) return too_slow();
     search(question);
   }

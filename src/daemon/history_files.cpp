@@ -28,6 +28,8 @@ constexpr auto kStationSeenWithin = 90s;
 // A cut is noticed by then.
 constexpr auto kNoticedWithin = 15s;
 constexpr size_t kLongestLine = 256;
+// Ends a file's first line, since the files that showed the contrary do not last.
+constexpr std::string_view kUndated = "undated";
 
 uint32_t checksum(uint32_t sum, std::string_view text) {
   return crc32(sum, os::bytes_of(text).data(), text.size());
@@ -190,6 +192,9 @@ struct HistoryFiles::File {
   // one.
   milliseconds skew{};
   bool set = false;  // during its boot, which is taken to have put it right
+  // Something ties its boot's clock to the true time. Nothing does by itself after the whole district was
+  // off.
+  bool dated = true;
 
   void read_first_line();
 };
@@ -199,7 +204,7 @@ void HistoryFiles::File::read_first_line() try {
   read_lines(path, [&](std::string_view line) {
     if (first.empty()) return !(first = line).empty();
     const std::vector<std::string_view> words = os::split(os::trim(first), ' ');
-    if (words.size() != 5 || line != seal(checksum(0, first), to_text(begun - 1ms))) return false;
+    if (words.size() < 5 || line != seal(checksum(0, first), to_text(begun - 1ms))) return false;
     const auto number = [&](size_t index) {
       int64_t value = 0;
       std::from_chars(words[index].begin(), words[index].end(), value);
@@ -208,6 +213,7 @@ void HistoryFiles::File::read_first_line() try {
     boot = words[1];
     uptime = milliseconds(number(2));
     district = {static_cast<uint32_t>(number(3)), milliseconds(number(4))};
+    dated = words.back() != kUndated;
     return false;
   });
 } catch (const std::system_error&) {
@@ -237,8 +243,10 @@ std::string HistoryFiles::line(WallTime time, std::string_view doubt) {
   return fmt::format("{} !{}\n", to_text(time), doubt);
 }
 
-std::vector<HistoryFiles::File> HistoryFiles::files() const {
-  std::vector<File> found;
+std::vector<HistoryFiles::File> HistoryFiles::files() const { return files({}); }
+
+std::vector<HistoryFiles::File> HistoryFiles::files(std::vector<File> unwritten) const {
+  std::vector<File> found = std::move(unwritten);
   const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(folder_.c_str()), closedir);
   while (const dirent* entry = folder ? readdir(folder.get()) : nullptr) {
     const std::string_view name = entry->d_name;
@@ -258,6 +266,7 @@ std::vector<HistoryFiles::File> HistoryFiles::files() const {
     if (abs(shift) >= 1s) file.shift = shift;
   }
   compare_boots(found);
+  spread_dating(found);
   return found;
 }
 
@@ -292,9 +301,36 @@ void HistoryFiles::compare_boots(std::vector<File>& files) {
   }
 }
 
-// Whether there has been a merge since then, or a gap in the record that may hide one. A lease that has run
-// out on the far side leaves no trace.
-bool HistoryFiles::disputed(const std::vector<File>& files, Ipv4 address, WallTime time) {
+// One clock runs through a boot, and another through an era of the district's.
+void HistoryFiles::spread_dating(std::vector<File>& files) {
+  std::set<std::string> boots;
+  std::set<uint32_t> eras;
+  for (bool more = true; std::exchange(more, false);) {
+    for (File& file : files) {
+      file.dated |= file.set || boots.contains(file.boot) || eras.contains(file.district.era);
+      if (!file.dated || file.boot.empty()) continue;
+      more |= boots.insert(file.boot).second;
+      more |= eras.insert(file.district.era).second;
+    }
+  }
+}
+
+// The clock with which a history begins is taken to be right, since the operator has just set the router up.
+bool HistoryFiles::dated(const Opening& opening) const {
+  const std::vector<File> all =
+      files({{.begun = opening.begun,
+              .boot = boot_,
+              .uptime = std::chrono::floor<milliseconds>(opening.uptime.time_since_epoch()),
+              .district = opening.district,
+              .dated = opening.synchronised}});
+  return std::ranges::find(all, boot_, &File::boot)->dated ||
+         std::ranges::count_if(all, [](const File& file) { return !file.boot.empty(); }) == 1;
+}
+
+// Why routers that were out of reach at that time may have given the address to a phone, or nothing. Such a
+// lease may leave no trace, and only a day's silence tells a dead router from one beyond a cut.
+std::string HistoryFiles::dispute(const std::vector<File>& files, Ipv4 address, WallTime time) {
+  constexpr const char* kMerged = "a router that was out of reach may have had other news of the address";
   const WallTime last = time + kLongestAbsence;
   const auto after = [&](WallTime heard) { return heard > time && heard <= last; };
   const auto rival = [&](const Change& change) {
@@ -307,15 +343,15 @@ bool HistoryFiles::disputed(const std::vector<File>& files, Ipv4 address, WallTi
     const Story story = story_of(file.path, file.begun, address, last);
     if (std::ranges::any_of(story.changes, rival) ||
         std::ranges::any_of(story.unheard, [&](const auto& late) { return after(late.second); }))
-      return true;
+      return kMerged;
     recorded[file.begun] = story.end;
   }
   WallTime reached = time;
   for (const auto& [begun, end] : recorded) {
-    if (begun > reached + 1s) return true;
+    if (begun > reached + 1s) return kMerged;
     reached = std::max(reached, end);
   }
-  return false;
+  return reached < last ? "a router was out of reach, and is not yet known to be dead" : "";
 }
 
 void HistoryFiles::write(const Batch& batch) try {
@@ -338,12 +374,13 @@ void HistoryFiles::begin(const Opening& opening) {
   const std::string doing = "cannot write in " + folder_;
   path_ = fmt::format("{}/{}{}", folder_, to_text(opening.begun), kEnding);
   os::make_folders(folder_, 0700);
+  const std::string mark = dated(opening) ? "" : fmt::format(" {}", kUndated);
   file_ =
       os::Fd(os::check(open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL | O_CLOEXEC, 0600), doing));
   size_ = 0;
   try {
-    append(fmt::format("boot {} {} {} {}\n", boot_, opening.uptime.time_since_epoch() / 1ms,
-                       opening.district.era, opening.district.time / 1ms),
+    append(fmt::format("boot {} {} {} {}{}\n", boot_, opening.uptime.time_since_epoch() / 1ms,
+                       opening.district.era, opening.district.time / 1ms, mark),
            opening.begun - 1ms);
     os::check(fsync(file_.get()), doing);
     os::sync_folder(folder_);
@@ -374,7 +411,8 @@ Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
     const milliseconds slack = abs(file.shift) + (file.set ? 0ms : abs(file.skew));
     const Story story = story_of(file.path, file.begun, address, time + slack + kLatestNews);
     for (const auto& [granted, heard] : story.unheard) late |= time >= granted && time < heard;
-    const Answer answer = answer_from(story, file.begun, time, slack, now);
+    Answer answer = answer_from(story, file.begun, time, slack, now);
+    if (!file.dated) answer.doubt = "nothing has shown this router's clock to be right since it booted";
     if (answer.covered) found.emplace_back(file, answer);
   }
   // Files overlap only if a clock was wrong. One whose clock was put right gives way to one that had been
@@ -394,20 +432,27 @@ Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
     if (agreed.doubt.empty()) agreed = answer;
   }
   if (late && agreed.covered && agreed.doubt.empty()) agreed.doubt = "news of a lease was on its way";
-  if (agreed.apart && agreed.doubt.empty() && disputed(all, address, time))
-    agreed.doubt = "a router that was out of reach may have had other news of the address";
+  if (agreed.apart && agreed.doubt.empty()) agreed.doubt = dispute(all, address, time);
   return agreed;
 }
 
 // The clock is believed only once the files show that it has run for a day, or a wrong one would erase them
-// all. Nor is it believed over that of an earlier boot, if the district's clock shows that they differ.
+// all. Nor is it believed over that of an earlier boot, if the district's clock shows that they differ,
+// or if nothing dates it. The router is then taken to have been off for no time.
 void HistoryFiles::remove_old(std::chrono::days retention, WallTime now) const {
   const std::vector<File> all = files();
   const bool believed = std::ranges::any_of(all, [&](const File& file) {
     return abs(file.shift) < 1h && file.begun <= now - kLength && file.begun >= now - 2 * kLength - 1h;
   });
   const auto own = std::ranges::find(all, boot_, &File::boot);
-  const milliseconds ahead = own == all.end() ? 0ms : std::max(own->skew, 0ms);
+  milliseconds ahead = own == all.end() ? 0ms : std::max(own->skew, 0ms);
+  if (own != all.end() && !own->dated) {
+    WallTime last_dated = WallTime::min();
+    for (const File& file : all) {
+      if (file.dated) last_dated = std::max(last_dated, file.begun + file.shift + kLength);
+    }
+    if (last_dated != WallTime::min()) ahead = std::max(ahead, own->begun - own->uptime - last_dated);
+  }
   for (const File& file : all) {
     const WallTime begun = file.begun + std::max(file.shift, file.begun > now ? file.shift : 0ms) +
                            (file.boot == boot_ ? 0ms : ahead);

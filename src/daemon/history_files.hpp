@@ -37,6 +37,7 @@ class HistoryFiles {
     // The same moment by the machine's own clock, which shows later whether the time of day was set since.
     Time uptime;
     DistrictTime district;
+    bool synchronised = false;  // the time of day
     std::vector<std::pair<Ipv4, Use>> uses;
   };
   // Continues the last one with no gap, unless it opens a file.
@@ -78,9 +79,12 @@ class HistoryFiles {
  private:
   struct File;
 
+  std::vector<File> files(std::vector<File> unwritten) const;
   std::vector<File> files() const;
   static void compare_boots(std::vector<File>& files);
-  static bool disputed(const std::vector<File>& files, Ipv4 address, WallTime time);
+  static void spread_dating(std::vector<File>& files);
+  static std::string dispute(const std::vector<File>& files, Ipv4 address, WallTime time);
+  bool dated(const Opening& opening) const;
   void begin(const Opening& opening);
   void append(const std::string& lines, WallTime until);
 

@@ -28,13 +28,15 @@ bool Recorder::leased(Ipv4 address) const {
 }
 
 void Recorder::touch(Ipv4 address, bool moved) {
-  if (!moved || routers_missing() || !leased(address)) touched_[address] |= moved;
+  if (!moved || !apart_.empty() || !leased(address)) touched_[address] |= moved;
 }
 
-// If it came with a merge, the phone may have walked across the cut and given the address up there, at any
-// time since. The next look round shows whether it did.
-void Recorder::on_ended(Ipv4 address) {
-  if (routers_missing()) ended_.push_back(address);
+// Behind a slow link, a lease's ending may be all that is ever heard of it.
+void Recorder::on_ended(Ipv4 address, Mac phone, Duration held) {
+  const auto known = known_.find(address.value);
+  const bool recorded = (known != known_.end() && known->second.use.phone == phone) ||
+                        std::ranges::count(ended_, std::pair(address, phone)) != 0;
+  if (batch_ && !recorded) batch_->lines += HistoryFiles::line(batch_->until, address, held + kAgeError);
 }
 
 void Recorder::on_station(Ipv4 address, Mac station) {
@@ -67,7 +69,8 @@ Time Recorder::poll(Time now, WallTime wall) {
   // The clock may be set at any time, and a file must not seem to cover a leap.
   const bool leapt = abs(wall - begun_ - (now - opened_)) >= 1s;
   const bool over = now >= opened_ + HistoryFiles::kLength || (lost_ && now >= write_at_);
-  if (!batch_ || leapt || over) open(now, wall);
+  const bool vouched = !synchronised_ && now >= look_at_ && source_.synchronised();
+  if (!batch_ || leapt || over || vouched) open(now, wall);
   batch_->until = std::max(batch_->until, wall);
 
   if (now >= look_at_) look_round(now);
@@ -95,9 +98,6 @@ void Recorder::look_round(Time now) {
   Reach reach = source_.reach();
   judge(std::move(reach.trouble), now);
   note_missing(reach.missing, now);
-  for (const Ipv4 address : std::exchange(ended_, {})) {
-    if (merging_) batch_->lines += HistoryFiles::line(batch_->until, address, Duration{});
-  }
 }
 
 void Recorder::note_missing(const std::set<uint32_t>& missing, Time now) {
@@ -115,7 +115,6 @@ void Recorder::note_missing(const std::set<uint32_t>& missing, Time now) {
   }
   const auto merged = [&](const auto& each) { return now >= std::max(each.second + kSettle, settled_at_); };
   if (std::erase_if(apart_, merged) != 0) listed_ = 0;
-  merging_ = std::ranges::any_of(apart_, [&](const auto& each) { return each.second != now; });
   const std::string absence = apart_.empty() ? "" : out_of_reach(apart_.size());
   if (std::exchange(absence_, absence) != absence && batch_)
     batch_->lines += HistoryFiles::absence_line(batch_->until, absence_);
@@ -157,6 +156,8 @@ void Recorder::update(const Sight& sight, bool moved, Time now) {
     }
   }
   if (fresh.use.phone && fresh.use.phone != known.use.phone) note_late(sight, now);
+  if (known.use.phone && fresh.use.phone != known.use.phone)
+    ended_.push_back({sight.address, *known.use.phone});
   if (std::exchange(known, fresh).use != fresh.use && batch_)
     batch_->lines += HistoryFiles::line(batch_->until, sight.address, fresh.use);
   if (sight.use == Use{}) known_.erase(sight.address.value);
@@ -164,9 +165,10 @@ void Recorder::update(const Sight& sight, bool moved, Time now) {
 
 // A link can keep its routes and yet be far behind. Only the age of what comes over it shows that.
 void Recorder::note_late(const Sight& sight, Time now) {
-  const Duration age = sight.age + kAgeError;
-  if (!batch_ || age < HistoryFiles::kHeardWithin) return;
-  batch_->lines += HistoryFiles::line(batch_->until, sight.address, age);
+  const Duration held = std::max(sight.age, sight.held) + kAgeError;
+  if (!batch_ || held < HistoryFiles::kHeardWithin) return;
+  batch_->lines += HistoryFiles::line(batch_->until, sight.address, held);
+  if (sight.age + kAgeError < HistoryFiles::kHeardWithin) return;
   settled_at_ = now + kSettle;
   if (doubt_.empty()) set_doubt("news of leases was coming late");
 }
@@ -177,7 +179,8 @@ void Recorder::open(Time now, WallTime wall) {
         std::max(batch_->until, begun_ + std::chrono::floor<std::chrono::milliseconds>(now - opened_));
     write(now);
   }
-  HistoryFiles::Opening opening{wall, now, source_.clock()};
+  HistoryFiles::Opening opening{wall, now, source_.clock(), source_.synchronised()};
+  synchronised_ |= opening.synchronised;
   for (const auto& [address, known] : known_) {
     if (known.use != Use{}) opening.uses.emplace_back(Ipv4{address}, known.use);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
@@ -20,6 +21,7 @@ class Recorder {
     Use use;
     Seconds remaining{};           // of the phone's lease
     Duration age{};                // since it was granted or renewed
+    Duration held{};               // since it was granted, as far as is known
     uint32_t owner = 0;            // routers are given as RouterId::hardware
     std::optional<uint32_t> host;  // where the phone was last seen
   };
@@ -32,6 +34,7 @@ class Recorder {
     std::function<std::vector<Sight>(Ipv4 first, uint32_t count)> look;
     std::function<Reach()> reach;
     std::function<DistrictTime()> clock;
+    std::function<bool()> synchronised;  // the time of day
   };
 
   Recorder(const Pool& pool, Source source, std::function<void(HistoryFiles::Batch)> write)
@@ -41,12 +44,11 @@ class Recorder {
 
   // A lease on it has changed, or only its route.
   void touch(Ipv4 address, bool moved);
-  // A lease on it has been released or revoked.
-  void on_ended(Ipv4 address);
+  // That phone's lease on it, granted so long ago, has been released or revoked.
+  void on_ended(Ipv4 address, Mac phone, Duration held);
   // That station uses it with no lease.
   void on_station(Ipv4 address, Mac station);
   bool leased(Ipv4 address) const;
-  bool routers_missing() const { return !apart_.empty(); }
   // Recording begins with the first call, which should wait until the router has caught up.
   Time poll(Time now, WallTime wall);
   // Writes all that is recorded up to now.
@@ -75,11 +77,14 @@ class Recorder {
   const std::function<void(HistoryFiles::Batch)> write_;
   boost::unordered_flat_map<uint32_t, Known> known_;  // by address, as the file has them
   std::map<Ipv4, bool> touched_;
+  // The last leases to end in the record, of whose endings more news may come.
+  boost::circular_buffer<std::pair<Ipv4, Mac>> ended_{256};
   // How much of the pool has been looked at: before the first file, and again whenever `apart_` changes.
   uint32_t listed_ = 0;
 
   std::optional<HistoryFiles::Batch> batch_;  // its `until` is the time of the last poll
   bool lost_ = false;
+  bool synchronised_ = false;  // some file of this run says so
   WallTime begun_;
   Time opened_;
   Time polled_;
@@ -93,8 +98,6 @@ class Recorder {
   // These two have no more than the routers that are known.
   std::map<uint32_t, Time> missed_;  // since when, for each that is missing now
   std::map<uint32_t, Time> apart_;   // those that stayed missing, and when each was last found to be
-  bool merging_ = false;             // one of those is back
-  std::vector<Ipv4> ended_;          // since the last look round
   std::string absence_;              // as the file has it
 };
 

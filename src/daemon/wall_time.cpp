@@ -1,5 +1,7 @@
 #include "daemon/wall_time.hpp"
 
+#include <sys/timex.h>
+
 #include <ctime>
 
 #include "linux/io/system.hpp"
@@ -10,6 +12,11 @@ namespace tidemesh::shell {
 using std::chrono::milliseconds;
 
 WallTime wall_now() { return std::chrono::floor<milliseconds>(std::chrono::system_clock::now()); }
+
+bool wall_time_synchronised() {
+  timex reading{};
+  return adjtimex(&reading) >= 0 && (reading.status & STA_UNSYNC) == 0;
+}
 
 WallTime wall_time_of(Time time) { return wall_now() - std::chrono::floor<milliseconds>(os::now() - time); }
 

@@ -11,6 +11,8 @@ namespace tidemesh::shell {
 using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
 WallTime wall_now();
+// Whether a time service, such as an NTP client, vouches for it to the kernel.
+bool wall_time_synchronised();
 WallTime wall_time_of(Time time);
 // RFC 3339, in UTC: 2027-01-05T14:03:07.250Z, or without the milliseconds if there are none.
 std::string to_text(WallTime time);

@@ -50,21 +50,22 @@ def test_a_keeper_that_was_cut_off_or_paused_says_so(net: Network) -> None:
         assert said.returncode == 1 and said.stdout.startswith("NOT CERTAIN") and phone.mac in said.stdout
 
 
-def test_a_lost_router_leaves_other_routers_phones_certain(net: Network) -> None:
-    keeper, relay, lamp = routers = net.line(3)
+def test_a_lost_router_puts_every_phone_in_doubt_but_leaves_its_name(net: Network) -> None:
+    keeper, _, lamp = routers = net.line(3)
     keeper.settings["history_days"] = 7
     net.start(*routers)
-    *safe, lost = phones = [net.phone(f"at-{router.name}", router) for router in routers]
-    for phone in reversed(phones):
+    phones = [net.phone(f"at-{router.name}", router) for router in routers]
+    for phone in phones:
         phone.lease()
+    before = certain_moment(keeper, phones[0])
+    for phone in phones:
         wait_for("the record", lambda: bool(ask(keeper, phone.address)["phone"] == phone.mac))
     lamp.kill()
-    wait_for("the doubt", lambda: bool(ask(keeper, lost.address)["doubt"] == "1 router was out of reach"))
-    safe.append(net.phone("newcomer", relay))
-    safe[-1].lease()
-    for phone in safe:
-        wait_for("certainty", lambda: bool(ask(keeper, phone.address)["phone"] == phone.mac))
-    assert not ask(keeper, "100.64.7.7")["recorded"] and not ask(keeper, lost.address)["recorded"]
+    wait_for("the doubt", lambda: bool(ask(keeper, phones[-1].address)["doubt"] == "1 router was out of reach"))
+    for phone in phones:
+        answer = ask(keeper, phone.address)
+        assert (answer["recorded"], answer["phone"], answer["likely"]) == (False, None, phone.mac)
+    wait_for("the past", lambda: bool(ask(keeper, phones[0].address, before)["phone"] == phones[0].mac))
 
 
 def phone_beside_a_cut(net: Network) -> tuple[list[Router], Phone]:
@@ -87,26 +88,34 @@ def certain_moment(keeper: Router, phone: Phone) -> str:
     return wait_for("certainty", certain)
 
 
+def moment_with_only_the_cut_in_doubt(keeper: Router, phone: Phone) -> str:
+    def found() -> str:
+        when = moment()
+        answer = ask(keeper, phone.address, when)
+        return when if answer["likely"] == phone.mac and "not yet known" in answer["doubt"] else ""
+
+    return wait_for("the record", found)
+
+
 def test_a_phone_that_may_have_walked_across_a_cut_is_not_certain(net: Network) -> None:
     (keeper, relay, lamp), phone = phone_beside_a_cut(net)
     point = AccessPoint(relay)
     point.command("new_sta", phone)
-    when = certain_moment(keeper, phone)
+    when = moment_with_only_the_cut_in_doubt(keeper, phone)
     phone.roam(lamp)
     point.command("deauthenticate", phone)
-    wait_for("the doubt", lambda: "may have gone" in (ask(keeper, phone.address, when)["doubt"] or ""))
+    holds_for("the doubt", lambda: not ask(keeper, phone.address, when)["recorded"], 3)
 
 
 def test_a_rival_from_beyond_a_cut_puts_the_time_of_the_cut_in_doubt(net: Network) -> None:
     (keeper, _, lamp), phone = phone_beside_a_cut(net)
     net.phone("rival", lamp).claim(phone.address, lamp)
-    when = certain_moment(keeper, phone)
+    when = moment_with_only_the_cut_in_doubt(keeper, phone)
     time.sleep(6)  # so that it is not the last few seconds that are in doubt
     net.links[1].mend()
     wait_for("the doubt", lambda: "other news" in (ask(keeper, phone.address, when)["doubt"] or ""))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut-off router cannot be told from a dead one")
 def test_a_rival_that_names_the_address_beyond_a_cut_is_reckoned_with_before_the_merge(net: Network) -> None:
     (keeper, _, lamp), phone = phone_beside_a_cut(net)
     net.phone("rival", lamp).claim(phone.address, lamp)

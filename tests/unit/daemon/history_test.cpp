@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "daemon/recorder.hpp"
 #include "unit/daemon/folder.hpp"
 
@@ -39,6 +37,7 @@ class HistoryTest : public FolderTest {
                          {leased ? holder_ : std::nullopt, !leased || rival_},
                          std::chrono::floor<Seconds>(lapses_ - uptime_),
                          age_,
+                         held_,
                          kOwner,
                          host_});
       }
@@ -52,7 +51,8 @@ class HistoryTest : public FolderTest {
                          },
                          [this] {
                            return DistrictTime{era_, uptime_.time_since_epoch() + district_lead_};
-                         }},
+                         },
+                         [this] { return synchronised_; }},
         [this](const HistoryFiles::Batch& batch) {
           try {
             files_->write(batch);
@@ -95,6 +95,8 @@ class HistoryTest : public FolderTest {
   std::optional<Mac> holder_ = kAnn;
   Time lapses_{100000h};
   Duration age_{};
+  Duration held_{};
+  bool synchronised_ = false;
   bool routed_ = false;
   bool rival_ = false;
   std::string trouble_;
@@ -352,50 +354,62 @@ TEST_F(HistoryTest, ReadsAFileOfTheFirstFormat) {
   EXPECT_EQ(who(kNoon - 50min), "unknown");
 }
 
-TEST_F(HistoryTest, ALostRouterPutsInDoubtOnlyItsOwnAddressesAndPhonesAndFreeAddresses) {
+TEST_F(HistoryTest, ALostRouterPutsAllInDoubtUntilItHasStayedAwayForADay) {
+  start();
+  const WallTime before = run(1min);
+  missing_ = {kOther};
+  const WallTime lost = run(1h);
+  run(23h);
+  EXPECT_EQ(who(lost), "not certain");
+  EXPECT_EQ(files_->search(kAddress, lost, now_).phone, kAnn);
+  EXPECT_EQ(who(before), to_string(kAnn));
+  missing_.clear();
+  EXPECT_EQ(who(run(1h)), to_string(kAnn));
+  EXPECT_EQ(who(lost), to_string(kAnn));
+}
+
+TEST_F(HistoryTest, ADeadRouterLeavesInDoubtOnlyItsOwnAddressesAndPhones) {
   start();
   run(1min);
-  std::map<WallTime, std::string> expected;
   for (const uint32_t lost : {kOther, kOwner, kHost}) {
     missing_ = {lost};
     // The second is in the next day's file.
-    for (const auto time : {1h, 24h}) expected[run(time)] = lost == kOther ? to_string(kAnn) : "not certain";
+    const std::array times{run(1h), run(23h + 30min) + 11h + 40min};
     missing_.clear();
-    expected[run(8s)] = lost == kOther ? to_string(kAnn) : "not certain";
-    expected[run(1min)] = to_string(kAnn);
-    for (const auto& [time, answer] : std::exchange(expected, {})) EXPECT_EQ(who(time), answer) << lost;
+    run(24h);
+    for (const WallTime time : times)
+      EXPECT_EQ(who(time), lost == kOther ? to_string(kAnn) : "not certain") << lost;
   }
+}
+
+TEST_F(HistoryTest, ADeadRouterLeavesInDoubtAFreeAddressAndItsNextHolderButNotAPhoneThatCameAway) {
+  start();
+  run(1min);
   missing_ = {kHost};
   run(1min);
   host_ = kOther;
   recorder_->touch(kAddress, true);
-  EXPECT_EQ(who(run(1min)), to_string(kAnn));
+  const WallTime came_away = run(1min);
   give_to(std::nullopt);
-  EXPECT_EQ(who(run(1min)), "not certain");
-}
-
-TEST_F(HistoryTest, ANewHolderIsInDoubtWhileTheLastOneMayBeRenewingBeyondACut) {
-  start();
-  run(1min);
-  missing_ = {kOther};
-  run(1min);
-  give_to(std::nullopt);
-  run(1min);
+  const WallTime free = run(1min);
   give_to(kBob);
-  EXPECT_EQ(who(run(1min)), "not certain");
+  const WallTime bobs = run(1min);
+  run(25h);
+  EXPECT_EQ(who(came_away), to_string(kAnn));
+  for (const WallTime time : {free, bobs}) EXPECT_EQ(who(time), "not certain");
 }
 
 TEST_F(HistoryTest, AStartWithThePhonesRouterOutOfReachIsInDoubtFromItsFirstMoment) {
   missing_ = {kHost};
   start();
-  run(1min);
+  run(25h);
   EXPECT_EQ(who(kNoon), "not certain");
 }
 
 TEST_F(HistoryTest, NewsOfTheAddressFromBeyondACutPutsTheWholeCutInDoubt) {
   const auto release = [&] {
+    recorder_->on_ended(kAddress, kAnn, 21h);
     give_to(std::nullopt);
-    recorder_->on_ended(kAddress);
   };
   const auto rival = [&] {
     rival_ = true;
@@ -410,11 +424,10 @@ TEST_F(HistoryTest, NewsOfTheAddressFromBeyondACutPutsTheWholeCutInDoubt) {
     const WallTime before = run(1h);
     missing_ = {kOther};
     const WallTime cut = run(20h);
-    EXPECT_EQ(who(cut), to_string(kAnn));
     missing_.clear();
     run(1s);
     news();
-    run(1min);
+    run(24h);
     EXPECT_EQ(who(cut), "not certain");
     EXPECT_EQ(who(before), to_string(kAnn));
     rival_ = false;
@@ -424,7 +437,7 @@ TEST_F(HistoryTest, NewsOfTheAddressFromBeyondACutPutsTheWholeCutInDoubt) {
   missing_ = {kOther};
   const WallTime cut = run(1h);
   release();
-  run(1min);
+  run(24h);
   EXPECT_EQ(who(cut), to_string(kAnn)) << "it was released on this side";
 }
 
@@ -471,29 +484,72 @@ TEST_F(HistoryTest, TheDriftOfTheDistrictsClockIsNoSignOfAWrongOne) {
 }
 
 TEST_F(HistoryTest, OutlastsAClockThatIsFarAheadForOverADay) {
-  district_runs_on_ = true;
   start();
-  const WallTime anns = run(1h);
-  now_ += 8760h;
-  start("second");
-  run(30h);
-  now_ -= 8760h;
-  run(1min);
-  EXPECT_EQ(who(anns), to_string(kAnn));
+  for (const bool runs_on : {false, true}) {
+    district_runs_on_ = runs_on;
+    const WallTime anns = run(1h);
+    now_ += 8760h;
+    start(runs_on ? "third" : "second");
+    run(30h);
+    now_ -= 8760h;
+    run(1min);
+    EXPECT_EQ(who(anns), to_string(kAnn)) << runs_on;
+  }
 }
 
-using ExpectedToFail = HistoryTest;
-
-TEST_F(ExpectedToFail, HistoryNoticesAWrongClockAfterTheWholeDistrictLostPower) {
+TEST_F(HistoryTest, NoticesAWrongClockAfterTheWholeDistrictLostPower) {
   start();
-  run(1h);
+  const WallTime anns = run(1h);
   now_ += 2h;
   holder_ = kBob;
   start("second");
   const WallTime shown_for_bob = run(1h);
   give_to(kAnn);
   run(3h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(who(shown_for_bob), to_string(kBob)), "shown_for_bob");
+  EXPECT_EQ(who(shown_for_bob), "not certain");
+  EXPECT_EQ(who(anns), to_string(kAnn));
+  // Neither a boot with the same clock ends the doubt, nor the removal of the older files.
+  district_runs_on_ = true;
+  start("third");
+  run(150h);
+  EXPECT_FALSE(std::filesystem::exists(folder_ + first_file()));
+  EXPECT_EQ(who(now_ - 1h), "not certain");
+}
+
+TEST_F(HistoryTest, ATimeServiceVouchesForTheWholeBootAndForTheNextThatFitsIt) {
+  start();
+  run(1h);
+  pass(2h);
+  start("second");
+  const WallTime early = run(1min);
+  EXPECT_EQ(who(early), "not certain");
+  synchronised_ = true;
+  run(1s);
+  EXPECT_EQ(who(early), to_string(kAnn));
+  synchronised_ = false;
+  district_runs_on_ = true;
+  start("third");
+  run(150h);
+  EXPECT_EQ(who(now_ - 1h), to_string(kAnn));
+}
+
+TEST_F(HistoryTest, IsNotCertainOfALeaseThatWasRenewedOrReleasedBeforeItWasHeardOf) {
+  holder_.reset();
+  start();
+  const WallTime free = run(1min);
+  const WallTime bobs = run(1min);
+  recorder_->on_ended(kAddress, kBob, 1min);
+  run(1min);
+  const WallTime unheard = run(1min);
+  held_ = 1min;
+  give_to(kAnn);
+  const WallTime anns = run(1min);
+  give_to(std::nullopt);
+  run(1s);
+  recorder_->on_ended(kAddress, kAnn, 2min);
+  EXPECT_EQ(who(free), "nobody");
+  for (const WallTime time : {bobs, unheard}) EXPECT_EQ(who(time), "not certain");
+  EXPECT_EQ(who(anns), to_string(kAnn));
 }
 
 }  // namespace

@@ -1,0 +1,17 @@
+# `history` believed a wrong clock after the whole district was off
+
+**Found by** reading, after [the other faults of the history](bug-n41-history.md) were fixed. A unit test showed a certain answer with the wrong phone.
+
+**Cause.** Two hours in the dark look the same as no time in the dark and a clock that is two hours ahead. The district's clock begins a new era, so it says nothing, and the keeper believed its own.
+
+**Fix.** A boot is undated until the kernel says that its clock is synchronised, the clock is set, or it shares an era with a boot that is dated. Its answers are in doubt until then, and it removes
+earlier files as if the router had never been off. Each file's first line says so, since the doubt must outlast the earlier files.
+
+**Cost.** A keeper with a right clock and no NTP says `NOT CERTAIN` after a blackout, until its clock is set by a second or more. Its old files stay longer by the length of the blackout.
+The unit no longer has `ProtectClock`, which forbids even reading that status; the daemon still lacks `CAP_SYS_TIME`. That has not run under systemd, and the tests only simulate the kernel's answer.
+
+**What was rejected.** Asking other routers for the time. Those with no hardware clock all go on from when the power failed, and would agree on a wrong one.
+
+**Left.** The clock with which a history begins is believed, as is one that has been set.
+
+**Tests.** `NoticesAWrongClockAfterTheWholeDistrictLostPower`, `ATimeServiceVouchesForTheWholeBootAndForTheNextThatFitsIt` and `OutlastsAClockThatIsFarAheadForOverADay`.
