@@ -10,5 +10,4 @@
 
 **Tests.** `NoticesFileTest.*`, and the end of `test_bans_outlast_a_switch_back_to_the_last_release`.
 
-**Still open.** A router that goes back alone brings its bans forward under new names, so one that the district lifted meanwhile returns (`ARouterThatWentBackAloneDoesNotBringALiftedBanBack`).
-Keeping a ban's name through 0.3.0 would mend it. That was not tried: a stamp cannot always show that 0.3.0 has given the ban again, and the mistake would lift a confirmed ban.
+Standing bans now [keep their names](bug-ban-returns-with-one-router.md).

@@ -52,6 +52,7 @@ class BanList {
   News to_lift(Mac phone) const;
   // For a phone's notice in a file of 0.3.0, which replaced all with lower stamps. No note if it was lifted.
   static News from_notice(Mac phone, uint32_t stamp, const std::optional<std::string>& note);
+  static bool from_last_release(Name name) { return name.run.value % 2 == 0; }
 
   // Gives the names about which something was learnt.
   std::vector<Span> merge(const News& news);

@@ -57,6 +57,8 @@ class Notices {
   // A record that 0.3.0 keeps and passes on without knowing it. It says that those bans are replaced by that
   // release's records of their phones.
   static Record handed_over(const BanList::Span& names);
+  // Another, which says that the ban keeps its name for as long as its phone's record has that stamp.
+  static Record named(const BanList::Ban& ban, uint32_t stamp);
 
   void on_neighbour_up(NeighbourId neighbour);
   void on_neighbour_down(NeighbourId neighbour) { owed_.erase(neighbour); }

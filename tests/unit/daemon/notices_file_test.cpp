@@ -1,7 +1,5 @@
 #include "daemon/notices_file.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "core/sealed.hpp"
 #include "unit/admin/town.hpp"
 
@@ -12,12 +10,13 @@ using admin::Notices;
 
 constexpr Mac kPhone{{2, 0, 0, 0, 0, 1}};
 
-// As 0.3.0 writes the file again, without the record that it skips.
-Buffer through_last_release(const Buffer& file) {
+// As 0.3.0 writes the file again, without the record that it skips. It may have had an order for the phone.
+Buffer through_last_release(const Buffer& file, const std::optional<std::string>& order = {}) {
   Writer out;
   for (Reader in(checked(file).value()); !in.empty();) {
     Notices::Record record;
     wire::get(in, record);
+    if (order && Notices::banned_by(record.key) == kPhone) record = {record.key, record.stamp + 1, *order};
     if (record.key.size() <= Notices::kLongestKey) wire::put(out, record);
   }
   return Writer().u32(checksum(out.bytes())).put(out.bytes()).take();
@@ -69,14 +68,63 @@ TEST_F(NoticesFileTest, ALaterBanDoesNotRenewOneFromTheLastRelease) {
   EXPECT_FALSE(banned());
 }
 
-using NoticesFileExpectedToFail = NoticesFileTest;
-
-TEST_F(NoticesFileExpectedToFail, ARouterThatWentBackAloneDoesNotBringALiftedBanBack) {
+TEST_F(NoticesFileTest, ARouterThatWentBackAloneDoesNotBringALiftedBanBack) {
   ban();
   const Buffer returning = through_last_release(save());
   notices().unban(kPhone);
   load(returning);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(banned()), "banned");
+  EXPECT_FALSE(banned());
+}
+
+TEST_F(NoticesFileTest, NorOneFromTheLastReleaseThatHasHadANewNote) {
+  notices().on_message({}, Notices::Records{.bans = admin::BanList::from_notice(kPhone, 1, "")});
+  notices().ban(kPhone, "new");
+  const Buffer returning = through_last_release(save());
+  start_from(returning);
+  EXPECT_EQ(notices().bans().notes().at(kPhone), "new");
+  notices().unban(kPhone);
+  load(returning);
+  EXPECT_FALSE(banned());
+}
+
+TEST_F(NoticesFileTest, WhatTheLastReleaseOrdersMeanwhileCounts) {
+  ban();
+  const Buffer before = save();
+  load(through_last_release(before, ""));
+  EXPECT_FALSE(banned());
+  load(through_last_release(before));
+  EXPECT_FALSE(banned());
+
+  start_from(before);
+  notices().unban(kPhone);
+  load(through_last_release(before, "!again"));
+  EXPECT_TRUE(banned());
+}
+
+TEST_F(NoticesFileTest, ABanStandsThoughOnlyOneOfTwoRoutersHadRoomForItsName) {
+  ban();
+  Writer merged;
+  merged.put(checked(through_last_release(save())).value());
+  wire::put(merged, Notices::handed_over({{RouterId{1}, 1}, 1}));
+  start_from(Writer().u32(checksum(merged.bytes())).put(merged.bytes()).take());
+  EXPECT_TRUE(banned());
+}
+
+TEST_F(NoticesFileTest, TheMostBansFitInTheLastReleaseAndComeForward) {
+  for (const size_t count : {admin::BanList::kMostPhones / 2, admin::BanList::kMostPhones}) {
+    net.start(0);
+    for (size_t i = 0; i < count; ++i)
+      notices().ban({{2, 0, 0, 1, static_cast<uint8_t>(i >> 8), static_cast<uint8_t>(i)}}, "");
+    const Buffer file = through_last_release(save());
+    size_t records = 0;
+    for (Reader in(checked(file).value()); !in.empty(); ++records) {
+      Notices::Record record;
+      wire::get(in, record);
+    }
+    EXPECT_LE(records, admin::BanList::kMostPhones + 1);
+    start_from(file);
+    EXPECT_EQ(notices().bans().notes().size(), count);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,14 @@
+# A router that went back to 0.3.0 alone brought a lifted ban back
+
+**Found by** the tester of the operator's tools (a model), on real daemons.
+
+**Cause.** 0.3.0 dropped a ban's name, so it came forward under a new one, which the district's unban had not named.
+
+**Fix.** `notices` has a record for each standing ban, which 0.3.0 carries without knowing it: the name, the phone, and the stamp of the phone's own record. If that stamp is unchanged, the ban comes forward under
+its name. If not, 0.3.0 has given or lifted it, and its record counts as before.
+
+**Cost.** About 35 bytes for each ban. With over 512 bans there is no room among 0.3.0's records, and they all come forward under new names.
+
+**Left.** A router of 0.3.0 that has never heard of the ban may give it again with no higher stamp, which leaves no trace once the two meet. An unban of the first then lifts both, as it would in 0.3.0.
+
+**Tests.** `ARouterThatWentBackAloneDoesNotBringALiftedBanBack` and the four after it in `notices_file_test.cpp`.
