@@ -249,7 +249,9 @@ TEST(Store, AReplacementThatHangsHasFailedAfterTheTimeOfTwoSyncs) {
   life.run(2100ms);
   ASSERT_TRUE(life.replaced);
   EXPECT_NE(life.store.error(), "");
-  life.run(8s);
+  life.run(7800ms);
+  EXPECT_EQ(answer, std::nullopt) << "each of its two syncs has an append's 5 s";
+  life.run(150ms);
   EXPECT_EQ(answer, false);
 }
 
