@@ -23,6 +23,8 @@ uint32_t hash_of(const std::string& label) {
 std::string terms_key(const std::string& label) { return fmt::format("S{:08x}", hash_of(label)); }
 
 // No label has its first character.
+bool is_password(const std::string& order) { return order.starts_with('#'); }
+
 std::string password(const std::string& label, const Key& key) {
   std::array<uint8_t, 8> digest{};
   blake2s(digest.data(), label.data(), key.data(), digest.size(), label.size(), key.size());
@@ -33,8 +35,11 @@ std::string password(const std::string& label, const Key& key) {
 
 void Switchover::order(const std::string& label) {
   if (std::ranges::count(orders_, label, &Notices::Record::value) != 0) return;
-  if (orders_.size() >= kRemembered) {
-    const Notices::Record oldest = orders_.back();
+  // Passwords take none of the labels' room.
+  std::vector<Notices::Record> alike = orders_;
+  std::erase_if(alike, [&](const auto& each) { return is_password(each.value) != is_password(label); });
+  if (alike.size() >= kRemembered) {
+    const Notices::Record& oldest = alike.back();
     notices_.post(oldest.key, "");
     if (!notices_.starting_with(terms_key(oldest.value)).empty()) notices_.post(terms_key(oldest.value), "");
   }
@@ -81,6 +86,8 @@ std::vector<std::string> Switchover::passwords() const {
   std::vector<std::string> words;
   if (staged_.label.empty() || !next_keys().empty()) return words;
   for (const Key& key : context_.settings.keys) words.push_back(password(staged_.label, key));
+  // 0.3.0 passes on only the last, and a router that has missed a change of key has only the first key.
+  std::ranges::reverse(words);
   return words;
 }
 

@@ -1,5 +1,6 @@
 #include "daemon/hold.hpp"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
@@ -27,8 +28,11 @@ constexpr const char* kSpent = "/switched";
 // Second names of the program and its settings. A daemon of release 0.3.0 removes the first as it switches.
 constexpr const char* kSpareProgram = "/spare";
 constexpr const char* kSpareSettings = "/spare.toml";
-// While a change is on trial, this has the machine's boot id once for each start since the last clean stop.
+// While a change is on trial, this has a newline, and then the machine's boot id once for each start since
+// the last clean stop. It is written in place, and --stage makes it under the second name, since the disk may
+// fill.
 constexpr const char* kStarts = "/starts";
+constexpr const char* kUnstarted = "/unstarted";
 constexpr ptrdiff_t kMostCrashes = 5;
 
 bool exists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
@@ -53,6 +57,17 @@ void move_durably(const std::string& from, const std::string& to) {
   os::sync_folder(os::folder_of(to));
 }
 
+// A text that fits in the file's first block needs no more room. A failure is only logged.
+void overwrite(const std::string& path, const std::string& text) try {
+  const std::string doing = "cannot write " + path;
+  const os::Fd file(os::check(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), doing));
+  os::write_all(file, os::bytes_of(text), doing);
+  os::check(ftruncate(file.get(), std::ssize(text)), doing);
+  os::check(fsync(file.get()), doing);
+} catch (const std::system_error& error) {
+  os::log_line(error.what());
+}
+
 }  // namespace
 
 void check_label(const std::string& label) {
@@ -72,11 +87,18 @@ std::vector<std::string> spent_labels(const Config& config) {
 }
 
 // A backup that is restored during a trial brings the program back, but not the hold.
-bool Hold::held() const { return exists(program()) && !on_trial(); }
+bool Hold::held() const { return exists(program()) && !on_trial() && !exists(end_mark()); }
+
+// It is named after the link's age, since 0.3.0 uses one folder for all its holds.
+std::string Hold::end_mark() const {
+  struct stat link {};
+  lstat(folder_.c_str(), &link);
+  return fmt::format("{}/ended.{}.{}", folder_, link.st_mtim.tv_sec, link.st_mtim.tv_nsec);
+}
 
 bool Hold::on_trial() const {
   struct stat status {};
-  return stat(set_aside().c_str(), &status) == 0 && S_ISREG(status.st_mode);
+  return stat(set_aside().c_str(), &status) == 0 && S_ISREG(status.st_mode) && !exists(end_mark());
 }
 
 // The link comes last, since that is what begins the hold.
@@ -132,6 +154,7 @@ void Hold::stage(const Config& fresh, const std::string& label) const {
     std::ignore = link(first.c_str(), (folder_ + second).c_str());
   }
   unlink((folder_ + kStarts).c_str());
+  os::save_durably(folder_ + kUnstarted, os::bytes_of("\n"));
   staging().record({label, terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file,
                    fresh.settings.keys);
 }
@@ -202,15 +225,20 @@ void Hold::enter(char** argv) const {
 }
 
 // The program goes first, since that is what ends the hold. Without the link, a backup cannot bring it back.
+// A daemon may lack the right to remove that, and leaves a mark, which no restore takes away.
 void Hold::release() const {
   if (exists(program())) os::check(unlink(program().c_str()), "cannot remove " + program());
   unlink(set_aside().c_str());
   staging().erase();
   for (size_t copies = key_copies(); copies > 0;) unlink(key_copy(--copies).c_str());
-  for (const char* name : {kSettings, kSpent, kSpareProgram, kSpareSettings, kStarts})
+  for (const char* name : {kSettings, kSpent, kSpareProgram, kSpareSettings, kStarts, kUnstarted})
     unlink((folder_ + name).c_str());
   if (exists(folder_)) os::sync_folder(folder_);
-  if (unlink(folder_.c_str()) == 0) os::sync_folder(os::folder_of(folder_));
+  if (unlink(folder_.c_str()) == 0) {
+    os::sync_folder(os::folder_of(folder_));
+  } else if (mknod(end_mark().c_str(), S_IFREG | 0600, 0) == 0) {
+    os::sync_folder(folder_);
+  }
 }
 
 bool Hold::switch_over(const Config& config) const {
@@ -243,13 +271,15 @@ Hold::Start Hold::note_start() const try {
     release();
     return Start::usual;
   }
-  const bool first = !exists(folder_ + kStarts);
+  const std::string path = folder_ + kStarts;
+  const bool first = !exists(path);
+  if (first && exists(folder_ + kUnstarted)) move_durably(folder_ + kUnstarted, path);
   const std::string boot = os::read_text_if_there("/proc/sys/kernel/random/boot_id") + '\n';
-  std::string starts = os::read_text_if_there(folder_ + kStarts);
-  const Start later = starts.empty() ? Start::usual : Start::again;
-  if (!starts.starts_with(boot)) starts.clear();
-  if (std::ssize(starts) >= kMostCrashes * std::ssize(boot)) return Start::after_crashes;
-  os::save_durably(folder_ + kStarts, os::bytes_of(starts + boot));
+  std::string starts = os::read_text_if_there(path);
+  const Start later = starts.size() <= 1 ? Start::usual : Start::again;
+  if (!starts.starts_with('\n' + boot)) starts = "\n";
+  if (std::ssize(starts) > kMostCrashes * std::ssize(boot)) return Start::after_crashes;
+  overwrite(path, starts + boot);
   return first ? Start::first : later;
 } catch (const std::system_error& error) {
   os::log_line(error.what());
@@ -257,7 +287,7 @@ Hold::Start Hold::note_start() const try {
 }
 
 void Hold::note_stop() const {
-  if (on_trial()) std::ignore = truncate((folder_ + kStarts).c_str(), 0);
+  if (on_trial()) std::ignore = truncate((folder_ + kStarts).c_str(), 1);
 }
 
 void Hold::end_trial() const try {
@@ -269,6 +299,8 @@ void Hold::end_trial() const try {
 void Hold::fall_back() const {
   staging().erase();
   move_durably(set_aside(), program());
+  // A rename does nothing if a restore has made both names one file's.
+  if (unlink(set_aside().c_str()) == 0) os::sync_folder(folder_);
 }
 
 }  // namespace tidemesh::shell

@@ -51,6 +51,7 @@ class Hold {
  private:
   std::string program() const { return folder_ + "/tidemeshd"; }
   std::string set_aside() const { return folder_ + "/previous"; }
+  std::string end_mark() const;
   std::string key_copy(size_t version) const;
   size_t key_copies() const;
   void await_disk() const;

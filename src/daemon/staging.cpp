@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <zlib.h>
 
+#include "daemon/config.hpp"
 #include "linux/io/system.hpp"
 #include "linux/io/text.hpp"
 
@@ -102,12 +103,17 @@ bool Staging::writable() const {
          os::Fd(open((folder_ + kStaged).c_str(), O_WRONLY | O_CLOEXEC));
 }
 
-std::vector<Key> Staging::keys() const {
+std::vector<Key> Staging::keys() const try {
+  // 0.3.0 records none.
+  if (!thorough() && access((folder_ + kStaged).c_str(), F_OK) == 0)
+    return read_config(config_path_).settings.keys;
   const std::string saved = os::read_text_if_there(folder_ + kNextKeys);
   Reader in(os::bytes_of(saved));
   std::vector<Key> keys(saved.size() / sizeof(Key));
   for (Key& key : keys) key = in.array<sizeof(Key)>();
   return keys;
+} catch (const std::runtime_error&) {
+  return {};
 }
 
 bool Staging::unchanged(const std::string& line) {

@@ -157,15 +157,17 @@ def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Ne
     assert [ban["phone"] for ban in old_ctl(router, "bans")] == [PEST]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the one order that is kept is the second key's")
-def test_a_router_that_was_off_follows_a_switch_back_by_routers_with_a_second_key(net: Network) -> None:
+@pytest.mark.parametrize("new_first", [False, True])
+def test_a_router_that_was_off_follows_a_switch_back_by_routers_with_a_second_key(net: Network,
+                                                                                  new_first: bool) -> None:
     desk, relay, sleeper = routers = net.line(3)
     for router in routers:
         install(router)
     net.start(*routers)
     for router in [desk, relay]:
         key = router.folder / "key"
-        key.write_text(key.read_text() + "d4" * 32 + "\n")
+        keys = [key.read_text().strip(), "d4" * 32]
+        key.write_text("\n".join(reversed(keys) if new_first else keys))
         router.reload()
     holds_for("all stay together", lambda: desk.number("routers") == 3, 2)
     for router in routers:
