@@ -4,9 +4,9 @@
 
 **Cause.** A thread gives the kernel its neighbour entries, and the event loop waits only 10 ms for it. While the routing lock was busy, the first challenge left before the entry was there, so the kernel sent a solicitation.
 
-**Fix.** Nothing is sent to a neighbour until the kernel has its entry. Such a packet counts as unsent, and is repeated like a lost one.
+**Fix.** The kernel is given no packet for a neighbour until it has its entry. Meanwhile Babel's packets go by the [packet socket](bug-k30-forged-mac-address.md) that challenges use.
 
-**Cost.** A new link waits for the routing lock, as the routes over it already did.
+**Cost.** None.
 
 **Guessed wrongly.** Packets that had arrived before `mesh_in` was attached, and so showed no address, were blamed first. Holding back only for those changed nothing.
 

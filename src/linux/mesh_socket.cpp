@@ -1,9 +1,12 @@
 #include "linux/mesh_socket.hpp"
 
 #include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
 #include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 
+#include "access/wire.hpp"
 #include "babel/wire.hpp"
 
 namespace tidemesh::os {
@@ -44,6 +47,7 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
                        Handler handler)
     : urgent_(socket),
       routine_(AF_INET6, SOCK_DGRAM),
+      frames_(AF_PACKET, SOCK_DGRAM),
       netlink_(netlink),
       next_hops_(next_hops),
       handler_(std::move(handler)) {
@@ -59,6 +63,7 @@ MeshSocket::MeshSocket(DatagramSocket& socket, EventLoop& loop, Netlink& netlink
     set_option(fd, SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);
     accept_only(fd, each == &routine_ ? Urgency::routine : Urgency::urgent);
   }
+  set_option(frames_.fd(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_CONTROL);
   check(bind_to(routine_.fd(), babel_at({})), "cannot share UDP port 6696");
   // Multicast is offered to both sockets, and unicast to the one that this picks: the first.
   attach_filter(routine_.fd(), SO_ATTACH_REUSEPORT_CBPF, {BPF_STMT(BPF_RET | BPF_K, 0)});
@@ -98,13 +103,34 @@ void MeshSocket::on_datagram(const Datagram& datagram) {
   handler_(datagram.arrived, from, std::bit_cast<Ipv6>(datagram.to.ipi6_addr), datagram.bytes);
 }
 
+// As the urgent socket would, but past the kernel's table of neighbours.
+bool MeshSocket::send_frame(const MeshLink& link, const Mac& mac, const Ipv6& to, Bytes packet) {
+  const size_t length = 8 + packet.size();
+  Writer udp;
+  udp.u16(babel::kPort).u16(babel::kPort).u16(length);
+  const uint16_t sum = access::checksum(
+      {link.address.bytes, to.bytes, Writer().u32(length).u32(access::kUdp).bytes(), udp.bytes(), packet});
+  Writer ip;
+  ip.u32(0x6000'0000 | IPTOS_CLASS_CS6 << 20).u16(length).u8(access::kUdp).u8(1);
+  ip.put(link.address.bytes).put(to.bytes).put(udp.bytes()).u16(sum == 0 ? 0xffff : sum).put(packet);
+  sockaddr_ll address{.sll_family = AF_PACKET,
+                      .sll_protocol = htons(ETH_P_IPV6),
+                      .sll_ifindex = link.index,
+                      .sll_halen = ETH_ALEN};
+  std::ranges::copy(mac.bytes, address.sll_addr);
+  return sendto(frames_.fd().get(), ip.bytes().data(), ip.bytes().size(), 0,
+                reinterpret_cast<const sockaddr*>(&address), sizeof address) >= 0;
+}
+
 bool MeshSocket::send(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) {
   const std::optional<MeshLink>& link = next_hops_.link(interface);
   if (!link) return false;
   if (to == babel::kAllRouters) {
     netlink_.flush();
-  } else if (!next_hops_.prepare({interface, to})) {
-    return false;  // the kernel would ask for the address, and take anyone's word for it
+  } else {
+    const auto [by_kernel, by_frame] = next_hops_.prepare({interface, to});
+    const bool sent = by_frame && send_frame(*link, *by_frame, to, packet);
+    if (!by_kernel) return sent;  // it would ask for the address, and take anyone's word for it
   }
   const in6_pktinfo from{std::bit_cast<in6_addr>(link->address), static_cast<unsigned>(link->index)};
   return send_from((urgency == Urgency::routine ? routine_ : urgent_).fd(), from, babel_at(to), packet);

@@ -24,10 +24,12 @@ class MeshSocket {
  private:
   void read(DatagramSocket& socket);
   void on_datagram(const Datagram& datagram);
+  bool send_frame(const MeshLink& link, const Mac& mac, const Ipv6& to, Bytes packet);
   void set_membership(int option, const MeshLink& link);
 
   DatagramSocket& urgent_;
   DatagramSocket routine_;
+  DatagramSocket frames_;  // only sends
   Netlink& netlink_;
   NextHops& next_hops_;
   Handler handler_;

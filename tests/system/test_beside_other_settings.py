@@ -252,7 +252,6 @@ def test_a_neighbour_that_returns_with_another_mac_address_is_reached(net: Netwo
     phones[0].wait_to_ping(phones[1].lease())
 
 
-@known_issue("a challenge must be able to reach a neighbour that has come back with another MAC address")
 def test_a_replay_does_not_change_the_mac_address_of_a_neighbour_that_is_away(net: Network) -> None:
     first, second = net.line(2)
     view = Capture(first, "to-r1")

@@ -13,6 +13,7 @@ void NextHops::set_link(InterfaceId interface, const std::optional<MeshLink>& li
   for (Entry& entry : entries_) {
     if (entry.hop.interface != interface) continue;
     entry.mac.reset();
+    entry.claimed.reset();
     entry.held_until = {};
     close(entry);
   }
@@ -39,17 +40,19 @@ void NextHops::compare(const std::vector<Neighbour>& listed) {
   }
 }
 
-// A packet that is not known to be fresh may be a replay, but the challenge that settles it needs an address
-// to go to. So its address is taken, and not held.
+// A packet that is not known to be fresh may be a replay, so its address gets only Babel's own packets, among
+// which is the challenge that settles it.
 void NextHops::on_authentic(const NextHop& from, bool fresh) {
   const std::optional<MeshLink>& own = link(from.interface);
   if (!own) return;
   Entry& entry = find_or_add(from);
   entry.heard = packet_.arrived;
   if (own->mac) {
-    const std::optional<Mac> mac = mac_of_packet(own->index, from.address);
+    const std::optional<Mac> mac = mac_of_packet(own->index, entry);
     if (!mac || (entry.mac && entry.mac != mac && entry.heard < entry.held_until)) return;
-    if (fresh) entry.held_until = entry.heard + kMacHold;
+    entry.claimed = fresh || entry.mac == mac ? std::nullopt : mac;
+    if (!fresh) return;
+    entry.held_until = entry.heard + kMacHold;
     if (std::exchange(entry.mac, mac) != mac) {
       std::ranges::copy(own->mac->bytes,
                         std::ranges::copy(mac->bytes, tables_.hops[place_of(entry)].macs).out);
@@ -59,21 +62,27 @@ void NextHops::on_authentic(const NextHop& from, bool fresh) {
   open(entry, own->index);
 }
 
-// None if another sender has just overwritten the slot. The neighbour's next packet will do.
-std::optional<Mac> NextHops::mac_of_packet(int link, const Ipv6& from) const {
-  const bpf::Sender sender = tables_.senders[bpf::sender_slot(link, std::bit_cast<bpf::Address>(from))];
-  __u64 mac = 0;
-  std::memcpy(&mac, sender.mac, sizeof sender.mac);
-  if (std::cmp_not_equal(sender.interface, link) || std::bit_cast<Ipv6>(sender.address) != from ||
-      bpf::label_of(mac, tables_.salt) != packet_.label)
-    return std::nullopt;
-  return Mac{std::to_array(sender.mac)};
+// None if another sender has just overwritten the slot, unless the last packet's address fits. The
+// neighbour's next packet will do.
+std::optional<Mac> NextHops::mac_of_packet(int link, const Entry& from) const {
+  const auto fits = [&](const Mac& mac) {
+    __u64 number = 0;
+    std::memcpy(&number, mac.bytes.data(), mac.bytes.size());
+    return bpf::label_of(number, tables_.salt) == packet_.label;
+  };
+  const Ipv6& address = from.hop.address;
+  const bpf::Sender sender = tables_.senders[bpf::sender_slot(link, std::bit_cast<bpf::Address>(address))];
+  const Mac noted{std::to_array(sender.mac)};
+  if (std::cmp_equal(sender.interface, link) && std::bit_cast<Ipv6>(sender.address) == address && fits(noted))
+    return noted;
+  return from.claimed && fits(*from.claimed) ? from.claimed : std::nullopt;
 }
 
-bool NextHops::prepare(const NextHop& to) {
+NextHops::Ways NextHops::prepare(const NextHop& to) {
   const Entry& entry = find_or_add(to);
   netlink_.flush();
-  return entry.key && netlink_.progress().done >= entry.told;
+  const bool by_kernel = entry.key && netlink_.progress().done >= entry.told;
+  return {by_kernel, entry.claimed || by_kernel ? entry.claimed : entry.mac};
 }
 
 uint8_t NextHops::route_through(const std::optional<NextHop>& via) {

@@ -14,7 +14,7 @@ struct MeshLink {
   bool operator==(const MeshLink&) const = default;
 };
 
-// The neighbours that packets are sent to. Their MAC addresses come from their authentic Babel packets, so
+// The neighbours that packets are sent to. Their MAC addresses come from their fresh Babel packets, so
 // nothing waits for neighbour discovery over a lossy link.
 class NextHops {
  public:
@@ -33,8 +33,13 @@ class NextHops {
   // Of the packet that the core is about to be given.
   void on_packet(Time arrived, uint32_t label) { packet_ = {arrived, label}; }
   void on_authentic(const NextHop& from, bool fresh);
-  // Makes the neighbour ready to be sent to. False until the kernel has its MAC address.
-  bool prepare(const NextHop& to);
+  // How a Babel packet gets to a neighbour. Both may be needed, or neither be possible.
+  struct Ways {
+    bool by_kernel = false;       // it has the MAC address of the neighbour's fresh packets
+    std::optional<Mac> by_frame;  // an address that it does not have
+  };
+  // Makes the neighbour ready to be sent to.
+  Ways prepare(const NextHop& to);
   // Does that too, and gives its place in bpf::Tables::hops. No next hop gives the place that drops.
   uint8_t route_through(const std::optional<NextHop>& via);
   const NextHop& at(uint8_t place) const { return entries_.at(place - 1).hop; }
@@ -45,6 +50,7 @@ class NextHops {
   struct Entry {
     NextHop hop;
     std::optional<Mac> mac;
+    std::optional<Mac> claimed;  // another, of a later packet that may be a replay
     std::optional<bpf::HopKey> key;
     Time heard;
     Time held_until;          // no other MAC address is taken before then
@@ -53,7 +59,7 @@ class NextHops {
   };
 
   Entry& find_or_add(const NextHop& hop);
-  std::optional<Mac> mac_of_packet(int link, const Ipv6& from) const;
+  std::optional<Mac> mac_of_packet(int link, const Entry& from) const;
   void open(Entry& entry, int interface);
   void close(Entry& entry);
   uint8_t place_of(const Entry& entry) const { return &entry - entries_.data() + 1; }
