@@ -27,5 +27,5 @@ That is gone. The price, by reading: the operator's own NAT and stateful rules d
 **What failed.** For a while the file took every interface but the uplink for a mesh interface during its first 3 s. The tester of the border fixes (a model) found that each load then reset TCP connections through the operator's NAT toward a LAN.
 The test is `test_loading_the_firewall_again_leaves_the_operators_nat_at_work`.
 
-**Still open.** After a first load, or one that follows `nft flush ruleset`, flows that cross a standby are tracked until the next Hello. By reading, so are they once no daemon has run for a day.
-`test_a_firewall_that_is_loaded_afresh_knows_the_mesh_interfaces` expects the failure.
+**A first load.** After a first load, or one that followed `nft flush ruleset`, the file knew no mesh interface until the next Hello, and tracked the flows that crossed a standby. The guards now tag such packets, by their priority,
+so this needs nothing learned. With 0.3.0's daemon they have no tag, and are tracked. The first test's `loaded-afresh` case shows it.

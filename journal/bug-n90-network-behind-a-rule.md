@@ -13,11 +13,19 @@ by one dropped phones' IPv6, and so did one whose own default route was on its L
 **Cost.** One more rule, and one more listing of the IPv6 routes at each comparison; not measured. A border whose rules send phones' IPv6 into a tunnel needs `2000::/3` in `open_prefixes`.
 An operator's rule after priority 11599 no longer sees IPv6 between phones. A destination under a throw route is closed if any other table has a route for it, whether or not a rule leads there, and if the route came while no daemon runs.
 
-**Still open.** The kernel's lookup for BPF runs before the firewall marks a packet, and for IPv6 it ignores `suppress_prefixlength`. A public network that only such a rule leads to is judged by the wrong route.
-Only a netfilter hook sees the route that was really taken, and any `nft flush ruleset` would remove a guard there; it was not built. `test_a_network_behind_a_mark_or_a_suppressed_route_is_closed` expects both failures.
+**Marks and suppressed routes.** The kernel's lookup for BPF runs before the firewall marks a packet, and for IPv6 it ignores `suppress_prefixlength`. So phones reached a public network that only such a rule led to,
+and a border whose rules suppressed a default route on its LAN dropped all phones' IPv6 while it said `working`. The guard also left the ports and the DSCP out of its lookup; it now gives them.
 
-The same blindness drops all phones' IPv6 at a border whose rules suppress a default route on its LAN, while it says `working`. With that route in a table other than the main one, 0.3.0 carried them.
-`test_a_suppressed_default_route_stops_no_ipv6` expects the failure.
+Only a netfilter hook sees the route that was really taken. The guard now tags a packet for the internet, by its priority, and `border.nft` drops a tagged packet that leaves by anything but the uplink or the mesh.
+Routing resets an IPv4 packet's priority, so a connection label carries the tag there. An IPv6 packet that the lookup sends elsewhere is made a multicast frame, which no kernel forwards, and only `border.nft` turns it back.
+So without that file a border is as closed as before.
+
+That costs two short chains, and needs connection labels in the kernel. Packets that the operator marks for a second provider or a VPN are now dropped, unless `open_prefixes` has their destination.
+`guard_wrong_way_out` also counts the IPv6 packets that the firewall then passes.
+
+Two other ways were weighed and not built. An egress filter on every other interface changes interfaces that the operator never gave the daemon, and fails open on a new one. A list of the routes in marked tables misses a marked default route.
+
+**Still open,** by reading. A mark still leads past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule comes before the phones' rule.
 
 **Broken again.** The tester of the border fixes (a model) found that a lamppost passed a packet under another program's throw route with no lookup, trusting the phones' rule to come next. With an earlier rule to the main table, or without the phones' rule,
 phones reached its LAN. Every router now checks the main table's route. So a lamppost with an IPv6 default route of its own drops what lies under such a throw route;

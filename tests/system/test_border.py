@@ -168,10 +168,11 @@ def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Netwo
     wait_for_roles("working", "standby")
 
 
-@pytest.mark.parametrize("host, reloaded", [(SERVER, False), (SERVER, True), ("10.9.0.5", False)],
-                         ids=["loaded-before", "loaded-meanwhile", "private"])
+@pytest.mark.parametrize("host, loaded", [(SERVER, "before"), (SERVER, "meanwhile"), (SERVER, "afresh"),
+                                          ("10.9.0.5", "before")],
+                         ids=["loaded-before", "loaded-meanwhile", "loaded-afresh", "private"])
 def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
-        net: Network, host: str, reloaded: bool) -> None:
+        net: Network, host: str, loaded: str) -> None:
     server = add_internet(net)
     server.run("ip address add 10.9.0.5/32 dev lo")
     main = add_border(net, server, "main", 1, uplink_preference=200, open_prefixes=["10.9.0.0/24"])
@@ -198,20 +199,11 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
             return str(sender[0])
 
         assert [wait_for("a packet", seen_as) for _ in range(3)] == [PUBLIC] * 3
-        if reloaded:
+        if loaded != "before":
             for _ in range(3):  # so that a packet comes before the next Hello at least once
+                if loaded == "afresh":
+                    spare.nft("flush ruleset")
                 spare.run("nft", "-f", SOURCE / "packaging/border.nft")
                 assert wait_for("a packet", seen_as) == PUBLIC
         main.run("ip link set wan0 down")
         assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new table learns only from the next Hello")
-def test_a_firewall_that_is_loaded_afresh_knows_the_mesh_interfaces(net: Network) -> None:
-    border, lamp = add_border(net, add_internet(net)), net.router("lamp")
-    net.link(border, lamp)
-    net.start(border, lamp)
-    with border.paused():
-        border.nft("flush ruleset")
-        border.run("nft", "-f", SOURCE / "packaging/border.nft")
-        assert "to-lamp" in border.run("nft list set inet tidemesh_border mesh")

@@ -90,26 +90,89 @@ def test_a_throw_route_opens_nothing_that_lies_beyond_it(net: Network, route: st
         assert not heard(service, 2)
 
 
-@pytest.mark.parametrize("choice", ["none", *[pytest.param(name, marks=known_issue(
-    "the kernel's lookup for BPF does not apply it")) for name in ["mark", "suppress"]]])
-def test_a_network_behind_a_mark_or_a_suppressed_route_is_closed(net: Network, choice: str) -> None:
+HOST, HOST6 = "192.0.2.2", "2001:db8:eeee::2"
+RULES = {
+    "plain": ["table 52 priority 20000"],
+    "mark": ["fwmark 7 table 52 priority 20000"],
+    "port": [f"ipproto udp dport {CLOSED} table 52 priority 20000"],
+    "suppress": ["table main suppress_prefixlength 0 priority 19999", "table 52 priority 20000"],
+}
+
+
+def route_by_rules(net: Network, border: Router, choice: str, by_default: bool = False) -> Node:
+    """Only table 52 leads to the hosts on the LAN, and the firewall marks the packets for them."""
+    lan = add_lan6(net, border)
+    for family, host, gateway in [("-4", HOST, "192.168.1.53"), ("-6", HOST6, LAN6)]:
+        ip(lan, f"address add {host} dev lo")
+        ip(border, f"{family} route add {'default' if by_default else host} via {gateway} table 52",
+           *[f"{family} rule add {rule}" for rule in RULES[choice]])
+    border.nft("add table inet marks\n"
+               "add chain inet marks in { type filter hook prerouting priority mangle; }\n"
+               f"add rule inet marks in ip daddr {HOST} meta mark set 7\n"
+               f"add rule inet marks in ip6 daddr {HOST6} meta mark set 7")
+    return lan
+
+
+@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+@pytest.mark.parametrize("choice", [*RULES, "marked-default"])
+def test_a_network_behind_a_mark_or_a_suppressed_route_is_closed(net: Network, choice: str,
+                                                                 forwarding: str) -> None:
+    _, border, lamp = district(net, forwarding=forwarding)
+    lan = route_by_rules(net, border, choice if choice in RULES else "mark", choice not in RULES)
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address)
+    for address in ["192.168.1.53", LAN6]:
+        border.wait_to_ping(address)
+    for host in [HOST, HOST6]:
+        with listening(lan, host, CLOSED) as service:
+            for _ in range(4):
+                knock(phone, host, CLOSED)
+                assert not heard(service, 0.5), f"a phone reached {host}"
+
+
+@pytest.mark.parametrize("choice", RULES)
+def test_such_a_network_can_be_opened(net: Network, choice: str) -> None:
+    _, border, lamp = district(net, open_prefixes=["192.0.2.0/24", "2001:db8:eeee::/64"])
+    lan = route_by_rules(net, border, choice)
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    for host, server in [(HOST, SERVER), (HOST6, SERVER6)]:
+        phone.wait_to_ping(server)
+        with listening(lan, host, CLOSED) as service:
+            knock(phone, host, CLOSED)
+            assert heard(service, 10)
+
+
+def test_the_operators_dnat_to_the_lan_works_beside_a_mark(net: Network) -> None:
     _, border, lamp = district(net)
-    lan, host = add_lan6(net, border), "2001:db8:eeee::2"
-    ip(lan, f"address add {host} dev lo")
-    ip(border, f"route add {host} via {LAN6} table 52",
-       f"-6 rule add {'fwmark 7' if choice == 'mark' else ''} table 52 priority 20000")
-    if choice == "suppress":
-        ip(border, "-6 rule add table main suppress_prefixlength 0 priority 19999")
-    border.nft("add table ip6 marks\nadd chain ip6 marks in { type filter hook prerouting priority mangle; }\n"
-               f"add rule ip6 marks in ip6 daddr {host} meta mark set 7")
+    lan = route_by_rules(net, border, "mark")
+    border.nft("add chain inet marks nat { type nat hook prerouting priority dstnat; }\n"
+               f"add rule inet marks nat ip daddr {HOST} dnat ip to 192.168.1.53\n"
+               f"add rule inet marks nat ip6 daddr {HOST6} dnat ip6 to {LAN6}")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    for host, server, inside in [(HOST, SERVER, "192.168.1.53"), (HOST6, SERVER6, LAN6)]:
+        phone.wait_to_ping(server)
+        with listening(lan, inside, CLOSED) as service:
+            knock(phone, host, CLOSED)
+            assert heard(service, 10)
+
+
+@pytest.mark.parametrize("firewall", ["shipped", "none"])
+def test_a_lan_with_public_addresses_is_closed_whatever_the_firewall(net: Network, firewall: str) -> None:
+    _, border, lamp = district(net)
+    lan = route_by_rules(net, border, "plain")
+    if firewall == "none":
+        border.nft("flush ruleset")
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping(SERVER6)
-    border.wait_to_ping(LAN6)
-    with listening(lan, host, CLOSED) as service:
-        for _ in range(4):
-            knock(phone, host, CLOSED)
-            assert not heard(service, 1)
+    border.wait_to_ping(HOST6)
+    with listening(lan, HOST6, CLOSED) as service:
+        knock(phone, HOST6, CLOSED)
+        assert not heard(service, 2)
 
 
 BY_INTERFACE, BY_SOURCE = "iif to-lamp", f"from {POOL6}"
@@ -199,8 +262,7 @@ def test_a_resolver_on_the_border_is_reached_at_the_portals_address(net: Network
     assert_only_open_port(served_phone(net, lamp), border, address, port=53)
 
 
-@pytest.mark.parametrize("suppressed", [False, pytest.param(True, marks=known_issue(
-    "the kernel's lookup for BPF takes the suppressed route"))], ids=["no-default", "suppressed-default"])
+@pytest.mark.parametrize("suppressed", [False, True], ids=["no-default", "suppressed-default"])
 def test_a_suppressed_default_route_stops_no_ipv6(net: Network, suppressed: bool) -> None:
     server, border, lamp = district(net)
     add_lan6(net, border)

@@ -38,9 +38,11 @@ constexpr int kPass = TC_ACT_UNSPEC;
 constexpr __u32 kOutside = ~0U;
 constexpr __u32 kGateway = 1;
 
-// The only way that a program drops a packet, so that every drop is counted.
+INLINE void count(Drop why) { __sync_fetch_and_add(&tables.drops[why], 1); }
+
+// Every drop is counted.
 INLINE int drop(Drop why) {
-  __sync_fetch_and_add(&tables.drops[why], 1);
+  count(why);
   return TC_ACT_SHOT;
 }
 
@@ -148,15 +150,34 @@ INLINE bool leads_into_mesh(const Way& way, bool to_phone) {
          (way.metric == kBabelMetric || way.metric == (to_phone ? kHostMetric : kFallbackMetric));
 }
 
+// A firewall's mark, or for IPv6 a suppressed route, can make the kernel choose another way than the lookup
+// found. Only the border's firewall sees which, so it has the last word on a packet for the internet.
+INLINE int guard_internet(__sk_buff* frame, const Packet& packet, const Way& way) {
+  const bool forwardable = frame->pkt_type == PACKET_HOST;
+  if (forwardable) frame->priority = kForInternet;
+  if (way.interface == tables.uplink || way.kind == Way::refused) return kPass;
+  if (!forwardable || !packet.v6 || way.kind != Way::forwarded || mesh_interface(way.interface) != nullptr)
+    return drop(wrong_way_out);
+  // The kernel forwards no multicast frame, so this drops it too, unless that firewall takes it up.
+  count(wrong_way_out);
+  return helper<BPF_FUNC_skb_change_type>(frame, PACKET_MULTICAST) == 0 ? kPass : TC_ACT_SHOT;
+}
+
+INLINE void note_inside_mesh(__sk_buff* frame, const Packet& packet) {
+  if (tables.uplink != 0 && !packet.v6) frame->priority = kInsideMesh;
+}
+
 // A phone's packet may leave only for the mesh or another phone, or from a border for the internet. Routing
 // rules say much the same, but other programs remove those.
 INLINE int guard_way_out(__sk_buff* frame, const Packet& packet, const Way& way, bool to_phone) {
-  if (leads_into_mesh(way, to_phone)) return kPass;
+  if (leads_into_mesh(way, to_phone)) {
+    note_inside_mesh(frame, packet);
+    return kPass;
+  }
   if (tables.uplink != 0 && !to_phone) {
     const Reach reach = reach_of(packet.destination);
     if (is_open(reach) || (is_resolver(reach) && suits_resolver(frame, packet))) return kPass;
-    if (!is_internet(reach)) return drop(private_network);
-    if (way.interface == tables.uplink) return kPass;
+    return is_internet(reach) ? guard_internet(frame, packet, way) : drop(private_network);
   }
   return way.kind == Way::refused ? kPass : drop(wrong_way_out);
 }
@@ -453,9 +474,10 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   }
   if (index_of(packet, packet.source) != kOutside) return guard_destination(frame, packet);
   const bool for_us = ethernet ? frame->pkt_type == PACKET_HOST && frame->vlan_present == 0 : offset == 0;
-  if (!packet.v6 && for_us && index_of(packet, packet.destination) != kOutside &&
-      draws_error(frame, packet, offset))
-    return err_from_gateway(frame, ethernet);
+  if (index_of(packet, packet.destination) != kOutside) {
+    note_inside_mesh(frame, packet);
+    if (!packet.v6 && for_us && draws_error(frame, packet, offset)) return err_from_gateway(frame, ethernet);
+  }
   if (packet.v6 && ethernet && packet.port(frame) == kBabelPort && stays_on_link(packet))
     note_sender(frame, packet);
   return kPass;

@@ -25,14 +25,20 @@ struct Way {
 INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u64 flags = 0, __u16 length = 0) {
   constexpr __u8 kInet = 2;  // AF_INET and AF_INET6 are only in the C library's headers
   constexpr __u8 kInet6 = 10;
+  // A rule may go by the ports or the DSCP, which a phone chooses.
+  const __u32 ports = packet.ports(frame);
   bpf_fib_lookup route{.family = packet.v6 ? kInet6 : kInet,
                        .l4_protocol = packet.protocol,
+                       .sport = swapped<__u16>(ports >> 16),
+                       .dport = swapped<__u16>(ports),
                        .tot_len = length,
                        .ifindex = frame->ifindex};
   if (packet.v6) {
+    route.flowinfo = swapped(__u32{packet.dscp()} << 22);
     __builtin_memcpy(route.ipv6_src, &packet.source, sizeof packet.source);
     __builtin_memcpy(route.ipv6_dst, &packet.destination, sizeof packet.destination);
   } else {
+    route.tos = packet.dscp() << 2;
     route.ipv4_src = packet.source.words[3];
     route.ipv4_dst = packet.destination.words[3];
   }
@@ -56,6 +62,11 @@ INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u64 flags = 0, __u1
       return {Way::unknown};
   }
 }
+
+// What a border's guard tells its firewall of a packet, as the packet's priority. packaging/border.nft has
+// the same numbers. No queue has such a class, and by their low bits they are best effort.
+constexpr __u32 kInsideMesh = 0x7464'0100;
+constexpr __u32 kForInternet = 0x7464'0200;
 
 INLINE bool is_found(const Way& way) { return way.kind != Way::maybe_local; }
 
