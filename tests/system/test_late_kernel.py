@@ -73,3 +73,18 @@ def test_the_event_loop_leaves_changes_of_route_to_a_thread(net: Network, forwar
         phones[0].lease()
         phones[0].wait_to_ping(phones[1].lease())
     assert "nlmsg_type" not in record.read_text()
+
+
+def test_an_idle_router_leaves_the_routing_lock_alone(net: Network) -> None:
+    """Or a machine with 1,200 of them never finishes starting them."""
+    router, other = net.line(2, ipv6=POOL6)
+    net.start(router, other)
+    with traced(router, "-f", "-e", "trace=sendto,openat") as record:
+        def last_two_looks() -> str:
+            looks = record.read_text().split("RTM_GETRULE")
+            return "".join(looks[-3:-1]) if len(looks) > 3 else "RTM_GETLINK"
+
+        locked = ["RTM_GETLINK", "RTM_GETTFILTER", "RTM_GETNEXTHOP"]
+        wait_for("two looks with no lock", lambda: not any(call in last_two_looks() for call in locked), timeout=35)
+        assert "accept_local" in last_two_looks()
+        assert ', "/proc/sys/net' not in last_two_looks()

@@ -57,6 +57,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   outcome_ = {{read_links(netlink_), std::vector<std::optional<MeshLink>>(roles_.mesh.size())}};
   addresses_ = read_addresses(netlink_);
   failed_.clear();
+  undo_.sysctls().forget();
   set_up_before_ = std::exchange(set_up_, {});
   attempt(kHubName, [&] {
     set_up_hub();
@@ -82,6 +83,10 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   const auto spares = [&](const std::string& name) { return !wishes.in_charge || failed_.contains(name); };
   attempt("undoing", [&] { undo_.sweep(state().links, addresses_, spares); });
   return outcome_;
+}
+
+InterfaceSetup::Outcome InterfaceSetup::glance(const Wishes& wishes) {
+  return undo_.sysctls().unchanged() ? Outcome{state(), outcome_.errors} : look(wishes);
 }
 
 // An interface can vanish at any step. That must not hold up the others.
@@ -142,7 +147,7 @@ void InterfaceSetup::set_up_hub() {
   const Link* found = find(kHubName);
   // For IPv4, no setting of the hub's own overrides this one.
   const bool ignored = found != nullptr && found->enabled && !found->up &&
-                       read_sysctl("ipv4/conf/all/ignore_routes_with_linkdown") != "0";
+                       undo_.sysctls().read("ipv4/conf/all/ignore_routes_with_linkdown") != "0";
   if (ignored) netlink_.require(remove_link(kHubName), "cannot remove the hub");
   if (found == nullptr || ignored) make_hub();
   const Link& hub = require(kHubName);
@@ -246,7 +251,8 @@ void InterfaceSetup::set_up_forwarding() {
   // Forwarding turns router advertisements off at 1, and the uplink must keep the routes that it learnt.
   if (const Link* uplink = find(roles_.uplink)) {
     const std::string accept_ra = "ipv6/conf/" + uplink->name + "/accept_ra";
-    read_sysctl(accept_ra) != "0" ? set(*uplink, "ipv6", "accept_ra", "2") : undo_.forget_sysctl(accept_ra);
+    undo_.sysctls().read(accept_ra) != "0" ? set(*uplink, "ipv6", "accept_ra", "2")
+                                           : undo_.forget_sysctl(accept_ra);
   }
   const Link all{.name = "all"};
   set(all, "ipv4", "rp_filter", "0");
@@ -312,7 +318,7 @@ std::set<int> InterfaceSetup::links_to(const Networks& networks) {
 
 // Whether the interface itself forwards is the operator's to say.
 void InterfaceSetup::let_answers_in(const Link& link) {
-  if (read_sysctl("ipv4/conf/" + link.name + "/forwarding") != "0") return;
+  if (undo_.sysctls().read("ipv4/conf/" + link.name + "/forwarding") != "0") return;
   undo_.note_programs(link);
   Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
 }

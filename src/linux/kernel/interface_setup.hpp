@@ -48,6 +48,9 @@ class InterfaceSetup {
 
   const InterfaceState& state() const { return outcome_.state; }
   Outcome look(const Wishes& wishes);
+  // For when there has been no notice since the last look. It looks only if a sysctl has changed, and so
+  // leaves the routing lock alone.
+  Outcome glance(const Wishes& wishes);
 
  private:
   void attempt(std::string_view name, const std::function<void()>& step);

@@ -6,6 +6,10 @@ namespace tidemesh::os {
 namespace {
 
 constexpr Duration kLookInterval = 5s;
+// Listing links, filters and nexthop objects takes the routing lock, which all namespaces share. Where many
+// daemons keep it busy, one that starts never gets it, since the kernel only tries it to write a sysctl.
+// Changes to those come with a notice, so they are seldom listed without one.
+constexpr Duration kThoroughInterval = 2min;
 constexpr Duration kRetryInterval = 1s;
 // A flush removes one thing at a time, and a program that keeps at it must not take all the daemon's time.
 constexpr Duration kLeastInterval = 100ms;
@@ -66,7 +70,8 @@ Time Interfaces::routes_due() const {
 
 Time Interfaces::look_due() const {
   if (worker_.busy()) return kNever;
-  return std::min(due_, std::max(routes_due(), looked_.value_or(Time{}) + kLeastInterval));
+  const Time last = looked_.value_or(Time{});
+  return std::min(due_, std::clamp(routes_due(), last + kLeastInterval, last + kLookInterval));
 }
 
 Time Interfaces::poll(Time now) {
@@ -89,7 +94,7 @@ Time Interfaces::poll(Time now) {
 
 void Interfaces::start_look(Time now) {
   const auto look = std::make_shared<Look>(
-      Look{notices_.take_breaks(), {management_, kernel_.programs.networks(), in_charge_}});
+      Look{notices_.take_breaks(), {management_, kernel_.programs.networks(), in_charge_}, now >= due_});
   look->listing.after = kernel_.netlink.progress().done;
   if (now >= routes_due()) {
     look->listing.routes.emplace();
@@ -97,18 +102,20 @@ void Interfaces::start_look(Time now) {
     routes_doubted_ = false;
   }
   looked_ = now;
-  due_ = now + kLookInterval;
-  worker_.start(
-      [this, look] {
-        look->outcome = setup_.look(look->wishes);
-        look->listing.read(netlink_);
-        if (!look->listing.routes) return;
-        const Duration before = thread_time();
-        look->listing.routes = read_routes(netlink_);
-        if (kernel_.pool.ipv6) kernel_.programs.set_throws(read_throws(netlink_));
-        look->cost = thread_time() - before;
-      },
-      [this, look](const std::string& error) { on_look(*look, error); });
+  if (look->thorough) due_ = now + kThoroughInterval;
+  worker_.start([this, look] { take_look(*look); },
+                [this, look](const std::string& error) { on_look(*look, error); });
+}
+
+// On the thread.
+void Interfaces::take_look(Look& look) {
+  look.outcome = look.thorough ? setup_.look(look.wishes) : setup_.glance(look.wishes);
+  look.listing.read(netlink_, look.thorough || kernel_.forwarding->uses_nexthop_objects());
+  if (!look.listing.routes) return;
+  const Duration before = thread_time();
+  look.listing.routes = read_routes(netlink_);
+  if (kernel_.pool.ipv6) kernel_.programs.set_throws(read_throws(netlink_));
+  look.cost = thread_time() - before;
 }
 
 void Interfaces::on_look(Look& look, const std::string& error) {

@@ -45,6 +45,7 @@ class Interfaces {
   struct Look {
     Notices::Breaks breaks;
     InterfaceSetup::Wishes wishes;
+    bool thorough = false;
     InterfaceSetup::Outcome outcome;
     Listing listing;
     Duration cost{};  // of listing the routes
@@ -54,6 +55,7 @@ class Interfaces {
   Time routes_due() const;
   Time look_due() const;
   void start_look(Time now);
+  void take_look(Look& look);
   void on_look(Look& look, const std::string& error);
   void follow(InterfaceState state, const Notices::Breaks& breaks);
   void report_drift(bool drifted);
@@ -69,7 +71,7 @@ class Interfaces {
   std::optional<Prefix> management_;
   uint64_t refusals_ = 0;
   std::optional<Time> looked_;  // when the last look began
-  Time due_;
+  Time due_;                    // the next thorough one
   Time routes_listed_;
   Duration listing_cost_{};
   bool in_charge_ = false;

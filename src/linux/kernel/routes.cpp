@@ -9,9 +9,9 @@ Prefix everything_like(const Prefix& prefix) { return {.v4 = prefix.v4}; }
 
 }  // namespace
 
-void Listing::read(Netlink& netlink) {
+void Listing::read(Netlink& netlink, bool with_objects) {
   rules = read_rules(netlink);
-  objects = read_nexthop_objects(netlink);
+  if (with_objects) objects = read_nexthop_objects(netlink);
   neighbours = read_neighbours(netlink);
 }
 

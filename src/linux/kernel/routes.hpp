@@ -14,7 +14,7 @@ inline constexpr Ipv6 kHubNeighbour{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 
 // What the kernel had of ours. Any thread may read it, with a socket of its own.
 struct Listing {
-  void read(Netlink& netlink);
+  void read(Netlink& netlink, bool with_objects = true);
 
   Netlink::Batch after = 0;  // what had been done before the reading began
   std::vector<Rule> rules;

@@ -14,16 +14,7 @@ namespace {
 // Release 0.3.0 lets its file grow with each new address of a tunnel.
 constexpr size_t kLongestFile = 64 << 20;
 
-std::string sysctl_path(const std::string& name) { return "/proc/sys/net/" + name; }
-
-void write_sysctl(const std::string& name, const std::string& value) {
-  const std::string doing = "cannot set " + sysctl_path(name);
-  write_all(Fd(check(open(sysctl_path(name).c_str(), O_WRONLY | O_CLOEXEC), doing)), bytes_of(value), doing);
-}
-
 }  // namespace
-
-std::string read_sysctl(const std::string& name) { return std::string(trim(read_text(sysctl_path(name)))); }
 
 Undo::Undo(std::string path, Netlink& netlink) : path_(std::move(path)), netlink_(netlink) {
   const std::string text = read_text_if_there(path_, kLongestFile);
@@ -66,9 +57,9 @@ bool Undo::want(Entry entry, bool differs) {
 }
 
 bool Undo::set_sysctl(const std::string& name, const std::string& value) {
-  const std::string old = read_sysctl(name);
+  const std::string old = sysctls_.read(name);
   if (!want({"sysctl", name, old}, old != value)) return false;
-  write_sysctl(name, value);
+  sysctls_.write(name, value);
   return true;
 }
 
@@ -114,8 +105,7 @@ void Undo::keep_address(const Link& link, const Prefix& address) {
 void Undo::note_programs(const Link& link) { want({"programs", link.name, "0"}, true); }
 
 void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkAddress>& addresses) {
-  if (entry.kind == "sysctl" && access(sysctl_path(entry.subject).c_str(), F_OK) == 0)
-    write_sysctl(entry.subject, entry.value);
+  if (entry.kind == "sysctl" && Sysctls::exists(entry.subject)) sysctls_.write(entry.subject, entry.value);
   if (link == nullptr) return;
   if (entry.kind == "programs") {
     Filters::detach(netlink_, link->index);

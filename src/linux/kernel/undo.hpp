@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "linux/kernel/links.hpp"
+#include "linux/kernel/sysctls.hpp"
 
 namespace tidemesh::os {
 
@@ -11,6 +12,8 @@ namespace tidemesh::os {
 class Undo {
  public:
   Undo(std::string path, Netlink& netlink);
+
+  Sysctls& sysctls() { return sysctls_; }
 
   // Each of these says that the setting is still wanted, and changes it only if it differs.
   // `name` is a path under /proc/sys/net. True if it differed.
@@ -52,9 +55,8 @@ class Undo {
 
   std::string path_;
   Netlink& netlink_;
+  Sysctls sysctls_;
   std::vector<Entry> entries_;
 };
-
-std::string read_sysctl(const std::string& name);
 
 }  // namespace tidemesh::os
