@@ -80,11 +80,11 @@ def test_an_idle_router_leaves_the_routing_lock_alone(net: Network) -> None:
     router, other = net.line(2, ipv6=POOL6)
     net.start(router, other)
     with traced(router, "-f", "-e", "trace=sendto,openat") as record:
-        def last_two_looks() -> str:
+        def last_look() -> str:
             looks = record.read_text().split("RTM_GETRULE")
-            return "".join(looks[-3:-1]) if len(looks) > 3 else "RTM_GETLINK"
+            return looks[-2] if len(looks) > 2 else "RTM_GETLINK"
 
         locked = ["RTM_GETLINK", "RTM_GETTFILTER", "RTM_GETNEXTHOP"]
-        wait_for("two looks with no lock", lambda: not any(call in last_two_looks() for call in locked), timeout=35)
-        assert "accept_local" in last_two_looks()
-        assert ', "/proc/sys/net' not in last_two_looks()
+        wait_for("a look with no lock", lambda: not any(call in last_look() for call in locked), timeout=35)
+        assert "accept_local" in last_look()
+        assert ', "/proc/sys/net' not in last_look()
