@@ -27,5 +27,8 @@ It cannot know that phones' packets get the mark, so the uplink is then `doubtfu
 `test_a_rule_that_goes_by_a_firewall_mark_is_followed` shows it. Its other case, where unmarked packets leave by an office's network, is expected to fail; 0.3.0's guard drops those too.
  An interface for which there is no route at all is passed over, if another has one.
 
-**Still open, from that fix.** The tester of the border fixes (a model) found that a border that loses its default route is only `doubtful` if a mark's table still names the uplink, though phones' packets may never get that mark.
-A standby that is itself doubtful then does not take over. The fix stays, since without it a border that routes phones by a mark has no internet at all. `test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby` expects the failure.
+**Broken by that fix.** The tester of the border fixes (a model) found that a border that loses its default route is only `doubtful` if a mark's table still names the uplink, though phones' packets may never get that mark.
+A standby that was itself doubtful then did not take over. Such a border now counts the "no route" errors that its kernel sends to phones. After one, with no reply from the internet for four checks, it ranks below
+a doubtful border, until replies or a route for unmarked packets come. It still announces its route, so a lone border loses nothing. That costs two more bytes in a border's standing.
+`test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby` shows it, and the test after it guards the other direction.
+Waiting for a second error failed: Linux sends a busy IPv4 phone only the first few.

@@ -45,6 +45,8 @@ std::string Border::encode(const Standing& standing) {
   wire::put(out, standing);
   wire::put(out, standing.contested);
   wire::put(out, standing.upstream.v6);
+  wire::put(out, standing.upstream.v4_takes_packets);
+  wire::put(out, standing.upstream.v6_takes_packets);
   return {out.bytes().begin(), out.bytes().end()};
 }
 
@@ -57,6 +59,8 @@ std::optional<Border::Standing> Border::decode(const std::string& value) {
   if (!in.empty()) {
     wire::get(in, standing.contested);
     wire::get(in, standing.upstream.v6);
+    wire::get(in, standing.upstream.v4_takes_packets);
+    wire::get(in, standing.upstream.v6_takes_packets);
   }
   return in.ok() ? std::optional(standing) : std::nullopt;
 }

@@ -16,8 +16,12 @@ struct Upstreams {
   Upstream worst() const { return std::min(v4, v6); }
   auto operator<=>(const Upstreams&) const = default;
 
+  // In the order in which they rank borders. A doubtful way may yet work, and is better than one that is seen
+  // to refuse phones' packets.
   Upstream v4;
+  bool v4_takes_packets = true;
   Upstream v6;
+  bool v6_takes_packets = true;
 };
 
 }  // namespace tidemesh

@@ -100,7 +100,7 @@ Daemon::Daemon(std::string config_path, Config config)
     }
     uplink_.emplace(
         loop_, config_.interfaces.uplink, config_.settings.pool,
-        [this](bool v4) { return kernel_.programs.uplink_replies(v4); },
+        [this](bool v4) { return kernel_.programs.answers(v4); },
         [this](Upstreams states) { on_uplink(states); });
   }
   loop_.watch(signals_, [this] { on_signal(); });

@@ -28,10 +28,10 @@ int index_if_up(const Fd& socket, const std::string& name) {
 
 }  // namespace
 
-Uplink::Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<uint64_t(bool)> replies,
+Uplink::Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<bpf::Answers(bool)> answers,
                std::function<void(Upstreams)> on_change)
     : name_(std::move(name)),
-      replies_(std::move(replies)),
+      answers_(std::move(answers)),
       on_change_(std::move(on_change)),
       icmp_(AF_INET, SOCK_RAW, IPPROTO_ICMP),
       icmp6_(AF_INET6, SOCK_RAW, IPPROTO_ICMPV6) {
@@ -108,8 +108,12 @@ void Uplink::run_round(Family& family) {
   };
   const bool open = std::ranges::count_if(far_away(v4), is_open) > 1;
   family.leaks = !open && std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; }) != 0;
-  if (const uint64_t replies = replies_(v4); std::exchange(family.replies, replies) != replies)
-    family.verdict.on_proof();
+  const bpf::Answers before = std::exchange(family.answers, answers_(v4));
+  const bool replied = family.answers.replies != before.replies;
+  if (replied) family.verdict.on_proof();
+  // While it was down, every packet was refused.
+  const bool refused = family.answers.refusals != before.refusals && told_.of(v4) != Upstream::down;
+  family.marked_route.on_round(family.marked, replied, refused);
   family.verdict.on_round(!exits.empty());
   ++family.round;
   if (static_cast<uint16_t>(family.round - family.answered) > kOldestEcho)
@@ -183,7 +187,9 @@ void Uplink::tell() {
     return std::min(family.verdict.state(),
                     family.leaks || family.marked ? Upstream::doubtful : Upstream::working);
   };
-  const Upstreams states{state_of(families_.front()), state_of(families_.back())};
+  Upstreams states{state_of(families_.front()), state_of(families_.back())};
+  states.v4_takes_packets = families_.front().marked_route.takes_packets();
+  states.v6_takes_packets = families_.back().marked_route.takes_packets();
   const Upstreams before = std::exchange(told_, states);
   if (states == before) return;
   for (const Family& family : families_) {

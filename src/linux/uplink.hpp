@@ -4,6 +4,7 @@
 
 #include "core/settings.hpp"
 #include "core/upstreams.hpp"
+#include "linux/bpf/tables.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
 #include "linux/uplink_route.hpp"
@@ -22,8 +23,7 @@ struct UplinkCheck {
 // and it answers pings or phones.
 class Uplink {
  public:
-  // `replies` counts the packets of a family that have come from the internet for phones.
-  Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<uint64_t(bool v4)> replies,
+  Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<bpf::Answers(bool v4)> answers,
          std::function<void(Upstreams)> on_change);
 
   // Phones may reach the `open` prefixes by any interface.
@@ -41,12 +41,13 @@ class Uplink {
     uint16_t identifier = 0;
     UplinkVerdict verdict;
     Conversation conversation;
+    MarkedRoute marked_route;
     bool leaks = false;   // some of its packets would be dropped, since they would leave by another interface
     bool marked = false;  // only packets with a firewall mark have a route, and phones' may get none
     std::string_view note;  // as last logged
     uint16_t round = 0;
     uint16_t answered = 0;  // the last round that was
-    uint64_t replies = 0;
+    bpf::Answers answers{};
     Time due;
   };
 
@@ -61,7 +62,7 @@ class Uplink {
 
   Netlink netlink_;  // its own, so that a lookup waits for no change
   const std::string name_;
-  const std::function<uint64_t(bool)> replies_;
+  const std::function<bpf::Answers(bool)> answers_;
   const std::function<void(Upstreams)> on_change_;
   DatagramSocket icmp_;
   DatagramSocket icmp6_;

@@ -59,4 +59,14 @@ bool Conversation::on_round(uint64_t sent, uint64_t received) {
   return unanswered_ < kMisses;
 }
 
+// The kernel may report only the first few refusals, and replies to earlier packets may still follow them.
+void MarkedRoute::on_round(bool needed, bool replied, bool refused) {
+  unanswered_ = needed && !replied ? std::min(unanswered_ + 1, kMisses) : 0;
+  if (replied && owed_ != 0) --owed_;
+  if (refused) owed_ = kProbation;
+  if (!needed) owed_ = 0;
+}
+
+bool MarkedRoute::takes_packets() const { return owed_ == 0 || unanswered_ < kMisses; }
+
 }  // namespace tidemesh::os

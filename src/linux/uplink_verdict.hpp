@@ -44,4 +44,18 @@ class Conversation {
   uint32_t idle_ = 0;        // rounds since anything went out
 };
 
+// Judges a route that only packets with a firewall mark take, by what becomes of phones' packets.
+class MarkedRoute {
+ public:
+  // Ends a round. `needed` says that there is no other route, and the others what phones have had since the
+  // last.
+  void on_round(bool needed, bool replied, bool refused);
+  // False while phones' packets have lately been refused, and none is answered.
+  bool takes_packets() const;
+
+ private:
+  uint32_t unanswered_ = 0;  // rounds in which it was needed, since a reply
+  uint32_t owed_ = 0;        // rounds with a reply that it takes to make up for the last refusal
+};
+
 }  // namespace tidemesh::os

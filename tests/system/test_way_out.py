@@ -3,6 +3,7 @@
     server - main - lamp - spare - (server again)
 """
 
+import time
 from dataclasses import dataclass
 
 import pytest
@@ -229,17 +230,45 @@ def test_no_single_network_decides_about_the_uplink(net: Network, networks: tupl
     wait_for("a way out", lambda: ways_out(lamp) == ("working",) * 3, 15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a route for marked packets makes it doubtful")
-def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network) -> None:
-    district = two_borders(net)
-    district.server.nft("add table ip mute\nadd chain ip mute in { type filter hook input priority filter; }\n"
-                        f"add rule ip mute in ip saddr 198.51.100.3 ip daddr {SERVER} drop")
-    district.main.run(f"ip route add default via {SERVER} table 7")
-    district.main.run("ip rule add fwmark 7 lookup 7 priority 20000")
-    net.start(district.main, district.spare, district.lamp)
-    wait_for("the main border to be chosen", lambda: district.roles()[0] == "working")
+@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+@pytest.mark.parametrize("family", ["-4", "-6"])
+def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network, family: str,
+                                                                        forwarding: str) -> None:
+    district, far = beside_a_mute_standby(net, family, forwarding), FAR if family == "-4" else FAR6
     phone = net.phone("phone", district.lamp)
     phone.lease()
-    phone.wait_to_ping(FAR)
+    district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::1")
+    phone.wait_to_ping(far)
+    district.main.run(f"ip {family} route delete default")
+    district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::3")
+    phone.wait_to_ping(far, timeout=20)
+
+
+def test_but_one_that_phones_packets_take_keeps_its_border_active(net: Network) -> None:
+    district = beside_a_mute_standby(net, "-4", "bpf")
+    district.server.nft("add rule inet mute in ip saddr 198.51.100.3 drop")
+    district.main.nft("add table ip marks\n"
+                      "add chain ip marks in { type filter hook prerouting priority mangle; }\n"
+                      "add rule ip marks in ip saddr 100.64.0.0/14 meta mark set 7")
+    district.main.run("ip rule add to 100.64.0.0/14 lookup main priority 19999")
     district.main.run("ip route delete default")
-    phone.wait_to_ping(FAR, timeout=10)
+    phone = net.phone("phone", district.lamp)
+    phone.lease()
+    time.sleep(8)  # longer than a takeover, and with no traffic to speak for it
+    phone.wait_to_ping(FAR)
+
+
+def beside_a_mute_standby(net: Network, family: str, forwarding: str) -> District:
+    """The standby's gateway ignores it in that family. The main border also has a route for marked packets."""
+    district = two_borders(net, forwarding=forwarding, ipv6=POOL6)
+    mute = f"ip saddr 198.51.100.3 ip daddr {SERVER}" if family == "-4" else (
+        "ip6 saddr 2001:db8:ffff::3 icmpv6 type echo-request")
+    district.server.nft("add table inet mute\n"
+                        "add chain inet mute in { type filter hook input priority filter; }\n"
+                        f"add rule inet mute in {mute} drop")
+    district.server.run(f"ip address add {FAR6} dev lo")
+    district.main.run(f"ip route add default via {SERVER if family == '-4' else SERVER6} table 7")
+    district.main.run(f"ip {family} rule add fwmark 7 lookup 7 priority 20000")
+    net.start(district.main, district.spare, district.lamp)
+    wait_for("the main border to be chosen", lambda: district.roles()[0] == "working")
+    return district

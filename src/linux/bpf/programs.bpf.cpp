@@ -508,10 +508,19 @@ INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 o
 
 // For a packet on its way to a phone. A provider's gateway or resolver answers even when the internet is
 // gone, so errors and private senders prove nothing.
-INLINE void count_reply(__sk_buff* frame, const Packet& packet) {
-  if (tables.uplink == 0 || frame->ingress_ifindex != tables.uplink || packet.is_icmp_error(frame)) return;
-  if (is_internet(reach_of(packet.source)))
-    __sync_fetch_and_add(packet.v6 ? &tables.uplink_replies[0] : &tables.uplink_replies[1], 1);
+INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
+  if (tables.uplink == 0) return;
+  Answers& answers = packet.v6 ? tables.answers[0] : tables.answers[1];
+  if (!packet.is_icmp_error(frame)) {
+    if (frame->ingress_ifindex == tables.uplink && is_internet(reach_of(packet.source)))
+      __sync_fetch_and_add(&answers.replies, 1);
+    return;
+  }
+  // The type and code that an unreachable route gives.
+  __u16 error = 0;
+  if (frame->ingress_ifindex == 0 && load(frame, packet.payload, error) &&
+      swapped(error) == (packet.v6 ? 0x0100 : 0x0301))
+    __sync_fetch_and_add(&answers.refusals, 1);
 }
 
 extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
@@ -520,7 +529,7 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
   if (!packet.read(frame, offset) || stays_on_link(packet)) return kPass;
   const bool to_phone = index_of(packet, packet.destination) != kOutside;
-  if (to_phone) count_reply(frame, packet);
+  if (to_phone) count_answer(frame, packet);
   if (to_phone || index_of(packet, packet.source) != kOutside) limit_to_best_effort(frame, packet, offset);
   if (!classify(frame, packet, ethernet)) return drop(over_pace);
   // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
@@ -555,7 +564,7 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   const Hop hop = hop_for(packet);
   if (hop.interface == 0 || !store(frame, 0, hop.macs)) return drop(no_route);
   if (hop.interface == tables.access) {
-    count_reply(frame, packet);
+    count_answer(frame, packet);
     limit_to_best_effort(frame, packet, ETH_HLEN);
   }
   return helper<BPF_FUNC_redirect>(hop.interface, __u64{0});

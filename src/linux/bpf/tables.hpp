@@ -120,6 +120,12 @@ enum Drop : __u32 {
   drop_kinds
 };
 
+// What a border has sent to phones in one family.
+struct Answers {
+  __u64 replies;   // from the internet
+  __u64 refusals;  // its own errors that say that it has no route
+};
+
 struct Tables {
   __u32 pool;  // host byte order, as is the next
   __u32 size;
@@ -138,8 +144,8 @@ struct Tables {
   __u16 open_ports[kOpenPorts];
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
-  __u64 uplink_replies[2];  // IPv6, then IPv4
-  Hop hops[kHops];          // the first stays empty
+  Answers answers[2];  // IPv6, then IPv4
+  Hop hops[kHops];     // the first stays empty
   Outlet outlets[kHops];
   Usage usage;
   Watch watches[kHops];

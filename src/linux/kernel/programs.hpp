@@ -47,9 +47,9 @@ class Programs {
   void set_banned(Mac phone, bool banned);
   void set_networks(const Networks& networks);
   const Networks& networks() const { return known_networks_; }
-  // Packets that have come in by the uplink, from the internet, for phones. Only a change has meaning.
-  uint64_t uplink_replies(bool v4) { return tables().uplink_replies[v4 ? 1 : 0]; }
-  uint64_t uplink_replies() { return uplink_replies(false) + uplink_replies(true); }
+  // Only a change in them has meaning.
+  bpf::Answers answers(bool v4) { return tables().answers[v4 ? 1 : 0]; }
+  uint64_t uplink_replies() { return answers(false).replies + answers(true).replies; }
   // That count, and those of the packets dropped for each reason.
   std::map<std::string_view, uint64_t> counters();
 

@@ -154,7 +154,7 @@ TEST_F(Borders, NoneGivesWayToAStandingThatDoesNotKnowOfIt) {
   const auto post_rival = [&](uint8_t contested) {
     Writer out;
     wire::put(out, net_.context(5).id);
-    out.put(Buffer{2, 100, 1, 0, 100, contested, 2});  // working and active, with 100 routers
+    out.put(Buffer{2, 100, 1, 0, 100, contested, 2, 1, 1});  // working and active, with 100 routers
     net_[5].admin.notices.post("B000006", {out.bytes().begin(), out.bytes().end()});
   };
   net_.kill(11);

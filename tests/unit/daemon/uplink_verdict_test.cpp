@@ -74,5 +74,22 @@ TEST(Conversation, OnlyPacketsThatKeepGoingUnansweredAreAFailure) {
   EXPECT_TRUE(link.on_round(++sent, 1));
 }
 
+TEST(MarkedRoute, IsFoundWantingByARefusalUntilRepliesMakeUpForIt) {
+  os::MarkedRoute route;
+  const auto rounds = [&](int count, bool replied) {
+    for (int i = 0; i < count; ++i) route.on_round(true, replied, false);
+    return route.takes_packets();
+  };
+  EXPECT_TRUE(rounds(100, false));
+  route.on_round(true, false, true);
+  EXPECT_TRUE(rounds(2, true));
+  EXPECT_FALSE(rounds(100, false));
+  EXPECT_TRUE(rounds(8, true));
+  EXPECT_TRUE(rounds(100, false));
+  route.on_round(true, false, true);
+  route.on_round(false, false, false);
+  EXPECT_TRUE(rounds(100, false));
+}
+
 }  // namespace
 }  // namespace tidemesh::os
