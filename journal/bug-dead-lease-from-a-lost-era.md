@@ -19,7 +19,8 @@ and new leases had lower generations than the dead. Two entries of one lease wit
 
 **What is left.** That case (`DeadLeaseExpectedToFail.FromABackupTakesNoAddressFromARunningOneThoughEveryDiskWasLost`).
 And a router that is alone cannot tell a second without power from a day, and must renew a firm lease as firm. So it renews one that has run out, if its phone asks
-(`DeadLeaseExpectedToFail.IsNotRenewedAsFirmByARouterThatStartsAlone`). Nor can anyone date a lease that such a router renewed before it went off again.
+(`DeadLeaseExpectedToFail.IsNotRenewedAsFirmByARouterThatStartsAlone`). For the same reason it bars a phone that walks to it with a later lease on that address
+(`DeadLeaseExpectedToFail.DoesNotBarARunningOneThatWalksToARouterThatStartsAlone`): after a second without power, the same frames would come from a squatter. Nor can anyone date a lease that such a router renewed before it went off again.
 
 **Cost.** Up to 201 bytes in the lease file, in an entry that 0.3.0 skips.
 

@@ -8,4 +8,7 @@
 
 **Cost.** The file is rewritten hourly while some router has been absent for 1 to 24 hours. It has one more kind of entry, which 0.3.0 skips. A router that never runs for an hour still forgets nothing.
 
-**Test.** `Street.ADeadRoutersSeatIsForgottenThoughTheOthersRestartTwiceADay`.
+**The fix had a bug,** which the tester of the lease fixes (a model) saw by reading. A router's return reached the disks only at the next hourly write. After a power cut in a split, one that had been absent for 23 hours
+lost its seat within an hour. A return is now saved within a second.
+
+**Tests.** `Street.ADeadRoutersSeatIsForgottenThoughTheOthersRestartTwiceADay` and `Street.ARouterThatHasJustComeBackKeepsItsSeatThroughAPowerCutInASplit`.

@@ -13,7 +13,12 @@ router gave the last ACK and the phone has not been away, but for being thrown o
 
 **Still so.** The firm phone renumbers all the same: to serve it would be to share the address. A fragment that has never heard of ten routers still refuses it.
 
-**Test.** `promoted-beyond-a-small-fragment`.
+**A phone that stays listed.** A later leases tester (a model) showed on real daemons that a phone which walks off with no word stays listed, so its router took it never to have been away.
+Such a phone is promoted when it renews, and so has missed its renewal here. Being thrown off now counts only before that renewal is due. A tentative loser that has slept through it gets no answer, and takes 5 to 10 s to give up.
+A phone that asks by INIT-REBOOT beyond the split, and comes back before then with no DHCP and no word from the access point, still looks like one that stayed.
 
-**Expected to fail.** `firm-lease-in-a-fragment-that-never-knew-ten`.
-So is `listed-phone-returns-promoted`, which a later leases tester (a model) found on real daemons. A phone that walks off with no word stays listed, so its router takes it never to have been away, and refuses it.
+**Tests.** `promoted-beyond-a-small-fragment` and `listed-phone-returns-promoted`.
+
+**Expected to fail.** `firm-lease-in-a-fragment-that-never-knew-ten`. Two routers see the same frames and messages in two histories. In one they are the whole district, and a tentative loser was
+out of range for 11 s: it must be refused. In the other there are ten more, which they have never heard, and those made its lease firm: it must not be. An INIT-REBOOT does not say how long the lease was.
+Silence would be right in the second, and would leave every such loser in a small district untold.

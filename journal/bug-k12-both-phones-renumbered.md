@@ -8,4 +8,7 @@ At the merge the winner's unused claim still beats the other phone, and keeps th
 **Why it is not fixed.** An ending for a claim that its router never saw would have to be ordered by stamps from clocks that were apart, and could end a firm lease that was granted later.
 Ending the claim when its phone answers from another address was considered, and not built: the winner would then rest on who is present, and a clone's answer would end a lease that is in use.
 
+The routers of the rival's side have the same table in two histories. In one, the phone that they refused has taken another address. In the other it has a clone, or has crossed back and been
+acknowledged again, and is using the first address beyond the split. Nothing orders that ACK against their NAK, and ending the claim would lose a running firm lease.
+
 **Test,** expected to fail: `tests/known/both-phones-renumbered`.

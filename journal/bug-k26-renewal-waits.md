@@ -14,6 +14,8 @@ dropped after 4 s. The wait carries over when a phone starts a new transaction, 
 ended address for 3 minutes would close that, and was not tried, since a tight pool cannot wait so long.
 
 **Still so.** A request for a lease that is unknown here waits for its steward, since an ACK could share the address. An address on loan to a router that is cut off is kept for it.
+The asker sees the same silence in two histories. In one the steward has hung, and the phone's lease runs beyond a cut: a NAK would lose it. In the other the steward is only slow, and has just lent the address
+to another phone: an ACK would grant it twice in one fragment. With no answer the phone keeps its packets, on credit.
 
 **Tests.** `owner-keeps-crashing`, `Loans.AWinnerIsRenewedThoughItsStewardIsNeverReady`, `Loans.AWinnerThatAsksOnceIsRenewedThoughItsStewardIsSilent` and
 `Loans.AWishIsDroppedIfItsStewardIsSilent`. The lab no longer excuses a known lease or a DISCOVER.

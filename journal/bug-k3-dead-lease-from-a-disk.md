@@ -28,7 +28,11 @@ That tester also showed that a router whose clock is ahead, as one with a batter
 0.3.0 sometimes got right. Routers now keep the last 16 eras that they have left running, and pass them on. Only an era that two routers shared is kept, and only by a router that has known a lease,
 or every restart would push one out. The message is some 12 bytes for each era, once a minute on each link.
 
-Later finds are [dead leases after a blackout or a switch](bug-dead-lease-from-a-lost-era.md).
+Two testers (each a model) saw two more faults by reading, and unit tests showed both. A DECLINE kept its lease's deadline, so dating cut its quarantine; it now has none
+(`DeadLease.ADeclineKeepsItsQuarantineThoughTheLeaseFromTheDiskProvesToBeOver`). And a dead lease whose prefix had been advertised was published again as firm, and beat a running firm one. It is now published as a new
+tentative claim at generation 0 (`DeadPrefix.*`).
+
+Later finds are [dead leases after a blackout or a switch](bug-dead-lease-from-a-lost-era.md), and [from before the upgrade](bug-dead-lease-from-the-last-release.md).
 
 **What is left.** The old rules are not restored, since they lost running firm leases. If no router or disk of the fragment saw the lease's era pass its deadline, or the file is 0.3.0's, nothing shows that the lease is dead, and the firm one stands. A
 district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer

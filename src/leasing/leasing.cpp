@@ -90,6 +90,11 @@ void Leasing::save_ring() {
   context_.after(ring_timer_, wait, [this] { save_ring(); });
 }
 
+void Leasing::save_ring_soon() {
+  if (ring_timer_.due() > context_.now + kRingSettles)
+    context_.after(ring_timer_, kRingSettles, [this] { save_ring(); });
+}
+
 void Leasing::on_next_hop_changed(Anchor anchor) {
   if (anchor == kSelf) return;
   const RouterId id = mesh_.id_of(anchor);
@@ -98,7 +103,11 @@ void Leasing::on_next_hop_changed(Anchor anchor) {
     ownership_.steward.on_paused(*this);
   if (ring_.on_route(id, mesh_.next_hop(anchor).has_value(), context_.now) && readiness_.caught_up())
     ownership_.steward.on_rejoined(*this, id);
-  if (helpers_.store.routers().contains(id.hardware())) return;
+  if (helpers_.store.routers().contains(id.hardware())) {
+    // Its absence is over, and must not go on from the disk after a power cut.
+    if (readiness_.ready() && helpers_.store.absences().contains(id.hardware())) save_ring_soon();
+    return;
+  }
   // Where two whole districts meet, each has absent routers all round the ring, and no arc would be left.
   if (const size_t known = helpers_.store.routers().size(); known > 0 && known < Quorum::kRouters)
     joining_until_ = context_.now + kJoining;
@@ -107,8 +116,7 @@ void Leasing::on_next_hop_changed(Anchor anchor) {
     // The router before this one may be new too, and have been asked before it knew.
     context_.after(stranger_timer_, kRingSettles, [=, this] { ownership_.steward.on_met(*this, id); });
   }
-  if (ring_timer_.due() > context_.now + kRingSettles)
-    context_.after(ring_timer_, kRingSettles, [this] { save_ring(); });
+  save_ring_soon();
 }
 
 // An owner keeps its arc's claims wherever they are renewed, or it would forget them if its side of a split

@@ -92,6 +92,7 @@ class Leasing final : ownership::Environment {
   void report_barred(Mac phone, Ipv4 address) override { helpers_.conflicts.on_use(phone, address); }
 
   void save_ring();
+  void save_ring_soon();
 
   Context& context_;
   table::Table& table_;

@@ -13,15 +13,22 @@ void Stays::on_ack(const ownership::Environment& env, Mac phone, Ipv4 address, S
   if (lease == env.settings().lease) return;
   if (stays_.size() == kMaxPhones)
     std::erase_if(stays_, [&](const auto& entry) { return entry.second.until <= env.now(); });
-  if (stays_.size() < kMaxPhones) stays_[phone] = {address, env.now() + lease};
+  // The phone counts from its request, as its claim does.
+  const Time renews = env.standing(phone, address).lapses - table::kMargin - Duration(lease) / 2;
+  if (stays_.size() < kMaxPhones)
+    stays_[phone] = {address, env.now() + lease, std::min(renews, env.now() + Duration(lease) / 2)};
 }
 
 void Stays::on_station(const ownership::Environment& env, Mac phone, StationEvent event) {
   const auto found = stays_.find(phone);
   if (found == stays_.end() || found->second.thrown_off || event == StationEvent::listed) return;
   Stay& stay = found->second;
-  if (event == StationEvent::disconnected && env.standing(phone, stay.address).barred()) {
-    stay = {stay.address, env.now() + kStraightBack, true};
+  // An access point goes on listing a phone that walks off with no word. One that has missed its renewal here
+  // may have made it elsewhere.
+  if (event == StationEvent::disconnected && env.now() < stay.renews &&
+      env.standing(phone, stay.address).barred()) {
+    stay.until = env.now() + kStraightBack;
+    stay.thrown_off = true;
   } else {
     stays_.erase(found);
   }

@@ -22,6 +22,7 @@ class Stays {
   struct Stay {
     Ipv4 address;
     Time until;
+    Time renews;  // when the phone is due to
     bool thrown_off = false;
   };
 

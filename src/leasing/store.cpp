@@ -102,6 +102,7 @@ void Store::load(Bytes file) {
     if (!in.empty()) record.nonce |= in.u8() << 8;
     if (record.ended()) record.ended_at = in.empty() ? record.renewed : in.u32();
     // 0.3.0 wrote no deadline.
+    if (record.state != Claim::State::lent) record.deadline = {table::kNoClock, record.renewed};
     if (!in.empty()) record.deadline = {static_cast<table::Era>(in.number(table::kEraBits / 8)), in.u32()};
     if (!in.ok() || record.state > Claim::State::lent ||
         !table::well_formed(record, context_.settings.pool)) {

@@ -375,6 +375,8 @@ void Granter::end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State
     if (record.phone != phone || !record.live(env.now())) continue;
     record = table::ending(record, how, env.stamp());
     record.until = std::max(record.until, env.now() + at_least);
+    // A quarantine begins now, however long the lease has lain on a disk.
+    if (how == Claim::State::declined) record.deadline = {};
     env.publish(record);
   }
 }

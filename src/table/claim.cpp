@@ -70,8 +70,8 @@ bool covers(const ClaimList& records, const Claim& record) {
 
 bool outranks(const Claim& a, const Claim& b) {
   // The last two terms only pick the latest among one phone's records.
-  return std::tuple(a.firm(), a.generation, b.phone, a.renewed, a.nonce) >
-         std::tuple(b.firm(), b.generation, a.phone, b.renewed, b.nonce);
+  return std::tuple(a.firm(), !a.undatable(), a.generation, b.phone, a.renewed, a.nonce) >
+         std::tuple(b.firm(), !b.undatable(), b.generation, a.phone, b.renewed, b.nonce);
 }
 
 std::optional<Claim> winner(const ClaimList& records, Time now) {

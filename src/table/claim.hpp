@@ -37,6 +37,8 @@ struct Claim {
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
   bool ended() const { return state > State::firm; }
+  // It is from a file with no deadlines, as 0.3.0 wrote, and may have run out long ago.
+  bool undatable() const { return deadline.era == kNoClock; }
   Time lapses() const { return until - kRest; }
   bool live(Time now) const { return !ended() && now < lapses(); }
   // Makes it last as long as the other too.
@@ -71,8 +73,8 @@ bool supersedes(const Claim& later, const Claim& earlier);
 // Whether that record, a copy of it or a later one is among them.
 bool covers(const ClaimList& records, const Claim& record);
 
-// The winner rule for live claims on one address: firm, then the higher generation, then the lower MAC
-// address.
+// The winner rule for live claims on one address: firm, then one that is not undatable, then the higher
+// generation, then the lower MAC address.
 bool outranks(const Claim& a, const Claim& b);
 
 std::optional<Claim> winner(const ClaimList& records, Time now);

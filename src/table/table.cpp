@@ -92,6 +92,12 @@ void Table::date_claims() {
     // This router may have advertised the prefix for all the time that the disk gave it.
     ++record.renewed;
     record.deadline = {};
+    // A lease that is over must not beat one that was granted since. So this is a new claim, the weakest.
+    if (!cut.live(context_.now)) {
+      record.state = Claim::State::tentative;
+      record.generation = 0;
+      record.nonce ^= 1;
+    }
     publish(record);
   }
 }
@@ -215,7 +221,7 @@ void Table::reconcile(const Claim& dropped, const Claim& standing) {
   Claim longer = dropped;
   longer.outlast(standing);
   // The routers agree on its era's clock, which cuts every copy alike.
-  if (longer.deadline.era != 0) return;
+  if (longer.deadline.era != 0 && !longer.undatable()) return;
   // The routers that have the shorter need a later record. The margin lets that supersede the longer too.
   ++longer.renewed;
   longer.until += kMargin;

@@ -170,6 +170,58 @@ TEST_F(Eras, AReleaseStandsThoughItsLeaseIsLengthenedAcrossASplit) {
   }
 }
 
+TEST_F(DeadLease, ADeclineKeepsItsQuarantineThoughTheLeaseFromTheDiskProvesToBeOver) {
+  posts[0].router.reset();
+  grow_older(2h);
+  cut(0);
+  start(0);
+  run(10s);
+  send(*gone, naming(DhcpType::decline, gone->mac, gone->address).frame());
+  run(1s);
+  mend(0);
+  run(30s);
+  for (Post& post : posts) {
+    const std::vector<LeaseView> known = post.router->leases(gone->mac);
+    ASSERT_EQ(known.size(), 1U);
+    EXPECT_EQ(known[0].state, LeaseView::State::declined);
+  }
+}
+
+struct DeadPrefix : Street {
+  DeadPrefix() : Street(11, true) {}
+};
+
+// The address is router 0's, so the lease that is given while it is off has no generation.
+TEST_F(DeadPrefix, IsKeptForItsPhoneButTakesNoAddressFromARunningFirmLease) {
+  run(10s);
+  ownership::Ring ring(settings(true).pool.first_leasable(), settings(true).pool.leasable_count(),
+                       posts[0].router->status().id);
+  for (Post& post : posts) ring.on_route(post.router->status().id, true, Time{});
+  const Ipv4 shared = ring.at(ring.owned_by(posts[0].router->status().id), 0);
+  Phone& old = join(1, shared, 0);
+  run(3s);
+  ASSERT_EQ(lease(0, old).state, LeaseView::State::firm);
+  posts[0].router.reset();
+  grow_older(2h);
+  Phone& next = join(2, shared, 5);
+  run(3s);
+  ask_for_lease(next);
+  run(3s);
+  ASSERT_EQ(lease(5, next).state, LeaseView::State::firm);
+  cut(0);
+  start(0);
+  run(10s);
+  roam(old, 0);
+  run(2s);
+  mend(0);
+  run(15s);
+  for (size_t index = 0; index < posts.size(); ++index) {
+    EXPECT_TRUE(lease(index, next).holder);
+    EXPECT_GT(lease(index, old).remaining, 50min);
+  }
+  EXPECT_EQ(next.deauthentications, 0);
+}
+
 using DeadLeaseExpectedToFail = DeadLease;
 
 TEST_F(DeadLeaseExpectedToFail, FromABackupTakesNoAddressFromARunningOneThoughEveryDiskWasLost) {
@@ -198,6 +250,19 @@ TEST_F(DeadLeaseExpectedToFail, IsNotRenewedAsFirmByARouterThatStartsAlone) {
   ASSERT_TRUE(run_until(4s, [&] { return gone->acks > acks; }));
   const bool tentative = lease(0, *gone).state == LeaseView::State::tentative;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tentative), "tentative");
+}
+
+TEST_F(DeadLeaseExpectedToFail, DoesNotBarARunningOneThatWalksToARouterThatStartsAlone) {
+  posts[0].router.reset();
+  grow_older(2h);
+  Phone& walker = join(2, address(100), 5);
+  cut(0);
+  start(0);
+  run(10s);
+  roam(walker, 0);
+  run(3s);
+  const bool served = hosts(0, walker);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(served), "served");
 }
 
 TEST(Ending, CoversARecordThatWasLengthenedAcrossASplitButNoLaterRenewal) {

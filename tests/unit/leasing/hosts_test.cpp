@@ -59,5 +59,19 @@ TEST_F(Street, ADeadRoutersSeatIsForgottenThoughTheOthersRestartTwiceADay) {
   EXPECT_EQ(seats(), 2U);
 }
 
+TEST_F(Street, ARouterThatHasJustComeBackKeepsItsSeatThroughAPowerCutInASplit) {
+  posts[2].router.reset();
+  run(10s);
+  for (int hour = 1; hour <= 23; ++hour) grow_older(1h);
+  start(2);
+  run(10s);
+  cut(1);
+  cut_power();
+  run(10s);
+  for (int hour = 1; hour <= 2; ++hour) grow_older(1h);
+  Context context(settings(false), posts[0], {1}, 1, Time{});
+  EXPECT_EQ(leasing::Store(context, table::Clock(context), posts[0].disk).routers().size(), 3U);
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test

@@ -1,0 +1,95 @@
+#include "ownership/ring.hpp"
+#include "store/log.hpp"
+#include "unit/roaming/street.hpp"
+
+namespace tidemesh::roaming::test {
+namespace {
+
+// Release 0.3.0 wrote no clocks, and no deadline after a lease.
+Buffer as_the_last_release_wrote(Bytes file) {
+  constexpr size_t kLeaseWithDeadline = 36;
+  constexpr size_t kDeadline = 7;
+  Writer old;
+  store::write_header(old);
+  for (const Bytes entry : store::read(file).entries) {
+    const uint32_t kind = Reader(entry).u32();
+    if (kind == 0) store::write_entry(old, entry);
+    if (kind > 3 && entry.size() >= kLeaseWithDeadline)
+      store::write_entry(old, entry.first(entry.size() - kDeadline));
+  }
+  return old.take();
+}
+
+// Phone 1 has a firm lease from router 0, in its own arc.
+struct Upgrade : Street {
+  Upgrade() : Street(11) {
+    grow_older(1h);
+    const Pool pool = settings(false).pool;
+    const RouterId owner = posts[0].router->status().id;
+    ownership::Ring ring(pool.first_leasable(), pool.leasable_count(), owner);
+    for (Post& post : posts) ring.on_route(post.router->status().id, true, Time{});
+    first = &join(1, ring.at(ring.owned_by(owner), 0), 0);
+    run(3s);
+    EXPECT_EQ(lease(0, *first).state, LeaseView::State::firm);
+  }
+
+  Phone& next_holder() {
+    Phone& next = join(2, first->address, 5);
+    run(3s);
+    ask_for_lease(next);
+    run(3s);
+    EXPECT_EQ(lease(5, next).state, LeaseView::State::firm);
+    return next;
+  }
+  void expect_holder(const Phone& holder) {
+    run(15s);
+    for (size_t index = 0; index < posts.size(); ++index) EXPECT_TRUE(lease(index, holder).holder) << index;
+    EXPECT_EQ(holder.deauthentications, 0);
+  }
+
+  Phone* first = nullptr;
+};
+
+TEST_F(Upgrade, ADeadLeaseOfARouterThatMissedItTakesNoAddressFromAFirmOne) {
+  posts[0].router.reset();
+  posts[0].disk = as_the_last_release_wrote(posts[0].disk);
+  grow_older(2h);
+  const Phone& next = next_holder();
+  start(0);
+  expect_holder(next);
+  cut_power();
+  expect_holder(next);
+}
+
+TEST_F(Upgrade, NorDoesOneFromABackupThoughTheClockHasBegunAgain) {
+  const Buffer backup = as_the_last_release_wrote(posts[0].disk);
+  grow_older(2h);
+  run(2min);
+  for (Post& post : posts) post.disk = as_the_last_release_wrote(post.disk);
+  cut_power();
+  run(15s);
+  const Phone& next = next_holder();
+  posts[0].disk = backup;
+  start(0);
+  expect_holder(next);
+  cut_power();
+  expect_holder(next);
+}
+
+TEST_F(Upgrade, ARunningLeaseIsKeptAndRenewedAsFirm) {
+  for (Post& post : posts) post.disk = as_the_last_release_wrote(post.disk);
+  cut_power();
+  expect_holder(*first);
+  EXPECT_GT(lease(10, *first).remaining, 58min);
+  cut(0);
+  run(10min);
+  ask_for_lease(*first);
+  run(3s);
+  mend(0);
+  expect_holder(*first);
+  EXPECT_EQ(lease(10, *first).state, LeaseView::State::firm);
+  EXPECT_GT(lease(10, *first).remaining, 58min);
+}
+
+}  // namespace
+}  // namespace tidemesh::roaming::test
