@@ -118,8 +118,8 @@ class Decoder {
     } else if (type == router_solicitation || message->target == kGatewayLinkLocal) {
       frame_.how = Sighting::arrival;
     } else if (pool_.ipv6 && message->target == global_gateway(pool_)) {
-      // A solicitation has the source of the packet that waits for it.
-      frame_.needs_prefix = from.link_local();
+      // A search has the source of the packet that waits for it. A check by unicast has any.
+      frame_.needs_prefix = from.link_local() && !frame_.unicast;
     }
     frame_.message = *message;
     return std::nullopt;

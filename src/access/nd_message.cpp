@@ -91,11 +91,11 @@ Buffer router_advertisement(const Settings& settings, Mac phone,
   return icmpv6_frame(phone, kAllNodes, std::move(out));
 }
 
-Buffer neighbour_advertisement(Mac phone, const Ipv6& solicitor) {
+Buffer neighbour_advertisement(Mac phone, const Ipv6& solicitor, const Ipv6& target) {
   const bool duplicate_check = solicitor == Ipv6{};
   // Without the Router flag, the phone would delete its default route.
   Writer out = icmpv6_header(Icmpv6Type::neighbour_advertisement);
-  out.u32(kRouterFlag | kOverrideFlag | (duplicate_check ? 0 : kSolicitedFlag)).put(kGatewayLinkLocal.bytes);
+  out.u32(kRouterFlag | kOverrideFlag | (duplicate_check ? 0 : kSolicitedFlag)).put(target.bytes);
   put_option(out, kTargetLinkAddress, kGatewayMac.bytes);
   return icmpv6_frame(phone, duplicate_check ? kAllNodes : solicitor, std::move(out));
 }

@@ -39,7 +39,7 @@ inline constexpr Seconds kAdvertisedLifetime = 1h;
 
 // Whole Ethernet frames, from the gateway.
 Buffer router_advertisement(const Settings& settings, Mac phone, std::span<const PrefixInformation> prefixes);
-Buffer neighbour_advertisement(Mac phone, const Ipv6& solicitor);
+Buffer neighbour_advertisement(Mac phone, const Ipv6& solicitor, const Ipv6& target = kGatewayLinkLocal);
 Buffer neighbour_solicitation(Mac phone, const Ipv6& target);
 Buffer echo_request(Mac phone, const Ipv6& from = kGatewayLinkLocal);
 

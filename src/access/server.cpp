@@ -107,12 +107,15 @@ class Server::Parts {
   }
 
   void on_ipv6(const Frame& frame) {
-    if (frame.how == Sighting::arrival) {
-      if (!guard_.admit_answer(frame.phone, frame.address)) return;
-      if (std::get<NdMessage>(frame.message).type == Icmpv6Type::neighbour_solicitation) {
-        context_.host.send_access(neighbour_advertisement(frame.phone, *frame.source6));
-      }
-    }
+    // The global address is on the link for a phone that has been asked for its prefix.
+    const auto* message = std::get_if<NdMessage>(&frame.message);
+    const bool seeks_gateway =
+        message && message->type == Icmpv6Type::neighbour_solicitation &&
+        (message->target == kGatewayLinkLocal || message->target == global_gateway(pool()));
+    if ((seeks_gateway || frame.how == Sighting::arrival) && !guard_.admit_answer(frame.phone, frame.address))
+      return;
+    if (seeks_gateway)
+      context_.host.send_access(neighbour_advertisement(frame.phone, *frame.source6, message->target));
     advertiser_->on_frame(frame);
   }
 

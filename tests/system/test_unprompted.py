@@ -1,5 +1,6 @@
 """What a router does for those that have stopped asking."""
 
+import socket
 import time
 from pathlib import Path
 
@@ -9,7 +10,8 @@ from rig import Network, Router, wait_for
 from rig.access_point import AccessPoint
 from rig.border import add_border, add_internet
 from test_babel_interop import has_route, start_babeld
-from test_ipv6 import POOL6, preferred
+from test_guards_fail_closed import GATEWAY6, heard, listening
+from test_ipv6 import POOL6, join, preferred, wait_for_address
 
 
 def seqno_file(border: Router) -> Path:
@@ -31,6 +33,22 @@ def test_dhcpcd_gets_a_prefix_after_it_has_given_up_soliciting(net: Network) -> 
     time.sleep(16)  # its last solicitation goes after 12 s
     net.start(router)
     wait_for("a prefix", lambda: preferred(phone), 90)
+
+
+def test_a_phone_that_was_asked_for_its_prefix_reaches_the_routers_resolver(net: Network) -> None:
+    home, beyond = net.line(2, ipv6=POOL6, dns=[GATEWAY6])
+    net.links[0].cut()
+    net.start(home)
+    net.start(beyond)
+    radio = AccessPoint(beyond)
+    phone = join(net, "phone", home)
+    wait_for_address(phone)
+    time.sleep(8)  # until it has stopped checking its new address
+    phone.roam(beyond)
+    radio.command("new_sta", phone)
+    wait_for("the question", lambda: "via" not in phone.run(f"ip route get {GATEWAY6}"), 30)
+    with listening(beyond, GATEWAY6, 53) as resolver, phone.socket(socket.AF_INET6, socket.SOCK_DGRAM) as query:
+        wait_for("a query to arrive", lambda: query.sendto(b"query", (GATEWAY6, 53)) and heard(resolver, 0.5), 15)
 
 
 def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Network) -> None:
