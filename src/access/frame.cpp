@@ -119,7 +119,7 @@ class Decoder {
       frame_.how = Sighting::arrival;
     } else if (pool_.ipv6 && message->target == global_gateway(pool_)) {
       // A search has the source of the packet that waits for it. A check by unicast has any.
-      frame_.needs_prefix = from.link_local() && !frame_.unicast;
+      frame_.needs_prefix = from.link_local() && to.bytes[0] == 0xff;
     }
     frame_.message = *message;
     return std::nullopt;

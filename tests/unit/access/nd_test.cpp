@@ -313,6 +313,15 @@ TEST_F(NdTest, AStationThatIsAskedForItsPrefixGetsALeaseOnlyIfItHasNone) {
   EXPECT_THAT(requests, ElementsAre(Asks(phone(1), Kind::commit)));
 }
 
+TEST_F(NdTest, ACheckOfTheGlobalGatewayIsAnsweredAndAsksForNoLease) {
+  const Ipv6 gateway = global_gateway(context.settings.pool);
+  EXPECT_THAT(hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::neighbour_solicitation,
+                          Writer().zeros(4).put(gateway.bytes).take(), gateway)),
+              ElementsAre(neighbour_advertisement(phone(1), kLinkLocal, gateway)));
+  answer_for(5s);
+  EXPECT_THAT(requests, IsEmpty());
+}
+
 TEST_F(NdTest, APhoneThatMissedItsPrefixIsToldWhenItAsksForTheGateway) {
   host(9);
   wait(5s);
