@@ -7,6 +7,10 @@
 **Fix.** A second notice has the terms of the change that most routers staged. A router with other terms logs that and stays held, until it is staged anew.
 One that hears the order in a Hello still follows: it is apart already, and the keys, which are among the terms, may have changed since.
 
+**Later.** The same tester found two more ways. A router also followed the Hello that a neighbour in the mesh sent for a stranger; now only a router that is apart is believed
+(`test_an_order_that_is_repeated_for_a_stranger_does_not_switch_an_unlike_change`). And one that was off for a change and its undoing switched to the first, and left the mesh. The terms that count are now the
+latest switch's (`test_a_router_that_was_off_does_not_switch_to_a_change_that_was_undone`).
+
 **Cost.** One more notice for each of the last eight switches.
 
 **Test.** `test_a_router_that_staged_another_change_switches_only_once_it_has_the_same`.

@@ -11,6 +11,8 @@ namespace {
 
 // It is the whole key of the one order that release 0.3.0 keeps.
 constexpr std::string_view kKeyStart = "s";
+// It sorts before that, and so is sent first.
+constexpr std::string_view kTermsStart = "S";
 // Hellos have room for one label, so the labels take turns.
 constexpr Duration kTurn = 1s;
 
@@ -19,8 +21,9 @@ uint32_t hash_of(const std::string& label) {
   return crc32(0, bytes.data(), bytes.size()) | 1;
 }
 
-// It sorts before the order's key, and so is sent first.
-std::string terms_key(const std::string& label) { return fmt::format("S{:08x}", hash_of(label)); }
+std::string terms_key(const std::string& label) {
+  return fmt::format("{}{:08x}", kTermsStart, hash_of(label));
+}
 
 // No label has its first character.
 bool is_password(const std::string& order) { return order.starts_with('#'); }
@@ -92,10 +95,13 @@ std::vector<std::string> Switchover::passwords() const {
 }
 
 // A router that the switch has left apart has nothing to lose, and the keys may have changed since the order.
+// Any other must be on the terms of the latest switch, since that may have undone this one.
 bool Switchover::ordered() {
   if (std::ranges::count(orders_, staged_.label, &Notices::Record::value) == 0) return false;
-  const std::vector<Notices::Record> terms = notices_.starting_with(terms_key(staged_.label));
-  if (overheard_ || terms.empty() || terms.front().value == std::to_string(staged_.terms)) return true;
+  if (overheard_ || notices_.starting_with(terms_key(staged_.label)).empty()) return true;
+  const std::vector<Notices::Record> terms = notices_.starting_with(kTermsStart);
+  if (std::ranges::max(terms, {}, &Notices::Record::stamp).value == std::to_string(staged_.terms))
+    return true;
   context_.problem(
       "admin.unlike_change",
       fmt::format("this router does not switch to {}: it has staged other pools, keys, routes or "

@@ -300,7 +300,9 @@ void Neighbours::read_link_tlvs(Neighbour& neighbour, Time arrived, const Ipv6& 
     link.on_stock_restart(now);
     publish(neighbour);
   }
-  if (const auto* switched = babel::find<Switched>(tlvs)) context_.switch_heard = switched->change;
+  // From any other neighbour the order comes as a notice, with its terms.
+  if (const auto* switched = babel::find<Switched>(tlvs); switched != nullptr && !neighbour.foreign.empty())
+    context_.switch_heard = switched->change;
   link.on_heard(arrived);
   if (const auto* probe = babel::find<Probe>(tlvs)) link.on_probe(now, arrived, *probe);
   publish(neighbour);

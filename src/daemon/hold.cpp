@@ -57,6 +57,11 @@ void move_durably(const std::string& from, const std::string& to) {
   os::sync_folder(os::folder_of(to));
 }
 
+// It needs no room on the disk.
+void leave_mark(const std::string& path) {
+  if (mknod(path.c_str(), S_IFREG | 0600, 0) == 0) os::sync_folder(os::folder_of(path));
+}
+
 // A text that fits in the file's first block needs no more room. A failure is only logged.
 void overwrite(const std::string& path, const std::string& text) try {
   const std::string doing = "cannot write " + path;
@@ -184,8 +189,11 @@ Config Hold::read_config(const std::vector<Key>& in_use, bool apart) const {
   try {
     Config present = shell::read_config(settings, config_path_);
     const std::vector<Key>& installed = present.settings.keys;
-    if (apart || std::ranges::find_first_of(installed, keys) != installed.end()) {
+    // If the disk is too full for their copy, this empty file shows the next start that they were taken.
+    const std::string taken = fmt::format("{}.taken.{:08x}", key_copy(copies), present.checksum);
+    if (apart || exists(taken) || std::ranges::find_first_of(installed, keys) != installed.end()) {
       config = present;
+      if (installed != saved) leave_mark(taken);
     } else {
       os::log(
           "{} has none of this held router's keys, so it waits for the switch, or for a reload while most "
@@ -236,8 +244,8 @@ void Hold::release() const {
   if (exists(folder_)) os::sync_folder(folder_);
   if (unlink(folder_.c_str()) == 0) {
     os::sync_folder(os::folder_of(folder_));
-  } else if (mknod(end_mark().c_str(), S_IFREG | 0600, 0) == 0) {
-    os::sync_folder(folder_);
+  } else {
+    leave_mark(end_mark());
   }
 }
 

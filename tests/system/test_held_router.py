@@ -37,7 +37,9 @@ def test_an_unrelated_key_is_taken_only_by_a_router_that_is_apart(net: Network) 
     net.settle(*routers)
 
 
-def test_a_disk_that_is_full_at_the_first_step_does_not_undo_a_change_of_key(net: Network) -> None:
+@pytest.mark.parametrize("full_throughout", [False, True])
+def test_a_disk_that_is_full_at_the_first_step_does_not_undo_a_change_of_key(net: Network,
+                                                                             full_throughout: bool) -> None:
     *_, router = routers = net.line(3, pool=SMALL)
     state = router.folder / "state"
     state.mkdir()
@@ -47,7 +49,8 @@ def test_a_disk_that_is_full_at_the_first_step_does_not_undo_a_change_of_key(net
     hold(router)
     router.attempt("dd", "if=/dev/zero", f"of={state}/filler")
     reload_with([KEY, OTHER_KEY], *routers)
-    router.run("rm", state / "filler")
+    if not full_throughout:
+        router.run("rm", state / "filler")
     reload_with([OTHER_KEY], *reversed(routers))
     crash(router)
     net.settle(*routers)
@@ -63,6 +66,22 @@ def test_a_backup_does_not_bring_a_revoked_key_back(net: Network) -> None:
     router.run("tar xf backup.tar")
     start_as_it_is(router)
     net.settle(*routers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new key looks like part of the change")
+def test_nor_one_that_is_restored_onto_an_empty_disk(net: Network) -> None:
+    router, other = routers = started(net, 2)
+    hold(router)
+    router.run("tar cf backup.tar state/held")
+    reload_with([KEY, OTHER_KEY], *routers)
+    reload_with([OTHER_KEY], *routers)
+    router.stop()
+    router.run("rm -r state")
+    router.run("tar xf backup.tar")
+    wait_for("its loss", lambda: other.number("routers") == 1)
+    start_as_it_is(router)
+    router.wait_ready()
+    wait_for("its return", lambda: router.number("routers") == 2, 10)
 
 
 def test_a_backup_from_an_earlier_hold_leaves_the_present_one_alone(net: Network) -> None:
@@ -90,6 +109,44 @@ def test_plain_cp_restores_a_router_that_runs_its_held_copy(net: Network) -> Non
     router.wait_ready()
     router.run("cp -r state backup")
     assert router.attempt("cp", "-r", f"{router.folder}/backup/.", router.folder / "state").returncode == 0
+
+
+def test_a_router_that_was_off_does_not_switch_to_a_change_that_was_undone(net: Network) -> None:
+    *district, late = routers = started(net, 3)
+    for label, routes, staging in [("there", "plain", routers), ("back", "anchored", district)]:
+        hold(*staging)
+        for router in staging:
+            router.configure(routes=routes)
+            assert tidemeshd(router, "--stage", label) == ""
+        if late in staging:
+            late.kill()
+            wait_for("its loss", lambda: district[0].number("routers") == 2)
+        district[0].ctl("switch", label)
+        restart_after_switch(*district)
+        net.settle(*district)
+    start_as_it_is(late)
+    late.daemon.wait_for_output("does not switch to there")
+    holds_for("it keeps running", late.daemon.running, 4)
+    net.settle(*routers)
+
+
+def test_an_order_that_is_repeated_for_a_stranger_does_not_switch_an_unlike_change(net: Network) -> None:
+    *district, odd = routers = [net.router(name, pool=SMALL) for name in ["north", "south", "odd"]]
+    stranger = net.router("stranger", pool=WIDE)
+    net.radio(*routers, stranger)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    hold(*routers)
+    odd.configure(pool=WIDE)
+    for router in routers:
+        assert tidemeshd(router, "--stage", "next") == ""
+    district[0].ctl("switch", "next", "--force")
+    restart_after_switch(*district)
+    net.settle(*routers)
+    stranger.start()
+    district[0].daemon.wait_for_output("staying apart")
+    holds_for("it keeps running", odd.daemon.running, 6)
 
 
 def test_a_router_that_staged_another_change_switches_only_once_it_has_the_same(net: Network) -> None:
