@@ -169,10 +169,11 @@ def test_a_lan_with_public_addresses_is_closed_whatever_the_firewall(net: Networ
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping(SERVER6)
-    border.wait_to_ping(HOST6)
-    with listening(lan, HOST6, CLOSED) as service:
-        knock(phone, HOST6, CLOSED)
-        assert not heard(service, 2)
+    for host in [HOST, HOST6]:
+        border.wait_to_ping(host)
+        with listening(lan, host, CLOSED) as service:
+            knock(phone, host, CLOSED)
+            assert not heard(service, 2)
 
 
 BY_INTERFACE, BY_SOURCE = "iif to-lamp", f"from {POOL6}"

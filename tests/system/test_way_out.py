@@ -158,9 +158,7 @@ def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network, fo
     wait_for("the takeover", lambda: district.roles() == ["down", "working"])
 
 
-@pytest.mark.parametrize("office", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the guard sees the route that a packet with no mark takes"))],
-    ids=["no-other-route", "office"])
+@pytest.mark.parametrize("office", [False, True], ids=["no-other-route", "office"])
 def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: bool) -> None:
     server = add_internet(net)
     border, lamp = add_border(net, server, "border", 1, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
@@ -181,11 +179,8 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     phone.lease()
     phone.address6()
     for far in [FAR, FAR6]:
-        if "dev wan0" not in border.attempt(f"ip route get {far} mark 7").stdout:
-            pytest.fail("the mark does not lead to the uplink")  # which is not the expected failure
-    for far in [FAR, FAR6]:
         phone.wait_to_ping(far, timeout=15)
-    assert office or ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
+    assert ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers leave a border that is not yet ready")
@@ -231,15 +226,16 @@ def test_no_single_network_decides_about_the_uplink(net: Network, networks: tupl
 
 
 @pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
-@pytest.mark.parametrize("family", ["-4", "-6"])
-def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network, family: str,
+@pytest.mark.parametrize("family, change", [("-4", "delete default"), ("-6", "delete default"),
+                                            ("-4", "replace default via 10.7.0.1")], ids=["4", "6", "office"])
+def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network, family: str, change: str,
                                                                         forwarding: str) -> None:
     district, far = beside_a_mute_standby(net, family, forwarding), FAR if family == "-4" else FAR6
     phone = net.phone("phone", district.lamp)
     phone.lease()
     district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::1")
     phone.wait_to_ping(far)
-    district.main.run(f"ip {family} route delete default")
+    district.main.run(f"ip {family} route {change}")
     district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::3")
     phone.wait_to_ping(far, timeout=20)
 
@@ -267,6 +263,7 @@ def beside_a_mute_standby(net: Network, family: str, forwarding: str) -> Distric
                         "add chain inet mute in { type filter hook input priority filter; }\n"
                         f"add rule inet mute in {mute} drop")
     district.server.run(f"ip address add {FAR6} dev lo")
+    add_office(net, district.main)
     district.main.run(f"ip route add default via {SERVER if family == '-4' else SERVER6} table 7")
     district.main.run(f"ip {family} rule add fwmark 7 lookup 7 priority 20000")
     net.start(district.main, district.spare, district.lamp)
