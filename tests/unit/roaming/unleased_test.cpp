@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/roaming/street.hpp"
 
 // Phones that have no lease here, and no DHCP with which to ask for one.
@@ -58,6 +60,21 @@ TEST_F(Unleased, ASilentStationIsAskedForItsPrefixForAsLongAsItIsListed) {
   tell(0, guest, StationEvent::disconnected);
   run(30s);
   EXPECT_EQ(probes, 3);
+}
+
+using UnleasedExpectedToFail = Unleased;
+
+// Until it sends IPv4, it looks like a phone that has only IPv6 and has given up soliciting.
+TEST_F(UnleasedExpectedToFail, AnIdlePhoneWithALeaseAcrossASplitAndNoPrefixGetsNoSecondLease) {
+  Phone& guest = stranger(1, address(9));
+  guest.on_ipv6_probe = [&] {
+    send(guest, icmpv6(guest.mac, kLinkLocal, access::Icmpv6Type::echo_reply, Writer().zeros(4).take(),
+                       access::global_gateway(settings(true).pool)));
+    send(guest, answer_solicitation(guest.mac));
+  };
+  tell(0, guest, StationEvent::listed);
+  run(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(posts[0].router->leases(guest.mac).empty()), "leases");
 }
 
 }  // namespace
