@@ -1,6 +1,6 @@
 # A sleeper that roamed into a restart stayed routed to its old router
 
-**Found by** the core tester (a model), on real daemons. It is partly fixed.
+**Found by** the core tester (a model), on real daemons.
 
 **How it showed.** Ten phones asked their router for the gateway, roamed within 0.4 s to one whose daemon was restarting, and slept. Seven got no packets.
 
@@ -12,8 +12,8 @@
 
 **Test.** `OnePhone.OneThatCameInARestartIsFollowedThoughItsListedTimeIsALittleEarly`.
 
-**Still open.** If the old router's location is itself within about 2 s of the association, that router keeps the route until the phone wakes or its access point drops it:
-`ExpectedToFail.ASleeperThatCameInARestartJustAfterALocationIsFollowed`. The tenth phone came just as the daemon stopped, and is thought to be such a case.
+**The first fix missed** a phone whose location was itself within about 2 s of the association, as after a renewal. The old router now says, in its answer, when the phone came to it.
+An association after that is given its latest time too, so the cost above applies to such a phone as well. The tests are `CoarseList.*`. This part was not run on real daemons.
 
 **What failed.** Giving every association its latest time reached all ten. But it took the route of a phone that had passed a router in 0.1 s and slept at the next (`--sleepers --most-routers 24`, seed 7101216).
-A rule in the contest alone did nothing, since the new router takes the route without one, and the old wins it back. Comparing the two routers' times of association is untried; it needs a new field in `Hosting`.
+A rule in the contest alone did nothing, since the new router takes the route without one, and the old wins it back.

@@ -115,6 +115,7 @@ void Contests::on_message(RouterId from, const AskHosting& ask) {
   if (answer.shared && ask.awake) stations_.on_credit_shared(*guest, ask.address);
   if (heard) {
     answer.silence = context_.now - std::max(*heard, context_.now - kLongestLease);
+    answer.stay = context_.now - std::max(stations_.came(ask.phone), context_.now - kLongestLease);
     stations_.probe_once(ask.phone, ask.address);
     if (ask.clone) report_clone(ask.phone, ask.address, from);
   }
@@ -122,7 +123,7 @@ void Contests::on_message(RouterId from, const AskHosting& ask) {
 }
 
 void Contests::on_message(RouterId from, const Hosting& hosting) {
-  const auto here = stations_.heard(hosting.phone);
+  auto here = stations_.heard(hosting.phone);
   if (!here || !context_.settings.pool.leasable(hosting.address)) return;
   if (hosting.shared) stations_.on_credit_shared(hosting.phone, hosting.address);
   const auto found = contests_.find({hosting.phone, hosting.address});
@@ -133,6 +134,11 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   const Duration round_trip = context_.now - context_.started - hosting.asked;
   const Time answered = context_.now - round_trip / 2;
   const Time there = hosting.silence ? answered - *hosting.silence : Time::min();
+  // A phone is often heard just before it moves, and a list's time may be early.
+  if (hosting.silence && there < contest.opened && context_.now - hosting.stay < *here) {
+    stations_.on_came_from_elsewhere(hosting.phone, there);
+    here = stations_.heard(hosting.phone);
+  }
   const bool ignored = there + kInterval / 2 + round_trip < std::exchange(contest.probed, answered);
   // The first probes come faster than a phone that saves power answers.
   const bool had_time = answered >= contest.opened + kInterval;

@@ -29,7 +29,8 @@ struct Hosting {
   bool shared = false;              // another phone uses the address on credit there
   std::optional<Duration> silence;  // since the phone was heard; nothing if it is not there
   Duration asked{};                 // from the question, since several may be on their way
-  auto fields() { return std::tie(address, phone, shared, silence, asked); }
+  Duration stay{};                  // since the phone came
+  auto fields() { return std::tie(address, phone, shared, silence, asked, stay); }
 };
 
 // Settles which router has a route when the phone cannot: it is asleep, or there are two with its MAC
@@ -46,6 +47,10 @@ class Contests {
     virtual std::optional<Time> heard(Mac phone) const = 0;
     // Its access point lists it, and no frame has come since the time that the list gives.
     virtual bool only_listed(Mac phone) const = 0;
+    // When the visit of a phone that may be here began.
+    virtual Time came(Mac phone) const = 0;
+    // Dates a listed phone as late as the list allows, if that makes it later than a sighting elsewhere.
+    virtual void on_came_from_elsewhere(Mac phone, Time heard_there) = 0;
     virtual std::optional<Mac> on_credit(Ipv4 address) const = 0;
     virtual void probe_once(Mac phone, Ipv4 address) = 0;
     // Each of these two ends the contest. `unopposed`: there was nobody to ask.

@@ -46,6 +46,10 @@ void count_echo(Whereabouts& where, Time arrived) {
   if (slow) where.reclaims = kMaxReclaims + 1;
 }
 
+void take_list_at_its_latest(Whereabouts& where, Time now) {
+  where.heard = where.seen_before = std::min(now, where.seen_before + kListError);
+}
+
 }  // namespace
 
 Presence::Presence(Context& context, table::Table& table, const table::Readiness& readiness, mesh::Mesh& mesh,
@@ -109,7 +113,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     if (!where.may_be_here()) where.state = State::displaced;
     return probe(phone, kAnswerWait);
   }
-  where.state = State::here;
+  if (std::exchange(where.state, State::here) != State::here) where.came = arrived;
   // A second frame from a stray address must not call off the probe that the first began.
   const bool settles = address && (routed_.contains({phone, *address}) || routed(phone).empty());
   if (settles || how == Sighting::answer) {
@@ -131,6 +135,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::connected) {
     station.use.on_connected();
     station.where.echoes = 0;
+    station.where.came = arrived;
     // It cannot answer from its prefix while it checks that address for duplicates.
     station.unleased_since = kNever;
     // Its first frames may have outrun the report.
@@ -278,6 +283,17 @@ std::optional<Time> Presence::heard(Mac phone) const {
 bool Presence::only_listed(Mac phone) const {
   const Whereabouts& where = stations_.at(phone).where;
   return where.listed && where.heard <= where.seen_before;
+}
+
+Time Presence::came(Mac phone) const {
+  const Whereabouts& where = stations_.at(phone).where;
+  return std::max(where.came, where.seen_before);
+}
+
+void Presence::on_came_from_elsewhere(Mac phone, Time heard_there) {
+  Whereabouts& where = stations_.at(phone).where;
+  if (where.listed && where.heard < where.seen_before && heard_there < where.seen_before + kListError)
+    take_list_at_its_latest(where, context_.now);
 }
 
 std::optional<Mac> Presence::on_credit(Ipv4 address) const {
@@ -492,7 +508,7 @@ void Presence::seek(Mac phone, Station& station, Ipv4 address) {
   // Then it gets the benefit of the list's error, since a phone is often heard just before it moves.
   if (const Location last = table_.location(address);
       last.known() && where.seen_before > std::max(where.heard, earliest(last.version) + 2 * kClockSkew))
-    where.heard = where.seen_before = std::min(context_.now, where.seen_before + kListError);
+    take_list_at_its_latest(where, context_.now);
   if (!heard_here_last(where, address))
     return contests_.open(phone, address, where.beaten_at(address), false);
   // Whether it answers once more decides if the route is taken back.

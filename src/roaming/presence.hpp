@@ -71,6 +71,8 @@ class Presence : Contests::Stations {
   using State = Whereabouts::State;
 
   bool only_listed(Mac phone) const override;
+  Time came(Mac phone) const override;
+  void on_came_from_elsewhere(Mac phone, Time heard_there) override;
   std::optional<Mac> on_credit(Ipv4 address) const override;
   void probe_once(Mac phone, Ipv4 address) override;
   void on_contest_won(Mac phone, Ipv4 address, bool unopposed) override;

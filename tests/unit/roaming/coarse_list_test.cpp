@@ -1,27 +1,51 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
 namespace {
 
-struct Corner : Street {
-  void TestBody() override {}
+// A list gives the time of an association in whole seconds.
+struct CoarseList : Street {
+  // Router 1 starts, and its access point lists the phone, which is asleep by now.
+  void start_listing(Duration ago) {
+    guest.awake = false;
+    start(1);
+    list(1, guest, ago);
+    run(6s);
+  }
+
+  bool stays_at(size_t router) {
+    return !run_until(5s, [&] { return !hosts(router, guest) || hosts(1 - router, guest); });
+  }
+
+  Phone& guest = join(1, address(7), 0);
 };
 
-// The renewal repeats the old router's location, which the list's whole seconds then cannot beat.
-TEST(ExpectedToFail, ASleeperThatCameInARestartJustAfterALocationIsFollowed) {
-  Corner street;
-  Street::Phone& guest = street.join(1, address(7), 0);
-  street.run(12s);
-  street.ask_for_lease(guest);
-  street.run(500ms);
-  guest.awake = false;
+// The renewal repeats the old router's location, which the list's whole seconds cannot beat.
+TEST_F(CoarseList, ASleeperThatCameInARestartJustAfterALocationIsFollowed) {
+  run(12s);
+  ask_for_lease(guest);
+  run(500ms);
   guest.at = 1;
-  street.start(1);
-  street.list(1, guest, 900ms);
-  street.run(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(street.hosts(1, guest)), "hosts");
+  start_listing(900ms);
+  EXPECT_TRUE(stays_at(1));
+}
+
+TEST_F(CoarseList, ASleeperThatHasAssociatedElsewhereSinceKeepsItsRoute) {
+  run(12s);
+  ask_for_lease(guest);
+  run(400ms);
+  tell(0, guest, StationEvent::connected);
+  run(100ms);
+  start_listing(400ms);
+  EXPECT_TRUE(stays_at(0));
+}
+
+TEST_F(CoarseList, ASleeperThatWasHeardElsewhereOverASecondLaterKeepsItsRoute) {
+  run(12s);
+  ask_for_lease(guest);
+  run(500ms);
+  start_listing(1700ms);
+  EXPECT_TRUE(stays_at(0));
 }
 
 }  // namespace
