@@ -122,10 +122,13 @@ std::vector<Move> Table::moves_after(Anchor anchor, Mark mark) const {
 }
 
 bool Table::needed(Anchor origin, const Log::Entry& entry) const {
-  const Location current = location(context_.settings.pool.at(entry.index));
-  if (current.version == entry.version && current.anchor == origin) return true;
+  const Move move{context_.settings.pool.at(entry.index), entry.version, origin};
+  const Location current = location(move.address);
+  if (move.is(current)) return true;
+  // It has been freed. A neighbour that took it would route by a later location than this router does.
+  if (beats(move, current)) return false;
   // The second test stops a phone that never stands still from keeping its whole trail alive.
-  return current.known() && age(current) < kSupersededLocationLife &&
+  return age(current) < kSupersededLocationLife &&
          (clock_.since(entry.version) < 2 * kSupersededLocationLife ||
           mark({origin, kLocations}) - entry.seq < 16);
 }

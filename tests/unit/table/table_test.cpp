@@ -429,6 +429,21 @@ TEST(Table, ALocationWaitsALeaseLengthForItsClaim) {
   EXPECT_FALSE(cut_off.table.location(host.address(0)).known());
 }
 
+TEST(Table, AFreedLocationIsNotPassedOnWhenAnOlderOneComes) {
+  Replica host;
+  host.run(10s);
+  const Move later = host.table.publish_location(host.address(0), 0);
+  Replica replica;
+  host.send(replica, kLocations);
+  while (replica.table.location(later.address).known()) replica.run(1s);
+  table::Run run{.lane = kLocations, .from = 0, .to = 1};
+  run.records.push_back({1, later.address, later.version - 1});
+  replica.table.append(2, run);
+  ASSERT_EQ(replica.table.location(later.address).anchor, 2);
+  replica.table.read({1, kLocations}, 0, 10, run);
+  EXPECT_TRUE(run.records.empty());
+}
+
 TEST(Table, TheAgeOfALocationDoesNotWrap) {
   Replica replica;
   replica.table.publish_location(replica.address(0), 0);
