@@ -17,4 +17,6 @@ The tester of the kernel fixes (a model) found that an egress filter of priority
 Packets on which the earlier filter gives a verdict are not paced, as in 0.3.0. The test is `test_an_egress_filter_of_the_first_priority_leaves_the_link_in_use` in `tests/system/test_beside_other_settings.py`.
 
 `test_a_guard_cannot_be_removed_while_no_daemon_runs` there is expected to fail, and shows the gap named under Cost.
-A `tcx` attachment would outlast the queue, but was not built. It needs Linux 6.6, and 0.3.0 does not know to remove it, so after a switch back its stale tables would drop every new phone's packets.
+A trial showed that a `tcx` attachment outlasts the queue, and takes 0.1 ms to make on Linux 7.3. It was not built into the daemon. It needs Linux 6.6, and 0.3.0 does not know to remove it, so after a switch back its stale tables would drop every new phone's packets.
+A `tcx` program with no tables could make each frame another host's, which `access_in` already undoes. But 0.3.0's `--clean` would then leave the interface deaf, and the mesh interfaces would stay open.
+A routing rule that demands a mark from the guard would also refuse the guard's own lookup, which has no mark.

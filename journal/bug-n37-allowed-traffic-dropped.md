@@ -12,7 +12,10 @@ A firewall mark would also have steered the errors. It was not tried, since a tu
 
 **Cost.** One more address, one sysctl, a route lookup for each packet that is longer than the router's narrowest link, and a filter on a border's LAN interface.
 
-**Still open.** IPv6 errors still follow a router's own IPv6 default route. IPv6 has no such sysctl, and a rule for all "too big" errors would also take those about the router's other traffic. Nor is a packet that comes by multipoint GRE handed over. A LAN interface with no Ethernet header needs forwarding turned on by the operator. A router that has the gateway's address in a subnet of its own sends errors as before.
+**Guessed wrongly.** That this could not work for IPv6, which has no such sysctl. Linux picks an IPv6 error's source from the incoming interface anyway, so those packets are now handed over too.
+The test is `test_packet_too_big_keeps_off_a_routers_own_default_route`.
+
+**Still open.** A packet that comes by multipoint GRE is not handed over. A LAN interface with no Ethernet header needs forwarding turned on by the operator. A router that has the gateway's address in a subnet of its own sends errors as before.
 
 **Tests.** The last four of `tests/system/test_guards_fail_closed.py`.
 

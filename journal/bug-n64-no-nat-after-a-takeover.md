@@ -29,3 +29,6 @@ The test is `test_loading_the_firewall_again_leaves_the_operators_nat_at_work`.
 
 **A first load.** After a first load, or one that followed `nft flush ruleset`, the file knew no mesh interface until the next Hello, and tracked the flows that crossed a standby. The guards now tag such packets, by their priority,
 so this needs nothing learned. With 0.3.0's daemon they have no tag, and are tracked. The first test's `loaded-afresh` case shows it.
+
+**The flush.** The operator tester (a model) found that a load which only flushes the table keeps its chains' policies, so an old `policy drop` cut every phone off. With the tags, a load can delete the table again.
+The test is `test_loading_the_firewall_again_leaves_nothing_of_the_old_one`.

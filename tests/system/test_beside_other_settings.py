@@ -189,11 +189,12 @@ def test_the_management_subnet_may_be_on_a_lan_too(net: Network, forwarding: str
         border.wait_to_ping(address, timeout=15)
 
 
-@pytest.mark.parametrize("own_route", ["2001:db8:cccc::/64", pytest.param("default", marks=known_issue(
-    "an ICMPv6 error is routed before it has a source, so it misses the phones' table"))])
-def test_packet_too_big_keeps_off_a_routers_own_default_route(net: Network, own_route: str) -> None:
-    server, border, relay = district(net)
-    far = net.router("far", ipv6=POOL6)
+@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+@pytest.mark.parametrize("own_route", ["2001:db8:cccc::/64", "default"])
+def test_packet_too_big_keeps_off_a_routers_own_default_route(net: Network, own_route: str,
+                                                              forwarding: str) -> None:
+    server, border, relay = district(net, forwarding=forwarding)
+    far = net.router("far", ipv6=POOL6, forwarding=forwarding)
     net.link(relay, far)
     net.wire(relay, "wan0", net.node("provider"), "eth0")
     ip(relay, "link set to-far mtu 1400", "address add 2001:db8:dddd::2/64 dev wan0 nodad",

@@ -207,3 +207,12 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
                 assert wait_for("a packet", seen_as) == PUBLIC
         main.run("ip link set wan0 down")
         assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
+
+
+def test_loading_the_firewall_again_leaves_nothing_of_the_old_one(net: Network) -> None:
+    border = add_border(net, add_internet(net))
+    shipped = border.run("nft --stateless list ruleset")
+    border.nft("add chain inet tidemesh_border forward { policy drop; }\n"
+               "add chain inet tidemesh_border own { type filter hook forward priority 5; policy drop; }")
+    border.run("nft", "-f", SOURCE / "packaging/border.nft")
+    assert border.run("nft --stateless list ruleset") == shipped

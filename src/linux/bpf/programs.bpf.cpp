@@ -439,7 +439,7 @@ INLINE void watch_sent(__u8 place, __u64 now) {
   if (alert.alarm != Alarm::none) helper<BPF_FUNC_ringbuf_output>(&alerts, &alert, sizeof alert, __u64{0});
 }
 
-// Whether the kernel will drop this IPv4 packet and tell its sender why.
+// Whether the kernel will drop this packet and tell its sender why.
 INLINE bool draws_error(__sk_buff* frame, const Packet& packet, __u32 offset) {
   constexpr __u16 kDontFragment = 0x4000;
   __u32 length = frame->len - offset;
@@ -450,9 +450,10 @@ INLINE bool draws_error(__sk_buff* frame, const Packet& packet, __u32 offset) {
              frame->gso_size;
   }
   __u16 fragment = 0;
-  const bool may_not_fit = length > tables.hub_mtu &&
-                           load(frame, offset + __builtin_offsetof(iphdr, frag_off), fragment) &&
-                           (swapped(fragment) & kDontFragment) != 0;
+  const bool may_not_fit =
+      length > tables.hub_mtu &&
+      (packet.v6 || (load(frame, offset + __builtin_offsetof(iphdr, frag_off), fragment) &&
+                     (swapped(fragment) & kDontFragment) != 0));
   if (packet.ttl > 1 && !may_not_fit) return false;
   const Way way = look_up(frame, packet, 0, length);
   return way.kind == Way::forwarded && (packet.ttl <= 1 || way.too_narrow);
@@ -463,7 +464,7 @@ INLINE bool draws_error(__sk_buff* frame, const Packet& packet, __u32 offset) {
 INLINE int err_from_gateway(__sk_buff* frame, bool ethernet) {
   if (ethernet) return come_in_by_hub(frame);
   if (helper<BPF_FUNC_skb_change_head>(frame, ETH_HLEN, __u64{0}) != 0) return kPass;
-  store(frame, 2 * ETH_ALEN, swapped<__u16>(ETH_P_IP));
+  store(frame, 2 * ETH_ALEN, static_cast<__u16>(frame->protocol));
   return come_in_by_hub(frame);
 }
 
@@ -479,7 +480,7 @@ extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
   const bool for_us = ethernet ? frame->pkt_type == PACKET_HOST && frame->vlan_present == 0 : offset == 0;
   if (index_of(packet, packet.destination) != kOutside) {
     note_inside_mesh(frame, packet);
-    if (!packet.v6 && for_us && draws_error(frame, packet, offset)) return err_from_gateway(frame, ethernet);
+    if (for_us && draws_error(frame, packet, offset)) return err_from_gateway(frame, ethernet);
   }
   if (packet.v6 && ethernet && packet.port(frame) == kBabelPort && stays_on_link(packet))
     note_sender(frame, packet);
