@@ -8,6 +8,9 @@
 
 **Fix.** Copies that have a deadline are not published again, since their era cuts them alike. An ending also covers the next eight stamps, if it comes over 5 s after the renewal, so that no true renewal after it can have one of them.
 
+That left a release within 5 s of a renewal uncovered, as the tester of the lease fixes (a model) saw by reading. A copy that has been dated is 3 s too long, and 2 s were enough to publish it again.
+It now takes over 5 s, half of an address's rest. Such a release can still be undone by a copy that is longer than that and has no deadline left. Its next stamp is one that a true renewal may have.
+
 **Not chosen.** A field that marks a lengthened record would have had to be packed too, or a blackout would cost each router some megabytes.
 
-**Tests.** `Eras.AReleaseStandsThoughItsLeaseIsLengthenedAcrossASplit`, and `Ending.*`.
+**Tests.** `LengthenedAcrossASplit.*`, and `Ending.*`.

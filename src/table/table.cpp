@@ -10,6 +10,10 @@ constexpr size_t kClaimSweepParts = 16;
 constexpr size_t kOriginsPerSweep = 3;
 constexpr size_t kEntriesAtOnce = 128;
 
+// Dating leaves a copy some 3 s too long. The address rests for longer than that, so it is not worth a new
+// stamp, which a release across a split may not cover.
+constexpr Duration kAlike = kRest / 2;
+
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
 
@@ -220,7 +224,7 @@ void Table::add(LogId log, Mark seq, Claim record) {
 
 // Two copies of one record differ in lifetime when one has been on a disk, and only one is passed on.
 void Table::reconcile(const Claim& dropped, const Claim& standing) {
-  if (dropped.until <= standing.until + kMargin || !dropped.live(context_.now)) return;
+  if (dropped.until <= standing.until + kAlike || !dropped.live(context_.now)) return;
   Claim longer = dropped;
   longer.outlast(standing);
   // The routers agree on its era's clock, which cuts every copy alike.

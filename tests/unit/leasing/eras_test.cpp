@@ -149,26 +149,32 @@ TEST_F(DeadLease, StaysDeadIfABackupIsRestoredAfterEveryRouterHasRestartedTwice)
 }
 
 // Router 0's copy comes back a little longer than the others', which have not heard of the release.
-TEST_F(Eras, AReleaseStandsThoughItsLeaseIsLengthenedAcrossASplit) {
-  Phone& walker = join(1, address(100), 5);
-  for (const size_t to : {0, 9}) {
-    roam(walker, to);
-    run(6s);
-  }
-  posts[0].router.reset();
-  for (const size_t link : {0, 8}) cut(link);
-  send(walker, Dhcp{.type = DhcpType::release, .ciaddr = walker.address}.frame());
-  run(10s);
-  start(0);
-  for (const size_t link : {0, 8}) {
+struct LengthenedAcrossASplit : Eras {
+  bool release_stands(Duration at_each_router) {
+    Phone& walker = join(1, address(100), 5);
+    for (const size_t to : {0, 9}) {
+      roam(walker, to);
+      run(at_each_router);
+    }
+    posts[0].router.reset();
+    for (const size_t link : {0, 8}) cut(link);
+    send(walker, Dhcp{.type = DhcpType::release, .ciaddr = walker.address}.frame());
     run(10s);
-    mend(link);
+    start(0);
+    for (const size_t link : {0, 8}) {
+      run(10s);
+      mend(link);
+    }
+    run(10s);
+    return std::ranges::all_of(posts, [&](Post& post) {
+      return std::ranges::none_of(post.router->leases(walker.mac), &LeaseView::holder);
+    });
   }
-  run(10s);
-  for (Post& post : posts) {
-    for (const LeaseView& view : post.router->leases(walker.mac)) EXPECT_FALSE(view.holder);
-  }
-}
+};
+
+TEST_F(LengthenedAcrossASplit, AReleaseStands) { EXPECT_TRUE(release_stands(6s)); }
+
+TEST_F(LengthenedAcrossASplit, AReleaseJustAfterTheGrantStands) { EXPECT_TRUE(release_stands(1s)); }
 
 TEST_F(DeadLease, ADeclineKeepsItsQuarantineThoughTheLeaseFromTheDiskProvesToBeOver) {
   posts[0].router.reset();
