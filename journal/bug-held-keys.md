@@ -10,6 +10,7 @@ Each set of keys is saved under a new name, and the last counts, so a restore ca
 **Cost.** A held router that is cut off and reloaded takes a key that was meant for the switch, and is apart until then. A start alone takes no unrelated key, since that is what a hold is for.
 
 **Later.** The same tester found that a disk that was full for both steps undid the change at the next start, since no copy was saved. An empty file, named after the checksum of what was taken, now shows that start which key file to believe.
+And a router that had been apart for a day had forgotten the others, so it refused the reload. One that is alone now counts as apart (`test_or_by_one_that_remembers_no_other`); two that are apart together do not.
 
 **Left.** A backup from before the change of key, restored onto an empty disk, brings the old key back until a reload (`test_nor_one_that_is_restored_onto_an_empty_disk`). The router has the same files in two histories:
 the district has changed its key since the backup, or the operator has since installed a key that is meant for the switch. Only its neighbours' packets could tell it, and that was not tried.

@@ -18,5 +18,6 @@ any call that names the state, the configuration or the log.
 not in memory, the restart and undo files now live in `/run/tidemesh`, with links in their old places. The tests are in `tests/system/test_socket_on_a_disk.py`; the first replaces one that traced
 the files in `/run`, which cannot stall.
 
-**Left.** The socket for hostapd's answers is still made beside `control_socket`, since the operator chooses that folder so that hostapd may enter it. Attaching during a stall stops the router:
-`test_nor_when_it_attaches_to_hostapd` is expected to fail. A start reads its files before it routes.
+Attaching to hostapd also made a socket there, for its answers. It cannot move to `/run/tidemesh`, which hostapd may not be allowed to enter, so it takes an abstract address (`test_nor_when_it_attaches_to_hostapd`).
+
+**Left.** A hostapd in another network namespace, or one whose socket is named by another path than it bound, still gets a socket beside `control_socket`. A start reads its files before it routes.

@@ -88,6 +88,7 @@ Daemon::Daemon(std::string config_path, Config config)
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
   make_router(store_.read(spare_for(config_.control_socket, "leases")));
   access_points_.filter_with(kernel_.programs);
+  if (!in_memory(os::folder_of(config_.control_socket))) access_points_.avoid_files();
   access_points_.remember_in(disk_, config_.state_dir + "/radios");
   if (!config_.interfaces.access.empty()) {
     access_.emplace(loop_, kernel_.programs.access_filter(), [this](const os::Datagram& frame) {
@@ -316,7 +317,8 @@ void Daemon::reload() {
   reload_wanted_ = false;
   const auto fresh = std::make_shared<Config>();
   const StatusView view = router_->status();
-  const bool apart = 2 * view.routers <= view.known_routers;
+  // One that has long been alone has forgotten the rest.
+  const bool apart = view.routers == 1 || 2 * view.routers <= view.known_routers;
   reloader_.start(
       [this, fresh, keys = config_.settings.keys, apart] { *fresh = hold_.read_config(keys, apart); },
       [this, fresh](std::string error) {

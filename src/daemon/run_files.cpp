@@ -17,14 +17,14 @@ namespace {
 constexpr const char* kFolder = "/run/tidemesh";
 constexpr size_t kLargestFile = 64 << 20;
 
+}  // namespace
+
 bool in_memory(const std::string& folder) {
   struct statfs system {};
   if (statfs(folder.c_str(), &system) < 0) return false;
   const auto type = static_cast<uint32_t>(system.f_type);
   return type == TMPFS_MAGIC || type == RAMFS_MAGIC;
 }
-
-}  // namespace
 
 std::string keep_in_memory(const std::string& path) try {
   if (in_memory(os::folder_of(path)) || !in_memory(os::folder_of(kFolder))) return path;

@@ -7,6 +7,7 @@
 // it.
 namespace tidemesh::shell {
 
+bool in_memory(const std::string& folder);
 // Where to keep the file of that name. One that an earlier daemon left on the disk is moved there. This waits
 // for the disk, so it is for the start.
 std::string keep_in_memory(const std::string& path);

@@ -91,7 +91,7 @@ void AccessPoints::search() {
   sockets_.remove_if(unwanted);
   for (const std::string& path : wanted) {
     if (std::ranges::count(sockets_, path, &Hostapd::path) != 0) continue;
-    sockets_.emplace_back(loop_, path, own_prefix_ + std::to_string(opened_++),
+    sockets_.emplace_back(loop_, path, own_prefix_ + std::to_string(opened_++), avoid_files_,
                           programs_ != nullptr ? &programs_->report_filter() : nullptr,
                           static_cast<Hostapd::Listener&>(*this));
   }

@@ -31,6 +31,8 @@ class AccessPoints final : Hostapd::Listener {
   // Without this, hostapd stops when it has said a few hundred things that are not read. Call it before
   // poll().
   void filter_with(Programs& programs) { programs_ = &programs; }
+  // The folder of `own_prefix` may stall. Call it before poll().
+  void avoid_files() { avoid_files_ = true; }
   Time poll(Time now);
   void deauthenticate(Mac phone);
   // Tells the handler of every station again, as listed.
@@ -55,6 +57,7 @@ class AccessPoints final : Hostapd::Listener {
   const Handler handler_;
   std::set<std::string> paths_;
   bool each_ = false;
+  bool avoid_files_ = false;
   std::set<std::string> expected_;  // at most kMaxExpected
   std::function<void()> save_ = [] {};
   Programs* programs_ = nullptr;

@@ -30,13 +30,19 @@ Time associated(Time arrived, const std::vector<std::string_view>& lines) {
   return Time::min();
 }
 
+// Only such a socket can send to an abstract address here.
+bool in_this_network_namespace(const std::string& path) {
+  return read_text_if_there("/proc/self/net/unix", 1 << 20).find(' ' + path + '\n') != std::string::npos;
+}
+
 }  // namespace
 
-Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, const Fd* filter,
+Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, bool avoid_file, const Fd* filter,
                  Listener& listener)
     : loop_(loop),
       path_(std::move(path)),
       own_path_(std::move(own_path)),
+      avoid_file_(avoid_file),
       filter_(filter),
       listener_(listener) {}
 
@@ -46,11 +52,16 @@ void Hostapd::open() try {
   DatagramSocket socket(AF_UNIX, SOCK_DGRAM);
   if (connect_to(socket.fd(), unix_address(path_)) < 0) return complain(std::strerror(errno));
   if (filter_ != nullptr) set_option(socket.fd(), SOL_SOCKET, SO_ATTACH_BPF, filter_->get());
-  unlink(own_path_.c_str());
-  if (bind_to(socket.fd(), unix_address(own_path_)) < 0)
-    return complain(fmt::format("cannot make {}: {}", own_path_, std::strerror(errno)));
-  // hostapd may run as another user. Being connected, the socket hears no one else.
-  chmod(own_path_.c_str(), 0666);
+  has_file_ = !avoid_file_ || !in_this_network_namespace(path_);
+  if (has_file_) {
+    unlink(own_path_.c_str());
+    if (bind_to(socket.fd(), unix_address(own_path_)) < 0)
+      return complain(fmt::format("cannot make {}: {}", own_path_, std::strerror(errno)));
+    // hostapd may run as another user. Being connected, the socket hears no one else.
+    chmod(own_path_.c_str(), 0666);
+  } else {
+    check(bind_to(socket.fd(), sa_family_t{AF_UNIX}), "cannot get an abstract address");
+  }
   socket_ = std::move(socket);
   loop_.watch(socket_->fd(), [this] {
     socket_->receive([this](const Datagram& datagram) {
@@ -69,7 +80,7 @@ void Hostapd::close() {
   loop_.forget(socket_->fd());
   socket_.reset();
   unsent_.clear();
-  unlink(own_path_.c_str());
+  if (has_file_) unlink(own_path_.c_str());
   attached_ = broken_ = false;
   unanswered_ = 0;
 }

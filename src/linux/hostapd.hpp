@@ -20,8 +20,10 @@ class Hostapd {
     virtual void on_listed(const Hostapd& from, Time begun) = 0;
   };
 
-  // Replies come to `own_path`, through the BPF `filter` if there is one.
-  Hostapd(EventLoop& loop, std::string path, std::string own_path, const Fd* filter, Listener& listener);
+  // Replies come to `own_path`, through the BPF `filter` if there is one. With `avoid_file` they come to an
+  // abstract address, if hostapd can reach one.
+  Hostapd(EventLoop& loop, std::string path, std::string own_path, bool avoid_file, const Fd* filter,
+          Listener& listener);
   Hostapd(const Hostapd&) = delete;
   ~Hostapd();
 
@@ -47,11 +49,13 @@ class Hostapd {
   EventLoop& loop_;
   const std::string path_;
   const std::string own_path_;
+  const bool avoid_file_;
   const Fd* const filter_;
   Listener& listener_;
   std::optional<DatagramSocket> socket_;
   std::deque<std::string> unsent_;
   std::string problem_;
+  bool has_file_ = false;
   bool attached_ = false;
   bool broken_ = false;
   bool listing_wanted_ = false;

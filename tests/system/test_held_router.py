@@ -3,8 +3,8 @@
 import pytest
 
 from rig import BUILD, GATEWAY, KEY, Network, Router, holds_for, wait_for
-from rig.switching import (HELD, OTHER_KEY, SMALL, WIDE, crash, install, restart_after_switch, running,
-                           stage_a_wider_pool, start_as_it_is, started, tidemeshd)
+from rig.switching import (HELD, OTHER_KEY, SMALL, WIDE, back_up, crash, install, restart_after_switch,
+                           running, stage_a_wider_pool, start_as_it_is, started, tidemeshd)
 
 
 def hold(*routers: Router) -> None:
@@ -37,6 +37,18 @@ def test_an_unrelated_key_is_taken_only_by_a_router_that_is_apart(net: Network) 
     net.settle(*routers)
 
 
+def test_or_by_one_that_remembers_no_other(net: Network) -> None:
+    other, late = routers = net.line(2, pool=SMALL)
+    install(late)
+    other.write("key", OTHER_KEY)
+    for router in routers:
+        router.start()
+        router.wait_ready()
+    hold(late)
+    reload_with([OTHER_KEY], late)
+    net.settle(*routers)
+
+
 @pytest.mark.parametrize("full_throughout", [False, True])
 def test_a_disk_that_is_full_at_the_first_step_does_not_undo_a_change_of_key(net: Network,
                                                                              full_throughout: bool) -> None:
@@ -59,7 +71,7 @@ def test_a_disk_that_is_full_at_the_first_step_does_not_undo_a_change_of_key(net
 def test_a_backup_does_not_bring_a_revoked_key_back(net: Network) -> None:
     router, _ = routers = started(net, 2)
     hold(router)
-    router.run("tar cf backup.tar state/held")
+    back_up(router)
     reload_with([KEY, OTHER_KEY], *routers)
     reload_with([OTHER_KEY], *routers)
     router.stop()
@@ -72,7 +84,7 @@ def test_a_backup_does_not_bring_a_revoked_key_back(net: Network) -> None:
 def test_nor_one_that_is_restored_onto_an_empty_disk(net: Network) -> None:
     router, other = routers = started(net, 2)
     hold(router)
-    router.run("tar cf backup.tar state/held")
+    back_up(router)
     reload_with([KEY, OTHER_KEY], *routers)
     reload_with([OTHER_KEY], *routers)
     router.stop()
@@ -87,7 +99,7 @@ def test_nor_one_that_is_restored_onto_an_empty_disk(net: Network) -> None:
 def test_a_backup_from_an_earlier_hold_leaves_the_present_one_alone(net: Network) -> None:
     router, _ = started(net, 2)
     stage_a_wider_pool(router)
-    router.run("tar cf backup.tar state/held")
+    back_up(router)
     router.ctl("switch", "wider", "--force")
     restart_after_switch(router)
     router.wait_ready()

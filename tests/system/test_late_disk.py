@@ -9,6 +9,7 @@ import pytest
 
 from rig import BUILD, Network, Router, wait_for
 from rig.station import DISCOVER, Station
+from rig.switching import back_up
 from rig.tracing import traced
 
 
@@ -34,7 +35,7 @@ def with_backup(net: Network) -> tuple[Router, set[str], set[str]]:
     router, _ = net.line(2)
     net.start(router)
     used = [use(net, router, number) for number in range(3)]
-    router.run("tar cf backup.tar state")
+    back_up(router)
     router.kill()
     router.run("mv state backup")
     net.start(router)

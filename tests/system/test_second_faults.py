@@ -6,8 +6,8 @@ import time
 import pytest
 
 from rig import BUILD, Network, wait_for
-from rig.switching import (HELD, SMALL, START_AGAIN, WIDE, crash, install, restart_after_switch, running,
-                           stage_a_wider_pool, start_as_it_is, started, tidemeshd)
+from rig.switching import (HELD, SMALL, START_AGAIN, WIDE, back_up, crash, install, restart_after_switch,
+                           running, stage_a_wider_pool, start_as_it_is, started, tidemeshd)
 from test_history import ask, moment_with_only_the_cut_in_doubt, phone_beside_a_cut
 
 
@@ -76,7 +76,7 @@ def test_a_router_goes_back_though_a_restore_has_linked_its_two_copies(net: Netw
 def test_a_backup_brings_no_hold_back_through_a_link_that_could_not_be_removed(net: Network) -> None:
     router, _ = started(net, 2)
     stage_a_wider_pool(router)
-    router.run("tar cf backup.tar state/held")
+    back_up(router)
     router.stop()
     # As under the service manager, only the state can be written.
     folder = router.folder

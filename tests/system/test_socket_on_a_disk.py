@@ -73,7 +73,6 @@ def test_files_that_were_left_on_the_disk_serve_a_restart_and_a_clean(net: Netwo
     assert list(folder.iterdir()) == [] and router.run("ls /run/tidemesh") == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the socket for hostapd's answers is made there")
 def test_nor_when_it_attaches_to_hostapd(net: Network) -> None:
     router, _, folder = with_socket_on_disk(net)
 

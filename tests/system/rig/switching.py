@@ -39,6 +39,11 @@ def started(net: Network, count: int, **settings: Any) -> list[Router]:
     return routers
 
 
+def back_up(router: Router) -> None:
+    """As operating.md says. tar exits with 1 if a file grows meanwhile."""
+    assert router.attempt("tar cf backup.tar state").returncode in (0, 1)
+
+
 def crash(router: Router) -> None:
     router.kill()
     start_as_it_is(router)
