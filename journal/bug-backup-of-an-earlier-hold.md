@@ -11,4 +11,4 @@
 **Test.** `test_a_backup_from_an_earlier_hold_leaves_the_present_one_alone`.
 
 **Still open.** `cp -r` cannot write over the held program while it runs. It restores all else and exits with 1 (`test_plain_cp_restores_a_router_that_runs_its_held_copy`); `cp -rf` and `tar` work.
-A mend would need a second copy of the program, in memory or on the flash, and was not tried.
+A mend would need a second copy of the program. Run from one in memory, a held 0.3.0 exits with `cannot find /proc/self/exe`, so that would strand a router in the middle of an upgrade.

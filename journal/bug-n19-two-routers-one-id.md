@@ -27,4 +27,5 @@ It now counts the id that it gave up as an earlier run: `Namesakes.OneThatTakesA
 the restart file, whatever its age: `test_its_sleeping_phone_is_still_reached`.
 
 **Left.** With `"netlink"` or `"plain"` there is no restart file, and that test is expected to fail with the first. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
-Going by the name would hide a dead router where two share one. `test_its_old_id_is_not_listed_as_down` is expected to fail.
+Going by the name would hide a dead router where two share one. Nor can the router say that its old id is gone, since it sees the same in two histories: the id was its alone, or it came with a copied disk
+from a lamppost that has since died. No fix was tried. `test_its_old_id_is_not_listed_as_down` is expected to fail.

@@ -17,3 +17,5 @@
 **Later.** With one router 100 ms away, 30 surveys at once lacked rows. A link carried one message for each round trip, so the questions alone took longer than a survey may. A parcel now takes as many
 messages as fit, and 128 surveys may pass a router. `topology` no longer waits for a running `routers`, but takes its place. The tests are `Survey.SixtyAtOnceEachHearEveryRouter` and
 `OneOfLinksDoesNotWaitForOneOfRouters`, on 60 and 10 routers. Each survey still carries its own rows, so dozens at once can need more than a link's budget, as among 200 routers at 64 kbit/s: `ExpectedToFail.SurveysAtOnceHearEveryRouterThoughTheirRowsOverfillALink`. 1,200 routers were not measured.
+Letting a survey run for 13 s made that test pass, and was undone: `routers` promises an answer within 5 s, and `switch`, which may wait for two surveys, would outlast `tidemeshctl`.
+Keeping both needs surveys that share their rows, which was not tried.
