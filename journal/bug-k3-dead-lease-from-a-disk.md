@@ -38,6 +38,9 @@ Later finds are [dead leases after a blackout or a switch](bug-dead-lease-from-a
 district that was dark for a second and one that was dark for a day have the same disks. With IPv6, a lone router that has meanwhile hosted the phone keeps the longer
 lifetime, since it may have advertised it. If it restarts before it meets the rest, it forgets that, and the prefix outlasts the lease. Clocks of one era that are cut off from each other drift, and the margin for that and for slow paths is 5 s.
 
+A fix for that prefix was tried, and undone. A router among fewer than ten saved and published a tentative claim as soon as it hosted a phone with a lease from its disk. The prefix then stayed leased through
+a restart. But a release across the split did not end that claim, so a released lease ran again after one restart (`DeadPrefix.DoesNotOutlastAReleaseAcrossASplit`).
+
 **Cost.** 3 bytes in each message of the table, 7 in each lease on the disk (35 before), and 8 of memory for each lease from a disk until it is renewed. The file is still
 version 1, and 0.3.0 reads it.
 

@@ -228,6 +228,25 @@ TEST_F(DeadPrefix, IsKeptForItsPhoneButTakesNoAddressFromARunningFirmLease) {
   EXPECT_EQ(next.deauthentications, 0);
 }
 
+TEST_F(DeadPrefix, DoesNotOutlastAReleaseAcrossASplit) {
+  run(10s);
+  Phone& walker = join(1, address(100), 0);
+  run(6s);
+  cut(0);
+  start(0);
+  run(10s);
+  roam(walker, 0);
+  run(2s);
+  roam(walker, 5);
+  run(2s);
+  send(walker, Dhcp{.type = DhcpType::release, .ciaddr = walker.address}.frame());
+  walker.awake = false;
+  run(2s);
+  mend(0);
+  run(15s);
+  for (size_t index = 0; index < posts.size(); ++index) EXPECT_FALSE(lease(index, walker).holder);
+}
+
 using DeadLeaseExpectedToFail = DeadLease;
 
 TEST_F(DeadLeaseExpectedToFail, FromABackupTakesNoAddressFromARunningOneThoughEveryDiskWasLost) {
