@@ -19,3 +19,6 @@ seventh of the district.
 **Still open.** The right border now stays, but the tester's connection still breaks. A router has only a trail to a border that is restarting, and leaves it for any live route, so the larger side
 uses the other border until its own is ready. Connections that send in those seconds are reset, and then the smaller side's are too, as at any merge. To prefer the trail would delay each real takeover.
 `test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge` is expected to fail.
+
+**What failed.** A router was made to keep a new trail against another border's route, for 5 s and then for 20 s, if its own border had announced a stop. Then it was made to keep every trail for 20 s.
+The test's connection broke in all twelve runs, and why was not found. By reading, keeping every trail would also hold up a planned takeover.
