@@ -20,6 +20,9 @@ The first version did so for any number of routers, and was narrowed: where two 
 
 The explorer's seeds 720001529, 720002366 (both `--slow`) and 7701760 are the price of this fix. A router that began alone meets a split district, learns that its arc is an absent router's, and may have no address to give for 3 minutes
 (`lone-router-meets-a-split-district`, expected to fail). The lab's check of a side's share knew that rule only for routers that start late, and now knows it for these.
+So is seed 901451, with `--most-routers 30` (`three-routers-whose-arcs-are-all-taken`, expected to fail). Two districts of three each lose routers, and what is left of them meets.
+Each of the three then has an arc that an absent router of the other district takes for its own, and the phone is served after 3 minutes, or at once if one of those stays in reach.
+The lab's check looks only at the seat just before an arc, whose router knew of it, so it does not excuse this.
 Seed 720000974 is another: a former owner counts until 10 to 12 s after a merge, so an address that a phone names then is tentative until its first renewal (`named-address-just-after-a-merge`, expected to fail).
 With 7 s in place of 10 it passes, but a merge may take 10 s to bring a rival.
 

@@ -13,6 +13,10 @@ Merely ceasing to wait would have served from a table that is behind a router in
 
 **Still so.** A start waits for as long as a slow link keeps bringing records that only it has.
 
+**Tried for that, and undone.** After 9 s, a router went on if it had all that any one neighbour has. `AStartIsNotHeldUpByAVerySlowLink` then passed. But a neighbour that is itself starting behind this router never has more,
+so two that start together would give up any long catch-up. With two empty disks behind a link of 40 kbit/s, the first ACK came when 848 of 6,000 leases were known there, against 2,839. No promise broke in that run.
+A safe rule needs to know that the neighbour is ready, which no message says.
+
 **Tests.** `tests/unit/table/bad_links_test.cpp`.
 
 **Broken again** by the tester of the link fixes (a model). The padded packet had 1,324 bytes, and real ones up to 1,500. So a start still stuck at an MTU of 1,400,
