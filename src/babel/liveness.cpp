@@ -115,8 +115,10 @@ void Liveness::check(Time now) {
 }
 
 void Liveness::on_stall(Time now) {
+  // A router that keeps stalling must still give up a neighbour that is never heard.
+  const Time doubted = check_ ? check_->doubted : now;
   check_.reset();
-  begin(now, true);
+  begin(now, true).doubted = doubted;
 }
 
 void Liveness::give_up(Time now) {
@@ -128,7 +130,7 @@ void Liveness::give_up(Time now) {
 }
 
 Liveness::Check& Liveness::begin(Time now, bool both_ways) {
-  if (!check_) check_ = {.began = now, .next_probe = now};
+  if (!check_) check_ = {.began = now, .doubted = now, .next_probe = now};
   check_->both_ways |= both_ways;
   return *check_;
 }
@@ -198,7 +200,7 @@ void Liveness::poll(Time now) {
     check_->down_at = kNever;
     check_->next_probe = now;
   }
-  const Time hopeless = std::max(heard_, check_->began) + kLongestDoubt + timing_.grace;
+  const Time hopeless = std::max(heard_, check_->doubted) + kLongestDoubt + timing_.grace;
   if (now >= std::min(check_->down_at, hopeless)) give_up(now);
 }
 

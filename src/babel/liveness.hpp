@@ -93,6 +93,7 @@ class Liveness {
   // A doubt about the link, and the probes that are to settle it.
   struct Check {
     Time began;
+    Time doubted;            // earlier, if a stall made the check begin again
     bool both_ways = false;  // hearing the neighbour does not end it
     int probes = 0;
     Time first_probe;

@@ -96,6 +96,24 @@ TEST(Neighbours, PacketsQueuedDuringAPauseProveNothing) {
   }
 }
 
+TEST(Neighbours, ARouterThatKeepsStallingGivesUpOnlyADeadOne) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Net net = pair({}, seed);
+    const auto crawl = [&](Duration time) {
+      for (const Time end = net.now() + time; net.now() < end; net.run(20ms)) {
+        net.pause(0);
+        net.run(450ms);
+        net.resume(0);
+      }
+    };
+    crawl(30s);
+    EXPECT_EQ(net[0].downs, 0) << seed;
+    net.kill(1);
+    crawl(5s);
+    EXPECT_EQ(net[0].downs, 1) << seed;
+  }
+}
+
 TEST(Neighbours, AShortStallOfBothEndsCostsNoSession) {
   Net net = pair();
   for (const size_t router : {0, 1}) net.pause(router);
