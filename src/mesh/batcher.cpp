@@ -39,8 +39,9 @@ void Batcher::send() {
   const Time now = context_.now;
   const auto news = listener_.news();
   const bool keeping_up = now >= tempo_.last() + links_.grace();
-  const bool urgent = keeping_up && ((routes_urgent() && urgent_routes_.try_spend(now)) ||
-                                     (news.items > 0 && news.urgent && urgent_news_.try_spend(now)));
+  // Urgent news that has had to wait must at least not be lost, and wait for a repair as well.
+  const bool urgent = (keeping_up && routes_urgent() && urgent_routes_.try_spend(now)) ||
+                      (news.items > 0 && news.urgent && urgent_news_.try_spend(now));
   const bool live = news.items + publisher_.live() > 0;
 
   const size_t whole = babel::longest_message(context_.settings) - Batch::kMaxHeader;
@@ -55,7 +56,7 @@ void Batcher::send() {
   const Buffer written = fits ? std::exchange(held_, {}).take() : Buffer();
   const Batch batch{outbox_.next(), 0s, span_, draining_, entries.bytes(), written};
 
-  tempo_.on_batch(now, !urgent && !left_over_);
+  tempo_.on_batch(now, !(urgent && keeping_up) && !left_over_);
   const bool empty = entries.size() == 0 && written.empty();
   left_over_ = !empty && (listener_.news().items + publisher_.live() > 0 || routes_urgent());
   if (!publisher_.has_routine()) routine_at_ = kNever;

@@ -113,6 +113,30 @@ TEST(Stream, BatchesBusyNewsButNotLoneOrUrgentNews) {
   for (int i = 0; i < 10; ++i) EXPECT_TRUE(arrives_soon());
 }
 
+TEST(Stream, UrgentNewsGoesByUnicastThoughItsRouterRunsLate) {
+  MeshNetwork net(2);
+  net.line();
+  net.run(20s);
+  net[0].urgent = true;
+  size_t multicast = 0;
+  net.tap = [&](const Packet& packet) {
+    multicast += packet.sender == 0 && packet.to == babel::kAllRouters && packet.bytes.size() > 300;
+  };
+  for (int i = 0; i < 100; ++i) {
+    // Its neighbour's news waits to be read.
+    net.pause(0);
+    net[1].urgent = true;
+    net[1].step();
+    net.run(40ms);
+    net.resume(0);
+    net[0].step(60);
+    net.run(20ms);
+  }
+  net.run(1s);
+  EXPECT_TRUE(net.counts_agree());
+  EXPECT_EQ(multicast, 0);
+}
+
 TEST(Stream, NewsCrossesAHundredLossyHopsWithinTwoSeconds) {
   MeshNetwork net(101);
   net.lazy = true;
