@@ -1,0 +1,25 @@
+# Among slow routers, the merge after a 20-minute split takes over 10 s (open)
+
+**Found by** a model that ran `split --slow 40 --seed 1` in the simulator, at 2b0457b with the later fix for listed sleepers. The runs had a temporary log of each dropped probe and of each late roam.
+The split heals over one link that loses a quarter of its attempts.
+
+| Routers | Cut | Promises | Owners agree | Tables agree | Roams over 2 s | Route flaps at the merge |
+|---|---|---|---|---|---|---|
+| 200 | 20 minutes | held | 1.7 s | 4.1 s | 0 of 71,575 | 0 |
+| 1,200 | 30 s | held | 4.6 s | 8.4 s | 42 of 23,398 | 0 |
+| 1,200 | 20 minutes | **`roam_reached` 50 times, `lease_known` twice** | 5.2 s | 16.9 s | 97 of 429,519 | 0 |
+
+The first two rows are at cd3bfa0.
+
+**The roams over 2 s** are all the merge's. Each was probed from across the cut, and began between 0.3 s before the link healed and 2.1 s after, or 10.8 s after in the long split.
+Their probes were dropped for want of a route, but for 13 of 1,542 that a pacer dropped. No neighbour was given up falsely in these runs, and no watched flow changed between healthy paths.
+
+**What broke.** All 50 outages were of packets from across the cut, and the last ended 15 s after the merge. Two leases that were granted in its first 3 s reached a far router 11 and 13 s after it.
+
+**Cause, in part.** The lab did not overfill a link: none carried over 60% of its rate in any second. No router was over 41% busy on average. A log is taken in order, so its new records wait behind its
+backlog, which each router pulls from the one before. That was still going on inside one side 11 s after the merge. The run counted 222 pulls that timed out, and 165 times that a link was taken for congested,
+which slows its catch-up by up to 16 times. That slow routers' late answers set those off is a guess.
+
+**Tried.** Nothing. The run takes 86 minutes of processor time, and neither smaller one shows the fault.
+
+**Test.** None, for the same reason.
