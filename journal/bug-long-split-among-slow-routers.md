@@ -18,8 +18,11 @@ Their probes were dropped for want of a route, but for 13 of 1,542 that a pacer 
 
 **Cause, in part.** The lab did not overfill a link: none carried over 60% of its rate in any second. No router was over 41% busy on average. A log is taken in order, so its new records wait behind its
 backlog, which each router pulls from the one before. That was still going on inside one side 11 s after the merge. The run counted 222 pulls that timed out, and 165 times that a link was taken for congested,
-which slows its catch-up by up to 16 times. That slow routers' late answers set those off is a guess.
+which slows its catch-up by up to 16 times.
 
-**Tried.** Nothing. The run takes 86 minutes of processor time, and neither smaller one shows the fault.
+A line of 56 slow routers with 30,000 new leases shows the same on four of five seeds, with at most two such slowdowns. So those are not needed. With 50 routers and 20,000 leases, the slow processors alone take the merge from 3.7 to 8.1 s.
 
-**Test.** None, for the same reason.
+**Tried, and not kept.** A pulled backlog of locations was flooded, as one of grants is. On that line, with 36,000 leases, tables then agreed in 8.4 to 8.8 s in place of 9.9 to 11.0 s, and `roam_reached` broke on one of three seeds
+in place of two. That is no cure, and a line cannot show what it costs where a multicast loads many links. The district's run takes 86 minutes of processor time, and was not repeated.
+
+**Test.** `merge-among-slow-routers`, that line, is expected to fail.
