@@ -72,6 +72,11 @@ Scenario draw_scenario(uint64_t seed, uint32_t most_routers, Mix mix) {
                     .pool = Prefix::of(Ipv4{0x64400000}, pick(std::array{28, 28, 27, 26, 24, 20}, random)),
                     .lease = Seconds(pick(std::array{10, 20, 30, 60, 3600, 3600}, random))};
   if (tight(mix)) scenario.pool = Prefix::of(scenario.pool.ipv4(), pick(std::array{28, 27}, random));
+  if (mix == Mix::delays) {
+    // The router has other rules for a pool of over 4,096 addresses, and again for one that is not tight.
+    scenario.pool = Prefix::of(scenario.pool.ipv4(), pick(std::array{27, 24, 19, 18, 16}, random));
+    scenario.length = Seconds(random.chance(0.08) ? 240 : pick(std::array{40, 60, 80}, random));
+  }
   if (random.chance(0.15)) scenario.ipv6 = parse_prefix("2001:db8::/48");
   draw_routers(scenario, std::min(draw_size(random), most_routers), random);
   draw_links(scenario, random);

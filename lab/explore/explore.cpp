@@ -182,6 +182,10 @@ void add_explore_options(CLI::App& command, ExploreOptions& options) {
   command.add_flag_callback(
       "--slow", [&options] { options.mix = Mix::slow; },
       "Give every district slow links, and half of them a crowd");
+  // Off for the same reason. Turn it on after a change to leases or to the disk (journal/explorer.md).
+  command.add_flag_callback(
+      "--delays", [&options] { options.mix = Mix::delays; },
+      "Draw late endings, stuck saves, old confirmations and stopped clocks, in wider pools too");
   add_routes_option(
       command, [&options](RouteMode mode) { options.routes = mode; }, "plain for every fourth seed");
   command.add_option("--out", options.out, "The folder for shrunk failures");

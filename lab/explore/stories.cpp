@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/settings.hpp"
+#include "explore/delays.hpp"
 #include "explore/stage.hpp"
 
 namespace tidemesh::lab {
@@ -27,9 +28,11 @@ class Storyteller : Stage {
                               &S::pause,   &S::comeback,  &S::crowd,      &S::bad_disk,       &S::quirk,
                               &S::walk,    &S::intruder,  &S::intruder,   &S::overstay,       &S::stalls});
     const std::span stories = tight(mix) ? std::span<const Story>(kConflicts) : kStories;
+    if (mix == Mix::delays) tell_delays(scenario_, random_);
     // Stories that begin together trip over each other the most.
     Duration t = between(0s, 3s);
-    for (uint64_t count = (tight(mix) ? 3 : 1) + random_.below(8); count > 0; --count) {
+    uint64_t count = mix == Mix::delays ? random_.below(4) : (tight(mix) ? 3 : 1) + random_.below(8);
+    for (; count > 0; --count) {
       (this->*pick(stories, random_))(t);
       t = random_.chance(0.4) ? t + brief(2s) : between(0s, scenario_.length * 3 / 4);
     }

@@ -10,6 +10,7 @@ enum class Mix : uint8_t {
   conflicts,  // more stories, in tight pools, and only those that make duplicates or disturb their settling
   sleepers,   // those, and phones fall asleep soon after they arrive
   slow,       // every story, over slow links, and often with a crowd
+  delays,  // late endings, stuck saves, old confirmations and stopped clocks, in longer runs and wider pools
 };
 
 inline bool tight(Mix mix) { return mix == Mix::conflicts || mix == Mix::sleepers; }

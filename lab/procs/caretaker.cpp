@@ -110,7 +110,8 @@ void Caretaker::wait_for_work() {
   // The dumps load the machine, so what a daemon says after the end is not of the scenario's making.
   const Daemon::Wait wait =
       process_ && !finished_ ? daemon_->listen(*process_, listener_.report) : Daemon::Wait{};
-  std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), POLLIN}, {wait.fd, POLLIN}}};
+  const int16_t serves = flash_.hung() ? 0 : POLLIN;
+  std::array<pollfd, 3> fds{{{doorbell_.get(), POLLIN}, {syncs_.get(), serves}, {wait.fd, POLLIN}}};
   poll(fds.data(), fds.size(),
        static_cast<int>((restarting_ || start_at_ != kNever ? kRestartLook : wait.limit) / 1ms));
 

@@ -28,8 +28,9 @@ class Flash {
   // Carries out one sync that waits on a descriptor from intercept_syncs(). It takes that long.
   void serve_sync(int syncs, Duration takes);
 
-  // Disk::ok, full or read_only.
+  // Disk::ok, full, read_only or hung. While it is hung, no sync may be served.
   void set_condition(Disk condition) { condition_ = condition; }
+  bool hung() const { return condition_ == Disk::hung; }
   // No sync succeeds from now until prepare(), which also drops all that was not synced.
   void cut_power() { powered_ = false; }
   // Keeps the present contents for Disk::old.

@@ -96,6 +96,7 @@ enum class Disk : uint8_t {
   ok,
   full,       // writes fail with ENOSPC
   read_only,  // writes fail with EROFS
+  hung,       // no sync returns
 };
 
 // What `degrade` does to one link: `loss` is in the order of the link's own ends.

@@ -15,8 +15,8 @@ inline constexpr auto kVerbWords = std::to_array<std::string_view>(
      "degrade", "kill", "start", "pause", "resume",   "clock", "disk",    "bounce", "slow", "restart"});
 inline constexpr auto kMakeWords = std::to_array<std::string_view>({"plain", "android", "apple", "linux"});
 inline constexpr auto kByWords = std::to_array<std::string_view>({"reboot", "discover", "static"});
-inline constexpr auto kDiskWords =
-    std::to_array<std::string_view>({"kept", "empty", "old", "torn", "corrupt", "ok", "full", "read-only"});
+inline constexpr auto kDiskWords = std::to_array<std::string_view>(
+    {"kept", "empty", "old", "torn", "corrupt", "ok", "full", "read-only", "hung"});
 
 inline std::string_view word_for(const Step& step) {
   return kVerbWords.at(

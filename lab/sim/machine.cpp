@@ -127,7 +127,9 @@ void Machine::apply(Time now, const Step& step) {
     case Verb::slow:
       return processor_.set_factor(step.factor);
     case Verb::disk:
-      return disk_.set_health(step.disk);
+      disk_.set_health(step.disk);
+      if (disk_.write_due(now)) world_.wake_at(now, index_, 0);
+      return;
     default:  // The core cannot see a wall clock.
       return;
   }

@@ -15,7 +15,7 @@ class ModelDisk {
 
   // Returns when the write will be synced.
   Time begin_write(Time now, Bytes bytes, bool replace);
-  bool write_due(Time now) const { return synced_at_ <= now; }
+  bool write_due(Time now) const { return synced_at_ <= now && health_ != Disk::hung; }
   // Returns the error, or an empty text.
   std::string_view finish_write();
   // The writer dies. What it was writing is lost, whole or torn.

@@ -1,0 +1,113 @@
+#include "explore/delays.hpp"
+
+#include <algorithm>
+
+#include "explore/stage.hpp"
+
+namespace tidemesh::lab {
+namespace {
+
+class Delayer : Stage {
+ public:
+  using Stage::Stage;
+
+  void tell() {
+    using D = Delayer;
+    static constexpr auto kStories = std::to_array<void (D::*)(Duration)>(
+        {&D::late_ending, &D::stuck_saves, &D::old_confirmation, &D::still_clocks, &D::long_split});
+    for (uint64_t count = 1 + random_.below(3); count > 0; --count)
+      (this->*pick(kStories, random_))(between(0s, 10s));
+  }
+
+ private:
+  void set_disks(Duration t, const Routers& routers, Disk disk) {
+    add({.t = t, .verb = Verb::disk, .disk = disk, .routers = routers});
+  }
+
+  void name_address(Duration t, RouterIndex at, PhoneIndex of) {
+    newcomer(t, at);
+    scenario_.steps.back().address_of = of;
+  }
+
+  // A RELEASE waits in a stalled daemon's queue, while its phone gets a lease again next door.
+  void late_ending(Duration t) {
+    const RouterIndex router = any_router();
+    const PhoneIndex phone = newcomer(t, router);
+    t += between(1s, 3s);
+    const Duration stall = between(100ms, 2s);
+    add({.t = t, .verb = Verb::pause, .routers = {router}});
+    add({.t = t + 5ms, .verb = Verb::leave, .release = true, .phone = phone});
+    add({.t = t + 10ms + brief(stall), .verb = Verb::join, .phone = phone, .to = beside(router)});
+    add({.t = t + stall, .verb = Verb::resume, .routers = {router}});
+    if (random_.chance(0.5)) name_address(t + between(3s, 25s), any_router(), phone);
+  }
+
+  // Disks fail or hang for long enough that leases in their arcs fall due, while phones keep asking there.
+  void stuck_saves(Duration t) {
+    const Routers routers = routers_around(scenario_, any_router(), 1 + random_.below(2));
+    const Duration length = random_.chance(0.4) ? between(100ms, 6s) : between(6s, 60s);
+    set_disks(t, routers, pick(std::array{Disk::hung, Disk::hung, Disk::full}, random_));
+    set_disks(t + length, routers, Disk::ok);
+    for (uint64_t phones = 1 + random_.below(5); phones > 0; --phones) {
+      const Duration when = t + brief(length);
+      const PhoneIndex phone = newcomer(when, random_.chance(0.6) ? routers[0] : beside(routers[0]));
+      if (random_.chance(0.4)) roam(when + brief(8s), phone, any_router());
+    }
+  }
+
+  // Ten routers confirm an offer. Before the phone takes it up, its router is left among few.
+  void old_confirmation(Duration t) {
+    const RouterIndex router = any_router();
+    for (uint64_t phones = 1 + random_.below(4); phones > 0; --phones) {
+      const Duration when = t + brief(100ms);
+      const PhoneIndex phone = newcomer(when, router);
+      add({.t = when + 1ms + brief(20ms), .verb = Verb::sleep, .phone = phone, .length = between(1s, 12s)});
+    }
+    const auto border = border_of(scenario_, routers_around(scenario_, router, 1 + random_.below(9)));
+    change(t + between(100ms, 1s), Verb::cut, border);
+    if (random_.chance(0.7)) change(t + between(5s, 25s), Verb::mend, border);
+  }
+
+  // One side loses power, and comes back cut off with its clocks behind. Both sides renew, end and grant.
+  void still_clocks(Duration t) {
+    const Routers side = some_routers();
+    const auto border = border_of(scenario_, side);
+    const Duration back = t + between(5s, scenario_.length / 2);
+    const Duration healed = back + between(3s, scenario_.length / 4);
+    std::vector<PhoneIndex> phones;
+    for (uint64_t count = 1 + random_.below(4); count > 0; --count)
+      phones.push_back(newcomer(t, pick(side, random_)));
+    add({.t = t + 2s, .verb = Verb::kill, .routers = side});
+    change(t + 2s, Verb::cut, border);
+    add({.t = back, .verb = Verb::start, .routers = side});
+    for (const PhoneIndex phone : phones) {
+      const Duration when = between(t + 2s, back);
+      if (random_.chance(0.5)) name_address(between(when, healed), any_router(), phone);
+      if (random_.chance(0.5)) continue;
+      roam(when, phone, any_router());
+      add({.t = when + 1s, .verb = Verb::leave, .release = random_.chance(0.5), .phone = phone});
+      add({.t = between(when + 1s, healed), .verb = Verb::join, .phone = phone, .to = pick(side, random_)});
+    }
+    if (random_.chance(0.4)) take_down(between(back, healed), side);
+    change(healed, Verb::mend, border);
+  }
+
+  // In the longest runs it outlasts the minutes for which absent routers' addresses are left alone.
+  void long_split(Duration t) {
+    const auto border = border_of(scenario_, some_routers());
+    const Duration healed = scenario_.length - between(5s, 20s);
+    change(t, Verb::cut, border);
+    change(healed, Verb::mend, border);
+    for (uint64_t phones = 2 + random_.below(14); phones > 0; --phones) {
+      const Duration when = healed - brief(healed - t);
+      const PhoneIndex phone = newcomer(when, any_router());
+      if (random_.chance(0.3)) roam(when + brief(10s), phone, any_router());
+    }
+  }
+};
+
+}  // namespace
+
+void tell_delays(Scenario& scenario, Random& random) { Delayer(scenario, random).tell(); }
+
+}  // namespace tidemesh::lab
