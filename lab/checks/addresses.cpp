@@ -2,6 +2,7 @@
 
 #include "checks/claims.hpp"
 #include "checks/obligation.hpp"
+#include "checks/share.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -27,9 +28,18 @@ bool may_be_offered(const Inquiry& inquiry, const Hold& hold, const Sight& reque
   return false;
 }
 
-// A router must ask the one that hands out the address, if it does not know the lease.
+// A router must ask the one that hands out the address, if it does not know the lease. The deadline starts
+// again if that one is parted from it, or is still starting.
 bool cut_from_steward(const Inquiry& inquiry, const Hold& hold, const Sight& request, Duration due) {
-  return !knows(inquiry, request.router, hold, request.t) && inquiry.steward_may_fail(request, due);
+  const Timeline& timeline = inquiry.timeline;
+  const auto fails = [&](RouterIndex steward) {
+    const bool parted = timeline.together(request.router, steward, request.t, request.t) &&
+                        !timeline.together(request.router, steward, request.t, due);
+    return parted ||
+           (timeline.together(request.router, steward, due, due) && !timeline.settled(steward, due, due));
+  };
+  return !knows(inquiry, request.router, hold, request.t) &&
+         std::ranges::any_of(stewards(inquiry, request.router, hold.address, request.t, due), fails);
 }
 
 // The router may act against the hold: a claim exists that may beat it, and the router has not said that it

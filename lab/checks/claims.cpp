@@ -40,6 +40,16 @@ Duration revived_until(const Inquiry& inquiry, const Bid& bid, Duration t) {
   return until;
 }
 
+// The router has run since before the bid, beside the one that took it. So its clock shows that the claim is
+// over, whatever a disk says. With IPv6 it cannot tell whether the disk's router has advertised it anew.
+bool seen_out(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Duration t) {
+  const Timeline& timeline = inquiry.timeline;
+  const Spell* spell = timeline.spell_at(router, t);
+  return !inquiry.scenario.ipv6 && spell != nullptr && spell->booted < bid.t &&
+         timeline.bound(router, bid.sight->router, bid.t) &&
+         t >= lapse_of(inquiry, bid) + timeline.merge_limit();
+}
+
 // The release or NAK that ended the claim at a router which knew it, or null.
 const Sight* ending_of(const Inquiry& inquiry, const Bid& bid) {
   const Sight* ending = bid.ending;
@@ -75,7 +85,7 @@ bool forbidden(const Inquiry& inquiry, const Bid& bid, const Hold& hold, Duratio
 bool may_stand(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   if (bid.t > t) return false;
-  if (t < revived_until(inquiry, bid, t)) return true;
+  if (t < revived_until(inquiry, bid, t) && !seen_out(inquiry, bid, router, t)) return true;
   if (t >= lapse_of(inquiry, bid) + timeline.known_limit()) return false;
   const Sight* ending = bid.ending;
   if (ending == nullptr || t < ending->t + timeline.known_limit()) return true;

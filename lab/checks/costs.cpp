@@ -141,6 +141,21 @@ std::optional<Spread> Spread::of(std::span<const double> values) {
   return Spread{std::accumulate(values.begin(), values.end(), 0.0) / values.size(), std::ranges::max(values)};
 }
 
+std::vector<bool> crowded_seconds(const Inquiry& inquiry) {
+  const auto seconds = static_cast<size_t>(inquiry.end / 1s + 1);
+  const Grid<double> capacity = capacities(inquiry.scenario, seconds);
+  std::vector<bool> crowded(seconds, inquiry.scenario.channel_kbps.has_value());
+  for (LinkIndex link = 0; link < inquiry.record.links.size(); ++link) {
+    for (const LinkUse& use : inquiry.record.links[link]) {
+      for (size_t second = 0; second < std::min(seconds, use.phone_bytes.size()); ++second) {
+        if (use.control_bytes[second] + use.phone_bytes[second] >= capacity[link][second] / 2)
+          crowded[second] = true;
+      }
+    }
+  }
+  return crowded;
+}
+
 void measure_costs(Inquiry& inquiry) {
   inquiry.verdict.service.airtime_share = airtime_share(inquiry.record);
   measure_fades(inquiry);

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "checks/claims.hpp"
+#include "checks/share.hpp"
 
 namespace tidemesh::lab {
 namespace {
@@ -22,6 +23,25 @@ bool chosen_by_router(const Inquiry& inquiry, const Hold& hold, const Sight& ack
   return ack.asking == Asking::discover && std::ranges::none_of(inquiry.ledger.bids(hold.phone), earlier) &&
          inquiry.timeline.disk_works(ack.router, ack.asked, ack.t) &&
          !inquiry.ledger.slept(hold.phone, ack.asked, ack.t);
+}
+
+// The fragment is calm, and has the address's owner and every router that may have borrowed it.
+bool owner_can_back(const Inquiry& inquiry, const Sight& ack) {
+  const Timeline& timeline = inquiry.timeline;
+  if (!timeline.faults(ack.asked - timeline.reach_limit(), ack.t).empty()) return false;
+  const auto steady = [&](RouterIndex other) { return timeline.steady(ack.router, other, ack.asked, ack.t); };
+  for (RouterIndex other = 0; other < inquiry.scenario.routers.size(); ++other) {
+    if (timeline.together(ack.router, other, ack.t, ack.t) && !steady(other)) return false;
+  }
+  const auto borrowed_away = [&](const Bid& bid) {
+    const Sight& sight = *bid.sight;
+    return bid.t <= ack.t && (sight.address == Ipv4{} || sight.address == ack.address) &&
+           !steady(sight.router);
+  };
+  for (PhoneIndex phone = 0; phone < inquiry.scenario.phones.size(); ++phone) {
+    if (std::ranges::any_of(inquiry.ledger.bids(phone), borrowed_away)) return false;
+  }
+  return Share(inquiry, ack.router, ack.asked, ack.t).backs(ack.address);
 }
 
 void count_ack(Inquiry& inquiry, bool small, bool firm, const Sight* before) {
@@ -56,7 +76,7 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
   } else if (ack.t >= 0s && inquiry.has_quorum(ack.router, ack.asked, ack.t)) {
     const bool fresh = chosen_by_router(inquiry, hold, ack);
     const bool renews = knows(inquiry, ack.router, hold, ack.asked) && !inquiry.contested(hold, ack.t);
-    if (!fresh && !renews && !inquiry.all_in_reach(ack)) return;
+    if (!fresh && !renews && !owner_can_back(inquiry, ack)) return;
     inquiry.violate(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
                     inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",
                     inquiry.lease(hold), size, to_seconds(ack.asked));

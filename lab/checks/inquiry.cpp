@@ -123,27 +123,6 @@ bool Inquiry::has_quorum(RouterIndex index, Duration from, Duration to) const {
   return sure == kQuorum && !timeline.hit_near(index, kQuorum, lately, to);
 }
 
-bool Inquiry::all_in_reach(const Sight& ack) const {
-  for (RouterIndex index = 0; index < scenario.routers.size(); ++index) {
-    const auto spells = timeline.spells(index);
-    if (!spells.empty() && spells.front().begin <= ack.t &&
-        !timeline.steady(ack.router, index, ack.asked, ack.t))
-      return false;
-  }
-  return timeline.faults(ack.asked - timeline.reach_limit(), ack.t).empty();
-}
-
-bool Inquiry::steward_may_fail(const Sight& request, Duration due) const {
-  for (RouterIndex other = 0; other < scenario.routers.size(); ++other) {
-    const bool parted = timeline.together(request.router, other, request.t, request.t) &&
-                        !timeline.together(request.router, other, request.t, due);
-    const bool starting =
-        timeline.together(request.router, other, due, due) && !timeline.settled(other, due, due);
-    if (parted || starting) return true;
-  }
-  return false;
-}
-
 bool Inquiry::belongs(Ipv4 address, RouterIndex index) const {
   return scenario.pool_of(index).contains(Prefix::of(address, 32));
 }

@@ -37,11 +37,6 @@ struct Inquiry {
   Duration answer_due(const Sight& request, Duration limit) const;
   // For all of that time it was one of ten settled routers, with no fault among them.
   bool has_quorum(RouterIndex index, Duration from, Duration to) const;
-  // The lab does not know which router hands an address out, so any that is out of reach may be the one.
-  bool all_in_reach(const Sight& ack) const;
-  // A router was parted from the one that got the request, or is still starting at `due`. Either starts the
-  // deadline again, if it is the one that hands out the address.
-  bool steward_may_fail(const Sight& request, Duration due) const;
   // The router's pool has the address.
   bool belongs(Ipv4 address, RouterIndex index) const;
 
@@ -77,6 +72,8 @@ void check_fragments(Inquiry& inquiry);   // small_fragment: which leases are fi
 void check_service(Inquiry& inquiry);     // small_fragment: phones are served; and the time that DHCP takes
 void check_tables(Inquiry& inquiry);      // tables_equal, and where the tables place each phone
 void check_forwarding(Inquiry& inquiry);  // no_long_loop, outages and route flaps
+// For each second from time 0: some link was at least half full, or the links share a channel.
+std::vector<bool> crowded_seconds(const Inquiry& inquiry);
 void measure_merges(Inquiry& inquiry);
 void measure_costs(Inquiry& inquiry);
 

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "checks/claims.hpp"
+#include "checks/share.hpp"
 #include "world/engine.hpp"
 
 namespace tidemesh::lab {
@@ -37,11 +38,19 @@ void check_origins(Inquiry& inquiry, Ipv4 address) {
   }
 }
 
-// The fragment stands behind it. Just after a fault, routers may differ on who stands in for the owner of an
-// address, and a phone that names one gets it tentatively from either.
+// The fragment stands behind it. Just after an address's steward has come or gone, or a link has turned slow,
+// routers may differ on who that is, and a phone that names the address gets it tentatively from either.
 bool backed(const Inquiry& inquiry, const Sight& ack) {
-  return inquiry.ledger.firm(ack) || ack.asking == Asking::discover ||
-         inquiry.timeline.faults(ack.asked - inquiry.timeline.merge_limit(), ack.t).empty();
+  const Timeline& timeline = inquiry.timeline;
+  const Duration since = ack.asked - timeline.merge_limit();
+  const auto faults = timeline.faults(since, ack.t);
+  if (inquiry.ledger.firm(ack) || ack.asking == Asking::discover || faults.empty()) return true;
+  const auto came_or_went = [&](RouterIndex steward) {
+    return timeline.ever_together(ack.router, steward, since, ack.t) &&
+           !timeline.steady(ack.router, steward, since, ack.t);
+  };
+  return std::ranges::count(faults, Fault::Kind::changed, &Fault::kind) == 0 &&
+         std::ranges::none_of(stewards(inquiry, ack.router, ack.address, since, ack.t), came_or_went);
 }
 
 bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& second) {

@@ -7,8 +7,6 @@
 namespace tidemesh::lab {
 namespace {
 
-// Routers share no clock, so they cannot order two associations that are closer together than this.
-constexpr Duration kTooClose = 1s;
 // After a roam Linux loses its first request for the gateway, and repeats it after this long.
 constexpr Duration kLinuxSilence = 1s;
 
@@ -40,15 +38,6 @@ bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& sta
   });
 }
 
-// Its association does not show where it is: the access point still listed it, and so reported nothing, or
-// another had just reported it too.
-bool association_misleads(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay) {
-  return stay.unreported || std::ranges::any_of(inquiry.ledger.stays(phone), [&](const Stay& earlier) {
-           return earlier.begin < stay.begin &&
-                  earlier.begin + kTooClose + inquiry.timeline.slack() > stay.begin;
-         });
-}
-
 // Its first probe or DHCP request from `t` on.
 Duration next_packet(const Inquiry& inquiry, PhoneIndex phone, Duration t) {
   const auto& all = inquiry.record.series;
@@ -62,7 +51,7 @@ Duration next_packet(const Inquiry& inquiry, PhoneIndex phone, Duration t) {
     const auto earlier = [&](const Use& use) {
       return use.begin < probe->sent && use.address != probe->address;
     };
-    if (!series->ipv6 || std::ranges::none_of(inquiry.ledger.uses(phone), earlier))
+    if (!probe->off_prefix || std::ranges::none_of(inquiry.ledger.uses(phone), earlier))
       first = std::min(first, probe->sent);
   }
   for (const Sight* sight : inquiry.ledger.sights(phone)) {
@@ -78,7 +67,7 @@ bool greeting_lost(const Inquiry& inquiry, const Stay& stay, const Spell& spell,
 }
 
 // The phone has sent nothing since its router could hear it. Only its association shows it, and that names an
-// address only to a router that knows its lease.
+// address only to a router that knows its lease. An access point that still listed it reports not even that.
 bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
   const Timeline& timeline = inquiry.timeline;
   const Duration since = t - timeline.reach_limit();
@@ -89,8 +78,7 @@ bool unheard(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duratio
     return true;
   const Duration first = timeline.running_from(stay.router, findable);
   const Duration word = first_word(inquiry, hold.phone, stay, first);
-  return first < word && since < word &&
-         (association_misleads(inquiry, hold.phone, stay) || !knows(inquiry, stay.router, hold, since));
+  return first < word && since < word && (stay.unreported || !knows(inquiry, stay.router, hold, since));
 }
 
 // Another phone has a claim that may beat its own. Or its router need not know its lease, and so cannot tell

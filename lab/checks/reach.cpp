@@ -17,10 +17,11 @@ using Waits = boost::unordered_flat_map<const Stay*, Duration>;
 // The probes of one series that were sent while the phone used one address at one router.
 class Stretch {
  public:
-  Stretch(Inquiry& inquiry, Waits& waits, const Series& series, const Hold& hold, const Stay& stay,
-          std::span<const Probe> probes)
+  Stretch(Inquiry& inquiry, Waits& waits, const std::vector<bool>& crowded, const Series& series,
+          const Hold& hold, const Stay& stay, std::span<const Probe> probes)
       : inquiry_(inquiry),
         waits_(waits),
+        crowded_(crowded),
         series_(series),
         hold_(hold),
         stay_(stay),
@@ -122,7 +123,8 @@ class Stretch {
     const auto shows = [&](const Series& other) {
       return !other.upstream && other.ipv6 == series_.ipv6 && std::ranges::any_of(other.probes, reaches);
     };
-    return !series_.upstream &&
+    const auto crowded = [&](Duration at) { return at >= 0s && at <= inquiry_.end && crowded_[at / 1s]; };
+    return !series_.upstream && (crowded(t) || crowded(t - kShortestOutage)) &&
            std::any_of(std::ranges::lower_bound(all, series_.phone, {}, &Series::phone),
                        std::ranges::upper_bound(all, series_.phone, {}, &Series::phone), shows);
   }
@@ -158,6 +160,7 @@ class Stretch {
 
   Inquiry& inquiry_;
   Waits& waits_;
+  const std::vector<bool>& crowded_;
   const Series& series_;
   const Hold& hold_;
   const Stay& stay_;
@@ -166,7 +169,7 @@ class Stretch {
   Duration limit_;
 };
 
-void check_series(Inquiry& inquiry, Waits& waits, const Series& series) {
+void check_series(Inquiry& inquiry, Waits& waits, const std::vector<bool>& crowded, const Series& series) {
   for (auto first = series.probes.begin(); first != series.probes.end();) {
     const Stay* stay = inquiry.ledger.stay_at(series.phone, first->sent);
     const Hold* hold = inquiry.ledger.hold_at(series.phone, first->sent);
@@ -184,7 +187,7 @@ void check_series(Inquiry& inquiry, Waits& waits, const Series& series) {
     if (series.upstream) last = std::partition_point(first + 1, last, awake);
     // A sampled roam's first probes belong to the stay before it.
     const bool lead_in = series.kind == Series::Kind::handover && stay != stay_of_roam(inquiry, series);
-    if (!lead_in) Stretch(inquiry, waits, series, *hold, *stay, {first, last}).check();
+    if (!lead_in) Stretch(inquiry, waits, crowded, series, *hold, *stay, {first, last}).check();
     first = last;
   }
 }
@@ -193,7 +196,8 @@ void check_series(Inquiry& inquiry, Waits& waits, const Series& series) {
 
 void check_reach(Inquiry& inquiry) {
   Waits waits;
-  for (const Series& series : inquiry.record.series) check_series(inquiry, waits, series);
+  const std::vector<bool> crowded = crowded_seconds(inquiry);
+  for (const Series& series : inquiry.record.series) check_series(inquiry, waits, crowded, series);
   for (const auto& [stay, wait] : waits) inquiry.saw("roams_over_2s", wait > kReachLimit);
   const size_t roams = std::ranges::count(inquiry.scenario.steps, Verb::roam, &Step::verb);
   inquiry.saw("roams", roams);

@@ -23,10 +23,13 @@ uint32_t point_of(RouterIndex router, uint32_t addresses) {
   return (word ^ word >> 31) % addresses;
 }
 
-std::vector<Seat> seats_of(const Inquiry& inquiry, uint32_t addresses) {
+// The ring as that router may know it. No seat is kept for one that nobody here has heard of.
+std::vector<Seat> seats_of(const Inquiry& inquiry, RouterIndex router, Duration t) {
+  const uint32_t addresses = Pool{inquiry.scenario.pool_of(router)}.leasable_count();
+  const std::vector<bool> heard = inquiry.timeline.heard_of(router, t);
   std::vector<Seat> seats;
-  for (RouterIndex router = 0; router < inquiry.scenario.routers.size(); ++router) {
-    if (!inquiry.timeline.spells(router).empty()) seats.push_back({point_of(router, addresses), router});
+  for (RouterIndex other = 0; other < heard.size(); ++other) {
+    if (heard[other]) seats.push_back({point_of(other, addresses), other});
   }
   std::ranges::sort(seats);
   return seats;
@@ -57,7 +60,7 @@ bool seems_new_to(const Inquiry& inquiry, RouterIndex router, RouterIndex other,
 
 Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to)
     : pool_{inquiry.scenario.pool_of(router)} {
-  const std::vector<Seat> seats = seats_of(inquiry, pool_.leasable_count());
+  const std::vector<Seat> seats = seats_of(inquiry, router, to);
   const Timeline& timeline = inquiry.timeline;
   const auto long_gone = [&](RouterIndex other) {
     const Duration since = from - kLeftAlone - timeline.known_limit();
@@ -84,20 +87,35 @@ Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration
     return true;
   };
   for (size_t seat = 0; seat < seats.size(); ++seat) {
-    if (!has_arc(seat) && !long_gone(seats[seat].router)) continue;
+    const bool backed = has_arc(seat);
+    if (!backed && !long_gone(seats[seat].router)) continue;
     const uint32_t end =
         seat + 1 < seats.size() ? seats[seat + 1].point : seats[0].point + pool_.leasable_count();
-    arcs_.push_back({seats[seat].point, end - seats[seat].point});
+    arcs_.push_back({seats[seat].point, end - seats[seat].point, backed});
     size_ += arcs_.back().size;
   }
 }
 
-bool Share::contains(Ipv4 address) const {
+const Share::Arc* Share::arc_of(Ipv4 address) const {
   const uint32_t count = pool_.leasable_count();
   const uint32_t offset = address.value - pool_.first_leasable().value;
-  return offset < count && std::ranges::any_of(arcs_, [&](const Arc& arc) {
-           return (offset + count - arc.first) % count < arc.size;
-         });
+  const auto found = std::ranges::find_if(arcs_, [&](const Arc& arc) {
+    return offset < count && (offset + count - arc.first) % count < arc.size;
+  });
+  return found == arcs_.end() ? nullptr : &*found;
+}
+
+std::vector<RouterIndex> stewards(const Inquiry& inquiry, RouterIndex router, Ipv4 address, Duration from,
+                                  Duration to) {
+  const std::vector<Seat> seats = seats_of(inquiry, router, to);
+  const uint32_t offset = address.value - Pool{inquiry.scenario.pool_of(router)}.first_leasable().value;
+  const size_t after = std::ranges::upper_bound(seats, offset, {}, &Seat::point) - seats.begin();
+  std::vector<RouterIndex> found;
+  for (size_t back = 1; back <= seats.size(); ++back) {
+    found.push_back(seats[(after + seats.size() - back) % seats.size()].router);
+    if (inquiry.timeline.together(router, found.back(), from, to)) break;
+  }
+  return found;
 }
 
 }  // namespace tidemesh::lab

@@ -14,17 +14,27 @@ class Share {
   Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration to);
 
   size_t size() const { return size_; }
-  bool contains(Ipv4 address) const;
+  bool contains(Ipv4 address) const { return arc_of(address) != nullptr; }
+  // Its owner, and any former owner, are in the fragment.
+  bool backs(Ipv4 address) const { return contains(address) && arc_of(address)->backed; }
 
  private:
   struct Arc {
     uint32_t first = 0;  // an offset into the pool, from which it may go round
     uint32_t size = 0;
+    bool backed = false;
   };
+
+  const Arc* arc_of(Ipv4 address) const;
 
   Pool pool_;
   std::vector<Arc> arcs_;
   size_t size_ = 0;
 };
+
+// Those that the router may have had to ask for the address in that time: its owner, and the routers before
+// that on the ring, as far as the first that was in the fragment throughout.
+std::vector<RouterIndex> stewards(const Inquiry& inquiry, RouterIndex router, Ipv4 address, Duration from,
+                                  Duration to);
 
 }  // namespace tidemesh::lab

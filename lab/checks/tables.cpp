@@ -25,6 +25,7 @@ struct Entry {
   RouterId location;
   uint32_t version = 0;
   bool expiring = false;
+  bool turning = false;  // a claim that it shows is about to give way to another of the same phone
 };
 
 Entry entry_of(std::span<const LeaseView> leases) {
@@ -33,6 +34,7 @@ Entry entry_of(std::span<const LeaseView> leases) {
     if (!live(lease)) continue;
     entry.claims.push_back({lease.phone, lease.state, lease.holder, lease.granted, lease.renewed});
     entry.expiring = entry.expiring || lease.remaining < kAboutToExpire;
+    entry.turning = entry.turning || lease.shown_for < kAboutToExpire;
     if (lease.location)
       std::tie(entry.location, entry.version) = std::tie(lease.location->router, lease.location->version);
   }
@@ -77,14 +79,10 @@ bool in_flux(const Inquiry& inquiry, Ipv4 address) {
 
 // A phone may have two claims, of which a table shows the better until that runs out. Routers see that a few
 // seconds apart.
-bool turning(const Inquiry& inquiry, Ipv4 address, const Entry& first, const Entry& second) {
-  const auto ends_now = [&](const Sight* ack) {
-    return std::chrono::abs(expiry_of(*ack) - inquiry.end) < kAboutToExpire;
-  };
+bool turning(const Entry& first, const Entry& second) {
   return std::ranges::equal(first.claims, second.claims, {}, &Claim::phone, &Claim::phone) &&
          first.location == second.location && first.version == second.version &&
-         std::ranges::any_of(inquiry.ledger.holds_of(address),
-                             [&](const Hold* hold) { return std::ranges::any_of(hold->acks, ends_now); });
+         (first.turning || second.turning);
 }
 
 // Real routers are asked for their tables just after the record of their events has closed, and phones go on
@@ -108,7 +106,7 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
                          first.version == second.version;
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
-      if (in_flux(inquiry, lease.address) || turning(inquiry, lease.address, first, second)) continue;
+      if (in_flux(inquiry, lease.address) || turning(first, second)) continue;
       if (renewed_after_end(inquiry, lease.address, first) ||
           renewed_after_end(inquiry, lease.address, second))
         continue;

@@ -241,8 +241,13 @@ bool Timeline::disk_works(RouterIndex router, Duration from, Duration to) const 
 }
 
 size_t Timeline::largest_size(RouterIndex router, Duration from, Duration to) const {
-  // A daemon that is told to stop goes on working for a while, so the fragment may be larger than it seems.
-  if (!between(clean_stops_, from - kRestartGap, to, std::identity()).empty()) return routers_.size();
+  // A daemon that is told to stop goes on working for a while, so the fragment counts as it was before
+  // the restart, and as it is after.
+  const auto stops_before = [&](Duration t) {
+    return between(clean_stops_, t - kRestartGap, t, std::identity());
+  };
+  while (!stops_before(from).empty()) from = stops_before(from).front() - 1us;
+  while (!stops_before(to).empty()) to = stops_before(to).back() + kRestartGap;
   uint32_t largest = 0;
   for (const Era& era : eras_in(running_, from, to)) {
     if (era.fragment[router] != kNone) largest = std::max(largest, era.size[era.fragment[router]]);
@@ -254,6 +259,27 @@ bool Timeline::together(RouterIndex a, RouterIndex b, Duration from, Duration to
   return std::ranges::all_of(eras_in(running_, from, to), [&](const Era& era) {
     return era.fragment[a] != kNone && era.fragment[a] == era.fragment[b];
   });
+}
+
+bool Timeline::ever_together(RouterIndex a, RouterIndex b, Duration from, Duration to) const {
+  return std::ranges::any_of(eras_in(running_, from, to),
+                             [&](const Era& era) { return together(a, b, era.begin, era.begin); });
+}
+
+std::vector<bool> Timeline::heard_of(RouterIndex router, Duration t) const {
+  std::vector<bool> heard(routers_.size());
+  heard[router] = true;
+  const auto eras = eras_in(running_, kLongAgo, t);
+  for (auto era = eras.rbegin(); era != eras.rend(); ++era) {
+    std::vector<bool> told(routers_.size());  // by fragment
+    for (RouterIndex each = 0; each < heard.size(); ++each) {
+      if (heard[each] && era->fragment[each] != kNone) told[era->fragment[each]] = true;
+    }
+    for (RouterIndex each = 0; each < heard.size(); ++each) {
+      if (era->fragment[each] != kNone && told[era->fragment[each]]) heard[each] = true;
+    }
+  }
+  return heard;
 }
 
 bool Timeline::bound(RouterIndex a, RouterIndex b, Duration t) const {

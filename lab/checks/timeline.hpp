@@ -77,6 +77,9 @@ class Timeline {
   RouterIndex fragment(RouterIndex router, Duration t) const { return era_at(running_, t)->fragment[router]; }
   size_t largest_size(RouterIndex router, Duration from, Duration to) const;
   bool together(RouterIndex a, RouterIndex b, Duration from, Duration to) const;
+  bool ever_together(RouterIndex a, RouterIndex b, Duration from, Duration to) const;
+  // For each router: word of it can have reached this one by `t`, directly or through others.
+  std::vector<bool> heard_of(RouterIndex router, Duration t) const;
   // The promises hold between them at `t`: they are in one fragment, and no allowance for a start or a merge
   // that stands between them is still running.
   bool bound(RouterIndex a, RouterIndex b, Duration t) const;

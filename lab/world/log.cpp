@@ -39,7 +39,8 @@ std::vector<uint32_t> merge_series(std::vector<Log>& logs, Duration origin, size
   for (const Log::Sent& sent : gather(logs, &Log::sent)) {
     std::vector<Probe>& probes = record.series.at(size_t{first[sent.id.phone]} + sent.id.series).probes;
     if (probes.size() <= sent.id.number) probes.resize(sent.id.number + 1);
-    probes[sent.id.number] = {.sent = sent.t - origin, .from = sent.from, .address = sent.address};
+    probes[sent.id.number] = {
+        .sent = sent.t - origin, .from = sent.from, .address = sent.address, .off_prefix = sent.off_prefix};
   }
   for (const Log::Seen& seen : gather_in_order(logs, &Log::arrived, origin)) {
     Probe& probe = record.series.at(first.at(seen.id.phone) + seen.id.series).probes.at(seen.id.number);

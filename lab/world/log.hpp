@@ -18,6 +18,7 @@ struct Log {
     RouterIndex from;
     Ipv4 address;
     Duration t;
+    bool off_prefix;
   };
   struct Seen {
     ProbeId id;

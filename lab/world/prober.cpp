@@ -320,7 +320,11 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
   const bool traced = (task.series.stream() || plan_.faults) && task.trace_at <= when;
   if (traced) task.trace_at = when + (task.series.stream() ? kTraceInterval : kShortTraceInterval);
   const ProbeId id{phone_.index(), task.number, task.sent++};
-  log.sent.push_back({id, from, phone_.stack().address(), when - Time{}});
+  const Ipv4 address = phone_.stack().address();
+  const bool off_prefix =
+      task.series.upstream && task.series.ipv6 &&
+      phone_.stack().address6() != address_in(plan_.pool.subnet_of(address), phone_.mac());
+  log.sent.push_back({id, from, address, when - Time{}, off_prefix});
   return {id, task.series.upstream, traced, receiver};
 }
 

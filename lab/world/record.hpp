@@ -55,6 +55,7 @@ struct Probe {
   Ipv4 address;                 // of the series' phone
   PhoneIndex stranger = kNone;  // another phone that took it for its own
   bool faded = false;           // lost by chance, on a link that delivers most frames
+  bool off_prefix = false;      // by IPv6, from a phone that lacks the prefix of `address`
   Duration again = kLost;       // when a second copy arrived
 };
 

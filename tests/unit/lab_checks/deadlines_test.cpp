@@ -39,9 +39,11 @@ TEST(RoamReached, DoesNotBlameRoutersForProbesThatFaded) {
   }
 }
 
-// Another series reaches the phone twice a second from `from`, until `until`.
-uint64_t beside_other_probes(RouterIndex from, Duration until) {
+// Another series reaches the phone twice a second from `from`, until `until`. A link carries `bytes` a
+// second.
+uint64_t beside_other_probes(RouterIndex from, Duration until, uint32_t bytes = 250'000) {
   Trial trial(12);
+  trial.record.links.push_back({LinkUse{std::vector<uint32_t>(100), std::vector<uint32_t>(100, bytes)}});
   trial.roams(5, 25s);
   Series& other = trial.record.series.emplace_back(Series{.kind = Series::Kind::stay});
   for (Duration t = 20500ms; t < until; t += 500ms)
@@ -53,6 +55,10 @@ TEST(RoamReached, SeesNoOutageOnlyWhileTheSameRoutersOtherProbesArrive) {
   EXPECT_EQ(beside_other_probes(0, 25s), 0);
   EXPECT_EQ(beside_other_probes(1, 25s), 1);
   EXPECT_EQ(beside_other_probes(0, 24s), 1);
+}
+
+TEST(RoamReached, SeesOneAllTheSameWhileNoLinkIsHalfFull) {
+  EXPECT_EQ(beside_other_probes(0, 25s, 120'000), 1);
 }
 
 TEST(RoamReached, AllowsTenAcrossAMerge) { expect_reach_deadline(29s, split(1, 19, 2)); }

@@ -5,6 +5,16 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr uint32_t kTentative = 120;
+// Of kAddress, among up to 14 routers.
+constexpr RouterIndex kOwner = 0;
+
+std::string dies(double t, RouterIndex router) {
+  return fmt::format(R"({{"t": {}, "do": "kill", "routers": [{}]}})", t, router) + "\n";
+}
+
+std::string cut(double t, RouterIndex after) {
+  return fmt::format(R"({{"t": {}, "do": "cut", "links": [[{}, {}]]}})", t, after, after + 1) + "\n";
+}
 
 bool says(Trial& trial, std::string_view words) {
   return std::ranges::any_of(trial.verdict().violations, [&](const Violation& found) {
@@ -23,18 +33,55 @@ TEST(LeaseSaved, ForbidsASecondGrantInOneFragmentHoweverSoon) {
 
 TEST(LeaseSaved, ForbidsATentativeAckOfANamedAddressOnceTheRouterShouldKnowIt) {
   expect_deadline(25050ms, [](Duration second) {
-    Trial trial(13, R"({"t": 19, "do": "kill", "routers": [12]})");
-    trial.acks(20s, 0, 0);
+    Trial trial(13, dies(19, kOwner));
+    trial.acks(20s, 0, 1);
     trial.acks(second, 1, 11, kTentative).asking = Asking::reboot;
     return trial.violations(Check::lease_saved);
   });
 }
 
-TEST(LeaseSaved, ForbidsItAtOnceWhereTheFragmentHasSettled) {
-  Trial trial(13, R"({"t": 1, "do": "kill", "routers": [12]})");
-  trial.acks(20s, 0, 0);
-  trial.acks(20100ms, 1, 11, kTentative).asking = Asking::reboot;
-  EXPECT_EQ(trial.violations(Check::lease_saved), 1);
+TEST(LeaseSaved, ForbidsItAtOnceUnlessItsStewardHasJustChanged) {
+  for (const std::string& fault : {dies(1, kOwner), dies(19, 12), dies(1, kOwner) + dies(19, 12)}) {
+    Trial trial(13, fault);
+    trial.acks(20s, 0, 1);
+    trial.acks(20100ms, 1, 11, kTentative).asking = Asking::reboot;
+    EXPECT_EQ(trial.violations(Check::lease_saved), 1) << fault;
+  }
+}
+
+TEST(SmallFragment, LeavesANamedAddressTentativeOnlyWhileItsOwnerIsAway) {
+  for (const RouterIndex away : {kOwner, RouterIndex{12}}) {
+    Trial trial(13, dies(1, away));
+    trial.acks(20s, 0, 5, kTentative).asking = Asking::reboot;
+    EXPECT_EQ(trial.violations(Check::small_fragment), away != kOwner);
+  }
+}
+
+TEST(SmallFragment, KeepsNoSeatForARouterThatNobodyHasHeardOf) {
+  for (const bool met : {false, true}) {
+    Trial trial(13, met ? cut(1, kOwner) : "");
+    trial.scenario.links[kOwner].up = met;
+    trial.acks(20s, 0, 5, kTentative).asking = Asking::reboot;
+    EXPECT_EQ(trial.violations(Check::small_fragment), !met);
+  }
+}
+
+TEST(SmallFragment, CountsARouterThatIsRestartingCleanlyAndNoOther) {
+  for (const RouterIndex size : {9, 10}) {
+    Trial trial(20, cut(1, size - 1) + R"({"t": 20, "do": "restart", "routers": [1]})");
+    trial.acks(20080ms, 0, 0);
+    EXPECT_EQ(trial.violations(Check::small_fragment), size == 9);
+  }
+}
+
+TEST(SmallFragment, RenewsNoLeaseFromADiskAsFirmAtARouterThatSawItRunOut) {
+  for (const RouterIndex renewer : {0, 1}) {
+    Trial trial(12, dies(11, 0) + cut(12, 3) + R"({"t": 60, "do": "start", "routers": [0]})");
+    trial.scenario.lease = 30s;
+    trial.acks(10s, 0, 2, 30);
+    trial.acks(70s, 0, renewer, 30).asking = Asking::reboot;
+    EXPECT_EQ(says(trial, "a firm lease in a fragment of"), renewer == 1);
+  }
 }
 
 TEST(LeaseSaved, LetsOnlyTheWinnerRenewBesideAKnownRival) {
@@ -114,15 +161,14 @@ TEST(AddressKept, LetsASleeperBeThrownOffOnceForAnotherClaimThatHasLost) {
   }
 }
 
-TEST(AddressKept, RestartsTheWaitForAnUnknownLeaseWhenRoutersArePartedMeanwhile) {
-  for (const double second_cut : {15, 21}) {
-    Trial trial(6, R"({"t": 1, "do": "cut", "links": [[0, 1]]})"
-                   "\n" +
-                       split(second_cut, 99, 4));
-    trial.acks(10s, 0, 0, 15);
+TEST(AddressKept, RestartsTheWaitForAnUnknownLeaseOnlyWhenItsStewardIsPartedMeanwhile) {
+  for (const auto& [t, parted] :
+       {std::pair(15, kOwner), std::pair(21, kOwner), std::pair(21, RouterIndex{4})}) {
+    Trial trial(6, cut(1, 4) + dies(t, parted));
+    trial.acks(10s, 0, 5, 15);
     trial.stands(20s, 0, 2);
     trial.sees(20s, 0, 2, Saw::request);
-    EXPECT_EQ(says(trial, "unanswered"), second_cut < 20);
+    EXPECT_EQ(says(trial, "unanswered"), t < 20 || parted != kOwner);
   }
 }
 
@@ -147,6 +193,20 @@ TEST(RoamReached, ExcusesASilentPhoneOnCreditOnlyAfterARestartThatKeepsNothing) 
     Series& series = trial.record.series.emplace_back();
     for (Duration t = 40s; t < 45s; t += 200ms) series.probes.push_back({.sent = t, .from = 1});
     EXPECT_EQ(trial.violations(Check::roam_reached), graceful);
+  }
+}
+
+TEST(TablesEqual, LetsAPhonesClaimsDifferOnlyAsOneRunsOut) {
+  for (const Seconds shown_for : {9s, 10s}) {
+    Trial trial(2);
+    trial.stands(30s, 0, 0);
+    trial.acks(40s, 0, 0, 60);
+    LeaseView lease{.address = kAddress, .holder = true, .renewed = 1, .remaining = 1h, .shown_for = 1h};
+    trial.record.tables.push_back({.router = 0, .leases = {lease}});
+    lease.renewed = 2;
+    lease.shown_for = shown_for;
+    trial.record.tables.push_back({.router = 1, .leases = {lease}});
+    EXPECT_EQ(trial.violations(Check::tables_equal), shown_for == 10s);
   }
 }
 
