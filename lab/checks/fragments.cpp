@@ -44,6 +44,19 @@ bool owner_can_back(const Inquiry& inquiry, const Sight& ack) {
   return Share(inquiry, ack.router, ack.asked, ack.t).backs(ack.address);
 }
 
+// The earliest that the router may have counted ten for a firm lease. An exchange can last far longer than a
+// count holds, so it goes by when the claim was written, where that is on record.
+Duration counted_from(const Inquiry& inquiry, const Sight& ack) {
+  for (const TableEvent* event : inquiry.said.about(ack.address, ack.router)) {
+    if (event->kind == EventKind::lease && event->firm && event->phone == ack.phone &&
+        ack.asked <= event->t && event->t <= ack.t &&
+        inquiry.timeline.settled(ack.router, ack.asked, ack.t) &&
+        inquiry.timeline.disk_works(ack.router, ack.asked, ack.t))
+      return std::max(ack.asked, event->t - inquiry.timeline.known_limit());
+  }
+  return ack.asked;
+}
+
 void count_ack(Inquiry& inquiry, bool small, bool firm, const Sight* before) {
   const bool firm_before = before != nullptr && inquiry.ledger.firm(*before);
   inquiry.saw(before == nullptr ? "new_leases" : "renewals");
@@ -56,7 +69,8 @@ void count_ack(Inquiry& inquiry, bool small, bool firm, const Sight* before) {
 void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight* before) {
   const Ledger& ledger = inquiry.ledger;
   const bool firm = ledger.firm(ack);
-  const size_t size = inquiry.timeline.largest_size(ack.router, ack.asked, ack.t);
+  const size_t size =
+      inquiry.timeline.largest_size(ack.router, firm ? counted_from(inquiry, ack) : ack.asked, ack.t);
   inquiry.checked(Check::small_fragment);
   if (ack.t >= 0s) count_ack(inquiry, size < kQuorum, firm, before);
   if (ledger.cloned(ack.phone, ack.t)) return;

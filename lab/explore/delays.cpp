@@ -14,7 +14,8 @@ class Delayer : Stage {
   void tell() {
     using D = Delayer;
     static constexpr auto kStories = std::to_array<void (D::*)(Duration)>(
-        {&D::late_ending, &D::stuck_saves, &D::old_confirmation, &D::still_clocks, &D::long_split});
+        {&D::late_ending, &D::stuck_saves, &D::stuck_steward, &D::dead_lease, &D::old_confirmation,
+         &D::still_clocks, &D::long_split});
     for (uint64_t count = 1 + random_.below(3); count > 0; --count)
       (this->*pick(kStories, random_))(between(0s, 10s));
   }
@@ -35,7 +36,7 @@ class Delayer : Stage {
     const PhoneIndex phone = newcomer(t, router);
     t += between(1s, 3s);
     const Duration stall = between(100ms, 2s);
-    add({.t = t, .verb = Verb::pause, .routers = {router}});
+    add({.t = t, .verb = Verb::pause, .phones_last = true, .routers = {router}});
     add({.t = t + 5ms, .verb = Verb::leave, .release = true, .phone = phone});
     add({.t = t + 10ms + brief(stall), .verb = Verb::join, .phone = phone, .to = beside(router)});
     add({.t = t + stall, .verb = Verb::resume, .routers = {router}});
@@ -53,6 +54,33 @@ class Delayer : Stage {
       const PhoneIndex phone = newcomer(when, random_.chance(0.6) ? routers[0] : beside(routers[0]));
       if (random_.chance(0.4)) roam(when + brief(8s), phone, any_router());
     }
+  }
+
+  // A phone sleeps into the last third of its lease, when a renewal needs the steward, whose disk has hung.
+  void stuck_steward(Duration t) {
+    const RouterIndex router = any_router();
+    const PhoneIndex phone = newcomer(t, router);
+    const Duration lease = scenario_.lease / (scenario_.routers.size() < 10 ? 2 : 1);
+    roam(t + 1s, phone, any_router());
+    set_disks(t + 1s, {router}, Disk::hung);
+    add({.t = t + 2s, .verb = Verb::sleep, .phone = phone, .length = lease * 3 / 4});
+    set_disks(t + lease + 2s, {router}, Disk::ok);
+  }
+
+  // A firm lease runs out while its granter is off. A station that once used the address then names it, and
+  // gets it tentatively, before that disk returns.
+  void dead_lease(Duration t) {
+    const RouterIndex granter = any_router();
+    const PhoneIndex phone = newcomer(t, granter);
+    const RouterIndex elsewhere = beside(granter);
+    name_address(t + 1s, elsewhere, phone);
+    scenario_.steps.back().by = By::fixed;
+    const PhoneIndex station = scenario_.steps.back().phone;
+    for (const PhoneIndex each : {phone, station}) add({.t = t + 1100ms, .verb = Verb::leave, .phone = each});
+    add({.t = t + 2s, .verb = Verb::kill, .routers = {granter}});
+    t += scenario_.lease + between(15s, 25s);
+    add({.t = t, .verb = Verb::join, .phone = station, .to = elsewhere, .address_of = station});
+    add({.t = t + between(2s, 5s), .verb = Verb::start, .routers = {granter}});
   }
 
   // Ten routers confirm an offer. Before the phone takes it up, its router is left among few.

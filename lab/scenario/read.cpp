@@ -341,6 +341,7 @@ class Reader {
         std::pair(std::span(kDiskWords).first(static_cast<size_t>(Disk::ok)),
                   std::span(kDiskWords).subspan(static_cast<size_t>(Disk::ok)));
     if (step.verb == Verb::kill) step.power = fields.flag("power", true);
+    if (step.verb == Verb::pause) step.phones_last = fields.flag("phones_last", false);
     if (step.verb == Verb::start && fields.has("disk"))
       step.disk = static_cast<Disk>(fields.word("disk", at_start));
     if (step.verb == Verb::disk)

@@ -120,6 +120,7 @@ struct Step {
   // cleanly at the first and starts the next by itself, so the second is the earliest that it can be back.
   bool clean = false;
   bool power = true;         // kill
+  bool phones_last = false;  // pause: a simulated daemon then reads the mesh before its phones' frames
   Disk disk = Disk::kept;    // start, disk
   PhoneIndex phone = kNone;  // the phones' verbs
   RouterIndex to = kNone;    // join, roam

@@ -73,6 +73,7 @@ void add_router_keys(Line& line, const Scenario& scenario, const Step& step) {
   const std::string_view disk = kDiskWords[static_cast<size_t>(step.disk)];
   if (step.verb == Verb::slow) line["factor"] = step.factor;
   if (step.verb == Verb::kill && !step.clean) put_unless(line, "power", step.power, true);
+  if (step.verb == Verb::pause) put_unless(line, "phones_last", step.phones_last, false);
   if (step.verb == Verb::start) put_unless(line, "disk", disk, kDiskWords[0]);
   if (step.verb == Verb::disk) line["state"] = disk;
   if (step.verb == Verb::clock) line["offset_s"] = to_seconds(step.offset);

@@ -118,9 +118,11 @@ void Machine::apply(Time now, const Step& step) {
       return;
     case Verb::pause:
       paused_ = true;
+      phones_last_ = step.phones_last;
       return;
     case Verb::resume:
       paused_ = false;
+      for (Input& input : std::exchange(put_off_, {})) backlog_.push_back(std::move(input));
       if (daemon_ && !held()) catch_up();
       armed_ = now;
       return wake(now);
@@ -162,6 +164,7 @@ void Machine::stop() {
   disk_.interrupt();
   paused_ = false;
   backlog_.clear();
+  put_off_.clear();
   outbox_.clear();
   processor_.interrupt();
   exit_at_ = start_at_ = kNever;
@@ -322,9 +325,11 @@ void Machine::listen(Port port, Bytes frame) {
   }
   if (!held() && backlog_.empty()) return run([&] { hear(clock(), port, frame); });
   if (queued_.at(static_cast<size_t>(port))++ >= kSocketQueue) return;
-  tell([this, arrived = clock(), port, copy = Buffer(frame.begin(), frame.end())] {
+  Input input = [this, arrived = clock(), port, copy = Buffer(frame.begin(), frame.end())] {
     hear(arrived, port, copy);
-  });
+  };
+  if (paused_ && phones_last_ && port != Port::radio) return put_off_.push_back(std::move(input));
+  tell(std::move(input));
 }
 
 void Machine::hear(Time arrived, Port port, Bytes frame) {

@@ -89,7 +89,9 @@ class Machine : Host {
   bool powered_ = false;
   bool radio_up_ = true;
   bool paused_ = false;
+  bool phones_last_ = false;                           // in this pause
   std::vector<Input> backlog_;                         // of a daemon that is paused or busy
+  std::vector<Input> put_off_;                         // phones' frames, which join its end at the resume
   std::array<size_t, 2> queued_{};                     // frames in it, by Port
   std::vector<std::pair<Time, Buffer>> routine_;       // unread multicasts, with their times of arrival
   std::deque<std::tuple<Time, Port, Buffer>> outbox_;  // frames that a slow daemon has yet to get to

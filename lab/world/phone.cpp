@@ -206,7 +206,7 @@ void Phone::on_tcp(const Packet& packet) {
 
 void Phone::on_sight(const Sight& sight) {
   note(sight);
-  if (sight.saw == Saw::ack) last_address_ = sight.address;
+  if (sight.saw == Saw::ack || sight.saw == Saw::assumed) last_address_ = sight.address;
   const bool asks = sight.saw == Saw::discover || sight.saw == Saw::request || sight.saw == Saw::solicited;
   if (asks || (sight.saw == Saw::ack && sight.asking == Asking::renew)) return;
   site_->broadcast(letters::Address{index_, stack_.address()});
