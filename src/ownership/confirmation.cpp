@@ -17,8 +17,8 @@ void Confirmation::ask(Environment& env, Mac phone, Ticket ticket) {
 }
 
 bool Confirmation::fresh(Environment& env, Mac phone, Ticket ticket) {
-  if (state_ != State::asked && (env.now() > good_until_ || env.quorum_in_reach() != routed_))
-    state_ = State::unasked;
+  const bool aged = env.now() > good_until_ && env.keeps(Safeguard::dated_answer);
+  if (state_ != State::asked && (aged || env.quorum_in_reach() != routed_)) state_ = State::unasked;
   ask(env, phone, ticket);
   return state_ != State::asked;
 }

@@ -28,6 +28,7 @@ enum class Safeguard : uint8_t {
   generation_zero,  // a stand-in backs no address
   last_look,        // the winner is judged again just before the ACK
   given_back,       // a loan whose claim cannot be saved is given back
+  dated_answer,     // a confirmation that has aged is asked for again
   owner_first,      // a stand-in is asked only once the route to the owner has had time to come
   absent_last,      // absent routers' addresses go last, and only after minutes
 };

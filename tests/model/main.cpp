@@ -15,7 +15,8 @@ const std::map<std::string, Safeguard> kSafeguards{
     {"introduction", Safeguard::introduction},       {"wariness", Safeguard::wariness},
     {"consultation", Safeguard::consultation},       {"fresh_nonce", Safeguard::fresh_nonce},
     {"generation_zero", Safeguard::generation_zero}, {"last_look", Safeguard::last_look},
-    {"absent_last", Safeguard::absent_last},         {"given_back", Safeguard::given_back}};
+    {"absent_last", Safeguard::absent_last},         {"given_back", Safeguard::given_back},
+    {"dated_answer", Safeguard::dated_answer}};
 
 int run(int count, char** arguments) {
   CLI::App app{"Search every state of the ownership rules within a budget. Exits 1 at a fault."};

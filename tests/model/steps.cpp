@@ -130,6 +130,7 @@ void request(World& world, const Bounds& bounds, Index index, Index at, Kind kin
 
 void pass(World& world, const Bounds& bounds, Duration time) {
   world.now += time;
+  world.history.long_alone = world.cut_off.has_value();
   for (Phone& phone : world.phones) {
     if (phone.lease && phone.lease->until <= world.now) phone.lease.reset();
   }
@@ -213,7 +214,11 @@ void Steps::of_the_network() const {
       }
     }
   }
-  if (world_.cut_off) take({"the cut is mended"}, [](World& next) { next.cut_off.reset(); });
+  if (!world_.cut_off) return;
+  take({"the cut is mended"}, [](World& next) {
+    next.cut_off.reset();
+    next.history.long_alone = false;
+  });
 }
 
 void Steps::of_router(Index index) const {

@@ -156,6 +156,9 @@ void Turn::confirm(Mac phone, Ticket ticket) {
 void Turn::save(const Claim& record, Ticket ticket) {
   if (world_.phones.at(record.phone.bytes[5]).request.transaction == 0)
     world_.fault = "1: a claim with no request";
+  const auto own = standing(record.phone, record.address).own;
+  if (record.firm() && !(own && own->firm()) && world_.cut_off == index_ && world_.history.long_alone)
+    world_.fault = "10: a router that has long been alone makes a lease firm";
   begin({.kind = Pending::Kind::save, .to = self(), .record = record, .ticket = ticket});
 }
 

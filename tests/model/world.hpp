@@ -100,6 +100,7 @@ struct Phone {
 struct History {
   bool split = false;
   bool aged_apart = false;     // a lease may have run out on one side of a split, or on a disk
+  bool long_alone = false;     // time has passed since the router that is cut off was
   bool stand_in_lent = false;  // an absent owner's address went out, for want of any other
   bool disk_lost = false;
   bool overtaken = false;  // a Borrow came after its GiveBack or its claim, so only a recall ends the loan
@@ -107,8 +108,8 @@ struct History {
   uint8_t ever_lent = 0;        // a bit for each address
   uint8_t ever_started = 0;     // and for each router
   auto fields() {
-    return std::tie(split, aged_apart, stand_in_lent, disk_lost, overtaken, forgetful_lent, ever_lent,
-                    ever_started);
+    return std::tie(split, aged_apart, long_alone, stand_in_lent, disk_lost, overtaken, forgetful_lent,
+                    ever_lent, ever_started);
   }
 };
 
