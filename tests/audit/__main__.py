@@ -12,7 +12,7 @@ from .batch import BROKEN, CLOSING_LINES, HELD, VOID, run_seeds
 from .checks import judge
 from .history import read_lab_run
 from .record import Record
-from .story import ACTS, perform
+from .story import ACTS, LEASE_S, Conditions, perform
 from .trace import trace
 
 MAX_LAG_S = 0.5
@@ -29,6 +29,16 @@ def main() -> int:
     parser.add_argument("--load", type=int, choices=[1, 2, 4, 8], default=1,
                         help="multiplies the 170 residents, the visitors and the pool")
     parser.add_argument("--routers", type=int, choices=range(20, 25), default=21)
+    parser.add_argument("--pool-bits", type=int, choices=range(16, 25), metavar="16..24",
+                        help="the pool's prefix length. From 18 down the routers do not count it as tight.")
+    parser.add_argument("--lease", type=int, choices=[LEASE_S, 300, 3600], default=LEASE_S,
+                        help="in seconds. Long leases fill a tight pool for good.")
+    parser.add_argument("--delay", type=int, choices=range(5), default=0,
+                        help="of each link, in milliseconds. It takes one more core.")
+    # With it phones answer as Linux does, and so show their prefixes when asked. It is off because few runs have
+    # had it, and the short audit must be steady. Turn it on for long runs (journal/independent-check.md).
+    parser.add_argument("--pongs-by-scope", action="store_true",
+                        help="phones answer a ping from a global address from their own, if they have one")
     parser.add_argument("--acts", nargs="+", choices=ACTS, help="the faults; by default all, in a seeded order")
     parser.add_argument("--out", type=Path, help="a new folder with a short path, for the record and the logs")
     parser.add_argument("--record", type=Path, help="run nothing, and check this record.json")
@@ -51,7 +61,10 @@ def main() -> int:
         os.nice(-10)  # ahead of other tests
         acts = options.acts or random.Random(options.seed).sample(list(ACTS), len(ACTS))
         print(f"{' '.join(acts)}; the record will be {folder / 'record.json'}", flush=True)
-        record = perform(folder.resolve(), options.routers, options.load, options.seed, acts,
+        # A tight pool reuses addresses. In a roomy one, no side of a split has cause to touch the other's.
+        given = Conditions(options.routers, options.load, options.pool_bits or (24 if options.seed % 2 else 21),
+                           options.lease, options.delay, options.pongs_by_scope)
+        record = perform(folder.resolve(), given, options.seed, acts,
                          routes=options.routes, forwarding=options.forwarding)
         record.save(folder / "record.json")
     if options.trace:

@@ -141,6 +141,25 @@ class Crowd:
         for router in routers:
             self.loop.after(seconds, functools.partial(self._depart, self._arrive(Phone, router)))
 
+    def commute(self, routers: tuple[int, int], count: int, seconds: float) -> None:
+        """New phones keep releasing their leases and coming back, half of them at once. Then they stay."""
+        def go(phone: Phone) -> None:
+            if self.loop.now() > until:
+                return self._live(phone, False)
+            if not phone.bound or phone.router < 0:
+                return self.loop.after(0.2, lambda: go(phone))
+            self._depart(phone)
+            self.loop.after(self.random.uniform(0.03, 3 if phone.number % 4 < 2 else 0.1), lambda: come(phone))
+
+        def come(phone: Phone) -> None:
+            phone.connect(self.random.choice(routers))
+            self.loop.after(self.random.uniform(0.2, self.random.choice([0.6, 4])), lambda: go(phone))
+
+        until = self.loop.now() + seconds
+        for _ in range(count):
+            self._walkers.append(self._make(self.random.choice([Phone, DualStack])))
+            come(self._walkers[-1])
+
     def jam(self, routers: list[int], seconds: float) -> None:
         def pour(glutton: Phone, uplink: int, due: float) -> None:
             if glutton.bound:

@@ -44,10 +44,16 @@ def solicit_gateway(phone: int, own: str) -> bytes:
                     bytes(4) + socket.inet_pton(socket.AF_INET6, GATEWAY6))
 
 
-def answer(phone: int, own: str, question: bytes) -> bytes | None:
-    """To a ping, or to a solicitation for one of the phone's two addresses."""
+def sender_of(frame: bytes) -> str:
+    return socket.inet_ntop(socket.AF_INET6, frame[22:38])
+
+
+def answer(phone: int, own: str, asker: str, question: bytes) -> bytes | None:
+    """To a ping, from an address of the asker's scope if the phone has one (RFC 6724), or to a solicitation for
+    one of its two addresses."""
     if question[0] == PING:
-        return _message(phone, frames.ROUTER, _link_local(phone), GATEWAY6, PONG, question[4:])
+        source = own if own and asker != GATEWAY6 else _link_local(phone)
+        return _message(phone, frames.ROUTER, source, asker, PONG, question[4:])
     asked = question[0] == SOLICIT and socket.inet_ntop(socket.AF_INET6, question[8:24])
     if not asked or asked not in (own, _link_local(phone)):
         return None
@@ -57,7 +63,7 @@ def answer(phone: int, own: str, question: bytes) -> bytes | None:
 def read_advert(frame: bytes) -> list[tuple[str, int, int, str]]:
     """The last fields of an Advert for each prefix, the deprecated ones first."""
     hops, flags, lifetime = struct.unpack_from("!BBH", frame, 58)
-    sender = socket.inet_ntop(socket.AF_INET6, frame[22:38])
+    sender = sender_of(frame)
     found: list[tuple[str, int, int, str]] = []
     at = 70
     while at < len(frame):

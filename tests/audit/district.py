@@ -28,9 +28,10 @@ def grid(routers: int) -> list[tuple[int, int]]:
 
 
 class District:
-    def __init__(self, network: Network, record: Record, now: Clock, seed: int, narrows: bool,
+    def __init__(self, network: Network, record: Record, now: Clock, seed: int, narrows: bool, delays: bool,
                  **settings: object) -> None:
-        """Links that will be narrowed go through a bridge each, so that the queue is beyond the router."""
+        """Links that will be narrowed go through a bridge each, so that the queue is beyond the router.
+        Those with a delay end at two ports, which a Delay must join."""
         self.record = record
         self.now = now
         self._network = network
@@ -43,10 +44,10 @@ class District:
         self._logs = Logs(record, now)
         self._stalls = Stalls()
         self._cut: set[tuple[int, int]] = set()
-        self._ports: list[str] = []  # of the bridges
+        self.ports: list[tuple[str, str]] = []  # of each link, in the air
         for a, b in record.links:
-            if narrows:
-                self._bridge(self.routers[a], self.routers[b])
+            if narrows or delays:
+                self._through_air(self.routers[a], self.routers[b], bridged=not delays)
             else:
                 network.link(self.routers[a], self.routers[b])
             low, high = (0.2, 0.3) if draw.random() < 0.2 else (0.01, 0.1)
@@ -55,13 +56,15 @@ class District:
         for router in self.routers:
             router.settings["control_socket"] = router.folder / "control"
 
-    def _bridge(self, a: Router, b: Router) -> None:
+    def _through_air(self, a: Router, b: Router, bridged: bool) -> None:
         air, bridge = self._network.air, f"{a.name}-and-{b.name}"
-        air.add_bridge(bridge)
-        for near, far in [(a, b), (b, a)]:
-            self._ports.append(port := f"{far.name}-to-{near.name}")
+        self.ports.append((f"{b.name}-to-{a.name}", f"{a.name}-to-{b.name}"))
+        if bridged:
+            air.add_bridge(bridge)
+        for near, far, port in zip((a, b), (b, a), self.ports[-1]):
             self._network.wire(near, f"to-{far.name}", air, port)
-            air.run(f"ip link set dev {port} master {bridge}")
+            if bridged:
+                air.run(f"ip link set dev {port} master {bridge}")
             near.mesh.append(f"to-{far.name}")
 
     def _filter(self, a: int, b: int, deaf: tuple[int, ...] = ()) -> None:
@@ -175,10 +178,11 @@ class District:
     def narrowed(self) -> Iterator[None]:
         """Every link has a radio's rate, and a queue of 100 ms."""
         began, air = self.now(), self._network.air
-        for port in self._ports:
+        ports = [port for pair in self.ports for port in pair]
+        for port in ports:
             air.run(f"tc qdisc add dev {port} root tbf rate {LINK_KBPS}kbit burst 8k latency 100ms")
         yield
-        for port in self._ports:
+        for port in ports:
             air.run(f"tc qdisc delete dev {port} root")
         self.record.jams.append((began, self.now()))
 

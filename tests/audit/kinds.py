@@ -67,7 +67,8 @@ class DualStack(Phone):
                 self._on_advert(Advert(self.air.loop.now(), self.number, router, *prefix))
         elif router == self.router:
             own = discovery.ipv6_of(self.address) if self.bound else ""
-            if answer := discovery.answer(self.number, own, payload):
+            asker = discovery.sender_of(frame) if self.air.pongs_by_scope else discovery.GATEWAY6
+            if answer := discovery.answer(self.number, own, asker, payload):
                 self.send(answer)
 
     def _on_advert(self, advert: Advert) -> None:

@@ -29,6 +29,7 @@ class Air:
     random: random.Random
     granted: threading.Event = field(default_factory=threading.Event)
     last_ack: Sight = Sight(0, 0, "ack", 0)
+    pongs_by_scope: bool = False
 
 
 class Phone:

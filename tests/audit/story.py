@@ -4,6 +4,7 @@ import contextlib
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Callable
@@ -11,6 +12,7 @@ from typing import Callable
 from rig import KEY, Network
 
 from .crowd import Crowd
+from .delay import Delay
 from .discovery import prefix_for
 from .district import District, grid
 from .record import Clock, Record
@@ -20,6 +22,18 @@ from .tracer import Tracer
 RESIDENTS, VISITORS = 170, 24  # at a load of 1
 LEASE_S = 40
 CALM_S = 14  # longer than any deadline, so that each is tried
+
+
+@dataclass
+class Conditions:
+    """What stays the same for a whole run."""
+
+    routers: int
+    load: int
+    pool_bits: int  # at a load of 1
+    lease_s: int
+    delay_ms: int
+    pongs_by_scope: bool
 
 
 class Story:
@@ -134,7 +148,7 @@ class Story:
         self.district.cut_only(set())
 
     def clash(self) -> None:
-        """The split outlasts a lease, so both sides give firm ones on one address. They meet among eight."""
+        """The split outlasts a short lease, so both sides give firm ones on one address. They meet among eight."""
         self.district.cut_only(self.district.across(10))
         time.sleep(LEASE_S)
         self._rush(10)
@@ -237,6 +251,16 @@ class Story:
         self._wait(4, 7)
         self.district.start(victim)
 
+    def commute(self) -> None:
+        """Phones release their leases and come back, at two routers of which one keeps stalling."""
+        link = self.random.choice(self.district.record.links)
+        self.crowd.loop.after(0, lambda: self.crowd.commute(link, 12 * self.load, 30))
+        for _ in range(15):
+            self.district.pause(link[0])
+            self._wait(0.2, 0.6)
+            self.district.resume(link[0])
+            self._wait(1.2, 2)
+
     def tell(self, acts: list[str]) -> None:
         for router in self.everyone:
             self.district.start(router)
@@ -255,19 +279,23 @@ ACTS: dict[str, Callable[[Story], None]] = {
     act.__name__: act
     for act in [Story.crash, Story.pause, Story.blackout, Story.flap, Story.split, Story.clash, Story.mayhem,
                 Story.gale, Story.dawn, Story.restart, Story.rekey, Story.upstream, Story.ferry, Story.stall,
-                Story.crawl, Story.jam, Story.rift, Story.relics, Story.relaunch]}
+                Story.crawl, Story.jam, Story.rift, Story.relics, Story.relaunch, Story.commute]}
 
 
-def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], **settings: object) -> Record:
-    # A tight pool reuses addresses. In a roomy one, no side of a split has cause to touch the other's.
-    pool = f"100.64.0.0/{(25 if seed % 2 else 22) - load.bit_length()}"
-    record = Record(routers, grid(routers), LEASE_S, pool, uplinks=[0, routers - 1])
+def perform(folder: Path, given: Conditions, seed: int, acts: list[str], **settings: object) -> Record:
+    routers, load = given.routers, given.load
+    pool = f"100.64.0.0/{given.pool_bits + 1 - load.bit_length()}"
+    record = Record(routers, grid(routers), given.lease_s, pool, uplinks=[0, routers - 1])
     network, now = Network(folder), Clock()
-    with contextlib.closing(network), contextlib.ExitStack() as tracing:
-        district = District(network, record, now, seed, "jam" in acts, pool=pool, ipv6=prefix_for(pool),
-                            lease_s=LEASE_S, log_movements=True, **settings)
-        tracer = tracing.enter_context(contextlib.closing(Tracer(district.routers, now)))
+    with contextlib.closing(network), contextlib.ExitStack() as helpers:
+        district = District(network, record, now, seed, "jam" in acts, given.delay_ms > 0, pool=pool,
+                            ipv6=prefix_for(pool), lease_s=given.lease_s, log_movements=True, **settings)
+        tracer = helpers.enter_context(contextlib.closing(Tracer(district.routers, now)))
+        delay = Delay(network.air, district.ports, given.delay_ms / 1000) if given.delay_ms else None
+        if delay:
+            helpers.callback(delay.close)
         crowd = Crowd(network, district, seed)
+        crowd.air.pongs_by_scope = given.pongs_by_scope
         tables = Tables(district)
         with ThreadPoolExecutor(routers + 1) as threads:
             told = threads.submit(Story(district, crowd, seed, load).tell, acts)
@@ -278,5 +306,6 @@ def perform(folder: Path, routers: int, load: int, seed: int, acts: list[str], *
                 task.result()
         district.finish()
         tracer.finish(record)
+        record.lag_s = max(record.lag_s, delay.finish() if delay else 0)
     record.tables = tables.parse()
     return record
