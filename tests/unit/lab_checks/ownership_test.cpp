@@ -57,6 +57,15 @@ TEST(SmallFragment, LeavesANamedAddressTentativeOnlyWhileItsOwnerIsAway) {
   }
 }
 
+TEST(SmallFragment, WritesNoFirmLeaseFiveSecondsAfterACutHoweverEarlyItsExchangeBegan) {
+  expect_deadline(25s, [](Duration written) {
+    Trial trial(12, cut(20, 3));
+    trial.acks(30s, 0, 0).asked = 19s;
+    trial.spreads(written, written);
+    return says(trial, "a firm lease in a fragment of");
+  });
+}
+
 TEST(SmallFragment, KeepsNoSeatForARouterThatNobodyHasHeardOf) {
   for (const bool met : {false, true}) {
     Trial trial(13, met ? cut(1, kOwner) : "");

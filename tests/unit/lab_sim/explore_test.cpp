@@ -25,6 +25,13 @@ TEST(Draw, MeetsEveryVerbEveryDiskAndTheSizesThatMatter) {
       disks.insert(step.disk);
     }
   }
+  // A hung disk has a mix of its own, so that the other seeds keep their meaning.
+  EXPECT_FALSE(disks.contains(Disk::hung));
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    for (const Step& step : draw_scenario(seed, 80, Mix::delays).steps) {
+      if (step.disk == Disk::hung) disks.insert(step.disk);
+    }
+  }
   EXPECT_EQ(verbs.size(), kVerbWords.size());
   EXPECT_EQ(disks.size(), kDiskWords.size());
   EXPECT_THAT(sizes, testing::IsSupersetOf({2, 9, 10, 19, 20}));
