@@ -21,6 +21,13 @@ def _seats(record: Record) -> list[tuple[int, int, int]]:
                   for router, hardware in enumerate(record.hardware))
 
 
+def steward_of(record: Record, fragment: frozenset[int], address: str) -> int | None:
+    """The address's owner, or the last router before it that is in the fragment."""
+    offset = int(ipaddress.ip_address(address)) - int(ipaddress.ip_network(record.pool)[2])
+    seats = [(point, router) for point, _, router in _seats(record) if router in fragment]
+    return seats[bisect.bisect_right(seats, offset, key=lambda seat: seat[0]) - 1][1] if seats else None
+
+
 def long_gone(truth: Truth, fragment: frozenset[int], start: float, end: float) -> frozenset[int]:
     """The routers whose arcs that fragment may hand out by now. One that starts counts the minutes afresh."""
     since = start - LEFT_ALONE_S - MERGE_S

@@ -127,6 +127,18 @@ def test_only_such_an_address_may_be_tentative_among_ten(t: float, named: str, e
     assert fails("small_fragment.large_is_firm", record) != excused
 
 
+@pytest.mark.parametrize("owner, excused", [(11, True), (4, False)])
+def test_both_hold_only_for_an_address_whose_owner_is_across_the_cut(owner: int, excused: bool) -> None:
+    record = correct()
+    record.hardware = [*range(12)]
+    address = max(share_of(record, frozenset({owner}), set()))
+    named = ack(39.1, 5, 8, address, TENTATIVE)._replace(named=address)
+    seen(ack(39, 4, 2, address, FIRM), named)(record)
+    assert fails("lease_saved.granted_once", record) != excused
+    seen(named._replace(t=45, asked_t=44.9, phone=4), without=39)(record)
+    assert fails("small_fragment.large_is_firm", record) != excused
+
+
 @pytest.mark.parametrize("phone, address, excused", [(3, C, True), (4, B, False)])
 def test_a_small_fragment_refuses_only_a_claim_that_it_knows_as_tentative(phone: int, address: str,
                                                                           excused: bool) -> None:

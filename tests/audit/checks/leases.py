@@ -6,7 +6,7 @@ import math
 from ..claims import ROUNDING_S
 from ..holds import Hold, Stay
 from ..record import Sight
-from ..share import in_doubt, long_gone, share_of
+from ..share import in_doubt, long_gone, share_of, steward_of
 from ..truth import MERGE_S
 from .inquiry import ASKING_S, FLIGHT_S, ROAM_S, Inquiry
 from .reach import nameless
@@ -38,7 +38,15 @@ def brought(case: Inquiry, ack: Sight) -> bool:
 def on_trust(case: Inquiry, ack: Sight, start: float, end: float) -> bool:
     """The phone named the address and got it tentatively, while its steward may have been changing."""
     fragments = {epoch.fragment[ack.router] for epoch in case.truth.during(start - MERGE_S, end + FLIGHT_S)}
-    return (brought(case, ack) or ack.saw != "ack") and not case.firm(ack) and len(fragments) > 1
+    # A record from the lab has no seats, so there any change counts.
+    changes = {steward_of(case.record, fragment, ack.address) if case.record.hardware else fragment
+               for fragment in fragments}
+    return (brought(case, ack) or ack.saw != "ack") and not case.firm(ack) and len(changes) > 1
+
+
+def roomy(case: Inquiry, ack: Sight) -> bool:
+    most = max((len(table.leases) for table in case.readings(ack.router, ack.t - MERGE_S, ack.t)), default=0)
+    return 0 < most * ROOMY <= case.record.pool_size
 
 
 def handed_out(case: Inquiry, ack: Sight) -> bool:
@@ -48,8 +56,7 @@ def handed_out(case: Inquiry, ack: Sight) -> bool:
     began = case.holds.stay(ack.phone, ack.asked_t)
     if began and began.router not in case.truth.at(ack.asked_t).fragment[ack.router]:
         return False  # The offer may be from across a split.
-    most = max((len(table.leases) for table in case.readings(ack.router, ack.t - MERGE_S, ack.t)), default=0)
-    return 0 < most * ROOMY <= case.record.pool_size and all(
+    return roomy(case, ack) and all(
         len(epoch.fragment[ack.router]) >= SIDE for epoch in case.truth.during(ack.asked_t, ack.t))
 
 
@@ -250,7 +257,18 @@ def owed_firm(case: Inquiry, ack: Sight) -> bool:
     """The fragment is settled, has ten routers, and must include the one that hands out the address."""
     began, router = ack.asked_t, ack.router
     return case.among_ten(router, began, ack.t) and (
-        case.truth.whole(began, ack.t + FLIGHT_S) or handed_out(case, ack))
+        case.truth.whole(began, ack.t + FLIGHT_S) or handed_out(case, ack) or owner_at_hand(case, ack))
+
+
+def owner_at_hand(case: Inquiry, ack: Sight) -> bool:
+    """The fragment has not changed for 10 s, and has the address's owner and all that have granted it. In a
+    tight pool any absent router may have borrowed it."""
+    truth, start, end = case.truth, ack.asked_t - MERGE_S, ack.t + FLIGHT_S
+    fragment = truth.at(start).fragment[ack.router]
+    return bool(case.record.hardware) and roomy(case, ack) \
+        and all(epoch.fragment[ack.router] == fragment for epoch in truth.during(start, end)) \
+        and all(claim.router in fragment for claim in case.claims.on[ack.address] if claim.t < end) \
+        and ack.address in share_of(case.record, fragment, in_doubt(case.record, truth, start, end))
 
 
 def may_be_barred(case: Inquiry, ask: Sight) -> bool:
