@@ -93,3 +93,22 @@ Earlier runs, each on fresh seeds:
 | 1d50554 | `--conflicts` | 101000000, 102000000, 103000000 | 160,000 | 7 |
 
 Seed 41000641, which had failed once on older code, passes in both mixes and was never traced.
+
+## What it could not find in 0.3.0
+
+Testers (models) found lost leases on real daemons that a million seeds had missed. `--delays` adds the stories that were lacking, as a mix of its own, so that other seeds draw what they drew.
+Each fix was then taken out again, and the first 200 seeds run. With every fix in, none of them fails.
+
+| Taken out | Seeds that fail | What else it took |
+|---|---|---|
+| A late RELEASE spares a newer lease | 5 | A simulated daemon read its queues in order of arrival, so the race could not happen. With the story alone, no seed failed. `pause` now has `phones_last`. |
+| A confirmation ages, and a firm lease needs routes to ten that have been there for 2 s | 7 | The check excused any exchange that began before the cut. It now goes by when the claim was written. With the last of these rules left in, no seed failed. |
+| A hung write fails, and a renewal gives up on its steward | 5 | A disk that can hang, and a phone that sleeps into the last third of its lease. With only the renewal's rule out, no seed failed. |
+| A lease from a disk is cut to its deadline | 10 | A station that names the dead address. The check excused a claim from a disk at every router, and now only at those whose clocks cannot date it. |
+
+Its first 4,000 seeds found one new bug in the router, a lasting loop after a split of over 3 minutes (seed 830002237, `freed-location-crosses-an-older-one`).
+
+Its pools are of every kind that the router knows, but its crowds are too small to fill one of over 4,096 addresses. The simulated phones never decline an address during a pause.
+
+The exhaustive model had failed saves and stopped clocks already, and now has a confirmation that ages (`model.without_dated_answer`). A late ending is caught before the ownership
+rules, and a deadline after them, so the model has neither. Nor has it a pool between small and roomy.

@@ -498,8 +498,77 @@ The answers below have had no second reader of their own.
 | The test of deadlines reused its replicas, and did not go through `Store` | Dealt with separately, before these |
 | In 60% of the explorer's first splits the sides have never met, so old seeds are other stories | **Not done.** The explorer has not been given a share of splits of over 3 minutes. |
 
+## The allowances, switched off again for 0.4.0
+
+This was done by a model that had written none of the checks or fixes. Its own changes have had no second reader. Each run was judged once as usual, and once more for each allowance with that one off.
+The lab's figures are for 5,100 explorer seeds from 810000000: 1,500 each of the full mix, `--conflicts` and `--sleepers`, and 600 of `--slow`.
+
+### What had been loosened since 0.3.0
+
+| Change | Reading | Outcome |
+|---|---|---|
+| A former owner's arc is left out of a fragment's share (a6ac660, e566781) | Right for a router that word has reached. **Too wide** otherwise: it kept a seat for every router in the scenario, even one that had not started, or that nobody here could have heard of. | Only routers of which word can have come, directly or through others, have seats. |
+| A pool is full once the fragment's own arcs are | 126 of the first 4,500 seeds need it. It is **less than the brief asks**, and the README lists it. The other choice granted addresses twice. | Kept |
+| An IPv6 probe from an earlier prefix is no word (875b4bf) | Right, but **too wide**: it passed over every IPv6 probe of a phone that had ever used another address. | Each probe now records whether the phone had the prefix. |
+| A tentative loser that has been away gets no NAK among fewer than ten | It follows from the fourth promise. The check copies the router's rule, so it shows only that the router keeps it. | Kept |
+| No outage while the same router's other probes arrive (18a6e1e) | **Too wide**: its reason is a full link, and it asked for none. No seed or scenario needs it. | Only while some link is half full, or links share a channel. A flow that starves then is still not seen. |
+
+### Narrowed or deleted
+
+| Allowance | Now | Why real daemons on a busy machine do not fail it by chance |
+|---|---|---|
+| A silent phone that associated twice within 1 s | Deleted | No scenario that runs on real daemons reached it |
+| An unknown lease waits if any router is parted or starting | Only its steward | The same |
+| A claim from a disk counts everywhere | Not at a router that saw it run out | The same, and it has 5 s more than any other claim |
+| Any clean restart makes every fragment large | The restarting router counts, and no other | It follows from the scenario alone |
+| Two ACKs of a named address after any fault | Only if its steward came or went, or a link changed | It takes two phones that name one address in one fragment within 5 s, and an owner that seems absent for 3 s. A lab that is held up so long is void. |
+| A named address is tentative while any router is away | Only its owner, former owner or borrower | It takes an owner that seems absent while in reach, which failed the old check too wherever no router was away |
+| Any exchange that began before a cut may end in a firm lease | Only if it was written within 5 s | It goes by the router's own event, and a delay only makes a confirmation stale |
+| Tables may differ within 10 s of the end of any ACK for the address | Only while a claim that one of them shows has under 10 s left | That time is in the same dump. It also ends a false alarm for claims from a disk. |
+| The audit: two ACKs after any change in the fragment | Only a change of steward | The audit records a stall as a pause, which is such a change. None of three runs needed the allowance at all. |
+| The audit: a named address is tentative while any router is away | In a roomy pool, only its owner or a granter | The short audit's pool is tight, so it never applies there |
+
+### The allowances that stay
+
+A router sees the same in both histories, and no answer is right in both.
+
+| Allowance | Seeds of 4,500 that need it | One history | The other |
+|---|---|---|---|
+| A claim from a disk lasts again | 23 | The router was off for a second, and the lease runs | It was off for a day |
+| A DISCOVER gets another address | 76 | The phone has a lease across a split | It is new |
+| No answer while another phone's DISCOVER is open | 0 | That phone's REQUEST for this address is on its way | It has gone |
+| No answer while the steward is parted or starting | 0 | The steward has just lent the address to another | It has not |
+| Two ACKs as a steward changes; a named address stays tentative | 0; 69 before narrowing | The owner is dead, and this phone alone has the address | It is cut off, and has given it to another |
+| A contested lease stays tentative | 0 | The owner refused for a rival that is still there | The rival has gone, and its claim runs on |
+| A small fragment refuses a REQUEST for an offer | 0 | The phone has a firm lease on that address across the split | It is new, and only took an offer |
+| A loser that was away gets no NAK among few | 10 | It was promoted across the split meanwhile | It stood out of range |
+| A fragment's share is all of its pool | 126 | The absent owner is dead | It is behind a cut or a slow link, and lending |
+| A former owner's arc | 4 | The absent router knows of this one | It does not, and lends from the arc |
+| A loan to an absent router counts | 0 | The borrower used it | Its phone walked on |
+| A silent phone whose lease is unknown, or whose greeting fell in a restart | 157; 0 | It has this address | It has another |
+| A silent phone that was still listed; it may be thrown off | 27; 26 | It has come back | It is still elsewhere, and the list is stale |
+| Another station uses an unknown lease's address | 0 | This phone has the lease, and that one is a squatter | The reverse |
+| A sleeper with a lost claim is thrown off once | 0 | It uses the lost address | It uses the other |
+| A duplicate is not reported after a DISCOVER | 0 | The phone held the offered address before | It did not |
+| A full pool is not reported just after a fault | 2 | A router with free addresses is about to answer | It has gone |
+| Clones | 0 | Two phones | One that moves |
+
+The rest are not of that kind. A claim that is longer after a slow save or with IPv6 breaks no promise. The limit of three declines is a guard, and a late renewal after a merge is a limit of a link's rate.
+Clean restarts, news in flight at the end, and probes lost in a row are limits of what the lab can see.
+
+Of the audit's allowances, 20 were switched off over three runs of five acts each. Five were needed: the fragment's share, the tentative named address, the sleeper that two access points list,
+a location from across a split, and two lost probes on full links. Three runs cannot show that the rest are needless, and the short audit must not fail by chance, so they stay. Their histories are those above, but for two.
+A phone that is cleared from a list as it returns has either come back or not. A location that names no phone, for 2 s after a merge, is **a fault of the router's**, which the README lists.
+
+### What the audit lacked
+
+Its roomier pool had 2,045 addresses, which a router counts as tight. It now has `--pool-bits`, `--lease`, `--delay`, and the act `commute`, in which phones release and come back at a router that stalls.
+
+Its phones answered every ping from their link-local address, to `fe80::1`. That is right for a probe. But a router asks for a prefix from a global address, and a phone answers that from its own prefix if it has one, and to the asker.
+So in the audit that question showed no prefix and asked for no lease. `--pongs-by-scope` answers it properly. It is off by default, since it changes what the short audit's phones send.
+
 ## What it does not cover
 
-- Scale, link delay (the kernel here has no netem) and the figures; NAT; rate limits; failing disks; the control socket's events.
+- Scale, link delay of over 4 ms, and the figures; NAT; rate limits; failing disks; the control socket's events.
 - A kill keeps the page cache, so a missing `fsync` would pass. The simulator, and runs on several machines, lose unsynced writes.
 - Which of two firm leases should win, and which router hands out an address: neither can be seen from outside.
