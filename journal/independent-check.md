@@ -508,7 +508,7 @@ The lab's figures are for 5,100 explorer seeds from 810000000: 1,500 each of the
 | Change | Reading | Outcome |
 |---|---|---|
 | A former owner's arc is left out of a fragment's share (a6ac660, e566781) | Right for a router that word has reached. **Too wide** otherwise: it kept a seat for every router in the scenario, even one that had not started, or that nobody here could have heard of. | Only routers of which word can have come, directly or through others, have seats. |
-| A pool is full once the fragment's own arcs are | 126 of the first 4,500 seeds need it. It is **less than the brief asks**, and the README lists it. The other choice granted addresses twice. | Kept |
+| A pool is full once the fragment's own arcs are | 137 seeds need it. It is **less than the brief asks**, and the README lists it. The other choice granted addresses twice. | Kept |
 | An IPv6 probe from an earlier prefix is no word (875b4bf) | Right, but **too wide**: it passed over every IPv6 probe of a phone that had ever used another address. | Each probe now records whether the phone had the prefix. |
 | A tentative loser that has been away gets no NAK among fewer than ten | It follows from the fourth promise. The check copies the router's rule, so it shows only that the router keeps it. | Kept |
 | No outage while the same router's other probes arrive (18a6e1e) | **Too wide**: its reason is a full link, and it asked for none. No seed or scenario needs it. | Only while some link is half full, or links share a channel. A flow that starves then is still not seen. |
@@ -532,21 +532,21 @@ The lab's figures are for 5,100 explorer seeds from 810000000: 1,500 each of the
 
 A router sees the same in both histories, and no answer is right in both.
 
-| Allowance | Seeds of 4,500 that need it | One history | The other |
+| Allowance | Seeds that need it | One history | The other |
 |---|---|---|---|
 | A claim from a disk lasts again | 23 | The router was off for a second, and the lease runs | It was off for a day |
-| A DISCOVER gets another address | 76 | The phone has a lease across a split | It is new |
+| A DISCOVER gets another address | 79 | The phone has a lease across a split | It is new |
 | No answer while another phone's DISCOVER is open | 0 | That phone's REQUEST for this address is on its way | It has gone |
 | No answer while the steward is parted or starting | 0 | The steward has just lent the address to another | It has not |
-| Two ACKs as a steward changes; a named address stays tentative | 0; 69 before narrowing | The owner is dead, and this phone alone has the address | It is cut off, and has given it to another |
+| Two ACKs as a steward changes; a named address stays tentative | 0; 70 before narrowing | The owner is dead, and this phone alone has the address | It is cut off, and has given it to another |
 | A contested lease stays tentative | 0 | The owner refused for a rival that is still there | The rival has gone, and its claim runs on |
 | A small fragment refuses a REQUEST for an offer | 0 | The phone has a firm lease on that address across the split | It is new, and only took an offer |
 | A loser that was away gets no NAK among few | 10 | It was promoted across the split meanwhile | It stood out of range |
-| A fragment's share is all of its pool | 126 | The absent owner is dead | It is behind a cut or a slow link, and lending |
-| A former owner's arc | 4 | The absent router knows of this one | It does not, and lends from the arc |
+| A fragment's share is all of its pool | 137 | The absent owner is dead | It is behind a cut or a slow link, and lending |
+| A former owner's arc | 6 | The absent router knows of this one | It does not, and lends from the arc |
 | A loan to an absent router counts | 0 | The borrower used it | Its phone walked on |
 | A silent phone whose lease is unknown, or whose greeting fell in a restart | 157; 0 | It has this address | It has another |
-| A silent phone that was still listed; it may be thrown off | 27; 26 | It has come back | It is still elsewhere, and the list is stale |
+| A silent phone that was still listed; it may be thrown off | 27; 28 | It has come back | It is still elsewhere, and the list is stale |
 | Another station uses an unknown lease's address | 0 | This phone has the lease, and that one is a squatter | The reverse |
 | A sleeper with a lost claim is thrown off once | 0 | It uses the lost address | It uses the other |
 | A duplicate is not reported after a DISCOVER | 0 | The phone held the offered address before | It did not |
@@ -566,6 +566,26 @@ Its roomier pool had 2,045 addresses, which a router counts as tight. It now has
 
 Its phones answered every ping from their link-local address, to `fe80::1`. That is right for a probe. But a router asks for a prefix from a global address, and a phone answers that from its own prefix if it has one, and to the asker.
 So in the audit that question showed no prefix and asked for no lease. `--pongs-by-scope` answers it properly. It is off by default, since it changes what the short audit's phones send.
+
+| Run | Result |
+|---|---|
+| `--seed 2 --pool-bits 18 --lease 3600 --delay 2 --pongs-by-scope`, five acts | **Broken** once. Just after a merge, a router that still listed a sleeper took its route for 0.34 s. |
+| `--seed 3 --pongs-by-scope`, five acts | Held |
+| `--seed 4 --pool-bits 18 --lease 300 --delay 3 --pongs-by-scope`, five acts | Held |
+| `--seed 5`, every act | Held |
+| `--seed 6 --pool-bits 18 --lease 300 --delay 2 --pongs-by-scope`, every act | Held |
+
+### Fresh seeds with the stricter checks
+
+Of 10,200 seeds from 840000000, in all five mixes, three failed. Each fails the earlier checks too.
+
+| Seed | What happens |
+|---|---|
+| 840001510 | Two routers meet the district, and 9 s later one is cut off alone. It has no share yet, and its new phone waits. The check knows former owners only in part. |
+| `--conflicts` and `--sleepers` 840000569 | At a merge, a sleeper loses packets for over a second to the location of a squatter whose router is out of reach |
+
+In 11,000 from 830000000, before the last narrowing, two failed: `--sleepers` 830001725 in that second way, and `--delays` 830002237 by [a loop](explorer.md#what-it-could-not-find-in-030).
+`--conflicts` 810000545 has a loser that comes back unreported, and is thrown off after 4 s and not 1.
 
 ## What it does not cover
 

@@ -35,8 +35,8 @@ def main() -> int:
                         help="in seconds. Long leases fill a tight pool for good.")
     parser.add_argument("--delay", type=int, choices=range(5), default=0,
                         help="of each link, in milliseconds. It takes one more core.")
-    # With it phones answer as Linux does, and so show their prefixes when asked. It is off because few runs have
-    # had it, and the short audit must be steady. Turn it on for long runs (journal/independent-check.md).
+    # With it phones answer as Linux does, and so show their prefixes when asked. It is off because few runs
+    # have had it, and the short audit must be steady. Turn it on for long runs (journal/independent-check.md).
     parser.add_argument("--pongs-by-scope", action="store_true",
                         help="phones answer a ping from a global address from their own, if they have one")
     parser.add_argument("--acts", nargs="+", choices=ACTS, help="the faults; by default all, in a seeded order")

@@ -148,7 +148,7 @@ class Story:
         self.district.cut_only(set())
 
     def clash(self) -> None:
-        """The split outlasts a short lease, so both sides give firm ones on one address. They meet among eight."""
+        """The split outlasts a 40 s lease, so both sides give firm ones on one address. Eight then meet."""
         self.district.cut_only(self.district.across(10))
         time.sleep(LEASE_S)
         self._rush(10)
