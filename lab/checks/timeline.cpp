@@ -270,13 +270,14 @@ std::vector<bool> Timeline::heard_of(RouterIndex router, Duration t) const {
   std::vector<bool> heard(routers_.size());
   heard[router] = true;
   const auto eras = eras_in(running_, kLongAgo, t);
-  for (auto era = eras.rbegin(); era != eras.rend(); ++era) {
+  for (size_t left = eras.size(); left > 0; --left) {
+    const Era& era = eras[left - 1];
     std::vector<bool> told(routers_.size());  // by fragment
     for (RouterIndex each = 0; each < heard.size(); ++each) {
-      if (heard[each] && era->fragment[each] != kNone) told[era->fragment[each]] = true;
+      if (heard[each] && era.fragment[each] != kNone) told[era.fragment[each]] = true;
     }
     for (RouterIndex each = 0; each < heard.size(); ++each) {
-      if (era->fragment[each] != kNone && told[era->fragment[each]]) heard[each] = true;
+      if (era.fragment[each] != kNone && told[era.fragment[each]]) heard[each] = true;
     }
   }
   return heard;
