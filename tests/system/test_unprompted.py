@@ -48,7 +48,8 @@ def test_a_phone_that_was_asked_for_its_prefix_reaches_the_routers_resolver(net:
     radio.command("new_sta", phone)
     wait_for("the question", lambda: "via" not in phone.run(f"ip route get {GATEWAY6}"), 30)
     with listening(beyond, GATEWAY6, 53) as resolver, phone.socket(socket.AF_INET6, socket.SOCK_DGRAM) as query:
-        wait_for("a query to arrive", lambda: query.sendto(b"query", (GATEWAY6, 53)) and heard(resolver, 0.5), 15)
+        wait_for("a query to arrive",
+                 lambda: query.sendto(b"query", (GATEWAY6, 53)) and heard(resolver, 0.5), 15)
 
 
 def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Network) -> None:
