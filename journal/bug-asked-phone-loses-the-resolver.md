@@ -6,6 +6,7 @@
 
 **Fix.** It answers for both. A phone checks a neighbour by unicast from its link-local address, so only a search by multicast now shows that it has no prefix.
 
-**Still so.** The kernel's stand-in answers only for `fe80::1`, so such a phone can miss the resolver if the daemon stops within that minute.
+**Missed at first.** The kernel's stand-in still answered only for `fe80::1`, so such a phone could miss the resolver if the daemon stopped within that minute. It now answers for both too.
+The first test of that passed without the fix, since the phone still knew the gateway's MAC address from the question. It now makes the phone forget it.
 
 **Test.** `test_a_phone_that_was_asked_for_its_prefix_reaches_the_routers_resolver` in `tests/system/test_unprompted.py`.

@@ -35,7 +35,8 @@ def test_dhcpcd_gets_a_prefix_after_it_has_given_up_soliciting(net: Network) -> 
     wait_for("a prefix", lambda: preferred(phone), 90)
 
 
-def test_a_phone_that_was_asked_for_its_prefix_reaches_the_routers_resolver(net: Network) -> None:
+@pytest.mark.parametrize("daemon", ["running", "stopped"])
+def test_a_phone_that_was_asked_for_its_prefix_reaches_the_routers_resolver(net: Network, daemon: str) -> None:
     home, beyond = net.line(2, ipv6=POOL6, dns=[GATEWAY6])
     net.links[0].cut()
     net.start(home)
@@ -47,6 +48,9 @@ def test_a_phone_that_was_asked_for_its_prefix_reaches_the_routers_resolver(net:
     phone.roam(beyond)
     radio.command("new_sta", phone)
     wait_for("the question", lambda: "via" not in phone.run(f"ip route get {GATEWAY6}"), 30)
+    if daemon == "stopped":
+        beyond.stop()
+        phone.run("ip -6 neighbour flush dev wlan0")  # what it learned at the question lasts 15 to 45 s
     with listening(beyond, GATEWAY6, 53) as resolver, phone.socket(socket.AF_INET6, socket.SOCK_DGRAM) as query:
         wait_for("a query to arrive",
                  lambda: query.sendto(b"query", (GATEWAY6, 53)) and heard(resolver, 0.5), 15)

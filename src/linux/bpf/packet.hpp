@@ -111,4 +111,8 @@ struct Packet {
   }
 };
 
+INLINE __u64 subnet_of(const Address& address) {
+  return __u64{swapped(address.words[0])} << 32 | swapped(address.words[1]);
+}
+
 }  // namespace tidemesh::bpf

@@ -46,10 +46,6 @@ INLINE int drop(Drop why) {
   return TC_ACT_SHOT;
 }
 
-INLINE __u64 subnet_of(const Address& address) {
-  return __u64{swapped(address.words[0])} << 32 | swapped(address.words[1]);
-}
-
 INLINE bool to_management(const Packet& packet) {
   return packet.v6 && tables.management != 0 && subnet_of(packet.destination) == tables.management;
 }
@@ -336,10 +332,11 @@ INLINE bool stand_in_for_arp(__sk_buff* frame) {
 
 INLINE int leave_to_daemon(__sk_buff* frame) {
   if (!daemon_is_away()) return drop(left_to_daemon);
-  const bool answered =
-      frame->protocol == swapped<__u16>(ETH_P_ARP)
-          ? stand_in_for_arp(frame)
-          : frame->protocol == swapped<__u16>(ETH_P_IPV6) && answer_solicitation(frame, tables.gateway_mac);
+  const __u64 subnet = tables.pool6 != 0 ? tables.pool6 + kGateway : kLinkLocalSubnet;
+  const bool answered = frame->protocol == swapped<__u16>(ETH_P_ARP)
+                            ? stand_in_for_arp(frame)
+                            : frame->protocol == swapped<__u16>(ETH_P_IPV6) &&
+                                  answer_solicitation(frame, tables.gateway_mac, subnet);
   return answered ? helper<BPF_FUNC_redirect>(frame->ifindex, __u64{0}) : drop(left_to_daemon);
 }
 

@@ -37,9 +37,11 @@ INLINE bool answer_arp(__sk_buff* frame, const Arp& request, const __u8* gateway
   return store(frame, ETH_HLEN, reply) && address_back(frame, gateway_mac);
 }
 
-// A neighbour solicitation for fe80::1, with the phone's link-layer address or with no option. The answer has
-// the same length.
-INLINE bool answer_solicitation(__sk_buff* frame, const __u8* gateway_mac) {
+constexpr __u64 kLinkLocalSubnet = __u64{0xfe80} << 48;
+
+// A neighbour solicitation for fe80::1 or for ::1 in the gateway's subnet, with the phone's link-layer
+// address or with no option. The answer has the same length.
+INLINE bool answer_solicitation(__sk_buff* frame, const __u8* gateway_mac, __u64 gateway_subnet) {
   struct {
     __u32 start;
     __u16 length;
@@ -58,10 +60,11 @@ INLINE bool answer_solicitation(__sk_buff* frame, const __u8* gateway_mac) {
   if (helper<BPF_FUNC_skb_load_bytes>(frame, ETH_HLEN, &nd, sizeof nd - kOption) != 0) return false;
   const __u32 length = swapped(nd.length);
   const __u32* target = nd.target.words;
+  const __u64 subnet = subnet_of(nd.target);
   // A duplicate check comes from ::, and has another answer.
   if (nd.protocol != IPPROTO_ICMPV6 || nd.hop_limit != 255 || nd.type_and_code != swapped<__u16>(135 << 8) ||
       (length != 24 && length != 24 + kOption) || nd.source.words[0] == 0 ||
-      target[0] != swapped(0xfe800000) || (target[1] | target[2]) != 0 || target[3] != swapped(1U))
+      (subnet != kLinkLocalSubnet && subnet != gateway_subnet) || target[2] != 0 || target[3] != swapped(1U))
     return false;
   nd.destination = nd.source;
   nd.source = nd.target;
