@@ -8,6 +8,7 @@
 its name. If not, 0.3.0 has given or lifted it, and its record counts as before.
 
 **Cost.** About 35 bytes for each ban. With over 512 bans there is no room among 0.3.0's records, and they all come forward under new names.
+A lifted ban can then return; `ARouterThatWentBackAloneWithOver512BansBringsNoLiftedOneBack` expects that failure.
 
 **Left.** A router of 0.3.0 that has never heard of the ban may give it again with no higher stamp, which leaves no trace once the two meet. An unban of the first then lifts both, as it would in 0.3.0.
 

@@ -10,6 +10,7 @@
 
 **What was rejected.** Staying certain of a lease that the lost router knew. A router that restarts beyond a cut may not have it.
 
-**Left.** A cut of over a day cannot be told from a death, and is taken for one.
+**Left.** A cut of over a day cannot be told from a death, and is taken for one. The answer stays certain even after the merge has shown a second phone.
+`IsNotCertainOfOneOfTwoPhonesInACutOfOverADay` expects that failure.
 
 **Tests.** `test_a_rival_that_names_the_address_beyond_a_cut_is_reckoned_with_before_the_merge` and `ALostRouterPutsAllInDoubtUntilItHasStayedAwayForADay`.

@@ -25,7 +25,8 @@ That costs two short chains, and needs connection labels in the kernel. Packets 
 
 Two other ways were weighed and not built. An egress filter on every other interface changes interfaces that the operator never gave the daemon, and fails open on a new one. A list of the routes in marked tables misses a marked default route.
 
-**Still open,** by reading. A mark still leads past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule comes before the phones' rule.
+**Still open.** A mark still leads past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule comes before the phones' rule.
+`tests/system/test_marks_past_the_guards.py` expects those three failures, which show in both families. Each has a control that differs only in that one thing.
 
 **Broken again.** The tester of the border fixes (a model) found that a lamppost passed a packet under another program's throw route with no lookup, trusting the phones' rule to come next. With an earlier rule to the main table, or without the phones' rule,
 phones reached its LAN. Every router now checks the main table's route. So a lamppost with an IPv6 default route of its own drops what lies under such a throw route;

@@ -10,6 +10,7 @@
 
 That left a release within 5 s of a renewal uncovered, as the tester of the lease fixes (a model) saw by reading. A copy that has been dated is 3 s too long, and 2 s were enough to publish it again.
 It now takes over 5 s, half of an address's rest. Such a release can still be undone by a copy that is longer than that and has no deadline left. Its next stamp is one that a true renewal may have.
+`AReleaseJustAfterTheGrantStandsAgainstACopyWithNoDeadline` expects that failure, with a copy from a disk that 0.3.0 wrote.
 
 **Not chosen.** A field that marks a lengthened record would have had to be packed too, or a blackout would cost each router some megabytes.
 

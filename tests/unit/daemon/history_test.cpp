@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "daemon/recorder.hpp"
 #include "unit/daemon/folder.hpp"
 
@@ -439,6 +441,30 @@ TEST_F(HistoryTest, NewsOfTheAddressFromBeyondACutPutsTheWholeCutInDoubt) {
   release();
   run(24h);
   EXPECT_EQ(who(cut), to_string(kAnn)) << "it was released on this side";
+}
+
+struct HistoryExpectedToFail : HistoryTest {
+  // A second phone has had the address beyond the cut from its start, which only the merge shows.
+  std::string who_early_in_a_cut_of(Seconds length) {
+    missing_ = {kOther};
+    const WallTime early = run(1h);
+    run(length - 1h);
+    missing_.clear();
+    rival_ = true;
+    give_to(kAnn);
+    run(1min);
+    rival_ = false;
+    give_to(kAnn);
+    run(2h);
+    return who(early);
+  }
+};
+
+TEST_F(HistoryExpectedToFail, IsNotCertainOfOneOfTwoPhonesInACutOfOverADay) {
+  start();
+  run(1min);
+  ASSERT_EQ(who_early_in_a_cut_of(23h), "not certain");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(who_early_in_a_cut_of(26h), "not certain"), to_string(kAnn));
 }
 
 TEST_F(HistoryTest, NamesNoWrongPhoneThoughTheClockWasWrongForAWholeBoot) {

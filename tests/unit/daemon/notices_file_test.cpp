@@ -1,5 +1,7 @@
 #include "daemon/notices_file.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "core/sealed.hpp"
 #include "unit/admin/town.hpp"
 
@@ -33,6 +35,10 @@ struct NoticesFileTest : testing::Test {
   // A daemon's id is odd, which a test router's need not be.
   void ban() {
     notices().on_message({}, Notices::Records{.bans = admin::BanList().to_ban(RouterId{1}, kPhone, "")});
+  }
+  void ban_others(size_t count) {
+    for (size_t i = 0; i < count; ++i)
+      notices().ban({{2, 0, 0, 1, static_cast<uint8_t>(i >> 8), static_cast<uint8_t>(i)}}, "");
   }
   bool banned() { return notices().bans().notes().contains(kPhone); }
 
@@ -113,8 +119,7 @@ TEST_F(NoticesFileTest, ABanStandsThoughOnlyOneOfTwoRoutersHadRoomForItsName) {
 TEST_F(NoticesFileTest, TheMostBansFitInTheLastReleaseAndComeForward) {
   for (const size_t count : {admin::BanList::kMostPhones / 2, admin::BanList::kMostPhones}) {
     net.start(0);
-    for (size_t i = 0; i < count; ++i)
-      notices().ban({{2, 0, 0, 1, static_cast<uint8_t>(i >> 8), static_cast<uint8_t>(i)}}, "");
+    ban_others(count);
     const Buffer file = through_last_release(save());
     size_t records = 0;
     for (Reader in(checked(file).value()); !in.empty(); ++records) {
@@ -125,6 +130,25 @@ TEST_F(NoticesFileTest, TheMostBansFitInTheLastReleaseAndComeForward) {
     start_from(file);
     EXPECT_EQ(notices().bans().notes().size(), count);
   }
+}
+
+struct NoticesFileExpectedToFail : NoticesFileTest {
+  bool stays_lifted_among(size_t bans) {
+    net.start(0);
+    ban_others(bans - 1);
+    ban();
+    EXPECT_EQ(notices().bans().notes().size(), bans);
+    const Buffer returning = through_last_release(save());
+    notices().unban(kPhone);
+    EXPECT_FALSE(banned());
+    load(returning);
+    return !banned();
+  }
+};
+
+TEST_F(NoticesFileExpectedToFail, ARouterThatWentBackAloneWithOver512BansBringsNoLiftedOneBack) {
+  ASSERT_TRUE(stays_lifted_among(512));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_lifted_among(513)), "stays_lifted_among");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "leasing/store.hpp"
+#include "unit/leasing/last_release.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -157,6 +158,7 @@ struct LengthenedAcrossASplit : Eras {
       run(at_each_router);
     }
     posts[0].router.reset();
+    if (went_back) posts[0].disk = as_the_last_release_wrote(posts[0].disk);
     for (const size_t link : {0, 8}) cut(link);
     send(walker, Dhcp{.type = DhcpType::release, .ciaddr = walker.address}.frame());
     run(10s);
@@ -170,11 +172,26 @@ struct LengthenedAcrossASplit : Eras {
       return std::ranges::none_of(post.router->leases(walker.mac), &LeaseView::holder);
     });
   }
+
+  bool went_back = false;  // router 0, so that its copy has no deadline and is longer by all of its downtime
 };
 
 TEST_F(LengthenedAcrossASplit, AReleaseStands) { EXPECT_TRUE(release_stands(6s)); }
 
 TEST_F(LengthenedAcrossASplit, AReleaseJustAfterTheGrantStands) { EXPECT_TRUE(release_stands(1s)); }
+
+TEST_F(LengthenedAcrossASplit, AReleaseStandsAgainstACopyWithNoDeadline) {
+  went_back = true;
+  EXPECT_TRUE(release_stands(6s));
+}
+
+using LengthenedExpectedToFail = LengthenedAcrossASplit;
+
+TEST_F(LengthenedExpectedToFail, AReleaseJustAfterTheGrantStandsAgainstACopyWithNoDeadline) {
+  went_back = true;
+  const bool stands = release_stands(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
+}
 
 TEST_F(DeadLease, ADeclineKeepsItsQuarantineThoughTheLeaseFromTheDiskProvesToBeOver) {
   posts[0].router.reset();

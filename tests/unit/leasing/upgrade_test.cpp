@@ -1,24 +1,9 @@
 #include "ownership/ring.hpp"
-#include "store/log.hpp"
+#include "unit/leasing/last_release.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
 namespace {
-
-// Release 0.3.0 wrote no clocks, and no deadline after a lease.
-Buffer as_the_last_release_wrote(Bytes file) {
-  constexpr size_t kLeaseWithDeadline = 36;
-  constexpr size_t kDeadline = 7;
-  Writer old;
-  store::write_header(old);
-  for (const Bytes entry : store::read(file).entries) {
-    const uint32_t kind = Reader(entry).u32();
-    if (kind == 0) store::write_entry(old, entry);
-    if (kind > 3 && entry.size() >= kLeaseWithDeadline)
-      store::write_entry(old, entry.first(entry.size() - kDeadline));
-  }
-  return old.take();
-}
 
 // Phone 1 has a firm lease from router 0, in its own arc.
 struct Upgrade : Street {

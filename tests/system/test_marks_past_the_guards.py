@@ -1,0 +1,63 @@
+"""The guards look up a packet's route before a firewall marks it. Only border.nft sees the route it takes."""
+
+import pytest
+
+from rig import Network, Node, Router
+from rig.border import SERVER6
+from test_beside_other_settings import ip, known_issue
+from test_guards_fail_closed import CLOSED, district, heard, knock, listening, served_phone
+from test_rules_beside_a_border import HOST, HOST6, LAN6, route_by_rules
+
+
+def reached_from(net: Network, lamp: Router, lan: Node) -> list[str]:
+    """The hosts behind the mark that hear a phone, which has the internet."""
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER6)
+    reached = []
+    for host in [HOST, HOST6]:
+        with listening(lan, host, CLOSED) as service:
+            for _ in range(4):
+                knock(phone, host, CLOSED)
+                if heard(service, 0.5):
+                    reached.append(host)
+                    break
+    return reached
+
+
+def start(net: Network, border: Router, lamp: Router, beside_lan: Router) -> None:
+    net.start(border, lamp)
+    for address in ["192.168.1.53", LAN6]:
+        beside_lan.wait_to_ping(address)
+
+
+@pytest.mark.parametrize("firewall", [
+    "shipped", pytest.param("own", marks=known_issue("only border.nft holds a marked packet to the uplink"))])
+def test_a_mark_opens_no_lan_of_a_border_with_another_firewall(net: Network, firewall: str) -> None:
+    _, border, lamp = district(net)
+    lan = route_by_rules(net, border, "mark")
+    if firewall == "own":
+        border.nft("delete table inet tidemesh_border")
+    start(net, border, lamp, border)
+    assert reached_from(net, lamp, lan) == []
+
+
+@pytest.mark.parametrize("cable", [
+    "lan", pytest.param("mesh", marks=known_issue("border.nft passes whatever leaves by a mesh interface"))])
+def test_a_mark_opens_no_subnet_on_a_mesh_cable(net: Network, cable: str) -> None:
+    _, border, lamp = district(net)
+    lan = route_by_rules(net, border, "mark")
+    if cable == "mesh":
+        border.mesh.append("lan0")
+    start(net, border, lamp, border)
+    assert reached_from(net, lamp, lan) == []
+
+
+@pytest.mark.parametrize("rule", [
+    "after", pytest.param("before", marks=known_issue("nothing on a lamppost sees a marked packet's route"))])
+def test_a_mark_opens_no_lan_of_a_lamppost(net: Network, rule: str) -> None:
+    _, border, lamp = district(net)
+    lan = route_by_rules(net, lamp, "mark")
+    if rule == "before":
+        ip(lamp, *[f"{family} rule add fwmark 7 table 52 priority 5000" for family in ["-4", "-6"]])
+    start(net, border, lamp, lamp)
+    assert reached_from(net, lamp, lan) == []

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "store/log.hpp"
+
+namespace tidemesh::roaming::test {
+
+// Release 0.3.0 wrote no clocks, and no deadline after a lease.
+inline Buffer as_the_last_release_wrote(Bytes file) {
+  constexpr size_t kLeaseWithDeadline = 36;
+  constexpr size_t kDeadline = 7;
+  Writer old;
+  store::write_header(old);
+  for (const Bytes entry : store::read(file).entries) {
+    const uint32_t kind = Reader(entry).u32();
+    if (kind == 0) store::write_entry(old, entry);
+    if (kind > 3 && entry.size() >= kLeaseWithDeadline)
+      store::write_entry(old, entry.first(entry.size() - kDeadline));
+  }
+  return old.take();
+}
+
+}  // namespace tidemesh::roaming::test
