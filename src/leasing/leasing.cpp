@@ -44,6 +44,13 @@ void Leasing::request(const access::LeaseRequest& request) {
   if (!ownership_.granter.on_request(*this, request)) context_.count("requests_over_limit");
 }
 
+void Leasing::on_message(RouterId from, const Message& message) {
+  // A loan that came just before the next review would not be backed, and its lease would be tentative.
+  if (std::holds_alternative<ownership::Borrow>(message) && readiness_.settled())
+    ring_.review_former_owners(context_.now);
+  ownership_.on_message(*this, from, message);
+}
+
 void Leasing::on_station(Mac phone, StationEvent event) {
   stays_.on_station(*this, phone, event);
   // A new lease that the phone never hears of would make routers guess which of two it uses.

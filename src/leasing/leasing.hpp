@@ -41,7 +41,7 @@ class Leasing final : ownership::Environment {
   // A phone at that address has come to this router.
   void on_hosted(Ipv4 address);
   void on_claim_merged(const Claim& record);
-  void on_message(RouterId from, const Message& message) { ownership_.on_message(*this, from, message); }
+  void on_message(RouterId from, const Message& message);
 
   const ownership::Ring& ring() const override { return ring_; }
   std::vector<Mac> lent(Ipv4 address) const { return ownership_.steward.lent(address, context_.now); }

@@ -58,6 +58,12 @@ bool declined_by(const Environment& env, Mac phone, Ipv4 address) {
   });
 }
 
+bool released_by(const Environment& env, Mac phone, Ipv4 address) {
+  return std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
+    return record.phone == phone && record.state == Claim::State::released;
+  });
+}
+
 // A claim outlasts its lease a little, and a phone that starts from DISCOVER in that time is a new one.
 bool renews_firm(const Environment& env, const LeaseRequest& request, const Standing& standing) {
   return standing.own && standing.own->firm() &&
@@ -119,6 +125,8 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
     exchange->awaited = awaited;
+    exchange->renews_known =
+        request.kind == Kind::renewing && env.standing(request.phone, *request.address).own;
     env.wake(request.phone, kExchangeLife);
   }
   exchange->asked = env.now();
@@ -238,6 +246,9 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
     exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
+  // The renewal may have waited out a pause. If it is the later of the two, the phone will repeat it.
+  if (exchange.renews_known && !standing.own && released_by(env, request.phone, *address))
+    return abandon(env, request.phone);
   if (standing.barred()) return refuse(env, exchange, standing);
   if (request.kind == Kind::init_reboot && !standing.own && declined_by(env, request.phone, *address))
     return refuse(env, exchange, standing);
@@ -371,8 +382,13 @@ void Granter::acknowledge(Environment& env, Exchange& exchange, const Claim& rec
 }
 
 void Granter::end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State how, Duration at_least) {
-  for (Claim record : env.claims_at(address)) {
+  const table::ClaimList records = env.claims_at(address);
+  for (Claim record : records) {
     if (record.phone != phone || !record.live(env.now())) continue;
+    // Only a claim's last ending is kept, and an earlier renewal may have been for longer than the last.
+    for (const Claim& other : records) {
+      if (other.same_claim(record)) record.outlast(other);
+    }
     record = table::ending(record, how, env.stamp());
     record.until = std::max(record.until, env.now() + at_least);
     // A quarantine begins now, however long the lease has lain on a disk.

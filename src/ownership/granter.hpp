@@ -47,13 +47,14 @@ class Granter {
     Time asked;  // most recently
     Borrower borrower;
     Confirmation confirmation;
-    Time awaited = kNever;  // since when a steward has said neither yes nor no
+    Time awaited = kNever;      // since when a steward has said neither yes nor no
+    bool renews_known = false;  // a lease that was running, by the table, when the request came
     bool wish_refused = false;
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
     auto fields() {
-      return std::tie(request, ticket, asked, borrower, confirmation, awaited, wish_refused, saving,
-                      saving_took);
+      return std::tie(request, ticket, asked, borrower, confirmation, awaited, renews_known, wish_refused,
+                      saving, saving_took);
     }
   };
 

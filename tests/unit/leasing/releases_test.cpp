@@ -6,6 +6,16 @@ namespace {
 // Enough routers for firm leases, whose endings stay for an hour.
 struct Releases : Street {
   Releases() : Street(10) {}
+
+  static Buffer renewal(const Phone& of) {
+    return Dhcp{.type = DhcpType::request, .ciaddr = of.address}.frame();
+  }
+  void release(const Phone& from) {
+    send(from, Dhcp{.type = DhcpType::release, .ciaddr = from.address}.frame());
+  }
+  bool holds(const Phone& guest) const {
+    return std::ranges::any_of(posts[5].router->leases(guest.mac), &LeaseView::holder);
+  }
 };
 
 TEST_F(Releases, APhoneThatReleasesAtEveryVisitIsAlwaysServed) {
@@ -28,14 +38,52 @@ TEST_F(Releases, ALeaseStaysReleasedWhenItsFirstGranterStartsAgainAlone) {
   guest.at = 7;
   send(guest, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
   ASSERT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
-  send(guest, Dhcp{.type = DhcpType::release, .ciaddr = guest.address}.frame());
+  release(guest);
   run(10s);
   cut(0);
   start(0);
   run(5s);
   mend(0);
   run(10s);
-  for (const LeaseView& view : posts[5].router->leases(guest.mac)) EXPECT_FALSE(view.holder);
+  EXPECT_FALSE(holds(guest));
+}
+
+TEST_F(Releases, ARenewalThatWaitedInAStalledRouterDoesNotUndoALaterRelease) {
+  Phone& guest = join(1, address(500), 0);
+  run(5s);
+  posts[0].stalled = true;
+  run(2s);
+  roam(guest, 7);
+  release(guest);
+  run(15s);
+  ASSERT_FALSE(holds(guest));
+  posts[0].stalled = false;
+  guest.at = 0;
+  send(guest, renewal(guest), 16s);
+  guest.at = 7;
+  run(15s);
+  EXPECT_FALSE(holds(guest));
+
+  // One that is sent after the release is served.
+  send(guest, renewal(guest));
+  EXPECT_TRUE(run_until(3s, [&] { return holds(guest); }));
+}
+
+TEST_F(Releases, AReleaseOutlastsALeaseFromBeforeTheLengthWasLowered) {
+  Phone& guest = join(1, address(500), 0);
+  run(5s);
+  posts[0].router.reset();
+  set_lease(20s);
+  roam(guest, 7);
+  run(5s);
+  send(guest, renewal(guest));
+  ASSERT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
+  release(guest);
+  run(60s);
+  ASSERT_FALSE(holds(guest));
+  start(0);
+  run(10s);
+  EXPECT_FALSE(holds(guest));
 }
 
 }  // namespace

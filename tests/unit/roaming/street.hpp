@@ -77,6 +77,7 @@ class Street : public testing::Test {
     std::optional<Router> router;
     Buffer disk;
     bool saving = false;
+    bool stalled = false;  // it is not called, and what its neighbours send is lost
     std::map<Ipv4, Mac> delivered;
     std::set<Ipv4> forwarded;
     int deliveries = 0;
@@ -137,8 +138,15 @@ class Street : public testing::Test {
   void ask_for_lease(const Phone& from) {
     send(from, naming(DhcpType::request, from.mac, from.address).frame());
   }
-  void send(const Phone& from, const Buffer& frame) {
-    posts[from.at].router->on_access_frame(now_, now_, frame);
+  void send(const Phone& from, const Buffer& frame, Duration ago = 0s) {
+    posts[from.at].router->on_access_frame(now_, now_ - ago, frame);
+  }
+  void set_lease(Seconds length) {
+    Settings changed = settings(ipv6_);
+    changed.lease = length;
+    for (Post& post : posts) {
+      if (post.router) post.router->reconfigure(now_, changed);
+    }
   }
   void tell(size_t index, const Phone& of, StationEvent event) {
     posts[index].router->on_station(now_, event == StationEvent::listed ? Time::min() : now_, of.mac, event);
@@ -205,11 +213,13 @@ class Street : public testing::Test {
         const bool multicast = packet.to.bytes[0] == 0xff;
         const bool addressed =
             (multicast || packet.to == link_local(to)) && carries(packet.from, to, multicast);
-        if (to < posts.size() && addressed && posts[to].router && !cuts_.contains(std::min(to, packet.from)))
+        const bool listens = to < posts.size() && posts[to].router && !posts[to].stalled;
+        if (listens && addressed && !cuts_.contains(std::min(to, packet.from)))
           posts[to].router->on_mesh_packet(now_, now_, 1, link_local(packet.from), packet.to, packet.bytes);
       }
     }
     for (Post& post : posts) {
+      if (post.stalled) continue;
       if (std::exchange(post.saving, false) && post.router) post.router->on_saved(now_, {});
       if (post.router) post.router->poll(now_);
     }
