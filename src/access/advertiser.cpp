@@ -37,9 +37,11 @@ void Advertiser::on_frame(const Frame& frame) {
   const bool asks = frame.how != Sighting::traffic;
   if (asks && !held && known != phones_.end() && known->second.wanted_from <= context_.now &&
       context_.now < known->second.wanted_until) {
-    // A phone that is using an address for IPv4 needs no second one.
+    // A phone that is using an address for IPv4 needs no second one. If that is another's, only DHCP can
+    // move it, and a new lease would hide that it still uses the old.
     const auto kept = use.ipv4 ? use.unclaimed : std::nullopt;
-    request(known->second, {mac, kept ? LeaseRequest::Kind::renewing : LeaseRequest::Kind::commit, kept});
+    if (!use.ipv4 || !use.barred)
+      request(known->second, {mac, kept ? LeaseRequest::Kind::renewing : LeaseRequest::Kind::commit, kept});
     if (frame.how == Sighting::answer) return;
   }
   // A phone that still has a router does not solicit one when its prefix runs out. It asks for the gateway

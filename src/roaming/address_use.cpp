@@ -142,7 +142,8 @@ Time AddressUse::next_lapse() const {
 access::Server::Authority::Use AddressUse::summary() const {
   const bool unclaimed = shown_ && table_.standing(phone_, *shown_).unclaimed();
   const bool ipv4_off = unclaimed && ipv4_asked_ < context_.now - kArpPatience;
-  return {ipv4_ && !ipv4_off, unclaimed ? shown_ : std::nullopt};
+  const bool barred = shown_ && table_.standing(phone_, *shown_).barred();
+  return {ipv4_ && !ipv4_off, unclaimed ? shown_ : std::nullopt, barred};
 }
 
 }  // namespace tidemesh::roaming

@@ -139,7 +139,11 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     // It cannot answer from its prefix while it checks that address for duplicates.
     station.unleased_since = kNever;
     // Its first frames may have outrun the report.
-    if (station.where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
+    if (station.where.heard < arrived - kFresh) {
+      station.use.begin_visit(station.where.heard);
+      // It may have been told of another prefix across a split, while its route stayed here.
+      station.welcomed = {};
+    }
     evictions_.forget_request(phone, arrived - kFresh);
     station.where.state = State::here;
     on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
@@ -531,10 +535,14 @@ void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
   // A list may be minutes old, and the router that saw the phone last may only be cut off. But an ACK comes
   // with a location, so a much later one was from a router that died before that left.
   const bool list_may_be_old =
-      station.where.heard == Time::min() && location.known() && !earlier_self(location.anchor) &&
+      (station.where.heard == Time::min() || only_listed(phone)) && location.known() &&
+      !earlier_self(location.anchor) &&
       !(standing.own && table::Ticks(int64_t{standing.own->renewed} - location.version) > kMerge / 2);
   if (!entitled || !readiness_.caught_up()) return;
-  if (foreign || (unopposed && list_may_be_old)) return contests_.open(phone, address, 0, false);
+  const bool in_doubt = unopposed && list_may_be_old;
+  // A contest with nobody to ask sends no probes, and only the phone can now settle it.
+  if (in_doubt && station.where.probed < context_.now - kMerge / 10) probe_once(phone, address);
+  if (foreign || in_doubt) return contests_.open(phone, address, 0, false);
   context_.count("routes_taken_for_sleepers");
   announce(phone, station, address);
   review_within(phone, station, 0s);

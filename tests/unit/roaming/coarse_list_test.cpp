@@ -48,5 +48,36 @@ TEST_F(CoarseList, ASleeperThatWasHeardElsewhereOverASecondLaterKeepsItsRoute) {
   EXPECT_TRUE(stays_at(0));
 }
 
+// It stepped over to router 1 while that had no daemon, and came back. Router 1 goes on listing it.
+struct StaleList : CoarseList {
+  StaleList() {
+    run(15s);
+    greet(guest);
+    run(500ms);
+    start_listing(3500ms);
+    EXPECT_TRUE(stays_at(0));
+  }
+};
+
+TEST_F(StaleList, TakesNoRouteWhileTheSleepersRouterIsAway) {
+  posts[0].router.reset();
+  EXPECT_FALSE(run_until(10s, [&] { return hosts(1, guest); }));
+}
+
+TEST_F(StaleList, TakesNoRouteInASplit) {
+  cut(0);
+  EXPECT_FALSE(run_until(10s, [&] { return hosts(1, guest); }));
+  mend(0);
+  EXPECT_TRUE(stays_at(0));
+}
+
+TEST_F(StaleList, TakesTheRouteInASplitOnceThePhoneAnswersThere) {
+  cut(0);
+  run(10s);
+  guest.at = 1;
+  guest.awake = true;
+  EXPECT_TRUE(run_until(2s, [&] { return hosts(1, guest); }));
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test

@@ -62,6 +62,34 @@ TEST_F(Unleased, ASilentStationIsAskedForItsPrefixForAsLongAsItIsListed) {
   EXPECT_EQ(probes, 3);
 }
 
+// It is not thrown off for a claim that is about to lapse, and that wait outlasts the head start of DHCP.
+TEST_F(Unleased, ADualStackPhoneThatWaitsForAnOldClaimToLapseGetsItsRouteAndNoSecondLease) {
+  Phone& gone = join(1, address(9), 2);
+  gone.awake = false;
+  tell(2, gone, StationEvent::disconnected);
+  ASSERT_TRUE(run_until(2min, [&] { return lease(0, gone).remaining <= 1s; }));
+  Phone& guest = stranger(2, address(9));
+  guest.on_ipv6_probe = [&] { send(guest, answer_solicitation(guest.mac)); };
+  roam(guest, 0);
+  send(guest, solicit_router(guest.mac));
+  EXPECT_TRUE(run_until(4s, [&] { return hosts(0, guest); }));
+  run(20s);
+  EXPECT_EQ(guest.deauthentications, 0);
+  for (const LeaseView& view : posts[0].router->leases(guest.mac)) EXPECT_EQ(view.address, guest.address);
+}
+
+// It may have been told of another prefix across a split, while this router kept its route.
+TEST_F(Unleased, OneThatAssociatesAgainInSilenceIsToldItsPrefixAgain) {
+  Phone& guest = join(1, address(9), 0);
+  run(12s);
+  guest.awake = false;
+  tell(0, guest, StationEvent::disconnected);
+  run(1500ms);
+  guest.advertisements = 0;
+  roam(guest, 0);
+  EXPECT_TRUE(run_until(1s, [&] { return guest.advertisements > 0; }));
+}
+
 using UnleasedExpectedToFail = Unleased;
 
 // Until it sends IPv4, it looks like a phone that has only IPv6 and has given up soliciting.
