@@ -17,3 +17,7 @@ If it is dead, the running lease must win. If both run, one had to lose anyway. 
 **Left.** A dead firm lease from such a file still beats a tentative one, and keeps its address out of use for what the disk gave it.
 
 **Tests.** `Upgrade.*` in `tests/unit/leasing/upgrade_test.cpp`.
+
+**What a later tester (a model) found.** The cost shows if a router that missed the upgrade starts alone and [renews a dead lease](bug-dead-lease-from-a-lost-era.md). That lease then beats a running one of 0.3.0's, where the later grant used to win.
+And 0.3.0 forgets the eras. So a router that is off while the district goes back to it, and until the next upgrade, brings dead leases that nothing can date, and they beat 0.3.0's. So does the copy in `/run` of a daemon that crashed before going back.
+The fix stays, since every district upgrades and few go back. `UpgradeExpectedToFail.ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress` shows it.

@@ -49,3 +49,13 @@ The copy counts only for the same folder, by inode and time of birth, and only i
 take a second sync for each lease, and double [the wear](store.md) to over its budget. A lease also has its witness, so only a router with no neighbour loses one.
 
 **Test.** `tests/system/test_late_disk.py`.
+
+## What the copy broke
+
+The tester of the lease fixes (a model) found three faults on real daemons.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| After a crash and a restore, the backup and the copy had one lease in two eras. It lost its deadline, and took the address from a running lease. | The later renewal's deadline counts. | `DeadLease.StaysDeadIfTwoFilesHaveItInTwoEras` |
+| After a crash, the copy was saved over a later release's file. | Such a file gets no copy. | `test_the_file_of_a_later_release_is_left_alone_after_a_kill` |
+| A clean stop removed the copy, though a full disk still lacked what it had. | It goes only if the file has all of it. | `test_a_stop_after_a_restore_that_fills_the_disk_keeps_both` |

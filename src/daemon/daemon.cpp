@@ -138,15 +138,14 @@ void Daemon::follow_identity(Time now) {
 }
 
 // What only this router remembers must be in the files that have the names now, which the next one reads.
-bool Daemon::settle_files() {
+void Daemon::settle_files() {
   for (const Time end = os::now() + kLongestSettling; os::now() < end;) {
     router_->save_all(os::now());
     poll();
     const bool leases_settled = store_.settle();
-    if (disk_.settle() && leases_settled) return true;
+    if (disk_.settle() && leases_settled) return;
   }
   os::log("another program is still writing in {}; restore that backup again", config_.state_dir);
-  return false;
 }
 
 // This is a restart in all but the process, which no longer has the capabilities to start itself again.
@@ -208,7 +207,8 @@ bool Daemon::run() {
   } while (os::now() < stop_at_ && !switched);
   // A release that no router has saved would be undone when they all stop together.
   for (const Time end = os::now() + 1s; router_->save_all(os::now()) && os::now() < end;) turn();
-  if (settle_files()) remove_spares(config_.control_socket);
+  settle_files();
+  remove_spares(config_.control_socket, config_.state_dir);
   kernel_.netlink.finish();
   return switched && stop_at_ == kNever;
 }
@@ -391,7 +391,7 @@ void clean(const Config& config) {
   os::Undo(kept_at(undo_path(config)), netlink).restore();
   os::RestartFile::remove(kept_at(restart_path(config)));
   for (const std::string& link : {undo_path(config), restart_path(config)}) unlink(link.c_str());
-  remove_spares(config.control_socket);
+  remove_spares(config.control_socket, config.state_dir);
   os::Routes::remove_all(netlink);
   os::Interfaces::remove_hub(netlink);
 }

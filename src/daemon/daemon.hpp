@@ -44,7 +44,7 @@ class Daemon final : Host, os::Interfaces::Listener {
 
   Boot boot(Buffer leases);
   void make_router(Buffer leases);
-  bool settle_files();
+  void settle_files();
   bool id_outdated() const { return identity_.hardware() != hardware_; }
   void follow_identity(Time now);
   void replace_router();

@@ -8,7 +8,7 @@
 
 #include "core/sealed.hpp"
 #include "linux/io/log.hpp"
-#include "linux/io/system.hpp"
+#include "linux/io/spare.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -59,8 +59,10 @@ std::string spare_for(const std::string& socket, std::string_view name) {
   return keep_in_memory(fmt::format("{}.{}", socket, name));
 }
 
-void remove_spares(const std::string& socket) {
-  for (const std::string& path : {socket + ".leases", socket + ".notices"}) {
+void remove_spares(const std::string& socket, const std::string& state_dir) {
+  for (const char* name : {"leases", "notices"}) {
+    const std::string path = fmt::format("{}.{}", socket, name);
+    if (os::Spare::has_more(path, fmt::format("{}/{}", state_dir, name))) continue;
     unlink(kept_at(path).c_str());
     unlink(path.c_str());
   }

@@ -48,7 +48,12 @@ void Store::absorb(Bytes file) {
   clocks_ = other.clocks_;
   for (const Claim& record : other.recall()) {
     if (kept_.size() >= kMaxKept && !keeps(record)) continue;
+    const auto known = kept_.find(record.name());
+    const Claim before = known != kept_.end() ? known->second : record;
     keep(record);
+    // Deadlines of two eras cannot be compared, but both are this router's, and the later renewal's counts.
+    if (before.deadline.era != 0 && record.deadline.era != 0 && before.deadline.era != record.deadline.era)
+      kept_.at(record.name()).deadline = (record.renewed > before.renewed ? record : before).deadline;
     if (recalled_.size() < kMaxKept) recalled_.push_back(kept_.at(record.name()));
   }
   for (const uint32_t hardware : other.routers_) {

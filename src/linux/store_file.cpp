@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "store/log.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -40,6 +42,13 @@ void StoreFile::lock_folder() {
   if (lock_ && identity(lock_) == identity(folder)) return;
   check(flock(folder.get(), LOCK_EX | LOCK_NB), "cannot lock " + folder_);
   lock_ = std::move(folder);
+}
+
+// What the spare has would be saved over a later release's file.
+Buffer StoreFile::read(const std::string& spare) {
+  Buffer bytes = file_.read();
+  if (!spare.empty() && !store::read(bytes).newer_format) file_.keep_spare(spare, bytes);
+  return bytes;
 }
 
 void StoreFile::save(Bytes bytes, bool replace) {

@@ -16,7 +16,7 @@ class StoreFile {
   // Throws only if another daemon uses the folder. With any other fault, the router can still forward.
   StoreFile(EventLoop& loop, std::string folder, Handler on_saved, OnFound on_found);
 
-  Buffer read(const std::string& spare = {}) { return file_.read(spare); }
+  Buffer read(const std::string& spare = {});
   // One at a time.
   void save(Bytes bytes, bool replace);
   Time poll(Time now);

@@ -2,12 +2,13 @@
 
 import signal
 import time
+import zlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from rig import BUILD, Network, Router, wait_for
+from rig import BUILD, Network, Router, holds_for, wait_for
 from rig.station import DISCOVER, Station
 from rig.switching import back_up
 from rig.tracing import traced
@@ -198,6 +199,32 @@ def test_a_disk_with_no_room_for_a_second_copy_goes_on_saving(net: Network) -> N
     router.kill()
     net.start(router)
     assert holders(router) == {first, phone.mac}
+
+
+def test_a_stop_after_a_restore_that_fills_the_disk_keeps_both(net: Network) -> None:
+    router, _ = net.line(2, state_dir="/run/flash/state")
+    router.run("mkdir /run/flash")
+    router.run("mount -t tmpfs -o size=256k tmpfs /run/flash")
+    net.start(router)
+    first, pest = use(net, router, 1)
+    router.run("cp /run/flash/state/leases /run/flash/state/notices .")
+    second, other_pest = use(net, router, 2)
+    router.attempt("dd if=/dev/zero of=/run/flash/ballast")
+    with router.paused():
+        router.run("cp leases notices /run/flash/state")
+    router.stop()
+    router.run("rm /run/flash/ballast")
+    net.start(router)
+    assert (holders(router), bans(router)) == ({first, second}, {pest, other_pest})
+
+
+def test_the_file_of_a_later_release_is_left_alone_after_a_kill(net: Network) -> None:
+    router, _, _ = with_backup(net)
+    router.kill()
+    header, file = b"tidemesh\0\2", router.folder / "state/leases"
+    file.write_bytes(later := header + zlib.crc32(header).to_bytes(4, "big") + b"what is to come")
+    net.start(router)
+    holds_for("the file", lambda: file.read_bytes() == later, 4)
 
 
 @RESTORES

@@ -28,7 +28,9 @@ Buffer Disk::read(const std::string& path, size_t limit, const std::string& spar
   File& file = files_[path];
   file.found.reset();
   if (!file.watched) file.watched.emplace(path, limit);
-  return file.watched->read(spare);
+  Buffer bytes = file.watched->read();
+  if (!spare.empty()) file.watched->keep_spare(spare, bytes);
+  return bytes;
 }
 
 std::optional<Buffer> Disk::found(const std::string& path) {

@@ -8,6 +8,8 @@
 namespace tidemesh::os {
 namespace {
 
+constexpr size_t kLargest = 64 << 20;
+
 // A folder that was made anew is another disk, though it may have the last one's inode.
 std::string heading(const std::string& original) {
   const std::string folder = folder_of(original);
@@ -38,6 +40,11 @@ Spare::Spare(std::string path, std::string original, Bytes file, size_t limit)
   if (lost_ && !starts_with(file, *lost_)) return;
   lost_.reset();
   replace(file);
+}
+
+bool Spare::has_more(const std::string& path, const std::string& original) {
+  const std::optional<Buffer> left = left_at(path, original, kLargest);
+  return left && !starts_with(bytes_of(read_text_if_there(original, kLargest)), *left);
 }
 
 void Spare::replace(Bytes bytes) {

@@ -14,6 +14,9 @@ class Spare {
   // `file` is what has just been read from `original`.
   Spare(std::string path, std::string original, Bytes file, size_t limit);
 
+  // Whether the one at `path` has anything that `original` lacks.
+  static bool has_more(const std::string& path, const std::string& original);
+
   // What an earlier daemon had saved, if the file no longer had it. Given once, and it must be in the next
   // replacement.
   std::optional<Buffer> take_lost() { return std::exchange(lost_, std::nullopt); }

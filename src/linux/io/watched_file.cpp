@@ -58,10 +58,8 @@ Buffer WatchedFile::read() {
   }
 }
 
-Buffer WatchedFile::read(const std::string& spare) {
-  Buffer bytes = read();
-  if (!spare_ && !spare.empty()) spare_.emplace(spare, path_, bytes, limit_);
-  return bytes;
+void WatchedFile::keep_spare(const std::string& path, Bytes just_read) {
+  if (!spare_) spare_.emplace(path, path_, just_read, limit_);
 }
 
 bool WatchedFile::changed() const {

@@ -19,9 +19,8 @@ class WatchedFile {
 
   // Empty if there is none, or it cannot be read.
   Buffer read();
-  // The same, and from then on it has a Spare at that path, if one is given. What only that has is found by
-  // the next look.
-  Buffer read(const std::string& spare);
+  // From now on it has a Spare at that path. What only that has is found by the next look.
+  void keep_spare(const std::string& path, Bytes just_read);
   // What another program has written since, if anything.
   std::optional<Buffer> look();
   bool changed() const;

@@ -137,6 +137,20 @@ TEST_F(DeadLease, StaysDeadIfItWasRenewedAfterTheBlackout) {
   expect_that_nobody_has_it();
 }
 
+TEST_F(DeadLease, StaysDeadIfTwoFilesHaveItInTwoEras) {
+  const Buffer backup = posts[0].disk;
+  black_out();
+  ask_for_lease(*gone);
+  run(3s);
+  const Buffer latest = std::exchange(posts[0].disk, backup);
+  posts[0].router.reset();
+  grow_older(2h);
+  start(0);
+  posts[0].router->on_disk_found(now(), latest);
+  run(10s);
+  expect_that_nobody_has_it();
+}
+
 TEST_F(DeadLease, StaysDeadIfABackupIsRestoredAfterEveryRouterHasRestartedTwice) {
   const Buffer backup = posts[0].disk;
   grow_older(2h);

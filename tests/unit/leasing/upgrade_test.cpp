@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "ownership/ring.hpp"
 #include "unit/leasing/last_release.hpp"
 #include "unit/roaming/street.hpp"
@@ -74,6 +76,20 @@ TEST_F(Upgrade, ARunningLeaseIsKeptAndRenewedAsFirm) {
   expect_holder(*first);
   EXPECT_EQ(lease(10, *first).state, LeaseView::State::firm);
   EXPECT_GT(lease(10, *first).remaining, 58min);
+}
+
+using UpgradeExpectedToFail = Upgrade;
+
+// The last release forgets the eras, so nothing can date router 0's disk.
+TEST_F(UpgradeExpectedToFail, ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress) {
+  posts[0].router.reset();
+  grow_older(2h);
+  const Phone& next = next_holder();
+  for (size_t index = 1; index < posts.size(); ++index)
+    posts[index].disk = as_the_last_release_wrote(posts[index].disk);
+  cut_power();  // which starts router 0 too
+  run(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lease(5, next).holder), "holder");
 }
 
 }  // namespace

@@ -112,6 +112,7 @@ class Street : public testing::Test {
     now_ += age;
     run(20s);
   }
+  Time now() const { return now_; }
   // These name a link by the lower of its routers.
   void cut(size_t link) { cuts_.insert(link); }
   void mend(size_t link) { cuts_.erase(link); }
