@@ -135,7 +135,7 @@ void Advertiser::probe(Mac mac) {
 // A phone answers a global address from its prefix if it has one, and otherwise shows that it needs one. It
 // needs a route to answer by, and dhcpcd takes no default route while it has no prefix.
 void Advertiser::ask_for_prefix(Mac mac) {
-  const Ipv6 gateway = global_gateway(context_.settings.pool);
+  const Ipv6 gateway = context_.settings.pool.gateway6();
   const std::array route{
       PrefixInformation{.prefix = Prefix::of(gateway, 64), .valid = 1min, .on_link = true}};
   context_.host.send_access(router_advertisement(context_.settings, mac, route));

@@ -117,7 +117,7 @@ class Decoder {
       if (message->solicited && to == kGatewayLinkLocal) frame_.how = Sighting::answer;
     } else if (type == router_solicitation || message->target == kGatewayLinkLocal) {
       frame_.how = Sighting::arrival;
-    } else if (pool_.ipv6 && message->target == global_gateway(pool_)) {
+    } else if (pool_.ipv6 && message->target == pool_.gateway6()) {
       // A search has the source of the packet that waits for it. A check by unicast has any.
       frame_.needs_prefix = from.link_local() && to.bytes[0] == 0xff;
     }

@@ -59,12 +59,6 @@ std::optional<NdMessage> parse_nd(const Ipv6& from, const Ipv6& to, uint8_t hop_
   return parsed;
 }
 
-Ipv6 global_gateway(const Pool& pool) {
-  Ipv6 address{pool.subnet_of(pool.gateway()).bytes};
-  address.bytes.back() = 1;
-  return address;
-}
-
 Buffer router_advertisement(const Settings& settings, Mac phone,
                             std::span<const PrefixInformation> prefixes) {
   // The router lifetime is never zero: after that, Android may accept no IPv6 router until it reconnects.

@@ -32,9 +32,6 @@ struct PrefixInformation {
   bool on_link = false;  // and so not for the phone to take an address from
 };
 
-// In the /64 that goes with the gateway's IPv4 address, which no phone has. It only ever asks a question.
-Ipv6 global_gateway(const Pool& pool);
-
 inline constexpr Seconds kAdvertisedLifetime = 1h;
 
 // Whole Ethernet frames, from the gateway.

@@ -109,9 +109,8 @@ class Server::Parts {
   void on_ipv6(const Frame& frame) {
     // The global address is on the link for a phone that has been asked for its prefix.
     const auto* message = std::get_if<NdMessage>(&frame.message);
-    const bool seeks_gateway =
-        message && message->type == Icmpv6Type::neighbour_solicitation &&
-        (message->target == kGatewayLinkLocal || message->target == global_gateway(pool()));
+    const bool seeks_gateway = message && message->type == Icmpv6Type::neighbour_solicitation &&
+                               (message->target == kGatewayLinkLocal || message->target == pool().gateway6());
     if ((seeks_gateway || frame.how == Sighting::arrival) && !guard_.admit_answer(frame.phone, frame.address))
       return;
     if (seeks_gateway)

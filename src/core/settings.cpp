@@ -12,6 +12,12 @@ Prefix Pool::subnet_of(Ipv4 address) const {
   return Prefix::of(Ipv6{Reader(subnet.bytes()).array<16>()}, 64);
 }
 
+Ipv6 Pool::gateway6() const {
+  Ipv6 address{subnet_of(gateway()).bytes};
+  address.bytes.back() = 1;
+  return address;
+}
+
 std::optional<Ipv4> Pool::address_of(const Ipv6& address) const {
   const uint64_t subnet = Reader(address.bytes).u64() - Reader(ipv6->bytes).u64();
   if (subnet >= size() || !leasable(at(subnet))) return std::nullopt;

@@ -33,9 +33,11 @@ struct Pool {
   Ipv4 first_leasable() const { return at(2); }
   uint32_t leasable_count() const { return size() - 3; }
   bool leasable(Ipv4 address) const { return address.value - first_leasable().value < leasable_count(); }
-  // These two need `ipv6`.
+  // These three need `ipv6`.
   Prefix subnet_of(Ipv4 address) const;
   std::optional<Ipv4> address_of(const Ipv6& address) const;
+  // The gateway's routable address: ::1 in the /64 of its IPv4 address, which no phone has.
+  Ipv6 gateway6() const;
 };
 
 // A range that no pool may touch, if the prefix does.

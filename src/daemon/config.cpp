@@ -151,10 +151,10 @@ Prefix resolver_in(const Value& value, const Settings& settings) {
     refuse("no router forwards to such an address");
   if (settings.management && settings.management->contains(resolver))
     refuse("it is a management address, which is closed to them");
-  const Prefix gateway = resolver.v4 ? Prefix::of(pool.gateway(), 32) : Prefix::of(os::gateway6(pool), 128);
+  const Prefix gateway = resolver.v4 ? Prefix::of(pool.gateway(), 32) : Prefix::of(pool.gateway6(), 128);
   if (resolver != gateway && (resolver.v4 ? pool.ipv4 : *pool.ipv6).contains(resolver)) {
     refuse(fmt::format("it is one of their own addresses. For a resolver on each router, name {}",
-                       resolver.v4 ? to_string(pool.gateway()) : to_string(os::gateway6(pool))));
+                       resolver.v4 ? to_string(pool.gateway()) : to_string(pool.gateway6())));
   }
   return resolver;
 }
@@ -259,7 +259,7 @@ std::vector<uint16_t> read_open_ports(const ConfigFile& file, const Settings& se
   }
   const bool resolves =
       std::ranges::count(settings.dns, settings.pool.gateway()) != 0 ||
-      (settings.pool.ipv6 && std::ranges::count(settings.dns6, os::gateway6(settings.pool)) != 0);
+      (settings.pool.ipv6 && std::ranges::count(settings.dns6, settings.pool.gateway6()) != 0);
   if (resolves) ports.push_back(53);
   return ports;
 }

@@ -33,12 +33,6 @@ void require_ethernet(const Link& link) {
 
 }  // namespace
 
-Ipv6 gateway6(const Pool& pool) {
-  Ipv6 address{pool.subnet_of(pool.gateway()).bytes};
-  address.bytes.back() = 1;
-  return address;
-}
-
 InterfaceSetup::InterfaceSetup(const Roles& roles, Kernel& kernel, Netlink& netlink)
     : roles_(roles),
       kernel_(kernel),
@@ -177,7 +171,7 @@ void InterfaceSetup::set_up_hub() {
   outcome_.state.hub = hub.index;
   take_packets_in(hub);
   // ICMPv6 errors, such as "packet too big", need a source that can be routed.
-  if (kernel_.pool.ipv6) ensure_address(hub, Prefix::of(gateway6(kernel_.pool), 128), 128);
+  if (kernel_.pool.ipv6) ensure_address(hub, Prefix::of(kernel_.pool.gateway6(), 128), 128);
 }
 
 void InterfaceSetup::guard_own_addresses() {

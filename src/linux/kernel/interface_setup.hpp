@@ -12,9 +12,6 @@ struct Roles {
   std::string uplink;
 };
 
-// The gateway's routable IPv6 address: ::1 in the /64 of its IPv4 address.
-Ipv6 gateway6(const Pool& pool);
-
 // The interfaces, as a look left them.
 struct InterfaceState {
   std::vector<Link> links;

@@ -314,7 +314,7 @@ TEST_F(NdTest, AStationThatIsAskedForItsPrefixGetsALeaseOnlyIfItHasNone) {
 }
 
 TEST_F(NdTest, ACheckOfTheGlobalGatewayIsAnsweredAndAsksForNoLease) {
-  const Ipv6 gateway = global_gateway(context.settings.pool);
+  const Ipv6 gateway = context.settings.pool.gateway6();
   EXPECT_THAT(hear(icmpv6(phone(1), kLinkLocal, Icmpv6Type::neighbour_solicitation,
                           Writer().zeros(4).put(gateway.bytes).take(), gateway)),
               ElementsAre(neighbour_advertisement(phone(1), kLinkLocal, gateway)));

@@ -97,7 +97,7 @@ TEST_F(UnleasedExpectedToFail, AnIdlePhoneWithALeaseAcrossASplitAndNoPrefixGetsN
   Phone& guest = stranger(1, address(9));
   guest.on_ipv6_probe = [&] {
     send(guest, icmpv6(guest.mac, kLinkLocal, access::Icmpv6Type::echo_reply, Writer().zeros(4).take(),
-                       access::global_gateway(settings(true).pool)));
+                       settings(true).pool.gateway6()));
     send(guest, answer_solicitation(guest.mac));
   };
   tell(0, guest, StationEvent::listed);
