@@ -14,3 +14,5 @@
 
 **Still so.** The 10 s begin when the route is back, a little after the link or the router is. A phone that names an address until then is tentative up to its first renewal
 (`named-address-while-a-former-owner-counts`, expected to fail).
+Of 6,000 `--sleepers` seeds from 863000000, three missed a promotion before the fix, and two do with it. 863000213 asks 10.06 s after a link is mended. 863000452 asks 7 s after four routers start,
+and the same request is granted firmly 3 s later.
