@@ -103,6 +103,8 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   Whereabouts& where = station.where;
   // An access point reports nothing when a station that it lists comes back.
   if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
+  // One that is back before it was missed shows that only by asking for the gateway after a silence.
+  const bool greets = how == Sighting::arrival && medium != Medium::dhcp && where.heard < arrived - kFresh;
   where.heard = std::max(where.heard, arrived);
   if (medium == Medium::ipv4 && station.use.unconfigured()) evictions_.on_configured(phone);
   station.use.on_frame(address, medium);
@@ -113,7 +115,7 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
     if (!where.may_be_here()) where.state = State::displaced;
     return probe(phone, kAnswerWait);
   }
-  if (std::exchange(where.state, State::here) != State::here) where.came = arrived;
+  if (std::exchange(where.state, State::here) != State::here || greets) where.came = arrived;
   // A second frame from a stray address must not call off the probe that the first began.
   const bool settles = address && (routed_.contains({phone, *address}) || routed(phone).empty());
   if (settles || how == Sighting::answer) {

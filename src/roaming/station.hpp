@@ -18,7 +18,7 @@ struct Whereabouts {
   bool listed = false;             // by its access point
   Time seen_before = Time::min();  // by that list, or by a location of this router's last run
   Time heard = Time::min();        // a frame or an association
-  Time came = Time::min();         // an association, or the first frame since it seemed to have gone
+  Time came = Time::min();         // an association, a greeting, or the first frame since it seemed gone
   Time arrived = Time::min();      // an association, or a request for the gateway
   Time displaced = Time::min();    // when it last lost its route
   Ipv4 lost;                       // the address of that route

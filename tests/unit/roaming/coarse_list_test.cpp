@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -46,6 +48,42 @@ TEST_F(CoarseList, ASleeperThatWasHeardElsewhereOverASecondLaterKeepsItsRoute) {
   run(500ms);
   start_listing(1700ms);
   EXPECT_TRUE(stays_at(0));
+}
+
+// An access point that still lists it reports no return, so only its request for the gateway shows one.
+TEST_F(CoarseList, ASleeperThatCameBackUnreportedJustAfterALocationKeepsItsRoute) {
+  run(12s);
+  ask_for_lease(guest);
+  run(800ms);
+  greet(guest);
+  run(100ms);
+  start_listing(700ms);
+  EXPECT_TRUE(stays_at(0));
+}
+
+TEST_F(CoarseList, AGreetingThatFollowsAnAckIsNoReturn) {
+  run(12s);
+  ask_for_lease(guest);
+  run(50ms);
+  greet(guest);
+  run(500ms);
+  guest.at = 1;
+  start_listing(900ms);
+  EXPECT_TRUE(stays_at(1));
+}
+
+using CoarseListExpectedToFail = CoarseList;
+
+// The list's time is before the phone came to router 0, so it might as well have gone the other way.
+TEST_F(CoarseListExpectedToFail, ASleeperThatCameInARestartJustAfterAnotherRoamIsFollowed) {
+  run(12s);
+  roam(guest, 2);
+  run(5s);
+  roam(guest, 0);
+  run(500ms);
+  guest.at = 1;
+  start_listing(900ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_at(1)), "stays_at");
 }
 
 // It stepped over to router 1 while that had no daemon, and came back. Router 1 goes on listing it.
