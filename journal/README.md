@@ -137,43 +137,64 @@ found later. Those that are still open are among the README's [known issues](../
 - [K29: a list in `Contests` never shrank](bug-k29-contests-list.md)
 - [K30: a forged packet diverted a neighbour's traffic](bug-k30-forged-mac-address.md)
 - [K32: tests that passed only on their own seeds](bug-k32-tests-that-needed-their-seeds.md)
+- [An idle phone with no prefix gets a second lease across a split](bug-asked-phone-gets-a-second-lease.md)
+- [A phone that was asked for its prefix could not reach the router's resolver](bug-asked-phone-loses-the-resolver.md)
 - [The audit's short run was void on a busy machine](bug-audit-starves-its-phones.md)
+- [The audit took an advertised route for a lease](bug-audit-takes-a-route-for-a-lease.md)
 - [After going back to 0.3.0 and forward again, an old backup brought a lifted ban back](bug-backup-after-going-back.md)
 - [A backup from an earlier hold replaced or ended the present one](bug-backup-of-an-earlier-hold.md)
+- [A router that went back to 0.3.0 alone brought a lifted ban back](bug-ban-returns-with-one-router.md)
 - [Going back to 0.3.0 lost every ban](bug-bans-lost-going-back.md)
 - [A null route for a bogon made a working uplink `down`](bug-bogon-route-stops-the-uplink.md)
 - [A border that rebooted beside babeld was refused for three minutes](bug-border-reboots-beside-babeld.md)
 - [`--clean` left the gateway's address after a switch that moved `control_socket`](bug-clean-after-moved-socket.md)
 - [No way back from a change that starts and then keeps crashing](bug-crashing-change.md)
 - [A dead lease came back from a disk or a backup after a blackout or a switch](bug-dead-lease-from-a-lost-era.md)
+- [A dead lease that 0.3.0 had saved took the address from a running firm one](bug-dead-lease-from-the-last-release.md)
 - [A dead router's seat was never forgotten where routers restart daily](bug-dead-seat-never-forgotten.md)
 - [A phone could send to another phone's DHCPv6 client](bug-dhcpv6-client-port-open.md)
+- [1,200 daemons on one machine never finished starting](bug-district-never-starts-on-one-kernel.md)
 - [When many downloads began at once, one stalled, or a phone got nothing](bug-downloads-in-a-rush.md)
 - [A new phone was reached late from the far end of a long mesh](bug-far-new-phone.md)
 - [A restart test could lose a datagram by itself](bug-flush-drops-a-datagram.md)
+- [A lease was not promoted 10 to 12 s after a merge](bug-former-owner-counts-too-long.md)
+- [A freed location was passed on, and routes looped for good](bug-freed-location-is-passed-on.md)
 - [A healed link lost to a very lossy one](bug-healed-link-is-shunned.md)
 - [A held router ignored its new key, or went back to a revoked one](bug-held-keys.md)
+- [`history` believed a wrong clock after the whole district was off](bug-history-after-a-blackout.md)
 - [`history` was certain of the wrong phone](bug-history-certain-after-a-split.md)
+- [`history` was certain of one phone during a split](bug-history-certain-before-a-merge.md)
 - [`history` was hardly ever certain in a large district](bug-history-never-certain.md)
 - [`tidemeshctl history` printed a JSON exception during the upgrade](bug-history-of-a-held-old-daemon.md)
 - [The kernel asked for a neighbour's MAC address, which anyone could answer](bug-kernel-asks-for-a-neighbour.md)
 - [Half of the tests on real processes failed together, twice](bug-labs-starve-each-other.md)
 - [The last address stayed on loan for a phone that never got it](bug-last-address-stays-on-loan.md)
 - [Among slowed routers, a new phone's route took 2.4 s to cross the district](bug-late-location-among-slow-routers.md)
+- [A renewal that was read late brought back a released lease](bug-late-renewal-undoes-a-release.md)
+- [With a low `link_kbps`, a lease took five times as long as in 0.3.0](bug-letters-wait-on-an-idle-link.md)
 - [`routers` forgot a dead router after a late disk, and ignored a failing history](bug-list-of-routers-and-disks.md)
 - [A sleeper that roamed into a restart stayed routed to its old router](bug-listed-time-is-early.md)
+- [Among slow routers, the merge after a 20-minute split takes over 10 s (open)](bug-long-split-among-slow-routers.md)
 - [A loser that came back to a router was not thrown off in time](bug-loser-returns-after-asking.md)
+- [K22: among slow routers, a new phone was reached late from far away (in part open)](bug-new-phone-among-slow-routers.md)
 - [A paused daemon stopped hostapd](bug-paused-daemon-stops-hostapd.md)
+- [A silent phone kept a prefix that another fragment had told it](bug-prefix-from-another-fragment.md)
 - [A phone's IPv6 prefix rested on one frame](bug-prefix-rests-on-one-frame.md)
 - [A router whose start was slow became ready without having listened](bug-ready-without-listening.md)
+- [A released lease came back from a disk after `lease_s` was lowered](bug-release-after-a-lowered-lease.md)
 - [A released lease ran again after a merge](bug-release-undone.md)
 - [A resolver at the border's own address was not reached](bug-resolver-on-the-border.md)
 - [A route lookup across a split brought a second prefix](bug-router-probe-brings-a-second-prefix.md)
 - [A switch that meets a second fault](bug-second-faults-in-a-switch.md)
+- [A second HMAC key took down a link whose MTU is 1,280 (in part open)](bug-second-key-overfills-a-packet.md)
 - [A DISCOVER during the save of another lease could make two](bug-second-lease-during-a-save.md)
+- [A lease for IPv6 hid the address that a phone was using](bug-second-lease-hides-the-first.md)
+- [A sleeper that flitted to another router and back was thrown off](bug-sleeper-flits-across-an-uneven-path.md)
 - [A disk that saved no lease kept showing as sound](bug-slow-disk-turns-ok.md)
 - [A lease that was found to be over stayed on the disk, or went back on it for decades](bug-spent-lease-on-the-disk.md)
 - [A router that restarted took the route of a phone that had left it long before](bug-stale-entry-after-a-restart.md)
+- [A router that only listed a sleeper took its route](bug-stale-list-takes-a-sleeper.md)
+- [A router that kept stalling never gave up a dead neighbour](bug-stalling-router-keeps-a-dead-neighbour.md)
 - [A stock uplink that rebooted was refused for three minutes](bug-stock-uplink-far-behind.md)
 - [Unit tests of bans, history and borders that had never failed](bug-tests-that-could-not-fail.md)
 - [A router that had staged another change switched anyway](bug-unlike-change-switched.md)

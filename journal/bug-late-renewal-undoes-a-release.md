@@ -10,7 +10,7 @@
 
 **Cost.** A true renewal that crosses the phone's own earlier release is answered only when the phone repeats it.
 
-**Still so,** by reading. After a short stall a router does not catch up first, so it may save the renewal before it hears of the release. That release is lost and the lease runs out by itself,
+**Still so** (`ReleasesExpectedToFail.ARenewalThatWaitedForHalfASecondDoesNotUndoALaterRelease`). After a short stall a router does not catch up first, so it may save the renewal before it hears of the release. That release is lost and the lease runs out by itself,
 as with [any that crosses a renewal](bug-n1-late-release.md). To end the saved record could end a later renewal that another router has acknowledged.
 
 **Test.** `Releases.ARenewalThatWaitedInAStalledRouterDoesNotUndoALaterRelease`.

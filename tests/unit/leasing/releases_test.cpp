@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -84,6 +86,25 @@ TEST_F(Releases, AReleaseOutlastsALeaseFromBeforeTheLengthWasLowered) {
   start(0);
   run(10s);
   EXPECT_FALSE(holds(guest));
+}
+
+using ReleasesExpectedToFail = Releases;
+
+// After so short a stall the router does not catch up before it serves.
+TEST_F(ReleasesExpectedToFail, ARenewalThatWaitedForHalfASecondDoesNotUndoALaterRelease) {
+  Phone& guest = join(1, address(500), 0);
+  run(30s);
+  posts[0].stalled = true;
+  run(100ms);
+  roam(guest, 7);
+  release(guest);
+  run(400ms);
+  posts[0].stalled = false;
+  guest.at = 0;
+  send(guest, renewal(guest), 500ms);
+  guest.at = 7;
+  run(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(holds(guest)), "holds");
 }
 
 }  // namespace
