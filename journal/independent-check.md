@@ -587,6 +587,43 @@ Of 10,200 seeds from 840000000, in all five mixes, three failed. Each fails the 
 In 11,000 from 830000000, before the last narrowing, two failed: `--sleepers` 830001725 in that second way, and `--delays` 830002237 by [a loop](explorer.md#what-it-could-not-find-in-030).
 `--conflicts` 810000545 has a loser that comes back unreported, and is thrown off after 4 s and not 1.
 
+## A second reading of the changes for 0.4.0
+
+A second reader (a model) read the changes to the checks, the model and the audit from cd3bfa0 to 03e3448. It had written none of them.
+It found no check that is wrongly looser, and no failure by chance.
+
+| Change | As strict? | Can it fail by chance on real daemons? |
+|---|---|---|
+| Only an address's steward excuses a wait or a second ACK, and only its owner or a borrower a tentative lease | Stricter. Each new excuse implies the old one. | Not seen. The ring follows from the radios' addresses, which are the same in both engines. |
+| No seat for a router that nobody has heard of | Stricter, but for one corner. The arc of such a router no longer joins the share after 3 minutes, unless the one before it does. That is right: the fragment cannot know of it. | It follows from the scenario alone. |
+| A claim from a disk does not count at a router that saw it run out | Stricter | Not seen. It leaves 10 s. |
+| A clean restart counts only the router that restarts | Stricter | It follows from the scenario alone. |
+| Two close associations excuse nothing, and an old prefix only where the phone lacked the new one | Stricter | Not seen |
+| Other probes excuse an outage only beside a half-full link | Stricter. Any link of the district still counts, even one off the path. | Not seen |
+| A firm lease is judged by when it was written | Stricter | It differs only for an exchange of over 5 s. |
+| Tables may differ while a shown claim has under 10 s left | It excuses one more case, a claim from a disk that ends at the dump. The old check was wrong there, since no ACK dates such a claim. It now takes the router's word for the time, as the rule for a lease's end already did. Otherwise it is stricter. | Not seen. A renewal in flight is still excused, by other rules. |
+| The audit's `on_trust` and `owed_firm` | Stricter | In one short run, `on_trust` was never asked, and the new `owed_firm` judged the same 210 ACKs as the old. Its new case needs a table of 50 rows or fewer, and the least there was 180. |
+| The audit's new options and act | The short audit's pool, lease, acts and pongs are as they were. | No |
+| The model's confirmation that ages, and the explorer's `--delays` | They only add. The model fails without the safeguard. | No. Both run in virtual time. |
+| The unit tests that were rewritten | As strict. They fault the owner, or fill a link, and also show that nothing else excuses. | No |
+
+The short audit ran once, and held. 24 of the 56 named scenarios for real daemons ran once each, with a load of up to 63 on 32 cores, and all held.
+They were those nearest to these changes, with all six that have short leases. All 56 held in the simulator on 12 new seeds each.
+So few runs cannot rule out a rare failure.
+
+### The tests of K31 and K32
+
+| Test | What was measured | Verdict |
+|---|---|---|
+| `test_replay.py` with `rto_min` | With plain routes nothing is replayed. The data then came after 5.1 s, and all three cases failed. With replay it came within 48 ms, in 72 roams. 12 runs passed with `rto_min`, and 12 without. | As strict about a lost segment. **Looser** about time: a replay may take 5 s, not 200 ms. A bound of 200 ms on the quickest of its three roams, from when the phone speaks, brings most of that back, and has been added. |
+| `stream_test`: 0.29 at the 5% quantile, not 0.30 | 0.297 on its own 100 seeds, and 0.2998 on 1,200 | **It cannot go back.** The limit was moved to fit a real loss, from 0.326, and that loss is still there. It touches no promise. |
+| A quiet link is suspected within 30 ms, not 25 | 27 ms, with no clock or network involved | **It cannot go back**, and the change was right: it waits for a second probe, which another test demands. 28 ms would hold. |
+| `join-beside-a-cut` | 30 of 30 new seeds pass. The slowest join took 77 ms, of 220 allowed. | It no longer needs its seed. |
+| `Routes.WakeRoutersSeldomEvenInAStorm` | 30 new seeds give 88 to 135 wake-ups a router a second, of 145 allowed. The mean is 113, of 120. | It passes. But seed 1 is held to 120, which 7 of the 30 exceed. |
+
+Two tests thus still lean on their own seeds. The storm's bound for seed 1 is one. The other is `Stream.SlowsDownForASlowLinkAndRecovers`, whose bounds for the first 100 seeds fail on 5 of 12 blocks of 100.
+Neither can fail by chance, since both run in virtual time. A change that only moves the dice can fail them.
+
 ## What it does not cover
 
 - Scale, link delay of over 4 ms, and the figures; NAT; rate limits; failing disks; the control socket's events.

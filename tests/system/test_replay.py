@@ -5,6 +5,7 @@ import itertools
 import json
 import socket
 import struct
+import time
 
 import pytest
 
@@ -55,18 +56,22 @@ def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
         sending, _ = listener.accept()
     with sending, receiving, receiving.makefile("rb") as stream:
         sending.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        waits = []
         for number, place in enumerate([2, 1, 2]):
             data = bytes([number]) * 1200 * SEGMENTS
             # No router knows of the move until the phone speaks.
             walker.associate(routers[place])
             sending.sendall(data)
             walker.ask_for_gateway()
+            spoke = time.monotonic()
             assert stream.read(len(data)) == data
+            waits.append(time.monotonic() - spoke)
             # Nothing is left unacknowledged for the next roam.
             receiving.sendall(b"!")
             sending.recv(1)
         info = sending.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_TOTAL_RETRANS + 4)
     assert struct.unpack_from("I", info, TCP_INFO_TOTAL_RETRANS) == (0,)
+    assert min(waits) < 0.2, "the usual timeout would have come first"
     assert routers[1].number("packets_replayed") > 0 and routers[2].number("packets_replayed") > 0
 
 

@@ -1,7 +1,8 @@
 #include "linux/io/spare.hpp"
 
 #include <fcntl.h>
-#include <sys/stat.h>
+#include <linux/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -13,8 +14,9 @@ constexpr size_t kLargest = 64 << 20;
 // A folder that was made anew is another disk, though it may have the last one's inode.
 std::string heading(const std::string& original) {
   const std::string folder = folder_of(original);
-  struct statx status {};
-  check(statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status), "cannot examine " + folder);
+  struct statx status {};  // musl has had no function for it until 1.2.5
+  check(syscall(SYS_statx, AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status),
+        "cannot examine " + folder);
   return fmt::format("{}:{} {} {}.{}\n", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
                      status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
