@@ -7,8 +7,10 @@
 **Cause.** A loser is not thrown off for a claim that is about to lapse. That wait outlasted the second for which a router solicitation waits for DHCP, so the phone was given a lease for IPv6.
 A request for a new lease says that the phone has no address. So the router forgot the one in use, and probed only for the new one.
 
-**Fix.** Neighbour discovery asks for no lease while a phone that has shown IPv4 uses another's address. The phone is thrown off, or the claim lapses and it keeps its address.
+**Fix.** Neighbour discovery asks for no lease while a phone that has shown IPv4 uses an address that only others claim. The phone is thrown off, or the claim lapses and it keeps its address.
 
 **Cost.** Such a phone has no IPv6 until then. Where no access point can throw it off, that is until its next DHCP request.
+
+**What failed.** At first the rule covered a conflict's loser too, which then got no other prefix. `test_the_loser_of_a_conflict_deprecates_its_prefix_and_gets_another` caught that.
 
 **Test.** `Unleased.ADualStackPhoneThatWaitsForAnOldClaimToLapseGetsItsRouteAndNoSecondLease`.

@@ -40,7 +40,7 @@ void Advertiser::on_frame(const Frame& frame) {
     // A phone that is using an address for IPv4 needs no second one. If that is another's, only DHCP can
     // move it, and a new lease would hide that it still uses the old.
     const auto kept = use.ipv4 ? use.unclaimed : std::nullopt;
-    if (!use.ipv4 || !use.barred)
+    if (!use.ipv4 || !use.anothers)
       request(known->second, {mac, kept ? LeaseRequest::Kind::renewing : LeaseRequest::Kind::commit, kept});
     if (frame.how == Sighting::answer) return;
   }

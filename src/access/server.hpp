@@ -54,7 +54,7 @@ class Server {
     struct Use {
       bool ipv4 = false;              // the phone has shown IPv4, and so gets and renews its leases by DHCP
       std::optional<Ipv4> unclaimed;  // the address that it uses, if nobody claims that
-      bool barred = false;            // another phone wins the address that it uses
+      bool anothers = false;          // only other phones claim the address that it uses
     };
     virtual Use use(Mac phone) const = 0;
     // No other router is known to have heard the phone since this one did.

@@ -142,8 +142,9 @@ Time AddressUse::next_lapse() const {
 access::Server::Authority::Use AddressUse::summary() const {
   const bool unclaimed = shown_ && table_.standing(phone_, *shown_).unclaimed();
   const bool ipv4_off = unclaimed && ipv4_asked_ < context_.now - kArpPatience;
-  const bool barred = shown_ && table_.standing(phone_, *shown_).barred();
-  return {ipv4_ && !ipv4_off, unclaimed ? shown_ : std::nullopt, barred};
+  const bool anothers =
+      shown_ && table_.standing(phone_, *shown_).rival && !table_.standing(phone_, *shown_).own;
+  return {ipv4_ && !ipv4_off, unclaimed ? shown_ : std::nullopt, anothers};
 }
 
 }  // namespace tidemesh::roaming
