@@ -24,12 +24,16 @@ The test is `test_a_rule_that_goes_by_the_incoming_interface_is_followed`.
 
 A rule that goes by a firewall mark was not seen either, and such an uplink was called `down`, though with no other default route 0.3.0 carries phones' packets by it. Now, if unmarked packets have no route, the border asks again with each mark that a rule names.
 It cannot know that phones' packets get the mark, so the uplink is then `doubtful`: used, but as a last resort. The guard took a packet with no route for the router's own, so a border has a last rule and table that refuse it, which the guard can tell.
-`test_a_rule_that_goes_by_a_firewall_mark_is_followed` shows it. In its other case unmarked packets leave by an office's network, and 0.3.0's guard drops the marked ones too.
-The guard now [leaves those to `border.nft`](bug-n90-network-behind-a-rule.md), and the border asks about marks then as well. So one whose default route is a VPN's, and whose own marked packets take the uplink, is `doubtful` where it was `down`.
- An interface for which there is no route at all is passed over, if another has one.
+`test_a_rule_that_goes_by_a_firewall_mark_is_followed` shows it. Its other case, where unmarked packets leave by an office's network, is expected to fail; 0.3.0's guard drops those too.
+An interface for which there is no route at all is passed over, if another has one.
 
 **Broken by that fix.** The tester of the border fixes (a model) found that a border that loses its default route is only `doubtful` if a mark's table still names the uplink, though phones' packets may never get that mark.
-A standby that was itself doubtful then did not take over. Such a border now counts the "no route" errors that its kernel sends to phones, and the packets that its guard leaves to the firewall. After one, with no reply from the internet for four checks, it ranks below
+A standby that was itself doubtful then did not take over. Such a border now counts the "no route" errors that its kernel sends to phones. After one, with no reply from the internet for four checks, it ranks below
 a doubtful border, until replies or a route for unmarked packets come. It still announces its route, so a lone border loses nothing. That costs two more bytes in a border's standing.
 `test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby` shows it, and the test after it guards the other direction.
 Waiting for a second error failed: Linux sends a busy IPv4 phone only the first few.
+
+**Undone.** For a while the guard left IPv4 that seemed to leave by an office's network to `border.nft`, and the border asked about marks then too. The tester of these fixes (a model) found two new faults.
+A border whose default route is a wg-quick VPN announced a last resort, since the tunnel's own marked packets take the uplink, and dropped all that it drew.
+And with a mark beside an office's route every delivered packet counted as a refusal, so 20 s of quiet caused a takeover. Both are worse than a border that says `down` until it has a rule by source, so that change is undone.
+`test_a_border_whose_default_route_is_a_vpn_draws_no_packets` shows the first.

@@ -32,3 +32,6 @@ so this needs nothing learned. With 0.3.0's daemon they have no tag, and are tra
 
 **The flush.** The operator tester (a model) found that a load which only flushes the table keeps its chains' policies, so an old `policy drop` cut every phone off. With the tags, a load can delete the table again.
 The test is `test_loading_the_firewall_again_leaves_nothing_of_the_old_one`.
+
+**A missing uplink.** The tester of these fixes (a model) found the bug again at a standby whose uplink interface did not exist for a while. The guards tagged packets only where they knew an uplink's index.
+They now tag on every router. The first test's `uplink-absent` case shows it.

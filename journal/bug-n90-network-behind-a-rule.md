@@ -17,11 +17,15 @@ An operator's rule after priority 11599 no longer sees IPv6 between phones. A de
 and a border whose rules suppressed a default route on its LAN dropped all phones' IPv6 while it said `working`. The guard also left the ports and the DSCP out of its lookup; it now gives them.
 
 Only a netfilter hook sees the route that was really taken. The guard now tags a packet for the internet, by its priority, and `border.nft` drops a tagged packet that leaves by anything but the uplink or the mesh.
-Routing resets an IPv4 packet's priority, so a connection label carries the tag there. A packet that the lookup sends elsewhere is made a multicast frame, which no kernel forwards, and only `border.nft` turns it back.
+Routing resets an IPv4 packet's priority, so a connection label carries the tag there. An IPv6 packet that the lookup sends elsewhere is made a multicast frame, which no kernel forwards, and only `border.nft` turns it back.
 So without that file a border is as closed as before.
 
 That costs two short chains, and needs connection labels in the kernel. Packets that the operator marks for a second provider or a VPN are now dropped, unless `open_prefixes` has their destination.
-`guard_wrong_way_out` also counts the packets that the firewall then passes.
+`guard_wrong_way_out` also counts the IPv6 packets that the firewall then passes.
+
+**A former mesh cable.** The tester of these fixes (a model) found that phones reached public IPv6 hosts on a cable that had been taken out of `mesh`. The file turned the multicast frame back, and then passed it,
+since it remembers a mesh interface for a day. Such a frame may now leave only by the uplink. So, by reading, a standby drops the IPv6 that it should pass on if a rule before the phones' own suppresses a default route on its LAN.
+A marked packet can still take such a cable for that day, or until the file is loaded again. The test is `test_a_cable_that_has_left_the_mesh_is_closed`.
 
 Two other ways were weighed and not built. An egress filter on every other interface changes interfaces that the operator never gave the daemon, and fails open on a new one. A list of the routes in marked tables misses a marked default route.
 

@@ -98,16 +98,16 @@ std::vector<Exit> Uplink::exits_of(const Family& family, uint32_t mark) {
 void Uplink::run_round(Family& family) {
   const bool v4 = family.phone.v4;
   std::vector<Exit> exits = exits_of(family, 0);
-  const auto is_open = [&](const Prefix& address) {
-    return std::ranges::any_of(open_, [&](const Prefix& each) { return each.contains(address); });
-  };
-  const bool open = std::ranges::count_if(far_away(v4), is_open) > 1;
-  family.leaks = !open && std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; }) != 0;
   family.marked = exits.empty() && std::ranges::any_of(marks_, [&](uint32_t mark) {
                     exits = exits_of(family, mark);
                     std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; });
                     return !exits.empty();
                   });
+  const auto is_open = [&](const Prefix& address) {
+    return std::ranges::any_of(open_, [&](const Prefix& each) { return each.contains(address); });
+  };
+  const bool open = std::ranges::count_if(far_away(v4), is_open) > 1;
+  family.leaks = !open && std::erase_if(exits, [&](const Exit& exit) { return exit.link != link_; }) != 0;
   const bpf::Answers before = std::exchange(family.answers, answers_(v4));
   const bool replied = family.answers.replies != before.replies;
   if (replied) family.verdict.on_proof();
@@ -126,10 +126,9 @@ void Uplink::run_round(Family& family) {
     const Tally tally = tally_of(netlink_, exits.front().link);
     if (family.conversation.on_round(tally.sent, tally.received)) family.verdict.on_proof();
   }
-  if (family.leaks) remark = "leaves by another interface, where phones' packets are dropped";
   if (family.marked)
     remark = "needs a firewall mark, so it is only a last resort; add a rule by source beside it";
-  note(family, remark);
+  note(family, family.leaks ? "leaves by another interface, where phones' packets are dropped" : remark);
 }
 
 // A family that has no targets of its own goes by the other's.

@@ -43,7 +43,7 @@ class Uplink {
     Conversation conversation;
     MarkedRoute marked_route;
     bool leaks = false;   // some of its packets would be dropped, since they would leave by another interface
-    bool marked = false;  // only packets with a firewall mark take the uplink, and phones' may get none
+    bool marked = false;  // only packets with a firewall mark have a route, and phones' may get none
     std::string_view note;  // as last logged
     uint16_t round = 0;
     uint16_t answered = 0;  // the last round that was

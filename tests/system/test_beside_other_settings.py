@@ -190,23 +190,29 @@ def test_the_management_subnet_may_be_on_a_lan_too(net: Network, forwarding: str
 
 
 @pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
-@pytest.mark.parametrize("own_route", ["2001:db8:cccc::/64", "default"])
-def test_packet_too_big_keeps_off_a_routers_own_default_route(net: Network, own_route: str,
-                                                              forwarding: str) -> None:
-    server, border, relay = district(net, forwarding=forwarding)
-    far = net.router("far", ipv6=POOL6, forwarding=forwarding)
+@pytest.mark.parametrize("own_route, host, management", [
+    ("2001:db8:cccc::/64", SERVER6, None), ("default", SERVER6, None), ("default", PRIVATE6, None),
+    pytest.param("default", PRIVATE6, "fd5e:7a1d:e000::/64", marks=known_issue(
+        "an error for a private sender comes from the management address, and so misses the phones' table")),
+], ids=["no-default", "default", "private", "private-with-management"])
+def test_packet_too_big_keeps_off_a_routers_own_default_route(
+        net: Network, own_route: str, host: str, management: str | None, forwarding: str) -> None:
+    server, border, relay = district(net, forwarding=forwarding, management=management,
+                                     open_prefixes=["fd00:9::/64"])
+    ip(server, f"address add {PRIVATE6} dev lo")
+    far = net.router("far", ipv6=POOL6, forwarding=forwarding, management=management)
     net.link(relay, far)
     net.wire(relay, "wan0", net.node("provider"), "eth0")
     ip(relay, "link set to-far mtu 1400", "address add 2001:db8:dddd::2/64 dev wan0 nodad",
        f"route add {own_route} via 2001:db8:dddd::1")
     net.start(border, relay, far)
     phone = served_phone(net, far)
-    phone.wait_to_ping(SERVER6)
+    phone.wait_to_ping(host)
     with server.socket(socket.AF_INET6) as listener, phone.socket(socket.AF_INET6) as near:
-        listener.bind((SERVER6, 80))
+        listener.bind((host, 80))
         listener.listen()
         near.settimeout(15)
-        near.connect((SERVER6, 80))
+        near.connect((host, 80))
         with listener.accept()[0] as sender:
             sender.send(bytes(4000))
             assert heard(near, 15)

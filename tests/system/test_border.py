@@ -168,11 +168,12 @@ def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Netwo
     wait_for_roles("working", "standby")
 
 
-@pytest.mark.parametrize("host, loaded", [(SERVER, "before"), (SERVER, "meanwhile"), (SERVER, "afresh"),
-                                          ("10.9.0.5", "before")],
-                         ids=["loaded-before", "loaded-meanwhile", "loaded-afresh", "private"])
+@pytest.mark.parametrize("host, loaded, absent", [
+    (SERVER, "before", False), (SERVER, "meanwhile", False), (SERVER, "afresh", False),
+    ("10.9.0.5", "before", False), (SERVER, "before", True),
+], ids=["loaded-before", "loaded-meanwhile", "loaded-afresh", "private", "uplink-absent"])
 def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
-        net: Network, host: str, loaded: str) -> None:
+        net: Network, host: str, loaded: str, absent: bool) -> None:
     server = add_internet(net)
     server.run("ip address add 10.9.0.5/32 dev lo")
     main = add_border(net, server, "main", 1, uplink_preference=200, open_prefixes=["10.9.0.0/24"])
@@ -180,6 +181,9 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
     lamp = net.router("lamp")
     net.link(main, spare)
     net.link(spare, lamp)
+    if absent:  # as a PPP interface is between sessions
+        spare.run("ip link set wan0 down")
+        spare.run("ip link set wan0 name parked")
     net.start(main, spare, lamp)
     phone = net.phone("phone", lamp)
     phone.lease(renew=True)
@@ -199,6 +203,11 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
             return str(sender[0])
 
         assert [wait_for("a packet", seen_as) for _ in range(3)] == [PUBLIC] * 3
+        if absent:
+            spare.run("ip link set parked name wan0")
+            spare.run("ip link set wan0 up")
+            spare.run(f"ip route add default via {SERVER}")
+            wait_for("the standby", lambda: seen_as() and spare.ctl("status")["uplink_state"] == "standby")
         if loaded != "before":
             for _ in range(3):  # so that a packet comes before the next Hello at least once
                 if loaded == "afresh":

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rig import SOURCE, Network, Node, Router
+from rig import SOURCE, Network, Node, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6
 from test_beside_other_settings import PUBLIC6, add_lan, ip, known_issue
 from test_guards_fail_closed import (CLOSED, assert_only_open_port, district, heard, knock, listening,
@@ -174,6 +174,24 @@ def test_a_lan_with_public_addresses_is_closed_whatever_the_firewall(net: Networ
         with listening(lan, host, CLOSED) as service:
             knock(phone, host, CLOSED)
             assert not heard(service, 2)
+
+
+def test_a_cable_that_has_left_the_mesh_is_closed(net: Network) -> None:
+    _, border, lamp = district(net)
+    lan = route_by_rules(net, border, "plain")
+    border.mesh.append("lan0")
+    net.start(border, lamp)
+    wait_for("the firewall to learn the cable", lambda: "lan0" in border.run("nft list ruleset"))
+    border.stop()
+    border.mesh.remove("lan0")
+    net.start(border)
+    phone = served_phone(net, lamp)
+    for host, server in [(HOST, SERVER), (HOST6, SERVER6)]:
+        phone.wait_to_ping(server)
+        border.wait_to_ping(host)
+        with listening(lan, host, CLOSED) as service:
+            knock(phone, host, CLOSED)
+            assert not heard(service, 2), f"a phone reached {host}"
 
 
 BY_INTERFACE, BY_SOURCE = "iif to-lamp", f"from {POOL6}"

@@ -158,7 +158,9 @@ def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network, fo
     wait_for("the takeover", lambda: district.roles() == ["down", "working"])
 
 
-@pytest.mark.parametrize("office", [False, True], ids=["no-other-route", "office"])
+@pytest.mark.parametrize("office", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the guard sees the route that a packet with no mark takes"))],
+    ids=["no-other-route", "office"])
 def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: bool) -> None:
     server = add_internet(net)
     border, lamp = add_border(net, server, "border", 1, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
@@ -179,8 +181,11 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     phone.lease()
     phone.address6()
     for far in [FAR, FAR6]:
+        if "dev wan0" not in border.attempt(f"ip route get {far} mark 7").stdout:
+            pytest.fail("the mark does not lead to the uplink")  # which is not the expected failure
+    for far in [FAR, FAR6]:
         phone.wait_to_ping(far, timeout=15)
-    assert ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
+    assert office or ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers leave a border that is not yet ready")
@@ -199,6 +204,19 @@ def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(net: Netw
         district.spare.start()
         wait_for("the merge", lambda: district.roles() == ["standby", "working"])
         download.wait_for_progress("the merge")
+
+
+def test_a_border_whose_default_route_is_a_vpn_draws_no_packets(net: Network) -> None:
+    """As wg-quick sets it up: only the tunnel's own packets have the mark, and only they take the uplink."""
+    border = add_border(net, add_internet(net), ipv6=POOL6)
+    lamp = net.router("lamp", ipv6=POOL6)
+    net.link(border, lamp)
+    add_office(net, border)
+    border.run("ip route add default via 10.7.0.1 table 9")
+    border.run("ip rule add not fwmark 9 lookup 9 priority 20000")
+    net.start(border, lamp)
+    wait_for("a way out for IPv6", lambda: ways_out(lamp)[2] == "working")
+    holds_for("IPv4 has none", lambda: ways_out(lamp)[1] == "none", 3)
 
 
 def test_null_routes_for_bogons_leave_the_uplink_in_use(net: Network) -> None:
@@ -237,7 +255,7 @@ def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Net
     phone.wait_to_ping(far)
     district.main.run(f"ip {family} route {change}")
     district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::3")
-    phone.wait_to_ping(far, timeout=20)
+    phone.wait_to_ping(far, timeout=10)
 
 
 def test_but_one_that_phones_packets_take_keeps_its_border_active(net: Network) -> None:

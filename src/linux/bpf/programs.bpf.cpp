@@ -146,24 +146,22 @@ INLINE bool leads_into_mesh(const Way& way, bool to_phone) {
          (way.metric == kBabelMetric || way.metric == (to_phone ? kHostMetric : kFallbackMetric));
 }
 
-INLINE Answers& answers_to(const Packet& packet) { return packet.v6 ? tables.answers[0] : tables.answers[1]; }
-
 // A firewall's mark, or for IPv6 a suppressed route, can make the kernel choose another way than the lookup
 // found. Only the border's firewall sees which, so it has the last word on a packet for the internet.
 INLINE int guard_internet(__sk_buff* frame, const Packet& packet, const Way& way) {
   const bool forwardable = frame->pkt_type == PACKET_HOST;
   if (forwardable) frame->priority = kForInternet;
   if (way.interface == tables.uplink || way.kind == Way::refused) return kPass;
-  if (!forwardable || way.kind != Way::forwarded || mesh_interface(way.interface) != nullptr)
+  if (!forwardable || !packet.v6 || way.kind != Way::forwarded || mesh_interface(way.interface) != nullptr)
     return drop(wrong_way_out);
   // The kernel forwards no multicast frame, so this drops it too, unless that firewall takes it up.
   count(wrong_way_out);
-  __sync_fetch_and_add(&answers_to(packet).refusals, 1);
   return helper<BPF_FUNC_skb_change_type>(frame, PACKET_MULTICAST) == 0 ? kPass : TC_ACT_SHOT;
 }
 
+// On every router, since a border whose uplink interface is missing looks like any other here.
 INLINE void note_inside_mesh(__sk_buff* frame, const Packet& packet) {
-  if (tables.uplink != 0 && !packet.v6) frame->priority = kInsideMesh;
+  if (!packet.v6) frame->priority = kInsideMesh;
 }
 
 // A phone's packet may leave only for the mesh or another phone, or from a border for the internet. Routing
@@ -511,7 +509,7 @@ INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 o
 // gone, so errors and private senders prove nothing.
 INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
   if (tables.uplink == 0) return;
-  Answers& answers = answers_to(packet);
+  Answers& answers = packet.v6 ? tables.answers[0] : tables.answers[1];
   if (!packet.is_icmp_error(frame)) {
     if (frame->ingress_ifindex == tables.uplink && is_internet(reach_of(packet.source)))
       __sync_fetch_and_add(&answers.replies, 1);

@@ -120,10 +120,10 @@ enum Drop : __u32 {
   drop_kinds
 };
 
-// What has become of phones' packets for the internet at a border, in one family.
+// What a border has sent to phones in one family.
 struct Answers {
-  __u64 replies;
-  __u64 refusals;  // those that had no route, or that the guard left to the firewall
+  __u64 replies;   // from the internet
+  __u64 refusals;  // its own errors that say that it has no route
 };
 
 struct Tables {
