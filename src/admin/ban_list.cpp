@@ -24,9 +24,8 @@ BanList::News BanList::to_lift(Mac phone) const {
   return news;
 }
 
-// Every router must name it alike. The ids of real runs are odd.
 BanList::News BanList::from_notice(Mac phone, uint32_t stamp, const std::optional<std::string>& note) {
-  const RouterId run{phone.number() << 1};
+  const RouterId run = last_releases_run(phone);
   News news;
   if (stamp > 0) news.lifted.push_back({{run, 0}, stamp - 1, stamp});
   if (note) news.bans.push_back({{run, stamp}, phone, stamp, *note});

@@ -35,12 +35,15 @@ BanList::News news_of(Mac phone, const Notices::Record& record, std::vector<BanL
     for (const BanList::Ban& ban : named) news.lifted.push_back({ban.name, ban.name.number, record.stamp});
     return news;
   }
-  uint32_t oldest = record.stamp;
+  // Only a name from 0.3.0 replaces that release's lower stamps. Any other name may itself have been replaced
+  // by one of them elsewhere, and the two would lift each other.
+  std::optional<uint32_t> oldest;
   for (BanList::Ban& ban : named) {
-    if (BanList::from_last_release(ban.name)) oldest = std::min(oldest, ban.name.number);
+    if (BanList::from_last_release(ban.name))
+      oldest = std::min(oldest.value_or(record.stamp), ban.name.number);
     std::tie(ban.stamp, ban.note) = std::tie(record.stamp, *note);
   }
-  return {BanList::from_notice(phone, oldest, std::nullopt).lifted, std::move(named)};
+  return {BanList::from_notice(phone, oldest.value_or(0), std::nullopt).lifted, std::move(named)};
 }
 
 void read_first_format(Reader& in, Notices::Records& out) {

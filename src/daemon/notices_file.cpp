@@ -23,11 +23,19 @@ uint32_t latest_stamp(const admin::BanList::News& all) {
 }
 
 // The names that this release has given among those, lifted or not, the latest first. Those that came from
-// 0.3.0 are replaced by a higher stamp alone.
-std::vector<admin::BanList::Span> names_given(admin::BanList::News all) {
+// 0.3.0 are replaced by a higher stamp alone, unless that stamp stands for one of this release's `named`.
+std::vector<admin::BanList::Span> names_given(admin::BanList::News all,
+                                              const std::vector<admin::BanList::Ban>& named) {
+  std::map<RouterId, uint32_t> stamps;
+  for (const admin::BanList::Ban& ban : named) {
+    if (!admin::BanList::from_last_release(ban.name))
+      stamps[admin::BanList::last_releases_run(ban.phone)] = ban.stamp;
+  }
   for (const admin::BanList::Ban& ban : all.bans)
     all.lifted.push_back({ban.name, ban.name.number, ban.stamp});
-  std::erase_if(all.lifted, [](const auto& span) { return admin::BanList::from_last_release(span.first); });
+  std::erase_if(all.lifted, [&](const auto& span) {
+    return admin::BanList::from_last_release(span.first) && span.last >= stamps[span.first.run];
+  });
   admin::BanList joined;
   joined.merge({.lifted = all.lifted});
   std::vector<admin::BanList::Span> spans = joined.all().lifted;
@@ -79,12 +87,11 @@ Buffer NoticesFile::save(const Notices& notices) {
   for (const auto& [phone, stamp] : lifted_) wire::put(out, Notices::Record{key_of(phone), stamp});
   // The names take the room that the bans leave. With too many, all are handed over as if they were lifted.
   admin::BanList::News unnamed = notices.bans().all();
-  if (notes.size() + unnamed.bans.size() <= admin::BanList::kMostPhones) {
-    for (const admin::BanList::Ban& ban : std::exchange(unnamed.bans, {}))
-      wire::put(out, Notices::named(ban, stamps[ban.phone]));
-  }
+  std::vector<admin::BanList::Ban> named;
+  if (notes.size() + unnamed.bans.size() <= admin::BanList::kMostPhones) named.swap(unnamed.bans);
+  for (const admin::BanList::Ban& ban : named) wire::put(out, Notices::named(ban, stamps[ban.phone]));
   // Once 0.3.0 has dropped the rest, only these keep an older copy of a ban from coming back.
-  const std::vector<admin::BanList::Span> given = names_given(std::move(unnamed));
+  const std::vector<admin::BanList::Span> given = names_given(std::move(unnamed), named);
   for (const admin::BanList::Span& names : std::span(given).first(std::min(given.size(), kMostSpans)))
     wire::put(out, Notices::handed_over(names));
   // Of the orders to switch, 0.3.0 keeps only the last. Borders' standings are the same in both.

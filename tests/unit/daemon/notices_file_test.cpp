@@ -116,6 +116,40 @@ TEST_F(NoticesFileTest, ABanStandsThoughOnlyOneOfTwoRoutersHadRoomForItsName) {
   EXPECT_TRUE(banned());
 }
 
+TEST_F(NoticesFileTest, ABanStandsThatWasRepeatedOnTwoSidesWhichWentBackApart) {
+  ban();
+  const Buffer lone = through_last_release(save(), "!again");
+  ban_others(1);
+  notices().ban(kPhone, "again");
+  start_from(through_last_release(save()));
+  load(lone);
+  EXPECT_TRUE(banned());
+}
+
+TEST_F(NoticesFileTest, OrOnOneOfTwoSidesIfTheOtherHadNoRoomForItsName) {
+  ban();
+  const Buffer before = save();
+  ban_others(admin::BanList::kMostPhones / 2);
+  const Buffer crowded = through_last_release(save());
+  start_from(before);
+  notices().ban(kPhone, "again");
+  start_from(through_last_release(save()));
+  load(crowded);
+  EXPECT_TRUE(banned());
+}
+
+TEST_F(NoticesFileTest, ALiftedBanOfTheLastReleaseStaysLiftedBehindANewOne) {
+  notices().on_message({}, Notices::Records{.bans = admin::BanList::from_notice(kPhone, 1, "")});
+  const Buffer backup = save();
+  notices().unban(kPhone);
+  notices().on_message({}, Notices::Records{.bans = {.bans = {{{RouterId{1}, 1}, kPhone, 3}}}});
+  start_from(through_last_release(save()));
+  EXPECT_TRUE(banned());
+  notices().unban(kPhone);
+  load(backup);
+  EXPECT_FALSE(banned());
+}
+
 TEST_F(NoticesFileTest, TheMostBansFitInTheLastReleaseAndComeForward) {
   for (const size_t count : {admin::BanList::kMostPhones / 2, admin::BanList::kMostPhones}) {
     net.start(0);
