@@ -12,6 +12,9 @@ The unit no longer has `ProtectClock`, which forbids even reading that status; t
 
 **What was rejected.** Asking other routers for the time. Those with no hardware clock all go on from when the power failed, and would agree on a wrong one.
 
+**Later.** A tester (a model) found on real daemons that setting the clock dated two earlier boots whose clocks were an hour behind. They agreed with each other, so neither was in doubt. A boot is now measured
+from the nearest whose clock was set or synchronised, and agreement among the rest counts only where there is none. The first line says `synchronised` for that. `TwoWrongBoots.*` show it.
+
 **Left.** The clock with which a history begins is believed, as is one that has been set.
 
 **Tests.** `NoticesAWrongClockAfterTheWholeDistrictLostPower`, `ATimeServiceVouchesForTheWholeBootAndForTheNextThatFitsIt` and `OutlastsAClockThatIsFarAheadForOverADay`.

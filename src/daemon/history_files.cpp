@@ -30,6 +30,8 @@ constexpr auto kNoticedWithin = 15s;
 constexpr size_t kLongestLine = 256;
 // Ends a file's first line, since the files that showed the contrary do not last.
 constexpr std::string_view kUndated = "undated";
+// Ends it if the kernel said so of the clock.
+constexpr std::string_view kSynchronised = "synchronised";
 
 uint32_t checksum(uint32_t sum, std::string_view text) {
   return crc32(sum, os::bytes_of(text).data(), text.size());
@@ -178,6 +180,14 @@ Answer answer_from(const Story& story, WallTime begun, WallTime time, millisecon
   return answer;
 }
 
+using Skews = std::map<std::string, milliseconds>;  // by boot
+
+// One agreement settles it. Otherwise the worst counts.
+void note_skew(Skews& skews, const std::string& boot, milliseconds skew) {
+  milliseconds& noted = skews.try_emplace(boot, skew).first->second;
+  if (skew == 0ms || (noted != 0ms && abs(skew) > abs(noted))) noted = skew;
+}
+
 }  // namespace
 
 struct HistoryFiles::File {
@@ -188,15 +198,17 @@ struct HistoryFiles::File {
   // How far the clock was set on between this file and the last of its boot.
   milliseconds shift{};
   DistrictTime district;
-  // How far its boot's clock was ahead of another boot's, if none agrees with it. Either may be the wrong
-  // one.
+  // How far its boot's clock was ahead of one that was set or synchronised. With no such clock to go by, it
+  // is how far it was ahead of another boot's, if none agrees with it. Either may then be the wrong one.
   milliseconds skew{};
   bool set = false;  // during its boot, which is taken to have put it right
+  bool synchronised = false;
   // Something ties its boot's clock to the true time. Nothing does by itself after the whole district was
   // off.
   bool dated = true;
 
   void read_first_line();
+  std::optional<milliseconds> ahead_of(const File& other) const;
 };
 
 void HistoryFiles::File::read_first_line() try {
@@ -214,10 +226,21 @@ void HistoryFiles::File::read_first_line() try {
     uptime = milliseconds(number(2));
     district = {static_cast<uint32_t>(number(3)), milliseconds(number(4))};
     dated = words.back() != kUndated;
+    synchronised = words.back() == kSynchronised;
     return false;
   });
 } catch (const std::system_error&) {
   boot.clear();  // a search that needs the file reports it
+}
+
+// The district's clock ran on between two boots of one era, and so shows whether their times of day fit
+// together. Zero if they do.
+std::optional<milliseconds> HistoryFiles::File::ahead_of(const File& other) const {
+  if (district.era == 0 || district.era != other.district.era || boot == other.boot) return std::nullopt;
+  const auto between = std::chrono::floor<milliseconds>(district.time - other.district.time);
+  const milliseconds ahead = begun + shift - (other.begun + other.shift) - between;
+  // The district's clock follows its fastest crystal.
+  return abs(ahead) <= 2s + abs(between) / 5000 ? 0ms : ahead;
 }
 
 std::string HistoryFiles::line(WallTime time, Ipv4 address, const Use& use) {
@@ -270,7 +293,6 @@ std::vector<HistoryFiles::File> HistoryFiles::files(std::vector<File> unwritten)
   return found;
 }
 
-// The district's clock ran on between two boots, and so shows whether their times of day fit together.
 void HistoryFiles::compare_boots(std::vector<File>& files) {
   std::ranges::sort(files, {},
                     [](const File& file) { return std::pair(file.district.era, file.district.time); });
@@ -278,25 +300,33 @@ void HistoryFiles::compare_boots(std::vector<File>& files) {
   for (size_t i = 1; i < files.size(); ++i) {
     if (files[i - 1].boot != files[i].boot) edges.insert(edges.end(), {&files[i - 1], &files[i]});
   }
-  std::map<std::string, milliseconds> skews;
-  std::set<std::string> agreed;
+  Skews skews;
   for (const File* one : edges) {
     for (const File* other : edges) {
-      if (one->district.era == 0 || one->district.era != other->district.era || one->boot == other->boot)
-        continue;
-      const auto between = std::chrono::floor<milliseconds>(one->district.time - other->district.time);
-      const milliseconds skew = one->begun + one->shift - (other->begun + other->shift) - between;
-      // The district's clock follows its fastest crystal.
-      if (abs(skew) <= 2s + abs(between) / 5000) agreed.insert(one->boot);
-      if (abs(skew) > abs(skews[one->boot])) skews[one->boot] = skew;
+      if (const auto ahead = one->ahead_of(*other)) note_skew(skews, one->boot, *ahead);
     }
   }
   std::set<std::string> set;
+  Skews vouched;
   for (const File& file : files) {
     if (file.shift != 0ms) set.insert(file.boot);
+    if (file.shift != 0ms || file.synchronised) vouched[file.boot] = 0ms;
+  }
+  // Boots with one wrong clock agree with each other, so each is measured from the nearest that is vouched
+  // for.
+  Skews measured = vouched;
+  for (Skews last = vouched; !last.empty(); measured.insert(last.begin(), last.end())) {
+    const Skews known = std::exchange(last, {});
+    for (const File* other : edges) {
+      if (!known.contains(other->boot)) continue;
+      for (const File* one : edges) {
+        if (const auto ahead = one->ahead_of(*other); ahead && !measured.contains(one->boot))
+          note_skew(last, one->boot, *ahead + known.at(other->boot));
+      }
+    }
   }
   for (File& file : files) {
-    if (!agreed.contains(file.boot)) file.skew = skews[file.boot];
+    file.skew = (measured.contains(file.boot) && !vouched.contains(file.boot) ? measured : skews)[file.boot];
     file.set = set.contains(file.boot);
   }
 }
@@ -322,7 +352,7 @@ bool HistoryFiles::dated(const Opening& opening) const {
               .boot = boot_,
               .uptime = std::chrono::floor<milliseconds>(opening.uptime.time_since_epoch()),
               .district = opening.district,
-              .dated = opening.synchronised}});
+              .dated = false}});
   return std::ranges::find(all, boot_, &File::boot)->dated ||
          std::ranges::count_if(all, [](const File& file) { return !file.boot.empty(); }) == 1;
 }
@@ -374,7 +404,9 @@ void HistoryFiles::begin(const Opening& opening) {
   const std::string doing = "cannot write in " + folder_;
   path_ = fmt::format("{}/{}{}", folder_, to_text(opening.begun), kEnding);
   os::make_folders(folder_, 0700);
-  const std::string mark = dated(opening) ? "" : fmt::format(" {}", kUndated);
+  std::string mark;
+  if (opening.synchronised || !dated(opening))
+    mark = fmt::format(" {}", opening.synchronised ? kSynchronised : kUndated);
   file_ =
       os::Fd(os::check(open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL | O_CLOEXEC, 0600), doing));
   size_ = 0;

@@ -559,6 +559,49 @@ TEST_F(HistoryTest, ATimeServiceVouchesForTheWholeBootAndForTheNextThatFitsIt) {
   EXPECT_EQ(who(now_ - 1h), to_string(kAnn));
 }
 
+// After a blackout the clock is two hours ahead, and stays so through a reboot.
+class TwoWrongBoots : public HistoryTest {
+ protected:
+  void SetUp() override {
+    HistoryTest::SetUp();
+    start();
+    run(1h);
+    now_ += 2h;
+    holder_ = kBob;
+    start("second");
+    shown_for_bob_ = run(1h);
+    give_to(kAnn);
+    run(1h);
+    district_runs_on_ = true;
+    start("third");
+    run(1min);
+  }
+  void expect_only_the_right_clock_to_be_believed() {
+    run(1min);
+    EXPECT_EQ(who(shown_for_bob_), "not certain");
+    EXPECT_EQ(who(run(10h)), to_string(kAnn));
+  }
+
+  WallTime shown_for_bob_;
+};
+
+TEST_F(TwoWrongBoots, DoNotOutweighOneWhoseClockWasSet) {
+  start("fourth");
+  run(1min);
+  now_ -= 2h;
+  expect_only_the_right_clock_to_be_believed();
+}
+
+TEST_F(TwoWrongBoots, NorOneThatIsSynchronisedInALaterEra) {
+  district_runs_on_ = false;
+  start("third");
+  run(1min);
+  district_runs_on_ = synchronised_ = true;
+  now_ -= 2h;
+  start("fourth");
+  expect_only_the_right_clock_to_be_believed();
+}
+
 TEST_F(HistoryTest, IsNotCertainOfALeaseThatWasRenewedOrReleasedBeforeItWasHeardOf) {
   holder_.reset();
   start();
