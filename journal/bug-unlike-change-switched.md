@@ -11,6 +11,13 @@ One that hears the order in a Hello still follows: it is apart already, and the 
 (`test_an_order_that_is_repeated_for_a_stranger_does_not_switch_an_unlike_change`). And one that was off for a change and its undoing switched to the first, and left the mesh. The terms that count are now the
 latest switch's (`test_a_router_that_was_off_does_not_switch_to_a_change_that_was_undone`).
 
-**Cost.** One more notice for each of the last eight switches.
+Another tester (a model) found two faults in that. A router no longer followed if the district had added a key before a later switch, since the keys are among the terms. A change that keeps the router's own terms
+cannot take it out of the mesh, and is now followed (`test_a_router_that_was_off_follows_though_a_key_was_added_before_a_later_switch`). And a router in the mesh believed the Hello of a straggler that had missed the undoing.
+A Hello now overrides the terms only at a router that has caught up and is apart from most of the district (`test_nor_when_a_router_that_missed_the_undoing_repeats_the_order`).
+
+**Left.** A router that hears the straggler while it is cut off from the district still follows, since it cannot tell that from a switch that it has missed. `test_nor_when_it_hears_only_that_router` expects that failure.
+By reading, so does one that hears it over 2 s before it gets the district's notices.
+
+**Cost.** One more notice for each of the last eight switches. A router with other terms follows a Hello only after it has caught up.
 
 **Test.** `test_a_router_that_staged_another_change_switches_only_once_it_has_the_same`.

@@ -31,7 +31,7 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
                 switchover.on_notices();
               }),
       border(context, speaker, mesh, notices),
-      switchover(context, notices) {}
+      switchover(context, notices, [this] { return views.status(); }) {}
 
 void Admin::on_neighbour_up(NeighbourId neighbour, RouterId id) {
   channels_.open(neighbour, id);

@@ -6,6 +6,8 @@
 
 #include <utility>
 
+#include "babel/wire.hpp"
+
 namespace tidemesh::admin {
 namespace {
 
@@ -35,6 +37,19 @@ std::string password(const std::string& label, const Key& key) {
 }
 
 }  // namespace
+
+uint32_t terms_of(const Settings& settings) {
+  std::vector<Key> keys = settings.keys;
+  std::ranges::sort(keys);
+  Writer terms;
+  terms.u8(babel::kWireVersion)
+      .u8(static_cast<uint8_t>(settings.routes))
+      .u8(static_cast<uint8_t>(settings.mac_algorithm));
+  for (const Prefix& pool : {settings.pool.ipv4, settings.pool.ipv6.value_or(Prefix{})})
+    terms.u8(pool.length).put(pool.bytes);
+  for (const Key& key : keys) terms.put(key);
+  return crc32(0, terms.bytes().data(), terms.size());
+}
 
 void Switchover::order(const std::string& label) {
   if (std::ranges::count(orders_, label, &Notices::Record::value) != 0) return;
@@ -72,12 +87,18 @@ void Switchover::poll() {
     context_.switch_ordered =
         hash_of(orders_[(context_.now - context_.started) / kTurn % orders_.size()].value);
   // The rest of the district has switched, and can no longer pass notices to this part of it.
-  bool overheard = !staged_.label.empty() && context_.switch_heard == hash_of(staged_.label);
-  for (const uint32_t heard : {context_.switch_heard, std::exchange(context_.switch_unsigned, 0)}) {
+  const uint32_t vouched = std::exchange(context_.switch_heard, 0);
+  bool overheard = !staged_.label.empty() && vouched == hash_of(staged_.label);
+  for (const uint32_t heard : {vouched, std::exchange(context_.switch_unsigned, 0)}) {
     overheard |= heard != 0 && std::ranges::count(passwords(), heard, hash_of) != 0;
   }
   if (overheard) order(staged_.label);
-  if (overheard && !std::exchange(overheard_, true)) review();
+  if (overheard && !overheard_) {
+    // In the mesh, it is the sender that has been left behind. Hellos repeat until this router can tell.
+    const StatusView status = status_();
+    overheard_ = status.ready && status.apart();
+    if (overheard_) review();
+  }
   if (timer_.due() != kNever && !std::exchange(passwords_given_, true)) {
     for (const std::string& word : passwords()) order(word);
   }
@@ -95,13 +116,16 @@ std::vector<std::string> Switchover::passwords() const {
 }
 
 // A router that the switch has left apart has nothing to lose, and the keys may have changed since the order.
-// Any other must be on the terms of the latest switch, since that may have undone this one.
+// Any other must be on the terms of the latest switch, since that may have undone this one, or else have
+// staged the change as it was ordered and keep by it the terms that it has.
 bool Switchover::ordered() {
   if (std::ranges::count(orders_, staged_.label, &Notices::Record::value) == 0) return false;
-  if (overheard_ || notices_.starting_with(terms_key(staged_.label)).empty()) return true;
+  const std::vector<Notices::Record> own = notices_.starting_with(terms_key(staged_.label));
+  if (overheard_ || own.empty()) return true;
+  const std::string staged = std::to_string(staged_.terms);
+  if (own.front().value == staged && staged_.terms == terms_of(context_.settings)) return true;
   const std::vector<Notices::Record> terms = notices_.starting_with(kTermsStart);
-  if (std::ranges::max(terms, {}, &Notices::Record::stamp).value == std::to_string(staged_.terms))
-    return true;
+  if (std::ranges::max(terms, {}, &Notices::Record::stamp).value == staged) return true;
   context_.problem(
       "admin.unlike_change",
       fmt::format("this router does not switch to {}: it has staged other pools, keys, routes or "

@@ -2,8 +2,12 @@
 
 #include "admin/notices.hpp"
 #include "admin/rows.hpp"
+#include "core/views.hpp"
 
 namespace tidemesh::admin {
+
+// A checksum of all that routers must agree on to work together.
+uint32_t terms_of(const Settings& settings);
 
 // Carries the orders for all routers to switch to a change that has been staged, and says when this one's
 // turn has come.
@@ -14,7 +18,8 @@ class Switchover {
   // A router may be off for several switches, and must then follow the one that it was staged for.
   static constexpr size_t kRemembered = 8;
 
-  Switchover(Context& context, Notices& notices) : context_(context), notices_(notices) {}
+  Switchover(Context& context, Notices& notices, std::function<StatusView()> status)
+      : context_(context), notices_(notices), status_(std::move(status)) {}
 
   // Does nothing if that order is known.
   void order(const std::string& label);
@@ -39,11 +44,12 @@ class Switchover {
 
   Context& context_;
   Notices& notices_;
+  const std::function<StatusView()> status_;
   Staged staged_;
   std::vector<Notices::Record> orders_;  // the latest first
   Timer timer_;
   bool due_ = false;
-  bool overheard_ = false;  // the order came in a Hello
+  bool overheard_ = false;  // the order came in a Hello while this router was apart from the district
   bool passwords_given_ = false;
 };
 

@@ -23,6 +23,9 @@ struct StatusView {
   size_t behind = 0;     // logs that a neighbour has more of
   std::string disk_error;
   Counters counters;
+
+  // From most of the district. One that has long been alone has forgotten the rest.
+  bool apart() const { return routers == 1 || 2 * routers <= known_routers; }
 };
 
 // The table's clock, which runs on while this router is off. Two readings of one era are as far apart as they

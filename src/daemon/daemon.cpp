@@ -316,9 +316,7 @@ void Daemon::on_signal() {
 void Daemon::reload() {
   reload_wanted_ = false;
   const auto fresh = std::make_shared<Config>();
-  const StatusView view = router_->status();
-  // One that has long been alone has forgotten the rest.
-  const bool apart = view.routers == 1 || 2 * view.routers <= view.known_routers;
+  const bool apart = router_->status().apart();
   reloader_.start(
       [this, fresh, keys = config_.settings.keys, apart] { *fresh = hold_.read_config(keys, apart); },
       [this, fresh](std::string error) {

@@ -160,7 +160,7 @@ void Hold::stage(const Config& fresh, const std::string& label) const {
   }
   unlink((folder_ + kStarts).c_str());
   os::save_durably(folder_ + kUnstarted, os::bytes_of("\n"));
-  staging().record({label, terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file,
+  staging().record({label, admin::terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file,
                    fresh.settings.keys);
 }
 

@@ -5,12 +5,10 @@
 #include <spawn.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
-#include <zlib.h>
 
 #include <climits>
 
 #include "admin/management.hpp"
-#include "babel/wire.hpp"
 #include "daemon/client.hpp"
 #include "linux/io/stream_server.hpp"
 #include "linux/mesh_socket.hpp"
@@ -161,19 +159,6 @@ void check_change(const Config& held, const Config& fresh, const std::string& co
   if (running && running->process != 0)
     return refuse_confined_start(running->process, held, fresh, config_path);
   refuse_taken_ports(held, fresh);
-}
-
-uint32_t terms_of(const Settings& settings) {
-  std::vector<Key> keys = settings.keys;
-  std::ranges::sort(keys);
-  Writer terms;
-  terms.u8(babel::kWireVersion)
-      .u8(static_cast<uint8_t>(settings.routes))
-      .u8(static_cast<uint8_t>(settings.mac_algorithm));
-  for (const Prefix& pool : {settings.pool.ipv4, settings.pool.ipv6.value_or(Prefix{})})
-    terms.u8(pool.length).put(pool.bytes);
-  for (const Key& key : keys) terms.put(key);
-  return crc32(0, terms.bytes().data(), terms.size());
 }
 
 }  // namespace tidemesh::shell

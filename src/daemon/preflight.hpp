@@ -22,7 +22,4 @@ bool runs(const std::string& program, std::vector<std::string> arguments);
 // start.
 void check_change(const Config& held, const Config& fresh, const std::string& config_path);
 
-// A checksum of all that routers must agree on to work together.
-uint32_t terms_of(const Settings& settings);
-
 }  // namespace tidemesh::shell

@@ -1,5 +1,7 @@
 """A held router keeps the keys and the change that its operator gave it, through faults and restores."""
 
+from typing import Any
+
 import pytest
 
 from rig import BUILD, GATEWAY, KEY, Network, Router, holds_for, wait_for
@@ -10,6 +12,20 @@ from rig.switching import (HELD, OTHER_KEY, SMALL, WIDE, back_up, crash, install
 def hold(*routers: Router) -> None:
     for router in routers:
         assert tidemeshd(router, "--hold") == ""
+
+
+def stage(label: str, *routers: Router, **change: Any) -> None:
+    hold(*routers)
+    for router in routers:
+        router.configure(**change)
+        assert tidemeshd(router, "--stage", label) == ""
+
+
+def switch_among(net: Network, label: str, *routers: Router) -> None:
+    wait_for("the loss of the others", lambda: routers[0].number("routers") == len(routers))
+    routers[0].ctl("switch", label)
+    restart_after_switch(*routers)
+    net.settle(*routers)
 
 
 def reload_with(keys: list[str], *routers: Router) -> None:
@@ -139,6 +155,68 @@ def test_a_router_that_was_off_does_not_switch_to_a_change_that_was_undone(net: 
     start_as_it_is(late)
     late.daemon.wait_for_output("does not switch to there")
     holds_for("it keeps running", late.daemon.running, 4)
+    net.settle(*routers)
+
+
+def miss_an_undoing(net: Network) -> list[Router]:
+    """The last but one has missed both switches, and is back. The last made only the first, and is off."""
+    routers = [net.router(name, pool=SMALL) for name in ["north", "south", "east", "late", "straggler"]]
+    *district, late, straggler = routers
+    net.radio(*routers)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    stage("there", *routers, routes="plain")
+    late.kill()
+    switch_among(net, "there", *district, straggler)
+    straggler.kill()
+    stage("back", *district, routes="anchored")
+    switch_among(net, "back", *district)
+    start_as_it_is(late)
+    net.settle(*district, late)
+    return routers
+
+
+def test_nor_when_a_router_that_missed_the_undoing_repeats_the_order(net: Network) -> None:
+    *_, late, straggler = miss_an_undoing(net)
+    start_as_it_is(straggler)
+    late.daemon.wait_for_output("staying apart")
+    holds_for("it keeps running", late.daemon.running, 8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a switch that the router missed")
+def test_nor_when_it_hears_only_that_router(net: Network) -> None:
+    *district, late, straggler = miss_an_undoing(net)
+    for router in district:
+        router.kill()
+    wait_for("their loss", lambda: late.number("routers") == 1)
+    start_as_it_is(straggler)
+    late.daemon.wait_for_output("staying apart")
+    holds_for("it keeps running", late.daemon.running, 15)
+
+
+def test_a_router_that_was_off_follows_though_a_key_was_added_before_a_later_switch(net: Network) -> None:
+    *district, late = routers = started(net, 3)
+    stage("first", *routers, lease_s=900)
+    late.kill()
+    switch_among(net, "first", *district)
+    reload_with([KEY, OTHER_KEY], *district)
+    stage("second", *district, lease_s=800)
+    switch_among(net, "second", *district)
+    start_as_it_is(late)
+    restart_after_switch(late)
+    net.settle(*routers)
+
+
+def test_a_router_with_an_unlike_change_follows_once_the_switch_has_left_it_apart(net: Network) -> None:
+    *district, odd = routers = started(net, 3)
+    odd.write("key", f"{KEY}\n{OTHER_KEY}")
+    odd.reload()
+    odd.daemon.wait_for_output("reloaded")
+    stage("next", *routers, pool=WIDE)
+    assert district[0].ctl("switch", "next", "--force")["left_behind"] == 1
+    restart_after_switch(*district)
+    restart_after_switch(odd)
     net.settle(*routers)
 
 
