@@ -18,3 +18,6 @@ from the nearest whose clock was set or synchronised, and agreement among the re
 **Left.** The clock with which a history begins is believed, as is one that has been set.
 
 **Tests.** `NoticesAWrongClockAfterTheWholeDistrictLostPower`, `ATimeServiceVouchesForTheWholeBootAndForTheNextThatFitsIt` and `OutlastsAClockThatIsFarAheadForOverADay`.
+
+**Still open,** as a later tester (a model) showed on real daemons. If no clock is ever set or synchronised, two boots with one wrong time outweigh two with the right one, and the answer is certain.
+No fix was tried. `HistoryClockExpectedToFail.TwoWrongBootsDoNotOutweighTwoRightOnes` shows it.

@@ -37,3 +37,6 @@ phones reached its LAN. Every router now checks the main table's route. So a lam
 `test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route` expects that failure.
 
 **Tests.** `tests/system/test_rules_beside_a_border.py`.
+
+A later tester (a model) showed on real daemons that a standby does drop the IPv6 that it should pass on, if it suppresses a default route on its LAN. So does 0.3.0. The fix stays, since it closes a hole.
+`test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan` is expected to fail.

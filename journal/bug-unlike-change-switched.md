@@ -21,3 +21,7 @@ By reading, so does one that hears it over 2 s before it gets the district's not
 **Cost.** One more notice for each of the last eight switches. A router with other terms follows a Hello only after it has caught up.
 
 **Test.** `test_a_router_that_staged_another_change_switches_only_once_it_has_the_same`.
+
+**What that fix broke,** as a later tester (a model) showed. Routers with other terms no longer follow a forced switch while they are over half of the district, since they are not apart from most. The district stays split.
+It takes `--force` and a change of key that is half done. The fix stays, since the older bug needed only two routers that were off.
+`test_a_forced_switch_is_followed_though_most_routers_have_more_keys` is expected to fail.

@@ -265,3 +265,16 @@ def test_clean_undoes_what_was_set_up_before_the_control_socket_moved(net: Netwo
     router.daemon.wait_for_output("started as")
     router.stop()
     assert tidemeshd(router, "--clean") == "" and f"inet {GATEWAY}/" not in router.run("ip address")
+
+
+@pytest.mark.parametrize("unlike", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="those that are left behind are not apart from most"))])
+def test_a_forced_switch_is_followed_though_most_routers_have_more_keys(net: Network, unlike: bool) -> None:
+    routers = started(net, 7)
+    if unlike:
+        reload_with([KEY, OTHER_KEY], *routers[3:5])
+        reload_with([KEY, OTHER_KEY, "d4" * 32], *routers[5:])
+    stage("wider", *routers, pool=WIDE)
+    routers[0].ctl("switch", "wider", "--force")
+    restart_after_switch(*routers[:3])
+    wait_for("the next to follow", lambda: not routers[3].daemon.running(), 20)

@@ -602,6 +602,25 @@ TEST_F(TwoWrongBoots, NorOneThatIsSynchronisedInALaterEra) {
   expect_only_the_right_clock_to_be_believed();
 }
 
+using HistoryClockExpectedToFail = HistoryTest;
+
+TEST_F(HistoryClockExpectedToFail, TwoWrongBootsDoNotOutweighTwoRightOnes) {
+  district_runs_on_ = true;
+  start();
+  run(1h);
+  now_ += 2h;
+  holder_ = kBob;
+  start("second");
+  const WallTime shown_for_bob = run(1h);
+  run(1h);
+  start("third");
+  run(1min);
+  now_ -= 2h;
+  start("fourth");
+  run(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(who(shown_for_bob), "not certain"), "not certain");
+}
+
 TEST_F(HistoryTest, IsNotCertainOfALeaseThatWasRenewedOrReleasedBeforeItWasHeardOf) {
   holder_.reset();
   start();
