@@ -25,5 +25,5 @@ def test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan(net: Network, su
     if suppressed:
         ip(spare, "-6 rule add lookup main suppress_prefixlength 0 priority 100")
     net.start(main, spare, lamp)
-    wait_for("the spare to pass packets on", lambda: "to-main" in spare.run("ip -6 route show default table 116"))
+    wait_for("its route through main", lambda: "to-main" in spare.run("ip -6 route show default table 116"))
     served_phone(net, lamp).wait_to_ping(PUBLIC6, 15)
