@@ -21,6 +21,7 @@ Counting every such request undid the fix for phones that send one after each AC
 
 **Still open.** A phone that roams to one router, and within a second to another whose daemon is away, and then sleeps, may stay routed to the first until it wakes or that access point drops it. It did for six of ten.
 So may one that asks for the gateway and roams on within a second, shortly after a renewal. The list's whole seconds cannot tell these from the opposite order.
+A later tester (a model) showed that on real daemons, for six phones of ten; 0.3.0 loses all ten. It also lost two of three that spent 0.4 s at the restarting router and came back with no renewal, where 0.3.0 loses none.
 The test is `CoarseListExpectedToFail.ASleeperThatCameInARestartJustAfterAnotherRoamIsFollowed`.
 
 **What failed.** Giving every association its latest time reached all ten. But it took the route of a phone that had passed a router in 0.1 s and slept at the next (`--sleepers --most-routers 24`, seed 7101216).
