@@ -11,6 +11,6 @@ A request for a new lease says that the phone has no address. So the router forg
 
 **Cost.** Such a phone has no IPv6 until then. Where no access point can throw it off, that is until its next DHCP request.
 
-**What failed.** At first the rule covered a conflict's loser too, which then got no other prefix. `test_the_loser_of_a_conflict_deprecates_its_prefix_and_gets_another` caught that.
+**What failed.** At first the rule covered a conflict's loser too, which then got no other prefix. `test_the_loser_of_a_conflict_deprecates_its_prefix_and_gets_another` caught that, and so did a tester (a model), with a phone that had turned IPv4 off.
 
 **Test.** `Unleased.ADualStackPhoneThatWaitsForAnOldClaimToLapseGetsItsRouteAndNoSecondLease`.
