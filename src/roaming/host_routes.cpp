@@ -64,7 +64,18 @@ void HostRoutes::on_moved(Ipv4 address, Location after) {
     off_trail_by_anchor_.emplace(after.anchor, address);
     return context_.host.forwarding().drop_host(address);
   }
-  if (after.anchor != kSelf) context_.host.forwarding().anchor_host(address, after.anchor);
+  follow(address, after);
+}
+
+void HostRoutes::follow(Ipv4 address, Location location) {
+  if (location.anchor == kSelf) return;
+  if (location.retired) return context_.host.forwarding().drop_host(address);
+  context_.host.forwarding().anchor_host(address, location.anchor);
+}
+
+void HostRoutes::on_retirement_changed(Ipv4 address) {
+  const Location location = table_.location(address);
+  if (anchored() && !provisional_.contains(address) && !dropped(address)) follow(address, location);
 }
 
 void HostRoutes::on_claim_merged(const table::Claim& record) {
@@ -89,7 +100,8 @@ void HostRoutes::on_next_hop_changed(Anchor anchor) {
   if (!anchored() || anchor == kSelf || !mesh_.next_hop(anchor)) return;
   std::vector<Move> unsafe = table_.moves_after(anchor, vouched(anchor).value());
   // Packets went there already, so only what was being dropped needs the neighbour's word.
-  if (mesh_.resumes_trail(anchor)) std::erase_if(unsafe, [&](const Move& move) { return !dropped(move); });
+  if (mesh_.resumes_trail(anchor))
+    std::erase_if(unsafe, [&](const Move& move) { return !dropped(move.address); });
   flood_.recheck(anchor, unsafe.empty() ? 0 : unsafe.back().seq);
   if (!unsafe.empty()) context_.count("host_routes_held", unsafe.size());
   for (const Move& move : unsafe) context_.host.forwarding().drop_host(move.address);
@@ -102,10 +114,12 @@ void HostRoutes::on_next_hop_changed(Anchor anchor) {
   held.erase(std::unique(held.begin(), held.end()), held.end());
 }
 
-bool HostRoutes::dropped(const Move& move) const {
-  const auto held = held_.find(move.anchor);
-  return off_trail_.contains(move.address) ||
-         (held != held_.end() && std::ranges::count(held->second, move) != 0);
+// For want of a next hop that is known to have its location.
+bool HostRoutes::dropped(Ipv4 address) const {
+  const Location location = table_.location(address);
+  const auto held = held_.find(location.anchor);
+  const auto in_force = [&](const Move& move) { return move.address == address && move.is(location); };
+  return off_trail_.contains(address) || (held != held_.end() && std::ranges::any_of(held->second, in_force));
 }
 
 // Adds the anchor's other dropped addresses to `moves`. The new next hop vouches for them, so they get the
@@ -139,8 +153,8 @@ void HostRoutes::on_restarted(std::map<Ipv4, Mac> delivered) {
 }
 
 void HostRoutes::release(const Move& move) {
-  if (move.is(table_.location(move.address)))
-    context_.host.forwarding().anchor_host(move.address, move.anchor);
+  if (const Location location = table_.location(move.address); move.is(location))
+    follow(move.address, location);
 }
 
 void HostRoutes::poll() {

@@ -32,6 +32,7 @@ class HostRoutes {
 
   void on_claim_merged(const table::Claim& record);
   void on_moved(Ipv4 address, Location after);
+  void on_retirement_changed(Ipv4 address);
 
   bool up_to_date(mesh::NeighbourId neighbour, Anchor anchor) const;
   void on_next_hop_changed(Anchor anchor);
@@ -43,7 +44,8 @@ class HostRoutes {
  private:
   bool anchored() const { return context_.settings.routes == RouteMode::anchored; }
   void add_kept_off_trail(Anchor anchor, std::vector<Move>& moves);
-  bool dropped(const Move& move) const;
+  void follow(Ipv4 address, Location location);
+  bool dropped(Ipv4 address) const;
   void release(const Move& move);
   std::optional<table::Mark> vouched(Anchor anchor) const;
   std::vector<Prefix> prefixes(Ipv4 address) const;

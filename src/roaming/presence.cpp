@@ -667,6 +667,13 @@ void Presence::on_served_before(Mac phone, Ipv4 address, bool in_use) {
     station.use.set(address);
 }
 
+// If the clock has jumped, other routers take the locations from before for abandoned ones.
+void Presence::on_era_joined() {
+  for (const auto& [address, phone] : guests_) {
+    if (table_.overdue(table_.location(address))) review_within(phone, stations_.at(phone), 0s);
+  }
+}
+
 void Presence::on_caught_up() {
   for (const RouterId id : mesh_.known()) {
     const Anchor anchor = *mesh_.find(id);

@@ -50,6 +50,7 @@ class Presence : Contests::Stations {
   // By the last daemon, before a graceful restart. on_caught_up() follows.
   void on_served_before(Mac phone, Ipv4 address, bool in_use);
   void on_caught_up();
+  void on_era_joined();
   void on_next_hop_changed(Anchor anchor);
 
   Contests& contests() { return contests_; }

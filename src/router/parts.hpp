@@ -103,12 +103,14 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_outdated(const table::Move& move, table::Location winner) override {
     handover.on_outdated(move, winner);
   }
+  void on_retirement_changed(Ipv4 address) override { routes.on_retirement_changed(address); }
   void on_published(table::Lane lane) override { flood.on_published(lane); }
   void on_era_joined() override {
     // Any batch carries the clock, but a quiet district sends none.
     flood.on_published(table::kLocations);
     eras.tell_all();
     store.on_era_joined();
+    presence.on_era_joined();
   }
 
   void on_sighting(Mac phone, std::optional<Ipv4> address, access::Sighting how, access::Medium medium,

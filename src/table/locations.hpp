@@ -9,7 +9,8 @@ namespace tidemesh::table {
 struct Location {
   Stamp version = 0;
   Anchor anchor = kSelf;
-  uint32_t learnt = 0;  // seconds since this router started
+  bool retired = false;  // it stands for no phone, so no packet follows it
+  uint32_t learnt = 0;   // seconds since this router started
 
   bool known() const { return version != 0; }
 };

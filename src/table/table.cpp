@@ -17,6 +17,9 @@ constexpr Duration kAlike = kRest / 2;
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
 
+// A router that has a phone on credit repeats an overdue location within this time.
+constexpr Duration kTimeToRepeat = 1min;
+
 // A superseded location is still passed on for a while, since a router that skips one cannot vouch for
 // that log until the newer one must have reached it too.
 constexpr Duration kSupersededLocationLife = 4s;
@@ -41,6 +44,23 @@ Seconds Table::age(Location location) const { return Seconds(uptime() - location
 // The version tells its age, since a router that has restarted learnt it only lately.
 bool Table::overdue(Location location) const {
   return clock_.since(location.version) > context_.settings.lease;
+}
+
+// All routers agree on this, however long each has known it. And it holds for any location that this one
+// beats.
+bool Table::abandoned(Location location) const {
+  return clock_.since(location.version) > context_.settings.lease + kTimeToRepeat;
+}
+
+// The lease is longer than they are now, or its stamps are from a clock that lagged. A later one comes with a
+// location of its own.
+bool Table::revives(const Claim& record) const {
+  return record.live(context_.now) && clock_.since(record.renewed) > context_.settings.lease;
+}
+
+void Table::set_retired(Ipv4 address, bool retired) {
+  locations_[context_.settings.pool.index(address)].retired = retired;
+  observer_.on_retirement_changed(address);
 }
 
 bool Table::beats(const Move& move, Location location) const {
@@ -216,6 +236,7 @@ void Table::add(LogId log, Mark seq, Claim record) {
   const bool stands = claims_.merge(record, log, seq);
   if (stands) {
     log_of(log).add({seq, context_.settings.pool.index(record.address)});
+    if (revives(record) && location(record.address).retired) set_retired(record.address, false);
     observer_.on_claim_merged(record, log.origin);
   }
   const auto copy = std::ranges::find_if(before, [&](const Claim& held) { return copies(held, record); });
@@ -239,7 +260,10 @@ void Table::merge(const Move& move) {
   const Location before = location(move.address);
   if (move.is(before)) return;
   if (!beats(move, before)) return observer_.on_outdated(move, before);
-  const Location after{move.version, move.anchor, uptime()};
+  Location after{.version = move.version, .anchor = move.anchor, .learnt = uptime()};
+  after.retired =
+      abandoned(after) &&
+      std::ranges::none_of(claims_.at(move.address), [&](const Claim& record) { return revives(record); });
   locations_[context_.settings.pool.index(move.address)] = after;
   observer_.on_moved(move.address, before, after);
 }
@@ -297,29 +321,39 @@ void Table::forget(Anchor origin) {
   absences_.forget(origin);
 }
 
+// A small district is not swept any faster for each of its logs than a large one.
+size_t Table::origins_in_a_round() const { return std::max<size_t>(logs_.size(), 256); }
+
 // Routers free a location at different times, and none that has is sent it again. So it must be one that
 // stands for nothing: a lease that is still to be heard of comes with a later location.
-void Table::free_unleased_locations(Anchor origin) {
+//
+// A router that has freed one, or has never been sent it, may have an older one. So it is first retired for a
+// whole round, in which every other router retires both.
+void Table::sweep_locations(Anchor origin) {
+  const Duration round = kSweepInterval * static_cast<int>(origins_in_a_round() / kOriginsPerSweep + 1);
   const std::vector<Move> moves = moves_after(origin, 0);
   for (const Move& move : moves) claims_.prefetch(move.address, Depth::item);
   for (const Move& move : moves) {
     const Location last = location(move.address);
-    if (age(last) < kUnleasedLocationLife || !overdue(last) || !claims_.at(move.address).empty()) continue;
-    locations_.erase(context_.settings.pool.index(move.address));
-    observer_.on_moved(move.address, last, {});
+    if (!abandoned(last) || !claims_.at(move.address).empty()) continue;
+    if (!last.retired) {
+      set_retired(move.address, true);
+    } else if (age(last) >= std::max(kUnleasedLocationLife, round)) {
+      locations_.erase(context_.settings.pool.index(move.address));
+      observer_.on_moved(move.address, last, {});
+    }
   }
 }
 
 Time Table::poll() {
   if (context_.now < next_sweep_) return next_sweep_;
   for (const Claim& record : claims_.sweep(context_.now, kClaimSweepParts)) observer_.on_claim_freed(record);
-  // A small district is not swept any faster for each of its logs than a large one.
   for (size_t i = 0; i < kOriginsPerSweep; ++i) {
-    swept_origin_ = (swept_origin_ + 1) % std::max<size_t>(logs_.size(), 256);
+    swept_origin_ = (swept_origin_ + 1) % origins_in_a_round();
     if (swept_origin_ >= logs_.size()) continue;
     const auto origin = static_cast<Anchor>(swept_origin_);
     for (const Lane lane : kLanes) compact({origin, lane}, 0);
-    free_unleased_locations(origin);
+    sweep_locations(origin);
   }
   return next_sweep_ = context_.now + kSweepInterval;
 }

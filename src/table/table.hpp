@@ -17,6 +17,8 @@ class Table {
     virtual void on_claim_freed(const Claim& record) = 0;
     // `after` is unknown when the location was freed.
     virtual void on_moved(Ipv4 address, Location before, Location after) = 0;
+    // The location in force has been retired, or is no longer.
+    virtual void on_retirement_changed(Ipv4 /*address*/) {}
     virtual void on_outdated(const Move& move, Location winner) = 0;
     virtual void on_published(Lane lane) = 0;
     // The clock has joined an era or learnt of one, which the neighbours and the disk may not have.
@@ -77,6 +79,9 @@ class Table {
   Log::Entries entries_after(LogId log, Mark mark, size_t limit = SIZE_MAX) const;
   bool needed(Anchor origin, const Log::Entry& entry) const;
   bool beats(const Move& move, Location location) const;
+  bool abandoned(Location location) const;
+  bool revives(const Claim& record) const;
+  void set_retired(Ipv4 address, bool retired);
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);
   void make_room(LogId log, size_t entries);
@@ -84,7 +89,8 @@ class Table {
   void add(LogId log, Mark seq, Claim record);
   void date_claims();
   void reconcile(const Claim& dropped, const Claim& standing);
-  void free_unleased_locations(Anchor origin);
+  size_t origins_in_a_round() const;
+  void sweep_locations(Anchor origin);
 
   Context& context_;
   std::function<RouterId(Anchor)> id_of_;

@@ -78,5 +78,46 @@ TEST_F(Locations, OneIsRepeatedWhenItsRoutersClockJumps) {
   EXPECT_GT(lease(1, guest).location.value().version, 3h / 250ms);
 }
 
+// Its old location looks abandoned there, and it has no claim to show otherwise.
+TEST_F(Locations, ASleeperOnCreditIsReachedAtAMergeThoughItsSidesClockLagged) {
+  grow_older(3h);
+  cut(0);
+  posts[0].disk.clear();
+  start(0);
+  run(15s);
+  Phone& guest = stranger(1, kAddress);
+  roam(guest, 0);
+  ASSERT_TRUE(run_until(2s, [&] { return hosts(0, guest); }));
+  guest.awake = false;
+  run(11s);
+  mend(0);
+  EXPECT_TRUE(run_until(4s, [&] { return posts.back().forwarded.contains(kAddress); }));
+}
+
+TEST_F(Locations, ASleeperWhoseLeaseIsLongerThanTheyAreNowKeepsItsRoutes) {
+  join(1, kAddress, 0).awake = false;
+  tick = 20ms;
+  set_lease(20s);
+  run(4min);
+  posts[1].disk.clear();
+  start(1);
+  set_lease(20s);
+  run(10s);
+  for (size_t index = 1; index < posts.size(); ++index)
+    EXPECT_TRUE(posts[index].forwarded.contains(kAddress)) << index;
+}
+
+TEST_F(Locations, APhoneOnCreditKeepsItsRoutesWhileItIsHeard) {
+  tick = 20ms;
+  set_lease(20s);
+  Phone& guest = stranger(1, kAddress);
+  roam(guest, 0);
+  run(2s);
+  for (int round = 0; round < 20; ++round) {
+    greet(guest);
+    EXPECT_FALSE(run_until(25s, [&] { return !posts.back().forwarded.contains(kAddress); })) << round;
+  }
+}
+
 }  // namespace
 }  // namespace tidemesh::roaming::test

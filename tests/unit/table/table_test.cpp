@@ -444,6 +444,44 @@ TEST(Table, AFreedLocationIsNotPassedOnWhenAnOlderOneComes) {
   EXPECT_TRUE(run.records.empty());
 }
 
+// A router that is never sent it may have an older one, and they must not both be followed.
+TEST(Table, NoLocationIsFreedWhileAnotherRouterFollowsIt) {
+  Replica host;
+  const Ipv4 address = host.table.publish_location(host.address(0), 0).address;
+  for (Duration phase = 0s; phase < 45s; phase += 5s) {
+    Replica first;
+    Replica second(first.context.now - phase);
+    second.run(phase);
+    host.send(first, kLocations);
+    host.send(second, kLocations);
+    while (first.table.location(address).known() && second.table.location(address).known()) {
+      first.run(500ms);
+      second.run(500ms);
+    }
+    for (const Replica* replica : {&first, &second}) {
+      const Location location = replica->table.location(address);
+      EXPECT_TRUE(!location.known() || location.retired) << phase / 1s;
+    }
+  }
+}
+
+TEST(Table, AnAbandonedLocationIsRetiredAsItComesAndWaitsForAClaimOfItsOwnAge) {
+  Replica host;
+  const Ipv4 address = host.table.publish_location(host.address(0), 0).address;
+  host.lease(0, 3h);
+  host.run(62min);
+  Replica late(host.context.now);
+  host.send(late, kLocations);
+  EXPECT_TRUE(late.table.location(address).retired);
+  late.lease(0);
+  EXPECT_TRUE(late.table.location(address).retired);
+
+  Replica other(host.context.now);
+  host.send(other, kLocations);
+  host.send(other, kGrants);
+  EXPECT_FALSE(other.table.location(address).retired);
+}
+
 TEST(Table, TheAgeOfALocationDoesNotWrap) {
   Replica replica;
   replica.table.publish_location(replica.address(0), 0);
