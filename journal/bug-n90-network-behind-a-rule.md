@@ -29,14 +29,31 @@ A marked packet can still take such a cable for that day, or until the file is l
 
 Two other ways were weighed and not built. An egress filter on every other interface changes interfaces that the operator never gave the daemon, and fails open on a new one. A list of the routes in marked tables misses a marked default route.
 
-**Still open.** A mark still leads past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule comes before the phones' rule.
-`tests/system/test_marks_past_the_guards.py` expects those three failures, which show in both families. Each has a control that differs only in that one thing.
+**Marks, with any firewall.** A mark still led past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule came before the phones' rule.
+The guard cannot know the mark, but the kernel's rules can. So the daemon puts rules with the same mark just before each rule that goes by one. They send the packet to the phones' table, which settles it on a lamppost or a standby.
+On a border, one more names a table that refuses whatever the other rule's table would send by another interface than the uplink. The BPF programs did not change.
+`tests/system/test_marks_past_the_guards.py` shows it in both families.
+
+That costs one more listing of the rules at each listing of the routes, and one of the routes for each table that is covered; not measured. A lamppost no longer follows an early mark to a proxy or a LAN of its own.
+A border with no `border.nft` no longer sends marked phones to a second provider, and a marked packet that the operator's DNAT turns to a public address behind another interface needs `open_prefixes`. 0.3.0 leaves these rules and tables as it finds them.
+
+Weighed and not built:
+
+| Way | Why not |
+|---|---|
+| The phones' rule at priority 1 | `ip rule add` with no priority then gives every rule priority 0, in the opposite order, and wg-quick relies on that order. It also passes over the operator's refusals. |
+| Making phones skip every rule by mark | A mark for the uplink or for an open network would stop working, and packets meant for a VPN would leave in the open. |
+| Closing, in the guard, whatever a marked table has | It cannot tell the operator's DNAT, and a marked default route would close the internet to unmarked packets too. |
+
+**Still open.** On a border with another firewall, a mark that only chooses among later rules, by `not` or `goto`, leads past the guard. Which table such a packet reaches depends on every later rule.
+`test_a_mark_that_only_chooses_among_rules_opens_no_lan` expects that failure.
 
 **Broken again.** The tester of the border fixes (a model) found that a lamppost passed a packet under another program's throw route with no lookup, trusting the phones' rule to come next. With an earlier rule to the main table, or without the phones' rule,
-phones reached its LAN. Every router now checks the main table's route. So a lamppost with an IPv6 default route of its own drops what lies under such a throw route;
-`test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route` expects that failure.
+phones reached its LAN. Every router now checks the main table's route. So a lamppost with an IPv6 default route of its own dropped what lay under such a throw route.
+The phones' table is now asked just before that rule, so the guard's lookup never meets the throw route: `test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route`.
+That is not done if it would pass over a refusal or another rule of the operator's, and there the packets are still dropped. `test_the_operators_refusal_holds_beside_a_throw_route` guards that direction.
 
 **Tests.** `tests/system/test_rules_beside_a_border.py`.
 
-A later tester (a model) showed on real daemons that a standby does drop the IPv6 that it should pass on, if it suppresses a default route on its LAN. So does 0.3.0. The fix stays, since it closes a hole.
-`test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan` is expected to fail.
+A later tester (a model) showed on real daemons that a standby does drop the IPv6 that it should pass on, if it suppresses a default route on its LAN. So does 0.3.0.
+The same early rule mends that: `test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan`.

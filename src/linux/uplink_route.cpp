@@ -1,51 +1,11 @@
 #include "linux/uplink_route.hpp"
 
-#include <linux/nexthop.h>
-
 namespace tidemesh::os {
 namespace {
 
-std::optional<Prefix> address_in(Bytes bytes) {
-  if (bytes.size() == 4) return Prefix::of(Ipv4{Reader(bytes).u32()}, 32);
-  if (bytes.size() == 16) return Prefix::of(Ipv6{Reader(bytes).array<16>()}, 128);
-  return std::nullopt;
-}
-
-std::optional<Prefix> gateway_in(const Attributes& attributes) {
-  const Bytes via = attributes.bytes(RTA_VIA);  // a gateway of the other family, after that family's number
-  return address_in(via.size() > sizeof(rtvia) ? via.subspan(sizeof(rtvia)) : attributes.bytes(RTA_GATEWAY));
-}
-
-void add_next_hops(Bytes list, std::vector<Exit>& exits) {
-  for (rtnexthop hop{}; list.size() >= sizeof hop;) {
-    std::memcpy(&hop, list.data(), sizeof hop);
-    if (hop.rtnh_len < sizeof hop || hop.rtnh_len > list.size()) return;
-    if ((hop.rtnh_flags & RTNH_F_DEAD) == 0)
-      exits.push_back(
-          {hop.rtnh_ifindex, gateway_in(Attributes(list.first(hop.rtnh_len).subspan(sizeof hop)))});
-    list = list.subspan(hop.rtnh_len);
-  }
-}
-
-// Gives the members, if the object is a group.
-std::vector<nexthop_grp> add_object(Netlink& netlink, uint32_t id, std::vector<Exit>& exits) {
-  std::vector<nexthop_grp> members;
-  netlink.query<nhmsg>(
-      Request(RTM_GETNEXTHOP, 0, nhmsg{}).number(NHA_ID, id),
-      [&](const nhmsg&, const Attributes& attributes) {
-        const Bytes group = attributes.bytes(NHA_GROUP);
-        if (group.empty())
-          return exits.push_back({attributes.get<int>(NHA_OIF), address_in(attributes.bytes(NHA_GATEWAY))});
-        members.resize(group.size() / sizeof(nexthop_grp));
-        std::memcpy(members.data(), group.data(), members.size() * sizeof(nexthop_grp));
-      });
-  return members;
-}
-
 std::vector<Exit> exits_toward(Netlink& netlink, const Prefix& to, const Prefix& phone, int entrance,
                                uint32_t mark) {
-  std::vector<Exit> exits;
-  uint32_t object = 0;
+  Exits exits;
   const rtmsg header{.rtm_family = family_of(phone),
                      .rtm_dst_len = phone.length,
                      .rtm_src_len = phone.length,
@@ -56,16 +16,10 @@ std::vector<Exit> exits_toward(Netlink& netlink, const Prefix& to, const Prefix&
                            .number(RTA_IIF, entrance)
                            .number(RTA_MARK, mark),
                        [&](const rtmsg& route, const Attributes& attributes) {
-                         if (route.rtm_type != RTN_UNICAST || route.rtm_protocol == kProtocol) return;
-                         object = attributes.get<uint32_t>(RTA_NH_ID);
-                         if (object != 0) return;
-                         const Bytes several = attributes.bytes(RTA_MULTIPATH);
-                         if (!several.empty()) return add_next_hops(several, exits);
-                         exits.push_back({attributes.get<int>(RTA_OIF), gateway_in(attributes)});
+                         if (route.rtm_type == RTN_UNICAST && route.rtm_protocol != kProtocol)
+                           exits = Exits(attributes);
                        });
-  if (object == 0) return exits;
-  for (const nexthop_grp& member : add_object(netlink, object, exits)) add_object(netlink, member.id, exits);
-  return exits;
+  return exits.list(netlink);
 }
 
 }  // namespace

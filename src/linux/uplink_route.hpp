@@ -1,9 +1,8 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "linux/kernel/netlink.hpp"
+#include "linux/kernel/exits.hpp"
 
 namespace tidemesh::os {
 
@@ -11,13 +10,6 @@ namespace tidemesh::os {
 // table must throw them, so that the answer is the same whether or not the uplink is in use.
 // There are three, so that a route of the operator's for any one is outvoted.
 std::array<Prefix, 3> far_away(bool v4);
-
-// One next hop of a route.
-struct Exit {
-  int link = 0;
-  std::optional<Prefix> gateway;  // none on a point-to-point link
-  bool operator==(const Exit&) const = default;
-};
 
 // Asks the kernel's rules and routes where a packet from `phone` for the internet would leave, if it came in
 // by the interface `entrance` and had that firewall mark. Nowhere if there is no route, or only one of the

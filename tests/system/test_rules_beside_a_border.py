@@ -4,7 +4,7 @@ import pytest
 
 from rig import SOURCE, Network, Node, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6
-from test_beside_other_settings import PUBLIC6, add_lan, ip, known_issue
+from test_beside_other_settings import PUBLIC6, add_lan, ip, known_issue, wait_for_looks
 from test_guards_fail_closed import (CLOSED, assert_only_open_port, district, heard, knock, listening,
                                      served_phone)
 
@@ -247,7 +247,6 @@ def test_a_throw_route_opens_no_lan_of_a_lamppost(net: Network, way: str) -> Non
             assert not heard(service, 1)
 
 
-@known_issue("under a throw route the guard judges by the main table")
 def test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route(net: Network) -> None:
     _, border, lamp = district(net)
     add_lan6(net, lamp)
@@ -255,6 +254,31 @@ def test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route(
        f"route add default via {LAN6}")
     net.start(border, lamp)
     served_phone(net, lamp).wait_to_ping(SERVER6, timeout=8)
+
+
+@known_issue("the phones' table is not asked ahead of a rule that the operator means for them too")
+def test_nor_when_a_refusal_follows_the_throw_route(net: Network) -> None:
+    _, border, lamp = district(net)
+    add_lan6(net, lamp)
+    ip(lamp, "-6 rule add table 200 priority 5000", f"route add throw {SERVER6} table 200",
+       f"route add default via {LAN6}", f"-6 rule add to {PUBLIC6} prohibit priority 6000")
+    net.start(border, lamp)
+    served_phone(net, lamp).wait_to_ping(SERVER6, timeout=8)
+
+
+@pytest.mark.parametrize("refusal", [f"-6 rule add to {PUBLIC6} prohibit priority 6000",
+                                     f"route add prohibit {PUBLIC6} table 200"], ids=["rule", "route"])
+def test_the_operators_refusal_holds_beside_a_throw_route(net: Network, refusal: str) -> None:
+    server, border, lamp = district(net)
+    ip(server, f"address add {PUBLIC6} dev lo")
+    ip(lamp, "-6 rule add table 200 priority 5000", "route add throw fd00:9::/64 table 200")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(PUBLIC6)
+    ip(lamp, refusal)
+    wait_for_looks(lamp)
+    phone.wait_to_ping(SERVER6)
+    assert not phone.pings(PUBLIC6)
 
 
 def test_loading_the_firewall_again_leaves_the_operators_nat_at_work(net: Network) -> None:

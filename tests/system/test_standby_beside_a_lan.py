@@ -4,13 +4,12 @@ import pytest
 
 from rig import Network, wait_for
 from rig.border import POOL6, SERVER6, add_border, add_internet
-from test_beside_other_settings import PUBLIC6, ip, known_issue
+from test_beside_other_settings import PUBLIC6, ip
 from test_guards_fail_closed import served_phone
 from test_way_out import add_office
 
 
-@pytest.mark.parametrize("suppressed", [False, pytest.param(True, marks=known_issue(
-    "the guard sees the suppressed route, and the firewall then allows only the uplink"))])
+@pytest.mark.parametrize("suppressed", [False, True])
 def test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan(net: Network, suppressed: bool) -> None:
     server = add_internet(net)
     ip(server, f"address add {PUBLIC6} dev lo")

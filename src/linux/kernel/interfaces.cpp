@@ -46,7 +46,7 @@ void Interfaces::set_management(const Ipv6& address) {
 
 void Interfaces::set_networks(const Networks& networks) {
   kernel_.programs.set_networks(networks);
-  due_ = {};
+  doubt(true);
 }
 
 std::vector<std::string> Interfaces::access_names() const {
@@ -115,6 +115,10 @@ void Interfaces::take_look(Look& look) {
   const Duration before = thread_time();
   look.listing.routes = read_routes(netlink_);
   if (kernel_.pool.ipv6) kernel_.programs.set_throws(read_throws(netlink_));
+  std::optional<WayOut> way_out;
+  if (const Link* uplink = find_link(look.outcome.state.links, roles_.uplink))
+    way_out.emplace(WayOut{uplink->index, look.wishes.networks});
+  look.cover = read_cover(netlink_, kernel_.pool, way_out);
   look.cost = thread_time() - before;
 }
 
@@ -124,7 +128,10 @@ void Interfaces::on_look(Look& look, const std::string& error) {
   if (std::exchange(last_errors_, errors) != errors && !errors.empty()) log_line(errors);
   if (!error.empty()) return;
   report_drift(look.outcome.drifted);
-  if (look.listing.routes) listing_cost_ = look.cost;
+  if (look.listing.routes) {
+    listing_cost_ = look.cost;
+    kernel_.routes.set_cover(std::move(look.cover));
+  }
   follow(std::move(look.outcome.state), look.breaks);
   kernel_.routes.compare(std::move(look.listing));
 }

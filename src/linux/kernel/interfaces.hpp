@@ -48,6 +48,7 @@ class Interfaces {
     bool thorough = false;
     InterfaceSetup::Outcome outcome;
     Listing listing;
+    Cover cover;      // read with the routes
     Duration cost{};  // of listing the routes
   };
 

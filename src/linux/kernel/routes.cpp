@@ -25,9 +25,9 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
   for (const Prefix& each : pools_) {
     add({each, RouteKey::last}, RTN_BLACKHOLE);  // in case the hub is missing
     add({each, RouteKey::first, kPhonesTable}, RTN_THROW);
-    rules_.push_back({each});
+    rules_.push_back(rule_from(each));
     // The guards' IPv6 lookup would stop at that throw route.
-    if (!each.v4) rules_.push_back({each, RT_TABLE_MAIN});
+    if (!each.v4) rules_.push_back(rule_within(each));
     // A border of release 0.3.0 hides its unreachable default route behind a throw route.
     if (netlink_.attempt(set_route({everything_like(each), RouteKey::old_uplink, kPhonesTable}, {})) == 0)
       netlink_.attempt(set_route({everything_like(each), RouteKey::last, kPhonesTable}, {}));
@@ -157,7 +157,7 @@ void Routes::set_uplink(bool working) {
     working ? remove(key) : set(key, RTN_UNREACHABLE);
     // The guards could not tell a packet with no route from one for the router, and a firewall's mark may yet
     // give it one.
-    if (const Rule last{pool, kLastTable}; working && std::ranges::count(rules_, last) == 0) {
+    if (const Rule last = last_rule(pool); working && std::ranges::count(rules_, last) == 0) {
       rules_written_ = netlink_.queue(add_rule(rules_.emplace_back(last)));
       set_at_once({everything_like(pool), RouteKey::last, kLastTable}, RTN_UNREACHABLE);
     }
@@ -167,6 +167,20 @@ void Routes::set_uplink(bool working) {
 void Routes::throw_to_main(const Prefix& prefix) {
   set_at_once({prefix, RouteKey::first, kPhonesTable}, RTN_THROW);
   netlink_.flush();
+}
+
+void Routes::set_cover(Cover cover) {
+  if (!cover.complete && cover_.complete)
+    log("other programs have routing rules of priority 0, or too many rules or routes; the guards may miss a "
+        "mark");
+  for (const auto& [key, type] : cover.routes) {
+    const auto known = cover_.routes.find(key);
+    if (known == cover_.routes.end() || known->second != type) set_at_once(key, type);
+  }
+  for (const auto& [key, type] : cover_.routes) {
+    if (!cover.routes.contains(key)) set_at_once(key, RTN_UNSPEC);
+  }
+  cover_ = std::move(cover);
 }
 
 // A refusal does not say which change it was, so it puts all those in doubt that no listing has shown.
@@ -201,15 +215,27 @@ void Routes::compare(Listing listing) {
   if (listing.routes) listed_ = Comparison{std::move(*listing.routes), listing.after};
 }
 
+// The kernel keeps rules of one priority in the order in which they came. So from the first that is out of
+// place, the rest of them are removed and added again.
 void Routes::compare_rules(const std::vector<Rule>& rules) {
-  for (const Rule& rule : rules_) {
-    if (std::ranges::count(rules, rule) != 0) continue;
-    netlink_.queue(add_rule(rule));
-    drifted_ = true;
+  std::vector<Rule> wanted = rules_;
+  for (const Rule& rule : cover_.rules) {
+    if (std::ranges::count(wanted, rule) == 0) wanted.push_back(rule);
   }
   for (const Rule& rule : rules) {
-    if (in_charge_ && std::ranges::count(rules_, rule) == 0) netlink_.queue(remove_rule(rule));
+    if (in_charge_ && std::ranges::count(wanted, rule) == 0) netlink_.queue(remove_rule(rule));
   }
+  std::map<std::pair<bool, uint32_t>, std::vector<Rule>::const_iterator> rest;
+  for (const Rule& rule : wanted) {
+    auto& place = rest.try_emplace({rule.from.v4, rule.priority}, rules.begin()).first->second;
+    place = std::find(place, rules.end(), rule);
+    if (place != rules.end()) continue;
+    const bool listed = std::ranges::count(rules, rule) != 0;
+    if (listed) netlink_.queue(remove_rule(rule));
+    rules_written_ = netlink_.queue(add_rule(rule));
+    drifted_ |= !listed && std::ranges::count(rules_, rule) + std::ranges::count(seen_rules_, rule) != 0;
+  }
+  seen_rules_ = rules;
 }
 
 void Routes::compare_objects(const Listing& listing) {

@@ -3,8 +3,8 @@
 #include <variant>
 
 #include "core/settings.hpp"
+#include "linux/kernel/blind_spots.hpp"
 #include "linux/kernel/next_hops.hpp"
-#include "linux/kernel/routing_tables.hpp"
 
 namespace tidemesh::os {
 
@@ -55,6 +55,8 @@ class Routes {
   void set_uplink(bool working);
   // Phones' packets for the prefix follow the main table from now on, also before take_over().
   void throw_to_main(const Prefix& prefix);
+  // Its routes are written at once, and its rules by the next comparison, also before take_over().
+  void set_cover(Cover cover);
 
   // Whether the kernel may not yet have made the last change to the prefix's routes, or has refused it.
   bool lags(const Prefix& prefix);
@@ -96,6 +98,8 @@ class Routes {
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
   std::vector<Rule> rules_;
+  Cover cover_;
+  std::vector<Rule> seen_rules_;  // by the last comparison
   Netlink::Batch rules_written_ = 0;
   int hub_ = 0;
   uint32_t mtu_ = 0;

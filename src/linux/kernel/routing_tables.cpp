@@ -1,12 +1,10 @@
 #include "linux/kernel/routing_tables.hpp"
 
-#include <linux/fib_rules.h>
 #include <linux/nexthop.h>
 
 namespace tidemesh::os {
 namespace {
 
-constexpr uint32_t kRulePriority = 11600;
 constexpr uint32_t kLastPriority = 2'000'000'000;
 constexpr size_t kMostMarks = 8;
 
@@ -17,17 +15,17 @@ struct Via {
 };
 
 Request rule_request(uint16_t type, uint16_t flags, const Rule& rule) {
-  const bool within = rule.table == RT_TABLE_MAIN;
-  const uint32_t priority = rule.table == kLastTable ? kLastPriority : kRulePriority - (within ? 1 : 0);
   const fib_rule_hdr header{.family = family_of(rule.from),
-                            .dst_len = within ? rule.from.length : uint8_t{0},
+                            .dst_len = rule.to.length,
                             .src_len = rule.from.length,
-                            .table = rule.table,
                             .action = FR_ACT_TO_TBL};
   Request request(type, flags, header);
-  if (within) request.bytes(FRA_DST, address_of(rule.from));
+  if (rule.to.length != 0) request.bytes(FRA_DST, address_of(rule.to));
+  if (rule.mask != 0) request.number(FRA_FWMARK, rule.mark).number(FRA_FWMASK, rule.mask);
+  for (const auto& [attribute, value] : rule.others) request.bytes(attribute, value);
   return request.bytes(FRA_SRC, address_of(rule.from))
-      .number(FRA_PRIORITY, priority)
+      .number(FRA_TABLE, rule.table)
+      .number(FRA_PRIORITY, rule.priority)
       .number(FRA_PROTOCOL, kProtocol);
 }
 
@@ -48,12 +46,13 @@ Request set_route(const RouteKey& key, const Way& way) {
   const bool adding = way.type != RTN_UNSPEC;
   const rtmsg header{.rtm_family = family_of(key.prefix),
                      .rtm_dst_len = key.prefix.length,
-                     .rtm_table = key.table,
                      .rtm_protocol = kProtocol,
                      .rtm_scope = static_cast<uint8_t>(adding ? RT_SCOPE_UNIVERSE : RT_SCOPE_NOWHERE),
                      .rtm_type = way.type};
   Request request(adding ? RTM_NEWROUTE : RTM_DELROUTE, adding ? kReplace : 0, header);
-  request.bytes(RTA_DST, address_of(key.prefix)).number(RTA_PRIORITY, key.metric);
+  request.bytes(RTA_DST, address_of(key.prefix))
+      .number(RTA_PRIORITY, key.metric)
+      .number(RTA_TABLE, key.table);
   if (way.type != RTN_UNICAST) return request;
   if (way.mtu != 0) request.nest(RTA_METRICS, [&](Request& metrics) { metrics.number(RTAX_MTU, way.mtu); });
   if (way.object != 0) return request.number(RTA_NH_ID, way.object);
@@ -70,6 +69,27 @@ Request set_nexthop_object(uint32_t id, const Way& way) {
   return request.number(NHA_OIF, way.link).bytes(NHA_GATEWAY, way.gateway.bytes);
 }
 
+Rule rule_from(const Prefix& pool) { return {pool, {.v4 = pool.v4}, kPhonesTable, kPhonesPriority}; }
+
+Rule rule_within(const Prefix& pool) { return {pool, pool, RT_TABLE_MAIN, kPhonesPriority - 1}; }
+
+Rule last_rule(const Prefix& pool) { return {pool, {.v4 = pool.v4}, kLastTable, kLastPriority}; }
+
+Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes) {
+  Rule rule{attributes.prefix(FRA_SRC, header.family, header.src_len),
+            attributes.prefix(FRA_DST, header.family, header.dst_len),
+            attributes.get<uint32_t>(FRA_TABLE),
+            attributes.get<uint32_t>(FRA_PRIORITY),
+            attributes.get<uint32_t>(FRA_FWMARK),
+            attributes.get<uint32_t>(FRA_FWMASK)};
+  for (const uint16_t attribute :
+       {FRA_IIFNAME, FRA_OIFNAME, FRA_UID_RANGE, FRA_IP_PROTO, FRA_SPORT_RANGE, FRA_DPORT_RANGE}) {
+    if (const Bytes value = attributes.bytes(attribute); !value.empty())
+      rule.others[attribute].assign(value.begin(), value.end());
+  }
+  return rule;
+}
+
 Request add_rule(const Rule& rule) { return rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, rule); }
 
 Request remove_rule(const Rule& rule) { return rule_request(RTM_DELRULE, 0, rule); }
@@ -80,7 +100,7 @@ std::vector<ListedRoute> read_routes(Netlink& netlink) {
     // A clone only remembers a path's MTU.
     if (route.rtm_protocol != kProtocol || (route.rtm_flags & RTM_F_CLONED) != 0) return;
     routes.push_back({{attributes.prefix(RTA_DST, route.rtm_family, route.rtm_dst_len),
-                       attributes.get<RouteKey::Metric>(RTA_PRIORITY), route.rtm_table},
+                       attributes.get<RouteKey::Metric>(RTA_PRIORITY), attributes.get<uint32_t>(RTA_TABLE)},
                       way_of(route, attributes)});
   });
   std::ranges::sort(routes, {}, &ListedRoute::key);
@@ -103,8 +123,7 @@ std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink) {
 std::vector<Rule> read_rules(Netlink& netlink) {
   std::vector<Rule> rules;
   netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
-    if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol)
-      rules.push_back({attributes.prefix(FRA_SRC, header.family, header.src_len), header.table});
+    if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol) rules.push_back(rule_of(header, attributes));
   });
   return rules;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/fib_rules.h>
+
 #include <map>
 #include <set>
 #include <vector>
@@ -13,6 +15,10 @@ namespace tidemesh::os {
 inline constexpr uint8_t kPhonesTable = kProtocol;
 // On a border, it refuses phones' packets that no other table has a route for.
 inline constexpr uint8_t kLastTable = kProtocol + 1;
+// From here on, one for each rule of another program that would lead marked packets to a closed network.
+inline constexpr uint32_t kFirstFenceTable = 116'000'000;
+
+inline constexpr uint32_t kPhonesPriority = 11600;
 
 // Names a route.
 struct RouteKey {
@@ -28,7 +34,7 @@ struct RouteKey {
 
   Prefix prefix;
   Metric metric = babel;
-  uint8_t table = RT_TABLE_MAIN;
+  uint32_t table = RT_TABLE_MAIN;
   auto operator<=>(const RouteKey&) const = default;
 };
 
@@ -47,12 +53,23 @@ struct ListedRoute {
   Way way;
 };
 
-// For packets from a pool.
 struct Rule {
   Prefix from;
-  uint8_t table = kPhonesTable;  // the main table is only for those to the same pool
+  Prefix to;
+  uint32_t table = 0;
+  uint32_t priority = 0;
+  uint32_t mark = 0;
+  uint32_t mask = 0;
+  std::map<uint16_t, Buffer> others;  // what else it goes by, as the kernel's attributes
   bool operator==(const Rule&) const = default;
 };
+
+// For packets from a pool: to the phones' table, to the main one if they are for the same pool, and to the
+// last.
+Rule rule_from(const Prefix& pool);
+Rule rule_within(const Prefix& pool);
+Rule last_rule(const Prefix& pool);
+Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes);
 
 // These two add, replace or remove.
 Request set_route(const RouteKey& key, const Way& way);

@@ -1,0 +1,61 @@
+#include "linux/kernel/exits.hpp"
+
+#include <linux/nexthop.h>
+
+namespace tidemesh::os {
+namespace {
+
+std::optional<Prefix> address_in(Bytes bytes) {
+  if (bytes.size() == 4) return Prefix::of(Ipv4{Reader(bytes).u32()}, 32);
+  if (bytes.size() == 16) return Prefix::of(Ipv6{Reader(bytes).array<16>()}, 128);
+  return std::nullopt;
+}
+
+std::optional<Prefix> gateway_in(const Attributes& attributes) {
+  const Bytes via = attributes.bytes(RTA_VIA);  // a gateway of the other family, after that family's number
+  return address_in(via.size() > sizeof(rtvia) ? via.subspan(sizeof(rtvia)) : attributes.bytes(RTA_GATEWAY));
+}
+
+void add_next_hops(Bytes list, std::vector<Exit>& exits) {
+  for (rtnexthop hop{}; list.size() >= sizeof hop;) {
+    std::memcpy(&hop, list.data(), sizeof hop);
+    if (hop.rtnh_len < sizeof hop || hop.rtnh_len > list.size()) return;
+    if ((hop.rtnh_flags & RTNH_F_DEAD) == 0)
+      exits.push_back(
+          {hop.rtnh_ifindex, gateway_in(Attributes(list.first(hop.rtnh_len).subspan(sizeof hop)))});
+    list = list.subspan(hop.rtnh_len);
+  }
+}
+
+// Gives the members, if the object is a group.
+std::vector<nexthop_grp> add_object(Netlink& netlink, uint32_t id, std::vector<Exit>& exits) {
+  std::vector<nexthop_grp> members;
+  netlink.query<nhmsg>(
+      Request(RTM_GETNEXTHOP, 0, nhmsg{}).number(NHA_ID, id),
+      [&](const nhmsg&, const Attributes& attributes) {
+        const Bytes group = attributes.bytes(NHA_GROUP);
+        if (group.empty())
+          return exits.push_back({attributes.get<int>(NHA_OIF), address_in(attributes.bytes(NHA_GATEWAY))});
+        members.resize(group.size() / sizeof(nexthop_grp));
+        std::memcpy(members.data(), group.data(), members.size() * sizeof(nexthop_grp));
+      });
+  return members;
+}
+
+}  // namespace
+
+Exits::Exits(const Attributes& route) : object_(route.get<uint32_t>(RTA_NH_ID)) {
+  if (object_ != 0) return;
+  const Bytes several = route.bytes(RTA_MULTIPATH);
+  several.empty() ? named_.push_back({route.get<int>(RTA_OIF), gateway_in(route)})
+                  : add_next_hops(several, named_);
+}
+
+std::vector<Exit> Exits::list(Netlink& netlink) const {
+  if (object_ == 0) return named_;
+  std::vector<Exit> exits;
+  for (const nexthop_grp& member : add_object(netlink, object_, exits)) add_object(netlink, member.id, exits);
+  return exits;
+}
+
+}  // namespace tidemesh::os
