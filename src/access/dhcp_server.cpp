@@ -13,7 +13,7 @@ constexpr Duration kExchangeLifetime = 16s;
 DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)
     : context_(context), authority_(authority), guard_(guard), next_sweep_(context.now) {}
 
-void DhcpServer::on_message(const DhcpMessage& message) {
+void DhcpServer::on_message(const DhcpMessage& message, Duration waited) {
   const Mac phone = message.chaddr;
   if (!busy(phone) && !guard_.admit_exchange(phone, named_by(message))) return;
   if (message.type != DhcpType::discover && message.server_id &&
@@ -24,9 +24,9 @@ void DhcpServer::on_message(const DhcpMessage& message) {
   switch (message.type) {
     case DhcpType::discover:
       return pass_on(message, message.rapid_commit ? Kind::commit : Kind::discover,
-                     if_leasable(message.requested));
+                     if_leasable(message.requested), waited);
     case DhcpType::request:
-      return on_request(message);
+      return on_request(message, waited);
     case DhcpType::decline:
       return on_ending(message, if_leasable(message.requested));
     case DhcpType::release:
@@ -37,7 +37,7 @@ void DhcpServer::on_message(const DhcpMessage& message) {
   }
 }
 
-void DhcpServer::on_request(const DhcpMessage& message) {
+void DhcpServer::on_request(const DhcpMessage& message, Duration waited) {
   // SELECTING and INIT-REBOOT name the address in an option, RENEWING and REBINDING in ciaddr.
   const auto address = message.requested ? message.requested : message.ciaddr;
   if (!address) return context_.count("access_bad_dhcp");
@@ -49,10 +49,11 @@ void DhcpServer::on_request(const DhcpMessage& message) {
     context_.count("dhcp_wrong_network");
     return send(message, {.type = DhcpType::nak}, "dhcp_naks");
   }
-  pass_on(message, kind, address);
+  pass_on(message, kind, address, waited);
 }
 
-void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ipv4> address) {
+void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ipv4> address,
+                         Duration waited) {
   const Mac phone = message.chaddr;
   const auto last = exchanges_.find(phone);
   // The NAK was lost, and the claim that it was judged by has ended.
@@ -63,8 +64,8 @@ void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ip
     if (!paid_for(phone, address) && !guard_.admit_claim(phone, address)) return;
     if (!guard_.admit_renewal(phone)) return;
   }
-  const LeaseRequest request{phone, kind, address, message.xid};
-  if (remember(message, request)) authority_.request(request);
+  if (remember(message, {phone, kind, address, message.xid}))
+    authority_.request({phone, kind, address, message.xid, waited});
 }
 
 void DhcpServer::offer(Mac phone, Ipv4 address) {

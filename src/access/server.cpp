@@ -52,7 +52,7 @@ class Server::Parts {
     const auto* dhcp = std::get_if<DhcpMessage>(&frame.message);
     if (advertiser_ && (dhcp != nullptr || medium_of(frame) == Medium::ipv4))
       advertiser_->on_ipv4(frame.phone);
-    // A renewal does no harm however late it is, and an iPhone's next try is a minute away.
+    // A renewal is passed on however late it is, since an iPhone's next try is a minute away.
     const bool renews = dhcp != nullptr && dhcp->type == DhcpType::request && dhcp->ciaddr &&
                         authority_.holder(*dhcp->ciaddr) == frame.phone;
     const auto given_up = dhcp != nullptr ? given_up_by(*dhcp) : std::nullopt;
@@ -61,7 +61,7 @@ class Server::Parts {
 
     if (dhcp != nullptr) {
       if (advertiser_) advertiser_->on_dhcp(frame.phone);
-      dhcp_.on_message(*dhcp);
+      dhcp_.on_message(*dhcp, context_.now - arrived);
     }
     if (const auto* arp = std::get_if<ArpMessage>(&frame.message)) on_arp(frame, *arp);
     if (frame.source6 && advertiser_) on_ipv6(frame);

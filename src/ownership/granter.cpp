@@ -24,6 +24,10 @@ constexpr Duration kFullFor = 500ms;
 constexpr Duration kWinnersPatience = 2s;
 // A wish waits for a stand-in too, and still leaves time to find another address.
 constexpr Duration kWishPatience = 4s;
+// A request that has waited longer to be read may be older than an ending at another router.
+constexpr Duration kReadLate = 100ms;
+// By this long after a stall, the router has heard what it missed.
+constexpr Duration kStallMended = 1s;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -58,9 +62,10 @@ bool declined_by(const Environment& env, Mac phone, Ipv4 address) {
   });
 }
 
-bool released_by(const Environment& env, Mac phone, Ipv4 address) {
-  return std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
-    return record.phone == phone && record.state == Claim::State::released;
+bool given_up(const Environment& env, const LeaseRequest& request, Duration within = Duration::max()) {
+  return std::ranges::any_of(env.claims_at(*request.address), [&](const Claim& record) {
+    return record.phone == request.phone && record.ended() && record.state != Claim::State::revoked &&
+           env.since(record.ended_at) < within;
   });
 }
 
@@ -107,6 +112,18 @@ bool Granter::make_room(Environment& env, Mac phone) {
   return true;
 }
 
+// While a renewal waited to be read, its phone may have walked on and given the lease up. That news may have
+// been read first, or be on its way. A mistake here only delays the answer.
+void Granter::date_renewal(const Environment& env, Exchange& exchange) {
+  const LeaseRequest& request = exchange.request;
+  const Standing standing = env.standing(request.phone, *request.address);
+  exchange.renews_known = standing.own.has_value();
+  if (request.waited <= kReadLate) return;
+  exchange.renews_known |= given_up(env, request, request.waited + table::kMargin);
+  if (standing.wins() && standing.lapses - table::kMargin > env.now() + 2 * kStallMended)
+    exchange.held_until = env.now() + kStallMended;
+}
+
 bool Granter::on_request(Environment& env, const LeaseRequest& request) {
   Exchange* exchange = find(env, request.phone);
   const auto continues = [&](const Exchange& open) {
@@ -125,10 +142,10 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
     exchange->awaited = awaited;
-    exchange->renews_known =
-        request.kind == Kind::renewing && env.standing(request.phone, *request.address).own;
+    if (request.kind == Kind::renewing) date_renewal(env, *exchange);
     env.wake(request.phone, kExchangeLife);
   }
+  if (request.waited <= kReadLate) exchange->held_until = Time::min();
   exchange->asked = env.now();
   if (!request.takes_any()) exchange->request = request;
   advance(env, *exchange);
@@ -247,8 +264,8 @@ void Granter::advance(Environment& env, Exchange& exchange) {
     exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
   // The renewal may have waited out a pause. If it is the later of the two, the phone will repeat it.
-  if (exchange.renews_known && !standing.own && released_by(env, request.phone, *address))
-    return abandon(env, request.phone);
+  if (exchange.renews_known && !standing.own && given_up(env, request)) return abandon(env, request.phone);
+  if (env.now() < exchange.held_until) return env.wake(request.phone, exchange.held_until - env.now());
   if (standing.barred()) return refuse(env, exchange, standing);
   if (request.kind == Kind::init_reboot && !standing.own && declined_by(env, request.phone, *address))
     return refuse(env, exchange, standing);

@@ -10,10 +10,10 @@ struct Releases : Street {
   Releases() : Street(10) {}
 
   static Buffer renewal(const Phone& of) {
-    return Dhcp{.type = DhcpType::request, .ciaddr = of.address}.frame();
+    return Dhcp{.type = DhcpType::request, .from = of.mac, .ciaddr = of.address}.frame();
   }
   void release(const Phone& from) {
-    send(from, Dhcp{.type = DhcpType::release, .ciaddr = from.address}.frame());
+    send(from, Dhcp{.type = DhcpType::release, .from = from.mac, .ciaddr = from.address}.frame());
   }
   bool holds(const Phone& guest) const {
     return std::ranges::any_of(posts[5].router->leases(guest.mac), &LeaseView::holder);
@@ -88,23 +88,81 @@ TEST_F(Releases, AReleaseOutlastsALeaseFromBeforeTheLengthWasLowered) {
   EXPECT_FALSE(holds(guest));
 }
 
-using ReleasesExpectedToFail = Releases;
-
 // After so short a stall the router does not catch up before it serves.
-TEST_F(ReleasesExpectedToFail, ARenewalThatWaitedForHalfASecondDoesNotUndoALaterRelease) {
+struct ShortStall : Releases {
+  // The phone renews at router 0 as that stalls, and then ends its lease at router 7.
+  bool ending_stands(DhcpType how, Duration stall, Duration news_first = 0s) {
+    ++phones;
+    Phone& guest = join(phones, address(500 + phones), 0);
+    run(30s);
+    posts[0].stalled = true;
+    run(stall - 100ms);
+    roam(guest, 7);
+    how == DhcpType::release ? release(guest) : send(guest, naming(how, guest.mac, guest.address).frame());
+    run(100ms);
+    posts[0].stalled = false;
+    run(news_first);
+    guest.at = 0;
+    send(guest, reboots ? naming(DhcpType::request, guest.mac, guest.address).frame() : renewal(guest),
+         stall + news_first);
+    guest.at = 7;
+    run(15s);
+    return !holds(guest);
+  }
+
+  uint16_t phones = 0;
+  bool reboots = false;  // it asks by INIT-REBOOT instead
+};
+
+TEST_F(ShortStall, ARenewalThatWaitedDoesNotUndoALaterRelease) {
+  for (Duration stall = 200ms; stall < 6s; stall += 300ms)
+    EXPECT_TRUE(ending_stands(DhcpType::release, stall)) << stall / 1ms;
+}
+
+TEST_F(ShortStall, NorALaterDecline) {
+  for (const Duration stall : {500ms, 3000ms, 15000ms})
+    EXPECT_TRUE(ending_stands(DhcpType::decline, stall)) << stall / 1ms;
+}
+
+TEST_F(ShortStall, NorIfTheNewsIsReadFirst) {
+  for (const DhcpType how : {DhcpType::release, DhcpType::decline})
+    EXPECT_TRUE(ending_stands(how, 500ms, 1s));
+}
+
+TEST_F(ShortStall, ARenewalThatWaitedIsAnsweredWithNoRepeat) {
   Phone& guest = join(1, address(500), 0);
   run(30s);
-  posts[0].stalled = true;
-  run(100ms);
-  roam(guest, 7);
-  release(guest);
-  run(400ms);
-  posts[0].stalled = false;
-  guest.at = 0;
   send(guest, renewal(guest), 500ms);
-  guest.at = 7;
-  run(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(holds(guest)), "holds");
+  EXPECT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
+}
+
+TEST_F(ShortStall, AndAtOnceIfItIsRepeatedOrItsLeaseIsNearlyOver) {
+  Phone& guest = join(1, address(500), 0);
+  run(30s);
+  send(guest, renewal(guest), 500ms);
+  send(guest, renewal(guest));
+  EXPECT_TRUE(run_until(100ms, [&] { return guest.acks == 2; }));
+  grow_older(59min);
+  ASSERT_TRUE(run_until(1min, [&] { return lease(0, guest).remaining <= 3s; }));
+  send(guest, renewal(guest), 500ms);
+  EXPECT_TRUE(run_until(100ms, [&] { return guest.acks == 3; }));
+}
+
+// Its next lease may be beyond a split.
+TEST_F(ShortStall, ARouterThatIsAlwaysLateServesAPhoneThatReleasedLongAgo) {
+  Phone& guest = join(1, address(500), 0);
+  release(guest);
+  run(4min);
+  send(guest, renewal(guest), 500ms);
+  EXPECT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
+}
+
+using ShortStallExpectedToFail = ShortStall;
+
+TEST_F(ShortStallExpectedToFail, AnInitRebootThatWaitedDoesNotUndoALaterRelease) {
+  reboots = true;
+  const bool stands = ending_stands(DhcpType::release, 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
 }
 
 }  // namespace
