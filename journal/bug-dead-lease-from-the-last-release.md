@@ -18,6 +18,23 @@ If it is dead, the running lease must win. If both run, one had to lose anyway. 
 
 **Tests.** `Upgrade.*` in `tests/unit/leasing/upgrade_test.cpp`.
 
-**What a later tester (a model) found.** The cost shows if a router that missed the upgrade starts alone and [renews a dead lease](bug-dead-lease-from-a-lost-era.md). That lease then beats a running one of 0.3.0's, where the later grant used to win.
-And 0.3.0 forgets the eras. So a router that is off while the district goes back to it, and until the next upgrade, brings dead leases that nothing can date, and they beat 0.3.0's. So does the copy in `/run` of a daemon that crashed before going back.
-The fix stays, since every district upgrades and few go back. `UpgradeExpectedToFail.ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress` shows it.
+## After going back
+
+**Found by** a later tester (a model). 0.3.0 forgets the eras. So a router that is off while the district goes back to it, and until the next upgrade, brings dead leases that nothing can date. They beat 0.3.0's running ones,
+which that release's own rule had let win. So did the copy in `/run` of a daemon that crashed before going back.
+
+**Fix.** Both records are from disks, and the stamps say which is the older, since the clock goes on through every switch. A record whose deadline has a lower stamp than the renewal of one of 0.3.0's now ranks below it.
+This only ranks two claims of which one must lose, and ends none. The bar is the latest such renewal on the address, so that three claims cannot beat each other in a ring.
+
+**Cost.** If no lease ran at the upgrade, the clock began again, and a dead lease of 0.3.0's may have the higher stamp. It then wins, as it did in 0.3.0, if it is first heard of while the running lease is itself from a disk:
+between a start of every router and that lease's next renewal (`ClockBegunAgainExpectedToFail.NorDoesOneThatIsRestoredInTheBlackout`). Once it has been heard of, the clock has jumped past it.
+The two records are alike in both histories. The old fault could befall any district, and this one only a district that had no phone at its upgrade.
+
+**Tests.** `Upgrade.ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress` and `Winner.ARecordOfTheLastRelease*`.
+
+## After a lone renewal
+
+A router that missed the upgrade may start alone and [renew a dead lease](bug-dead-lease-from-a-lost-era.md). That beats a running one of 0.3.0's, where the later grant used to win. Both phones then hold an acknowledged firm lease, and one must lose.
+The merge has the same two records, a fresh renewal with low stamps and one of 0.3.0's with high ones, when the clock began again and a backup is restored, and there the renewal must win.
+
+Letting a renewal among fewer than ten keep the mark of 0.3.0's was considered, and not built. A witness's copy has no deadline, so routers would rank one record in two ways.

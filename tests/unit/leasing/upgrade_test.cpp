@@ -28,6 +28,13 @@ struct Upgrade : Street {
     EXPECT_EQ(lease(5, next).state, LeaseView::State::firm);
     return next;
   }
+  void upgrade_with_no_lease() {
+    grow_older(2h);
+    run(2min);
+    for (Post& post : posts) post.disk = as_the_last_release_wrote(post.disk);
+    cut_power();
+    run(15s);
+  }
   void expect_holder(const Phone& holder) {
     run(15s);
     for (size_t index = 0; index < posts.size(); ++index) EXPECT_TRUE(lease(index, holder).holder) << index;
@@ -50,11 +57,7 @@ TEST_F(Upgrade, ADeadLeaseOfARouterThatMissedItTakesNoAddressFromAFirmOne) {
 
 TEST_F(Upgrade, NorDoesOneFromABackupThoughTheClockHasBegunAgain) {
   const Buffer backup = as_the_last_release_wrote(posts[0].disk);
-  grow_older(2h);
-  run(2min);
-  for (Post& post : posts) post.disk = as_the_last_release_wrote(post.disk);
-  cut_power();
-  run(15s);
+  upgrade_with_no_lease();
   const Phone& next = next_holder();
   posts[0].disk = backup;
   start(0);
@@ -78,16 +81,53 @@ TEST_F(Upgrade, ARunningLeaseIsKeptAndRenewedAsFirm) {
   EXPECT_GT(lease(10, *first).remaining, 58min);
 }
 
-using UpgradeExpectedToFail = Upgrade;
-
 // The last release forgets the eras, so nothing can date router 0's disk.
-TEST_F(UpgradeExpectedToFail, ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress) {
+TEST_F(Upgrade, ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress) {
   posts[0].router.reset();
   grow_older(2h);
-  const Phone& next = next_holder();
+  Phone& next = next_holder();
   for (size_t index = 1; index < posts.size(); ++index)
     posts[index].disk = as_the_last_release_wrote(posts[index].disk);
   cut_power();  // which starts router 0 too
+  expect_holder(next);
+  cut_power();
+  expect_holder(next);
+  const int acks = next.acks;
+  ask_for_lease(next);
+  expect_holder(next);
+  EXPECT_GT(next.acks, acks);
+  cut_power();
+  expect_holder(next);
+}
+
+// Its stamps are far ahead of the running lease's, as no lease carried the clock through the upgrade.
+struct ClockBegunAgain : Upgrade {
+  ClockBegunAgain() {
+    grow_older(30min);
+    ask_for_lease(*first);
+    run(3s);
+    backup = as_the_last_release_wrote(posts[0].disk);
+    upgrade_with_no_lease();
+  }
+
+  Buffer backup;
+};
+
+TEST_F(ClockBegunAgain, ADeadLeaseThatHasBeenHeardOfTakesNoAddressAfterABlackout) {
+  const Phone& next = next_holder();
+  posts[0].disk = backup;
+  start(0);
+  expect_holder(next);
+  cut_power();
+  expect_holder(next);
+}
+
+using ClockBegunAgainExpectedToFail = ClockBegunAgain;
+
+TEST_F(ClockBegunAgainExpectedToFail, NorDoesOneThatIsRestoredInTheBlackout) {
+  const Phone& next = next_holder();
+  posts[0].disk = backup;
+  cut_power();
   run(15s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lease(5, next).holder), "holder");
 }
