@@ -110,5 +110,7 @@ Its first 4,000 seeds found one new bug in the router, a lasting loop after a sp
 
 Its pools are of every kind that the router knows, but its crowds are too small to fill one of over 4,096 addresses. The simulated phones never decline an address during a pause.
 
-The exhaustive model had failed saves and stopped clocks already, and now has a confirmation that ages (`model.without_dated_answer`). A late ending is caught before the ownership
-rules, and a deadline after them, so the model has neither. Nor has it a pool between small and roomy.
+The exhaustive model had failed saves and stopped clocks already, and now has a confirmation that ages (`model.without_dated_answer`). It also has an ending that is read late. That is caught before the ownership
+rules, so the model restates the guard, and checks the rule but not its code. Without the guard, as in 0.3.0, it loses an acknowledged lease in 11 steps (`model.without_a_guard_on_endings`).
+A late ending beside a crash, a cut or a second one showed no fault in up to 7.6 million states, and nor did splits, merges, crashes and newcomers in a roomy pool and in a large, tight one.
+With two requests and a wait, the search outgrew 25 million states. The model has no deadlines, and its phones share no search of an arc.

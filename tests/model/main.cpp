@@ -31,6 +31,7 @@ int run(int count, char** arguments) {
   budget("--stale-requests", bounds.budget.stale_requests);
   budget("--offers", bounds.budget.offers);
   budget("--releases", bounds.budget.releases);
+  budget("--late-endings", bounds.budget.late_endings);
   budget("--timeouts", bounds.budget.timeouts);
   budget("--recalls", bounds.budget.recalls);
   budget("--rejoins", bounds.budget.rejoins);
@@ -44,6 +45,9 @@ int run(int count, char** arguments) {
   app.add_flag("--newcomer", bounds.newcomer, "One router has yet to start");
   app.add_flag("--apart", bounds.apart, "One router starts cut off");
   app.add_flag("--roomy", bounds.roomy, "The pool counts as large");
+  app.add_flag("--crowded", bounds.crowded, "The pool counts as tight, though not small")
+      ->excludes("--roomy");
+  app.add_flag("--unguarded", bounds.unguarded, "A late ending is taken though a claim has come since");
   app.add_option_function<std::string>(
          "--without", [&](const std::string& name) { bounds.without = kSafeguards.at(name); },
          "A safeguard to take away")

@@ -30,6 +30,10 @@ void deliver(World& world, const Bounds& bounds, Index to, const Pending& pendin
     case Pending::Kind::save_loan:
       turn.write(pending.record);
       return turn.rules().steward.on_saved(turn, pending.record);
+    case Pending::Kind::ending:
+      if (pending.record.state == Claim::State::declined)
+        return turn.rules().granter.on_decline(turn, pending.record.phone, pending.record.address);
+      return turn.rules().granter.on_release(turn, pending.record.phone, pending.record.address);
     case Pending::Kind::witness:
       for (const Index other : {(to + 1) % kRouters, (to + 2) % kRouters}) {
         if (!world.joined(to, other)) continue;
@@ -196,7 +200,7 @@ void Steps::of_the_network() const {
                                           "router {} gets a Welcome",  "router {} gets a Recall",
                                           "router {} gets an Unused"};
     static constexpr std::array kOthers{"", "router {} saves a claim", "router {} has a claim witnessed",
-                                        "router {} saves a loan"};
+                                        "router {} saves a loan", "router {} reads an ending"};
     const char* what = pending.kind == Pending::Kind::message ? kMessages.at(pending.message.index())
                                                               : kOthers.at(static_cast<size_t>(pending.kind));
     take({what, *to}, [&](World& next) { happen(next, bounds_, number); });
@@ -300,6 +304,19 @@ void Steps::of_phone(Index index, Index at) const {
         turn.rules().granter.on_release(turn, mac_of(index), phone.lease->address);
       },
       &Budget::releases);
+  const auto ends_unread = [&](Claim::State how) {
+    return [=, this](World& next) {
+      next.phones[index] = {.request = {.transaction = phone.request.transaction}};
+      Turn turn(next, bounds_, at);
+      turn.begin({.kind = Pending::Kind::ending,
+                  .to = turn.self(),
+                  .record = {.address = phone.lease->address, .phone = mac_of(index), .state = how}});
+    };
+  };
+  take({"phone {}'s release waits in router {}", index, at}, ends_unread(Claim::State::released),
+       &Budget::late_endings);
+  take({"phone {}'s decline waits in router {}", index, at}, ends_unread(Claim::State::declined),
+       &Budget::late_endings);
 }
 
 void Steps::of_time() const {

@@ -50,6 +50,8 @@ Turn::~Turn() {
 const Settings& Turn::settings() const {
   static const Settings kTight = settings_for("100.64.0.0/28");
   static const Settings kRoomy = settings_for("100.64.0.0/14");
+  static const Settings kCrowded = settings_for("100.64.0.0/19");
+  if (bounds_.crowded) return kCrowded;
   return bounds_.roomy ? kRoomy : kTight;
 }
 
@@ -194,6 +196,11 @@ void Turn::publish(const Claim& record) {
 void Turn::learn(const Claim& record) {
   if (covers(router_->table, record)) return;
   merge(router_->table, record);
+  // As access::RecentClaims does, by a clock that the model's steps do not move.
+  std::erase_if(world_.pending, [&](const auto& pending) {
+    return pending->kind == Pending::Kind::ending && pending->to == self() && !record.ended() &&
+           pending->record.address == record.address && !bounds_.unguarded;
+  });
   const auto kept = [&](const Claim& held) { return held.same_claim(record); };
   if (ring().owner(record.address) == self() || (record.ended() && std::ranges::any_of(router_->disk, kept)))
     write(record);

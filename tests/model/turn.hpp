@@ -18,6 +18,7 @@ class Turn final : public ownership::Environment {
   Router& router() { return *router_; }
   ownership::Ownership& rules() { return router_->ownership; }
 
+  void begin(Pending pending);
   void write(const Claim& record);
   void learn(const Claim& record);
   void hear_clock_of(const Router& other);
@@ -70,7 +71,6 @@ class Turn final : public ownership::Environment {
   void report_barred(Mac /*phone*/, Ipv4 /*address*/) override {}
 
  private:
-  void begin(Pending pending);
   void note_loan(const ownership::Loan& loan);
   Phone* listening(Mac phone);
   bool has_company() const;

@@ -23,6 +23,7 @@ struct Budget {
   uint8_t stale_requests = 0;  // of those, how many name an address that the phone was never given
   uint8_t offers = 0;          // of those, how many go by OFFER and REQUEST
   uint8_t releases = 0;
+  uint8_t late_endings = 0;  // a RELEASE or DECLINE waits in its router, while all else goes on
   uint8_t timeouts = 0;      // a short timer fires, however little time has passed
   uint8_t recalls = 0;       // a steward's Recall is not lost
   uint8_t rejoins = 0;       // a steward asks a router that is back from a split. No invariant rests on that.
@@ -33,17 +34,19 @@ struct Budget {
   uint8_t waits = 0;       // seconds pass, while messages and news stand still
   uint8_t ages = 0;        // most of a lease passes, once news has reached every router that it can
   auto fields() {
-    return std::tie(requests, stale_requests, offers, releases, timeouts, recalls, rejoins, failed_saves,
-                    crashes, lost_disks, cuts, waits, ages);
+    return std::tie(requests, stale_requests, offers, releases, late_endings, timeouts, recalls, rejoins,
+                    failed_saves, crashes, lost_disks, cuts, waits, ages);
   }
 };
 
 struct Bounds {
   Budget budget;
-  bool resident = false;  // the first phone starts with a lease that every router knows
-  bool newcomer = false;  // the second address's owner has yet to start for the first time
-  bool apart = false;     // the first router has been cut off for a while
-  bool roomy = false;     // the pool counts as large
+  bool resident = false;   // the first phone starts with a lease that every router knows
+  bool newcomer = false;   // the second address's owner has yet to start for the first time
+  bool apart = false;      // the first router has been cut off for a while
+  bool roomy = false;      // the pool counts as large
+  bool crowded = false;    // the pool counts as tight, though not small
+  bool unguarded = false;  // a late ending is taken though a claim on its address has come meanwhile
   std::optional<Safeguard> without;
 };
 
@@ -69,7 +72,7 @@ struct Router {
 
 // Something that is under way, and may happen next or never.
 struct Pending {
-  enum class Kind : uint8_t { message, save, witness, save_loan };
+  enum class Kind : uint8_t { message, save, witness, save_loan, ending };
 
   Kind kind{};
   RouterId from;
