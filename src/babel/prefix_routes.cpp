@@ -32,6 +32,9 @@ constexpr Uptime kRetractedAfter = 15;
 constexpr Duration kTrailLifetime = 5min;
 static_assert(2 * kTrailLifetime <= Seconds(kDefaultSourceLifetime));
 
+// No longer than a standby waits, so that no takeover is held up.
+constexpr Duration kAwaitBorder = 5s;
+
 uint32_t border_in(RouterId origin) { return origin.hardware() == kUplinks.hardware() ? origin.value : 0; }
 
 // Another border has other NAT state, and would reset the connections of the phones that were sent to it. So
@@ -107,7 +110,10 @@ void PrefixRoutes::restore(const Preserved& preserved) {
 }
 
 void PrefixRoutes::set_toll(NeighbourId neighbour, uint16_t toll) {
-  if (std::exchange(tolls_.at(neighbour), toll) == toll) return;
+  if (std::exchange(tolls_.at(neighbour), toll) != toll) select_defaults();
+}
+
+void PrefixRoutes::select_defaults() {
   for (const Prefix& everything : {Prefix::of(Ipv4{}, 0), Prefix::of(Ipv6{}, 0)}) {
     if (const auto index = table_.find(everything)) select(*index);
   }
@@ -305,6 +311,7 @@ void PrefixRoutes::select(Index index) {
   if (destination.local && !destination.last_resort) return originate(index, 0);
 
   const Route* route = choose(destination);
+  if (route && awaits_border(destination) && changes_border(destination, *route)) route = nullptr;
   if (destination.local && (!route || metric_of(destination, *route) >= kLastResort)) {
     originate(index, 0);
     return plan_request(index);
@@ -371,6 +378,9 @@ void PrefixRoutes::install(Destination& destination, const Route* route) {
   destination.requests = 0;
   destination.forwarded_at = Time::min();
   if (!route && leaves_trail(destination)) {
+    Timer& awaiting = awaiting_.at(destination.prefix.v4 ? 1 : 0);
+    awaits_border(destination) ? context_.after(awaiting, kAwaitBorder, [this] { select_defaults(); })
+                               : awaiting.cancel();
     destination.installed = Installed::trail;
     trail_ends_.at(destination.prefix.v4 ? 1 : 0) = context_.now + kTrailLifetime;
     return;
@@ -388,6 +398,15 @@ bool PrefixRoutes::leaves_trail(const Destination& destination) const {
       destination.origin != kUplinks)
     return false;
   return neighbours_.find(destination.next_hop)->tidemesh;
+}
+
+// A border that has announced a stop may only be restarting. If a split heals meanwhile, the other side's
+// would reset its connections. One that stands by announces no stop, so its routers move at once.
+bool PrefixRoutes::awaits_border(const Destination& destination) const {
+  if (destination.border == 0 || destination.local) return false;
+  if (destination.installed == Installed::trail)
+    return awaiting_.at(destination.prefix.v4 ? 1 : 0).due() != kNever;
+  return leaves_trail(destination) && (destination.advertised.metric & kDrainPenalty) != 0;
 }
 
 void PrefixRoutes::end_trail(Index index) {

@@ -5,6 +5,7 @@
 
 import time
 from dataclasses import dataclass
+from typing import Callable
 
 import pytest
 
@@ -188,8 +189,10 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     assert office or ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="routers leave a border that is not yet ready")
-def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(net: Network) -> None:
+@pytest.mark.parametrize("end", [Router.stop, pytest.param(Router.kill, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="routers leave a border that has announced no stop"))])
+def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(
+        net: Network, end: Callable[[Router], None]) -> None:
     district = two_borders(net)
     link = net.links[-2]
     phone = district.start(net)
@@ -198,7 +201,7 @@ def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(net: Netw
     phone.wait_to_ping(FAR)
     holds_for("the main border counts its side", lambda: district.roles() == ["working", "working"], 10)
     with Transfer(district.server, FAR, phone) as download:
-        district.spare.stop()
+        end(district.spare)
         link.mend()
         wait_for("the lamp to meet the main border", lambda: district.main.number("routers") > 1)
         district.spare.start()

@@ -199,6 +199,33 @@ TEST_F(Borders, AtAMergeNoRouterLeavesTheOneThatStays) {
   }
 }
 
+TEST_F(Borders, RoutersAwaitOneThatStopsAtAMergeForAsLongAsAStandbyWould) {
+  net_.cut(2, 3);
+  net_.run(70s);
+  const auto hops = [&] {
+    std::vector<std::optional<NextHop>> all;
+    for (size_t i = 3; i < 11; ++i) all.push_back(net_.host(i).prefixes.at({}));
+    return all;
+  };
+  const auto before = hops();
+  net_[11].speaker.drain();
+  net_.run(500ms);
+  net_.kill(11);
+  net_.mend(2, 3);
+  EXPECT_FALSE(net_.run_until([&] { return hops() != before; }, admin::Border::kTakeOverAfter));
+  net_.run(2s);
+  for (size_t i = 0; i < 11; ++i) EXPECT_EQ(net_[i].admin.border.way_out(), Upstream::working) << i;
+}
+
+TEST_F(Borders, AStopHoldsUpNoTakeover) {
+  net_[0].speaker.drain();
+  net_.run(500ms);
+  net_.kill(0);
+  ASSERT_TRUE(net_.run_until([&] { return net_.peek(11).admin.border.active(); }, 10s));
+  net_.run(300ms);
+  for (size_t i = 1; i < 12; ++i) EXPECT_EQ(net_[i].admin.border.way_out(), Upstream::working) << i;
+}
+
 TEST(BorderFamilies, EachIsAnnouncedByItselfAndIpv4CountsFirst) {
   using enum Upstream;
   AdminNet net = town(3, 1, 1, [](size_t router, Settings& settings) {
