@@ -35,3 +35,7 @@ The test is `test_loading_the_firewall_again_leaves_nothing_of_the_old_one`.
 
 **A missing uplink.** The tester of these fixes (a model) found the bug again at a standby whose uplink interface did not exist for a while. The guards tagged packets only where they knew an uplink's index.
 They now tag on every router. The first test's `uplink-absent` case shows it.
+
+**A bridge.** The clients tester (a model) found the bug again where the flow came to the standby by a bridge, its access bridge or one in `mesh`. With br_netfilter, the firewall's prerouting chains run inside the bridge,
+before the guard on it has tagged the packet. For a bridge, the file now also goes by the mesh interfaces that it has learned. Turning `bridge-nf-call-iptables` off would have broken other programs, such as Docker.
+The test is `test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat`. A flow that crosses such a bridge between a load of the file and the next Hello is still tracked, and its `reloaded` case expects that failure.

@@ -3,8 +3,10 @@
     server - border - west - r0 - r1 - r2 - east - (border again)
 """
 
+import contextlib
 import json
 import socket
+from typing import Callable, Iterator
 
 import pytest
 
@@ -168,6 +170,63 @@ def test_a_standby_border_waits_then_takes_over_and_keeps_the_traffic(net: Netwo
     wait_for_roles("working", "standby")
 
 
+@contextlib.contextmanager
+def flow_through_main(phone: Phone, server: Node, host: str) -> Iterator[Callable[[], str | None]]:
+    """Gives a function that sends one more datagram each way, and says which source the server saw."""
+    with server.socket(socket.AF_INET, socket.SOCK_DGRAM) as far, \
+            phone.socket(socket.AF_INET, socket.SOCK_DGRAM) as near:
+        far.bind((host, 4500))
+        far.settimeout(0.2)
+
+        def seen_as() -> str | None:
+            near.sendto(b"out", (host, 4500))
+            try:
+                _, sender = far.recvfrom(16)
+            except TimeoutError:
+                return None
+            far.sendto(b"back", sender)
+            return str(sender[0])
+
+        assert [wait_for("a packet", seen_as) for _ in range(3)] == [PUBLIC] * 3
+        yield seen_as
+
+
+@pytest.mark.parametrize("bridge, reloaded", [
+    ("access", False), ("from-lamp", False), ("from-main", False),
+    pytest.param("access", True, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a load forgets the mesh interfaces until the next Hello")),
+], ids=["access", "from-lamp", "from-main", "reloaded"])
+def test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat(
+        net: Network, bridge: str, reloaded: bool) -> None:
+    """With br_netfilter, the firewall sees such a packet before the guard has tagged it."""
+    server = add_internet(net)
+    main = add_border(net, server, "main", 1, uplink_preference=200)
+    spare = add_border(net, server, "spare", 3, uplink_preference=100)
+    lamp = net.router("lamp")
+    net.link(main, spare)
+    net.link(spare, lamp)
+    if bridge == "access":
+        net.give_access(spare)
+    else:
+        port = bridge.replace("from", "to")
+        spare.add_bridge("br-mesh")
+        spare.run(f"ip link set {port} master br-mesh")
+        spare.mesh[spare.mesh.index(port)] = "br-mesh"
+    net.start(main, spare, lamp)
+    wait_for("its route through main", lambda: "via" in spare.run("ip route show default table 116"))
+    phone = net.phone("phone", spare if bridge == "access" else lamp)
+    phone.lease(renew=True)
+    phone.wait_to_ping(SERVER)
+    server.run("ip route add 100.64.0.0/14 via 198.51.100.3")  # to answer a packet that has had no NAT
+    with flow_through_main(phone, server, SERVER) as seen_as:
+        if reloaded:
+            with spare.paused():
+                spare.run("nft", "-f", SOURCE / "packaging/border.nft")
+                seen_as()
+        main.run("ip link set wan0 down")
+        assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
+
+
 @pytest.mark.parametrize("host, loaded, absent", [
     (SERVER, "before", False), (SERVER, "meanwhile", False), (SERVER, "afresh", False),
     ("10.9.0.5", "before", False), (SERVER, "before", True),
@@ -188,21 +247,7 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
     phone = net.phone("phone", lamp)
     phone.lease(renew=True)
     phone.wait_to_ping(SERVER)
-    with server.socket(socket.AF_INET, socket.SOCK_DGRAM) as far, \
-            phone.socket(socket.AF_INET, socket.SOCK_DGRAM) as near:
-        far.bind((host, 4500))
-        far.settimeout(0.2)
-
-        def seen_as() -> str | None:
-            near.sendto(b"out", (host, 4500))
-            try:
-                _, sender = far.recvfrom(16)
-            except TimeoutError:
-                return None
-            far.sendto(b"back", sender)
-            return str(sender[0])
-
-        assert [wait_for("a packet", seen_as) for _ in range(3)] == [PUBLIC] * 3
+    with flow_through_main(phone, server, host) as seen_as:
         if absent:
             spare.run("ip link set parked name wan0")
             spare.run("ip link set wan0 up")

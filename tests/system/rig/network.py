@@ -75,13 +75,16 @@ class Network:
         """Not yet started. Its access side is the bridge br-guest, with the one port wlan0."""
         router = self.keep(Router(name, self.folder / name))
         if access:
-            router.add_bridge("br-guest")
-            self.air.add_bridge(name)
-            self._plug(router, "wlan0", name, f"ap-{name}")
-            router.run("ip link set wlan0 master br-guest")
-            router.settings["access"] = "br-guest"
+            self.give_access(router)
         router.settings.update(settings)
         return router
+
+    def give_access(self, router: Router) -> None:
+        router.add_bridge("br-guest")
+        self.air.add_bridge(router.name)
+        self._plug(router, "wlan0", router.name, f"ap-{router.name}")
+        router.run("ip link set wlan0 master br-guest")
+        router.settings["access"] = "br-guest"
 
     def phone(self, name: str, at: Router, mac: str | None = None) -> Phone:
         """Associated, but with no address until lease() or another DHCP client gets one."""
