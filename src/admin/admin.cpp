@@ -1,17 +1,8 @@
 #include "admin/admin.hpp"
 
-#include <blake2.h>
+#include "admin/terms.hpp"
 
 namespace tidemesh::admin {
-namespace {
-
-uint32_t fingerprint(const Key& key) {
-  std::array<uint8_t, 3> digest{};
-  blake2s(digest.data(), key.data(), nullptr, digest.size(), key.size(), 0);
-  return Reader(digest).number(digest.size());
-}
-
-}  // namespace
 
 Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
     : context_(context),

@@ -10,8 +10,8 @@ enum class UplinkRole : uint8_t { none, down, doubtful, working, standby };
 
 // The change that a router is ready to switch to.
 struct Staged {
-  std::string label;   // empty if there is none
-  uint32_t terms = 0;  // a checksum of what routers must then agree on
+  std::string label;  // empty if there is none
+  std::string terms;  // as terms_of gives them
   bool operator==(const Staged&) const = default;
   auto fields() { return std::tie(label, terms); }
 };

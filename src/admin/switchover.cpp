@@ -6,7 +6,7 @@
 
 #include <utility>
 
-#include "babel/wire.hpp"
+#include "admin/terms.hpp"
 
 namespace tidemesh::admin {
 namespace {
@@ -38,19 +38,6 @@ std::string password(const std::string& label, const Key& key) {
 
 }  // namespace
 
-uint32_t terms_of(const Settings& settings) {
-  std::vector<Key> keys = settings.keys;
-  std::ranges::sort(keys);
-  Writer terms;
-  terms.u8(babel::kWireVersion)
-      .u8(static_cast<uint8_t>(settings.routes))
-      .u8(static_cast<uint8_t>(settings.mac_algorithm));
-  for (const Prefix& pool : {settings.pool.ipv4, settings.pool.ipv6.value_or(Prefix{})})
-    terms.u8(pool.length).put(pool.bytes);
-  for (const Key& key : keys) terms.put(key);
-  return crc32(0, terms.bytes().data(), terms.size());
-}
-
 void Switchover::order(const std::string& label) {
   if (std::ranges::count(orders_, label, &Notices::Record::value) != 0) return;
   // Passwords take none of the labels' room.
@@ -65,7 +52,7 @@ void Switchover::order(const std::string& label) {
 }
 
 void Switchover::order(const Staged& change) {
-  notices_.post(terms_key(change.label), std::to_string(change.terms));
+  notices_.post(terms_key(change.label), change.terms);
   order(change.label);
 }
 
@@ -93,7 +80,11 @@ void Switchover::poll() {
     overheard |= heard != 0 && std::ranges::count(passwords(), heard, hash_of) != 0;
   }
   if (overheard) order(staged_.label);
-  if (overheard && !overheard_) {
+  // A router that has missed the undoing repeats the order too, but knows of no switch that is new here.
+  const bool missed = vouched != 0 && std::ranges::count(orders_, vouched, [](const Notices::Record& each) {
+                                        return hash_of(each.value);
+                                      }) == 0;
+  if ((overheard || missed) && !overheard_ && (undone() ? missed : overheard)) {
     // In the mesh, it is the sender that has been left behind. Hellos repeat until this router can tell.
     const StatusView status = status_();
     overheard_ = status.ready && status.apart();
@@ -115,17 +106,27 @@ std::vector<std::string> Switchover::passwords() const {
   return words;
 }
 
+Notices::Record Switchover::latest_terms() const {
+  const std::vector<Notices::Record> terms = notices_.starting_with(kTermsStart);
+  return terms.empty() ? Notices::Record{} : std::ranges::max(terms, {}, &Notices::Record::stamp);
+}
+
+bool Switchover::undone() const {
+  const std::string own = terms_key(staged_.label);
+  const Notices::Record latest = latest_terms();
+  return !notices_.starting_with(own).empty() && latest.key != own &&
+         !alike_but_for_keys(latest.value, staged_.terms);
+}
+
 // A router that the switch has left apart has nothing to lose, and the keys may have changed since the order.
-// Any other must be on the terms of the latest switch, since that may have undone this one, or else have
+// Any other must fit the terms of the latest switch, since that may have undone this one, or else have
 // staged the change as it was ordered and keep by it the terms that it has.
 bool Switchover::ordered() {
   if (std::ranges::count(orders_, staged_.label, &Notices::Record::value) == 0) return false;
   const std::vector<Notices::Record> own = notices_.starting_with(terms_key(staged_.label));
   if (overheard_ || own.empty()) return true;
-  const std::string staged = std::to_string(staged_.terms);
-  if (own.front().value == staged && staged_.terms == terms_of(context_.settings)) return true;
-  const std::vector<Notices::Record> terms = notices_.starting_with(kTermsStart);
-  if (std::ranges::max(terms, {}, &Notices::Record::stamp).value == staged) return true;
+  if (own.front().value == staged_.terms && staged_.terms == terms_of(context_.settings)) return true;
+  if (work_together(latest_terms().value, staged_.terms)) return true;
   context_.problem(
       "admin.unlike_change",
       fmt::format("this router does not switch to {}: it has staged other pools, keys, routes or "

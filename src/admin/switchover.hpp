@@ -6,9 +6,6 @@
 
 namespace tidemesh::admin {
 
-// A checksum of all that routers must agree on to work together.
-uint32_t terms_of(const Settings& settings);
-
 // Carries the orders for all routers to switch to a change that has been staged, and says when this one's
 // turn has come.
 class Switchover {
@@ -23,7 +20,7 @@ class Switchover {
 
   // Does nothing if that order is known.
   void order(const std::string& label);
-  // The same, but only for routers that have staged it on those terms.
+  // The same, but only for routers that have staged it on terms that fit those.
   void order(const Staged& change);
   // The change that this router is ready for, or nothing.
   void set_staged(const Staged& change);
@@ -40,6 +37,9 @@ class Switchover {
  private:
   void review();
   bool ordered();
+  Notices::Record latest_terms() const;
+  // A later switch than the staged one has other terms, and not only other keys.
+  bool undone() const;
   std::vector<std::string> passwords() const;
 
   Context& context_;

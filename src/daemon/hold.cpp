@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "admin/switchover.hpp"
+#include "admin/terms.hpp"
 #include "daemon/preflight.hpp"
 #include "linux/io/log.hpp"
 #include "linux/io/text.hpp"

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <zlib.h>
 
+#include "admin/terms.hpp"
 #include "daemon/config.hpp"
 #include "linux/io/system.hpp"
 #include "linux/io/text.hpp"
@@ -93,7 +94,8 @@ admin::Staged Staging::change() {
   for (const std::string_view line : os::split(files, '\n')) {
     if (!line.empty() && !unchanged(std::string(line))) return {};
   }
-  return {std::string(lines[0]), static_cast<uint32_t>(std::strtoul(checks.c_str(), nullptr, 10))};
+  return {std::string(lines[0]),
+          checks.empty() ? std::string(admin::kUnknownTerms) : checks.substr(0, checks.find('\n'))};
 }
 
 // A file system that has stopped itself after an error may still be mounted as writable, but opens no file

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/terms.hpp"
 #include "daemon/hold.hpp"
 
 namespace tidemesh::shell {
@@ -11,7 +12,8 @@ struct Census {
   size_t ready = 0;
   size_t down = 0;
   std::vector<std::string> unready;  // names
-  uint32_t terms = 0;                // of those that are ready
+  size_t following = 0;              // of the unready: they have other keys, but share one with the rest
+  std::string terms;                 // of those that are ready
 
   size_t up() const { return ready + unready.size(); }
 };
@@ -22,7 +24,7 @@ Census take_census(const Roster::List& list, const StatusView& status, const std
     return staged ? std::optional(entry.row.health->staged.terms) : std::nullopt;
   };
   // A router that would come up on other terms than most would be as far apart as one that did not switch.
-  std::map<uint32_t, size_t> votes;
+  std::map<std::string, size_t> votes;
   for (const Roster::Entry& entry : list.entries) {
     if (const auto terms = terms_at(entry)) ++votes[*terms];
   }
@@ -35,6 +37,7 @@ Census take_census(const Roster::List& list, const StatusView& status, const std
       ++census.ready;
       census.terms = usual->first;
     } else {
+      if (terms_at(entry) && admin::work_together(*terms_at(entry), usual->first)) ++census.following;
       const std::string name = entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name;
       census.unready.push_back(
           name +
@@ -52,8 +55,8 @@ std::string objection(const Census& census, const StatusView& status, const std:
   if (census.ready == 0 || (!census.unready.empty() && !force)) {
     const std::span named(census.unready.data(), std::min<size_t>(census.unready.size(), 10));
     return fmt::format(
-        "{} of {} routers have not staged {}, such as: {}. Stage it there, or add --force to leave them "
-        "behind",
+        "{} of {} routers have not staged {}, such as: {}. Stage it there, or add --force to leave "
+        "behind those that cannot follow",
         census.unready.size(), census.up(), label, fmt::join(named, ", "));
   }
   if (force || census.up() > census.down) return {};
@@ -85,8 +88,9 @@ Reply order_switch(const Json& request, Router& router, Roster& roster,
     ordered = [census, saved = save_notices(),
                latest = os::now() + admin::Switchover::kDelay / 2]() -> Answer {
       if (!saved() && os::now() < latest) return nullptr;
-      return one_object(
-          {{"switching", census.ready}, {"left_behind", census.unready.size()}, {"down", census.down}});
+      return one_object({{"switching", census.ready + census.following},
+                         {"left_behind", census.unready.size() - census.following},
+                         {"down", census.down}});
     };
     return nullptr;
   });

@@ -158,8 +158,8 @@ def test_a_router_that_was_off_does_not_switch_to_a_change_that_was_undone(net: 
     net.settle(*routers)
 
 
-def miss_an_undoing(net: Network) -> list[Router]:
-    """The last but one has missed both switches, and is back. The last made only the first, and is off."""
+def miss_an_undoing(net: Network, back: bool = True) -> list[Router]:
+    """The last but one has missed both switches. The last made only the first, and is off."""
     routers = [net.router(name, pool=SMALL) for name in ["north", "south", "east", "late", "straggler"]]
     *district, late, straggler = routers
     net.radio(*routers)
@@ -172,8 +172,9 @@ def miss_an_undoing(net: Network) -> list[Router]:
     straggler.kill()
     stage("back", *district, routes="anchored")
     switch_among(net, "back", *district)
-    start_as_it_is(late)
-    net.settle(*district, late)
+    if back:
+        start_as_it_is(late)
+        net.settle(*district, late)
     return routers
 
 
@@ -184,7 +185,6 @@ def test_nor_when_a_router_that_missed_the_undoing_repeats_the_order(net: Networ
     holds_for("it keeps running", late.daemon.running, 8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a switch that the router missed")
 def test_nor_when_it_hears_only_that_router(net: Network) -> None:
     *district, late, straggler = miss_an_undoing(net)
     for router in district:
@@ -193,6 +193,28 @@ def test_nor_when_it_hears_only_that_router(net: Network) -> None:
     start_as_it_is(straggler)
     late.daemon.wait_for_output("staying apart")
     holds_for("it keeps running", late.daemon.running, 15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a switch that the router missed")
+def test_nor_when_it_hears_that_router_before_any_other(net: Network) -> None:
+    *district, late, straggler = miss_an_undoing(net, back=False)
+    for router in district:
+        router.kill()
+    start_as_it_is(straggler)
+    start_as_it_is(late)
+    late.daemon.wait_for_output("staying apart")
+    holds_for("it keeps running", late.daemon.running, 30)
+
+
+def test_but_it_follows_if_it_has_missed_a_switch_that_makes_the_change_again(net: Network) -> None:
+    *district, late, _ = miss_an_undoing(net)
+    late.daemon.wait_for_output("does not switch to there")
+    late.stop()
+    stage("again", *district, routes="plain")
+    switch_among(net, "again", *district)
+    start_as_it_is(late)
+    restart_after_switch(late)
+    net.settle(*district, late)
 
 
 def test_a_router_that_was_off_follows_though_a_key_was_added_before_a_later_switch(net: Network) -> None:
@@ -210,13 +232,13 @@ def test_a_router_that_was_off_follows_though_a_key_was_added_before_a_later_swi
 
 def test_a_router_with_an_unlike_change_follows_once_the_switch_has_left_it_apart(net: Network) -> None:
     *district, odd = routers = started(net, 3)
-    odd.write("key", f"{KEY}\n{OTHER_KEY}")
-    odd.reload()
-    odd.daemon.wait_for_output("reloaded")
-    stage("next", *routers, pool=WIDE)
+    stage("next", *district, pool=WIDE)
+    stage("next", odd, pool=WIDE, key_file=odd.write("new-key", OTHER_KEY))
     assert district[0].ctl("switch", "next", "--force")["left_behind"] == 1
     restart_after_switch(*district)
     restart_after_switch(odd)
+    net.settle(*district)
+    reload_with([KEY, OTHER_KEY], *district)
     net.settle(*routers)
 
 
@@ -267,14 +289,26 @@ def test_clean_undoes_what_was_set_up_before_the_control_socket_moved(net: Netwo
     assert tidemeshd(router, "--clean") == "" and f"inet {GATEWAY}/" not in router.run("ip address")
 
 
-@pytest.mark.parametrize("unlike", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="those that are left behind are not apart from most"))])
+@pytest.mark.parametrize("unlike", [False, True])
 def test_a_forced_switch_is_followed_though_most_routers_have_more_keys(net: Network, unlike: bool) -> None:
     routers = started(net, 7)
     if unlike:
         reload_with([KEY, OTHER_KEY], *routers[3:5])
         reload_with([KEY, OTHER_KEY, "d4" * 32], *routers[5:])
     stage("wider", *routers, pool=WIDE)
-    routers[0].ctl("switch", "wider", "--force")
+    counts = routers[0].ctl("switch", "wider", "--force")
     restart_after_switch(*routers[:3])
     wait_for("the next to follow", lambda: not routers[3].daemon.running(), 20)
+    restart_after_switch(*routers[3:])
+    net.settle(*routers)
+    assert counts == {"switching": 7, "left_behind": 0, "down": 0}
+
+
+def test_a_router_that_would_share_no_key_with_the_rest_stays_held(net: Network) -> None:
+    *district, odd = routers = started(net, 3)
+    stage("next", *district, lease_s=900)
+    stage("next", odd, lease_s=900, key_file=odd.write("new-key", OTHER_KEY))
+    assert district[0].ctl("switch", "next", "--force")["left_behind"] == 1
+    restart_after_switch(*district)
+    net.settle(*routers)
+    holds_for("it keeps running", odd.daemon.running, 4)

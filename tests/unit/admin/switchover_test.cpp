@@ -1,3 +1,4 @@
+#include "admin/terms.hpp"
 #include "unit/admin/town.hpp"
 
 namespace tidemesh::test {
@@ -13,6 +14,26 @@ TEST(Switchover, PasswordsLeaveRoomForEveryRememberedLabel) {
   EXPECT_EQ(orders.size(), 2 * kRemembered);
   for (size_t i = 0; i <= kRemembered; ++i)
     EXPECT_EQ(std::ranges::count(orders, std::to_string(i), &admin::Notices::Record::value), i > 0) << i;
+}
+
+TEST(Terms, WorkTogetherIfTheyShareAKeyOrHaveNone) {
+  const auto terms = [](std::initializer_list<uint8_t> keys, RouteMode routes = RouteMode::anchored) {
+    Settings settings = default_settings();
+    settings.routes = routes;
+    settings.keys.clear();
+    for (const uint8_t key : keys) settings.keys.push_back({key});
+    return admin::terms_of(settings);
+  };
+  EXPECT_EQ(terms({1, 2}), terms({2, 1}));
+  EXPECT_LE(terms({1, 2, 3, 4}).size(), admin::Notices::kLongestValue);
+  EXPECT_TRUE(admin::work_together(terms({}), terms({})));
+  EXPECT_TRUE(admin::work_together(terms({1, 2}), terms({2, 3, 4})));
+  const std::string unknown(admin::kUnknownTerms);
+  EXPECT_TRUE(admin::work_together(unknown, unknown));
+  for (const std::string& other : {terms({}), terms({3}), terms({1, 2}, RouteMode::plain), unknown}) {
+    EXPECT_FALSE(admin::work_together(terms({1, 2}), other)) << other;
+    EXPECT_FALSE(admin::work_together(other, terms({1, 2}))) << other;
+  }
 }
 
 }  // namespace
