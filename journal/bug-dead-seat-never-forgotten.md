@@ -12,3 +12,6 @@
 lost its seat within an hour. A return is now saved within a second.
 
 **Tests.** `Street.ADeadRoutersSeatIsForgottenThoughTheOthersRestartTwiceADay` and `Street.ARouterThatHasJustComeBackKeepsItsSeatThroughAPowerCutInASplit`.
+
+**And on a cramped disk,** as a model saw by reading and a unit test confirmed. A disk with no room for a second copy has the ring appended, and a router that was back kept the absence of the earlier entry.
+An entry that lists a router now clears its absence, and those that still last follow it. A torn append can only make an absence shorter. The test is `Cramped.ARouterThatIsBackIsNoLongerAbsent`.

@@ -80,7 +80,12 @@ void Store::load(Bytes file) {
     Reader in(entry);
     Claim record{.address = {in.u32()}};
     if (in.ok() && record.address == Ipv4{}) {
-      while (in.size() >= 3 && routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(in.number(3));
+      // A ring may be appended, and is followed by those of its absences that still last.
+      while (in.size() >= 3) {
+        const uint32_t hardware = in.number(3);
+        if (routers_.size() < ownership::Ring::kMaxSeats) routers_.insert(hardware);
+        absences_.erase(hardware);
+      }
       continue;
     }
     if (record.address == kSizeEntry) {

@@ -381,6 +381,15 @@ TEST_F(Cramped, AnEndingAndTheRingOutlastAFailedAppend) {
   EXPECT_EQ(later.store.routers().size(), 2U);
 }
 
+TEST_F(Cramped, ARouterThatIsBackIsNoLongerAbsent) {
+  life.store.set_ring(std::array{5U, 6U}, 509, {{5, 23h}, {6, 2h}});
+  EXPECT_TRUE(save(1));
+  ASSERT_EQ(Life(disk).store.absences().size(), 2U);
+  life.store.set_ring(std::array{5U, 6U}, 509, {{6, 2h}});
+  EXPECT_TRUE(save(2));
+  EXPECT_EQ(Life(disk).store.absences(), (ownership::Ring::Absences{{6, 2h}}));
+}
+
 TEST_F(Cramped, NothingIsAppendedToAFileWithAnotherClock) {
   life.store.absorb(file_with_a_lease());
   EXPECT_FALSE(save(1));
