@@ -24,8 +24,8 @@ be written it keeps the id, and `routers` says so. With a metrics or map port un
 
 **A regression,** found by the tester of the routing fixes (a model). A router with a new id took its old locations for another router's, and left its sleepers to that one unless the namesake was in reach to answer.
 It now counts the id that it gave up as an earlier run: `Namesakes.OneThatTakesANewIdKeepsItsSleepersWithNobodyToAsk`. An id that changed between two processes was not passed on, so a sleeper there had no route until it woke. It now comes from
-the restart file, whatever its age: `test_its_sleeping_phone_is_still_reached`.
+the restart file, whatever its age. With `"netlink"` or `"plain"` there is none, so the hub's alias carries it: `test_its_sleeping_phone_is_still_reached`.
 
-**Left.** With `"netlink"` or `"plain"` there is no restart file, and that test is expected to fail with the first. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
+**Left.** By reading, the id is not passed on by a restart that also changes to one of those two. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
 Going by the name would hide a dead router where two share one. Nor can the router say that its old id is gone, since it sees the same in two histories: the id was its alone, or it came with a copied disk
 from a lamppost that has since died. No fix was tried. `test_its_old_id_is_not_listed_as_down` is expected to fail.

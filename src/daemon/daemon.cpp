@@ -115,6 +115,7 @@ Daemon::Daemon(std::string config_path, Config config)
 void Daemon::make_router(Buffer leases) {
   router_.emplace(config_.settings, static_cast<Host&>(*this), boot(std::move(leases)), os::now());
   hardware_ = identity_.hardware();
+  kernel_.restart_file.preserve_hardware(hardware_);
   desk_.emplace(config_, hold_, *router_, loop_, disk_,
                 [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };

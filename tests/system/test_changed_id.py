@@ -14,8 +14,7 @@ def change_id(router: Router) -> None:
     identity.write_text("02:cc:00:00:43:43\n" + "".join(interfaces))
 
 
-@pytest.mark.parametrize("forwarding, stopped_s", [("bpf", 0), ("bpf", 11), pytest.param(
-    "netlink", 0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restart file"))])
+@pytest.mark.parametrize("forwarding, stopped_s", [("bpf", 0), ("bpf", 11), ("netlink", 0)])
 def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stopped_s: int) -> None:
     router, other = routers = net.line(2, forwarding=forwarding)
     net.start(*routers)

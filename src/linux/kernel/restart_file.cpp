@@ -11,6 +11,7 @@ namespace tidemesh::os {
 namespace {
 
 constexpr uint32_t kVersion = 1;
+constexpr std::string_view kIdMark = "tidemesh router ";
 
 std::string unfinished(const std::string& path) { return path + ".new"; }
 
@@ -27,6 +28,8 @@ RestartFile::RestartFile(std::string path, Netlink& netlink) : path_(std::move(p
   const std::vector<Link> links = read_links(netlink);
   const auto hub = std::ranges::find(links, kHubName, &Link::name);
   if (!path_.empty() && hub != links.end()) read_last(hub->alias);
+  if (hub != links.end() && hub->alias.starts_with(kIdMark))
+    last_hardware_ = std::strtoul(hub->alias.c_str() + kIdMark.size(), nullptr, 16);
   // A new mark voids any file that is left.
   if (!found_) check(getrandom(&header_.mark, sizeof header_.mark, 0), "cannot get random bytes");
   header_ = {.version = kVersion, .mark = header_.mark, .alive = now()};
@@ -42,7 +45,10 @@ void RestartFile::remove(const std::string& path) {
   unlink(unfinished(path).c_str());
 }
 
-std::string RestartFile::mark() const { return fmt::format("tidemesh {:016x}", header_.mark); }
+std::string RestartFile::mark() const {
+  return path_.empty() ? fmt::format("{}{:06x}", kIdMark, hardware_.load())
+                       : fmt::format("tidemesh {:016x}", header_.mark);
+}
 
 void RestartFile::read_last(const std::string& hub_alias) {
   Fd file(open(path_.c_str(), O_RDWR | O_CLOEXEC));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "core/host.hpp"
@@ -23,9 +24,10 @@ class RestartFile {
   Time came_after(Mac phone) const { return known_.contains(phone) ? Time::min() : last_alive_; }
   // The lasting part of the last daemon's id, however long ago it stopped in this boot.
   std::optional<uint32_t> last_hardware() const { return last_hardware_; }
-  // For the hub's alias.
+  // For the hub's alias. With no path, that has the router's id instead. Any thread may ask.
   std::string mark() const;
 
+  void preserve_hardware(uint32_t hardware) { hardware_ = hardware; }
   void preserve(Anchor anchor, const Preserved::Source& source);
   void preserve_default(bool v4, babel::Distance distance);
   void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace);
@@ -72,6 +74,7 @@ class RestartFile {
   std::set<Mac> known_;           // to the last daemon; at most bpf::kPhones + kMaxListed
   std::map<Mac, size_t> listed_;  // with their places in the file
   std::vector<size_t> vacated_;   // with listed_, at most kMaxListed
+  std::atomic<uint32_t> hardware_ = 0;
   std::optional<uint32_t> last_hardware_;
   Time last_alive_ = Time::min();
 };
