@@ -47,6 +47,8 @@ The copy counts only for the same folder, by inode and time of birth, and only i
 
 **Left.** A power cut within those 2 s takes the copy too (`test_a_power_cut_just_after_a_restore_keeps_both`, expected to fail). A lasting copy would have to lie outside `state_dir`, and was not built: it would
 take a second sync for each lease, and double [the wear](store.md) to over its budget. A lease also has its witness, so only a router with no neighbour loses one.
+Within `state_dir`, a restore overwrites every name that the backup has, and the router cannot tell when a backup is taken. So each confirmed write would need a name of its own. Renaming the file at each write does that,
+but a backup that lists the folder just before would then lack the leases altogether. That was not built either.
 
 **Test.** `tests/system/test_late_disk.py`.
 

@@ -287,7 +287,8 @@ std::string socket_path_in(const Value& value, size_t longest) {
   return path;
 }
 
-void read_control_socket(const ConfigFile& file, Config& config) {
+void read_places(const ConfigFile& file, Config& config) {
+  if (const auto value = file.find("state_dir")) config.state_dir = value->path();
   if (const auto value = file.find("control_socket")) config.control_socket = socket_path_in(*value, 96);
 }
 
@@ -353,8 +354,7 @@ Config read_config(const std::string& path, const std::string& original, const s
     for (const Value& item : value->list(16))
       config.hostapd->push_back(socket_path_in(item, sizeof(sockaddr_un::sun_path) - 1));
   }
-  if (const auto value = file.find("state_dir")) config.state_dir = value->path();
-  read_control_socket(file, config);
+  read_places(file, config);
   if (const auto value = file.find("metrics_listen"))
     config.metrics_listen = endpoint_in(*value, config.settings);
   if (const auto value = file.find("map_listen")) {
@@ -375,15 +375,14 @@ Config read_config(const std::string& path, const std::string& original, const s
 
 Config read_paths(const std::string& path, const std::string& original) {
   Config config;
-  read_control_socket(ConfigFile(path, original, kKeys), config);
+  read_places(ConfigFile(path, original, kKeys), config);
   return config;
 }
 
 Config read_outline(const std::string& path, const std::string& original) {
   const ConfigFile file(path, original, kKeys);
   Config config{.settings = {.pool = read_pool(file)}};
-  if (const auto value = file.find("state_dir")) config.state_dir = value->path();
-  read_control_socket(file, config);
+  read_places(file, config);
   if (const auto value = file.find("metrics_listen"))
     config.metrics_listen = {.port = port_in(value->text())};
   if (const auto value = file.find("map_listen")) config.map_listen = {.port = port_in(value->text())};

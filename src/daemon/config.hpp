@@ -58,7 +58,7 @@ struct ConfigError : std::runtime_error {
 Config read_config(const std::string& path, const std::string& original = {},
                    const std::string& key_copy = {});
 
-// Only `control_socket`, beside which a daemon records what it has set up.
+// Only `state_dir`, and `control_socket`, beside which a daemon records what it has set up.
 Config read_paths(const std::string& path, const std::string& original);
 
 // Only the pools, the paths and the ports, which a change is compared with. The rest may be settings that an

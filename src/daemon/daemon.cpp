@@ -390,9 +390,10 @@ void clean(const Config& config) {
   os::Undo(kept_at(undo_path(config)), netlink).restore();
   os::RestartFile::remove(kept_at(restart_path(config)));
   for (const std::string& link : {undo_path(config), restart_path(config)}) unlink(link.c_str());
-  remove_spares(config.control_socket, config.state_dir);
   os::Routes::remove_all(netlink);
   os::Interfaces::remove_hub(netlink);
+  // Last, since it reads the state folder, whose disk may hang.
+  remove_spares(config.control_socket, config.state_dir);
 }
 
 }  // namespace tidemesh::shell

@@ -165,6 +165,16 @@ def test_a_kill_just_after_a_restore_keeps_both(net: Network, restore: str) -> N
     assert (holders(router), bans(router)) == (phones, pests), "the disk has them again"
 
 
+def test_so_does_a_clean_after_that_kill(net: Network) -> None:
+    router, phones, pests = with_backup(net)
+    router.daemon.send(signal.SIGSTOP)
+    router.run("cp -r backup/. state")
+    router.kill()
+    router.run(*router.program, "--clean", "--config", router.configure())
+    net.start(router)
+    assert (holders(router), bans(router)) == (phones, pests)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup overwrites the only lasting copy")
 def test_a_power_cut_just_after_a_restore_keeps_both(net: Network) -> None:
     router, phones, _ = with_backup(net)

@@ -1,6 +1,7 @@
 """Running the daemon: its file, signals, interfaces, disk and control socket."""
 
 import json
+import os
 import re
 import signal
 import socket
@@ -143,6 +144,18 @@ def test_clean_restores_the_kernel_even_after_a_crash(net: Network) -> None:
     assert kernel_state(router) != before
     router.run(*clean)
     assert kernel_state(router).splitlines() == before.splitlines()
+
+
+def test_clean_restores_the_kernel_though_the_disk_hangs(net: Network) -> None:
+    router, _ = net.line(2)
+    net.start(router)
+    net.phone("phone", router).lease()
+    router.kill()
+    (router.folder / "state/leases").unlink()
+    os.mkfifo(router.folder / "state/leases")
+    router.spawn("clean", *router.program, "--clean", "--config", router.configure())
+    wait_for("the hub to go", lambda: "tidemesh0" not in router.run("ip link"))
+    assert "100.64." not in router.run("ip route show table all")
 
 
 def test_a_daemon_short_of_processor_time_stays_in_the_mesh(net: Network) -> None:
