@@ -15,13 +15,32 @@ Another tester (a model) found two faults in that. A router no longer followed i
 cannot take it out of the mesh, and is now followed (`test_a_router_that_was_off_follows_though_a_key_was_added_before_a_later_switch`). And a router in the mesh believed the Hello of a straggler that had missed the undoing.
 A Hello now overrides the terms only at a router that has caught up and is apart from most of the district (`test_nor_when_a_router_that_missed_the_undoing_repeats_the_order`).
 
-**Left.** A router that hears the straggler while it is cut off from the district still follows, since it cannot tell that from a switch that it has missed. `test_nor_when_it_hears_only_that_router` expects that failure.
-By reading, so does one that hears it over 2 s before it gets the district's notices.
-
 **Cost.** One more notice for each of the last eight switches. A router with other terms follows a Hello only after it has caught up.
 
 **Test.** `test_a_router_that_staged_another_change_switches_only_once_it_has_the_same`.
 
-**What that fix broke,** as a later tester (a model) showed. Routers with other terms no longer follow a forced switch while they are over half of the district, since they are not apart from most. The district stays split.
-It takes `--force` and a change of key that is half done. The fix stays, since the older bug needed only two routers that were off.
-`test_a_forced_switch_is_followed_though_most_routers_have_more_keys` is expected to fail.
+## A forced switch left most routers behind
+
+**Found by** a later tester (a model), in the fix above. It took `--force` and a change of key that was half done. Routers with more keys had other terms, and were over half of the district, so they were not apart from most.
+
+**Cause.** One checksum could say that two changes differ, but not that they would work together.
+
+**Fix.** The terms have the keys' fingerprints beside a checksum of the rest. A router follows if the checksum is the same and it shares a key, and so switches with the others, without waiting for a Hello.
+`switch` still needs `--force` for it, since two such routers may share no key with each other, and now counts it as switching.
+
+**Cost.** A staged router's row has 15 bytes of terms in the place of 5, and 7 for each further key, before compression.
+
+**Rejected.** Believing any Hello that names the latest switch. One router that is released with an unlike change would draw its unlike neighbours out of the mesh.
+
+**Tests.** `test_a_forced_switch_is_followed_though_most_routers_have_more_keys`, `test_a_router_that_would_share_no_key_with_the_rest_stays_held` and `Terms.WorkTogetherIfTheyShareAKeyOrHaveNone`.
+
+## A router that knew of the undoing still followed the straggler
+
+**Cause.** Once it was alone, any Hello with its label overrode what it knew.
+
+**Fix.** A router that knows of a later switch with other terms believes only a Hello that names a switch which is new to it. A straggler knows none, and a district that has made the change again does.
+
+**Tests.** `test_nor_when_it_hears_only_that_router` and `test_but_it_follows_if_it_has_missed_a_switch_that_makes_the_change_again`.
+
+**Left.** A router that hears the straggler before any other still follows, and by reading so does one that hears it over 2 s before it gets the district's notices. It has the same disk and gets the same packets in two histories:
+the district has made only the first switch, and the straggler is its only member in range; or the district has undone it. In the first it must follow. `test_nor_when_it_hears_that_router_before_any_other` is expected to fail.
