@@ -19,5 +19,15 @@ from the nearest whose clock was set or synchronised, and agreement among the re
 
 **Tests.** `NoticesAWrongClockAfterTheWholeDistrictLostPower`, `ATimeServiceVouchesForTheWholeBootAndForTheNextThatFitsIt` and `OutlastsAClockThatIsFarAheadForOverADay`.
 
-**Still open,** as a later tester (a model) showed on real daemons. If no clock is ever set or synchronised, two boots with one wrong time outweigh two with the right one, and the answer is certain.
-No fix was tried. `HistoryClockExpectedToFail.TwoWrongBootsDoNotOutweighTwoRightOnes` shows it.
+## Two wrong boots vouched for each other
+
+**Found by** a later tester (a model), on real daemons whose clock was never set or synchronised.
+
+**Cause.** Any two boots that agreed were believed. But a wrong clock stays wrong through a reboot.
+
+**Fix.** Where boots of one era differ and none is vouched for, a clock is believed only if the era's first and last boots both have it. Old files are removed by the difference between their boot's error and the present one's.
+
+**Cost.** A keeper whose first clock was wrong, and was mended while no daemon ran, is no longer cleared by one more reboot. Times near a change stay in doubt until its clock is set or synchronised, or the first boot's files have gone.
+Once those have gone, nothing shows a wrong clock either.
+
+**Tests.** `TwoWrongBootsDoNotOutweighTwoRightOnes`, the test after it, and `AClockThatStaysAheadRemovesEachFileByItsTrueAge`.

@@ -10,7 +10,10 @@
 
 **What was rejected.** Staying certain of a lease that the lost router knew. A router that restarts beyond a cut may not have it.
 
-**Left.** A cut of over a day cannot be told from a death, and is taken for one. The answer stays certain even after the merge has shown a second phone.
-`IsNotCertainOfOneOfTwoPhonesInACutOfOverADay` expects that failure.
+**Later.** After a cut of over a day, the answer stayed certain even when the merge had shown a second phone. The record now says when any router is taken for dead. For such a time, or one with a router missing, the search follows the phone's
+lease for up to a week, and a rival makes it uncertain (`LongCut.*`). It reads up to eight more files for a phone that stays so long. The rival's age is not used, since a lease need not tell when it was granted.
+
+**Left.** While a cut of over a day lasts, the keeper hears the same as if the far routers were dead. `IsNotCertainOfOneOfTwoPhonesWhileACutOfOverADayLasts` expects that failure. The answer also stays certain if either phone
+has gone by the merge, or that comes over a week later, or the keeper has restarted and forgotten routers that were not its neighbours.
 
 **Tests.** `test_a_rival_that_names_the_address_beyond_a_cut_is_reckoned_with_before_the_merge` and `ALostRouterPutsAllInDoubtUntilItHasStayedAwayForADay`.

@@ -70,7 +70,7 @@ Recorder::Reach Desk::reach() const {
   std::string trouble = views.settled() ? "" : "this router was catching up, or stopping";
   if (!missing.routers.empty() && (missing.most || views.tight()))
     trouble = Recorder::out_of_reach(missing.routers.size());
-  return {std::move(trouble), std::move(missing.routers)};
+  return {std::move(trouble), std::move(missing.routers), missing.given_up};
 }
 
 void Desk::on_event(const Event& event) {

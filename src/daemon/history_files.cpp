@@ -23,11 +23,14 @@ constexpr std::string_view kEnding = ".2";
 constexpr auto kHeardWithin = HistoryFiles::kHeardWithin;
 // A router that has been out of reach for longer is taken to be dead.
 constexpr auto kLongestAbsence = 24h;
+// A merge is looked for no later than this, since each day is another file to read.
+constexpr auto kLongestCut = 7 * 24h;
 // A router repeats the location of a station with no lease more often than this.
 constexpr auto kStationSeenWithin = 90s;
 // A cut is noticed by then.
 constexpr auto kNoticedWithin = 15s;
 constexpr size_t kLongestLine = 256;
+constexpr const char* kMerged = "a router that was out of reach may have had other news of the address";
 // Ends a file's first line, since the files that showed the contrary do not last.
 constexpr std::string_view kUndated = "undated";
 // Ends it if the kernel said so of the clock.
@@ -72,6 +75,7 @@ struct Story {
   std::optional<WallTime> damaged;
   std::vector<std::pair<WallTime, WallTime>> unheard;  // from a lease's grant to the late news of it
   std::vector<std::pair<WallTime, Mac>> stations;
+  std::vector<std::pair<WallTime, bool>> given_up;  // whether, from then on, any router is taken for dead
 };
 
 Use use_in(std::string_view word) {
@@ -93,12 +97,14 @@ Story story_of(const std::string& path, WallTime begun, Ipv4 address, WallTime e
     const std::string_view rest = os::trim(line.substr(when.size()));
     const bool ends_batch = sealed ? rest.starts_with('=') : rest.empty();
     const bool doubts = rest.starts_with('!') || rest.starts_with('^');
-    const bool matters = ends_batch || rest.starts_with(ours) || doubts;
+    const bool matters = ends_batch || rest.starts_with(ours) || doubts || rest.starts_with('%');
     const std::optional<WallTime> time = matters ? parse_wall_time(when) : std::nullopt;
     if (!time || !ends_batch) sum = checksum(sum, line);
     if (!time) return true;
     if (doubts) {
       story.changes.push_back({*time, std::nullopt, std::string(rest.substr(1)), rest.starts_with('^')});
+    } else if (rest.starts_with('%')) {
+      story.given_up.emplace_back(*time, rest.size() > 1);
     } else if (!ends_batch && rest.substr(ours.size()).starts_with('@')) {
       if (const auto station = parse_mac(rest.substr(ours.size() + 1)))
         story.stations.emplace_back(*time, *station);
@@ -143,6 +149,16 @@ bool news_on_its_way(const Story& story, std::optional<Mac> phone, WallTime time
          (!phone && story.end < std::min(time + kHeardWithin, now));
 }
 
+// Whether another phone's lease is heard of after `time` and up to `last`, beside a first one or late.
+bool shows_rival(const Story& story, WallTime time, WallTime last) {
+  const auto after = [&](WallTime heard) { return heard > time && heard <= last; };
+  const auto rival = [&](const Change& change) {
+    return after(change.time) && change.use && change.use->phone && change.use->others;
+  };
+  return std::ranges::any_of(story.changes, rival) ||
+         std::ranges::any_of(story.unheard, [&](const auto& late) { return after(late.second); });
+}
+
 // `slack` is how far the file's times may be out.
 Answer answer_from(const Story& story, WallTime begun, WallTime time, milliseconds slack, WallTime now) {
   Answer answer{.covered = time >= begun && time <= story.end};
@@ -165,6 +181,9 @@ Answer answer_from(const Story& story, WallTime begun, WallTime time, millisecon
   }
   if (answer.phone) gone.erase(*answer.phone);
   answer.apart = !absence.empty();
+  for (const auto& [since, any] : story.given_up) {
+    if (since <= time) answer.given_up = any;
+  }
   if (story.damaged && *story.damaged <= time + (answer.phone ? 0s : kNoticedWithin)) {
     answer = {.covered = answer.covered, .doubt = "the file is damaged"};
   } else if (!steady) {
@@ -199,7 +218,8 @@ struct HistoryFiles::File {
   milliseconds shift{};
   DistrictTime district;
   // How far its boot's clock was ahead of one that was set or synchronised. With no such clock to go by, it
-  // is how far it was ahead of another boot's, if none agrees with it. Either may then be the wrong one.
+  // is how far it was ahead of another boot's, unless it is the one to believe. Either may then be the wrong
+  // one.
   milliseconds skew{};
   bool set = false;  // during its boot, which is taken to have put it right
   bool synchronised = false;
@@ -262,6 +282,10 @@ std::string HistoryFiles::absence_line(WallTime time, std::string_view routers) 
   return fmt::format("{} ^{}\n", to_text(time), routers);
 }
 
+std::string HistoryFiles::given_up_line(WallTime time, bool any) {
+  return fmt::format("{} %{}\n", to_text(time), any ? "a router is taken for dead" : "");
+}
+
 std::string HistoryFiles::line(WallTime time, std::string_view doubt) {
   return fmt::format("{} !{}\n", to_text(time), doubt);
 }
@@ -300,17 +324,25 @@ void HistoryFiles::compare_boots(std::vector<File>& files) {
   for (size_t i = 1; i < files.size(); ++i) {
     if (files[i - 1].boot != files[i].boot) edges.insert(edges.end(), {&files[i - 1], &files[i]});
   }
-  Skews skews;
-  for (const File* one : edges) {
-    for (const File* other : edges) {
-      if (const auto ahead = one->ahead_of(*other)) note_skew(skews, one->boot, *ahead);
-    }
-  }
   std::set<std::string> set;
   Skews vouched;
   for (const File& file : files) {
     if (file.shift != 0ms) set.insert(file.boot);
     if (file.shift != 0ms || file.synchronised) vouched[file.boot] = 0ms;
+  }
+  // A wrong clock stays wrong through a reboot, so boots that agree prove nothing by their number. Only a
+  // clock that an era began with, and has come back to, is believed over another.
+  Skews skews;
+  for (const File* one : edges) {
+    const auto in_era = [&](const File* each) { return each->district.era == one->district.era; };
+    const auto agrees = [&](const File* each) { return one->ahead_of(*each).value_or(0ms) == 0ms; };
+    const bool believed =
+        vouched.contains(one->boot) || (agrees(*std::ranges::find_if(edges, in_era)) &&
+                                        agrees(*std::find_if(edges.rbegin(), edges.rend(), in_era)));
+    for (const File* other : edges) {
+      if (const auto ahead = one->ahead_of(*other); ahead && (*ahead != 0ms || believed))
+        note_skew(skews, one->boot, *ahead);
+    }
   }
   // Boots with one wrong clock agree with each other, so each is measured from the nearest that is vouched
   // for.
@@ -360,20 +392,15 @@ bool HistoryFiles::dated(const Opening& opening) const {
 // Why routers that were out of reach at that time may have given the address to a phone, or nothing. Such a
 // lease may leave no trace, and only a day's silence tells a dead router from one beyond a cut.
 std::string HistoryFiles::dispute(const std::vector<File>& files, Ipv4 address, WallTime time) {
-  constexpr const char* kMerged = "a router that was out of reach may have had other news of the address";
   const WallTime last = time + kLongestAbsence;
-  const auto after = [&](WallTime heard) { return heard > time && heard <= last; };
-  const auto rival = [&](const Change& change) {
-    return after(change.time) &&
-           (change.use ? change.use->phone && change.use->others : change.doubt == kCameBack);
+  const auto came_back = [&](const Change& change) {
+    return change.time > time && change.time <= last && change.doubt == kCameBack;
   };
   std::map<WallTime, WallTime> recorded;
   for (const File& file : files) {
     if (last < file.begun || time > file.begun + kLength + 1h) continue;
     const Story story = story_of(file.path, file.begun, address, last);
-    if (std::ranges::any_of(story.changes, rival) ||
-        std::ranges::any_of(story.unheard, [&](const auto& late) { return after(late.second); }))
-      return kMerged;
+    if (std::ranges::any_of(story.changes, came_back) || shows_rival(story, time, last)) return kMerged;
     recorded[file.begun] = story.end;
   }
   WallTime reached = time;
@@ -382,6 +409,27 @@ std::string HistoryFiles::dispute(const std::vector<File>& files, Ipv4 address, 
     reached = std::max(reached, end);
   }
   return reached < last ? "a router was out of reach, and is not yet known to be dead" : "";
+}
+
+// A router that was taken for dead may come back from beyond a cut, with a lease of any age. That shows only
+// while this side's phone still has the address.
+bool HistoryFiles::rival_follows(std::vector<File> files, Ipv4 address, Mac phone, WallTime time) {
+  const WallTime last = time + kLongestCut;
+  const auto ends = [&](const Change& change) {
+    return change.time > time && change.use && change.use->phone != phone;
+  };
+  std::ranges::sort(files, {}, &File::begun);
+  for (const File& file : files) {
+    if (last < file.begun || time > file.begun + kLength + 1h) continue;
+    const Story story = story_of(file.path, file.begun, address, last);
+    const auto end = std::ranges::find_if(story.changes, ends);
+    if (end != story.changes.end()) return shows_rival(story, time, end->time + kNoticedWithin);
+    if (shows_rival(story, time, last)) return true;
+    const bool listed =
+        std::ranges::any_of(story.changes, [](const Change& each) { return each.use.has_value(); });
+    if (!listed && file.begun > time && story.end >= file.begun) break;
+  }
+  return false;
 }
 
 void HistoryFiles::write(const Batch& batch) try {
@@ -465,6 +513,9 @@ Answer HistoryFiles::search(Ipv4 address, WallTime time, WallTime now) const {
   }
   if (late && agreed.covered && agreed.doubt.empty()) agreed.doubt = "news of a lease was on its way";
   if (agreed.apart && agreed.doubt.empty()) agreed.doubt = dispute(all, address, time);
+  if ((agreed.apart || agreed.given_up) && agreed.doubt.empty() && agreed.phone &&
+      rival_follows(all, address, *agreed.phone, time))
+    agreed.doubt = kMerged;
   return agreed;
 }
 
@@ -477,15 +528,17 @@ void HistoryFiles::remove_old(std::chrono::days retention, WallTime now) const {
     return abs(file.shift) < 1h && file.begun <= now - kLength && file.begun >= now - 2 * kLength - 1h;
   });
   const auto own = std::ranges::find(all, boot_, &File::boot);
-  milliseconds ahead = own == all.end() ? 0ms : std::max(own->skew, 0ms);
+  const milliseconds skew = own == all.end() ? 0ms : own->skew;
+  milliseconds unknown = 0ms;
   if (own != all.end() && !own->dated) {
     WallTime last_dated = WallTime::min();
     for (const File& file : all) {
       if (file.dated) last_dated = std::max(last_dated, file.begun + file.shift + kLength);
     }
-    if (last_dated != WallTime::min()) ahead = std::max(ahead, own->begun - own->uptime - last_dated);
+    if (last_dated != WallTime::min()) unknown = std::max(unknown, own->begun - own->uptime - last_dated);
   }
   for (const File& file : all) {
+    const milliseconds ahead = std::max(unknown, skew - std::max(file.skew, 0ms));
     const WallTime begun = file.begun + std::max(file.shift, file.begun > now ? file.shift : 0ms) +
                            (file.boot == boot_ ? 0ms : ahead);
     if (begun + retention + 2 * kLength - 1h > now) continue;

@@ -53,6 +53,7 @@ class HistoryFiles {
     WallTime from;  // this may be the start of the file, so the phone may have had the address before
     std::optional<WallTime> until;
     bool apart = false;          // some routers were out of reach
+    bool given_up = false;       // some had been for so long that they were taken for dead
     std::optional<Mac> station;  // seen using it with no lease
   };
 
@@ -66,6 +67,8 @@ class HistoryFiles {
   static std::string line(WallTime time, Ipv4 address, Mac station);
   // From then on those routers may have given a free or exposed address to a phone. With none, that ends.
   static std::string absence_line(WallTime time, std::string_view routers);
+  // Whether, from then on, any router has been out of reach for so long that it is taken for dead.
+  static std::string given_up_line(WallTime time, bool any);
   // From then on nothing is certain, for that reason. With none, all is certain again.
   static std::string line(WallTime time, std::string_view doubt);
 
@@ -84,6 +87,7 @@ class HistoryFiles {
   static void compare_boots(std::vector<File>& files);
   static void spread_dating(std::vector<File>& files);
   static std::string dispute(const std::vector<File>& files, Ipv4 address, WallTime time);
+  static bool rival_follows(std::vector<File> files, Ipv4 address, Mac phone, WallTime time);
   bool dated(const Opening& opening) const;
   void begin(const Opening& opening);
   void append(const std::string& lines, WallTime until);

@@ -98,6 +98,8 @@ void Recorder::look_round(Time now) {
   Reach reach = source_.reach();
   judge(std::move(reach.trouble), now);
   note_missing(reach.missing, now);
+  if (std::exchange(given_up_, reach.given_up) != reach.given_up)
+    batch_->lines += HistoryFiles::given_up_line(batch_->until, given_up_);
 }
 
 void Recorder::note_missing(const std::set<uint32_t>& missing, Time now) {
@@ -186,6 +188,7 @@ void Recorder::open(Time now, WallTime wall) {
   }
   batch_ = {std::move(opening), doubt_.empty() ? "" : HistoryFiles::line(wall, doubt_), wall};
   if (!absence_.empty()) batch_->lines += HistoryFiles::absence_line(wall, absence_);
+  if (given_up_) batch_->lines += HistoryFiles::given_up_line(wall, true);
   begun_ = wall;
   opened_ = look_at_ = write_at_ = now;
   lost_ = false;

@@ -28,6 +28,7 @@ class Recorder {
   struct Reach {
     std::string trouble;         // why news of any lease may not reach this router now, or nothing
     std::set<uint32_t> missing;  // routers that may be dead, or may be serving phones beyond a cut
+    bool given_up = false;       // others are taken for dead
   };
   struct Source {
     // Of `count` addresses from `first`, those with a lease. Also those with only a route, as `others`.
@@ -99,6 +100,7 @@ class Recorder {
   std::map<uint32_t, Time> missed_;  // since when, for each that is missing now
   std::map<uint32_t, Time> apart_;   // those that stayed missing, and when each was last found to be
   std::string absence_;              // as the file has it
+  bool given_up_ = false;            // likewise
 };
 
 }  // namespace tidemesh::shell

@@ -153,7 +153,8 @@ Roster::Missing Roster::out_of_reach() const {
     lately.erase(hardware);
   }
   const bool most = ever.size() >= routed.size();
-  return {most ? std::move(ever) : std::move(lately), most};
+  const bool given_up = !most && ever.size() > lately.size();
+  return {most ? std::move(ever) : std::move(lately), most, given_up};
 }
 
 Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management) {

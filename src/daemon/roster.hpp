@@ -39,7 +39,8 @@ class Roster {
   // The routers that may be running where this one cannot hear them.
   struct Missing {
     std::set<uint32_t> routers;
-    bool most = false;  // at least as many as are in reach
+    bool most = false;      // at least as many as are in reach
+    bool given_up = false;  // others are taken to be dead
   };
   Missing out_of_reach() const;
 

@@ -49,7 +49,7 @@ class HistoryTest : public FolderTest {
         Pool{*parse_prefix("100.64.0.0/18")},
         Recorder::Source{look,
                          [this] {
-                           return Recorder::Reach{trouble_, missing_};
+                           return Recorder::Reach{trouble_, missing_, given_up_};
                          },
                          [this] {
                            return DistrictTime{era_, uptime_.time_since_epoch() + district_lead_};
@@ -75,7 +75,7 @@ class HistoryTest : public FolderTest {
   WallTime run(Seconds time) {
     for (const Time end = uptime_ + time; uptime_ < end; pass(1s)) {
       recorder_->poll(uptime_, now_);
-      if (uptime_.time_since_epoch() % 30min == 0s) files_->remove_old(kRetention, now_);
+      if (uptime_.time_since_epoch() % 30min == 0s) files_->remove_old(retention_, now_);
     }
     return now_ - time / 2;
   }
@@ -92,6 +92,7 @@ class HistoryTest : public FolderTest {
   std::string first_file() const { return "history/" + to_text(kNoon) + ".2"; }
 
   static constexpr std::chrono::days kRetention{2};
+  std::chrono::days retention_ = kRetention;
   WallTime now_ = kNoon;
   Time uptime_{1h};
   std::optional<Mac> holder_ = kAnn;
@@ -103,6 +104,7 @@ class HistoryTest : public FolderTest {
   bool rival_ = false;
   std::string trouble_;
   std::set<uint32_t> missing_;
+  bool given_up_ = false;
   uint32_t host_ = kHost;
   bool district_runs_on_ = false;  // while this router restarts
   uint32_t era_ = 1;
@@ -443,7 +445,7 @@ TEST_F(HistoryTest, NewsOfTheAddressFromBeyondACutPutsTheWholeCutInDoubt) {
   EXPECT_EQ(who(cut), to_string(kAnn)) << "it was released on this side";
 }
 
-struct HistoryExpectedToFail : HistoryTest {
+struct LongCut : HistoryTest {
   // A second phone has had the address beyond the cut from its start, which only the merge shows.
   std::string who_early_in_a_cut_of(Seconds length) {
     missing_ = {kOther};
@@ -458,13 +460,66 @@ struct HistoryExpectedToFail : HistoryTest {
     run(2h);
     return who(early);
   }
+  // As a daemon sees it, which stops counting the routers as missing after a day. Gives a time in each day.
+  std::vector<WallTime> cut_for_three_days() {
+    retention_ = std::chrono::days(10);
+    missing_ = {kOther};
+    std::vector<WallTime> times{run(24h)};
+    missing_.clear();
+    given_up_ = true;
+    times.insert(times.end(), {run(24h), run(24h)});
+    return times;
+  }
+  void merge(Mac winner, bool rival) {
+    given_up_ = false;
+    rival_ = rival;
+    give_to(winner);
+    run(1s);
+    rival_ = false;
+    give_to(winner);
+  }
 };
 
-TEST_F(HistoryExpectedToFail, IsNotCertainOfOneOfTwoPhonesInACutOfOverADay) {
+TEST_F(LongCut, IsNotCertainOfOneOfTwoPhonesInACutOfOverADay) {
   start();
   run(1min);
   ASSERT_EQ(who_early_in_a_cut_of(23h), "not certain");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(who_early_in_a_cut_of(26h), "not certain"), to_string(kAnn));
+  EXPECT_EQ(who_early_in_a_cut_of(26h), "not certain");
+}
+
+TEST_F(LongCut, NorOnceTheFarSideIsTakenForDeadWhicheverPhoneWins) {
+  start();
+  for (const Mac winner : {kAnn, kBob}) {
+    const WallTime before = run(1h);
+    const std::vector<WallTime> times = cut_for_three_days();
+    merge(winner, true);
+    EXPECT_EQ(who(run(1h)), to_string(winner));
+    for (const WallTime time : times) EXPECT_EQ(who(time), "not certain");
+    EXPECT_EQ(who(before), to_string(kAnn));
+  }
+}
+
+TEST_F(LongCut, TheRivalOfALaterHolderChangesNothing) {
+  start();
+  const std::vector<WallTime> times = cut_for_three_days();
+  give_to(std::nullopt);
+  run(1h);
+  give_to(kBob);
+  run(1h);
+  merge(kBob, true);
+  run(1h);
+  for (const WallTime time : times) EXPECT_EQ(who(time), to_string(kAnn));
+}
+
+using HistoryExpectedToFail = LongCut;
+
+TEST_F(HistoryExpectedToFail, IsNotCertainOfOneOfTwoPhonesWhileACutOfOverADayLasts) {
+  start();
+  const WallTime late = cut_for_three_days().back();
+  const std::string before_the_merge = who(late);
+  merge(kAnn, true);
+  ASSERT_EQ(who(late), "not certain");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(before_the_merge, "not certain"), to_string(kAnn));
 }
 
 TEST_F(HistoryTest, NamesNoWrongPhoneThoughTheClockWasWrongForAWholeBoot) {
@@ -520,6 +575,23 @@ TEST_F(HistoryTest, OutlastsAClockThatIsFarAheadForOverADay) {
     now_ -= 8760h;
     run(1min);
     EXPECT_EQ(who(anns), to_string(kAnn)) << runs_on;
+  }
+}
+
+TEST_F(HistoryTest, AClockThatStaysAheadRemovesEachFileByItsTrueAge) {
+  district_runs_on_ = true;
+  start();
+  run(1h);
+  now_ += 8760h;
+  const std::string second = folder_ + "history/" + to_text(now_) + ".2";
+  start("second");
+  run(1h);
+  ASSERT_TRUE(std::filesystem::exists(second));
+  start("third");
+  for (const bool kept : {true, false}) {
+    run(50h);
+    for (const std::string& file : {folder_ + first_file(), second})
+      EXPECT_EQ(std::filesystem::exists(file), kept) << file;
   }
 }
 
@@ -602,9 +674,7 @@ TEST_F(TwoWrongBoots, NorOneThatIsSynchronisedInALaterEra) {
   expect_only_the_right_clock_to_be_believed();
 }
 
-using HistoryClockExpectedToFail = HistoryTest;
-
-TEST_F(HistoryClockExpectedToFail, TwoWrongBootsDoNotOutweighTwoRightOnes) {
+TEST_F(HistoryTest, TwoWrongBootsDoNotOutweighTwoRightOnes) {
   district_runs_on_ = true;
   start();
   run(1h);
@@ -618,7 +688,23 @@ TEST_F(HistoryClockExpectedToFail, TwoWrongBootsDoNotOutweighTwoRightOnes) {
   now_ -= 2h;
   start("fourth");
   run(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(who(shown_for_bob), "not certain"), "not certain");
+  EXPECT_EQ(who(shown_for_bob), "not certain");
+}
+
+TEST_F(HistoryTest, NorOneRightOneThoughTheClockGoesWrongInTheSameWayAgain) {
+  district_runs_on_ = true;
+  start();
+  run(1h);
+  now_ += 2h;
+  holder_ = kBob;
+  start("second");
+  const WallTime shown_for_bob = run(1h);
+  for (const auto& [boot, step] : {std::pair("third", 0h), {"fourth", -2h}, {"fifth", 2h}}) {
+    now_ += step;
+    start(boot);
+    run(1min);
+    EXPECT_EQ(who(shown_for_bob), "not certain") << boot;
+  }
 }
 
 TEST_F(HistoryTest, IsNotCertainOfALeaseThatWasRenewedOrReleasedBeforeItWasHeardOf) {
