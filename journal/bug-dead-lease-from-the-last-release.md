@@ -34,7 +34,8 @@ The two records are alike in both histories. The old fault could befall any dist
 
 ## After a lone renewal
 
-A router that missed the upgrade may start alone and [renew a dead lease](bug-dead-lease-from-a-lost-era.md). That beats a running one of 0.3.0's, where the later grant used to win. Both phones then hold an acknowledged firm lease, and one must lose.
+A router that missed the upgrade may start alone and [renew a dead lease](bug-dead-lease-from-a-lost-era.md). That beats a running one of 0.3.0's, where the later grant used to win. Both phones then hold an acknowledged firm lease, and one must lose
+(`UpgradeExpectedToFail.ADeadLeaseThatALoneRouterRenewedTakesNoAddress`).
 The merge has the same two records, a fresh renewal with low stamps and one of 0.3.0's with high ones, when the clock began again and a backup is restored, and there the renewal must win.
 
 Letting a renewal among fewer than ten keep the mark of 0.3.0's was considered, and not built. A witness's copy has no deadline, so routers would rank one record in two ways.

@@ -18,6 +18,9 @@ Such a phone is promoted when it renews, and so has missed its renewal here. Bei
 A phone that asks by INIT-REBOOT beyond the split, and comes back before then with no DHCP and no word from the access point, still looks like one that stayed, and is refused
 (`promoted-phone-returns-unnoticed`, expected to fail, on 20 of 20 seeds).
 
+Trusting no stay was tried again, and undone. That scenario then holds, but `loser-stays-in-a-small-fragment` fails, since its loser is never told. In 1,000 explorer seeds with `--conflicts`, 1,162 losers got a NAK in place of 1,229,
+and 108 phones took a second address in place of 92. The two scenarios are the two histories: a phone that is silent for some seconds has slept, or has been promoted beyond the split. It renumbers in both, with or without the NAK.
+
 **Tests.** `promoted-beyond-a-small-fragment` and `listed-phone-returns-promoted`.
 
 **Expected to fail.** `firm-lease-in-a-fragment-that-never-knew-ten`. Two routers see the same frames and messages in two histories. In one they are the whole district, and a tentative loser was

@@ -11,4 +11,7 @@ Ending the claim when its phone answers from another address was considered, and
 The routers of the rival's side have the same table in two histories. In one, the phone that they refused has taken another address. In the other it has a clone, or has crossed back and been
 acknowledged again, and is using the first address beyond the split. Nothing orders that ACK against their NAK, and ending the claim would lose a running firm lease.
 
+A record of the NAK could lower the claim's rank, and end nothing. In the test the other phone's lease is tentative, so in the second history a running firm lease would still lose to a tentative one.
+Between two firm leases it would be safe, since one must lose. But the record must run out, and the winner would then change back if the refused claim had been renewed. It was not built.
+
 **Test,** expected to fail: `tests/known/both-phones-renumbered`.

@@ -100,6 +100,24 @@ TEST_F(Upgrade, ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoA
   expect_holder(next);
 }
 
+using UpgradeExpectedToFail = Upgrade;
+
+TEST_F(UpgradeExpectedToFail, ADeadLeaseThatALoneRouterRenewedTakesNoAddress) {
+  posts[0].router.reset();
+  grow_older(2h);
+  const Phone& next = next_holder();
+  for (Post& post : posts) post.disk = as_the_last_release_wrote(post.disk);
+  cut(0);
+  cut_power();
+  run(15s);
+  const int acks = first->acks;
+  ask_for_lease(*first);
+  ASSERT_TRUE(run_until(4s, [&] { return first->acks > acks; }));
+  mend(0);
+  run(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lease(5, next).holder), "holder");
+}
+
 // Its stamps are far ahead of the running lease's, as no lease carried the clock through the upgrade.
 struct ClockBegunAgain : Upgrade {
   ClockBegunAgain() {
