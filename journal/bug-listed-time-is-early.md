@@ -19,10 +19,18 @@ An association after that is given its latest time too, so the cost above applie
 Their access point still listed them, so it reported no return. Now a request for the gateway after 0.2 s of silence counts as one.
 Counting every such request undid the fix for phones that send one after each ACK.
 
-**Still open.** A phone that roams to one router, and within a second to another whose daemon is away, and then sleeps, may stay routed to the first until it wakes or that access point drops it. It did for six of ten.
-So may one that asks for the gateway and roams on within a second, shortly after a renewal. The list's whole seconds cannot tell these from the opposite order.
+**Other orders were still missed.** A phone that roamed to one router, and within a second to another whose daemon was away, and then slept, could stay routed to the first until it woke or that access point dropped it. It did for six of ten.
+So could one that asked for the gateway and roamed on within a second, shortly after a renewal. One reading of the list cannot tell these from the opposite order.
 A later tester (a model) showed that on real daemons, for six phones of ten; 0.3.0 loses all ten. It also lost two of three that spent 0.4 s at the restarting router and came back with no renewal, where 0.3.0 loses none.
-The test is `CoarseListExpectedToFail.ASleeperThatCameInARestartJustAfterAnotherRoamIsFollowed`.
+
+**The fix of the cause.** No rule can order two events by a time that is out by more than their distance. But hostapd keeps the association's time to the microsecond, and only rounds its answer.
+So a daemon that attaches now reads the list ten times, 0.1 s apart. Each reading puts the association within one second, and the core keeps their overlap. That is over before the router has caught up.
+On real daemons, with a stand-in for hostapd, eight sleepers that left or came back 0.2 to 0.3 s apart were all routed rightly. With one reading, five were not.
+
+It costs hostapd nine more listings at each start of the daemon, one request at a time. Two sightings that are under 0.1 s apart can still be taken in the wrong order. So can those of a station whose report was lost while the daemon ran, since that is read only once.
+The tests are `RereadList.*` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`.
+
+`inactive_msec` would need one reading only. It was not used, since it comes from the driver, and no real one has been tried.
 
 **What failed.** Giving every association its latest time reached all ten. But it took the route of a phone that had passed a router in 0.1 s and slept at the next (`--sleepers --most-routers 24`, seed 7101216).
 A rule in the contest alone did nothing, since the new router takes the route without one, and the old wins it back.

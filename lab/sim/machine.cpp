@@ -149,9 +149,12 @@ void Machine::start(Disk disk) {
     if (radio_up_) daemon_->on_interface(daemon_clock(), kRadio, link_local(radio_mac(index_)));
     if (kernel_.uplink()) daemon_->on_uplink(daemon_clock(), Upstream::working);
     for (const Mac phone : world_.stations(index_)) {
-      // hostapd gives whole seconds.
-      const Duration listed_for = std::chrono::ceil<Seconds>(now_ - world_.listed_since(index_, phone));
-      daemon_->on_station(daemon_clock(), clock() - listed_for, phone, StationEvent::listed);
+      // hostapd gives whole seconds. Of the daemon's readings, only those on each side of their going up
+      // count.
+      const Duration ago = now_ - world_.listed_since(index_, phone);
+      const Time latest = clock() - ago / kListingStep * kListingStep;
+      for (const Time earliest : {latest - 1s, latest - kListingStep})
+        daemon_->on_station(daemon_clock(), earliest, phone, StationEvent::listed);
     }
   });
 }

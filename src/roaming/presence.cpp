@@ -46,8 +46,21 @@ void count_echo(Whereabouts& where, Time arrived) {
   if (slow) where.reclaims = kMaxReclaims + 1;
 }
 
+// Each reading puts the association within one second, and it lies where those overlap. One that overlaps
+// none is of another association: a later one, or an earlier one at another of this router's radios.
+void note_listed(Whereabouts& where, Time earliest) {
+  const Time latest = earliest + kListError;
+  if (latest < where.seen_before) return;
+  where.listed_by = earliest > where.listed_by ? latest : std::min(where.listed_by, latest);
+  where.seen_before = std::max(where.seen_before, earliest);
+}
+
+Time latest_listed(const Whereabouts& where) {
+  return where.seen_before <= where.listed_by ? where.listed_by : where.seen_before + kListError;
+}
+
 void take_list_at_its_latest(Whereabouts& where, Time now) {
-  where.heard = where.seen_before = std::min(now, where.seen_before + kListError);
+  where.heard = where.seen_before = std::min(now, latest_listed(where));
 }
 
 }  // namespace
@@ -150,8 +163,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     station.where.state = State::here;
     on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
   } else if (event == StationEvent::listed) {
-    // Each of this router's radios may list it.
-    station.where.seen_before = std::max(station.where.seen_before, arrived);
+    if (arrived != Time::min()) note_listed(station.where, arrived);
     if (was_listed) return;
     if (!routed(phone).empty()) {
       // It has connected again, unreported, while its route was still waiting for an answer.
@@ -298,7 +310,7 @@ Time Presence::came(Mac phone) const {
 
 void Presence::on_came_from_elsewhere(Mac phone, Time heard_there) {
   Whereabouts& where = stations_.at(phone).where;
-  if (where.listed && where.heard < where.seen_before && heard_there < where.seen_before + kListError)
+  if (where.listed && where.heard < where.seen_before && heard_there < latest_listed(where))
     take_list_at_its_latest(where, context_.now);
 }
 

@@ -17,6 +17,7 @@ struct Whereabouts {
   State state = State::elsewhere;
   bool listed = false;             // by its access point
   Time seen_before = Time::min();  // by that list, or by a location of this router's last run
+  Time listed_by = Time::min();    // the latest that it can have associated, by all readings of the list
   Time heard = Time::min();        // a frame or an association
   Time came = Time::min();         // an association, a greeting, or the first frame since it seemed gone
   Time arrived = Time::min();      // an association, or a request for the gateway

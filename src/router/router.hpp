@@ -38,7 +38,8 @@ class Router {
   // Every ARP, DHCP and neighbour discovery frame. Of other frames it needs only the first 64 bytes, and
   // only of those whose source has no local host route.
   void on_access_frame(Time now, Time arrived, Bytes frame);
-  // For a station that is listed, `arrived` is when it associated, or Time::min() if the list does not say.
+  // For a station that is listed, `arrived` is up to a second before it associated, or Time::min() if the
+  // list does not say.
   void on_station(Time now, Time arrived, Mac phone, StationEvent event);
   // Answers Host::save. An empty `error` means that the bytes are synced.
   void on_saved(Time now, std::string_view error);

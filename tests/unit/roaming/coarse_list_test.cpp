@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -72,18 +70,72 @@ TEST_F(CoarseList, AGreetingThatFollowsAnAckIsNoReturn) {
   EXPECT_TRUE(stays_at(1));
 }
 
-using CoarseListExpectedToFail = CoarseList;
+// One reading of the list cannot tell these from the opposite order, so the daemon makes ten.
+struct RereadList : CoarseList, testing::WithParamInterface<int> {
+  RereadList() { run(12s); }
 
-// The list's time is before the phone came to router 0, so it might as well have gone the other way.
-TEST_F(CoarseListExpectedToFail, ASleeperThatCameInARestartJustAfterAnotherRoamIsFollowed) {
-  run(12s);
+  // The phone associates with router 1, whose daemon starts some time after `then`.
+  void visit(const std::function<void()>& then) {
+    posts[1].router.reset();
+    const Time associated = now();
+    guest.at = 1;
+    then();
+    guest.awake = false;
+    run(GetParam() * 1ms);
+    start(1);
+    for (const Time end = now() + 1s; now() < end; run(kListingStep))
+      list(1, guest, std::chrono::floor<Seconds>(now() - associated) + 1s);
+    run(5s);
+  }
+  void come_back() {
+    run(400ms);
+    guest.at = 0;
+    greet(guest);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(AtAnyPartOfASecond, RereadList, testing::Values(10, 260, 510, 760, 990));
+
+TEST_P(RereadList, ASleeperThatCameInARestartJustAfterAnotherRoamIsFollowed) {
   roam(guest, 2);
   run(5s);
   roam(guest, 0);
   run(500ms);
+  visit([] {});
+  EXPECT_TRUE(stays_at(1));
+}
+
+TEST_P(RereadList, ASleeperThatAskedForTheGatewayAfterARenewalAndLeftIsFollowed) {
+  ask_for_lease(guest);
+  run(500ms);
+  greet(guest);
+  run(300ms);
+  visit([] {});
+  EXPECT_TRUE(stays_at(1));
+}
+
+TEST_P(RereadList, ASleeperThatCameStraightBackKeepsItsRoute) {
+  visit([&] { come_back(); });
+  EXPECT_TRUE(stays_at(0));
+}
+
+TEST_P(RereadList, ASleeperThatCameStraightBackAfterARenewalKeepsItsRoute) {
+  ask_for_lease(guest);
+  run(300ms);
+  visit([&] { come_back(); });
+  EXPECT_TRUE(stays_at(0));
+}
+
+TEST_F(CoarseList, AnEarlierEntryOfAnotherRadioDoesNotNarrowTheTime) {
+  run(12s);
+  ask_for_lease(guest);
+  run(500ms);
   guest.at = 1;
-  start_listing(900ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_at(1)), "stays_at");
+  guest.awake = false;
+  start(1);
+  for (const Duration ago : {Duration(20s), Duration(900ms), Duration(20s)}) list(1, guest, ago);
+  run(6s);
+  EXPECT_TRUE(stays_at(1));
 }
 
 // It stepped over to router 1 while that had no daemon, and came back. Router 1 goes on listing it.
