@@ -5,6 +5,7 @@
 
 #include "daemon/daemon.hpp"
 #include "daemon/run_files.hpp"
+#include "linux/kernel/leftovers.hpp"
 
 namespace {
 
@@ -46,12 +47,20 @@ void follow_socket(const shell::Hold& hold, bool back) try {
   os::log_line(error.what());
 }
 
+// For when the next daemon may be of release 0.3.0. Phones then wait for it, as they do after a reboot.
+void clear_way_back(const std::function<shell::Config()>& paths) try {
+  if (os::would_outlast_last_release()) shell::clean(paths());
+} catch (const std::runtime_error& error) {
+  os::log_line(error.what());
+}
+
 int run_daemon(const shell::Hold& hold, const std::string& path) {
   using enum shell::Hold::Start;
   os::queue_log();
   const auto go_back = [&](const std::string& why) {
     follow_socket(hold, true);
     hold.fall_back();
+    clear_way_back([&] { return hold.read_paths(); });
     os::log("{}, so this router goes back to its held copy", why);
     return kStartAgain;
   };
@@ -59,15 +68,21 @@ int run_daemon(const shell::Hold& hold, const std::string& path) {
   if (start == after_crashes) return go_back("the change keeps crashing");
   if (start == first) follow_socket(hold, false);
   std::optional<shell::Daemon> daemon;
+  shell::Config config;
   try {
-    daemon.emplace(path, warned(hold.read_config(), path));
+    config = warned(hold.read_config(), path);
+    daemon.emplace(path, config);
   } catch (const std::exception& error) {
     // The service manager does not try refused settings again, so they would never count as crashes.
     const bool refused = dynamic_cast<const shell::ConfigError*>(&error) != nullptr;
     if (start != first && (start != again || !refused)) throw;
     return go_back(fmt::format("{}; the change does not start", error.what()));
   }
-  if (daemon->run()) return kStartAgain;
+  if (daemon->run()) {
+    daemon.reset();
+    if (!hold.staging().thorough()) clear_way_back([&] { return config; });
+    return kStartAgain;
+  }
   hold.note_stop();
   return 0;
 }

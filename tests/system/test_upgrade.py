@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
+from rig import BUILD, GATEWAY, Network, Router, Transfer, holds_for, wait_for
 from rig.switching import HELD, install, restart_after_switch, running, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
@@ -128,6 +128,38 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     assert [(ban["phone"], ban["note"]) for ban in desk.ctl("bans")] == [(FORGIVEN, "again")]
     (desk.folder / "state/notices").write_bytes(backup)
     holds_for("the backup is in vain", lambda: [ban["phone"] for ban in desk.ctl("bans")] == [FORGIVEN], 3)
+
+
+@pytest.mark.parametrize("way", ["switch", "failure"])
+@pytest.mark.parametrize("own", [
+    "tc filter add dev br-guest ingress protocol ip priority 10 u32 match ip dport 25 0xffff classid 1:1",
+    "ip rule add fwmark 7 table 52 priority 5000"], ids=["filter", "rule"])
+def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own: str, way: str) -> None:
+    router, _ = net.line(2)
+    router.run("tc qdisc add dev br-guest clsact")
+    router.run(own)
+    first, second = (install, install_old) if way == "switch" else (install_old, install)
+    first(router)
+    net.start(router)
+    assert tidemeshd(router, "--hold") == ""
+    (router.folder / "tidemeshd").unlink()
+    second(router)
+    assert tidemeshd(router, "--stage", "next") == ""
+    wait_for("the change to be staged", lambda: bool(old_ctl(router, "routers")[0]["staged"] == "next"))
+    router.run((BUILD if way == "switch" else OLD) / "tidemeshctl", "switch", "next")
+    restart_after_switch(router)
+    if way == "failure":
+        for _ in range(5):
+            router.wait_ready()
+            router.kill()
+            start_as_it_is(router)
+        restart_after_switch(router)
+    router.wait_ready()
+    assert old_ctl(router, "status")["version"] == "0.3.0"
+    phone = net.phone("phone", router)
+    phone.lease()
+    phone.wait_to_ping(GATEWAY, timeout=10)
+    assert router.run("ip rule").count("fwmark") == own.count("fwmark")
 
 
 def test_this_tidemeshctl_reads_the_last_releases_history(net: Network) -> None:

@@ -1,0 +1,16 @@
+# A stale guard cut phones off after going back to 0.3.0
+
+**Found by** the operator tester (a model), on real daemons.
+
+**How it showed.** The lampposts had a `tc` ingress filter of the operator's, of priority 10. The district went back to 0.3.0 by the documented steps, and new phones had no internet. 0.3.0's `--clean` did not cure it.
+
+**Cause.** A guard goes ahead of any other filter, here at priority 9. 0.3.0 knows only priority 116, so the old guard stayed first, with tables that nobody kept.
+The rules that [cover a firewall mark](bug-n90-network-behind-a-rule.md) would have stayed too.
+
+**Fix.** If the kernel has such a filter or rule, the daemon does what `--clean` does when it switches to a change that 0.3.0 staged, and when it falls back to its held copy. Other routers are left as they were.
+
+**Cost.** Such a router forwards nothing until the next daemon has started, also when it falls back to a held copy of this release.
+
+**Limit.** An operator who stops the daemon and installs 0.3.0 by hand must run `tidemeshd --clean` first.
+
+**Test.** `test_the_last_release_finds_nothing_that_it_cannot_remove`.
