@@ -7,8 +7,11 @@
 **Fix.** `notices` has a record for each standing ban, which 0.3.0 carries without knowing it: the name, the phone, and the stamp of the phone's own record. If that stamp is unchanged, the ban comes forward under
 its name. If not, 0.3.0 has given or lifted it, and its record counts as before.
 
-**Cost.** About 35 bytes for each ban. With over 512 bans there is no room among 0.3.0's records, and they all come forward under new names.
-A lifted ban can then return; `ARouterThatWentBackAloneWithOver512BansBringsNoLiftedOneBack` expects that failure.
+**Cost.** About 35 bytes for each ban. With over 512 bans there is no room among 0.3.0's records, so the names go into a second file, `ban-names`, which 0.3.0 leaves alone. That costs one more sync for each change.
+`notices` still hands them over as if they were lifted, so a router without that file brings them forward under new names, and loses none. By reading, a lifted ban can still return by such a router: one that learnt the
+bans only under 0.3.0, or whose files were restored under a running daemon. `ManyBans.*` and `test_many_bans.py` are the tests.
+
+**Rejected.** Packing several names into one record: routers would group them differently, and the merged records would push bans out. Having an unban also lift the name that 0.3.0 would give: that takes a span for each unban.
 
 **Later.** Another tester (a model) found that this fix lost a standing ban. Two sides went through 0.3.0 apart, and each repeated the ban. One replaced the name by a stamp of 0.3.0; the other kept the name and lifted
 all lower stamps. At the merge each lifted the other's. A name of this release now lifts no stamps. Those that were truly lifted before it are handed over as spans, among the same 384.

@@ -13,6 +13,7 @@ Each set of keys is saved under a new name, and the last counts, so a restore ca
 And a router that had been apart for a day had forgotten the others, so it refused the reload. One that is alone now counts as apart (`test_or_by_one_that_remembers_no_other`); two that are apart together do not.
 
 **Left.** A backup from before the change of key, restored onto an empty disk, brings the old key back until a reload (`test_nor_one_that_is_restored_onto_an_empty_disk`). The router has the same files in two histories:
-the district has changed its key since the backup, or the operator has since installed a key that is meant for the switch. Only its neighbours' packets could tell it, and that was not tried.
+the district has changed its key since the backup, or the operator has since installed a key that is meant for the switch. Only its neighbours' packets could tell it, and not always: a neighbour
+that signs with the new key may be one that was reloaded while it was cut off. To follow it would take this router out of the district until the switch. That was not built.
 
 **Tests.** The first three of `test_held_router.py`.

@@ -46,15 +46,29 @@ BanList::News news_of(Mac phone, const Notices::Record& record, std::vector<BanL
   return {BanList::from_notice(phone, oldest.value_or(0), std::nullopt).lifted, std::move(named)};
 }
 
-void read_first_format(Reader& in, Notices::Records& out) {
+void add_all_but(const std::set<BanList::Name>& names, BanList::Span span, std::vector<BanList::Span>& out) {
+  for (auto next = names.lower_bound(span.first); next != names.end() && *next <= span.end(); ++next) {
+    if (*next != span.first) out.push_back({span.first, next->number - 1, span.stamp});
+    if (*next == span.end()) return;
+    span.first.number = next->number + 1;
+  }
+  out.push_back(span);
+}
+
+// `records` were kept beside the file. The bans that they name were handed over in the file only for want of
+// room.
+void read_first_format(Reader& in, std::vector<Notices::Record> records, Notices::Records& out) {
+  std::set<BanList::Name> kept;
+  for (const Notices::Record& record : records) {
+    if (const auto name = name_in(kNamed, record)) kept.insert(*name);
+  }
+  while (!in.empty()) wire::get(in, records.emplace_back());
   std::map<Mac, std::pair<Notices::Record, std::vector<BanList::Ban>>> phones;
-  while (!in.empty()) {
-    Notices::Record record;
-    wire::get(in, record);
+  for (const Notices::Record& record : records) {
     if (const std::optional<Mac> phone = Notices::banned_by(record.key)) {
       phones[*phone].first = record;
     } else if (const auto first = name_in(kHandedOver, record)) {
-      out.bans.lifted.push_back({*first, record.stamp, record.stamp});
+      add_all_but(kept, {*first, record.stamp, record.stamp}, out.bans.lifted);
     } else if (const auto name = name_in(kNamed, record)) {
       if (const auto whose = parse_mac(record.value))
         phones[*whose].second.push_back({*name, *whose, record.stamp});
@@ -64,8 +78,8 @@ void read_first_format(Reader& in, Notices::Records& out) {
   }
   BanList lifted;
   lifted.merge(out.bans);
-  for (const auto& [phone, records] : phones) {
-    const BanList::News news = news_of(phone, records.first, records.second, lifted);
+  for (const auto& [phone, known] : phones) {
+    const BanList::News news = news_of(phone, known.first, known.second, lifted);
     std::ranges::copy(news.lifted, std::back_inserter(out.bans.lifted));
     std::ranges::copy(news.bans, std::back_inserter(out.bans.bans));
   }
@@ -195,13 +209,13 @@ Buffer Notices::contents() const {
 }
 
 // A file of 0.3.0 has a checksum but no mark.
-bool Notices::load(Bytes saved) {
+bool Notices::load(Bytes saved, const std::vector<Record>& beside) {
   const std::optional<Bytes> sealed = unseal(saved);
   const std::optional<Bytes> contents = sealed ? sealed : checked(saved);
   if (!contents) return saved.empty();
   Records all;
   Reader in(*contents);
-  sealed ? wire::get(in, all) : read_first_format(in, all);
+  sealed ? wire::get(in, all) : read_first_format(in, beside, all);
   if (in.ok()) merge(all, std::nullopt);
   return in.ok();
 }
