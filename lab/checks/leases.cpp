@@ -59,6 +59,15 @@ bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& se
          inquiry.timeline.together(first.router, second.router, from, second.t);
 }
 
+// An exchange can outlast the rival's lease as its router last heard of it, and a merge then brings the
+// renewal.
+bool claimed_unaware(const Inquiry& inquiry, const Sight& ack, const Hold& rival, Duration asked) {
+  return std::ranges::any_of(inquiry.said.about(ack.address, ack.router), [&](const TableEvent* event) {
+    return event->kind == EventKind::lease && event->phone == ack.phone && asked < event->t &&
+           event->t <= ack.t && !knows(inquiry, ack.router, rival, event->t);
+  });
+}
+
 // The ACK is of an address that the rival holds.
 void check_grant(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Hold& rival) {
   const Ledger& ledger = inquiry.ledger;
@@ -74,7 +83,9 @@ void check_grant(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Hol
   };
   if (knows(inquiry, ack.router, rival, ack.requested) && knows(inquiry, ack.router, rival, ack.t)) {
     // Its claim may be from this very exchange, if the rival's came only after that began.
-    const Duration claimed = knows(inquiry, ack.router, rival, asked) ? asked : ack.t;
+    const bool knew =
+        knows(inquiry, ack.router, rival, asked) && !claimed_unaware(inquiry, ack, rival, asked);
+    const Duration claimed = knew ? asked : ack.t;
     const bool wins =
         may_lose(inquiry, rival, ack.router, claimed, hold.phone) &&
         (!inquiry.said.given() || inquiry.winner(ack.router, hold.address, ack.t) != rival.phone);

@@ -104,6 +104,24 @@ TEST(LeaseSaved, LetsOnlyTheWinnerRenewBesideAKnownRival) {
   }
 }
 
+// Router 1 knows phone 0's lease until t=39, and hears of its renewal when the split heals.
+TEST(LeaseSaved, LetsALongExchangeWinOnlyByAClaimThatWasSavedWhileItsRivalWasUnknown) {
+  for (const Duration saved : {Duration(30s), Duration(45s), Duration(51s)}) {
+    Trial trial(2, split(20, 50, 0));
+    trial.acks(10s, 0, 0, 30);
+    trial.acks(25s, 0, 0, 30).asking = Asking::renew;
+    trial.acks(40s, 0, 0, 30).asking = Asking::renew;
+    trial.sees(22s, 1, 1, Saw::request, Asking::discover);
+    trial.acks(52s, 1, 1, 30).asked = 22s;
+    auto& events = trial.record.table_events;
+    events.push_back({40s, 0, kAddress, 0, kNone, kNone, 7, EventKind::lease});
+    events.push_back({50100ms, 1, kAddress, 0, kNone, kNone, 7, EventKind::lease});
+    events.push_back({saved, 1, kAddress, 1, kNone, kNone, 9, EventKind::lease});
+    trial.names_winner(51s, 1);
+    EXPECT_EQ(says(trial, "as it must know"), saved != 45s) << to_seconds(saved);
+  }
+}
+
 TEST(LeaseSaved, ForbidsAClaimThatNoRequestAskedFor) {
   for (const Saw saw : {Saw::request, Saw::assumed}) {
     Trial trial(2);
