@@ -5,9 +5,6 @@ namespace {
 
 using Kind = LeaseRequest::Kind;
 
-// As long as the granter works on a request. An Apple phone repeats a renewal only after a minute.
-constexpr Duration kExchangeLifetime = 16s;
-
 }  // namespace
 
 DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)

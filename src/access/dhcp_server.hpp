@@ -14,6 +14,8 @@ class DhcpServer {
   static constexpr size_t kMaxExchanges = 6000;
   // A station with no lease can keep its exchange open for ever, so the rest are saved for renewals.
   static constexpr size_t kMaxWithStrangers = 5000;
+  // As long as the granter works on a request. An Apple phone repeats a renewal only after a minute.
+  static constexpr Duration kExchangeLifetime = 16s;
 
   DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
 

@@ -52,9 +52,7 @@ class Server::Parts {
     const auto* dhcp = std::get_if<DhcpMessage>(&frame.message);
     if (advertiser_ && (dhcp != nullptr || medium_of(frame) == Medium::ipv4))
       advertiser_->on_ipv4(frame.phone);
-    // A renewal is passed on however late it is, since an iPhone's next try is a minute away.
-    const bool renews = dhcp != nullptr && dhcp->type == DhcpType::request && dhcp->ciaddr &&
-                        authority_.holder(*dhcp->ciaddr) == frame.phone;
+    const bool renews = dhcp != nullptr && may_still_renew(*dhcp, context_.now - arrived);
     const auto given_up = dhcp != nullptr ? given_up_by(*dhcp) : std::nullopt;
     if ((context_.now - arrived > kMaxFrameAge && !renews) || (given_up && claims_.since(arrived, *given_up)))
       return context_.count("access_stale");
@@ -96,6 +94,14 @@ class Server::Parts {
 
  private:
   const Pool& pool() const { return context_.settings.pool; }
+
+  // An iPhone's next try is a minute away. So the renewal of a running lease is passed on however late it is,
+  // and that of an unknown one for as long as it might have waited in an exchange.
+  bool may_still_renew(const DhcpMessage& message, Duration waited) const {
+    if (message.type != DhcpType::request || !message.ciaddr) return false;
+    const auto holder = authority_.holder(*message.ciaddr);
+    return holder ? holder == message.chaddr : waited < DhcpServer::kExchangeLifetime;
+  }
 
   void on_arp(const Frame& frame, const ArpMessage& message) {
     if (gateway_answers(message, frame.unicast, pool(), authority_) &&

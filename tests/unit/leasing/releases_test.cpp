@@ -148,6 +148,17 @@ TEST_F(ShortStall, AndAtOnceIfItIsRepeatedOrItsLeaseIsNearlyOver) {
   EXPECT_TRUE(run_until(100ms, [&] { return guest.acks == 3; }));
 }
 
+TEST_F(ShortStall, AnUnknownLeaseIsRenewedIfItWaitedNoLongerThanAnExchangeLasts) {
+  for (const Duration waited : {3s, 15s, 17s}) {
+    ++phones;
+    Phone& guest = stranger(phones, address(500 + phones));
+    guest.at = 0;
+    send(guest, renewal(guest), waited);
+    run(5s);
+    EXPECT_EQ(guest.acks, waited < 16s) << waited / 1s;
+  }
+}
+
 // Its next lease may be beyond a split.
 TEST_F(ShortStall, ARouterThatIsAlwaysLateServesAPhoneThatReleasedLongAgo) {
   Phone& guest = join(1, address(500), 0);
