@@ -90,9 +90,9 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
     if (grade_ == Grade::unused && left_.size() >= kMostRefusals) continue;
     if (!among(passed_, env.self()) && ask(choose(env, wanted.phone, {env.self()}))) return true;
     std::vector<RouterId> others = env.nearest_first();
-    // One that is just back may not have heard yet of the router that stood in for it.
+    // One that has only just come may not have heard yet of the router that was handing out its arc.
     for (const RouterId router : others) {
-      if (small(env) && env.ring().just_back(router, env.now()) && !among(passed_, router))
+      if (small(env) && env.ring().just_came(router, env.now()) && !among(passed_, router))
         passed_.push_back(router);
     }
     std::erase_if(others, [&](RouterId router) { return among(passed_, router); });

@@ -37,11 +37,12 @@ bool Ring::on_route(RouterId id, bool in_reach, Time now) {
   // One that has restarted meanwhile introduces itself, and cannot answer yet.
   const bool ran_on = back && (seats_of(id.hardware())[0].id == id ||
                                seats_of(id.hardware())[0].id == RouterId::first_of(id.hardware()));
+  const Time came = back || !seated(id.hardware()) ? now : std::min(seats_of(id.hardware())[0].came, now);
   std::erase_if(seats_, [&](const Seat& seat) {
     return seat.id == id || (seat.id.hardware() == id.hardware() && !seat.in_reach());
   });
   if (in_reach || seats_of(id.hardware()).empty())
-    insert({point_of(id.hardware()), id, in_reach ? kNever : now, back ? now : Time::min()});
+    insert({point_of(id.hardware()), id, in_reach ? kNever : now, back ? now : Time::min(), came});
   return ran_on;
 }
 
@@ -144,9 +145,9 @@ bool Ring::absent(uint32_t hardware, Time now) const {
   return !seats.empty() && seats[0].absent(now);
 }
 
-bool Ring::just_back(RouterId id, Time now) const {
+bool Ring::just_came(RouterId id, Time now) const {
   const auto index = find(id);
-  return index && seats_[*index].back > now - kAbsentAfter;
+  return index && seats_[*index].came > now - kAbsentAfter;
 }
 
 size_t Ring::present_since(Time then) const {

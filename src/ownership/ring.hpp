@@ -63,8 +63,8 @@ class Ring {
   bool in_reach(RouterId id) const { return find(id).has_value(); }
   bool seated(uint32_t hardware) const { return !seats_of(hardware).empty(); }
   bool absent(uint32_t hardware, Time now) const;
-  // The router was absent, and has been in reach again for less than kAbsentAfter.
-  bool just_back(RouterId id, Time now) const;
+  // The router was absent or a stranger, and came in reach less than kAbsentAfter ago.
+  bool just_came(RouterId id, Time now) const;
   // The routers in reach that have not been absent since then.
   size_t present_since(Time then) const;
   // The router in reach that has that hardware address, unless there are several.
@@ -91,12 +91,13 @@ class Ring {
     RouterId id;
     Time left = kNever;
     Time back = Time::min();
+    Time came = kNever;        // in reach, for the first time in this run or after an absence
     Duration absent_before{};  // in this router's earlier runs
 
     bool in_reach() const { return left == kNever; }
     Duration absence(Time now) const { return in_reach() ? 0s : now - left + absent_before; }
     bool absent(Time now) const { return left <= now - kAbsentAfter; }
-    auto fields() { return std::tie(id, left, back); }
+    auto fields() { return std::tie(id, left, back, came); }
     auto operator<=>(const Seat&) const = default;
   };
 

@@ -68,7 +68,10 @@ void Turn::update_routes() {
   }
   for (Index other = 0; other < kRouters; ++other) {
     const RouterId id = world_.routers[other]->id;
-    if (!world_.joined(index_, other) || !router_->ring.on_route(id, true, now())) continue;
+    // A start takes no time here, but a real router has its routes for seconds before it is ready.
+    const Time came =
+        now() - (router_->ring.absent(id.hardware(), now()) ? 0s : ownership::Ring::kAbsentAfter);
+    if (!world_.joined(index_, other) || !router_->ring.on_route(id, true, came)) continue;
     if (world_.left.rejoins == 0) continue;
     --world_.left.rejoins;
     rules().steward.on_rejoined(*this, id);

@@ -124,7 +124,7 @@ struct LastAddress : Counter {
   LastAddress() {
     chosen.pool = {*parse_prefix("100.64.0.0/26")};
     seats = Ring(chosen.pool.first_leasable(), chosen.pool.leasable_count(), kSelf);
-    seats.on_route(kOther, true, time);
+    seats.on_route(kOther, true, time - Ring::kAbsentAfter);
     for (uint32_t offset = 0; offset < seats.size(); ++offset) {
       const Ipv4 address = seats.at({0, seats.size()}, offset);
       if (address != address_of(kOther))

@@ -94,6 +94,26 @@ TEST(Ring, ThePredecessorStandsInOnlyOnceTheOwnerIsAbsent) {
   EXPECT_EQ(ring.stood_in_for_by(before, kLater).size, 0U);
 }
 
+TEST(Ring, ARouterHasJustComeIfItWasAStrangerOrAbsent) {
+  Ring ring = ring_of(4096, router(1), routers(2));
+  ring.remember(3, kLater);
+  for (const uint32_t stranger : {3, 4}) ring.on_route(router(stranger), true, kLater);
+  // A route that is being repaired neither starts the time nor ends it.
+  for (const uint32_t each : {2, 4}) {
+    ring.on_route(router(each), false, kLater + 1s);
+    ring.on_route(router(each), true, kLater + 1100ms);
+  }
+  const Time over = kLater + Ring::kAbsentAfter;
+  for (const uint32_t each : {2, 3, 4}) {
+    EXPECT_EQ(ring.just_came(router(each), over - 1ms), each != 2) << each;
+    EXPECT_FALSE(ring.just_came(router(each), over)) << each;
+  }
+
+  ring.on_route(router(2), false, over);
+  ring.on_route(router(2), true, over + Ring::kAbsentAfter);
+  EXPECT_TRUE(ring.just_came(router(2), over + Ring::kAbsentAfter + 1s));
+}
+
 TEST(Ring, PredecessorsAreInReachAndNearestFirst) {
   Ring ring = ring_of(4096, router(1), routers(4));
   const RouterId second = router(ring.successor(router(1)));
