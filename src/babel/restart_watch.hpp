@@ -20,18 +20,21 @@ class RestartWatch {
 
   // Any id but a continuation is that of a router with none of the old feasibility distances.
   void on_up(NeighbourId neighbour, RouterId id) {
+    // It may come by another link, or get another number once an interface has been down.
+    for (size_t each = 0; each < slots_.size(); ++each) {
+      const Slot& old = slots_[each];
+      const bool replaced = each == neighbour || old.id.hardware() == id.hardware();
+      if (old.absent && replaced && !id.continues(old.id)) give_up(each);
+    }
     Slot& slot = slots_.at(neighbour);
-    if (std::exchange(slot.absent, false) && !id.continues(slot.id)) on_gone_(neighbour);
     slot.id = id;
+    slot.absent = false;
     slot.wait.cancel();
   }
 
   void on_down(NeighbourId neighbour) {
     slots_.at(neighbour).absent = true;
-    context_.after(slots_.at(neighbour).wait, kRestartTime, [this, neighbour] {
-      slots_.at(neighbour).absent = false;
-      on_gone_(neighbour);
-    });
+    context_.after(slots_.at(neighbour).wait, kRestartTime, [this, neighbour] { give_up(neighbour); });
   }
 
  private:
@@ -40,6 +43,12 @@ class RestartWatch {
     bool absent = false;
     Timer wait;
   };
+
+  void give_up(NeighbourId neighbour) {
+    slots_.at(neighbour).absent = false;
+    slots_.at(neighbour).wait.cancel();
+    on_gone_(neighbour);
+  }
 
   Context& context_;
   const std::function<void(NeighbourId)> on_gone_;
