@@ -22,6 +22,9 @@ And a router that is alone cannot tell a second without power from a day, and mu
 (`DeadLeaseExpectedToFail.IsNotRenewedAsFirmByARouterThatStartsAlone`). For the same reason it bars a phone that walks to it with a later lease on that address
 (`DeadLeaseExpectedToFail.DoesNotBarARunningOneThatWalksToARouterThatStartsAlone`): after a second without power, the same frames would come from a squatter. Nor can anyone date a lease that such a router renewed before it went off again.
 
+Renewing a lease from a disk as tentative, while fewer than ten routers are in reach, was tried and undone. It shortens running firm leases after any power cut, and leaves them revocable once the firm record has lapsed:
+`small_fragment` broke in 23 of 2,000 explorer seeds.
+
 **Cost.** Up to 201 bytes in the lease file, in an entry that 0.3.0 skips.
 
 **Tests.** `DeadLease.*` in `tests/unit/leasing/eras_test.cpp`.

@@ -88,6 +88,22 @@ TEST_F(Releases, AReleaseOutlastsALeaseFromBeforeTheLengthWasLowered) {
   EXPECT_FALSE(holds(guest));
 }
 
+using ReleasesExpectedToFail = Releases;
+
+TEST_F(ReleasesExpectedToFail, APhoneThatReleasedAcrossASplitStartsTentativelyInASmallFragment) {
+  Phone& guest = join(1, address(500), 5);
+  run(5s);
+  cut(1);
+  run(5s);
+  release(guest);
+  run(1s);
+  guest.at = 0;
+  send(guest, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
+  ASSERT_TRUE(run_until(4s, [&] { return guest.acks == 2; }));
+  const bool tentative = lease(0, guest).state == LeaseView::State::tentative;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tentative), "tentative");
+}
+
 // After so short a stall the router does not catch up before it serves.
 struct ShortStall : Releases {
   // The phone renews at router 0 as that stalls, and then ends its lease at router 7.
