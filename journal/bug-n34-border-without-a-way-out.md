@@ -37,3 +37,6 @@ Waiting for a second error failed: Linux sends a busy IPv4 phone only the first 
 A border whose default route is a wg-quick VPN announced a last resort, since the tunnel's own marked packets take the uplink, and dropped all that it drew.
 And with a mark beside an office's route every delivered packet counted as a refusal, so 20 s of quiet caused a takeover. Both are worse than a border that says `down` until it has a rule by source, so that change is undone.
 `test_a_border_whose_default_route_is_a_vpn_draws_no_packets` shows the first.
+
+**Weighed and not built.** The daemon could itself add the rule by source, toward any table that a mark leads to and that names the uplink. But Tailscale's rule for its own marked packets looks just the same,
+so on a border with an exit node, phones would leave past the VPN.

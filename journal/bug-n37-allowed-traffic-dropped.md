@@ -15,8 +15,12 @@ A firewall mark would also have steered the errors. It was not tried, since a tu
 **Guessed wrongly.** That this could not work for IPv6, which has no such sysctl. Linux picks an IPv6 error's source from the incoming interface anyway, so those packets are now handed over too.
 The test is `test_packet_too_big_keeps_off_a_routers_own_default_route`.
 
-**Still open.** With `management` set, an IPv6 error for a sender with a private address still follows the router's own default route, as the tester of these fixes (a model) found. By reading, `tidemesh0` has the management address too,
-and Linux prefers it as the source. That test's `private-with-management` case expects the failure. Moving the address would change the source of the router's own connections, and was not tried.
+**With `management`.** An IPv6 error for a sender with a private address still followed the router's own default route, as the tester of these fixes (a model) found. `tidemesh0` has the management address too,
+and Linux preferred it as the source, since both are private. Two address labels now make every other private address count as public on `tidemesh0` alone. That test's `private-with-management` case shows it.
+Moving the address to `lo` was not tried: each route to another router would then need a preferred source, which the kernel refuses or strips whenever the address is missing.
+
+**Still open.** If `ipv6` and `management` are both public or both private, Linux takes whichever shares more bits with the sender. No label helps there without changing the source of the router's own connections.
+The `public-management` case expects that failure.
 A packet that comes by multipoint GRE is not handed over. A LAN interface with no Ethernet header needs forwarding turned on by the operator. A router that has the gateway's address in a subnet of its own sends errors as before.
 
 **Tests.** The last four of `tests/system/test_guards_fail_closed.py`.

@@ -209,6 +209,14 @@ def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(
         download.wait_for_progress("the merge")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a standby cannot tell a restart from a split")
+def test_a_slow_restart_between_the_borders_moves_no_traffic(net: Network) -> None:
+    district = two_borders(net)
+    district.start(net)
+    district.lamp.kill()
+    holds_for("the standby waits", lambda: district.roles() == ["working", "standby"], 9)
+
+
 def test_a_border_whose_default_route_is_a_vpn_draws_no_packets(net: Network) -> None:
     """As wg-quick sets it up: only the tunnel's own packets have the mark, and only they take the uplink."""
     border = add_border(net, add_internet(net), ipv6=POOL6)

@@ -4,6 +4,8 @@
 #include <linux/if_ether.h>
 #include <sys/random.h>
 
+#include "linux/kernel/address_labels.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -56,6 +58,9 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   attempt(kHubName, [&] {
     set_up_hub();
     if (wishes.management) ensure_address(require(kHubName), *wishes.management, 128);
+    if (const int former = std::exchange(labelled_hub_, state().hub); former != state().hub)
+      set_address_labels(netlink_, former, {});
+    set_address_labels(netlink_, state().hub, labels_for_hub(kernel_.pool.ipv6, wishes.management));
   });
   // The guards must stand before the kernel forwards.
   attempt("guard", [&] { guard_own_addresses(); });

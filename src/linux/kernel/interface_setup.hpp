@@ -80,6 +80,7 @@ class InterfaceSetup {
   Undo undo_;
   Outcome outcome_;
   std::vector<LinkAddress> addresses_;
+  int labelled_hub_ = 0;
   int access_before_ = 0;
   std::set<std::string> failed_;  // the names of this look's steps
   // The interfaces that this look and the last have set up. 0 stands for all.

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "linux/kernel/address_labels.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -35,6 +37,12 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
       state_(setup_.state()),
       worker_(loop) {
   kernel_.routes.set_hub(state_.hub);
+}
+
+void Interfaces::remove_hub(Netlink& netlink) {
+  const std::vector<Link> links = read_links(netlink);
+  if (const Link* hub = find_link(links, kHubName)) set_address_labels(netlink, hub->index, {});
+  netlink.attempt(remove_link(kHubName));
 }
 
 void Interfaces::set_management(const Ipv6& address) {

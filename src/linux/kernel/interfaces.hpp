@@ -21,7 +21,7 @@ class Interfaces {
   };
 
   Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& listener);
-  static void remove_hub(Netlink& netlink) { netlink.attempt(remove_link(kHubName)); }
+  static void remove_hub(Netlink& netlink);
 
   // The listener hears nothing before the first call, which waits for the first look.
   Time poll(Time now);
