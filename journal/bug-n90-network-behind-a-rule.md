@@ -34,7 +34,7 @@ The guard cannot know the mark, but the kernel's rules can. So the daemon puts r
 On a border, one more names a table that refuses whatever the other rule's table would send by another interface than the uplink. The BPF programs did not change.
 `tests/system/test_marks_past_the_guards.py` shows it in both families.
 
-That costs one more listing of the rules at each listing of the routes, and one of the routes for each table that is covered; not measured. A lamppost no longer follows an early mark to a proxy or a LAN of its own.
+That costs one more listing of the routes for each table that such a rule names; not measured. A lamppost no longer follows an early mark to a proxy or a LAN of its own.
 A border with no `border.nft` no longer sends marked phones to a second provider, and a marked packet that the operator's DNAT turns to a public address behind another interface needs `open_prefixes`. 0.3.0 cannot remove these rules, so the daemon [does as it goes back](bug-stale-guard-after-going-back.md).
 
 Weighed and not built:

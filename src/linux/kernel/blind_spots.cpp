@@ -6,19 +6,8 @@ namespace tidemesh::os {
 namespace {
 
 // For each family.
-constexpr size_t kMostRules = 256;
 constexpr size_t kMostMarkRules = 32;
 constexpr size_t kMostRoutes = 1024;  // in each table
-
-struct OthersRule {
-  Rule rule;
-  uint8_t action;
-  bool inverted;
-  int32_t suppressed;  // the longest prefix that it passes over, or -1
-
-  bool refuses() const { return action >= FR_ACT_BLACKHOLE; }
-  bool steers_by_mark() const { return rule.mark != 0 && !refuses(); }
-};
 
 struct OthersRoute {
   uint8_t type;
@@ -31,15 +20,12 @@ using Table = std::map<Prefix, OthersRoute>;
 
 class Survey {
  public:
-  Survey(Netlink& netlink, const Prefix& pool, Cover& cover) : netlink_(netlink), pool_(pool), cover_(cover) {
-    read_others_rules();
-  }
+  Survey(Netlink& netlink, const Prefix& pool, const std::vector<OthersRule>& others, Cover& cover);
 
   void cover_marks(const std::optional<WayOut>& way_out);
   void cover_misread_tables();
 
  private:
-  void read_others_rules();
   const Table& table(uint32_t number);
   void add(const Rule& rule);
   void ask_mesh_first(const Rule& before, uint32_t mark, uint32_t mask);
@@ -53,18 +39,15 @@ class Survey {
   uint32_t fences_ = 0;
 };
 
-void Survey::read_others_rules() {
+Survey::Survey(Netlink& netlink, const Prefix& pool, const std::vector<OthersRule>& others, Cover& cover)
+    : netlink_(netlink), pool_(pool), cover_(cover) {
   bool past_local = false;
-  const auto note = [&](const fib_rule_hdr& header, const Attributes& attributes) {
-    const OthersRule other{rule_of(header, attributes), header.action, (header.flags & FIB_RULE_INVERT) != 0,
-                           attributes.get<int32_t>(FRA_SUPPRESS_PREFIXLEN)};
-    const bool applies = other.inverted || other.rule.from.contains(pool_) || pool_.contains(other.rule.from);
-    if (past_local && applies && attributes.get<uint8_t>(FRA_PROTOCOL) != kProtocol) {
-      rules_.size() < kMostRules ? rules_.push_back(other) : void(cover_.complete = false);
-    }
+  for (const OthersRule& other : others) {
+    if (other.rule.from.v4 != pool.v4) continue;
+    if (past_local && (other.inverted || other.rule.from.contains(pool) || pool.contains(other.rule.from)))
+      rules_.push_back(other);
     past_local |= other.rule.table == RT_TABLE_LOCAL;
-  };
-  netlink_.dump<fib_rule_hdr>(RTM_GETRULE, note, {.family = family_of(pool_)});
+  }
 }
 
 // Empty if it is too long. Of the routes to one prefix, the kernel lists first the one that it uses.
@@ -170,11 +153,12 @@ void Survey::cover_misread_tables() {
 
 }  // namespace
 
-Cover read_cover(Netlink& netlink, const Pool& pool, const std::optional<WayOut>& way_out) {
-  Cover cover;
-  Survey(netlink, pool.ipv4, cover).cover_marks(way_out);
+Cover read_cover(Netlink& netlink, const Pool& pool, const std::vector<OthersRule>& others,
+                 const std::optional<WayOut>& way_out) {
+  Cover cover{.complete = others.size() <= kMostOthersRules};
+  Survey(netlink, pool.ipv4, others, cover).cover_marks(way_out);
   if (pool.ipv6) {
-    Survey survey(netlink, *pool.ipv6, cover);
+    Survey survey(netlink, *pool.ipv6, others, cover);
     survey.cover_misread_tables();
     survey.cover_marks(way_out);
   }

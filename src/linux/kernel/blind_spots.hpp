@@ -21,6 +21,7 @@ struct WayOut {
 };
 
 // It is empty on a router that has no such rule.
-Cover read_cover(Netlink& netlink, const Pool& pool, const std::optional<WayOut>& way_out);
+Cover read_cover(Netlink& netlink, const Pool& pool, const std::vector<OthersRule>& others,
+                 const std::optional<WayOut>& way_out);
 
 }  // namespace tidemesh::os

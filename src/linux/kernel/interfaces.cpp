@@ -126,7 +126,7 @@ void Interfaces::take_look(Look& look) {
   std::optional<WayOut> way_out;
   if (const Link* uplink = find_link(look.outcome.state.links, roles_.uplink))
     way_out.emplace(WayOut{uplink->index, look.wishes.networks});
-  look.cover = read_cover(netlink_, kernel_.pool, way_out);
+  look.cover = read_cover(netlink_, kernel_.pool, look.listing.others_rules, way_out);
   look.cost = thread_time() - before;
 }
 

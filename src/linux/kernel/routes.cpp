@@ -10,7 +10,7 @@ Prefix everything_like(const Prefix& prefix) { return {.v4 = prefix.v4}; }
 }  // namespace
 
 void Listing::read(Netlink& netlink, bool with_objects) {
-  rules = read_rules(netlink);
+  rules = read_rules(netlink, &others_rules);
   if (with_objects) objects = read_nexthop_objects(netlink);
   neighbours = read_neighbours(netlink);
 }

@@ -18,6 +18,7 @@ struct Listing {
 
   Netlink::Batch after = 0;  // what had been done before the reading began
   std::vector<Rule> rules;
+  std::vector<OthersRule> others_rules;
   std::map<uint32_t, Way> objects;
   std::vector<Neighbour> neighbours;
   std::optional<std::vector<ListedRoute>> routes;  // which may be many, and are read apart

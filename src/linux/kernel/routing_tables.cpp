@@ -29,6 +29,21 @@ Request rule_request(uint16_t type, uint16_t flags, const Rule& rule) {
       .number(FRA_PROTOCOL, kProtocol);
 }
 
+Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes) {
+  Rule rule{attributes.prefix(FRA_SRC, header.family, header.src_len),
+            attributes.prefix(FRA_DST, header.family, header.dst_len),
+            attributes.get<uint32_t>(FRA_TABLE),
+            attributes.get<uint32_t>(FRA_PRIORITY),
+            attributes.get<uint32_t>(FRA_FWMARK),
+            attributes.get<uint32_t>(FRA_FWMASK)};
+  for (const uint16_t attribute :
+       {FRA_IIFNAME, FRA_OIFNAME, FRA_UID_RANGE, FRA_IP_PROTO, FRA_SPORT_RANGE, FRA_DPORT_RANGE}) {
+    if (const Bytes value = attributes.bytes(attribute); !value.empty())
+      rule.others[attribute].assign(value.begin(), value.end());
+  }
+  return rule;
+}
+
 Way way_of(const rtmsg& route, const Attributes& attributes) {
   const auto mtu = attributes.nested(RTA_METRICS).get<uint32_t>(RTAX_MTU);
   // The kernel shows such a route with its object's type, and an IPv6 route that refuses with `lo`.
@@ -75,21 +90,6 @@ Rule rule_within(const Prefix& pool) { return {pool, pool, RT_TABLE_MAIN, kPhone
 
 Rule last_rule(const Prefix& pool) { return {pool, {.v4 = pool.v4}, kLastTable, kLastPriority}; }
 
-Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes) {
-  Rule rule{attributes.prefix(FRA_SRC, header.family, header.src_len),
-            attributes.prefix(FRA_DST, header.family, header.dst_len),
-            attributes.get<uint32_t>(FRA_TABLE),
-            attributes.get<uint32_t>(FRA_PRIORITY),
-            attributes.get<uint32_t>(FRA_FWMARK),
-            attributes.get<uint32_t>(FRA_FWMASK)};
-  for (const uint16_t attribute :
-       {FRA_IIFNAME, FRA_OIFNAME, FRA_UID_RANGE, FRA_IP_PROTO, FRA_SPORT_RANGE, FRA_DPORT_RANGE}) {
-    if (const Bytes value = attributes.bytes(attribute); !value.empty())
-      rule.others[attribute].assign(value.begin(), value.end());
-  }
-  return rule;
-}
-
 Request add_rule(const Rule& rule) { return rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, rule); }
 
 Request remove_rule(const Rule& rule) { return rule_request(RTM_DELRULE, 0, rule); }
@@ -120,10 +120,16 @@ std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink) {
   return objects;
 }
 
-std::vector<Rule> read_rules(Netlink& netlink) {
+std::vector<Rule> read_rules(Netlink& netlink, std::vector<OthersRule>* others) {
   std::vector<Rule> rules;
   netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
-    if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol) rules.push_back(rule_of(header, attributes));
+    if (header.family != AF_INET && header.family != AF_INET6) return;
+    if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol) {
+      rules.push_back(rule_of(header, attributes));
+    } else if (others != nullptr && others->size() <= kMostOthersRules) {
+      others->push_back({rule_of(header, attributes), header.action, (header.flags & FIB_RULE_INVERT) != 0,
+                         attributes.get<int32_t>(FRA_SUPPRESS_PREFIXLEN)});
+    }
   });
   return rules;
 }

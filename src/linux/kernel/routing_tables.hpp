@@ -69,7 +69,18 @@ struct Rule {
 Rule rule_from(const Prefix& pool);
 Rule rule_within(const Prefix& pool);
 Rule last_rule(const Prefix& pool);
-Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes);
+
+struct OthersRule {
+  Rule rule;
+  uint8_t action;
+  bool inverted;
+  int32_t suppressed;  // the longest prefix that it passes over, or -1
+
+  bool refuses() const { return action >= FR_ACT_BLACKHOLE; }
+  bool steers_by_mark() const { return rule.mark != 0 && !refuses(); }
+};
+
+inline constexpr size_t kMostOthersRules = 512;
 
 // These two add, replace or remove.
 Request set_route(const RouteKey& key, const Way& way);
@@ -81,7 +92,8 @@ Request remove_rule(const Rule& rule);
 // In the order of their keys, each of which comes once.
 std::vector<ListedRoute> read_routes(Netlink& netlink);
 std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink);
-std::vector<Rule> read_rules(Netlink& netlink);
+// `others` gets the rest, in their order. It stops at one more than kMostOthersRules.
+std::vector<Rule> read_rules(Netlink& netlink, std::vector<OthersRule>* others = nullptr);
 // The firewall marks that any rule goes by, or the first few of them.
 std::set<uint32_t> read_marks(Netlink& netlink);
 // The interface by which the router's own packets for that address leave, or 0.
