@@ -155,6 +155,8 @@ void Contests::on_message(RouterId from, const Hosting& hosting) {
   const bool lost = !won && !unheard && !contest.clone && !holds_back;
   if (won || lost) {
     contests_.erase(found);
+    // Only another station is there. That shows nothing of where the phone is, and it may yet get the lease.
+    if (lost && !hosting.silence) return;
     return won ? stations_.on_contest_won(hosting.phone, hosting.address, false)
                : stations_.on_contest_lost(hosting.phone);
   }
