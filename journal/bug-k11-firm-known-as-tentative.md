@@ -14,7 +14,8 @@ router gave the last ACK and the phone has not been away, but for being thrown o
 **Still so.** The firm phone renumbers all the same: to serve it would be to share the address. A fragment that has never heard of ten routers still refuses it.
 
 **A phone that stays listed.** A later leases tester (a model) showed on real daemons that a phone which walks off with no word stays listed, so its router took it never to have been away.
-Such a phone is promoted when it renews, and so has missed its renewal here. Being thrown off now counts only before that renewal is due. A tentative loser that has slept through it gets no answer, and takes 5 to 10 s to give up.
+Such a phone is promoted when it renews, and so has missed its renewal here. Being thrown off now counts only before that renewal is due. A tentative loser that has slept through it gets no answer, and takes 5 to 10 s to give up
+(`loser-that-slept-through-its-renewal`, expected to fail). So does an Android phone with a lease of under 60 s, which renews late: the explorer's seed 960010285, with `--conflicts`.
 A phone that asks by INIT-REBOOT beyond the split, and comes back before then with no DHCP and no word from the access point, still looks like one that stayed, and is refused
 (`promoted-phone-returns-unnoticed`, expected to fail, on 20 of 20 seeds).
 

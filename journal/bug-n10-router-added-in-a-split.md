@@ -27,6 +27,8 @@ Seeds 733002191, 734001311, 734002770, 862004838 and `--sleepers` 861003463 are 
 a former owner has been back for 10 s, or away for 3 minutes, or a lease runs out. Shrunk, the first four pass if their routers have met before. In the last, the phone is served 10 s after the absent router starts.
 Seed 720000974 is another: a former owner counted until 10 to 12 s after a merge, so an address that a phone named then was tentative until its first renewal. [The last 2 s are gone](bug-former-owner-counts-too-long.md).
 With 7 s in place of 10 the seed passed too, but a merge may take 10 s to bring a rival.
+A router that is new again takes every absent router that a welcome names for a former owner, even one that knew it. Its addresses then stay in doubt until that one is back too
+(`former-owner-that-knew-its-heir`, expected to fail, from seed 950000171 with `--delays`). That was left: a welcome names only the nearest absent seat, which may hide a stranger's.
 
 **Cost.** A router that has lost its disk cannot tell that it is not new, and does the same. The lease file has one more entry, which 0.3.0 skips.
 
