@@ -1,4 +1,4 @@
-# Among slow routers, the merge after a 20-minute split takes over 10 s (open)
+# Among slow routers, the merge after a 20-minute split took over 10 s
 
 **Found by** a model that ran `split --slow 40 --seed 1` in the simulator, at 2b0457b with the later fix for listed sleepers. The runs had a temporary log of each dropped probe and of each late roam.
 The split heals over one link that loses a quarter of its attempts.
@@ -25,4 +25,18 @@ A line of 56 slow routers with 30,000 new leases shows the same on four of five 
 **Tried, and not kept.** A pulled backlog of locations was flooded, as one of grants is. On that line, with 36,000 leases, tables then agreed in 8.4 to 8.8 s in place of 9.9 to 11.0 s, and `roam_reached` broke on one of three seeds
 in place of two. That is no cure, and a line cannot show what it costs where a multicast loads many links. The district's run takes 86 minutes of processor time, and was not repeated.
 
-**Test.** `merge-among-slow-routers`, that line, is expected to fail.
+**The cause of the line's delay.** A log of every pull showed the locations crossing the healed link in 1.1 s, and taking 5.7 s to arrive at the far end. The processors were 8% busy.
+A slow router needs 22 ms for a message of 450 locations, which is longer than the link does. So the messages of its three requests queued up, and it took them all in one turn.
+The next router's request waited behind them, for up to 0.3 s. That router then got as large a bunch, and held up the one after it. The bunch moved by 0.2 s a hop, where a single log moved by 0.06 s.
+
+**Fix.** A router takes one pulled message in a turn. The others wait in a queue, while it announces its marks and serves requests. To the protocol, that is only a delay on the link.
+
+| `--slow 40`, simulated | Tables agree, before | After |
+|---|---|---|
+| The line, 6 seeds each | 10.5 to 11.0 s, with `roam_reached` broken on all | 7.8 to 8.3 s, and it holds on all |
+| `split --routers 300 --phones 60000 --cut-seconds 30 --seed 1` | 7.1 s, with 25 roams over 2 s | 6.1 s, with 2 |
+
+**Cost.** Up to 75 kB for the queue, and one more turn for each message that waits.
+
+**Test.** `merge-among-slow-routers`, that line, with the seed on which it was expected to fail. On seed 3, with or without the fix, one of the 36,000 new phones is reached only after 2.7 s, long before the merge.
+Every router had its route after 1.6 s, and what dropped its probes is not traced.

@@ -12,6 +12,7 @@ constexpr size_t kMaxRequestLogs = 52;
 static_assert(4 + kMaxRequestLogs * Pull::Item::kMaxSize <= mesh::kMaxPayload);
 // The asker can only guess at sizes. It asks again for the rest, unless it has found a greater need.
 constexpr size_t kMaxAnswerMessages = 6;
+constexpr size_t kMaxWaitingAnswers = 64;
 
 // While live news fills a link, the answers come only now and then.
 constexpr Duration kServingGap = 170ms;
@@ -38,6 +39,7 @@ void CatchUp::on_behind(LogId log, bool small) {
 }
 
 void CatchUp::on_session_closed(NeighbourId neighbour) {
+  std::erase_if(waiting_, [&](const Waiting& answer) { return answer.neighbour == neighbour; });
   serving_.erase(neighbour);
   to_compare_.erase(neighbour);
   worth_asking_ = true;
@@ -182,7 +184,21 @@ void CatchUp::finish(Asking& asking, size_t requests) {
   worth_asking_ = true;
 }
 
+// A slow router that took all its answers in one turn would keep the next router's request waiting for as
+// long, and so would each router after it.
 void CatchUp::on_message(NeighbourId neighbour, const Pulled& pulled) {
+  if (waiting_.empty() && !std::exchange(took_answer_, true)) return take(neighbour, pulled);
+  if (waiting_.size() == kMaxWaitingAnswers) take_oldest();
+  waiting_.push_back({neighbour, pulled.number, pulled.last, {pulled.runs.begin(), pulled.runs.end()}});
+}
+
+void CatchUp::take_oldest() {
+  const Waiting answer = std::move(waiting_.front());
+  waiting_.pop_front();
+  take(answer.neighbour, {answer.number, answer.last, answer.runs});
+}
+
+void CatchUp::take(NeighbourId neighbour, const Pulled& pulled) {
   Reader in(pulled.runs);
   const Codec codec = table_.start_reading(in);
   for (RunReader reader(codec, in); !reader.empty();) {
@@ -212,6 +228,7 @@ void CatchUp::on_message(NeighbourId neighbour, const Pulled& pulled) {
 Time CatchUp::poll_asking() {
   for (auto& [neighbour, asking] : asking_) {
     if (asking.requests.empty() || asking.deadline > context_.now) continue;
+    if (std::ranges::count(waiting_, neighbour, &Waiting::neighbour) != 0) continue;
     context_.count("pulls_timed_out");
     finish(asking, asking.requests.size());
     ++asking.timeouts;
@@ -293,6 +310,12 @@ Time CatchUp::poll_serving() {
   return next;
 }
 
-Time CatchUp::poll() { return std::min({poll_comparing(), poll_asking(), poll_serving()}); }
+Time CatchUp::poll() {
+  const Time next = std::min({poll_comparing(), poll_asking(), poll_serving()});
+  const bool took = std::exchange(took_answer_, false);
+  if (waiting_.empty()) return next;
+  if (!took) take_oldest();
+  return context_.now;
+}
 
 }  // namespace tidemesh::table

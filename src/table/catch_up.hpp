@@ -57,6 +57,12 @@ class CatchUp {
   struct Serving {
     std::deque<Order> orders;  // at most kWindow
   };
+  struct Waiting {
+    NeighbourId neighbour;
+    uint8_t number = 0;
+    bool last = false;
+    Buffer runs;
+  };
   struct Answered {
     double records = 1;
     double marks = 2;
@@ -75,6 +81,8 @@ class CatchUp {
   bool ask(NeighbourId neighbour);
   void finish(Asking& asking, size_t requests);
   void serve(NeighbourId neighbour, Serving& serving);
+  void take(NeighbourId neighbour, const Pulled& pulled);
+  void take_oldest();
   Time poll_asking();
   Time poll_serving();
   Time poll_comparing();
@@ -89,6 +97,8 @@ class CatchUp {
   std::vector<std::array<bool, kLanes.size()>> is_behind_;  // by anchor
   std::set<Anchor> brief_failed_;                           // until it has been asked for in full
   std::array<Answered, kLanes.size()> answered_;
+  std::deque<Waiting> waiting_;  // at most kMaxWaitingAnswers
+  bool took_answer_ = false;     // in this turn
   size_t behind_ = 0;
   bool starting_ = true;
   bool worth_asking_ = false;

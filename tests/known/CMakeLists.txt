@@ -25,10 +25,3 @@ add_test(NAME expected_to_fail.ferry-on-a-full-channel
          COMMAND sh -c [["$0" generate ferry --routers 30 --phones 1500 --seconds 20 --channel-kbps 1700 >ferry.jsonl &&
                          "$0" run ferry.jsonl --engine sim --threads 1]] $<TARGET_FILE:tidemesh-lab>)
 set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")
-
-# It breaks on most seeds, so up to 10 are tried.
-add_test(NAME expected_to_fail.merge-among-slow-routers
-         COMMAND sh -c [[python3 "$1" >merge.jsonl && for seed in $(seq 2 11); do
-                         "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed $seed || break; done]]
-                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
-set_tests_properties(expected_to_fail.merge-among-slow-routers PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")

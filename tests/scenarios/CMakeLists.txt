@@ -20,3 +20,7 @@ foreach(scenario ${scenarios})
   endif()
   add_test(NAME scenario.${name} COMMAND tidemesh-lab run ${scenario} --engine sim --threads 1 --routes ${routes})
 endforeach()
+
+add_test(NAME scenario.merge-among-slow-routers
+         COMMAND sh -c [[python3 "$1" >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 2]]
+                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
