@@ -39,3 +39,8 @@ which with the `netlink` back end includes every phone's; not measured. A route 
 
 **The source address.** The first fix gave each mesh interface the gateway's address, of link scope. The kernel picks such an address for every route of link scope, not only for errors. So the router's own broadcasts, multicasts and on-link packets on a mesh cable
 came from the gateway's address. Leaving out interfaces that have an address brought the old bug back there, and did not help the others. The address is now on `tidemesh0` alone, which has no such routes.
+
+**A provider with the gateway's address.** The clients tester (a model) found that a border went `doubtful`, and lost IPv4 for seconds at a time, if its provider's gateway was 100.64.0.1 and its own address a /32 or a peer's. 0.3.0 did not.
+With that address on `tidemesh0`, the kernel dropped the provider's ARP requests and pings as its own. The daemon had looked only at its subnets. It now also asks the kernel, for each interface with an IPv4 address,
+whether the address is on that link or is its way to the internet. That costs two lookups for each address at a thorough look. The test is `test_a_provider_may_have_the_gateways_address`.
+A route that is added later with `onlink`, and no host route, is still refused by the kernel, and nothing announces it beforehand. That case is expected to fail.

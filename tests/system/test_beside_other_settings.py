@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from rig import GATEWAY, Capture, Network, Node, Router, wait_for
+from rig import GATEWAY, SOURCE, Capture, Network, Node, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6
 from rig.packets import octets, udp_packet
 from test_guards_fail_closed import (CLOSED, OPEN, assert_only_open_port, district, first_filter, heard, knock,
@@ -232,6 +232,37 @@ def test_a_router_still_speaks_from_its_management_address_and_cleans_its_labels
     first.stop()
     first.run(*first.program, "--clean", "--config", first.configure())
     assert first.run("ip addrlabel") == labels
+
+
+VIA_GATEWAY = f"route add default via {GATEWAY} dev wan0"
+UPLINKS = {
+    "host-route": ["address add 100.90.1.2/32 dev wan0", f"route add {GATEWAY} dev wan0", VIA_GATEWAY],
+    "peer": [f"address add 100.90.1.2 peer {GATEWAY} dev wan0", VIA_GATEWAY],
+    "onlink": ["address add 100.90.1.2/32 dev wan0", f"{VIA_GATEWAY} onlink"],
+}
+
+
+@pytest.mark.parametrize("form, when", [
+    *[(form, "before") for form in UPLINKS], ("host-route", "later"), ("peer", "later"),
+    pytest.param("onlink", "later", marks=known_issue("the kernel takes no address of its own as `onlink`"))])
+def test_a_provider_may_have_the_gateways_address(net: Network, form: str, when: str) -> None:
+    provider, lamp = net.node("provider"), net.router("lamp")
+    border = net.router("border", False, uplink="wan0")
+    net.link(border, lamp)
+    net.wire(border, "wan0", provider, "eth0")
+    ip(provider, f"address add {GATEWAY}/10 dev eth0", f"address add {SERVER}/32 dev lo")
+    border.run("nft", "-f", SOURCE / "packaging/border.nft")
+    if when == "later":
+        net.start(border, lamp)
+    ip(border, *UPLINKS[form])
+    if when == "before":
+        net.start(border, lamp)
+    wait_for("the uplink to work", lambda: str(border.ctl("status")["uplink_state"]) == "working", timeout=15)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.wait_to_ping(SERVER)
+    ip(provider, "neighbour flush dev eth0")
+    phone.wait_to_ping(SERVER, timeout=5)
 
 
 @known_issue("a guard is a filter, and only a running daemon puts it back")

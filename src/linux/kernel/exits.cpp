@@ -44,6 +44,13 @@ std::vector<nexthop_grp> add_object(Netlink& netlink, uint32_t id, std::vector<E
 
 }  // namespace
 
+// Unused addresses in the networks of AS112 (RFC 7534), AMT (RFC 7450) and a root server, which are routed.
+std::array<Prefix, 3> far_away(bool v4) {
+  const auto of = [&](const char* ipv4, const char* ipv6) { return *parse_prefix(v4 ? ipv4 : ipv6); };
+  return {of("192.175.48.254/32", "2620:4f:8000::/128"), of("192.52.193.254/32", "2001:3::/128"),
+          of("198.41.0.254/32", "2001:503:ba3e::/128")};
+}
+
 Exits::Exits(const Attributes& route) : object_(route.get<uint32_t>(RTA_NH_ID)) {
   if (object_ != 0) return;
   const Bytes several = route.bytes(RTA_MULTIPATH);
@@ -56,6 +63,20 @@ std::vector<Exit> Exits::list(Netlink& netlink) const {
   std::vector<Exit> exits;
   for (const nexthop_grp& member : add_object(netlink, object_, exits)) add_object(netlink, member.id, exits);
   return exits;
+}
+
+bool is_neighbour_on(Netlink& netlink, int link, const Prefix& address) {
+  const auto has_exit = [&](const Prefix& to, const Exit& wanted) {
+    Exits exits;
+    const rtmsg header{.rtm_family = family_of(to), .rtm_dst_len = to.length, .rtm_flags = RTM_F_FIB_MATCH};
+    netlink.query<rtmsg>(
+        Request(RTM_GETROUTE, 0, header).bytes(RTA_DST, address_of(to)).number(RTA_OIF, link),
+        [&](const rtmsg& route, const Attributes& attributes) {
+          if (route.rtm_type == RTN_UNICAST) exits = Exits(attributes);
+        });
+    return std::ranges::count(exits.list(netlink), wanted) != 0;
+  };
+  return has_exit(address, {link}) || has_exit(far_away(address.v4).front(), {link, address});
 }
 
 }  // namespace tidemesh::os

@@ -7,6 +7,11 @@
 
 namespace tidemesh::os {
 
+// Addresses that only a default route should cover. They are looked up, and get no packets. The phones'
+// table must throw them, so that the answer is the same whether or not the uplink is in use.
+// There are three, so that a route of the operator's for any one is outvoted.
+std::array<Prefix, 3> far_away(bool v4);
+
 // One next hop of a route.
 struct Exit {
   int link = 0;
@@ -27,5 +32,9 @@ class Exits {
   uint32_t object_ = 0;
   std::vector<Exit> named_;
 };
+
+// Whether the routes by that interface take the address for a neighbour's: it is on the link, or is the way
+// to the internet.
+bool is_neighbour_on(Netlink& netlink, int link, const Prefix& address);
 
 }  // namespace tidemesh::os

@@ -5,6 +5,7 @@
 #include <sys/random.h>
 
 #include "linux/kernel/address_labels.hpp"
+#include "linux/kernel/exits.hpp"
 
 namespace tidemesh::os {
 namespace {
@@ -329,7 +330,8 @@ void InterfaceSetup::take_packets_in(const Link& hub) {
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
   const bool in_the_way = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
     return own.address.v4 && own.address != gateway &&
-           Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway);
+           (Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway) ||
+            is_neighbour_on(netlink_, own.link, gateway));
   });
   if (!in_the_way) ensure_address(hub, gateway, 32, RT_SCOPE_LINK);
 }
