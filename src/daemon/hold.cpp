@@ -95,11 +95,33 @@ std::vector<std::string> spent_labels(const Config& config) {
 // A backup that is restored during a trial brings the program back, but not the hold.
 bool Hold::held() const { return exists(program()) && !on_trial() && !exists(end_mark()); }
 
-// It is named after the link's age, since 0.3.0 uses one folder for all its holds.
-std::string Hold::end_mark() const {
+// The link's age, since 0.3.0 uses one folder for all its holds.
+std::string Hold::name() const {
   struct stat link {};
   lstat(folder_.c_str(), &link);
-  return fmt::format("{}/ended.{}.{}", folder_, link.st_mtim.tv_sec, link.st_mtim.tv_nsec);
+  return fmt::format("{}.{}", link.st_mtim.tv_sec, link.st_mtim.tv_nsec);
+}
+
+std::string Hold::end_mark() const { return fmt::format("{}/ended.{}", folder_, name()); }
+
+// It is outside the state folder, which a backup may replace. The held settings place it, since the new ones
+// may be unreadable. Empty if those are gone.
+std::string Hold::trial_mark() const try {
+  return fmt::format("{}.tried.{}", read_former_paths().control_socket, name());
+} catch (const std::runtime_error&) {
+  return "";
+}
+
+void Hold::begin_trial(const std::string& state_dir) const {
+  move_durably(program(), set_aside());
+  if (exists(folder_ + kSpent)) move_durably(folder_ + kSpent, state_dir + kSpent);
+}
+
+// A backup from before the switch, in the whole folder's place, looks like the hold itself.
+void Hold::resume_trial() const try {
+  if (held() && exists(trial_mark())) begin_trial(read_former_paths().state_dir);
+} catch (const std::runtime_error& error) {
+  os::log_line(error.what());
 }
 
 bool Hold::on_trial() const {
@@ -228,6 +250,7 @@ void Hold::await_disk() const {
 
 void Hold::enter(char** argv) const {
   await_disk();
+  resume_trial();
   if (!held() || os::real_path(program()) == os::real_path(kSelf)) return;
   if (runs(program(), {"--version"})) execv(program().c_str(), argv);
   os::log("cannot run {}, so the installed program takes its place", program());
@@ -238,6 +261,7 @@ void Hold::enter(char** argv) const {
 void Hold::release() const {
   if (exists(program())) os::check(unlink(program().c_str()), "cannot remove " + program());
   unlink(set_aside().c_str());
+  unlink(trial_mark().c_str());
   staging().erase();
   for (size_t copies = key_copies(); copies > 0;) unlink(key_copy(--copies).c_str());
   for (const char* name : {kSettings, kSpent, kSpareProgram, kSpareSettings, kStarts, kUnstarted})
@@ -256,8 +280,7 @@ bool Hold::switch_over(const Config& config) const {
     if (label.empty()) throw std::runtime_error("the change is no longer ready");
     os::log("switching to {}", label);
     if (staging().thorough()) {
-      move_durably(program(), set_aside());
-      if (exists(folder_ + kSpent)) move_durably(folder_ + kSpent, config.state_dir + kSpent);
+      begin_trial(config.state_dir);
     } else {
       // Release 0.3.0 would never remove what was set aside.
       release();
@@ -280,6 +303,7 @@ Hold::Start Hold::note_start() const try {
     release();
     return Start::usual;
   }
+  leave_mark(trial_mark());
   const std::string path = folder_ + kStarts;
   const bool first = !exists(path);
   if (first && exists(folder_ + kUnstarted)) move_durably(folder_ + kUnstarted, path);
@@ -300,12 +324,15 @@ void Hold::note_stop() const {
 }
 
 void Hold::end_trial() const try {
+  resume_trial();
   if (on_trial()) release();
 } catch (const std::system_error& error) {
   os::log_line(error.what());
 }
 
 void Hold::fall_back() const {
+  const std::string mark = trial_mark();
+  if (unlink(mark.c_str()) == 0) os::sync_folder(os::folder_of(mark));
   staging().erase();
   move_durably(set_aside(), program());
   // A rename does nothing if a restore has made both names one file's.

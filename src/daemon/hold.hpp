@@ -51,7 +51,11 @@ class Hold {
  private:
   std::string program() const { return folder_ + "/tidemeshd"; }
   std::string set_aside() const { return folder_ + "/previous"; }
+  std::string name() const;
   std::string end_mark() const;
+  std::string trial_mark() const;
+  void begin_trial(const std::string& state_dir) const;
+  void resume_trial() const;
   std::string key_copy(size_t version) const;
   size_t key_copies() const;
   void await_disk() const;

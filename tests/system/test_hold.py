@@ -254,6 +254,26 @@ def test_a_backup_does_not_bring_the_hold_back(net: Network) -> None:
         assert running(router) == (WIDE, "tidemeshd")
 
 
+def test_nor_when_it_takes_the_whole_folders_place_during_the_trial(net: Network) -> None:
+    router, _ = started(net, 2)
+    state, backup = router.folder / "state", router.folder / "backup"
+    stage_a_wider_pool(router)
+    shutil.copytree(state, backup)
+    router.ctl("switch", "wider", "--force")
+    restart_after_switch(router)
+    assert running(router) == (WIDE, "tidemeshd")
+    router.stop()
+    shutil.rmtree(state)
+    shutil.copytree(backup, state)
+    start_as_it_is(router)
+    assert running(router) == (WIDE, "tidemeshd")
+    # The trial goes on, and its way back lasts.
+    (router.folder / "key").unlink()
+    crash(router)
+    restart_after_switch(router)
+    assert running(router) == (SMALL, HELD)
+
+
 def test_switch_asks_again_however_fresh_the_last_survey(net: Network) -> None:
     routers = started(net, 5, link_kbps=64)  # so that a survey is used again for long
     for router in routers:
