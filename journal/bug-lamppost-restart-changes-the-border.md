@@ -6,7 +6,9 @@
 
 **Cause.** A standby waits 5 s for a route to the active border, and that must cover the catch-up too. A trail does not count.
 
-**Weighed and not built.** A dead border and a split leave the same trail as a restart does, so to honour it for 10 s would more than double every takeover. To wait longer only when other routers were lost too
-would do the same to every split. Only a probe along the trail could tell them apart, and the daemon has none.
+**What failed.** The standby was made to wait 12 s while a trail led to the active border. The tester's case then held. But a dead border leaves the same trail, so every takeover took 12 s and not the promised 5,
+and `Borders.TheStandbyTakesOverAndStaysUntilItIsTold` failed. It was undone.
+
+To wait longer only when other routers were lost too would do the same to every split, and was not built. Only a probe along the trail could tell a restart from those, and the daemon has none.
 
 **Test.** `test_a_slow_restart_between_the_borders_moves_no_traffic` is expected to fail.
