@@ -34,3 +34,7 @@ The tests are `RereadList.*` and `AccessPointsTest.AListedStationIsDatedByItsAss
 
 **What failed.** Giving every association its latest time reached all ten. But it took the route of a phone that had passed a router in 0.1 s and slept at the next (`--sleepers --most-routers 24`, seed 7101216).
 A rule in the contest alone did nothing, since the new router takes the route without one, and the old wins it back.
+
+**If the old router dies,** there is nobody to compare sightings with. The core tester (a model) showed on real daemons that a sleeper then got nothing until it woke, if it had left within 1.7 s of a renewal or a roam.
+The finer time left 0.7 s of that, which is the allowance for clocks when a list is compared with a location's version. A contest with nobody to ask now makes no such allowance.
+So a phone that passes a restarting router in under 0.25 s, and sleeps at the next, can lose its route while that next router's daemon is away. It has it back when the two can compare.

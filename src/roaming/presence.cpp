@@ -553,7 +553,9 @@ void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
       !earlier_self(location.anchor) &&
       !(standing.own && table::Ticks(int64_t{standing.own->renewed} - location.version) > kMerge / 2);
   if (!entitled || !readiness_.caught_up()) return;
-  const bool in_doubt = unopposed && list_may_be_old;
+  // With nobody to ask, the location's version is the best that can be had of the other router's sighting.
+  const bool listed_since = station.where.seen_before > table_.clock().time_of(location.version);
+  const bool in_doubt = unopposed && list_may_be_old && !listed_since;
   // A contest with nobody to ask sends no probes, and only the phone can now settle it.
   if (in_doubt && station.where.probed < context_.now - kMerge / 10) probe_once(phone, address);
   if (foreign || in_doubt) return contests_.open(phone, address, 0, false);

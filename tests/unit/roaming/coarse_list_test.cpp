@@ -126,6 +126,24 @@ TEST_P(RereadList, ASleeperThatCameStraightBackAfterARenewalKeepsItsRoute) {
   EXPECT_TRUE(stays_at(0));
 }
 
+TEST_P(RereadList, ASleeperThatLeftJustAfterARenewalIsFollowedThoughTheOldRouterDies) {
+  ask_for_lease(guest);
+  run(300ms);
+  visit([&] { posts[0].router.reset(); });
+  EXPECT_TRUE(run_until(2s, [&] { return hosts(1, guest); }));
+}
+
+TEST_P(RereadList, ASleeperThatOnlyPassedByIsLeftToItsRouterWhileThatIsAway) {
+  roam(guest, 2);
+  run(5s);
+  visit([&] {
+    run(400ms);
+    roam(guest, 0);
+  });
+  posts[0].router.reset();
+  EXPECT_FALSE(run_until(10s, [&] { return hosts(1, guest); }));
+}
+
 TEST_F(CoarseList, AnEarlierEntryOfAnotherRadioDoesNotNarrowTheTime) {
   run(12s);
   ask_for_lease(guest);
