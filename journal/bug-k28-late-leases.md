@@ -18,7 +18,7 @@ Tables now agree in 6.6 to 9.7 s over 300 kbit/s (18 seeds), and in 13 to 18 s o
 A link of 64 kbit/s cannot carry the renewals of 3,000 tentative phones. They used to get their ACKs and no packets; now some get no ACK.
 The tester of the routing fixes (a model) measured the wait on real daemons, with four new phones a second on a line of 12. The median time to a lease rose from 0.13 s in 0.3.0 to 0.64 s at 300 kbit/s,
 and from 0.42 to 2.5 s at 128. With `link_kbps = 128` on fast links, the median roam rose from 1.7 to 3.0 s. The wait for a lease is [fixed](bug-letters-wait-on-an-idle-link.md).
-A later tester (a model) showed that the roam is not: its median is still 2.9 to 3.2 s, against 1.6 s in 0.3.0. The probes of that run exceed `link_kbps`, and both releases break the 2 s. The cause is not traced.
+A later tester (a model) showed that the roam is not: its median is still 2.9 to 3.2 s, against 1.6 s in 0.3.0. The probes of that run exceed `link_kbps`, and both releases break the 2 s. That was [the echoes' spacing](bug-pace-rises-slowly.md).
 
 **Tests.** `catch-up-over-a-thin-link`, `merge-over-a-thin-link` and `Flood.ALocationCrossesALinkThatClaimsFill`.
 

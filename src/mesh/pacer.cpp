@@ -68,7 +68,15 @@ void Pacer::remove(NeighbourId neighbour) {
   paces_.erase(neighbour);
 }
 
-Duration Pacer::interval() const { return std::max(kInterval, links_.least_gap()); }
+// Echoes would otherwise take much of a thin link.
+Duration Pacer::usual_interval() const { return std::max(kInterval, links_.least_gap()); }
+
+// A link that has no queue while its pace holds phones back has room for them, and the pace rises only with
+// each.
+Duration Pacer::interval(const Pace& pace) const {
+  const bool rising = pace.prompt_echoes > 0 && pace.limited_at > context_.now - usual_interval() - kInterval;
+  return rising ? kInterval : usual_interval();
+}
 
 // What the configured rate comes to after retries.
 double Pacer::bytes_per_second(NeighbourId neighbour) const {
@@ -135,7 +143,7 @@ void Pacer::on_echo(NeighbourId neighbour, const Echo& echo) {
 void Pacer::on_echoed(NeighbourId neighbour, const Echoed& echoed) {
   const Time sent = context_.now - 1us * (stamp_of(context_.now) - echoed.sent);
   Pace& pace = paces_.at(neighbour);
-  const int later = std::max<int64_t>((pace.echoed_at - sent) / interval(), 0);
+  const int later = std::max<int64_t>((pace.echoed_at - sent) / interval(pace), 0);
   const Duration wait = wait_of(pace, echoed);
   // A queue that drops echoes is full. If there was one already when the link was first timed, most of it
   // shows only in the round trip.
@@ -165,7 +173,7 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
   if (std::min(wait, before) > kFullQueue) {
     const bool draining = wait + kLongQueue / 2 < before;
     // The first echo after a cut meets the queue at its longest, so only the second shows whether it drains.
-    if (sent < pace.cut_at + interval() || draining || carried <= kLeast) return;
+    if (sent < pace.cut_at + interval(pace) || draining || carried <= kLeast) return;
     pace.capacity = std::max({carried * 0.7, pace.capacity / 2, kLeast});
     pace.ceiling = carried;
     pace.cut_at = context_.now;
@@ -173,7 +181,7 @@ void Pacer::adjust(Pace& pace, Time sent, Duration wait) {
     return context_.count("mesh.pace_cuts");
   }
   // A pace that holds nothing back has not been put to the test.
-  if (pace.limited_at < sent - interval() && wait < kLongQueue) return;
+  if (pace.limited_at < sent - interval(pace) && wait < kLongQueue) return;
   const bool low = pace.capacity < kLeastOnDoubt;
   double error = 1 - 1.0 * wait / (low ? kLongQueue : kTarget);
   // A token bucket shows no wait until it is well overdrawn, so the pace creeps past the configured rate and
@@ -196,9 +204,17 @@ uint16_t Pacer::toll(NeighbourId neighbour) const {
 
 Time Pacer::poll() {
   if (look_at_ <= context_.now) {
-    look_at_ = context_.now + interval();
+    Duration gap = usual_interval();
+    for (const auto& [neighbour, pace] : paces_) gap = std::min(gap, interval(pace));
+    look_at_ = context_.now + gap;
     busy_ = false;
-    for (auto& [neighbour, pace] : paces_) look(neighbour, pace);
+    for (auto& [neighbour, pace] : paces_) {
+      if (interval(pace) == gap || context_.now >= pace.seen_at + interval(pace)) {
+        look(neighbour, pace);
+      } else {
+        busy_ = true;
+      }
+    }
   }
   // A quiet router looks when it is awake anyway.
   return busy_ ? look_at_ : kNever;

@@ -58,7 +58,8 @@ class Pacer {
     Preserved::Pace preserved() const { return {id, hop.interface, static_cast<float>(capacity)}; }
   };
 
-  Duration interval() const;
+  Duration usual_interval() const;
+  Duration interval(const Pace& pace) const;
   void look(NeighbourId neighbour, Pace& pace);
   Duration wait_of(Pace& pace, const Echoed& echoed) const;
   void adjust(Pace& pace, Time sent, Duration wait);

@@ -242,6 +242,17 @@ TEST_F(Pacer, FindsALinkFasterThanConfigured) {
   EXPECT_EQ(flows[0].carried, flows[0].sent);
 }
 
+TEST_F(Pacer, FindsAFasterLinkAsSoonWhenTheConfiguredRateIsVeryLow) {
+  Settings settings = default_settings();
+  settings.link_kbps = 128;
+  for (const size_t router : {0, 1}) net.start(router, settings);
+  connect({.kbps = 100'000});
+  flows = {flood(1000)};
+  offer(2s);
+  offer(3s);
+  EXPECT_EQ(flows[0].carried, flows[0].sent);
+}
+
 TEST_F(Pacer, FindsALinkSlowerThanConfiguredAndItsRecovery) {
   connect({});
   flows = {kCall};
