@@ -1,4 +1,4 @@
-# Among slow routers, the merge after a 20-minute split took over 10 s
+# Among slow routers, the merge after a 20-minute split takes over 10 s (in part open)
 
 **Found by** a model that ran `split --slow 40 --seed 1` in the simulator, at 2b0457b with the later fix for listed sleepers. The runs had a temporary log of each dropped probe and of each late roam.
 The split heals over one link that loses a quarter of its attempts.
@@ -35,8 +35,14 @@ The next router's request waited behind them, for up to 0.3 s. That router then 
 |---|---|---|
 | The line, 6 seeds each | 10.5 to 11.0 s, with `roam_reached` broken on all | 7.8 to 8.3 s, and it holds on all |
 | `split --routers 300 --phones 60000 --cut-seconds 30 --seed 1` | 7.1 s, with 25 roams over 2 s | 6.1 s, with 2 |
+| The district's run, squeezed | 17.8 s; `roam_reached` broke 90 times, and `lease_known` 38 | **15.5 s; 18 times, and 37** |
+
+The squeezed run has the cut and the lease ten times shorter, only each resident's last roam in the split, and slow routers from 5 s before the merge. So it has ten times the renewals in each second. The real one was not repeated.
 
 **Cost.** Up to 75 kB for the queue, and one more turn for each message that waits.
 
 **Test.** `merge-among-slow-routers`, that line, with the seed on which it was expected to fail. On seed 3, with or without the fix, one of the 36,000 new phones is reached only after 2.7 s, long before the merge.
 Every router had its route after 1.6 s, and what dropped its probes is not traced.
+
+**Still open.** The district's merge is shorter, and still too long. Each router must take some 110,000 records, which at the simulator's 48 µs is over 5 s of its processor. Grants, locations and renewals cross the healed link one after another,
+and each then needs seconds to reach the far end. The line breaks the promise again with 56,000 leases, on six seeds of six: `larger-merge-among-slow-routers` is expected to fail.

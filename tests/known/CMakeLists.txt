@@ -25,3 +25,9 @@ add_test(NAME expected_to_fail.ferry-on-a-full-channel
          COMMAND sh -c [["$0" generate ferry --routers 30 --phones 1500 --seconds 20 --channel-kbps 1700 >ferry.jsonl &&
                          "$0" run ferry.jsonl --engine sim --threads 1]] $<TARGET_FILE:tidemesh-lab>)
 set_tests_properties(expected_to_fail.ferry-on-a-full-channel PROPERTIES PASS_REGULAR_EXPRESSION "roam_reached +BROKEN")
+
+# The merge is at t=50.
+add_test(NAME expected_to_fail.larger-merge-among-slow-routers
+         COMMAND sh -c [[python3 "$1" 56000 >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 2]]
+                 $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/../scenarios/slow_merge.py)
+set_tests_properties(expected_to_fail.larger-merge-among-slow-routers PROPERTIES PASS_REGULAR_EXPRESSION "t=6[0-9][.][0-9]+ roam_reached")

@@ -1,9 +1,10 @@
-"""Writes a scenario that is too long to keep: a line of slow routers heals after 36,000 new leases."""
+"""Writes a scenario that is too long to keep: a line of slow routers heals after that many new leases."""
 
 import json
+import sys
 
 ROUTERS = 56
-PHONES = 36_000
+PHONES = int(sys.argv[1]) if sys.argv[1:] else 36_000
 CUT = [[ROUTERS // 2 - 1, ROUTERS // 2]]
 
 lines: list[dict[str, object]] = [{"scenario": "merge-among-slow-routers", "seconds": 60}]
