@@ -147,7 +147,10 @@ found later. Those that are still open are among the README's [known issues](../
 - [Going back to 0.3.0 lost every ban](bug-bans-lost-going-back.md)
 - [A null route for a bogon made a working uplink `down`](bug-bogon-route-stops-the-uplink.md)
 - [A border that rebooted beside babeld was refused for three minutes](bug-border-reboots-beside-babeld.md)
+- [One fragment granted an address twice as it met routers that it had never known](bug-borrowed-from-a-stranger.md)
+- [The check took a conflict's winner for an intruder](bug-check-long-exchange-beside-a-rival.md)
 - [`--clean` left the gateway's address after a switch that moved `control_socket`](bug-clean-after-moved-socket.md)
+- [`--clean` removed the only copy of confirmed leases, or stopped half way on a hung disk](bug-clean-forgets-the-state-folder.md)
 - [No way back from a change that starts and then keeps crashing](bug-crashing-change.md)
 - [A dead lease came back from a disk or a backup after a blackout or a switch](bug-dead-lease-from-a-lost-era.md)
 - [A dead lease that 0.3.0 had saved took the address from a running firm one](bug-dead-lease-from-the-last-release.md)
@@ -156,9 +159,11 @@ found later. Those that are still open are among the README's [known issues](../
 - [1,200 daemons on one machine never finished starting](bug-district-never-starts-on-one-kernel.md)
 - [When many downloads began at once, one stalled, or a phone got nothing](bug-downloads-in-a-rush.md)
 - [A new phone was reached late from the far end of a long mesh](bug-far-new-phone.md)
+- [A phone that had released its lease got a firm one in a small fragment](bug-firm-after-a-release-across-a-split.md)
 - [A restart test could lose a datagram by itself](bug-flush-drops-a-datagram.md)
 - [A lease was not promoted 10 to 12 s after a merge](bug-former-owner-counts-too-long.md)
 - [A freed location was passed on, and routes looped for good](bug-freed-location-is-passed-on.md)
+- [Packets for an address with no lease looped for a minute after two links healed](bug-freed-locations-cross-on-two-links.md)
 - [A healed link lost to a very lossy one](bug-healed-link-is-shunned.md)
 - [A held router ignored its new key, or went back to a revoked one](bug-held-keys.md)
 - [`history` believed a wrong clock after the whole district was off](bug-history-after-a-blackout.md)
@@ -168,8 +173,10 @@ found later. Those that are still open are among the README's [known issues](../
 - [`tidemeshctl history` printed a JSON exception during the upgrade](bug-history-of-a-held-old-daemon.md)
 - [The kernel asked for a neighbour's MAC address, which anyone could answer](bug-kernel-asks-for-a-neighbour.md)
 - [Half of the tests on real processes failed together, twice](bug-labs-starve-each-other.md)
+- [A lamppost's slow restart changes the border](bug-lamppost-restart-changes-the-border.md)
 - [The last address stayed on loan for a phone that never got it](bug-last-address-stays-on-loan.md)
 - [Among slowed routers, a new phone's route took 2.4 s to cross the district](bug-late-location-among-slow-routers.md)
+- [An iPhone lost its lease if it renewed at a paused router that did not know it](bug-late-renewal-of-an-unknown-lease.md)
 - [A renewal that was read late brought back a released lease](bug-late-renewal-undoes-a-release.md)
 - [With a low `link_kbps`, a lease took five times as long as in 0.3.0](bug-letters-wait-on-an-idle-link.md)
 - [`routers` forgot a dead router after a late disk, and ignored a failing history](bug-list-of-routers-and-disks.md)
@@ -177,6 +184,7 @@ found later. Those that are still open are among the README's [known issues](../
 - [Among slow routers, the merge after a 20-minute split takes over 10 s (open)](bug-long-split-among-slow-routers.md)
 - [A loser that came back to a router was not thrown off in time](bug-loser-returns-after-asking.md)
 - [K22: among slow routers, a new phone was reached late from far away (in part open)](bug-new-phone-among-slow-routers.md)
+- [With a low `link_kbps` on fast links, roams were slower than in 0.3.0](bug-pace-rises-slowly.md)
 - [A paused daemon stopped hostapd](bug-paused-daemon-stops-hostapd.md)
 - [A silent phone kept a prefix that another fragment had told it](bug-prefix-from-another-fragment.md)
 - [A phone's IPv6 prefix rested on one frame](bug-prefix-rests-on-one-frame.md)
@@ -184,19 +192,24 @@ found later. Those that are still open are among the README's [known issues](../
 - [A released lease came back from a disk after `lease_s` was lowered](bug-release-after-a-lowered-lease.md)
 - [A released lease ran again after a merge](bug-release-undone.md)
 - [A resolver at the border's own address was not reached](bug-resolver-on-the-border.md)
+- [A backup that replaced the state folder during a trial brought the hold back](bug-restore-during-a-trial.md)
 - [A route lookup across a split brought a second prefix](bug-router-probe-brings-a-second-prefix.md)
 - [A switch that meets a second fault](bug-second-faults-in-a-switch.md)
 - [A second HMAC key took down a link whose MTU is 1,280 (in part open)](bug-second-key-overfills-a-packet.md)
 - [A DISCOVER during the save of another lease could make two](bug-second-lease-during-a-save.md)
 - [A lease for IPv6 hid the address that a phone was using](bug-second-lease-hides-the-first.md)
 - [A sleeper that flitted to another router and back was thrown off](bug-sleeper-flits-across-an-uneven-path.md)
+- [A sleeping phone got its lease, and no packets, after a squatter had taken its route](bug-sleeper-loses-to-a-squatter.md)
 - [A disk that saved no lease kept showing as sound](bug-slow-disk-turns-ok.md)
 - [A lease that was found to be over stayed on the disk, or went back on it for decades](bug-spent-lease-on-the-disk.md)
 - [A router that restarted took the route of a phone that had left it long before](bug-stale-entry-after-a-restart.md)
+- [A stale guard cut phones off after going back to 0.3.0](bug-stale-guard-after-going-back.md)
 - [A router that only listed a sleeper took its route](bug-stale-list-takes-a-sleeper.md)
 - [A router that kept stalling never gave up a dead neighbour](bug-stalling-router-keeps-a-dead-neighbour.md)
 - [A stock uplink that rebooted was refused for three minutes](bug-stock-uplink-far-behind.md)
+- [A lease is tentative just over 2 s after the tenth router resumes](bug-tenth-router-resumes.md)
 - [Unit tests of bans, history and borders that had never failed](bug-tests-that-could-not-fail.md)
+- [Packets looped for 5 s after a neighbour lost power while an interface was down](bug-trail-outlives-a-fresh-start.md)
 - [A router that had staged another change switched anyway](bug-unlike-change-switched.md)
 - [The daemon could not start on Linux 6.18](bug-verifier-gives-up.md)
 - [A search for a witness was dropped with no answer](bug-witness-search-dropped.md)

@@ -9,7 +9,9 @@ Routes to management addresses follow the anchors, whose updates must not wait. 
 
 **Cost.** Routers behind one whose kernel is late have no route until it catches up.
 
-**Still so.** With the `netlink` back end, a route to a router is advertised even if its nexthop object was refused. The next comparison, 0.1 s later, writes it again. The storm was not run again at full size for this entry.
+**Still so.** With the `netlink` back end, a route to a router is advertised even if its nexthop object was refused. The next comparison, 0.1 s later, writes it again.
+
+**At full size.** In five runs of `rush` on 1,200 processes at 984177e no loop lasted a second, but two runs had one each, of 54 and 252 ms. They are not traced. 0.3.0 had none on the same seeds.
 
 **Tests.** `tests/unit/babel/late_kernel_test.cpp` and `tests/system/test_late_kernel.py`.
 
