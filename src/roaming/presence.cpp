@@ -473,8 +473,9 @@ void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Address
     evictions_.evict(phone, station.where.heard);
     return review_within(phone, station, kAnswerWait);
   }
-  // A lease from across a split may run for this long after the phone was last heard.
-  if (station.where.heard < context_.now - context_.settings.lease - kMerge)
+  // A lease from across a split may run for this long after the phone was last seen. After a restart, only
+  // the list shows when that was.
+  if (station.where.last_seen() < context_.now - context_.settings.lease - kMerge)
     return probe_once(phone, address);
   entitled.push_back(address);
   if (routed_here && table_.age(table_.location(address)) >= kRepeatUnclaimed / 2)
