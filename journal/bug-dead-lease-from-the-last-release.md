@@ -23,14 +23,12 @@ If it is dead, the running lease must win. If both run, one had to lose anyway. 
 **Found by** a later tester (a model). 0.3.0 forgets the eras. So a router that is off while the district goes back to it, and until the next upgrade, brings dead leases that nothing can date. They beat 0.3.0's running ones,
 which that release's own rule had let win. So did the copy in `/run` of a daemon that crashed before going back.
 
-**Fix.** Both records are from disks, and the stamps say which is the older, since the clock goes on through every switch. A record whose deadline has a lower stamp than the renewal of one of 0.3.0's now ranks below it.
-This only ranks two claims of which one must lose, and ends none. The bar is the latest such renewal on the address, so that three claims cannot beat each other in a ring.
+**Tried and undone.** A record whose deadline had a lower stamp than the renewal of one of 0.3.0's was ranked below it. That mended this case, and broke two others, both after a plain upgrade at which the clock began again:
 
-**Cost.** If no lease ran at the upgrade, the clock began again, and a dead lease of 0.3.0's may have the higher stamp. It then wins, as it did in 0.3.0, if it is first heard of while the running lease is itself from a disk:
-between a start of every router and that lease's next renewal (`ClockBegunAgainExpectedToFail.NorDoesOneThatIsRestoredInTheBlackout`). Once it has been heard of, the clock has jumped past it.
-The two records are alike in both histories. The old fault could befall any district, and this one only a district that had no phone at its upgrade.
+- A dead lease of 0.3.0's won if it came back in a blackout (`ClockBegunAgain.NorDoesOneThatIsRestoredInTheBlackout`).
+- The fix's tester (a model) showed on real daemons that routers named different winners, and that a running firm lease got a NAK. Only a copy from a disk has a deadline, so the rank differed between copies of one record.
 
-**Tests.** `Upgrade.ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress` and `Winner.ARecordOfTheLastRelease*`.
+Every district upgrades and few go back, so the old bug stays. `UpgradeExpectedToFail.ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress` shows it.
 
 ## After a lone renewal
 

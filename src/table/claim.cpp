@@ -10,25 +10,8 @@ constexpr Duration kClockLag = 3s;
 // A router that lengthens a record gives it the next stamp, though the phone has renewed nothing.
 constexpr Stamp kLengthenings = 8;
 
-// Either of two records from disks may be over. One of 0.3.0's is the likelier, unless it was renewed after
-// the other's deadline: the district then went back to 0.3.0, and forgot that deadline's era.
-enum class Doubt : uint8_t { none, undatable, overtaken };
-
-Doubt doubt_of(const Claim& record, Stamp last_undatable) {
-  if (record.undatable()) return Doubt::undatable;
-  return record.deadline.era != 0 && record.deadline.stamp < last_undatable ? Doubt::overtaken : Doubt::none;
-}
-
-Stamp last_undatable_of(const ClaimList& records, Time now) {
-  Stamp last = 0;
-  for (const Claim& record : records) {
-    if (record.undatable() && record.live(now)) last = std::max(last, record.renewed);
-  }
-  return last;
-}
-
-void keep_better(std::optional<Claim>& best, const Claim& claim, Stamp last_undatable) {
-  if (!best || outranks(claim, *best, last_undatable)) best = claim;
+void keep_better(std::optional<Claim>& best, const Claim& claim) {
+  if (!best || outranks(claim, *best)) best = claim;
 }
 
 }  // namespace
@@ -85,26 +68,24 @@ bool covers(const ClaimList& records, const Claim& record) {
       records, [&](const Claim& held) { return copies(held, record) || supersedes(held, record); });
 }
 
-bool outranks(const Claim& a, const Claim& b, Stamp last_undatable) {
+bool outranks(const Claim& a, const Claim& b) {
   // The last two terms only pick the latest among one phone's records.
-  return std::tuple(a.firm(), doubt_of(b, last_undatable), a.generation, b.phone, a.renewed, a.nonce) >
-         std::tuple(b.firm(), doubt_of(a, last_undatable), b.generation, a.phone, b.renewed, b.nonce);
+  return std::tuple(a.firm(), !a.undatable(), a.generation, b.phone, a.renewed, a.nonce) >
+         std::tuple(b.firm(), !b.undatable(), b.generation, a.phone, b.renewed, b.nonce);
 }
 
 std::optional<Claim> winner(const ClaimList& records, Time now) {
-  const Stamp last_undatable = last_undatable_of(records, now);
   std::optional<Claim> best;
   for (const Claim& record : records) {
-    if (record.live(now)) keep_better(best, record, last_undatable);
+    if (record.live(now)) keep_better(best, record);
   }
   return best;
 }
 
-Standing::Standing(const ClaimList& records, Mac phone, Time now)
-    : last_undatable(last_undatable_of(records, now)) {
+Standing::Standing(const ClaimList& records, Mac phone, Time now) {
   for (const Claim& record : records) {
     if (!record.live(now)) continue;
-    keep_better(record.phone == phone ? own : rival, record, last_undatable);
+    keep_better(record.phone == phone ? own : rival, record);
     if (record.phone == phone) lapses = std::max(lapses, record.lapses());
   }
 }

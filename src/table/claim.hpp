@@ -73,10 +73,9 @@ bool supersedes(const Claim& later, const Claim& earlier);
 // Whether that record, a copy of it or a later one is among them.
 bool covers(const ClaimList& records, const Claim& record);
 
-// The winner rule for live claims on one address: firm, then the one that is less likely to be over, then the
-// higher generation, then the lower MAC address. `last_undatable` is the latest renewal among those of them
-// that are undatable.
-bool outranks(const Claim& a, const Claim& b, Stamp last_undatable = 0);
+// The winner rule for live claims on one address: firm, then one that is not undatable, then the higher
+// generation, then the lower MAC address.
+bool outranks(const Claim& a, const Claim& b);
 
 std::optional<Claim> winner(const ClaimList& records, Time now);
 
@@ -87,9 +86,8 @@ struct Standing {
   std::optional<Claim> own;    // its best live claim
   std::optional<Claim> rival;  // the best live claim of any other phone
   Time lapses = Time::min();   // when its last live claim does
-  Stamp last_undatable = 0;
 
-  bool wins() const { return own && (!rival || outranks(*own, *rival, last_undatable)); }
+  bool wins() const { return own && (!rival || outranks(*own, *rival)); }
   bool barred() const { return rival && !wins(); }
   bool unclaimed() const { return !own && !rival; }
 };

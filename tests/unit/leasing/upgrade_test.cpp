@@ -81,26 +81,19 @@ TEST_F(Upgrade, ARunningLeaseIsKeptAndRenewedAsFirm) {
   EXPECT_GT(lease(10, *first).remaining, 58min);
 }
 
+using UpgradeExpectedToFail = Upgrade;
+
 // The last release forgets the eras, so nothing can date router 0's disk.
-TEST_F(Upgrade, ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress) {
+TEST_F(UpgradeExpectedToFail, ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress) {
   posts[0].router.reset();
   grow_older(2h);
-  Phone& next = next_holder();
+  const Phone& next = next_holder();
   for (size_t index = 1; index < posts.size(); ++index)
     posts[index].disk = as_the_last_release_wrote(posts[index].disk);
   cut_power();  // which starts router 0 too
-  expect_holder(next);
-  cut_power();
-  expect_holder(next);
-  const int acks = next.acks;
-  ask_for_lease(next);
-  expect_holder(next);
-  EXPECT_GT(next.acks, acks);
-  cut_power();
-  expect_holder(next);
+  run(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lease(5, next).holder), "holder");
 }
-
-using UpgradeExpectedToFail = Upgrade;
 
 TEST_F(UpgradeExpectedToFail, ADeadLeaseThatALoneRouterRenewedTakesNoAddress) {
   posts[0].router.reset();
@@ -140,14 +133,11 @@ TEST_F(ClockBegunAgain, ADeadLeaseThatHasBeenHeardOfTakesNoAddressAfterABlackout
   expect_holder(next);
 }
 
-using ClockBegunAgainExpectedToFail = ClockBegunAgain;
-
-TEST_F(ClockBegunAgainExpectedToFail, NorDoesOneThatIsRestoredInTheBlackout) {
+TEST_F(ClockBegunAgain, NorDoesOneThatIsRestoredInTheBlackout) {
   const Phone& next = next_holder();
   posts[0].disk = backup;
   cut_power();
-  run(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lease(5, next).holder), "holder");
+  expect_holder(next);
 }
 
 }  // namespace

@@ -201,26 +201,6 @@ TEST(Winner, FirmThenHigherGenerationThenLowerPhone) {
   EXPECT_TRUE(outranks(claim(1, firm, 10), claim(2, firm, 10, 99)));
 }
 
-TEST(Winner, ARecordOfTheLastReleaseBeatsOnlyOneFromADiskThatWasDueBeforeItInAnyOrder) {
-  Claim old = claim(1, firm, 30, 500);
-  old.deadline = {kNoClock, 500};
-  Claim saved = claim(2, firm, 20, 40);
-  const Claim running = claim(3, firm, 10, 40);
-  const auto expect_winner = [](ClaimList records, Mac expected) {
-    do {
-      EXPECT_EQ(winner(records, kNow)->phone, expected);
-      for (const Claim& each : records)
-        EXPECT_EQ(Standing(records, each.phone, kNow).wins(), each.phone == expected);
-    } while (std::ranges::next_permutation(records, {}, &Claim::phone).found);
-  };
-  saved.deadline = {7, 499};
-  expect_winner({old, saved}, old.phone);
-  expect_winner({old, saved, running}, running.phone);
-  expect_winner({saved, running}, saved.phone);
-  saved.deadline = {7, 500};
-  expect_winner({old, saved, running}, saved.phone);
-}
-
 TEST(Merge, AReleaseDoesNotEndALaterDiscoverWhoseClockLags) {
   Claim later = claim(1, firm, 10, 11, 61min);
   later.nonce = 5;
