@@ -200,6 +200,7 @@ found later. Those that are still open are among the README's [known issues](../
 - [A lease for IPv6 hid the address that a phone was using](bug-second-lease-hides-the-first.md)
 - [A sleeper that flitted to another router and back was thrown off](bug-sleeper-flits-across-an-uneven-path.md)
 - [A sleeping phone got its lease, and no packets, after a squatter had taken its route](bug-sleeper-loses-to-a-squatter.md)
+- [A sleeping phone on credit lost its route 2 s after a graceful restart](bug-sleeper-on-credit-in-a-restart.md)
 - [A disk that saved no lease kept showing as sound](bug-slow-disk-turns-ok.md)
 - [A lease that was found to be over stayed on the disk, or went back on it for decades](bug-spent-lease-on-the-disk.md)
 - [A router that restarted took the route of a phone that had left it long before](bug-stale-entry-after-a-restart.md)
