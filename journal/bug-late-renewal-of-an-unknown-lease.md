@@ -10,6 +10,10 @@
 
 **Rejected.** No limit, as for a known lease. That one shows by its record that it is still running. An unknown one may have ended long ago.
 
-**Cost.** If the phone has meanwhile left, or released the lease at a router that did not know it either, its claim runs out by itself.
+**The fix caused a bug,** which a tester of the lease fixes (a model) showed on real daemons: a lease that was granted and released during the stall was unknown too, and the renewal brought it back.
+One that has waited over 1 s is now held for 1 s, like that of a known lease, and dropped if an ending has come by then
+(`ShortStall.NorDoesOneUndoTheReleaseOfALeaseThatCameAndWentInTheStall`).
+
+**Cost.** The ACK is 1 s later. If the phone has meanwhile left, or released the lease at a router that did not know it either, its claim runs out by itself.
 
 **Tests.** `unknown-lease-is-renewed-in-a-pause`, which failed without the fix, and `ShortStall.AnUnknownLeaseIsRenewedIfItWaitedNoLongerThanAnExchangeLasts` for the limit.

@@ -120,7 +120,10 @@ void Granter::date_renewal(const Environment& env, Exchange& exchange) {
   exchange.renews_known = standing.own.has_value();
   if (request.waited <= kReadLate) return;
   exchange.renews_known |= given_up(env, request, request.waited + table::kMargin);
-  if (standing.wins() && standing.lapses - table::kMargin > env.now() + 2 * kStallMended)
+  // An unknown lease may have come and gone in a stall that long.
+  const bool missed = standing.unclaimed() && request.waited > kStallMended && !given_up(env, request);
+  exchange.renews_known |= missed;
+  if (missed || (standing.wins() && standing.lapses - table::kMargin > env.now() + 2 * kStallMended))
     exchange.held_until = env.now() + kStallMended;
 }
 

@@ -175,6 +175,24 @@ TEST_F(ShortStall, AnUnknownLeaseIsRenewedIfItWaitedNoLongerThanAnExchangeLasts)
   }
 }
 
+TEST_F(ShortStall, NorDoesOneUndoTheReleaseOfALeaseThatCameAndWentInTheStall) {
+  for (const Duration stall : {2500ms, 4000ms, 8000ms}) {
+    ++phones;
+    run(30s);
+    posts[0].stalled = true;
+    Phone& guest = join(phones, address(500 + phones), 7);
+    run(stall - 100ms);
+    release(guest);
+    run(100ms);
+    posts[0].stalled = false;
+    guest.at = 0;
+    send(guest, renewal(guest), stall);
+    guest.at = 7;
+    run(15s);
+    EXPECT_FALSE(holds(guest)) << stall / 1ms;
+  }
+}
+
 // Its next lease may be beyond a split.
 TEST_F(ShortStall, ARouterThatIsAlwaysLateServesAPhoneThatReleasedLongAgo) {
   Phone& guest = join(1, address(500), 0);
