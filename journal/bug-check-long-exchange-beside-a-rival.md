@@ -15,6 +15,7 @@ So this is a duplicate from a split, and the promise lets its winner have an ACK
 
 **Cause.** The router knew the rival when the phone first asked, and again when it last asked. The check took it to have known all along, and so asked for a claim from before the exchange.
 
-**Fix.** A claim from within the exchange counts if the record shows that the router saved it at a time when it did not know the rival. One that it saved while it knew still fails the check.
+**Fix.** A claim from within the exchange counts if the record shows that the router saved it at a time when it did not know the rival, and was cut off from the router that had last renewed the rival's lease. Any other still fails the check.
+The first version did not ask for the cut. [A second reader](replaced-cases.md) found that it passed a duplicate within one fragment.
 
-**Test.** `LeaseSaved.LetsALongExchangeWinOnlyByAClaimThatWasSavedWhileItsRivalWasUnknown` tries a claim before, in and after that time.
+**Test.** `LeaseSaved.LetsALongExchangeWinOnlyByAClaimThatWasSavedWhileItsRivalWasUnknown` tries a claim before, in and after that time. `LeaseSaved.LetsNoLongExchangeWinInOneFragment` has no cut.

@@ -59,12 +59,13 @@ bool in_one_fragment(const Inquiry& inquiry, const Sight& first, const Sight& se
          inquiry.timeline.together(first.router, second.router, from, second.t);
 }
 
-// An exchange can outlast the rival's lease as its router last heard of it, and a merge then brings the
-// renewal.
+// In a split, an exchange can outlast the rival's lease as its router last heard of it, and the merge then
+// brings the renewal.
 bool claimed_unaware(const Inquiry& inquiry, const Sight& ack, const Hold& rival, Duration asked) {
   return std::ranges::any_of(inquiry.said.about(ack.address, ack.router), [&](const TableEvent* event) {
     return event->kind == EventKind::lease && event->phone == ack.phone && asked < event->t &&
-           event->t <= ack.t && !knows(inquiry, ack.router, rival, event->t);
+           event->t <= ack.t && !knows(inquiry, ack.router, rival, event->t) &&
+           !inquiry.timeline.together(ack.router, rival.ack_at(event->t).router, event->t, event->t);
   });
 }
 

@@ -122,6 +122,18 @@ TEST(LeaseSaved, LetsALongExchangeWinOnlyByAClaimThatWasSavedWhileItsRivalWasUnk
   }
 }
 
+// Router 1 knows phone 0's lease until t=39, and the renewal is still on its way.
+TEST(LeaseSaved, LetsNoLongExchangeWinInOneFragment) {
+  Trial trial(2);
+  trial.acks(10s, 0, 0, 30);
+  trial.acks(39s, 0, 0, 30).asking = Asking::renew;
+  trial.sees(22s, 1, 1, Saw::request, Asking::discover);
+  trial.acks(52s, 1, 1, 30).asked = 22s;
+  trial.record.table_events.push_back({40500ms, 1, kAddress, 1, kNone, kNone, 9, EventKind::lease});
+  trial.names_winner(51s, 1);
+  EXPECT_TRUE(says(trial, "as it must know"));
+}
+
 TEST(LeaseSaved, ForbidsAClaimThatNoRequestAskedFor) {
   for (const Saw saw : {Saw::request, Saw::assumed}) {
     Trial trial(2);
