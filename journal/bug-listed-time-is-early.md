@@ -28,7 +28,7 @@ So a daemon that attaches now reads the list ten times, 0.1 s apart. Each readin
 On real daemons, with a stand-in for hostapd, eight sleepers that left or came back 0.2 to 0.3 s apart were all routed rightly. With one reading, five were not.
 
 It costs hostapd nine more listings at each start of the daemon, one request at a time. Two sightings that are under 0.1 s apart can still be taken in the wrong order. So can those of a station whose report was lost while the daemon ran, since that is read only once.
-The tests are `RereadList.*` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`.
+The tests are `RereadList.*` and `AccessPointsTest.AListedStationIsDatedByItsAssociation`. `ASleeperThatCameBackWithinOneReadingKeepsItsRoute` is expected to fail.
 
 `inactive_msec` would need one reading only. It was not used, since it comes from the driver, and no real one has been tried.
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -142,6 +144,19 @@ TEST_P(RereadList, ASleeperThatOnlyPassedByIsLeftToItsRouterWhileThatIsAway) {
   });
   posts[0].router.reset();
   EXPECT_FALSE(run_until(10s, [&] { return hosts(1, guest); }));
+}
+
+using RereadListExpectedToFail = RereadList;
+
+INSTANTIATE_TEST_SUITE_P(EarlyInAStep, RereadListExpectedToFail, testing::Values(10));
+
+TEST_P(RereadListExpectedToFail, ASleeperThatCameBackWithinOneReadingKeepsItsRoute) {
+  visit([&] {
+    run(50ms);
+    guest.at = 0;
+    greet(guest);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_at(0)), "stays_at");
 }
 
 TEST_F(CoarseList, AnEarlierEntryOfAnotherRadioDoesNotNarrowTheTime) {
