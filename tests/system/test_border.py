@@ -6,6 +6,7 @@
 import contextlib
 import json
 import socket
+from pathlib import Path
 from typing import Callable, Iterator
 
 import pytest
@@ -14,6 +15,7 @@ from rig import BUILD, GATEWAY, SOURCE, Capture, Network, Node, Phone, Router, T
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 PUBLIC = "198.51.100.1"
+BR_NETFILTER = Path("/proc/sys/net/bridge").exists()
 
 
 def bytes_sent(border: Router, uplink: Router) -> int:
@@ -194,7 +196,8 @@ def flow_through_main(phone: Phone, server: Node, host: str) -> Iterator[Callabl
 @pytest.mark.parametrize("bridge, reloaded", [
     ("access", False), ("from-lamp", False), ("from-main", False),
     pytest.param("access", True, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a load forgets the mesh interfaces until the next Hello")),
+        BR_NETFILTER, strict=True, raises=AssertionError,
+        reason="a load forgets the mesh interfaces until the next Hello")),
 ], ids=["access", "from-lamp", "from-main", "reloaded"])
 def test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat(
         net: Network, bridge: str, reloaded: bool) -> None:
