@@ -135,6 +135,22 @@ TEST_F(ShortStall, ARenewalThatWaitedDoesNotUndoALaterRelease) {
     EXPECT_TRUE(ending_stands(DhcpType::release, stall)) << stall / 1ms;
 }
 
+TEST_F(ShortStall, NorOneFromEarlyInTheStall) {
+  Phone& guest = join(1, address(500), 0);
+  run(30s);
+  posts[0].stalled = true;
+  run(100ms);
+  roam(guest, 7);
+  release(guest);
+  run(400ms);
+  posts[0].stalled = false;
+  guest.at = 0;
+  send(guest, renewal(guest), 500ms);
+  guest.at = 7;
+  run(15s);
+  EXPECT_FALSE(holds(guest));
+}
+
 TEST_F(ShortStall, NorALaterDecline) {
   for (const Duration stall : {500ms, 3000ms, 15000ms})
     EXPECT_TRUE(ending_stands(DhcpType::decline, stall)) << stall / 1ms;
