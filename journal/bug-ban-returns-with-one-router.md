@@ -20,3 +20,7 @@ all lower stamps. At the merge each lifted the other's. A name of this release n
 **Left.** A router of 0.3.0 that has never heard of the ban may give it again with no higher stamp, which leaves no trace once the two meet. An unban of the first then lifts both, as it would in 0.3.0.
 
 **Tests.** `ARouterThatWentBackAloneDoesNotBringALiftedBanBack` and the four after it in `notices_file_test.cpp`.
+
+**The second file lost bans,** as the tester of these fixes (a model) showed on real daemons. A backup from before the upgrade, restored on one stopped router, lifted 520 bans in the whole district.
+`ban-names` was newer than `notices`, and a name whose phone had no record there read as an unban. A name now counts only if its phone is still banned under the same stamp. For any other, `notices` decides alone, as it did
+before there was a second file. So with over 512 bans whose names make over 384 spans, an unban given under 0.3.0 may have to be repeated. The test is `ManyBans.NamesBesideAnOlderFileLiftNoBan`.

@@ -55,14 +55,30 @@ void add_all_but(const std::set<BanList::Name>& names, BanList::Span span, std::
   out.push_back(span);
 }
 
+// The file need not come from the one that these were saved with, as after a restore. So a name counts only
+// if its phone is still banned there under the same stamp.
+void drop_outdated(std::vector<Notices::Record>& beside, const std::vector<Notices::Record>& file) {
+  std::set<std::pair<std::string, uint32_t>> standing;
+  for (const Notices::Record& record : file) {
+    const std::optional<Mac> phone = Notices::banned_by(record.key);
+    if (phone && !record.value.empty()) standing.emplace(to_string(*phone), record.stamp);
+  }
+  std::erase_if(beside, [&](const Notices::Record& record) {
+    return name_in(kNamed, record) && !standing.contains({record.value, record.stamp});
+  });
+}
+
 // `records` were kept beside the file. The bans that they name were handed over in the file only for want of
 // room.
 void read_first_format(Reader& in, std::vector<Notices::Record> records, Notices::Records& out) {
+  std::vector<Notices::Record> file;
+  while (!in.empty()) wire::get(in, file.emplace_back());
+  drop_outdated(records, file);
   std::set<BanList::Name> kept;
   for (const Notices::Record& record : records) {
     if (const auto name = name_in(kNamed, record)) kept.insert(*name);
   }
-  while (!in.empty()) wire::get(in, records.emplace_back());
+  std::ranges::move(file, std::back_inserter(records));
   std::map<Mac, std::pair<Notices::Record, std::vector<BanList::Ban>>> phones;
   for (const Notices::Record& record : records) {
     if (const std::optional<Mac> phone = Notices::banned_by(record.key)) {

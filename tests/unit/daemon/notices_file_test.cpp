@@ -217,6 +217,18 @@ TEST_F(ManyBans, AllStandThoughOneOfTwoRoutersHasLostTheNames) {
   EXPECT_EQ(notices().bans().notes().size(), 600);
 }
 
+TEST_F(ManyBans, NamesBesideAnOlderFileLiftNoBan) {
+  ban();
+  notices().unban(kPhone);
+  const Buffer backup = save();
+  ban_others(600);
+  notices().ban(kPhone, "again");
+  go_back();
+  before = backup;
+  come_forward();
+  EXPECT_EQ(notices().bans().notes().size(), 601);
+}
+
 TEST_F(ManyBans, OlderNamesNeitherLoseABanNorBringOneBack) {
   go_back_with(600);
   const Buffer backup = before;
