@@ -13,4 +13,7 @@ The rules that [cover a firewall mark](bug-n90-network-behind-a-rule.md) would h
 
 **Limit.** An operator who stops the daemon and installs 0.3.0 by hand must run `tidemeshd --clean` first.
 
+**A gap,** found by the tester of this fix (a model). A daemon that had been told to stop, and was draining when the switch fell due, switched but skipped the clean-up. It now cleans up whenever it has switched.
+By reading, one that is killed between the switch and the clean-up still leaves the guard.
+
 **Test.** `test_the_last_release_finds_nothing_that_it_cannot_remove`.

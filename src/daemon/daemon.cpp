@@ -183,7 +183,7 @@ Boot Daemon::boot(Buffer leases) {
   return boot;
 }
 
-bool Daemon::run() {
+Daemon::End Daemon::run() {
   os::log("tidemeshd {} started as {}, router {}", TIDEMESH_VERSION, config_.settings.name,
           to_string(router_->status().id));
   if (config_.settings.keys.empty()) os::log("authentication is off: anyone in range can join the mesh");
@@ -211,7 +211,7 @@ bool Daemon::run() {
   settle_files();
   remove_spares(config_.control_socket, config_.state_dir);
   kernel_.netlink.finish();
-  return switched && stop_at_ == kNever;
+  return {switched, stop_at_ != kNever};
 }
 
 Time Daemon::poll() {

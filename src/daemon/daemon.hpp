@@ -18,8 +18,12 @@ class Daemon final : Host, os::Interfaces::Listener {
  public:
   Daemon(std::string config_path, Config config);
 
-  // Until it is told to stop. True if that is for a switch, so that it must be started again.
-  bool run();
+  // Both can hold, since a switch may fall due while it drains.
+  struct End {
+    bool switched = false;
+    bool told_to_stop = false;
+  };
+  End run();
 
  private:
   Forwarding& forwarding() override { return *kernel_.forwarding; }

@@ -78,11 +78,12 @@ int run_daemon(const shell::Hold& hold, const std::string& path) {
     if (start != first && (start != again || !refused)) throw;
     return go_back(fmt::format("{}; the change does not start", error.what()));
   }
-  if (daemon->run()) {
+  const shell::Daemon::End end = daemon->run();
+  if (end.switched) {
     daemon.reset();
     if (!hold.staging().thorough()) clear_way_back([&] { return config; });
-    return kStartAgain;
   }
+  if (!end.told_to_stop) return kStartAgain;
   hold.note_stop();
   return 0;
 }

@@ -130,7 +130,7 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     holds_for("the backup is in vain", lambda: [ban["phone"] for ban in desk.ctl("bans")] == [FORGIVEN], 3)
 
 
-@pytest.mark.parametrize("way", ["switch", "failure"])
+@pytest.mark.parametrize("way", ["switch", "stop", "failure"])
 @pytest.mark.parametrize("own", [
     "tc filter add dev br-guest ingress protocol ip priority 10 u32 match ip dport 25 0xffff classid 1:1",
     "ip rule add fwmark 7 table 52 priority 5000"], ids=["filter", "rule"])
@@ -138,16 +138,22 @@ def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own:
     router, _ = net.line(2)
     router.run("tc qdisc add dev br-guest clsact")
     router.run(own)
-    first, second = (install, install_old) if way == "switch" else (install_old, install)
+    first, second = (install_old, install) if way == "failure" else (install, install_old)
     first(router)
+    if way == "stop":
+        router.configure(drain_ms=5000)  # The switch falls due while it drains.
     net.start(router)
     assert tidemeshd(router, "--hold") == ""
     (router.folder / "tidemeshd").unlink()
     second(router)
     assert tidemeshd(router, "--stage", "next") == ""
     wait_for("the change to be staged", lambda: bool(old_ctl(router, "routers")[0]["staged"] == "next"))
-    router.run((BUILD if way == "switch" else OLD) / "tidemeshctl", "switch", "next")
-    restart_after_switch(router)
+    router.run((OLD if way == "failure" else BUILD) / "tidemeshctl", "switch", "next")
+    if way == "stop":
+        router.daemon.stop()
+        start_as_it_is(router)
+    else:
+        restart_after_switch(router)
     if way == "failure":
         for _ in range(5):
             router.wait_ready()
