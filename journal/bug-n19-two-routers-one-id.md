@@ -28,4 +28,10 @@ the restart file, whatever its age. With `"netlink"` or `"plain"` there is none,
 
 **Left.** By reading, the id is not passed on by a restart that also changes to one of those two. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
 Going by the name would hide a dead router where two share one. Nor can the router say that its old id is gone, since it sees the same in two histories: the id was its alone, or it came with a copied disk
-from a lamppost that has since died. No fix was tried. `test_its_old_id_is_not_listed_as_down` is expected to fail.
+from a lamppost that has since died. `test_its_old_id_is_not_listed_as_down` is expected to fail.
+
+**Tried and undone.** A router's row carried the id of its last run, and `routers` left that id out if it was down and last had the same name. That test then passed. But the list keeps one name for an id, that of its last holder.
+So a dead lamppost vanished from the list once another router had used its id for a moment, as one that starts from a copy of its disk may. `test_a_dead_router_that_had_the_same_id_stays_listed_as_down` shows that, and is kept.
+Hiding a dead router is worse than listing a spare id. To tell the two apart, the lists of routers, of neighbours and of seats would each have to record which machine held an id.
+
+The spare id also counts as a router that is down for `switch`, and as out of reach for `history`. Both err towards caution.

@@ -18,4 +18,17 @@
 messages as fit, and 128 surveys may pass a router. `topology` no longer waits for a running `routers`, but takes its place. The tests are `Survey.SixtyAtOnceEachHearEveryRouter` and
 `OneOfLinksDoesNotWaitForOneOfRouters`, on 60 and 10 routers. Each survey still carries its own rows, so dozens at once can need more than a link's budget, as among 200 routers at 64 kbit/s: `ExpectedToFail.SurveysAtOnceHearEveryRouterThoughTheirRowsOverfillALink`. 1,200 routers were not measured.
 Letting a survey run for 13 s made that test pass, and was undone: `routers` promises an answer within 5 s, and `switch`, which may wait for two surveys, would outlast `tidemeshctl`.
-Keeping both needs surveys that share their rows, which was not tried.
+
+**Sharing rows was tried and undone.** One page answered up to 64 surveys that go to the same neighbour, and carried each row once, with a bit for each survey. The table counts the surveys that lacked a router,
+among the same 200 routers at 64 kbit/s, on one seed. With up to 20 at once, none did in any variant.
+
+| A page is shared with | 60 routers in a row ask | 60, every third | 120 in a row |
+|---|---|---|---|
+| No other survey, as now | 43 | 41 | 116 |
+| Those that have all their rows | 39 | 35 | 117 |
+| The same, sent only on an idle link | 42 | 9 | 95 |
+| All that have rows waiting | 34 | 11 | 96 |
+| The same, sent only on an idle link | 40 | 4 | 96 |
+
+None was enough. The likely reason, which was not measured, is that rows compress so well that the bits and the surveys' numbers take most of what is saved. Each survey also still has its own question on every link.
+A cure would have to merge the surveys themselves, and send one result to all who asked. That takes a second pass within the 5 s, and `switch` could not use rows from before its request. It was not built.

@@ -52,3 +52,22 @@ def test_its_old_id_is_not_listed_as_down(net: Network) -> None:
     router.start()
     net.settle(*routers)
     wait_for("one row for each", lambda: [row["state"] for row in other.ctl("routers")] == ["up", "up"], 8)
+
+
+def test_a_dead_router_that_had_the_same_id_stays_listed_as_down(net: Network) -> None:
+    dead, other, router = net.line(3)
+    dead.run("ip link set dev to-r1 address 02:aa:00:00:42:42")
+    router.run("ip link set dev to-r1 address 02:bb:00:00:42:42")
+    net.start(dead, other)
+    dead.kill()
+    router.start()
+    wait_for("the second holder", lambda: router.name in {row["name"] for row in other.ctl("routers")}, 30)
+    router.stop()
+    change_id(router)
+    router.start()
+
+    def states() -> set[tuple[str, str]]:
+        return {(row["id"], row["state"]) for row in other.ctl("routers")}
+
+    wait_for("the new id", lambda: ("004343", "up") in states(), 30)
+    wait_for("the old id to be down", lambda: ("004242", "down") in states(), 30)
