@@ -10,7 +10,7 @@
 
 **Cost.** Leases that the smaller side grants or renews in those seconds stay tentative until their next renewal.
 
-**Test.** `Absence.NoLeaseIsPromotedWhileAMergeMayYetBringItsRival` covers the granter's rule. No test of the project's has a merge that is long enough for the rest.
+**Test.** `Absence.NoLeaseIsPromotedWhileAMergeMayYetBringItsRival` covers the granter's rule. `no-promotion-as-strangers-merge` has a merge that is long enough for the rest, and came with [the case that this fix missed](bug-promoted-as-strangers-merge.md).
 
 **The fix caused a bug,** found by one run of the audit. A router learns that its merge is over only when it next asks for a confirmation, and took any router that was a few records
 behind at that instant for one in a merge. So the first new phone at a small side's router could get a tentative lease long afterwards. Now only a gap of over 0.5 s counts.

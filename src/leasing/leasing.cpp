@@ -72,6 +72,7 @@ void Leasing::on_caught_up() {
 }
 
 void Leasing::on_ready() {
+  became_ready_ = context_.now;
   table_.claims().for_each([&](const Claim& record) {
     if (ring_.owner(record.address) == context_.id) helpers_.store.note(record);
   });
@@ -153,7 +154,8 @@ bool Leasing::still_tentative(const access::LeaseRequest& request) const {
 }
 
 bool Leasing::merging() const {
-  return ring_.present_since(std::max(merged_, context_.now - ownership::kLongestTransit)) < Quorum::kRouters;
+  const Time merged = std::max(merged_, context_.now - ownership::kLongestTransit);
+  return ring_.present_since(merged, became_ready_) < Quorum::kRouters;
 }
 
 void Leasing::send(RouterId to, const Message& message) {

@@ -111,7 +111,8 @@ class Leasing final : ownership::Environment {
   Timer stranger_timer_;
   Time joining_until_ = Time::min();  // it knew only a few routers, and has met others
   Time merged_ = Time::min();         // the routers that were back by then have brought their leases
-  bool has_caught_up_ = false;        // it does so again after a long pause, which loses nothing
+  Time became_ready_ = Time::min();
+  bool has_caught_up_ = false;  // it does so again after a long pause, which loses nothing
 };
 
 }  // namespace tidemesh::leasing

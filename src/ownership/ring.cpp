@@ -150,9 +150,10 @@ bool Ring::just_came(RouterId id, Time now) const {
   return index && seats_[*index].came > now - kAbsentAfter;
 }
 
-size_t Ring::present_since(Time then) const {
-  return std::ranges::count_if(seats_,
-                               [&](const Seat& seat) { return seat.in_reach() && seat.back <= then; });
+size_t Ring::present_since(Time then, Time ready) const {
+  return std::ranges::count_if(seats_, [&](const Seat& seat) {
+    return seat.id == self_ || (seat.in_reach() && seat.back <= then && seat.came <= std::max(then, ready));
+  });
 }
 
 std::optional<RouterId> Ring::running(uint32_t hardware) const {

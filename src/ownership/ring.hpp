@@ -65,8 +65,9 @@ class Ring {
   bool absent(uint32_t hardware, Time now) const;
   // The router was absent or a stranger, and came in reach less than kAbsentAfter ago.
   bool just_came(RouterId id, Time now) const;
-  // The routers in reach that have not been absent since then.
-  size_t present_since(Time then) const;
+  // The routers in reach that have not been absent since then. Nor have they been strangers, unless they were
+  // met before this router became `ready`, for which it had to take their leases.
+  size_t present_since(Time then, Time ready) const;
   // The router in reach that has that hardware address, unless there are several.
   std::optional<RouterId> running(uint32_t hardware) const;
   RouterId owner(Ipv4 address) const { return seats_[seat_of(address)].id; }
