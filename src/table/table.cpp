@@ -52,12 +52,6 @@ bool Table::abandoned(Location location) const {
   return clock_.since(location.version) > context_.settings.lease + kTimeToRepeat;
 }
 
-// The lease is longer than they are now, or its stamps are from a clock that lagged. A later one comes with a
-// location of its own.
-bool Table::revives(const Claim& record) const {
-  return record.live(context_.now) && clock_.since(record.renewed) > context_.settings.lease;
-}
-
 void Table::set_retired(Ipv4 address, bool retired) {
   locations_[context_.settings.pool.index(address)].retired = retired;
   observer_.on_retirement_changed(address);
@@ -236,7 +230,7 @@ void Table::add(LogId log, Mark seq, Claim record) {
   const bool stands = claims_.merge(record, log, seq);
   if (stands) {
     log_of(log).add({seq, context_.settings.pool.index(record.address)});
-    if (revives(record) && location(record.address).retired) set_retired(record.address, false);
+    if (record.live(context_.now) && location(record.address).retired) set_retired(record.address, false);
     observer_.on_claim_merged(record, log.origin);
   }
   const auto copy = std::ranges::find_if(before, [&](const Claim& held) { return copies(held, record); });
@@ -261,9 +255,8 @@ void Table::merge(const Move& move) {
   if (move.is(before)) return;
   if (!beats(move, before)) return observer_.on_outdated(move, before);
   Location after{.version = move.version, .anchor = move.anchor, .learnt = uptime()};
-  after.retired =
-      abandoned(after) &&
-      std::ranges::none_of(claims_.at(move.address), [&](const Claim& record) { return revives(record); });
+  // A sleeper's location may be far older than its lease, if it is dated by an access point's list.
+  after.retired = abandoned(after) && !winner(claims_.at(move.address), context_.now);
   locations_[context_.settings.pool.index(move.address)] = after;
   observer_.on_moved(move.address, before, after);
 }
@@ -296,8 +289,9 @@ void Table::publish(const Claim& record) {
   const auto renews = [&](const Claim& held) {
     return held.same_claim(record) && held.state == record.state;
   };
-  const bool routine =
-      record.firm() && record.generation < known && std::ranges::any_of(claims_.at(record.address), renews);
+  // Generation 0 tells no age, and such a claim is the likeliest to have a rival.
+  const bool old = record.generation != 0 && record.generation < known;
+  const bool routine = record.firm() && old && std::ranges::any_of(claims_.at(record.address), renews);
   const LogId log{kSelf, routine ? kRenewals : kGrants};
   add(log, mark(log) + 1, record);
   observer_.on_published(log.lane);

@@ -80,7 +80,6 @@ class Table {
   bool needed(Anchor origin, const Log::Entry& entry) const;
   bool beats(const Move& move, Location location) const;
   bool abandoned(Location location) const;
-  bool revives(const Claim& record) const;
   void set_retired(Ipv4 address, bool retired);
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);

@@ -107,6 +107,20 @@ TEST_F(Locations, ASleeperWhoseLeaseIsLongerThanTheyAreNowKeepsItsRoutes) {
     EXPECT_TRUE(posts[index].forwarded.contains(kAddress)) << index;
 }
 
+// No location outlives the restart, and the new one is dated by the association.
+TEST_F(Locations, ASleeperThatHasStayedForOverALeaseIsReachedAfterEveryDaemonRestarts) {
+  grow_older(3h);
+  Phone& guest = join(1, kAddress, 0);
+  guest.awake = false;
+  run(2s);
+  cut_power();
+  list(0, guest, 2h);
+  run(10s);
+  ASSERT_TRUE(hosts(0, guest));
+  for (size_t index = 1; index < posts.size(); ++index)
+    EXPECT_TRUE(posts[index].forwarded.contains(kAddress)) << index;
+}
+
 TEST_F(Locations, APhoneOnCreditKeepsItsRoutesWhileItIsHeard) {
   tick = 20ms;
   set_lease(20s);

@@ -263,6 +263,18 @@ TEST(Table, ARenewalWaitsOnlyIfAbsentRoutersHaveTheClaim) {
   EXPECT_EQ(replica.table.mark({kSelf, kRenewals}), 2U);
 }
 
+TEST(Table, ARenewalAtGenerationZeroNeverWaits) {
+  Replica replica;
+  Claim record = test::grant(replica.table, replica.context.now, kPhone, replica.address(0), 1h);
+  replica.run(5min);
+  replica.table.absences().on_route(1, false);
+  record.generation = 0;
+  replica.table.publish(record);
+  replica.run(1min);
+  replica.renew(0);
+  EXPECT_EQ(replica.table.mark({kSelf, kGrants}), 2U);
+}
+
 TEST(Table, ALaterMoveWinsWithoutHavingHeardOfTheEarlier) {
   Replica first;
   Replica second;
@@ -465,7 +477,7 @@ TEST(Table, NoLocationIsFreedWhileAnotherRouterFollowsIt) {
   }
 }
 
-TEST(Table, AnAbandonedLocationIsRetiredAsItComesAndWaitsForAClaimOfItsOwnAge) {
+TEST(Table, AnAbandonedLocationIsRetiredAsItComesAndWaitsForARunningClaim) {
   Replica host;
   const Ipv4 address = host.table.publish_location(host.address(0), 0).address;
   host.lease(0, 3h);
@@ -473,8 +485,12 @@ TEST(Table, AnAbandonedLocationIsRetiredAsItComesAndWaitsForAClaimOfItsOwnAge) {
   Replica late(host.context.now);
   host.send(late, kLocations);
   EXPECT_TRUE(late.table.location(address).retired);
-  late.lease(0);
+  const Claim record = test::grant(late.table, late.context.now, kPhone, address, 1h);
+  late.table.publish(ending(record, Claim::State::released, late.table.clock().now()));
   EXPECT_TRUE(late.table.location(address).retired);
+  late.run(1s);
+  late.lease(0);
+  EXPECT_FALSE(late.table.location(address).retired);
 
   Replica other(host.context.now);
   host.send(other, kLocations);
