@@ -38,3 +38,9 @@ A rule in the contest alone did nothing, since the new router takes the route wi
 **If the old router dies,** there is nobody to compare sightings with. The core tester (a model) showed on real daemons that a sleeper then got nothing until it woke, if it had left within 1.7 s of a renewal or a roam.
 The finer time left 0.7 s of that, which is the allowance for clocks when a list is compared with a location's version. A contest with nobody to ask now makes no such allowance.
 So a phone that passes a restarting router in under 0.25 s, and sleeps at the next, can lose its route while that next router's daemon is away. It has it back when the two can compare.
+
+**Still open.** The second tester of the routing fixes (a model) showed that cost on real daemons. Phones that passed in 0.13 s or less got nothing for 5.5 s, awake or not, when the two restarts overlapped.
+A version is rounded down to 0.25 s, so an earlier association can look later. The expected failure is `RereadListExpectedToFail.APhoneThatPassedByWithinATickIsLeftToItsRouterWhileThatIsAway`.
+
+Allowing one tick mends that, but breaks `ASleeperThatLeftJustAfterARenewalIsFollowedThoughTheOldRouterDies`, so we undid it. Within a tick the two cases look alike, and that sleeper would get nothing until it woke.
+The tester also saw phones that passed in up to 0.8 s lose 1.1 to 1.6 s just after their own router came back, in all 7 runs with the finer time and in 1 of 4 before it. That has not been traced, and has no test.

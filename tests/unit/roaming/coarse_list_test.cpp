@@ -159,6 +159,28 @@ TEST_P(RereadListExpectedToFail, ASleeperThatCameBackWithinOneReadingKeepsItsRou
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_at(0)), "stays_at");
 }
 
+// A version is rounded down, so it depends on the part of a tick in which the phone came.
+TEST_P(RereadListExpectedToFail, APhoneThatPassedByWithinATickIsLeftToItsRouterWhileThatIsAway) {
+  bool taken = false;
+  for (Duration phase = 0s; phase < 250ms; phase += 50ms) {
+    posts[0].stalled = false;
+    roam(guest, 1);
+    run(15s + phase);
+    posts[2].router.reset();
+    const Time associated = now();
+    run(20ms);
+    roam(guest, 0);
+    run(2s);
+    posts[0].stalled = true;
+    run(2s + GetParam() * 1ms);
+    start(2);
+    for (const Time end = now() + 1s; now() < end; run(kListingStep))
+      list(2, guest, std::chrono::floor<Seconds>(now() - associated) + 1s);
+    taken = run_until(10s, [&] { return hosts(2, guest); }) || taken;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(taken), "taken");
+}
+
 TEST_F(CoarseList, AnEarlierEntryOfAnotherRadioDoesNotNarrowTheTime) {
   run(12s);
   ask_for_lease(guest);
