@@ -26,7 +26,11 @@ be written it keeps the id, and `routers` says so. With a metrics or map port un
 It now counts the id that it gave up as an earlier run: `Namesakes.OneThatTakesANewIdKeepsItsSleepersWithNobodyToAsk`. An id that changed between two processes was not passed on, so a sleeper there had no route until it woke. It now comes from
 the restart file, whatever its age. With `"netlink"` or `"plain"` there is none, so the hub's alias carries it: `test_its_sleeping_phone_is_still_reached`.
 
-**Left.** By reading, the id is not passed on by a restart that also changes to one of those two. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
+**A gap,** found by the tester of that fix (a model). A daemon that was killed 0.3 s into its first start with the new id had already overwritten the old one, so the next did not reach the sleepers.
+The alias now keeps the old id for at least a minute of running. It does not keep it for good, since a namesake may still have that id, and its locations would count as this router's whenever it was cut off.
+In that time a restart into 0.3.0 is not graceful. The same test shows it, with `killed`.
+
+**Left.** By reading, the id is not passed on by a restart that also changes to one of those two, and may not be by a kill just after it has changed within one process. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
 Going by the name would hide a dead router where two share one. Nor can the router say that its old id is gone, since it sees the same in two histories: the id was its alone, or it came with a copied disk
 from a lamppost that has since died. `test_its_old_id_is_not_listed_as_down` is expected to fail.
 

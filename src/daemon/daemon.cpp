@@ -115,7 +115,6 @@ Daemon::Daemon(std::string config_path, Config config)
 void Daemon::make_router(Buffer leases) {
   router_.emplace(config_.settings, static_cast<Host&>(*this), boot(std::move(leases)), os::now());
   hardware_ = identity_.hardware();
-  kernel_.restart_file.preserve_hardware(hardware_);
   desk_.emplace(config_, hold_, *router_, loop_, disk_,
                 [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
@@ -178,7 +177,7 @@ void Daemon::give_up_id() {
 Boot Daemon::boot(Buffer leases) {
   Boot boot{
       .hardware = identity_.mac(), .disk = std::move(leases), .preserved = kernel_.restart_file.found()};
-  boot.former = router_ ? hardware_ : kernel_.restart_file.last_hardware();
+  boot.former = kernel_.restart_file.take_id(identity_.hardware());
   os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
   return boot;
 }

@@ -14,8 +14,10 @@ def change_id(router: Router) -> None:
     identity.write_text("02:cc:00:00:43:43\n" + "".join(interfaces))
 
 
-@pytest.mark.parametrize("forwarding, stopped_s", [("bpf", 0), ("bpf", 11), ("netlink", 0)])
-def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stopped_s: int) -> None:
+@pytest.mark.parametrize("forwarding, stopped_s, killed", [
+    ("bpf", 0, False), ("bpf", 11, False), ("netlink", 0, False), ("bpf", 0, True), ("netlink", 0, True)])
+def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stopped_s: int,
+                                             killed: bool) -> None:
     router, other = routers = net.line(2, forwarding=forwarding)
     net.start(*routers)
     point = AccessPoint(router)
@@ -30,6 +32,11 @@ def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stop
     router.stop()
     change_id(router)
     time.sleep(stopped_s)
+    if killed:
+        router.start()
+        router.daemon.wait_for_output("started as")
+        time.sleep(0.3)
+        router.kill()
     router.start()
     net.settle(*routers)
     wait_for("the route", lambda: router.hosts(sleeper.address), 15)

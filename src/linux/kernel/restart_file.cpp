@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint32_t kVersion = 1;
 constexpr std::string_view kIdMark = "tidemesh router ";
+constexpr std::string_view kFormerMark = " after ";
 
 std::string unfinished(const std::string& path) { return path + ".new"; }
 
@@ -27,9 +28,12 @@ std::vector<T> read_up_to(const Fd& file, size_t count) {
 RestartFile::RestartFile(std::string path, Netlink& netlink) : path_(std::move(path)) {
   const std::vector<Link> links = read_links(netlink);
   const auto hub = std::ranges::find(links, kHubName, &Link::name);
-  if (!path_.empty() && hub != links.end()) read_last(hub->alias);
-  if (hub != links.end() && hub->alias.starts_with(kIdMark))
-    last_hardware_ = std::strtoul(hub->alias.c_str() + kIdMark.size(), nullptr, 16);
+  const std::string alias = hub != links.end() ? hub->alias : "";
+  const size_t former_at = alias.find(kFormerMark);
+  if (!path_.empty()) read_last(alias.substr(0, former_at));
+  if (alias.starts_with(kIdMark)) hardware_ = std::strtoul(alias.c_str() + kIdMark.size(), nullptr, 16);
+  if (former_at != std::string::npos)
+    former_ = std::strtoul(alias.c_str() + former_at + kFormerMark.size(), nullptr, 16);
   // A new mark voids any file that is left.
   if (!found_) check(getrandom(&header_.mark, sizeof header_.mark, 0), "cannot get random bytes");
   header_ = {.version = kVersion, .mark = header_.mark, .alive = now()};
@@ -46,8 +50,17 @@ void RestartFile::remove(const std::string& path) {
 }
 
 std::string RestartFile::mark() const {
-  return path_.empty() ? fmt::format("{}{:06x}", kIdMark, hardware_.load())
-                       : fmt::format("tidemesh {:016x}", header_.mark);
+  const std::string own = path_.empty() ? fmt::format("{}{:06x}", kIdMark, hardware_.load())
+                                        : fmt::format("tidemesh {:016x}", header_.mark);
+  const uint32_t former = former_;
+  return former == kNoId ? own : fmt::format("{}{}{:06x}", own, kFormerMark, former);
+}
+
+std::optional<uint32_t> RestartFile::take_id(uint32_t hardware) {
+  if (hardware_ != hardware && hardware_ != kNoId) former_ = hardware_.load();
+  hardware_ = hardware;
+  former_until_ = now() + Preserved::kLifetime;
+  return former_ == kNoId ? std::nullopt : std::optional(former_.load());
 }
 
 void RestartFile::read_last(const std::string& hub_alias) {
@@ -56,7 +69,7 @@ void RestartFile::read_last(const std::string& hub_alias) {
   if (header_.version != kVersion || mark() != hub_alias) return;
   if (Preserved::Source own;
       pread(file.get(), &own, sizeof own, kSourcesAt) == sizeof own && own.id.value != 0)
-    last_hardware_ = own.id.hardware();
+    hardware_ = own.id.hardware();
   if (header_.alive < now() - Preserved::kLifetime) return;
   Preserved last{.defaults = header_.defaults, .restarts = ++header_.restarts};
   for (const Delivery& each : read_up_to<Delivery>(file, bpf::kPhones)) {
@@ -128,6 +141,7 @@ void RestartFile::take_over() {
 }
 
 void RestartFile::poll(Time now) {
+  if (now >= former_until_) former_ = kNoId;
   if (now < header_.alive + 1s) return;
   header_.alive = now;
   for (const Fd* file : {&file_, &last_file_}) write(*file, offsetof(Header, alive), now);

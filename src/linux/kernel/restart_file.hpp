@@ -22,12 +22,12 @@ class RestartFile {
   // A station that is here, and that the last daemon neither served nor had in a list, came after this.
   // Time::min() if unknown.
   Time came_after(Mac phone) const { return known_.contains(phone) ? Time::min() : last_alive_; }
-  // The lasting part of the last daemon's id, however long ago it stopped in this boot.
-  std::optional<uint32_t> last_hardware() const { return last_hardware_; }
   // For the hub's alias. With no path, that has the router's id instead. Any thread may ask.
   std::string mark() const;
 
-  void preserve_hardware(uint32_t hardware) { hardware_ = hardware; }
+  // Notes the lasting part of this run's id, and gives the one that it replaces, if any. The alias has that
+  // too for a minute, since this run may end before it has taken over the old id's phones.
+  std::optional<uint32_t> take_id(uint32_t hardware);
   void preserve(Anchor anchor, const Preserved::Source& source);
   void preserve_default(bool v4, babel::Distance distance);
   void preserve_pace(uint8_t neighbour, const Preserved::Pace& pace);
@@ -61,6 +61,7 @@ class RestartFile {
   static constexpr size_t kPacesAt = kSourcesAt + kMaxAnchors * sizeof(Preserved::Source);
   static constexpr size_t kListedAt = kPacesAt + bpf::kHops * sizeof(Preserved::Pace);
   static constexpr size_t kMaxListed = 8192;
+  static constexpr uint32_t kNoId = UINT32_MAX;
 
   void read_last(const std::string& hub_alias);
   template <typename T>
@@ -71,11 +72,12 @@ class RestartFile {
   Fd file_;
   Fd last_file_;
   std::optional<Preserved> found_;
-  std::set<Mac> known_;           // to the last daemon; at most bpf::kPhones + kMaxListed
-  std::map<Mac, size_t> listed_;  // with their places in the file
-  std::vector<size_t> vacated_;   // with listed_, at most kMaxListed
-  std::atomic<uint32_t> hardware_ = 0;
-  std::optional<uint32_t> last_hardware_;
+  std::set<Mac> known_;                     // to the last daemon; at most bpf::kPhones + kMaxListed
+  std::map<Mac, size_t> listed_;            // with their places in the file
+  std::vector<size_t> vacated_;             // with listed_, at most kMaxListed
+  std::atomic<uint32_t> hardware_ = kNoId;  // the last daemon's, until take_id()
+  std::atomic<uint32_t> former_ = kNoId;
+  Time former_until_ = Time::min();
   Time last_alive_ = Time::min();
 };
 
