@@ -10,7 +10,7 @@ commits that it names. The [manual](../README.md#documentation) describes the pr
 | The table | [When to send a batch](batch-timing.md); [Multicast or unicast for batches](multicast-flooding.md); [Finding and moving the difference](catch-up.md); [A first start, with links that come up late](first-start.md); [The table's memory, and the time spent waiting for it](table-memory.md) |
 | Links and routes | [Why Babel is written here](babel-in-the-core.md); [Link cost](link-cost.md); [Failure detection against false alarms](failure-detection.md); [Repairing routes without seqno requests](local-repair.md); [What the slowest reroutes are made of](slowest-reroutes.md); [A default route that cannot loop](default-route.md); [A channel that never recovered](crowded-channel.md); [A ferry on one channel](probes-on-shared-air.md); [When phones fill a link](pacing.md); [Restarting without a gap](graceful-restart.md) |
 | On Linux | [Netlink against BPF](forwarding-back-ends.md); [The kernel's routing lock](the-routing-lock.md); [The event loop: wake-ups are the cost](event-loop.md); [The daemon's fixed memory](daemon-size.md); [What Linux's Wi-Fi stack showed](real-radios.md); [Rate limits on the public side](access-guards.md); [Keeping phones off a router's own networks](confining-phones.md); [Running a district from one desk](operator.md); [Switches that are off by default](switches.md) |
-| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md) |
+| The lab and the tests | [The simulator: exact at any thread count](simulator.md); [Running 1,200 daemons on one machine](procs-engine.md); [One run on several machines](several-machines.md); [A lab with full links, shared air and slow processors](loaded-lab.md); [How the lab decides that a promise held](promise-checks.md); [Checks that do not follow the router](strict-checks.md); [Cases and tests that were replaced](replaced-cases.md); [The explorer: stories, not single faults](explorer.md); [An independent check of the promises](independent-check.md); [The code against its specifications, and the lab against its own](specifications.md); [Fuzzing through a whole router](fuzzing.md); [Real networks in tests that leave nothing behind](test-rig.md); [A report that stays quick at 1,200 routers](html-report.md) |
 | Past figures | [The baseline](baseline.md); [Tuning babeld and BIRD](peers.md); [The figures of 0.2.0](figures-0.2.0.md) |
 
 ## Bugs
@@ -164,6 +164,7 @@ found later. Those that are still open are among the README's [known issues](../
 - [A lease was not promoted 10 to 12 s after a merge](bug-former-owner-counts-too-long.md)
 - [A freed location was passed on, and routes looped for good](bug-freed-location-is-passed-on.md)
 - [Packets for an address with no lease looped for a minute after two links healed](bug-freed-locations-cross-on-two-links.md)
+- [A renewed claim at generation 0 travelled last at a merge](bug-generation-zero-travels-last.md)
 - [A healed link lost to a very lossy one](bug-healed-link-is-shunned.md)
 - [A held router ignored its new key, or went back to a revoked one](bug-held-keys.md)
 - [`history` believed a wrong clock after the whole district was off](bug-history-after-a-blackout.md)
@@ -182,18 +183,21 @@ found later. Those that are still open are among the README's [known issues](../
 - [`routers` forgot a dead router after a late disk, and ignored a failing history](bug-list-of-routers-and-disks.md)
 - [A sleeper that roamed into a restart stayed routed to its old router](bug-listed-time-is-early.md)
 - [Among slow routers, the merge after a 20-minute split takes over 10 s (open)](bug-long-split-among-slow-routers.md)
+- [A phone that had stayed for an hour got no packets after every daemon restarted](bug-long-stay-sleeper-is-retired.md)
 - [A loser that came back to a router was not thrown off in time](bug-loser-returns-after-asking.md)
 - [K22: among slow routers, a new phone was reached late from far away (in part open)](bug-new-phone-among-slow-routers.md)
 - [With a low `link_kbps` on fast links, roams were slower than in 0.3.0](bug-pace-rises-slowly.md)
 - [A paused daemon stopped hostapd](bug-paused-daemon-stops-hostapd.md)
 - [A silent phone kept a prefix that another fragment had told it](bug-prefix-from-another-fragment.md)
 - [A phone's IPv6 prefix rested on one frame](bug-prefix-rests-on-one-frame.md)
+- [A firm lease was lost to one that was promoted as strangers merged](bug-promoted-as-strangers-merge.md)
 - [A router whose start was slow became ready without having listened](bug-ready-without-listening.md)
 - [A released lease came back from a disk after `lease_s` was lowered](bug-release-after-a-lowered-lease.md)
 - [A released lease ran again after a merge](bug-release-undone.md)
 - [A resolver at the border's own address was not reached](bug-resolver-on-the-border.md)
 - [A backup that replaced the state folder during a trial brought the hold back](bug-restore-during-a-trial.md)
 - [A route lookup across a split brought a second prefix](bug-router-probe-brings-a-second-prefix.md)
+- [Packets for a phone that has left can loop until its lease is gone](bug-running-claim-revives-crossed-locations.md)
 - [A switch that meets a second fault](bug-second-faults-in-a-switch.md)
 - [A second HMAC key took down a link whose MTU is 1,280 (in part open)](bug-second-key-overfills-a-packet.md)
 - [A DISCOVER during the save of another lease could make two](bug-second-lease-during-a-save.md)
@@ -213,4 +217,5 @@ found later. Those that are still open are among the README's [known issues](../
 - [Packets looped for 5 s after a neighbour lost power while an interface was down](bug-trail-outlives-a-fresh-start.md)
 - [A router that had staged another change switched anyway](bug-unlike-change-switched.md)
 - [The daemon could not start on Linux 6.18](bug-verifier-gives-up.md)
+- [A VPN that takes a lamppost's default route cuts off its phones](bug-vpn-on-a-lamppost.md)
 - [A search for a witness was dropped with no answer](bug-witness-search-dropped.md)

@@ -29,6 +29,7 @@ which that release's own rule had let win. So did the copy in `/run` of a daemon
 - The fix's tester (a model) showed on real daemons that routers named different winners, and that a running firm lease got a NAK. Only a copy from a disk has a deadline, so the rank differed between copies of one record.
 
 Every district upgrades and few go back, so the old bug stays. `UpgradeExpectedToFail.ADeadLeaseOfARouterThatMissedTheWayBackAndTheNextUpgradeTakesNoAddress` shows it.
+That tester also showed that the dead lease can win after the running one has renewed, by its generation, with or without that rank.
 
 ## After a lone renewal
 

@@ -39,3 +39,6 @@ They now tag on every router. The first test's `uplink-absent` case shows it.
 **A bridge.** The clients tester (a model) found the bug again where the flow came to the standby by a bridge, its access bridge or one in `mesh`. With br_netfilter, the firewall's prerouting chains run inside the bridge,
 before the guard on it has tagged the packet. For a bridge, the file now also goes by the mesh interfaces that it has learned. Turning `bridge-nf-call-iptables` off would have broken other programs, such as Docker.
 The test is `test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat`. A flow that crosses such a bridge between a load of the file and the next Hello is still tracked, and its `reloaded` case expects that failure.
+
+That fix's tester (a model) found that it stopped the operator's NAT toward a resolver on a mesh cable, for phones that come by a bridge. The file cannot tell that cable from a route to another border, so the rule now leaves out private addresses.
+A flow that crosses a bridged standby to a private address beyond the main border is therefore tracked again. The test is `test_the_operators_nat_toward_a_resolver_on_a_mesh_cable_works_behind_a_bridge`.

@@ -29,24 +29,28 @@ A marked packet can still take such a cable for that day, or until the file is l
 
 Two other ways were weighed and not built. An egress filter on every other interface changes interfaces that the operator never gave the daemon, and fails open on a new one. A list of the routes in marked tables misses a marked default route.
 
-**Marks, with any firewall.** A mark still led past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule came before the phones' rule.
-The guard cannot know the mark, but the kernel's rules can. So the daemon puts rules with the same mark just before each rule that goes by one. They send the packet to the phones' table, which settles it on a lamppost or a standby.
-On a border, one more names a table that refuses whatever the other rule's table would send by another interface than the uplink. The BPF programs did not change.
-`tests/system/test_marks_past_the_guards.py` shows it in both families.
+**Still open.** A mark leads past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule comes before the phones' rule.
+The clients tester (a model) showed that it does so with `border.nft` too, for phones that come by a bridge under br_netfilter. `tests/system/test_marks_past_the_guards.py` expects those four failures.
 
-That costs one more listing of the routes for each table that such a rule names; not measured. A lamppost no longer follows an early mark to a proxy or a LAN of its own.
-A border with no `border.nft` no longer sends marked phones to a second provider, and a marked packet that the operator's DNAT turns to a public address behind another interface needs `open_prefixes`. 0.3.0 cannot remove these rules, so the daemon [does as it goes back](bug-stale-guard-after-going-back.md).
+**Tried and undone.** The daemon put rules with the same mark just before each rule that goes by one. They sent the packet to the phones' table, and on a border to a table that refused every way but the uplink.
+That closed all four. In half an hour its tester (a model) showed four new faults on real daemons, none of which 0.3.0 has:
 
-Weighed and not built:
+| The operator had | What happened |
+|---|---|
+| One rule for the uplink, and the next for a backup line | The backup's refusal came first. No phone had the internet, and the border said `working`. |
+| A walled garden: a rule for one host, then `prohibit` | Barred phones had the whole internet. |
+| A script with `ip rule del fwmark 7` | It deleted the daemon's rule, and left its own. |
+| IPv6 default routes by source | Marked phones lost IPv6. |
+
+The third cannot be mended, since the kernel deletes the first rule that matches. Two tests in that file keep the first two from coming back.
+
+Also weighed, and not built:
 
 | Way | Why not |
 |---|---|
 | The phones' rule at priority 1 | `ip rule add` with no priority then gives every rule priority 0, in the opposite order, and wg-quick relies on that order. It also passes over the operator's refusals. |
 | Making phones skip every rule by mark | A mark for the uplink or for an open network would stop working, and packets meant for a VPN would leave in the open. |
 | Closing, in the guard, whatever a marked table has | It cannot tell the operator's DNAT, and a marked default route would close the internet to unmarked packets too. |
-
-**Still open.** On a border with another firewall, a mark that only chooses among later rules, by `not` or `goto`, leads past the guard. Which table such a packet reaches depends on every later rule.
-`test_a_mark_that_only_chooses_among_rules_opens_no_lan` expects that failure.
 
 **Broken again.** The tester of the border fixes (a model) found that a lamppost passed a packet under another program's throw route with no lookup, trusting the phones' rule to come next. With an earlier rule to the main table, or without the phones' rule,
 phones reached its LAN. Every router now checks the main table's route. So a lamppost with an IPv6 default route of its own dropped what lay under such a throw route.

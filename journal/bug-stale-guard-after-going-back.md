@@ -5,7 +5,7 @@
 **How it showed.** The lampposts had a `tc` ingress filter of the operator's, of priority 10. The district went back to 0.3.0 by the documented steps, and new phones had no internet. 0.3.0's `--clean` did not cure it.
 
 **Cause.** A guard goes ahead of any other filter, here at priority 9. 0.3.0 knows only priority 116, so the old guard stayed first, with tables that nobody kept.
-The rules that [cover a firewall mark](bug-n90-network-behind-a-rule.md) would have stayed too.
+The rules that [cover a throw route](bug-n90-network-behind-a-rule.md) would have stayed too.
 
 **Fix.** If the kernel has such a filter or rule, the daemon does what `--clean` does when it switches to a change that 0.3.0 staged, and when it falls back to its held copy. Other routers are left as they were.
 

@@ -281,6 +281,33 @@ def test_the_operators_refusal_holds_beside_a_throw_route(net: Network, refusal:
     assert not phone.pings(PUBLIC6)
 
 
+def test_the_operators_nat_toward_a_resolver_on_a_mesh_cable_works_behind_a_bridge(net: Network) -> None:
+    _, border, lamp = district(net, dns=["192.168.1.53"])
+    ip(add_lan(net, border), "route delete default")
+    border.mesh.append("lan0")
+    net.give_access(border)
+    border.sysctl("net.ipv4.ip_forward", 1)
+    border.nft("add table ip own\nadd chain ip own out { type nat hook postrouting priority srcnat; }\n"
+               "add rule ip own out oifname lan0 ip daddr 192.168.1.0/24 masquerade")
+    net.start(border, lamp)
+    served_phone(net, border).wait_to_ping("192.168.1.53", timeout=10)
+
+
+@pytest.mark.parametrize("when", [
+    "before", pytest.param("after", marks=known_issue("the VPN's rules then come before the phones' rule"))])
+def test_a_lampposts_own_vpn_leaves_its_phones_the_internet(net: Network, when: str) -> None:
+    _, border, lamp = district(net)
+    add_lan(net, lamp)
+    if when == "after":
+        net.start(border, lamp)
+    # As wg-quick does it.
+    ip(lamp, "rule add not fwmark 51820 table 51820", "rule add table main suppress_prefixlength 0",
+       "route add default via 192.168.1.53 table 51820")
+    if when == "before":
+        net.start(border, lamp)
+    served_phone(net, lamp).wait_to_ping(SERVER)
+
+
 def test_loading_the_firewall_again_leaves_the_operators_nat_at_work(net: Network) -> None:
     _, border, lamp = district(net, open_prefixes=["192.168.1.0/24"])
     lan = add_lan(net, border)

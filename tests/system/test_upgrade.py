@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 
 from rig import BUILD, GATEWAY, Network, Router, Transfer, holds_for, wait_for
+from rig.border import POOL6
 from rig.switching import HELD, install, restart_after_switch, running, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
@@ -133,10 +134,11 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
 @pytest.mark.parametrize("way", ["switch", "stop", "failure"])
 @pytest.mark.parametrize("own", [
     "tc filter add dev br-guest ingress protocol ip priority 10 u32 match ip dport 25 0xffff classid 1:1",
-    "ip rule add fwmark 7 table 52 priority 5000"], ids=["filter", "rule"])
+    "ip -6 rule add table 52 priority 5000"], ids=["filter", "rule"])
 def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own: str, way: str) -> None:
-    router, _ = net.line(2)
+    router, _ = net.line(2, ipv6=POOL6)
     router.run("tc qdisc add dev br-guest clsact")
+    router.run("ip route add throw fd00:9::/64 table 52")
     router.run(own)
     first, second = (install_old, install) if way == "failure" else (install, install_old)
     first(router)
@@ -165,7 +167,7 @@ def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own:
     phone = net.phone("phone", router)
     phone.lease()
     phone.wait_to_ping(GATEWAY, timeout=10)
-    assert router.run("ip rule").count("fwmark") == own.count("fwmark")
+    assert "4999:" not in router.run("ip -6 rule")
 
 
 def test_this_tidemeshctl_reads_the_last_releases_history(net: Network) -> None:

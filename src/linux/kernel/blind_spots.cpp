@@ -1,17 +1,12 @@
 #include "linux/kernel/blind_spots.hpp"
 
-#include "linux/kernel/exits.hpp"
-
 namespace tidemesh::os {
 namespace {
 
-// For each family.
-constexpr size_t kMostMarkRules = 32;
 constexpr size_t kMostRoutes = 1024;  // in each table
 
 struct OthersRoute {
   uint8_t type;
-  Exits exits;
 
   bool refuses() const { return type == RTN_BLACKHOLE || type == RTN_UNREACHABLE || type == RTN_PROHIBIT; }
 };
@@ -22,21 +17,17 @@ class Survey {
  public:
   Survey(Netlink& netlink, const Prefix& pool, const std::vector<OthersRule>& others, Cover& cover);
 
-  void cover_marks(const std::optional<WayOut>& way_out);
   void cover_misread_tables();
 
  private:
   const Table& table(uint32_t number);
-  void add(const Rule& rule);
-  void ask_mesh_first(const Rule& before, uint32_t mark, uint32_t mask);
-  void fence_in(const OthersRule& other, const WayOut& way_out);
+  void ask_mesh_first(const Rule& before);
 
   Netlink& netlink_;
   const Prefix pool_;
   Cover& cover_;
   std::vector<OthersRule> rules_;  // that may apply to a phone's packet, after the one for local addresses
   std::map<uint32_t, Table> tables_;
-  uint32_t fences_ = 0;
 };
 
 Survey::Survey(Netlink& netlink, const Prefix& pool, const std::vector<OthersRule>& others, Cover& cover)
@@ -60,7 +51,7 @@ const Table& Survey::table(uint32_t number) {
         attributes.get<uint32_t>(RTA_TABLE) != number || routes.size() > kMostRoutes)
       return;
     routes.try_emplace(attributes.prefix(RTA_DST, route.rtm_family, route.rtm_dst_len),
-                       OthersRoute{route.rtm_type, Exits(attributes)});
+                       OthersRoute{route.rtm_type});
   };
   netlink_.dump<rtmsg>(RTM_GETROUTE, note, {.rtm_family = family_of(pool_)});
   if (routes.size() > kMostRoutes) {
@@ -70,57 +61,11 @@ const Table& Survey::table(uint32_t number) {
   return routes;
 }
 
-void Survey::add(const Rule& rule) {
-  if (std::ranges::count(cover_.rules, rule) == 0) cover_.rules.push_back(rule);
-}
-
 // A new rule goes behind all others of its priority.
-void Survey::ask_mesh_first(const Rule& before, uint32_t mark, uint32_t mask) {
+void Survey::ask_mesh_first(const Rule& before) {
   for (Rule rule : {rule_within(pool_), rule_from(pool_)}) {
     rule.priority = before.priority - 1;
-    rule.mark = mark;
-    rule.mask = mask;
-    add(rule);
-  }
-}
-
-// The fence is a table that refuses what the rule's own table would send to a closed network, and throws the
-// rest on to that rule. The guards have judged private addresses already, so only the operator's NAT can have
-// led to one that is closed.
-void Survey::fence_in(const OthersRule& other, const WayOut& way_out) {
-  std::map<Prefix, uint8_t> fence;
-  for (const auto& [to, route] : table(other.rule.table)) {
-    const bool strays = route.type == RTN_UNICAST &&
-                        std::ranges::any_of(route.exits.list(netlink_),
-                                            [&](const Exit& exit) { return exit.link != way_out.uplink; });
-    fence[to] = strays && to.length > other.suppressed ? RTN_PROHIBIT : RTN_THROW;
-  }
-  for (const auto& [network, reach] : way_out.networks) {
-    if (network.v4 != pool_.v4 || reach == bpf::Reach::internet) continue;
-    std::erase_if(fence, [&network = network](const auto& each) { return network.contains(each.first); });
-    fence[network] = RTN_THROW;
-  }
-  if (std::ranges::none_of(fence, [](const auto& each) { return each.second == RTN_PROHIBIT; })) return;
-  Rule rule = other.rule;
-  if (rule.from.contains(pool_)) rule.from = pool_;
-  rule.priority -= 1;
-  rule.table = kFirstFenceTable + fences_++;
-  add(rule);
-  for (const auto& [to, type] : fence) cover_.routes[{to, RouteKey::first, rule.table}] = type;
-}
-
-// A marked packet takes the mesh if the phones' table has a route or refuses it. On a border that is in use
-// it does neither.
-void Survey::cover_marks(const std::optional<WayOut>& way_out) {
-  size_t count = 0;
-  for (const OthersRule& other : rules_) {
-    if (!other.steers_by_mark()) continue;
-    if (other.rule.priority == 0 || ++count > kMostMarkRules) {
-      cover_.complete = false;
-      continue;
-    }
-    ask_mesh_first(other.rule, other.rule.mark, other.rule.mask);
-    if (way_out && !other.inverted && other.action == FR_ACT_TO_TBL) fence_in(other, *way_out);
+    cover_.rules.push_back(rule);
   }
 }
 
@@ -148,20 +93,15 @@ void Survey::cover_misread_tables() {
     misread = &other;
   }
   if (misread != nullptr) first = misread;
-  if (first != nullptr) ask_mesh_first(first->rule, 0, 0);
+  if (first != nullptr) ask_mesh_first(first->rule);
 }
 
 }  // namespace
 
-Cover read_cover(Netlink& netlink, const Pool& pool, const std::vector<OthersRule>& others,
-                 const std::optional<WayOut>& way_out) {
+Cover read_cover(Netlink& netlink, const Pool& pool, const std::vector<OthersRule>& others) {
+  if (!pool.ipv6) return {};
   Cover cover{.complete = others.size() <= kMostOthersRules};
-  Survey(netlink, pool.ipv4, others, cover).cover_marks(way_out);
-  if (pool.ipv6) {
-    Survey survey(netlink, *pool.ipv6, others, cover);
-    survey.cover_misread_tables();
-    survey.cover_marks(way_out);
-  }
+  Survey(netlink, *pool.ipv6, others, cover).cover_misread_tables();
   return cover;
 }
 

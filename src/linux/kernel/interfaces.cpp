@@ -54,7 +54,7 @@ void Interfaces::set_management(const Ipv6& address) {
 
 void Interfaces::set_networks(const Networks& networks) {
   kernel_.programs.set_networks(networks);
-  doubt(true);
+  due_ = {};
 }
 
 std::vector<std::string> Interfaces::access_names() const {
@@ -123,10 +123,7 @@ void Interfaces::take_look(Look& look) {
   const Duration before = thread_time();
   look.listing.routes = read_routes(netlink_);
   if (kernel_.pool.ipv6) kernel_.programs.set_throws(read_throws(netlink_));
-  std::optional<WayOut> way_out;
-  if (const Link* uplink = find_link(look.outcome.state.links, roles_.uplink))
-    way_out.emplace(WayOut{uplink->index, look.wishes.networks});
-  look.cover = read_cover(netlink_, kernel_.pool, look.listing.others_rules, way_out);
+  look.cover = read_cover(netlink_, kernel_.pool, look.listing.others_rules);
   look.cost = thread_time() - before;
 }
 

@@ -171,15 +171,7 @@ void Routes::throw_to_main(const Prefix& prefix) {
 
 void Routes::set_cover(Cover cover) {
   if (!cover.complete && cover_.complete)
-    log("other programs have routing rules of priority 0, or too many rules or routes; the guards may miss a "
-        "mark");
-  for (const auto& [key, type] : cover.routes) {
-    const auto known = cover_.routes.find(key);
-    if (known == cover_.routes.end() || known->second != type) set_at_once(key, type);
-  }
-  for (const auto& [key, type] : cover_.routes) {
-    if (!cover.routes.contains(key)) set_at_once(key, RTN_UNSPEC);
-  }
+    log("other programs have too many routing rules or routes; the guards may drop IPv6 under a throw route");
   cover_ = std::move(cover);
 }
 

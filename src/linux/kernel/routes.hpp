@@ -56,7 +56,7 @@ class Routes {
   void set_uplink(bool working);
   // Phones' packets for the prefix follow the main table from now on, also before take_over().
   void throw_to_main(const Prefix& prefix);
-  // Its routes are written at once, and its rules by the next comparison, also before take_over().
+  // It is written by the next comparison, also before take_over().
   void set_cover(Cover cover);
 
   // Whether the kernel may not yet have made the last change to the prefix's routes, or has refused it.

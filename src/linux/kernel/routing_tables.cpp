@@ -21,8 +21,6 @@ Request rule_request(uint16_t type, uint16_t flags, const Rule& rule) {
                             .action = FR_ACT_TO_TBL};
   Request request(type, flags, header);
   if (rule.to.length != 0) request.bytes(FRA_DST, address_of(rule.to));
-  if (rule.mask != 0) request.number(FRA_FWMARK, rule.mark).number(FRA_FWMASK, rule.mask);
-  for (const auto& [attribute, value] : rule.others) request.bytes(attribute, value);
   return request.bytes(FRA_SRC, address_of(rule.from))
       .number(FRA_TABLE, rule.table)
       .number(FRA_PRIORITY, rule.priority)
@@ -30,18 +28,9 @@ Request rule_request(uint16_t type, uint16_t flags, const Rule& rule) {
 }
 
 Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes) {
-  Rule rule{attributes.prefix(FRA_SRC, header.family, header.src_len),
-            attributes.prefix(FRA_DST, header.family, header.dst_len),
-            attributes.get<uint32_t>(FRA_TABLE),
-            attributes.get<uint32_t>(FRA_PRIORITY),
-            attributes.get<uint32_t>(FRA_FWMARK),
-            attributes.get<uint32_t>(FRA_FWMASK)};
-  for (const uint16_t attribute :
-       {FRA_IIFNAME, FRA_OIFNAME, FRA_UID_RANGE, FRA_IP_PROTO, FRA_SPORT_RANGE, FRA_DPORT_RANGE}) {
-    if (const Bytes value = attributes.bytes(attribute); !value.empty())
-      rule.others[attribute].assign(value.begin(), value.end());
-  }
-  return rule;
+  return {attributes.prefix(FRA_SRC, header.family, header.src_len),
+          attributes.prefix(FRA_DST, header.family, header.dst_len), attributes.get<uint32_t>(FRA_TABLE),
+          attributes.get<uint32_t>(FRA_PRIORITY)};
 }
 
 Way way_of(const rtmsg& route, const Attributes& attributes) {
@@ -127,7 +116,8 @@ std::vector<Rule> read_rules(Netlink& netlink, std::vector<OthersRule>* others) 
     if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol) {
       rules.push_back(rule_of(header, attributes));
     } else if (others != nullptr && others->size() <= kMostOthersRules) {
-      others->push_back({rule_of(header, attributes), header.action, (header.flags & FIB_RULE_INVERT) != 0,
+      others->push_back({rule_of(header, attributes), attributes.get<uint32_t>(FRA_FWMARK), header.action,
+                         (header.flags & FIB_RULE_INVERT) != 0,
                          attributes.get<int32_t>(FRA_SUPPRESS_PREFIXLEN)});
     }
   });

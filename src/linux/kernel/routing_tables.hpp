@@ -15,8 +15,6 @@ namespace tidemesh::os {
 inline constexpr uint8_t kPhonesTable = kProtocol;
 // On a border, it refuses phones' packets that no other table has a route for.
 inline constexpr uint8_t kLastTable = kProtocol + 1;
-// From here on, one for each rule of another program that would lead marked packets to a closed network.
-inline constexpr uint32_t kFirstFenceTable = 116'000'000;
 
 inline constexpr uint32_t kPhonesPriority = 11600;
 
@@ -58,9 +56,6 @@ struct Rule {
   Prefix to;
   uint32_t table = 0;
   uint32_t priority = 0;
-  uint32_t mark = 0;
-  uint32_t mask = 0;
-  std::map<uint16_t, Buffer> others;  // what else it goes by, as the kernel's attributes
   bool operator==(const Rule&) const = default;
 };
 
@@ -72,12 +67,13 @@ Rule last_rule(const Prefix& pool);
 
 struct OthersRule {
   Rule rule;
+  uint32_t mark;
   uint8_t action;
   bool inverted;
   int32_t suppressed;  // the longest prefix that it passes over, or -1
 
   bool refuses() const { return action >= FR_ACT_BLACKHOLE; }
-  bool steers_by_mark() const { return rule.mark != 0 && !refuses(); }
+  bool steers_by_mark() const { return mark != 0 && !refuses(); }
 };
 
 inline constexpr size_t kMostOthersRules = 512;
