@@ -13,4 +13,7 @@ If its file had been edited since the switch, it did not follow again, and staye
 
 **Left.** The mark is in memory. If the machine also reboots before the trial ends, nothing on it shows that the switch was made. It then follows the switch again, unless its files have changed.
 
-**Test.** `test_nor_when_it_takes_the_whole_folders_place_during_the_trial`.
+**What the fix broke.** Its tester (a model) restored under the running daemon. `--hold` then said "held already" and `--stage` succeeded, but the next start ended that hold and ran the staged change with no switch.
+Both now resume the trial first.
+
+**Tests.** `test_nor_when_it_takes_the_whole_folders_place_during_the_trial` and the one after it.

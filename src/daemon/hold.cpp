@@ -131,6 +131,7 @@ bool Hold::on_trial() const {
 
 // The link comes last, since that is what begins the hold.
 void Hold::begin(const Config& config) const {
+  resume_trial();
   if (held())
     throw ConfigError("this router is held already; install the change and run --stage, or run --release");
   const std::optional<Running> running = find_running(config);
@@ -165,6 +166,7 @@ void Hold::begin(const Config& config) const {
 
 void Hold::stage(const Config& fresh, const std::string& label) const {
   check_label(label);
+  resume_trial();
   if (!held()) throw ConfigError("this router is not held; run --hold before you install a change");
   std::vector<std::string> spent = spent_labels(fresh);
   if (std::ranges::count(spent, label) != 0)

@@ -274,6 +274,24 @@ def test_nor_when_it_takes_the_whole_folders_place_during_the_trial(net: Network
     assert running(router) == (SMALL, HELD)
 
 
+def test_the_next_change_is_held_after_such_a_restore_under_a_running_daemon(net: Network) -> None:
+    router, _ = started(net, 2)
+    state, backup = router.folder / "state", router.folder / "backup"
+    assert tidemeshd(router, "--hold") == ""
+    shutil.copytree(state, backup)
+    assert tidemeshd(router, "--stage", "first") == ""
+    router.ctl("switch", "first", "--force")
+    restart_after_switch(router)
+    router.wait_ready()
+    with router.paused():
+        shutil.rmtree(state)
+        shutil.copytree(backup, state)
+    assert "not held" in tidemeshd(router, "--stage", "second")
+    stage_a_wider_pool(router)
+    crash(router)
+    assert running(router) == (SMALL, HELD)
+
+
 def test_switch_asks_again_however_fresh_the_last_survey(net: Network) -> None:
     routers = started(net, 5, link_kbps=64)  # so that a survey is used again for long
     for router in routers:
