@@ -7,11 +7,8 @@
 **Fix.** `notices` has a record for each standing ban, which 0.3.0 carries without knowing it: the name, the phone, and the stamp of the phone's own record. If that stamp is unchanged, the ban comes forward under
 its name. If not, 0.3.0 has given or lifted it, and its record counts as before.
 
-**Cost.** About 35 bytes for each ban. With over 512 bans there is no room among 0.3.0's records, so the names go into a second file, `ban-names`, which 0.3.0 leaves alone. That costs one more sync for each change.
-`notices` still hands them over as if they were lifted, so a router without that file brings them forward under new names, and loses none. By reading, a lifted ban can still return by such a router: one that learnt the
-bans only under 0.3.0, or whose files were restored under a running daemon. `ManyBans.*` and `test_many_bans.py` are the tests.
-
-**Rejected.** Packing several names into one record: routers would group them differently, and the merged records would push bans out. Having an unban also lift the name that 0.3.0 would give: that takes a span for each unban.
+**Cost.** About 35 bytes for each ban. With over 512 bans there is no room among 0.3.0's records, and they all come forward under new names.
+A lifted ban can then return; `ARouterThatWentBackAloneWithOver512BansBringsNoLiftedOneBack` expects that failure.
 
 **Later.** Another tester (a model) found that this fix lost a standing ban. Two sides went through 0.3.0 apart, and each repeated the ban. One replaced the name by a stamp of 0.3.0; the other kept the name and lifted
 all lower stamps. At the merge each lifted the other's. A name of this release now lifts no stamps. Those that were truly lifted before it are handed over as spans, among the same 384.
@@ -21,6 +18,9 @@ all lower stamps. At the merge each lifted the other's. A name of this release n
 
 **Tests.** `ARouterThatWentBackAloneDoesNotBringALiftedBanBack` and the four after it in `notices_file_test.cpp`.
 
-**The second file lost bans,** as the tester of these fixes (a model) showed on real daemons. A backup from before the upgrade, restored on one stopped router, lifted 520 bans in the whole district.
-`ban-names` was newer than `notices`, and a name whose phone had no record there read as an unban. A name now counts only if its phone is still banned under the same stamp. For any other, `notices` decides alone, as it did
-before there was a second file. So with over 512 bans whose names make over 384 spans, an unban given under 0.3.0 may have to be repeated. The test is `ManyBans.NamesBesideAnOlderFileLiftNoBan`.
+**Tried and undone.** The names of over 512 bans were kept in a second file, which 0.3.0 leaves alone. That mended the case above, but a restore replaces only one of the two files. Two testers (models) showed on real daemons what followed:
+
+- A backup from before the upgrade, restored on one stopped router, lifted 520 bans in the whole district. A name whose phone had no record read as an unban.
+- With that mended, a backup from a time on 0.3.0 brought a lifted ban back everywhere. The newer file's unbans read as names that had been handed over.
+
+Each takes only a restore, so both are worse than the old bug.

@@ -46,45 +46,15 @@ BanList::News news_of(Mac phone, const Notices::Record& record, std::vector<BanL
   return {BanList::from_notice(phone, oldest.value_or(0), std::nullopt).lifted, std::move(named)};
 }
 
-void add_all_but(const std::set<BanList::Name>& names, BanList::Span span, std::vector<BanList::Span>& out) {
-  for (auto next = names.lower_bound(span.first); next != names.end() && *next <= span.end(); ++next) {
-    if (*next != span.first) out.push_back({span.first, next->number - 1, span.stamp});
-    if (*next == span.end()) return;
-    span.first.number = next->number + 1;
-  }
-  out.push_back(span);
-}
-
-// The file need not come from the one that these were saved with, as after a restore. So a name counts only
-// if its phone is still banned there under the same stamp.
-void drop_outdated(std::vector<Notices::Record>& beside, const std::vector<Notices::Record>& file) {
-  std::set<std::pair<std::string, uint32_t>> standing;
-  for (const Notices::Record& record : file) {
-    const std::optional<Mac> phone = Notices::banned_by(record.key);
-    if (phone && !record.value.empty()) standing.emplace(to_string(*phone), record.stamp);
-  }
-  std::erase_if(beside, [&](const Notices::Record& record) {
-    return name_in(kNamed, record) && !standing.contains({record.value, record.stamp});
-  });
-}
-
-// `records` were kept beside the file. The bans that they name were handed over in the file only for want of
-// room.
-void read_first_format(Reader& in, std::vector<Notices::Record> records, Notices::Records& out) {
-  std::vector<Notices::Record> file;
-  while (!in.empty()) wire::get(in, file.emplace_back());
-  drop_outdated(records, file);
-  std::set<BanList::Name> kept;
-  for (const Notices::Record& record : records) {
-    if (const auto name = name_in(kNamed, record)) kept.insert(*name);
-  }
-  std::ranges::move(file, std::back_inserter(records));
+void read_first_format(Reader& in, Notices::Records& out) {
   std::map<Mac, std::pair<Notices::Record, std::vector<BanList::Ban>>> phones;
-  for (const Notices::Record& record : records) {
+  while (!in.empty()) {
+    Notices::Record record;
+    wire::get(in, record);
     if (const std::optional<Mac> phone = Notices::banned_by(record.key)) {
       phones[*phone].first = record;
     } else if (const auto first = name_in(kHandedOver, record)) {
-      add_all_but(kept, {*first, record.stamp, record.stamp}, out.bans.lifted);
+      out.bans.lifted.push_back({*first, record.stamp, record.stamp});
     } else if (const auto name = name_in(kNamed, record)) {
       if (const auto whose = parse_mac(record.value))
         phones[*whose].second.push_back({*name, *whose, record.stamp});
@@ -94,8 +64,8 @@ void read_first_format(Reader& in, std::vector<Notices::Record> records, Notices
   }
   BanList lifted;
   lifted.merge(out.bans);
-  for (const auto& [phone, known] : phones) {
-    const BanList::News news = news_of(phone, known.first, known.second, lifted);
+  for (const auto& [phone, records] : phones) {
+    const BanList::News news = news_of(phone, records.first, records.second, lifted);
     std::ranges::copy(news.lifted, std::back_inserter(out.bans.lifted));
     std::ranges::copy(news.bans, std::back_inserter(out.bans.bans));
   }
@@ -225,13 +195,13 @@ Buffer Notices::contents() const {
 }
 
 // A file of 0.3.0 has a checksum but no mark.
-bool Notices::load(Bytes saved, const std::vector<Record>& beside) {
+bool Notices::load(Bytes saved) {
   const std::optional<Bytes> sealed = unseal(saved);
   const std::optional<Bytes> contents = sealed ? sealed : checked(saved);
   if (!contents) return saved.empty();
   Records all;
   Reader in(*contents);
-  sealed ? wire::get(in, all) : read_first_format(in, beside, all);
+  sealed ? wire::get(in, all) : read_first_format(in, all);
   if (in.ok()) merge(all, std::nullopt);
   return in.ok();
 }

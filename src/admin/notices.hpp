@@ -51,8 +51,7 @@ class Notices {
   // For a disk.
   Buffer save() const;
   // False if it is damaged. It is then passed over, and the neighbours fill the gap.
-  // If 0.3.0 wrote it, `beside` are the records of names for which that had no room.
-  bool load(Bytes saved, const std::vector<Record>& beside = {});
+  bool load(Bytes saved);
   // The phone, if a file of 0.3.0 has its ban under that key.
   static std::optional<Mac> banned_by(std::string_view key);
   // A record that 0.3.0 keeps and passes on without knowing it. It says that those bans are replaced by that

@@ -14,8 +14,6 @@ constexpr Duration kSavedWithin = 8s;
 
 std::string notices_path(const Config& config) { return config.state_dir + "/notices"; }
 
-std::string names_path(const Config& config) { return config.state_dir + "/ban-names"; }
-
 Mac mac_in(const Json& request) {
   const std::string what = request.value("what", "");
   const std::optional<Mac> phone = parse_mac(what);
@@ -51,10 +49,7 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  const std::string names = os::read_text_if_there(names_path(config), kLargestNotices);
-  names_saved_.assign(names.begin(), names.end());
-  load_notices(disk.read(notices_path(config), kLargestNotices, spare_for(config.control_socket, "notices")),
-               names_saved_);
+  load_notices(disk.read(notices_path(config), kLargestNotices, spare_for(config.control_socket, "notices")));
   notices_seen_ = admin().notices.revision();
   bans_.on_notices(admin().notices);
   // The disk may have been too full for the order itself, and routers that missed it are still to follow.
@@ -96,8 +91,8 @@ Time Desk::poll() {
   return history_ ? history_->poll(os::now()) : kNever;
 }
 
-void Desk::load_notices(Bytes file, Bytes names) {
-  if (!notices_file_.load(file, admin().notices, names))
+void Desk::load_notices(Bytes file) {
+  if (!notices_file_.load(file, admin().notices))
     os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config_));
 }
 
@@ -108,9 +103,6 @@ void Desk::save_notices() {
   if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision() && !found) return;
   bans_.on_notices(state.notices);
   notices_saved_ = disk_.save(notices_path(config_), notices_file_.save(state.notices));
-  if (names_saved_ == notices_file_.names()) return;
-  names_saved_ = notices_file_.names();
-  disk_.save(names_path(config_), names_saved_);
 }
 
 Reply Desk::once_saved(Answer answer) {

@@ -45,7 +45,7 @@ class Desk {
   Answer list_bans() const;
   Reply history(const Json& request);
   Recorder::Reach reach() const;
-  void load_notices(Bytes file, Bytes names = {});
+  void load_notices(Bytes file);
   void save_notices();
   Answer take_over();
   Reply switch_all(const Json& request);
@@ -59,7 +59,6 @@ class Desk {
   PastNeighbours past_neighbours_;
   Bans bans_;
   NoticesFile notices_file_;
-  Buffer names_saved_;
   std::optional<History> history_;
   bool active_ = false;  // as a border, when last logged
   uint64_t notices_seen_ = 0;

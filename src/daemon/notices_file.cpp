@@ -43,24 +43,9 @@ std::vector<admin::BanList::Span> names_given(admin::BanList::News all,
   return spans;
 }
 
-// Once 0.3.0 has dropped the rest, only these keep an older copy of a ban from coming back. Bans that are not
-// to keep their names are handed over as if they were lifted.
-std::vector<Notices::Record> name_records(admin::BanList::News all, const std::map<Mac, uint32_t>& stamps,
-                                          bool keep_names) {
-  std::vector<admin::BanList::Ban> named;
-  if (keep_names) named.swap(all.bans);
-  const std::vector<admin::BanList::Span> given = names_given(std::move(all), named);
-  std::vector<Notices::Record> records;
-  records.reserve(named.size() + kMostSpans);
-  for (const admin::BanList::Ban& ban : named) records.push_back(Notices::named(ban, stamps.at(ban.phone)));
-  for (const admin::BanList::Span& names : std::span(given).first(std::min(given.size(), kMostSpans)))
-    records.push_back(Notices::handed_over(names));
-  return records;
-}
-
 }  // namespace
 
-bool NoticesFile::load(Bytes file, Notices& notices, Bytes names) {
+bool NoticesFile::load(Bytes file, Notices& notices) {
   std::string whole;
   for (Reader in(checked(file).value_or(Bytes())); in.ok() && !in.empty();) {
     Notices::Record record;
@@ -74,10 +59,7 @@ bool NoticesFile::load(Bytes file, Notices& notices, Bytes names) {
       banned_.insert(*phone);
     }
   }
-  std::vector<Notices::Record> beside;
-  for (Reader in(unseal(names).value_or(Bytes())); in.ok() && !in.empty();)
-    wire::get(in, beside.emplace_back());
-  return notices.load(whole.empty() ? file : os::bytes_of(whole), beside);
+  return notices.load(whole.empty() ? file : os::bytes_of(whole));
 }
 
 void NoticesFile::note_lifted(Mac phone, uint32_t stamp) {
@@ -103,16 +85,15 @@ Buffer NoticesFile::save(const Notices& notices) {
     wire::put(out, Notices::Record{key_of(phone), stamps[phone], "!" + note});
   }
   for (const auto& [phone, stamp] : lifted_) wire::put(out, Notices::Record{key_of(phone), stamp});
-  // The names take the room that the bans leave. Too many go into the second file.
-  const admin::BanList::News all = notices.bans().all();
-  const bool room = notes.size() + all.bans.size() <= admin::BanList::kMostPhones;
-  for (const Notices::Record& record : name_records(all, stamps, room)) wire::put(out, record);
-  names_.clear();
-  if (!room) {
-    Writer beside;
-    for (const Notices::Record& record : name_records(all, stamps, true)) wire::put(beside, record);
-    names_ = seal(beside.bytes());
-  }
+  // The names take the room that the bans leave. With too many, all are handed over as if they were lifted.
+  admin::BanList::News unnamed = notices.bans().all();
+  std::vector<admin::BanList::Ban> named;
+  if (notes.size() + unnamed.bans.size() <= admin::BanList::kMostPhones) named.swap(unnamed.bans);
+  for (const admin::BanList::Ban& ban : named) wire::put(out, Notices::named(ban, stamps[ban.phone]));
+  // Once 0.3.0 has dropped the rest, only these keep an older copy of a ban from coming back.
+  const std::vector<admin::BanList::Span> given = names_given(std::move(unnamed), named);
+  for (const admin::BanList::Span& names : std::span(given).first(std::min(given.size(), kMostSpans)))
+    wire::put(out, Notices::handed_over(names));
   // Of the orders to switch, 0.3.0 keeps only the last. Borders' standings are the same in both.
   const std::vector<Notices::Record> orders = notices.starting_with("s");
   if (const auto last = std::ranges::max_element(orders, {}, &Notices::Record::stamp); last != orders.end())

@@ -12,17 +12,13 @@ class NoticesFile {
   // Past this, the phone that was let back in longest ago is forgotten.
   static constexpr size_t kMostLifted = 512;
 
-  // False if it is damaged. `names` is what names() gave.
-  bool load(Bytes file, admin::Notices& notices, Bytes names = {});
+  // False if it is damaged.
+  bool load(Bytes file, admin::Notices& notices);
   Buffer save(const admin::Notices& notices);
-  // A second file, which 0.3.0 leaves alone. It is empty unless the last save had no room for the bans'
-  // names.
-  const Buffer& names() const { return names_; }
 
  private:
   void note_lifted(Mac phone, uint32_t stamp);
 
-  Buffer names_;
   std::set<Mac> banned_;  // in the last file
   // With the stamps of their unbans. A router that was off may bring those bans back to 0.3.0 otherwise.
   std::map<Mac, uint32_t> lifted_;
