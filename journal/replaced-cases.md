@@ -24,5 +24,6 @@ An earlier copy of N20's script timed out at an address that `routers` listed. T
 | The release in `ShortStall` comes at the end of the stall | Other timing, on more stalls | The old timing is a test again, and passes. |
 | The model and `LastAddress` meet their routers 2 s earlier | As strict. They would otherwise borrow less. | |
 | The router with an unlike change has an unrelated key | As strict. The forced switch of seven routers has the shared key. | |
+| An abandoned location [comes back under any running claim](bug-long-stay-sleeper-is-retired.md) | Read by that fix's tester (a model). The old assertion required the fault, and the new one is as strict for the new rule. | |
 
 The other changes take away a mark, add cases or move code.
