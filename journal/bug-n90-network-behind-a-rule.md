@@ -56,6 +56,7 @@ Also weighed, and not built:
 phones reached its LAN. Every router now checks the main table's route. So a lamppost with an IPv6 default route of its own dropped what lay under such a throw route.
 The phones' table is now asked just before that rule, so the guard's lookup never meets the throw route: `test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route`.
 That is not done if it would pass over a refusal or another rule of the operator's, and there the packets are still dropped. `test_the_operators_refusal_holds_beside_a_throw_route` guards that direction.
+A tester (a model) saw by reading that a refusal which is added later, at the priority of the daemon's rules, lands behind them. The daemon now gives that priority up; the test's `rule-just-before` case shows it.
 
 **Tests.** `tests/system/test_rules_beside_a_border.py`.
 

@@ -267,7 +267,9 @@ def test_nor_when_a_refusal_follows_the_throw_route(net: Network) -> None:
 
 
 @pytest.mark.parametrize("refusal", [f"-6 rule add to {PUBLIC6} prohibit priority 6000",
-                                     f"route add prohibit {PUBLIC6} table 200"], ids=["rule", "route"])
+                                     f"-6 rule add to {PUBLIC6} prohibit priority 4999",
+                                     f"route add prohibit {PUBLIC6} table 200"],
+                         ids=["rule", "rule-just-before", "route"])
 def test_the_operators_refusal_holds_beside_a_throw_route(net: Network, refusal: str) -> None:
     server, border, lamp = district(net)
     ip(server, f"address add {PUBLIC6} dev lo")

@@ -61,8 +61,10 @@ const Table& Survey::table(uint32_t number) {
   return routes;
 }
 
-// A new rule goes behind all others of its priority.
+// Rules of one priority are in the order in which they came, so ours might pass over another that has theirs.
 void Survey::ask_mesh_first(const Rule& before) {
+  const auto shares = [&](const OthersRule& other) { return other.rule.priority == before.priority - 1; };
+  if (std::ranges::any_of(rules_, shares)) return;
   for (Rule rule : {rule_within(pool_), rule_from(pool_)}) {
     rule.priority = before.priority - 1;
     cover_.rules.push_back(rule);
