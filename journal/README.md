@@ -212,6 +212,7 @@ found later. Those that are still open are among the README's [known issues](../
 - [A router that only listed a sleeper took its route](bug-stale-list-takes-a-sleeper.md)
 - [A router that kept stalling never gave up a dead neighbour](bug-stalling-router-keeps-a-dead-neighbour.md)
 - [A stock uplink that rebooted was refused for three minutes](bug-stock-uplink-far-behind.md)
+- [A storm on a full machine cuts phones off for longer than under 0.3.0](bug-storm-on-a-full-machine.md)
 - [A lease is tentative just over 2 s after the tenth router resumes](bug-tenth-router-resumes.md)
 - [Unit tests of bans, history and borders that had never failed](bug-tests-that-could-not-fail.md)
 - [Packets looped for 5 s after a neighbour lost power while an interface was down](bug-trail-outlives-a-fresh-start.md)
