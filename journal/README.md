@@ -202,6 +202,7 @@ found later. Those that are still open are among the README's [known issues](../
 - [A second HMAC key took down a link whose MTU is 1,280 (in part open)](bug-second-key-overfills-a-packet.md)
 - [A DISCOVER during the save of another lease could make two](bug-second-lease-during-a-save.md)
 - [A lease for IPv6 hid the address that a phone was using](bug-second-lease-hides-the-first.md)
+- [A short, quiet run of the lab can be void by chance](bug-short-run-void-by-chance.md)
 - [A sleeper that flitted to another router and back was thrown off](bug-sleeper-flits-across-an-uneven-path.md)
 - [A sleeping phone got its lease, and no packets, after a squatter had taken its route](bug-sleeper-loses-to-a-squatter.md)
 - [A sleeping phone on credit lost its route 2 s after a graceful restart](bug-sleeper-on-credit-in-a-restart.md)

@@ -1,0 +1,9 @@
+# A short, quiet run of the lab can be void by chance
+
+**Found by** `.ci/run` at 212d427, with nothing else on the machine. **Open.** It is a fault of the tests, and not of the router.
+
+**How it showed.** `test_leases_are_looked_for_after_a_crash` got status 3: 1% of the frames were 5.4 ms late, and the limit is 5 ms. The report had the four lost leases that the test expects.
+
+**Cause.** That run carries about 160 frames, so its 99th percentile is its second latest frame. One delay of the machine's decides it; the longest was 10.4 ms.
+
+**Not fixed.** The limit is unchanged, and the test was not run again. Judging so few frames by the 100 ms limit alone would end it, but that is a looser check.
