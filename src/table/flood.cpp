@@ -271,6 +271,12 @@ bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
   const Mark mark = table_.mark(log);
   if (run.lane == kLocations && run.skips_after(mark)) vouching_.on_skip(origin, mark);
   table_.append(origin, run);
+  const auto predates_start = [&](const Run::Record& record) {
+    return !record.claim.ended() &&
+           table_.clock().since(record.claim.renewed) > context_.now - context_.started;
+  };
+  if (run.lane != kLocations && std::ranges::any_of(run.records, predates_start))
+    last_old_lease_ = context_.now;
   queue(log);
   return true;
 }

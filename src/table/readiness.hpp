@@ -54,7 +54,7 @@ class Readiness {
   static constexpr Duration kDisksHeard = 3500ms;
   // A router that has stalled still runs for this long.
   static constexpr Duration kLeastListening = 2500ms;
-  // A neighbour that is itself catching up keeps bringing more.
+  // A neighbour that is itself catching up, or passing on what the disks held, keeps bringing more.
   static constexpr Duration kQuiet = 700ms;
   static constexpr Duration kBriefGap = 500ms;
 
@@ -65,8 +65,9 @@ class Readiness {
   Time due() const {
     if (stage_ == Stage::ready) return kNever;
     if (stage_ == Stage::behind) return since_ + stalled_ + kLinksUp;
-    const Time informed = std::max(
-        {since_ + kDisksHeard, since_ + stalled_ + kLeastListening, catch_up_.last_pulled_claims() + kQuiet});
+    const Time backlog = std::max(catch_up_.last_pulled_claims(), flood_.last_old_lease());
+    const Time informed =
+        std::max({since_ + kDisksHeard, since_ + stalled_ + kLeastListening, backlog + kQuiet});
     return stage_ == Stage::informed ? std::max(informed, formation_.over_at()) : informed;
   }
 
