@@ -17,6 +17,12 @@ constexpr Duration kStalled = 3s;
 
 }  // namespace
 
+// One with a preference may turn out to be a standby, whose NAT would break the connections that cross it.
+Border::Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices)
+    : context_(context), speaker_(speaker), mesh_(mesh), notices_(notices) {
+  if (!context_.settings.uplink_preference) context_.host.forwarding().open_uplink();
+}
+
 void Border::on_upstream(Upstreams states) {
   own_.upstream = states;
   if (!context_.settings.uplink_preference) own_.active = true;
@@ -142,6 +148,7 @@ void Border::set_active(bool active, std::optional<uint32_t> side) {
   own_.active = active;
   own_.insists = active && !side;
   own_.served = last_count_ = side.value_or(mesh_.reachable());
+  if (active) context_.host.forwarding().open_uplink();
   announce();
   active ? watch_for_stall() : pulse_.cancel();
   active ? count_served() : counting_.cancel();

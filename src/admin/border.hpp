@@ -15,8 +15,7 @@ class Border {
   // Two that meet after a split first hear each other's latest word.
   static constexpr Duration kYieldAfter = 1500ms;
 
-  Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices)
-      : context_(context), speaker_(speaker), mesh_(mesh), notices_(notices) {}
+  Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices);
 
   void on_upstream(Upstreams states);
   // A notice, or a route to some router, has changed.

@@ -189,6 +189,43 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     assert office or ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
 
 
+@pytest.mark.parametrize("forwarding", ["netlink", "bpf"])
+def test_a_standby_that_starts_sends_no_phone_out_by_its_own_uplink(net: Network, forwarding: str) -> None:
+    """Its NAT would give the packet another source, and the server's reset would end the connection."""
+    district = two_borders(net, forwarding=forwarding)
+    net.give_access(district.spare)
+    phone = district.start(net)
+    phone.roam(district.spare)
+    phone.wait_to_ping(FAR)
+    district.server.nft("add table ip seen\nadd chain ip seen in { type filter hook input priority filter; }\n"
+                        f"add rule ip seen in ip saddr 198.51.100.3 ip daddr {FAR} counter")
+    with district.lamp.paused():  # so that the standby has its uplink before it has a route
+        district.spare.stop()
+        district.spare.run(*district.spare.program, "--clean", "--config", district.spare.configure())
+        district.spare.start()
+        wait_for("its uplink", lambda: "lookup 117" in district.spare.run("ip rule"))
+        route = district.spare.attempt(f"ip route get {FAR} from {phone.address} iif br-guest").stdout
+        assert "dev wan0" not in route
+    phone.wait_to_ping(FAR)
+    assert district.roles() == ["working", "standby"]
+    assert "packets 0 " in district.server.run("nft list table ip seen")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check takes the border's own routes")
+def test_a_check_takes_the_route_that_phones_take(net: Network) -> None:
+    server = add_internet(net)
+    server.run(f"ip address add {FAR}/32 dev lo")
+    server.sysctl("net.ipv4.conf.all.arp_ignore", 1)  # as for a host beyond the gateway
+    border = add_border(net, server, "border", 1, uplink_check=[FAR])
+    net.give_access(border)
+    add_office(net, border)
+    for command in ["route replace default via 10.7.0.1", f"route add default via {SERVER} table 7",
+                    "rule add from 100.64.0.0/14 lookup 7 priority 20000"]:
+        border.run(f"ip {command}")
+    net.start(border)
+    wait_for("an answer", lambda: str(border.ctl("status")["uplink_state"]) == "working", timeout=5)
+
+
 @pytest.mark.parametrize("end", [Router.stop, pytest.param(Router.kill, marks=pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="routers leave a border that has announced no stop"))])
 def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(

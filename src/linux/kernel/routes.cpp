@@ -154,7 +154,7 @@ void Routes::set_uplink(bool working) {
   for (const auto& [everything, via] : defaults_) install_default(everything);
   for (const Prefix& pool : pools_) {
     const RouteKey key{everything_like(pool), RouteKey::last, kPhonesTable};
-    working ? remove(key) : set(key, RTN_UNREACHABLE);
+    working&& uplink_open_ ? remove(key) : set(key, working ? RTN_BLACKHOLE : RTN_UNREACHABLE);
     // The guards could not tell a packet with no route from one for the router, and a firewall's mark may yet
     // give it one.
     if (const Rule last = last_rule(pool); working && std::ranges::count(rules_, last) == 0) {
@@ -162,6 +162,10 @@ void Routes::set_uplink(bool working) {
       set_at_once({everything_like(pool), RouteKey::last, kLastTable}, RTN_UNREACHABLE);
     }
   }
+}
+
+void Routes::open_uplink() {
+  if (!std::exchange(uplink_open_, true)) set_uplink(uplink_);
 }
 
 void Routes::throw_to_main(const Prefix& prefix) {

@@ -52,8 +52,10 @@ class Routes {
   // Babel's routes outside the pool.
   void route_outside(const Prefix& prefix, const std::optional<NextHop>& via);
   void forget_outside(const Prefix& prefix);
-  // While the uplink has a default route, phones take that unless Babel has installed one.
+  // While the uplink has a default route, phones take that unless Babel has installed one. Before
+  // open_uplink(), those packets are dropped, silently.
   void set_uplink(bool working);
+  void open_uplink();
   // Phones' packets for the prefix follow the main table from now on, also before take_over().
   void throw_to_main(const Prefix& prefix);
   // It is written by the next comparison, also before take_over().
@@ -106,6 +108,7 @@ class Routes {
   uint32_t mtu_ = 0;
   bool in_charge_ = false;
   bool uplink_ = false;
+  bool uplink_open_ = false;
   bool drifted_ = false;
   std::map<Prefix, std::optional<NextHop>> defaults_;
   // The core's routes bound these. A removed route stays until a listing lacks it.

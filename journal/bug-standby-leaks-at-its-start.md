@@ -1,0 +1,13 @@
+# A standby that starts sends phones out by its own uplink
+
+**Found by** the clients tester (a model), on real daemons. 0.3.0 held in the same runs; why was not traced.
+
+**How it showed.** After a `switch`, or a standby's restart while its link faded, phones' packets left with the standby's public address. The server answered with resets, which ended their connections. The roles never changed.
+
+**Cause.** The daemon took the refusal out of the phones' table as soon as its uplink had a route, whatever its role. Only Babel's default route kept a standby off its uplink, and a new daemon may not have heard that yet.
+
+**Fix.** A border with a preference keeps a blackhole there until it is first active. It is not an unreachable route, whose errors would reach phones and count against an uplink that needs a firewall mark.
+
+**Cost.** Such a border's own phones wait for the internet until it is active, as all others do: 5 s after a first start. After a restart that is not graceful, the active border forwards nothing to its uplink until it has caught up.
+
+**Test.** `test_a_standby_that_starts_sends_no_phone_out_by_its_own_uplink`.
