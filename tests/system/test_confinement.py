@@ -225,10 +225,11 @@ def test_an_access_radio_with_no_bridge_keeps_its_bssid(net: Network) -> None:
     assert addresses()[0] == bssid and "02:74:69:64:65:01" not in addresses()[1]
 
 
-def test_only_answers_from_the_internet_count_as_the_uplinks_replies(net: Network) -> None:
+@pytest.mark.parametrize("opened", [PRIVATE, ["0.0.0.0/0", "::/0"]], ids=["private", "all"])
+def test_only_answers_from_the_internet_count_as_the_uplinks_replies(net: Network, opened: list[str]) -> None:
     lamppost, border = net.line(2, ipv6=POOL6)
     provider = add_provider(net, border)
-    border.configure(uplink="wan0", open_prefixes=PRIVATE)
+    border.configure(uplink="wan0", open_prefixes=opened)
     net.start(lamppost, border)
     phones = [Sender(net.phone("far", lamppost)).phone, Sender(net.phone("near", border)).phone]
 

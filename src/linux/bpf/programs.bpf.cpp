@@ -114,13 +114,13 @@ INLINE Reach reach_of(const Address& address) {
 }
 
 INLINE bool is_open(Reach reach) {
-  return reach == Reach::open || reach == Reach::open_resolver || reach == Reach::public_portal ||
-         reach == Reach::public_portal_resolver;
+  return reach == Reach::open || reach == Reach::open_resolver || reach == Reach::public_open ||
+         reach == Reach::public_open_resolver;
 }
 
 INLINE bool is_resolver(Reach reach) {
   return reach == Reach::resolver || reach == Reach::open_resolver || reach == Reach::public_resolver ||
-         reach == Reach::public_portal_resolver;
+         reach == Reach::public_open_resolver;
 }
 
 INLINE bool is_internet(Reach reach) { return reach == Reach::internet || reach >= Reach::public_resolver; }

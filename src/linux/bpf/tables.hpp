@@ -90,8 +90,8 @@ enum class Reach : __u8 {
   open_resolver,  // as both, which differs from `open` only at the border's own address
   // As those three, and a part of the internet as well.
   public_resolver,
-  public_portal,
-  public_portal_resolver,
+  public_open,
+  public_open_resolver,
 };
 
 // Where an IPv6 packet goes on to, after another program's throw route.

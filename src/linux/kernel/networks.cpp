@@ -40,22 +40,20 @@ Networks networks_behind_border(const Settings& settings, const std::vector<Pref
   // One with a public address may be on the border's LAN too.
   for (const Prefix& address : resolvers)
     networks[address] = is_private(address) ? bpf::Reach::resolver : bpf::Reach::public_resolver;
-  if (const auto portal = address_in(settings.portal)) {
-    const bool resolves = std::ranges::count(resolvers, *portal) != 0;
-    if (is_private(*portal)) {
-      networks[*portal] = resolves ? bpf::Reach::open_resolver : bpf::Reach::open;
-    } else {
-      networks[*portal] = resolves ? bpf::Reach::public_portal_resolver : bpf::Reach::public_portal;
-    }
-  }
 
-  for (const Prefix& prefix : open) {
-    std::erase_if(networks, [&](const auto& each) { return prefix.contains(each.first); });
-    networks[prefix] = bpf::Reach::open;
-  }
-  for (const Prefix& address : resolvers) {
-    if (std::ranges::any_of(open, [&](const Prefix& prefix) { return prefix.contains(address); }))
-      networks[address] = bpf::Reach::open_resolver;
+  std::vector<Prefix> opened = open;
+  if (const auto portal = address_in(settings.portal)) opened.push_back(*portal);
+  for (const Prefix& prefix : opened) networks[prefix] = bpf::Reach::open;
+  // The private ranges inside an open prefix keep their entries, since their replies prove no uplink.
+  for (auto& [network, reach] : networks) {
+    const Prefix& each = network;
+    if (std::ranges::none_of(opened, [&](const Prefix& prefix) { return prefix.contains(each); })) continue;
+    const bool resolves = std::ranges::count(resolvers, each) != 0;
+    if (is_private(each)) {
+      reach = resolves ? bpf::Reach::open_resolver : bpf::Reach::open;
+    } else {
+      reach = resolves ? bpf::Reach::public_open_resolver : bpf::Reach::public_open;
+    }
   }
   return networks;
 }
