@@ -44,3 +44,12 @@ came from the gateway's address. Leaving out interfaces that have an address bro
 With that address on `tidemesh0`, the kernel dropped the provider's ARP requests and pings as its own. The daemon had looked only at its subnets. It now also asks the kernel, for each interface with an IPv4 address,
 whether the address is on that link or is its way to the internet. That costs two lookups for each address at a thorough look. The test is `test_a_provider_may_have_the_gateways_address`.
 A route that is added later with `onlink`, and no host route, is still refused by the kernel, and nothing announces it beforehand. That case is expected to fail.
+
+The same refusal could end a provider's service for good: when its link flapped, the route went, the daemon gave `tidemesh0` the address, and the route could not be put back. That was found by reading.
+The daemon now remembers such a provider until it stops. The test is `test_such_a_providers_route_can_be_put_back`.
+
+Two ways to allow a first `onlink` route were weighed and not built. Without the address's `local` route, programs that bind to each of a host's addresses would fail.
+Without the address while the uplink has no route, every border whose uplink is down would lose its ICMP errors.
+
+The clients tester (a model) found that a border with `access` still loses IPv4 to such a provider, as 0.3.0 does. Its access interface must have the address, so that is open:
+`test_such_a_provider_serves_a_border_with_phones` is expected to fail.

@@ -265,6 +265,43 @@ def test_a_provider_may_have_the_gateways_address(net: Network, form: str, when:
     phone.wait_to_ping(SERVER, timeout=5)
 
 
+def test_such_a_providers_route_can_be_put_back(net: Network) -> None:
+    provider, border = net.node("provider"), net.router("border", False, uplink="wan0")
+    net.link(border, net.router("lamp"))
+    net.wire(border, "wan0", provider, "eth0")
+    ip(provider, f"address add {GATEWAY}/10 dev eth0")
+    ip(border, *UPLINKS["onlink"])
+    net.start(border)
+    ip(border, "link set wan0 down", "link set wan0 up")
+    wait_for_looks(border)
+    assert border.attempt(f"ip {VIA_GATEWAY} onlink").returncode == 0
+    wait_for("the uplink to work", lambda: str(border.ctl("status")["uplink_state"]) == "working", timeout=15)
+
+
+@known_issue("the access interface has the same address")
+def test_such_a_provider_serves_a_border_with_phones(net: Network) -> None:
+    provider, border = net.node("provider"), net.router("border", True, uplink="wan0")
+    net.link(border, net.router("lamp"))
+    net.wire(border, "wan0", provider, "eth0")
+    ip(provider, f"address add {GATEWAY}/10 dev eth0")
+    ip(border, *UPLINKS["host-route"])
+    net.start(border)
+    ip(provider, "neighbour flush dev eth0")
+    assert provider.pings("100.90.1.2")
+
+
+def test_the_firewall_lets_only_answers_in_by_a_tunnel(net: Network) -> None:
+    server, border, lamp = tunnel_behind_rule(net, POOL_ONLY)
+    shipped = (SOURCE / "packaging/border.nft").read_text()
+    border.nft(shipped.replace("define outside = $uplink", 'define outside = { $uplink, "six0" }'))
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(PUBLIC6)
+    with listening(phone, PUBLIC6, CLOSED) as service, \
+            server.socket(socket.AF_INET6, socket.SOCK_DGRAM) as out:
+        out.sendto(b"knock", (phone.address6(), CLOSED))
+        assert not heard(service, 2)
+
+
 @known_issue("a guard is a filter, and only a running daemon puts it back")
 def test_a_guard_cannot_be_removed_while_no_daemon_runs(net: Network) -> None:
     _, border, lamp = district(net)

@@ -328,11 +328,15 @@ void InterfaceSetup::let_answers_in(const Link& link) {
 void InterfaceSetup::take_packets_in(const Link& hub) {
   forward_any_path(hub);
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
-  const bool in_the_way = std::ranges::any_of(addresses_, [&](const LinkAddress& own) {
-    return own.address.v4 && own.address != gateway &&
-           (Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway) ||
-            is_neighbour_on(netlink_, own.link, gateway));
-  });
+  const Link* uplink = find(roles_.uplink);
+  bool in_the_way = provider_has_gateway_;
+  for (const LinkAddress& own : addresses_) {
+    if (!own.address.v4 || own.address == gateway) continue;
+    const bool in_subnet = Prefix::of(own.address.ipv4(), own.subnet_length).contains(gateway);
+    if (!in_subnet && !is_neighbour_on(netlink_, own.link, gateway)) continue;
+    in_the_way = true;
+    provider_has_gateway_ |= !in_subnet && uplink != nullptr && own.link == uplink->index;
+  }
   if (!in_the_way) ensure_address(hub, gateway, 32, RT_SCOPE_LINK);
 }
 
