@@ -1,10 +1,41 @@
 # A storm on a full machine cuts phones off for longer than under 0.3.0
 
-**Found by** running `storm` on 1,200 real processes, in turns with 0.3.0, on seeds 3401 to 3403. **Open, and not traced.**
+**Found by** running `storm` on 1,200 real processes, in turns with 0.3.0, on seeds 3401 to 3403. **Open.** Two causes are shown on fewer routers, but neither at full size.
 
 **How it showed.** At 212d427 `roam_reached` broke 101, 130 and 97 times. The earliest of each run began 25 to 27 s in, and the longest of those lasted 5 s. 0.3.0 broke nothing. An earlier run of 0.4.0, on seed 3101, broke nothing either.
 
 **What is known.** Every run was void. The longest wait for a core was 0.8 to 1.3 s, against 0.5 to 0.6 s, and 0.4.0 used a fifth more processor time in all. So the shared machine may be the whole cause, but that is not shown.
 In `rush`, 0.4.0 also resumed 200 to 300 sessions against 10 to 20, and dropped 3,000 to 4,500 routed messages against almost none. Those counts include the warm-up.
+
+**Late kernels add up.** Since [N54](bug-n54-advertised-before-installed.md), a router advertises a default route only once its kernel has it. So routers that turn toward another uplink write their routes one after another, where under 0.3.0 they wrote them at once.
+Ten real daemons in a line, with an uplink at each end, lost the link to one of them. Four routers had to turn. Each build ran twice:
+
+| Build | Reroute |
+|---|---|
+| 0.3.0 | 120 and 120 ms |
+| 0.4.0 | 120 and 80 ms |
+| 0.4.0, patched so that each write takes 150 ms | 720 and 720 ms |
+| The same, with `Routes::lags` always false | 300 and 260 ms |
+
+Writes are that slow on a full machine, where all daemons share one routing lock. In a storm on 200 daemons and 5 busy cores, twelve took 246 ms on average, and 438 at most.
+This fits the full-size runs, which lost packets to the internet. A router with a kernel of its own shares that lock with no other router. The wait stays, since packets loop without it.
+
+**Starved daemons.** One such storm broke `roam_reached` 21 times even with `lags` always false. Five daemons had waited 0.6 to 1.5 s at a time for a core, and links went down.
+Of four storms with the wait, one broke it twice. The only one of 0.3.0 broke nothing. All were void. 0.4.0's daemons used 16 to 30% more processor time, so they fill a machine sooner.
+
+**Not found in the core.** Both releases held every promise in these runs, each made once:
+
+| Run | Figure at p99 | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| Simulated `storm --routers 600 --phones 12000 --seed 3401 --seconds 33` | Reroute | 200 ms | 240 ms |
+| Simulated `storm --routers 200 --seed 3401 --seconds 31 --slow 80` | Reroute | 600 ms | 720 ms |
+| Simulated `rush --routers 150 --phones 3000 --seed 3302 --seconds 20 --slow 60` | Download stall | 1.48 s | 1.53 s |
+| The same on real processes, without `--slow`; not void | Download stall | 1.50 s | 1.65 s |
+
+Resumed sessions, dropped routed messages and pulled records did not differ in any of them. `unsent_mesh_packets` comes from the warm-up: that real `rush` counted 724, and its warm-up alone 712.
+The long stalls and brief loops of `rush` at full size did not appear, and are not traced.
+
+**Tried, and left out.** In a [burst](../docs/procs-engine.md#bursts) the lab frees and favours only a daemon's main thread, so the one that writes routes stays on its core. With every thread freed, the slowest write of a storm took 40 ms.
+But that was one run on a shared machine, and it rerouted no faster (800 ms at p99, against 400 and 760).
 
 **Test.** None, since it takes the whole machine: `sudo bench/figures "storm --seed 3401" --engine procs`.
