@@ -25,8 +25,21 @@ In the unit test 0.3 s were enough after every stall.
 
 **Not chosen.** To end the saved record could end a later renewal that another router has acknowledged.
 
-**Still so.** An ending is lost if it [crosses a renewal](bug-n1-late-release.md) that is being saved, or an INIT-REBOOT that has waited for under 2 s
-(`ShortStallExpectedToFail.AnInitRebootThatWaitedDoesNotUndoALaterRelease`, also seen on real daemons). That phone has just roamed and may be waiting for its answer, so holding it at every busy router would spend the 2 s of a roam.
+**Tests.** `ShortStall.*`.
+
+## An INIT-REBOOT
+
+It was not held, since its phone has just roamed, and 1 s at every busy router would spend half of a roam's time. So it undid a release in the same way.
+
+**Fix.** One that waited over 0.1 s is dropped as a renewal is, and is held for 0.1 s if its phone wins the address. That is enough to read the news that is queued behind it.
+Of three real daemons, one was stopped for 0.2 to 1.6 s: 12 releases of 12 were lost before, and none of 6 now.
+
+**Wrong guess.** Dropping it with no hold mended the unit test in which the news comes first, and none of the 12 real cases.
+
+**Cost.** A router that reads an INIT-REBOOT over 0.1 s late answers it 0.1 s later still. The route does not wait for that.
+
+**Still so.** An ending is lost if it [crosses a renewal](bug-n1-late-release.md) that is being saved, or if its news comes after that hold
+(`ShortStallExpectedToFail.AnInitRebootThatWaitedDoesNotUndoAReleaseWhoseNewsIsSlow`). The unit tests lose what is sent to a stalled router, and of 36 endings after stalls of 0.2 to 1.9 s, one decline came too late.
 The lease runs out by itself.
 
-**Tests.** `ShortStall.*`.
+**Test.** `ShortStall.AnInitRebootThatWaitedDoesNotUndoALaterRelease`.

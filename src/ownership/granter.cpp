@@ -120,6 +120,11 @@ void Granter::date_renewal(const Environment& env, Exchange& exchange) {
   exchange.renews_known = standing.own.has_value();
   if (request.waited <= kReadLate) return;
   exchange.renews_known |= given_up(env, request, request.waited + table::kMargin);
+  // Such a phone has just roamed, so it waits only for the news that is queued behind its request.
+  if (request.kind == Kind::init_reboot) {
+    if (standing.wins()) exchange.held_until = env.now() + kReadLate;
+    return;
+  }
   // An unknown lease may have come and gone in a stall that long.
   const bool missed = standing.unclaimed() && request.waited > kStallMended && !given_up(env, request);
   exchange.renews_known |= missed;
@@ -145,7 +150,8 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
     exchange->awaited = awaited;
-    if (request.kind == Kind::renewing) date_renewal(env, *exchange);
+    if (request.kind == Kind::renewing || (request.kind == Kind::init_reboot && request.waited > kReadLate))
+      date_renewal(env, *exchange);
     env.wake(request.phone, kExchangeLife);
   }
   if (request.waited <= kReadLate) exchange->held_until = Time::min();

@@ -218,10 +218,45 @@ TEST_F(ShortStall, ARouterThatIsAlwaysLateServesAPhoneThatReleasedLongAgo) {
   EXPECT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
 }
 
+TEST_F(ShortStall, AnInitRebootThatWaitedDoesNotUndoAReleaseThatWasReadFirst) {
+  reboots = true;
+  EXPECT_TRUE(ending_stands(DhcpType::release, 200ms, 1s));
+  EXPECT_TRUE(ending_stands(DhcpType::release, 500ms, 1s));
+}
+
+TEST_F(ShortStall, AnInitRebootThatWaitedCostsARoamLittle) {
+  Phone& guest = join(1, address(500), 0);
+  run(30s);
+  roam(guest, 7);
+  send(guest, naming(DhcpType::request, guest.mac, guest.address).frame(), 500ms);
+  EXPECT_TRUE(run_until(150ms, [&] { return guest.acks == 2; }));
+}
+
+TEST_F(ShortStall, OneThatFollowsAReleaseIsAnsweredWhenItIsRepeated) {
+  Phone& guest = join(1, address(500), 0);
+  run(30s);
+  release(guest);
+  const Buffer request = naming(DhcpType::request, guest.mac, guest.address).frame();
+  run(600ms);
+  send(guest, request, 500ms);
+  run(4s);
+  send(guest, request, 500ms);
+  EXPECT_TRUE(run_until(1s, [&] { return guest.acks >= 2 && holds(guest); }));
+}
+
+TEST_F(ShortStall, AnInitRebootThatWaitedDoesNotUndoALaterRelease) {
+  reboots = true;
+  EXPECT_TRUE(ending_stands(DhcpType::release, 500ms));
+  EXPECT_TRUE(ending_stands(DhcpType::decline, 500ms));
+  for (Duration stall = 200ms; stall < 2s; stall += 300ms)
+    EXPECT_TRUE(ending_stands(DhcpType::release, stall)) << stall / 1ms;
+}
+
 using ShortStallExpectedToFail = ShortStall;
 
-TEST_F(ShortStallExpectedToFail, AnInitRebootThatWaitedDoesNotUndoALaterRelease) {
+TEST_F(ShortStallExpectedToFail, AnInitRebootThatWaitedDoesNotUndoAReleaseWhoseNewsIsSlow) {
   reboots = true;
+  delay = 50ms;
   const bool stands = ending_stands(DhcpType::release, 500ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
 }
