@@ -302,6 +302,13 @@ void Store::set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
   write_within(0s);
 }
 
+void Store::note_time() {
+  const bool dates_nothing = kept_.empty() && clock_.eras_to_save().empty();
+  if (dates_nothing || !error_.empty() || std::exchange(time_noted_, true)) return;
+  must_replace_ = true;
+  write_within(0s);
+}
+
 bool Store::hurry() {
   if (!error_.empty()) return false;
   if (write_by_ != kNever) write_within(0s);

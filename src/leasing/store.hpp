@@ -51,6 +51,8 @@ class Store {
   void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
                 ownership::Ring::Absences absences = {});
 
+  // Before a stop. The file's clocks move only with a write, so a lease that ran out since would run again.
+  void note_time();
   // Writes now what was waiting. False once there is nothing more to wait for.
   bool hurry();
 
@@ -102,6 +104,7 @@ class Store {
   bool ring_writing_ = false;
   bool has_given_up_ = false;  // on saves that an overdue write may yet put in the file
   bool foreign_ = false;
+  bool time_noted_ = false;
   size_t written_ = 0;  // entries in the file
   Time last_write_;
   Time write_by_ = kNever;

@@ -90,7 +90,12 @@ void Router::drain(Time now) {
   parts.speaker.drain();
 }
 
-bool Router::save_all(Time now) { return parts_->at(now).store.hurry(); }
+bool Router::save_all(Time now) {
+  Parts& parts = parts_->at(now);
+  // Until then the table lacks the clocks that the file has.
+  if (parts.readiness.caught_up()) parts.store.note_time();
+  return parts.store.hurry();
+}
 
 Time Router::poll(Time now) { return parts_->at(now).poll(); }
 

@@ -163,6 +163,46 @@ TEST_F(DeadLease, StaysDeadIfABackupIsRestoredAfterEveryRouterHasRestartedTwice)
   expect_that_nobody_has_it();
 }
 
+// As in a switch. The lease ends long after the last write to any disk.
+struct StopOfEveryRouter : DeadLease {
+  void stop_and_start() {
+    for (Post& post : posts) {
+      if (!post.router) continue;
+      EXPECT_TRUE(run_until(1s, [&] { return !post.router->save_all(now()); }));
+    }
+    black_out();
+  }
+};
+
+TEST_F(StopOfEveryRouter, RevivesNoLeaseThatHasJustRunOut) {
+  grow_older(59min);
+  run(50s);
+  stop_and_start();
+  expect_that_nobody_has_it();
+}
+
+TEST_F(StopOfEveryRouter, NorOneFromTheDiskOfARouterThatWasOff) {
+  posts[0].router.reset();
+  grow_older(59min);
+  run(50s);
+  stop_and_start();
+  expect_that_nobody_has_it();
+}
+
+TEST_F(StopOfEveryRouter, LeavesARunningLeaseItsTime) {
+  grow_older(10min);
+  const Duration left = lease(5, *gone).remaining;
+  stop_and_start();
+  EXPECT_GE(lease(5, *gone).remaining, left - 17s);
+  EXPECT_LE(lease(5, *gone).remaining, left);
+}
+
+// Such a router has not yet taken up the clocks that its file names.
+TEST_F(StopOfEveryRouter, WritesNothingJustAfterAStart) {
+  start(0);
+  EXPECT_FALSE(posts[0].router->save_all(now()));
+}
+
 // Router 0's copy comes back a little longer than the others', which have not heard of the release.
 struct LengthenedAcrossASplit : Eras {
   bool release_stands(Duration at_each_router) {
