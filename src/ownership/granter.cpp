@@ -358,6 +358,10 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
                         (!standing.own || exchange.borrower.refused(address));
   const bool firm = renews_firm(env, request, standing) ||
                     (exchange.confirmation.by_ten(env) && !env.merging() && !on_trust && !unproven);
+  // A lease from a disk may have been made firm and released since, by a clock that is ahead of this one.
+  // That ending would supersede a short lease of its generation, whatever the nonce.
+  const bool recalled = standing.own && standing.own->deadline.era != 0 && standing.own->generation != 0;
+  if (recalled && !firm && request.has_no_lease()) ++record.generation;
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
   record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();

@@ -88,6 +88,62 @@ TEST_F(Releases, AReleaseOutlastsALeaseFromBeforeTheLengthWasLowered) {
   EXPECT_FALSE(holds(guest));
 }
 
+// Router 0 is off while its tentative lease is promoted and released, so its clock then lags.
+struct EarlierRelease : Street {
+  EarlierRelease() : Street(12) {}
+
+  void discover(Phone& guest) {
+    const int before = guest.acks;
+    send(guest, Dhcp{.type = DhcpType::discover, .from = guest.mac, .options = {{80, {}}}}.frame());
+    EXPECT_TRUE(run_until(4s, [&] { return guest.acks > before; }));
+    guest.address = posts[guest.at].router->leases(guest.mac).at(0).address;
+  }
+  bool next_lease_stands(Phone& guest) {
+    mend(0);
+    run(6s);
+    cut(0);
+    posts[0].router.reset();
+    run(20s);
+    roam(guest, 5);
+    ask_for_lease(guest);
+    run(6s);
+    EXPECT_EQ(lease(5, guest).state, LeaseView::State::firm);
+    send(guest, Dhcp{.type = DhcpType::release, .from = guest.mac, .ciaddr = guest.address}.frame());
+    run(1s);
+    start(0);
+    run(5s);
+    guest.at = 0;
+    discover(guest);
+    mend(0);
+    run(11s);
+    return std::ranges::all_of(posts, [&](const Post& post) {
+      return !post.router || std::ranges::any_of(post.router->leases(guest.mac), &LeaseView::holder);
+    });
+  }
+};
+
+TEST_F(EarlierRelease, SparesALeaseFromARouterThatStartedAloneAfterIt) {
+  cut(0);
+  run(5s);
+  Phone& guest = stranger(1, {});
+  discover(guest);
+  EXPECT_TRUE(next_lease_stands(guest));
+}
+
+using EarlierReleaseExpectedToFail = EarlierRelease;
+
+TEST_F(EarlierReleaseExpectedToFail, SparesALeaseThatNoOwnerHasBacked) {
+  cut(10);
+  cut(0);
+  run(5s);
+  Phone& sample = stranger(1, {});
+  sample.at = 11;
+  discover(sample);
+  posts[11].router.reset();
+  const bool stands = next_lease_stands(join(2, Ipv4{sample.address.value + 1}, 0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
+}
+
 using ReleasesExpectedToFail = Releases;
 
 TEST_F(ReleasesExpectedToFail, APhoneThatReleasedAcrossASplitStartsTentativelyInASmallFragment) {
