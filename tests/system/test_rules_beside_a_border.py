@@ -129,7 +129,7 @@ def test_a_network_behind_a_mark_or_a_suppressed_route_is_closed(net: Network, c
         with listening(lan, host, CLOSED) as service:
             for _ in range(4):
                 knock(phone, host, CLOSED)
-                assert not heard(service, 0.5), f"a phone reached {host}"
+                assert not heard(service, 1), f"a phone reached {host}"
 
 
 @pytest.mark.parametrize("choice", RULES)

@@ -56,7 +56,9 @@ def test_a_phone_that_was_asked_for_its_prefix_reaches_the_routers_resolver(net:
                  lambda: query.sendto(b"query", (GATEWAY6, 53)) and heard(resolver, 0.5), 15)
 
 
-def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Network) -> None:
+@pytest.mark.parametrize("both_announce", [False, True])
+def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Network,
+                                                                       both_announce: bool) -> None:
     """babeld does not ask a border that is far behind for a newer seqno."""
     server = add_internet(net)
     old, new = add_border(net, server, "old", 1), add_border(net, server, "new", 3)
@@ -64,8 +66,15 @@ def test_a_border_starts_from_the_seqno_on_its_disk_and_keeps_it_there(net: Netw
     seqno_file(old).write_text("0 5000\n")
     kept = seqno_file(new)
     # A seqno that is heard from a running border outranks the disk.
-    new.run("ip link set wan0 down")
-    net.start(old, new)
+    if both_announce:
+        net.start(old)
+        wait_for("its uplink", lambda: bool(old.ctl("status")["uplink"]))
+        new.start()
+        new.wait_ready()
+        wait_for("the other's uplink", lambda: bool(new.ctl("status")["uplink"]))
+    else:
+        new.run("ip link set wan0 down")
+        net.start(old, new)
     wait_for("the other to keep it", lambda: kept.exists() and int(kept.read_text().split()[1]) >= 5000)
 
 

@@ -41,7 +41,10 @@ def started(net: Network, count: int, **settings: Any) -> list[Router]:
 
 def back_up(router: Router) -> None:
     """As operating.md says. tar exits with 1 if a file grows meanwhile."""
-    assert router.attempt("tar cf backup.tar state").returncode in (0, 1)
+    done = router.attempt("tar cf backup.tar state")
+    complaints = done.stderr.splitlines()
+    assert done.returncode == (1 if complaints else 0), done.stderr
+    assert all(line.endswith("file changed as we read it") for line in complaints), done.stderr
 
 
 def crash(router: Router) -> None:
