@@ -160,6 +160,7 @@ void Daemon::replace_router() {
   disk_.finish();
   control_.emplace(loop_, config_, identity_.hardware());
   make_router(std::move(leases));
+  interfaces_.look_again();
   router_->admin(os::now()).notices.load(notices);
   os::log("started again as router {}", to_string(router_->status().id));
   for (InterfaceId interface = 0; interface < config_.interfaces.mesh.size(); ++interface) {

@@ -1,10 +1,10 @@
-"""A router whose id changes while its daemon is stopped."""
+"""A router whose id changes."""
 
 import time
 
 import pytest
 
-from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Router, wait_for
+from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Phone, Router, wait_for
 from rig.access_point import AccessPoint
 
 
@@ -14,10 +14,7 @@ def change_id(router: Router) -> None:
     identity.write_text("02:cc:00:00:43:43\n" + "".join(interfaces))
 
 
-@pytest.mark.parametrize("forwarding, stopped_s, killed", [
-    ("bpf", 0, False), ("bpf", 11, False), ("netlink", 0, False), ("bpf", 0, True), ("netlink", 0, True)])
-def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stopped_s: int,
-                                             killed: bool) -> None:
+def beside_a_sleeper(net: Network, forwarding: str) -> tuple[list[Router], Phone, Phone]:
     router, other = routers = net.line(2, forwarding=forwarding)
     net.start(*routers)
     point = AccessPoint(router)
@@ -29,14 +26,11 @@ def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stop
     sleeper.sysctl("net.ipv4.conf.all.arp_ignore", 8)
     sleeper.run(f"ip neighbour replace {GATEWAY} lladdr {GATEWAY_MAC} dev wlan0 nud permanent")
     time.sleep(5)  # Clocks cannot order closer sightings.
-    router.stop()
-    change_id(router)
-    time.sleep(stopped_s)
-    if killed:
-        router.start()
-        router.daemon.wait_for_output("started as")
-        time.sleep(0.3)
-        router.kill()
+    return routers, sleeper, caller
+
+
+def start_and_reach(net: Network, routers: list[Router], sleeper: Phone, caller: Phone) -> None:
+    router = routers[0]
     router.start()
     net.settle(*routers)
     wait_for("the route", lambda: router.hosts(sleeper.address), 15)
@@ -47,6 +41,35 @@ def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stop
         return bool(wire.received(b"wake up"))
 
     wait_for("a packet", reached, timeout=15)
+
+
+@pytest.mark.parametrize("forwarding, stopped_s, killed", [
+    ("bpf", 0, False), ("bpf", 11, False), ("netlink", 0, False), ("bpf", 0, True), ("netlink", 0, True)])
+def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stopped_s: int,
+                                             killed: bool) -> None:
+    routers, sleeper, caller = beside_a_sleeper(net, forwarding)
+    router = routers[0]
+    router.stop()
+    change_id(router)
+    time.sleep(stopped_s)
+    if killed:
+        router.start()
+        router.daemon.wait_for_output("started as")
+        time.sleep(0.3)
+        router.kill()
+    start_and_reach(net, routers, sleeper, caller)
+
+
+@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+def test_so_it_is_after_a_kill_that_follows_a_change_under_a_running_daemon(net: Network,
+                                                                            forwarding: str) -> None:
+    routers, sleeper, caller = beside_a_sleeper(net, forwarding)
+    router = routers[0]
+    change_id(router)
+    router.daemon.wait_for_output("started again as")
+    time.sleep(0.3)
+    router.kill()
+    start_and_reach(net, routers, sleeper, caller)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is told that the id was given up")

@@ -52,6 +52,13 @@ void Interfaces::set_management(const Ipv6& address) {
   due_ = {};
 }
 
+void Interfaces::look_again() {
+  worker_.finish();
+  due_ = {};
+  start_look(now());
+  worker_.finish();
+}
+
 void Interfaces::set_networks(const Networks& networks) {
   kernel_.programs.set_networks(networks);
   due_ = {};

@@ -29,6 +29,9 @@ class Interfaces {
   // Gives the hub this address, and keeps phones from its whole /64.
   void set_management(const Ipv6& address);
 
+  // For when the hub's alias is out of date. It waits, as the first look does.
+  void look_again();
+
   // What phones may reach behind a border.
   void set_networks(const Networks& networks);
 
