@@ -68,6 +68,8 @@ Recorder::Reach Desk::reach() const {
   const admin::Admin::Views& views = std::as_const(router_).admin().views;
   Roster::Missing missing = roster_.out_of_reach();
   std::string trouble = views.settled() ? "" : "this router was catching up, or stopping";
+  // It may have lost its disk, and with that its list of the district.
+  if (missing.alone && trouble.empty()) trouble = "this router knew of no other";
   if (!missing.routers.empty() && (missing.most || views.tight()))
     trouble = Recorder::out_of_reach(missing.routers.size());
   return {std::move(trouble), std::move(missing.routers), missing.given_up};

@@ -142,8 +142,10 @@ bool news_on_its_way(const Story& story, std::optional<Mac> phone, WallTime time
   const auto unsettles = [&](const Change& change) {
     if (change.time <= time) return false;
     if (!change.use) return !phone && change.time <= time + kNoticedWithin;
-    return change.time <= time + kHeardWithin &&
-           (change.use->others || (change.use->phone && change.use->phone != phone));
+    // A route that is left when the lease ends says nothing against the time before.
+    const bool other =
+        change.use->phone ? change.use->others || change.use->phone != phone : change.use->others && !phone;
+    return other && change.time <= time + kHeardWithin;
   };
   return std::ranges::any_of(story.changes, unsettles) ||
          (!phone && story.end < std::min(time + kHeardWithin, now));

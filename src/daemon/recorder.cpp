@@ -28,7 +28,7 @@ bool Recorder::leased(Ipv4 address) const {
 }
 
 void Recorder::touch(Ipv4 address, bool moved) {
-  if (!moved || !apart_.empty() || !leased(address)) touched_[address] |= moved;
+  if (!moved || !apart_.empty() || !leased(address)) touched_.insert(address);
 }
 
 // Behind a slow link, a lease's ending may be all that is ever heard of it.
@@ -45,7 +45,7 @@ void Recorder::on_station(Ipv4 address, Mac station) {
 
 void Recorder::list_more(Time now) {
   const uint32_t count = std::min(kAddressesAtOnce, pool_.size() - listed_);
-  for (const Sight& sight : source_.look(pool_.at(listed_), count)) update(sight, !batch_, now);
+  for (const Sight& sight : source_.look(pool_.at(listed_), count)) update(sight, now);
   listed_ += count;
 }
 
@@ -75,9 +75,9 @@ Time Recorder::poll(Time now, WallTime wall) {
 
   if (now >= look_at_) look_round(now);
   if (listed_ < pool_.size()) list_more(now);
-  for (const auto& [address, moved] : std::exchange(touched_, {})) {
+  for (const Ipv4 address : std::exchange(touched_, {})) {
     const std::vector<Sight> sights = source_.look(address, 1);
-    update(sights.empty() ? Sight{address} : sights.front(), moved, now);
+    update(sights.empty() ? Sight{address} : sights.front(), now);
   }
   if (now >= write_at_ || batch_->lines.size() > kMostUnwritten) write(now);
   return listed_ < pool_.size() ? now : look_at_;
@@ -93,7 +93,7 @@ void Recorder::flush(Time now, WallTime wall) {
 void Recorder::look_round(Time now) {
   look_at_ = now + kLookEvery;
   for (const auto& [address, known] : known_) {
-    if (known.check <= now) touched_.try_emplace({address}, false);
+    if (known.check <= now) touched_.insert({address});
   }
   Reach reach = source_.reach();
   judge(std::move(reach.trouble), now);
@@ -140,23 +140,14 @@ void Recorder::set_doubt(std::string doubt) {
   if (batch_) batch_->lines += HistoryFiles::line(batch_->until, doubt_);
 }
 
-void Recorder::update(const Sight& sight, bool moved, Time now) {
+void Recorder::update(const Sight& sight, Time now) {
   Known& known = known_[sight.address.value];
   Known fresh{sight.use, now + (sight.use.others ? 1s : sight.remaining)};
   // Beyond a cut, a phone can give its address up, and an owner hands its own addresses out.
   fresh.use.exposed = sight.use.phone && (sight.use.exposed || apart_.contains(sight.owner) ||
                                           (sight.host && apart_.contains(*sight.host)));
-  // A route outlasts its lease. One that is new, or is still there when the address is free again, has a
-  // user.
-  if (!sight.use.phone && sight.use.others) {
-    if (known.use.phone) {
-      fresh = {{}, now + table::kRest};
-    } else if (!moved && now < known.check) {
-      fresh = known;
-    } else {
-      fresh.check = now + table::kRest;
-    }
-  }
+  // A route outlasts its lease, and the phone may go on using it.
+  if (!sight.use.phone && sight.use.others) fresh.check = now + table::kRest;
   if (fresh.use.phone && fresh.use.phone != known.use.phone) note_late(sight, now);
   if (known.use.phone && fresh.use.phone != known.use.phone)
     ended_.push_back({sight.address, *known.use.phone});

@@ -64,7 +64,7 @@ class Recorder {
   };
 
   void list_more(Time now);
-  void update(const Sight& sight, bool moved, Time now);
+  void update(const Sight& sight, Time now);
   void note_late(const Sight& sight, Time now);
   void look_round(Time now);
   void judge(std::string trouble, Time now);
@@ -77,7 +77,7 @@ class Recorder {
   const Source source_;
   const std::function<void(HistoryFiles::Batch)> write_;
   boost::unordered_flat_map<uint32_t, Known> known_;  // by address, as the file has them
-  std::map<Ipv4, bool> touched_;
+  std::set<Ipv4> touched_;
   // The last leases to end in the record, of whose endings more news may come.
   boost::circular_buffer<std::pair<Ipv4, Mac>> ended_{256};
   // How much of the pool has been looked at: before the first file, and again whenever `apart_` changes.

@@ -154,7 +154,8 @@ Roster::Missing Roster::out_of_reach() const {
   }
   const bool most = ever.size() >= routed.size();
   const bool given_up = !most && ever.size() > lately.size();
-  return {most ? std::move(ever) : std::move(lately), most, given_up};
+  const bool alone = ever.empty() && routed.size() == 1;
+  return {most ? std::move(ever) : std::move(lately), most, given_up, alone};
 }
 
 Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management) {

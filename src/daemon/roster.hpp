@@ -41,6 +41,7 @@ class Roster {
     std::set<uint32_t> routers;
     bool most = false;      // at least as many as are in reach
     bool given_up = false;  // others are taken to be dead
+    bool alone = false;     // no other is known at all
   };
   Missing out_of_reach() const;
 

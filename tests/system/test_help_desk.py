@@ -118,17 +118,13 @@ def test_history_says_who_had_an_address_and_when_it_cannot_know(net: Network) -
     def end_of_the_lease() -> str:
         return str(wait_for("its end", lambda: [each["time"] for each in [ask()] if each["from"] is None])[0])
 
-    def certain_end_of_a_visit() -> str:
-        """The route outlasts the lease, so only the first few seconds are certain."""
-        passer.lease()
-        wait_for("the record", lambda: bool(ask()["from"]))
-        when = end_of_the_lease()
-        time.sleep(15.1)
-        return when if ask(when)["recorded"] else ""
-
     passer, first, second = [net.phone(name, lamp) for name in ["passer", "first", "second"]]
     before = time_when_held_by(None, 15.1)
-    between = wait_for("a certain end", certain_end_of_a_visit, 90)
+    passer.lease()
+    wait_for("the record", lambda: bool(ask()["from"]))
+    between = end_of_the_lease()
+    time.sleep(15.1)
+    assert "no lease" in (ask(between)["doubt"] or ""), "the route outlasts the lease"
     passer.leave()
     first.lease(renew=True)
     early = time_when_held_by(first.mac)
@@ -141,10 +137,11 @@ def test_history_says_who_had_an_address_and_when_it_cannot_know(net: Network) -
     net.start(keeper)
 
     # The lamp has to confirm each answer, which it may be too slow to do.
-    for when, phone in [(before, None), (between, None), (early, first.mac), (late, second.mac)]:
+    for when, phone in [(before, None), (early, first.mac), (late, second.mac)]:
         answer = wait_for(f"certainty of {when}", lambda: [each for each in [ask(when)] if each["recorded"]])
         assert answer[0]["phone"] == phone
-    assert ask(ended)["phone"] is None and ask(ended)["from"] is None
+    for when in [between, ended]:
+        assert ask(when)["phone"] is None and ask(when)["from"] is None
     assert (ask(while_off)["recorded"], ask(while_off)["phone"], ask(while_off)["doubt"]) == (False, None, None)
     assert ask(early)["until"] is not None and not old_file.exists()
     wait_for("it to say so", lambda: keeper.attempt(

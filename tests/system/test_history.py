@@ -51,7 +51,7 @@ def test_a_keeper_that_was_cut_off_or_paused_says_so(net: Network) -> None:
 
 
 def test_a_lost_router_puts_every_phone_in_doubt_but_leaves_its_name(net: Network) -> None:
-    keeper, _, lamp = routers = net.line(3)
+    keeper, relay, lamp = routers = net.line(3)
     keeper.settings["history_days"] = 7
     net.start(*routers)
     phones = [net.phone(f"at-{router.name}", router) for router in routers]
@@ -62,9 +62,13 @@ def test_a_lost_router_puts_every_phone_in_doubt_but_leaves_its_name(net: Networ
         wait_for("the record", lambda: bool(ask(keeper, phone.address)["phone"] == phone.mac))
     lamp.kill()
     wait_for("the doubt", lambda: bool(ask(keeper, phones[-1].address)["doubt"] == "1 router was out of reach"))
-    for phone in phones:
+    newcomer = net.phone("newcomer", relay)
+    newcomer.lease()
+    wait_for("the newcomer's name", lambda: bool(ask(keeper, newcomer.address)["likely"] == newcomer.mac))
+    for phone in [*phones, newcomer]:
         answer = ask(keeper, phone.address)
         assert (answer["recorded"], answer["phone"], answer["likely"]) == (False, None, phone.mac)
+    assert not ask(keeper, "100.64.7.7")["recorded"]
     wait_for("the past", lambda: bool(ask(keeper, phones[0].address, before)["phone"] == phones[0].mac))
 
 
@@ -104,7 +108,17 @@ def test_a_phone_that_may_have_walked_across_a_cut_is_not_certain(net: Network) 
     when = moment_with_only_the_cut_in_doubt(keeper, phone)
     phone.roam(lamp)
     point.command("deauthenticate", phone)
-    holds_for("the doubt", lambda: not ask(keeper, phone.address, when)["recorded"], 3)
+    phone.claim(phone.address, lamp)
+    beyond = moment()
+
+    def in_doubt() -> bool:
+        answers = [ask(keeper, phone.address, each) for each in [when, beyond]]
+        return all((each["recorded"], each["likely"]) == (False, phone.mac) for each in answers)
+
+    holds_for("the doubt", in_doubt, 3)
+    net.links[1].mend()
+    certain_moment(keeper, phone)
+    assert lamp.hosts(phone.address) and in_doubt()
 
 
 def test_a_rival_from_beyond_a_cut_puts_the_time_of_the_cut_in_doubt(net: Network) -> None:
@@ -170,6 +184,38 @@ def test_an_address_that_was_set_by_hand_is_not_said_to_be_nobodys(net: Network)
     wait_for("the doubt", lambda: "no lease" in (ask(keeper, "100.64.7.7")["doubt"] or ""))
     wait_for("its name", lambda: bool(ask(keeper, "100.64.7.7")["likely"] == station.mac))
     assert f"{station.mac} was seen" in keeper.attempt(BUILD / "tidemeshctl", "history", "100.64.7.7").stdout
+
+
+def test_nor_is_one_that_a_phone_still_uses_after_its_lease(net: Network) -> None:
+    keeper, lamp = routers = net.line(2, lease_s=6)
+    keeper.settings["history_days"] = 7
+    net.start(*routers)
+    phone, witness = net.phone("phone", lamp), net.phone("witness", keeper)
+    witness.lease(renew=True)
+    phone.lease()
+    wait_for("the record", lambda: bool(ask(keeper, phone.address)["from"]))
+    wait_for("its end", lambda: ask(keeper, phone.address)["from"] is None)
+    when = moment()
+    phone.wait_to_ping(witness.address)
+    holds_for("the doubt", lambda: not ask(keeper, phone.address, when)["recorded"], 7)
+
+
+def test_a_keeper_that_starts_alone_on_an_empty_disk_is_not_certain(net: Network) -> None:
+    keeper, lamp = routers = net.line(2, lease_s=6)
+    keeper.settings["history_days"] = 7
+    net.links[0].cut()
+    net.start(lamp)
+    net.start(keeper)
+    time.sleep(12)  # A start is in doubt in any case.
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    when = moment()
+    phone.leave()
+    holds_for("the doubt", lambda: not ask(keeper, phone.address, when)["recorded"], 20)
+    net.links[0].mend()
+    net.settle(*routers)
+    wait_for("certainty", lambda: bool(ask(keeper, "100.64.7.7")["recorded"]))
+    assert not ask(keeper, phone.address, when)["recorded"]
 
 
 def test_a_lease_ends_in_the_record_when_it_ends_for_find(net: Network) -> None:

@@ -257,7 +257,7 @@ TEST_F(HistoryTest, EndsALeaseWhenItRunsOutAndNoticesStationsWithNone) {
   recorder_->touch(kAddress, true);
   const WallTime squatted = run(1min);
   EXPECT_EQ(who(kNoon + 59s), to_string(kAnn));
-  EXPECT_EQ(who(kNoon + 61s), "nobody");
+  EXPECT_EQ(who(kNoon + 61s), "not certain");
   EXPECT_EQ(who(kNoon + 90s), "not certain");
   EXPECT_EQ(who(gone), "nobody");
   EXPECT_EQ(who(squatted), "not certain");
