@@ -11,6 +11,9 @@ The rules that [cover a throw route](bug-n90-network-behind-a-rule.md) would hav
 
 **Cost.** Such a router forwards nothing until the next daemon has started, also when it falls back to a held copy of this release.
 
+**A kill in between,** found by reading (a model), and shown by killing the daemon at the first system call of its clean-up. The hold was ended, or the copy put back, before the clean-up, so 0.3.0 started on the leftovers.
+The clean-up now comes first. A daemon that is killed before the end is still the one that starts next, and goes back again. The test's `killed-` cases failed without it.
+
 **Limit.** An operator who stops the daemon and installs 0.3.0 by hand must run `tidemeshd --clean` first.
 
 **A gap,** found by the tester of this fix (a model). A daemon that had been told to stop, and was draining when the switch fell due, switched but skipped the clean-up. It now cleans up whenever it has switched.

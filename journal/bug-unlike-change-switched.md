@@ -42,5 +42,8 @@ A Hello now overrides the terms only at a router that has caught up and is apart
 
 **Tests.** `test_nor_when_it_hears_only_that_router` and `test_but_it_follows_if_it_has_missed_a_switch_that_makes_the_change_again`.
 
+**An undone change of key** still misled it, since only the checksums were compared. It was found by reading (a model). A later switch now also counts as an undoing if it shares no key with the staged change,
+and one with the router as it runs: the same test, with `of_key`. If the district then takes that key after all, by reloads that this router misses, it needs a reload like any other that missed them.
+
 **Left.** A router that hears the straggler before any other still follows, and by reading so does one that hears it over 2 s before it gets the district's notices. It has the same disk and gets the same packets in two histories:
 the district has made only the first switch, and the straggler is its only member in range; or the district has undone it. In the first it must follow. `test_nor_when_it_hears_that_router_before_any_other` is expected to fail.

@@ -59,6 +59,7 @@ void Switchover::order(const Staged& change) {
 void Switchover::set_staged(const Staged& change) {
   staged_ = change;
   due_ = overheard_ = passwords_given_ = false;
+  staged_late_ = std::ranges::count(orders_, staged_.label, &Notices::Record::value) != 0;
   timer_.cancel();
   review();
 }
@@ -114,8 +115,10 @@ Notices::Record Switchover::latest_terms() const {
 bool Switchover::undone() const {
   const std::string own = terms_key(staged_.label);
   const Notices::Record latest = latest_terms();
-  return !notices_.starting_with(own).empty() && latest.key != own &&
-         !alike_but_for_keys(latest.value, staged_.terms);
+  if (notices_.starting_with(own).empty() || latest.key == own) return false;
+  if (!alike_but_for_keys(latest.value, staged_.terms)) return true;
+  return !work_together(latest.value, staged_.terms) &&
+         work_together(latest.value, terms_of(context_.settings));
 }
 
 // A router that the switch has left apart has nothing to lose, and the keys may have changed since the order.
@@ -125,7 +128,9 @@ bool Switchover::ordered() {
   if (std::ranges::count(orders_, staged_.label, &Notices::Record::value) == 0) return false;
   const std::vector<Notices::Record> own = notices_.starting_with(terms_key(staged_.label));
   if (overheard_ || own.empty()) return true;
-  if (own.front().value == staged_.terms && staged_.terms == terms_of(context_.settings)) return true;
+  const bool as_ordered = staged_late_ ? alike_but_for_keys(own.front().value, staged_.terms)
+                                       : own.front().value == staged_.terms;
+  if (as_ordered && staged_.terms == terms_of(context_.settings)) return true;
   if (work_together(latest_terms().value, staged_.terms)) return true;
   context_.problem(
       "admin.unlike_change",

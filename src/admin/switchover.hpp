@@ -38,7 +38,8 @@ class Switchover {
   void review();
   bool ordered();
   Notices::Record latest_terms() const;
-  // A later switch than the staged one has other terms, and not only other keys.
+  // A later switch than the staged one has other terms. If only its keys differ, it has gone back to this
+  // router's.
   bool undone() const;
   std::vector<std::string> passwords() const;
 
@@ -49,7 +50,8 @@ class Switchover {
   std::vector<Notices::Record> orders_;  // the latest first
   Timer timer_;
   bool due_ = false;
-  bool overheard_ = false;  // the order came in a Hello while this router was apart from the district
+  bool overheard_ = false;    // the order came in a Hello while this router was apart from the district
+  bool staged_late_ = false;  // after the order, so the district may have changed its keys in between
   bool passwords_given_ = false;
 };
 

@@ -281,17 +281,22 @@ bool Hold::switch_over(const Config& config) const {
   try {
     if (label.empty()) throw std::runtime_error("the change is no longer ready");
     os::log("switching to {}", label);
-    if (staging().thorough()) {
-      begin_trial(config.state_dir);
-    } else {
-      // Release 0.3.0 would never remove what was set aside.
-      release();
-      os::save_durably(config.state_dir + kSpent, os::bytes_of(label));
-    }
+    if (!staging().thorough()) return true;
+    begin_trial(config.state_dir);
   } catch (const std::runtime_error& error) {
     os::log("{}{}", error.what(), held() ? ", so this router does not switch" : "");
   }
   return !held();
+}
+
+// Release 0.3.0 would never remove what was set aside.
+void Hold::finish_switch_back(const Config& config) const try {
+  const std::string label = staging().change().label;
+  if (label.empty()) return;
+  release();
+  os::save_durably(config.state_dir + kSpent, os::bytes_of(label));
+} catch (const std::runtime_error& error) {
+  os::log_line(error.what());
 }
 
 // A power cut is no fault of the program's, so only the starts of this boot count.

@@ -59,8 +59,8 @@ int run_daemon(const shell::Hold& hold, const std::string& path) {
   os::queue_log();
   const auto go_back = [&](const std::string& why) {
     follow_socket(hold, true);
+    clear_way_back([&] { return hold.read_former_paths(); });
     hold.fall_back();
-    clear_way_back([&] { return hold.read_paths(); });
     os::log("{}, so this router goes back to its held copy", why);
     return kStartAgain;
   };
@@ -81,7 +81,10 @@ int run_daemon(const shell::Hold& hold, const std::string& path) {
   const shell::Daemon::End end = daemon->run();
   if (end.switched) {
     daemon.reset();
-    if (!hold.staging().thorough()) clear_way_back([&] { return config; });
+    if (!hold.staging().thorough()) {
+      clear_way_back([&] { return config; });
+      hold.finish_switch_back(config);
+    }
   }
   if (!end.told_to_stop) return kStartAgain;
   hold.note_stop();

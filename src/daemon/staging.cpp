@@ -1,8 +1,12 @@
 #include "daemon/staging.hpp"
 
 #include <fcntl.h>
+#include <sys/auxv.h>
 #include <sys/stat.h>
 #include <zlib.h>
+
+#include <bit>
+#include <filesystem>
 
 #include "admin/terms.hpp"
 #include "daemon/config.hpp"
@@ -54,12 +58,20 @@ void Staging::record(const admin::Staged& change, const std::string& program, co
   const std::string staged =
       fmt::format("{}\n{}\n{}\n{}", change.label, program, version_of(program), version_of(config_path_));
   std::string checked = fmt::format("{}\n{}\n", staged, change.terms);
+  const auto watch = [&](const std::string& path) {
+    const std::string mark = mark_of(status_of(path));
+    checked += fmt::format("{}\t{}\t{}\n", mark, digest_of(path), path);
+  };
   for (const std::string& given : {program, config_path_, key_file}) {
     if (given.empty()) continue;
     // The daemon may work in another folder. The file itself may be a link, which is followed each time.
-    const std::string path = os::real_path(os::folder_of(given)) + '/' + given.substr(given.rfind('/') + 1);
-    const std::string mark = mark_of(status_of(path));
-    checked += fmt::format("{}\t{}\t{}\n", mark, digest_of(path), path);
+    watch(os::real_path(os::folder_of(given)) + '/' + given.substr(given.rfind('/') + 1));
+  }
+  // The program may have been started through a link, which can be pointed elsewhere.
+  if (const char* name = std::bit_cast<const char*>(getauxval(AT_EXECFN))) {
+    const std::string started = std::filesystem::absolute(name);
+    if (std::error_code absent; started != program && std::filesystem::equivalent(started, program, absent))
+      watch(started);
   }
   Writer next;
   for (const Key& key : keys) next.put(key);

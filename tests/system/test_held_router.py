@@ -158,7 +158,7 @@ def test_a_router_that_was_off_does_not_switch_to_a_change_that_was_undone(net: 
     net.settle(*routers)
 
 
-def miss_an_undoing(net: Network, back: bool = True) -> list[Router]:
+def miss_an_undoing(net: Network, back: bool = True, of_key: bool = False) -> list[Router]:
     """The last but one has missed both switches. The last made only the first, and is off."""
     routers = [net.router(name, pool=SMALL) for name in ["north", "south", "east", "late", "straggler"]]
     *district, late, straggler = routers
@@ -166,11 +166,17 @@ def miss_an_undoing(net: Network, back: bool = True) -> list[Router]:
     for router in routers:
         install(router)
     net.start(*routers)
-    stage("there", *routers, routes="plain")
+    keys = {router: router.settings["key_file"] for router in routers}
+    for router in routers:
+        if of_key:
+            stage("there", router, key_file=router.write("new-key", OTHER_KEY))
+        else:
+            stage("there", router, routes="plain")
     late.kill()
     switch_among(net, "there", *district, straggler)
     straggler.kill()
-    stage("back", *district, routes="anchored")
+    for router in district:
+        stage("back", router, routes="anchored", key_file=keys[router])
     switch_among(net, "back", *district)
     if back:
         start_as_it_is(late)
@@ -185,13 +191,14 @@ def test_nor_when_a_router_that_missed_the_undoing_repeats_the_order(net: Networ
     holds_for("it keeps running", late.daemon.running, 8)
 
 
-def test_nor_when_it_hears_only_that_router(net: Network) -> None:
-    *district, late, straggler = miss_an_undoing(net)
+@pytest.mark.parametrize("of_key", [False, True])
+def test_nor_when_it_hears_only_that_router(net: Network, of_key: bool) -> None:
+    *district, late, straggler = miss_an_undoing(net, of_key=of_key)
     for router in district:
         router.kill()
     wait_for("their loss", lambda: late.number("routers") == 1)
     start_as_it_is(straggler)
-    late.daemon.wait_for_output("staying apart")
+    late.daemon.wait_for_output("different key" if of_key else "staying apart")
     holds_for("it keeps running", late.daemon.running, 15)
 
 
@@ -226,6 +233,23 @@ def test_a_router_that_was_off_follows_though_a_key_was_added_before_a_later_swi
     stage("second", *district, lease_s=800)
     switch_among(net, "second", *district)
     start_as_it_is(late)
+    restart_after_switch(late)
+    net.settle(*routers)
+
+
+def test_or_though_the_key_was_replaced_if_it_is_given_that_and_staged_again(net: Network) -> None:
+    *district, late = routers = started(net, 3)
+    stage("first", *routers, lease_s=900)
+    late.kill()
+    switch_among(net, "first", *district)
+    reload_with([KEY, OTHER_KEY], *district)
+    reload_with([OTHER_KEY], *district)
+    start_as_it_is(late)
+    late.wait_ready()
+    reload_with([OTHER_KEY], late)
+    net.settle(*routers)
+    assert tidemeshd(late, "--stage", "first") == ""
+    wait_for("it to follow", lambda: not late.daemon.running(), 20)
     restart_after_switch(late)
     net.settle(*routers)
 
@@ -312,3 +336,41 @@ def test_a_router_that_would_share_no_key_with_the_rest_stays_held(net: Network)
     restart_after_switch(*district)
     net.settle(*routers)
     holds_for("it keeps running", odd.daemon.running, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its keys are compared only with the majority's")
+def test_nor_does_one_that_would_share_none_with_its_only_neighbour_leave_the_mesh(net: Network) -> None:
+    *most, near, far = routers = started(net, 5)
+    for router in most:
+        stage("next", router, key_file=router.write("new-key", f"{KEY}\n{OTHER_KEY}"))
+    stage("next", near)
+    stage("next", far, key_file=far.write("new-key", OTHER_KEY))
+    most[0].ctl("switch", "next", "--force")
+    restart_after_switch(*most, near)
+    if not far.daemon.running():
+        restart_after_switch(far)
+    far.wait_ready()
+    wait_for("its return", lambda: far.number("routers") == len(routers), 15)
+
+
+def test_a_router_is_no_longer_ready_once_the_link_to_its_program_has_moved(net: Network) -> None:
+    router, _ = started(net, 2)
+    link = router.folder / "tidemeshd"
+    link.symlink_to(link.rename(router.folder / "checked"))
+    stage("next", router)
+    wait_for("the label", lambda: bool(router.ctl("status")["staged"] == "next"))
+    link.unlink()
+    link.symlink_to(router.write("unchecked", "", 0o700))
+    wait_for("it to go", lambda: not router.ctl("status")["staged"], 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under the old mask it is the broadcast address")
+def test_an_older_phone_reaches_one_that_asks_for_the_last_address_of_the_former_pool(net: Network) -> None:
+    west, east = routers = started(net, 2)
+    older = net.phone("older", west)
+    older.lease()
+    stage("wider", *routers, pool=WIDE)
+    switch_among(net, "wider", *routers)
+    newer = net.phone("newer", east)
+    newer.lease(wish="100.64.3.255")
+    newer.wait_to_ping(older.address, timeout=10)
