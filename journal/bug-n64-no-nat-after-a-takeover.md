@@ -42,3 +42,6 @@ The test is `test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat`. A f
 
 That fix's tester (a model) found that it stopped the operator's NAT toward a resolver on a mesh cable, for phones that come by a bridge. The file cannot tell that cable from a route to another border, so the rule now leaves out private addresses.
 A flow that crosses a bridged standby to a private address beyond the main border is therefore tracked again. The test is `test_the_operators_nat_toward_a_resolver_on_a_mesh_cable_works_behind_a_bridge`.
+
+The tester of the fixes (a model) found that NAT toward a public address on such a cable is still stopped, which works on 0.3.0. That is open, and the test's second case expects the failure.
+Leaving out DNS as well was not tried: it would bring this bug back for phones' questions to public resolvers.

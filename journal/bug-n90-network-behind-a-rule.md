@@ -62,3 +62,12 @@ A tester (a model) saw by reading that a refusal which is added later, at the pr
 
 A later tester (a model) showed on real daemons that a standby does drop the IPv6 that it should pass on, if it suppresses a default route on its LAN. So does 0.3.0.
 The same early rule mends that: `test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan`.
+
+**A refusal for other addresses.** One refusal after the throw route's rule left every thrown prefix dropped, which 0.3.0 passed. Now each thrown prefix that no such rule overlaps gets an early rule of its own.
+The kernel would take those packets to the phones' table anyway, so only the guards' lookup changes. That costs up to 32 rules. The test is `test_nor_when_a_refusal_follows_the_throw_route`.
+Its `by-port` case, where the refusal may meet the same packets, is expected to fail.
+
+**A refusal by source.** The daemon kept one route for each destination of another program's table. So a throw route hid a `prohibit ... from POOL` for the same prefix, and the early rules passed over it.
+It now goes by both ends. The `route-by-source` case of `test_a_refusal_holds_inside_a_thrown_prefix` shows it.
+
+By reading, a rule that comes before the one for local addresses gets no early rules, so there the guards still drop.

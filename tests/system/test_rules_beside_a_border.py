@@ -5,6 +5,7 @@ import pytest
 from rig import SOURCE, Network, Node, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6
 from test_beside_other_settings import PUBLIC6, add_lan, ip, known_issue, wait_for_looks
+from test_border import BR_NETFILTER
 from test_guards_fail_closed import (CLOSED, assert_only_open_port, district, heard, knock, listening,
                                      served_phone)
 
@@ -256,14 +257,35 @@ def test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route(
     served_phone(net, lamp).wait_to_ping(SERVER6, timeout=8)
 
 
-@known_issue("the phones' table is not asked ahead of a rule that the operator means for them too")
-def test_nor_when_a_refusal_follows_the_throw_route(net: Network) -> None:
+@pytest.mark.parametrize("refused", [f"to {PUBLIC6}", pytest.param("ipproto tcp dport 25", marks=known_issue(
+    "the phones' table is not asked ahead of a rule that may be meant for the same packets"))],
+    ids=["elsewhere", "by-port"])
+def test_nor_when_a_refusal_follows_the_throw_route(net: Network, refused: str) -> None:
     _, border, lamp = district(net)
     add_lan6(net, lamp)
     ip(lamp, "-6 rule add table 200 priority 5000", f"route add throw {SERVER6} table 200",
-       f"route add default via {LAN6}", f"-6 rule add to {PUBLIC6} prohibit priority 6000")
+       f"route add default via {LAN6}", f"-6 rule add {refused} prohibit priority 6000")
     net.start(border, lamp)
     served_phone(net, lamp).wait_to_ping(SERVER6, timeout=8)
+
+
+@pytest.mark.parametrize("refusal", [
+    f"-6 rule add to {PUBLIC6} prohibit priority 6000", f"-6 rule add to {PUBLIC6} prohibit priority 4999",
+    f"route add prohibit {PUBLIC6} table 200",
+    f"route add prohibit 2001:db8:aaaa::/64 from {POOL6} table 200",
+], ids=["rule", "rule-just-before", "route", "route-by-source"])
+def test_a_refusal_holds_inside_a_thrown_prefix(net: Network, refusal: str) -> None:
+    server, border, lamp = district(net)
+    ip(server, f"address add {PUBLIC6} dev lo")
+    ip(lamp, "-6 rule add table 200 priority 5000", "route add throw 2001:db8:aaaa::/64 table 200",
+       "route add throw 2001:db8:aaaa::/64 from 2001::/48 table 200")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(PUBLIC6)
+    ip(lamp, refusal)
+    wait_for_looks(lamp)
+    phone.wait_to_ping(SERVER6)
+    assert not phone.pings(PUBLIC6)
 
 
 @pytest.mark.parametrize("refusal", [f"-6 rule add to {PUBLIC6} prohibit priority 6000",
@@ -283,16 +305,19 @@ def test_the_operators_refusal_holds_beside_a_throw_route(net: Network, refusal:
     assert not phone.pings(PUBLIC6)
 
 
-def test_the_operators_nat_toward_a_resolver_on_a_mesh_cable_works_behind_a_bridge(net: Network) -> None:
-    _, border, lamp = district(net, dns=["192.168.1.53"])
-    ip(add_lan(net, border), "route delete default")
+@pytest.mark.parametrize("start", ["192.168.1.", pytest.param("192.0.2.", marks=pytest.mark.xfail(
+    BR_NETFILTER, strict=True, raises=AssertionError, reason="it is taken for a flow to another border"))])
+def test_the_operators_nat_toward_a_resolver_on_a_mesh_cable_works_behind_a_bridge(
+        net: Network, start: str) -> None:
+    _, border, lamp = district(net, dns=[f"{start}53"])
+    ip(add_lan(net, border, start=start), "route delete default")
     border.mesh.append("lan0")
     net.give_access(border)
     border.sysctl("net.ipv4.ip_forward", 1)
     border.nft("add table ip own\nadd chain ip own out { type nat hook postrouting priority srcnat; }\n"
-               "add rule ip own out oifname lan0 ip daddr 192.168.1.0/24 masquerade")
+               f"add rule ip own out oifname lan0 ip daddr {start}0/24 masquerade")
     net.start(border, lamp)
-    served_phone(net, border).wait_to_ping("192.168.1.53", timeout=10)
+    served_phone(net, border).wait_to_ping(f"{start}53", timeout=10)
 
 
 @pytest.mark.parametrize("when", [
