@@ -32,6 +32,9 @@ BanList::News news_of(Mac phone, const Notices::Record& record, std::vector<BanL
   const auto note = record.value.empty() ? std::nullopt : std::optional(record.value.substr(1));
   if (!note || !over.lifted.empty() || std::ranges::count(named, record.stamp, &BanList::Ban::stamp) == 0) {
     BanList::News news = BanList::from_notice(phone, record.stamp, note);
+    // An earlier upgrade may have given the record this very name.
+    for (const BanList::Ban& given : news.bans)
+      std::erase_if(named, [&](const BanList::Ban& ban) { return ban.name == given.name; });
     for (const BanList::Ban& ban : named) news.lifted.push_back({ban.name, ban.name.number, record.stamp});
     return news;
   }

@@ -116,6 +116,18 @@ TEST_F(NoticesFileTest, ABanStandsThoughOnlyOneOfTwoRoutersHadRoomForItsName) {
   EXPECT_TRUE(banned());
 }
 
+TEST_F(NoticesFileTest, OrThoughARouterThatMissedAnUpgradeBringsItsFormerName) {
+  ban();
+  start_from(through_last_release(save(), "!again"));
+  Writer merged;
+  merged.put(checked(through_last_release(save())).value());
+  wire::put(merged, Notices::named({{RouterId{1}, 1}, kPhone}, 1));
+  start_from(Writer().u32(checksum(merged.bytes())).put(merged.bytes()).take());
+  EXPECT_TRUE(banned());
+  notices().unban(kPhone);
+  EXPECT_FALSE(banned());
+}
+
 TEST_F(NoticesFileTest, ABanStandsThatWasRepeatedOnTwoSidesWhichWentBackApart) {
   ban();
   const Buffer lone = through_last_release(save(), "!again");
