@@ -3,7 +3,7 @@
 import pytest
 
 from rig import Network, Node, Router
-from rig.border import SERVER, SERVER6
+from rig.border import POOL6, SERVER, SERVER6
 from test_beside_other_settings import add_lan, ip, known_issue
 from test_border import BR_NETFILTER
 from test_guards_fail_closed import CLOSED, district, heard, knock, listening, served_phone
@@ -31,11 +31,43 @@ def start(net: Network, border: Router, lamp: Router, beside_lan: Router) -> Non
         beside_lan.wait_to_ping(address)
 
 
-@pytest.mark.parametrize("firewall", [
+with_either_firewall = pytest.mark.parametrize("firewall", [
     "shipped", pytest.param("own", marks=known_issue("only border.nft holds a marked packet to the uplink"))])
+
+
+@with_either_firewall
 def test_a_mark_opens_no_lan_of_a_border_with_another_firewall(net: Network, firewall: str) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark")
+    if firewall == "own":
+        border.nft("delete table inet tidemesh_border")
+    start(net, border, lamp, border)
+    assert reached_from(net, lamp, lan) == []
+
+
+@with_either_firewall
+@pytest.mark.parametrize("form", ["plain", "several", "object"])
+def test_nor_does_a_default_route_for_marked_packets(net: Network, form: str, firewall: str) -> None:
+    _, border, lamp = district(net, forwarding="netlink")
+    lan = route_by_rules(net, border, "mark", by_default=True)
+    if firewall == "own":
+        border.nft("delete table inet tidemesh_border")
+    for number, (family, gateway, other) in enumerate(
+            [("-4", "192.168.1.53", "192.168.1.54"), ("-6", LAN6, "fd00:9::3")], 1):
+        ip(lan, f"address add {other} dev eth0{' nodad' if family == '-6' else ''}")
+        ip(border, f"nexthop add id {900000 + number} via {gateway} dev lan0")
+        way = {"plain": f"via {gateway}", "several": f"nexthop via {gateway} nexthop via {other}",
+               "object": f"nhid {900000 + number}"}[form]
+        ip(border, f"{family} route replace default table 52 {way}")
+    start(net, border, lamp, border)
+    assert reached_from(net, lamp, lan) == []
+
+
+@with_either_firewall
+def test_a_mark_that_only_chooses_among_rules_opens_no_lan(net: Network, firewall: str) -> None:
+    _, border, lamp = district(net)
+    lan = route_by_rules(net, border, "plain")
+    ip(border, *[f"{family} rule add not fwmark 7 table main priority 15000" for family in ["-4", "-6"]])
     if firewall == "own":
         border.nft("delete table inet tidemesh_border")
     start(net, border, lamp, border)
@@ -72,6 +104,34 @@ def test_a_mark_opens_no_lan_to_phones_that_come_by_a_bridge(net: Network) -> No
     net.give_access(border)
     start(net, border, lamp, border)
     assert reached_from(net, border, lan) == []
+
+
+@pytest.mark.parametrize("where, rule, to", [
+    *[("lamp", "after", to) for to in ["internet", "internet6", "phone6"]],
+    *[("border", "after", to) for to in ["internet", "internet6", "phone6"]],
+    *[("border", "before", to) for to in ["internet", "internet6"]],
+    *[pytest.param(*case, marks=known_issue("the marked packets take the mark's default route")) for case in [
+        ("lamp", "after", "phone"), ("border", "after", "phone"),
+        *[("lamp", "before", to) for to in ["internet", "internet6", "phone", "phone6"]],
+        *[("border", "before", to) for to in ["phone", "phone6"]]]]])
+def test_marked_packets_still_reach_other_phones_and_the_internet(net: Network, where: str, rule: str,
+                                                                  to: str) -> None:
+    """As with mwan3, every packet of a phone is marked. The mark's rule is before or after the phones'."""
+    _, border, lamp = district(net)
+    other = net.router("other", ipv6=POOL6)
+    net.link(border, other)
+    router = lamp if where == "lamp" else border
+    route_by_rules(net, router, "mark", by_default=True)
+    for family, header, pool, server in [("-4", "ip", "100.64.0.0/14", SERVER), ("-6", "ip6", POOL6, SERVER6)]:
+        router.nft(f"add rule inet marks in {header} saddr {pool} meta mark set 7")
+        if rule == "before":
+            ip(router, f"{family} rule add fwmark 7 table 52 priority 1")
+        if router is border:
+            ip(border, f"route add {server} dev wan0 table 52")
+    net.start(border, lamp, other)
+    phone, peer = served_phone(net, lamp), served_phone(net, other)
+    address = {"internet": SERVER, "internet6": SERVER6, "phone": peer.address, "phone6": peer.address6()}[to]
+    phone.wait_to_ping(address, timeout=10)
 
 
 def mark_every_phone(router: Router) -> None:

@@ -153,11 +153,18 @@ def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own:
     router.run("tc qdisc add dev br-guest clsact")
     router.run("ip route add throw fd00:9::/64 table 52")
     router.run(own)
+    has_rule = "rule" in own
+
+    def wait_for_the_cover() -> None:
+        wait_for("a rule before the operator's", lambda: ("4999:" in router.run("ip -6 rule")) == has_rule)
+
     first, second = (install_old, install) if way == "failure" else (install, install_old)
     first(router)
     if way == "stop":
         router.configure(drain_ms=5000)  # The switch falls due while it drains.
     net.start(router)
+    if way != "failure":
+        wait_for_the_cover()
     assert tidemeshd(router, "--hold") == ""
     (router.folder / "tidemeshd").unlink()
     second(router)
@@ -176,6 +183,7 @@ def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own:
     if way == "failure":
         for crash in range(5):
             router.wait_ready()
+            wait_for_the_cover()
             router.kill()
             if crash < 4:
                 start_as_it_is(router)
@@ -191,7 +199,9 @@ def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own:
     phone = net.phone("phone", router)
     phone.lease()
     phone.wait_to_ping(GATEWAY, timeout=10)
-    assert "4999:" not in router.run("ip -6 rule")
+    rules = router.run("ip -6 rule")
+    assert "4999:" not in rules
+    assert rules.count("5000:\tfrom all lookup 52") == int(has_rule)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a restore during the trial")
