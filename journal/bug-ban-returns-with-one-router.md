@@ -8,7 +8,7 @@
 its name. If not, 0.3.0 has given or lifted it, and its record counts as before.
 
 **Cost.** About 35 bytes for each ban. With over 512 bans there is no room among 0.3.0's records, and they all come forward under new names.
-A lifted ban can then return; `ARouterThatWentBackAloneWithOver512BansBringsNoLiftedOneBack` expects that failure.
+A lifted ban can then return; `ARouterThatWentBackAloneWithOver512BansBringsNoLiftedOneBack` expects that failure, as does `test_many_bans.py` on real daemons.
 
 **Later.** Another tester (a model) found that this fix lost a standing ban. Two sides went through 0.3.0 apart, and each repeated the ban. One replaced the name by a stamp of 0.3.0; the other kept the name and lifted
 all lower stamps. At the merge each lifted the other's. A name of this release now lifts no stamps. Those that were truly lifted before it are handed over as spans, among the same 384.

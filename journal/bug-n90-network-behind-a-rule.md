@@ -31,6 +31,8 @@ Two other ways were weighed and not built. An egress filter on every other inter
 
 **Still open.** A mark leads past the guard on a border with another firewall, to a subnet on a mesh cable, and on a lamppost if its rule comes before the phones' rule.
 The clients tester (a model) showed that it does so with `border.nft` too, for phones that come by a bridge under br_netfilter. `tests/system/test_marks_past_the_guards.py` expects those four failures.
+If the mark's table has a default route, marked packets for other routers' phones take it too, and are lost. For IPv4 that is so even if its rule comes after the phones' rule, as in 0.3.0.
+`test_marked_packets_still_reach_other_phones_and_the_internet` has the cases that work and those that do not.
 
 **Tried and undone.** The daemon put rules with the same mark just before each rule that goes by one. They sent the packet to the phones' table, and on a border to a table that refused every way but the uplink.
 That closed all four. In half an hour its tester (a model) showed four new faults on real daemons, none of which 0.3.0 has:

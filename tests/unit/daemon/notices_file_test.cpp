@@ -197,5 +197,27 @@ TEST_F(NoticesFileExpectedToFail, ARouterThatWentBackAloneWithOver512BansBringsN
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_lifted_among(513)), "stays_lifted_among");
 }
 
+TEST_F(NoticesFileExpectedToFail, TwoRoutersThatMissedAnUpgradeAndTheWayBackBringNoLiftedBanBack) {
+  const admin::BanList::News first = admin::BanList::from_notice(kPhone, 1, "");
+  notices().on_message({}, Notices::Records{.bans = first});
+  const Buffer last_to_return = through_last_release(save(), "!again");
+  start_from(through_last_release(last_to_return, "!and again"));
+  const Buffer district = through_last_release(save());
+  const auto stays_lifted = [&](const Buffer& file) {
+    start_from(file);
+    EXPECT_TRUE(banned());
+    notices().unban(kPhone);
+    load(last_to_return);
+    return !banned();
+  };
+  ASSERT_TRUE(stays_lifted(district));
+
+  Writer merged;
+  merged.put(checked(district).value());
+  wire::put(merged, Notices::named(first.bans.front(), 1));
+  const Buffer with_former_name = Writer().u32(checksum(merged.bytes())).put(merged.bytes()).take();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_lifted(with_former_name)), "stays_lifted");
+}
+
 }  // namespace
 }  // namespace tidemesh::test
