@@ -26,6 +26,9 @@ Border::Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh
 void Border::on_upstream(Upstreams states) {
   own_.upstream = states;
   if (!context_.settings.uplink_preference) own_.active = true;
+  // The only border is no standby, and may have been forwarding up to a restart.
+  const auto own = [&](const Standing& each) { return each.id.hardware() == context_.id.hardware(); };
+  if (std::ranges::all_of(standings(), own)) context_.host.forwarding().open_uplink();
   announce();
   if (context_.settings.uplink_preference) decide();
 }
@@ -122,7 +125,9 @@ void Border::decide() {
   } else if (changing_.due() == kNever) {
     context_.after(changing_, wanted ? kTakeOverAfter : kYieldAfter, [this, wanted] { set_active(wanted); });
   }
-  publish();
+  // Until then it has nothing to say, and an earlier run's standing is the only record that it is to resume.
+  has_had_uplink_ |= own_.upstream.best() != Upstream::down;
+  if (has_had_uplink_) publish();
 }
 
 bool Border::take_over() {

@@ -69,6 +69,7 @@ class Border {
   // The routers that it served before it restarted, if it was active and nobody has relieved it.
   std::optional<uint32_t> resuming_;
   bool changed_role_ = false;  // since it started, after which an earlier run counts for nothing
+  bool has_had_uplink_ = false;
   size_t last_count_ = 0;
   Timer deciding_;
   Timer changing_;

@@ -67,6 +67,35 @@ TEST_F(Borders, ARestartOrABriefDoubtMovesNothing) {
   expect_only(0, 10s);
 }
 
+TEST_F(Borders, NorDoesASecondRestartBeforeItHasCaughtUp) {
+  ASSERT_TRUE(net_[11].admin.border.take_over());
+  net_.run(3s);
+  const Settings settings = net_.context(11).settings;
+  const Buffer disk = net_[11].admin.notices.save();
+  net_.start(11, settings);
+  net_[11].admin.notices.load(disk);
+  net_.run(1s);
+  restart(11, settings, net_[11].admin.notices.save());
+  net_.run(500ms);
+  expect_only(11, 10s);
+}
+
+TEST_F(Borders, AStandbyThatStartsKeepsItsUplinkClosed) {
+  restart(11, net_.context(11).settings, {});
+  net_.run(10s);
+  EXPECT_FALSE(net_.host(11).uplink_open);
+}
+
+TEST(OnlyBorder, KeepsForwardingWhenItIsGivenAPreference) {
+  AdminNet net = town(3, 1);
+  Settings settings = net.context(0).settings;
+  settings.uplink_preference = 200;
+  net.start(0, settings);
+  net.run(2s);
+  net[0].admin.border.on_upstream(Upstream::working);
+  EXPECT_TRUE(net.host(0).uplink_open);
+}
+
 TEST_F(Borders, ALastingDoubtMovesTheTrafficOnlyToAWorkingUplink) {
   net_[11].admin.border.on_upstream(Upstream::down);
   net_[0].admin.border.on_upstream(Upstream::doubtful);
