@@ -10,3 +10,6 @@
 
 **Tests.** `test_nor_is_one_that_a_phone_still_uses_after_its_lease`. Two older tests demanded the wrong answer, with the route in place, and now demand the doubt:
 `EndsALeaseWhenItRunsOutAndNoticesStationsWithNone` and `test_history_says_who_had_an_address_and_when_it_cannot_know`.
+
+**A regression,** found by the tester of this fix (a model). The same line followed a release, whose news can be late. So a station that took the address in that time was put down to the phone, as certain.
+An early end now has a line of its own, and the 5 s before it are in doubt if a route is left: `NamesNoPhoneJustBeforeLateNewsOfItsReleaseAndOfAStation`.

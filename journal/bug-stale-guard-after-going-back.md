@@ -13,6 +13,8 @@ The rules that [cover a throw route](bug-n90-network-behind-a-rule.md) would hav
 
 **A kill in between,** found by reading (a model), and shown by killing the daemon at the first system call of its clean-up. The hold was ended, or the copy put back, before the clean-up, so 0.3.0 started on the leftovers.
 The clean-up now comes first. A daemon that is killed before the end is still the one that starts next, and goes back again. The test's `killed-` cases failed without it.
+Its tester (a model) found that a router which could not remove its held program then restarted without end. It now gives the change up after one try:
+`test_a_router_that_cannot_end_its_hold_on_the_way_back_tries_only_once`.
 
 **Limit.** An operator who stops the daemon and installs 0.3.0 by hand must run `tidemeshd --clean` first.
 

@@ -20,15 +20,12 @@ constexpr Duration kStalled = 3s;
 // One with a preference may turn out to be a standby, whose NAT would break the connections that cross it.
 Border::Border(Context& context, babel::Speaker& speaker, const mesh::Mesh& mesh, Notices& notices)
     : context_(context), speaker_(speaker), mesh_(mesh), notices_(notices) {
-  if (!context_.settings.uplink_preference) context_.host.forwarding().open_uplink();
+  if (!context_.settings.uplink_preference) context_.host.forwarding().open_uplink(true);
 }
 
 void Border::on_upstream(Upstreams states) {
   own_.upstream = states;
   if (!context_.settings.uplink_preference) own_.active = true;
-  // The only border is no standby, and may have been forwarding up to a restart.
-  const auto own = [&](const Standing& each) { return each.id.hardware() == context_.id.hardware(); };
-  if (std::ranges::all_of(standings(), own)) context_.host.forwarding().open_uplink();
   announce();
   if (context_.settings.uplink_preference) decide();
 }
@@ -97,12 +94,15 @@ void Border::decide() {
   bool challenged = false;
   own_.contested = false;
   uint32_t served_by_rivals = 0;
+  bool only = true;
   for (const Standing& other : standings()) {
+    const bool earlier_run = other.id.hardware() == context_.id.hardware();
+    only &= earlier_run;
     if (!lives(other.id)) {
-      if (other.id.hardware() == context_.id.hardware())
-        resuming_ = other.active ? std::optional(other.served) : std::nullopt;
+      if (earlier_run) resuming_ = other.active ? std::optional(other.served) : std::nullopt;
       continue;
     }
+    has_news_ |= other.active && !earlier_run;
     if (other.active) served_by_rivals += other.served;
     own_.contested |= other.active;
     challenged |= other.active && other.contested;
@@ -125,9 +125,11 @@ void Border::decide() {
   } else if (changing_.due() == kNever) {
     context_.after(changing_, wanted ? kTakeOverAfter : kYieldAfter, [this, wanted] { set_active(wanted); });
   }
-  // Until then it has nothing to say, and an earlier run's standing is the only record that it is to resume.
-  has_had_uplink_ |= own_.upstream.best() != Upstream::down;
-  if (has_had_uplink_) publish();
+  const bool has_uplink = own_.upstream.best() != Upstream::down;
+  // The only border is no standby, and may have been forwarding up to a restart.
+  context_.host.forwarding().open_uplink(own_.active || (only && has_uplink));
+  has_news_ |= has_uplink;
+  if (has_news_) publish();
 }
 
 bool Border::take_over() {
@@ -153,7 +155,6 @@ void Border::set_active(bool active, std::optional<uint32_t> side) {
   own_.active = active;
   own_.insists = active && !side;
   own_.served = last_count_ = side.value_or(mesh_.reachable());
-  if (active) context_.host.forwarding().open_uplink();
   announce();
   active ? watch_for_stall() : pulse_.cancel();
   active ? count_served() : counting_.cancel();

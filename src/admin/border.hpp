@@ -69,7 +69,8 @@ class Border {
   // The routers that it served before it restarted, if it was active and nobody has relieved it.
   std::optional<uint32_t> resuming_;
   bool changed_role_ = false;  // since it started, after which an earlier run counts for nothing
-  bool has_had_uplink_ = false;
+  // It has had an uplink, or been relieved. Until then an earlier run's standing stays, to resume from.
+  bool has_news_ = false;
   size_t last_count_ = 0;
   Timer deciding_;
   Timer changing_;

@@ -74,8 +74,8 @@ class Forwarding {
   // After a start with Boot::preserved, the old daemon's tables go on forwarding, and no change takes effect
   // until this.
   virtual void take_over() {}
-  // Until this, no phone's packet leaves by this router's uplink.
-  virtual void open_uplink() {}
+  // While it is closed, as at the start, no phone's packet leaves by this router's uplink.
+  virtual void open_uplink(bool /*open*/) {}
 
   // The packet that is being read has a right MAC, if any is needed. Unless `fresh`, it may be a replay.
   virtual void on_authentic(const NextHop& /*from*/, bool /*fresh*/) {}

@@ -139,16 +139,20 @@ std::optional<Mac> station_near(const Story& story, WallTime time) {
 // News takes time. An address rests for longer than that between two phones, so a name is safe unless another
 // follows it at once.
 bool news_on_its_way(const Story& story, std::optional<Mac> phone, WallTime time, WallTime now) {
-  const auto unsettles = [&](const Change& change) {
-    if (change.time <= time) return false;
-    if (!change.use) return !phone && change.time <= time + kNoticedWithin;
-    // A route that is left when the lease ends says nothing against the time before.
-    const bool other =
-        change.use->phone ? change.use->others || change.use->phone != phone : change.use->others && !phone;
-    return other && change.time <= time + kHeardWithin;
-  };
-  return std::ranges::any_of(story.changes, unsettles) ||
-         (!phone && story.end < std::min(time + kHeardWithin, now));
+  bool leased = phone.has_value();
+  for (const Change& change : story.changes) {
+    if (change.time <= time) continue;
+    if (!change.use) {
+      if (!phone && change.time <= time + kNoticedWithin) return true;
+      continue;
+    }
+    // A route that is left when the lease runs out says nothing against the time before.
+    const Use& use = *change.use;
+    const bool other = use.phone ? use.others || use.phone != phone : use.others && !leased;
+    if (other && change.time <= time + kHeardWithin) return true;
+    leased = use.phone.has_value();
+  }
+  return !phone && story.end < std::min(time + kHeardWithin, now);
 }
 
 // Whether another phone's lease is heard of after `time` and up to `last`, beside a first one or late.

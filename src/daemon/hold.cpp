@@ -297,6 +297,7 @@ void Hold::finish_switch_back(const Config& config) const try {
   os::save_durably(config.state_dir + kSpent, os::bytes_of(label));
 } catch (const std::runtime_error& error) {
   os::log_line(error.what());
+  staging().erase();  // or the next daemon would switch again, without end
 }
 
 // A power cut is no fault of the program's, so only the starts of this boot count.

@@ -149,6 +149,9 @@ void Recorder::update(const Sight& sight, Time now) {
   // A route outlasts its lease, and the phone may go on using it.
   if (!sight.use.phone && sight.use.others) fresh.check = now + table::kRest;
   if (fresh.use.phone && fresh.use.phone != known.use.phone) note_late(sight, now);
+  // Unlike an expiry, an early end is news that may have been on its way. So it has a line of its own.
+  if (batch_ && known.use.phone && now < known.check && !fresh.use.phone && fresh.use.others)
+    batch_->lines += HistoryFiles::line(batch_->until, sight.address, Use{});
   if (known.use.phone && fresh.use.phone != known.use.phone)
     ended_.push_back({sight.address, *known.use.phone});
   if (std::exchange(known, fresh).use != fresh.use && batch_)

@@ -69,7 +69,7 @@ void Staging::record(const admin::Staged& change, const std::string& program, co
   }
   // The program may have been started through a link, which can be pointed elsewhere.
   if (const char* name = std::bit_cast<const char*>(getauxval(AT_EXECFN))) {
-    const std::string started = std::filesystem::absolute(name);
+    const std::string started = std::filesystem::absolute(name).lexically_normal();
     if (std::error_code absent; started != program && std::filesystem::equivalent(started, program, absent))
       watch(started);
   }

@@ -275,8 +275,8 @@ bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
     return !record.claim.ended() &&
            table_.clock().since(record.claim.renewed) > context_.now - context_.started;
   };
-  if (run.lane != kLocations && std::ranges::any_of(run.records, predates_start))
-    last_old_lease_ = context_.now;
+  if (const size_t count = run.lane == kLocations ? 0 : std::ranges::count_if(run.records, predates_start))
+    old_leases_ = {old_leases_.count + count, context_.now};
   queue(log);
   return true;
 }

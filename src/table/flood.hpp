@@ -49,8 +49,12 @@ class Flood {
   // Whether a new neighbour may be about to show that this router is behind.
   bool joining() const { return mesh_.joining(); }
   bool meeting() const { return mesh_.meeting(); }
-  // When a lease from before this router's start last came. After a power cut, the disks flood those.
-  Time last_old_lease() const { return last_old_lease_; }
+  // Leases that have come from before this router's start. After a power cut, the disks flood those.
+  struct OldLeases {
+    uint64_t count = 0;
+    Time last;
+  };
+  OldLeases old_leases() const { return old_leases_; }
   Mark heard(NeighbourId neighbour, LogId log) const;
   Mark vouched(NeighbourId neighbour, Anchor origin) const { return vouching_.by(neighbour, origin); }
   // The neighbour has every location that is in force here, up to `mark`.
@@ -111,7 +115,7 @@ class Flood {
   std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
   Vouching vouching_;
   std::map<Anchor, Recheck> rechecks_;
-  Time last_old_lease_ = context_.now;
+  OldLeases old_leases_{.last = context_.now};
   bool urgent_ = false;
   Run run_;
 };

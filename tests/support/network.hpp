@@ -61,7 +61,7 @@ struct Packet {
 class RecordingHost : public Host, public Forwarding {
  public:
   Forwarding& forwarding() override { return *this; }
-  void open_uplink() override { uplink_open = true; }
+  void open_uplink(bool open) override { uplink_open = open; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override {
     outbox.push_back({0, interface, to, Buffer(packet.begin(), packet.end()), urgency});
   }

@@ -364,6 +364,17 @@ def test_a_router_is_no_longer_ready_once_the_link_to_its_program_has_moved(net:
     wait_for("it to go", lambda: not router.ctl("status")["staged"], 10)
 
 
+def test_but_it_stays_ready_without_the_folder_from_which_it_was_staged(net: Network) -> None:
+    router, _ = started(net, 2)
+    assert tidemeshd(router, "--hold") == ""
+    folder = router.folder / "work"
+    folder.mkdir()
+    router.run("env", "-C", folder, "../tidemeshd", "--config", router.configure(), "--stage", "next")
+    folder.rmdir()
+    wait_for("the label", lambda: bool(router.ctl("status")["staged"] == "next"))
+    holds_for("the label", lambda: bool(router.ctl("status")["staged"] == "next"), 5)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="under the old mask it is the broadcast address")
 def test_an_older_phone_reaches_one_that_asks_for_the_last_address_of_the_former_pool(net: Network) -> None:
     west, east = routers = started(net, 2)

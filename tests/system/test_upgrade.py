@@ -225,6 +225,23 @@ def test_a_hold_by_the_last_release_counts_after_a_trial_was_ended_by_hand(net: 
     assert tidemeshd(router, "--stage", "again") == ""
 
 
+def test_a_router_that_cannot_end_its_hold_on_the_way_back_tries_only_once(net: Network) -> None:
+    router, _ = net.line(2)
+    install(router)
+    net.start(router)
+    assert tidemeshd(router, "--hold") == ""
+    (router.folder / "tidemeshd").unlink()
+    install_old(router)
+    assert tidemeshd(router, "--stage", "back") == ""
+    held = router.folder / HELD
+    router.run("mount", "--bind", held, held)  # A mount point cannot be removed.
+    wait_for("the change to be staged", lambda: bool(router.ctl("status")["staged"] == "back"))
+    router.ctl("switch", "back")
+    restart_after_switch(router)
+    holds_for("it keeps running", router.daemon.running, 10)
+    assert router.ctl("status")["held"]
+
+
 def test_this_tidemeshctl_reads_the_last_releases_history(net: Network) -> None:
     router, _ = net.line(2, history_days=1)
     install_old(router)

@@ -41,7 +41,7 @@ class KernelForwarding : public Forwarding {
     if ((entry & bpf::kLocal) != 0) parts_.restart_file.preserve_use(entry % bpf::kPhones, in_use);
   }
   void take_over() final;
-  void open_uplink() final { parts_.routes.open_uplink(); }
+  void open_uplink(bool open) final { parts_.routes.open_uplink(open); }
   void on_authentic(const NextHop& from, bool fresh) final { parts_.next_hops.on_authentic(from, fresh); }
   void pace(const NextHop& to, uint32_t ns_per_byte) final;
   Traffic traffic(const NextHop& to) final;

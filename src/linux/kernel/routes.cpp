@@ -154,7 +154,11 @@ void Routes::set_uplink(bool working) {
   for (const auto& [everything, via] : defaults_) install_default(everything);
   for (const Prefix& pool : pools_) {
     const RouteKey key{everything_like(pool), RouteKey::last, kPhonesTable};
-    working&& uplink_open_ ? remove(key) : set(key, working ? RTN_BLACKHOLE : RTN_UNREACHABLE);
+    if (working && uplink_open_) {
+      remove(key);
+    } else {
+      set(key, working ? RTN_BLACKHOLE : RTN_UNREACHABLE);
+    }
     // The guards could not tell a packet with no route from one for the router, and a firewall's mark may yet
     // give it one.
     if (const Rule last = last_rule(pool); working && std::ranges::count(rules_, last) == 0) {
@@ -164,8 +168,8 @@ void Routes::set_uplink(bool working) {
   }
 }
 
-void Routes::open_uplink() {
-  if (!std::exchange(uplink_open_, true)) set_uplink(uplink_);
+void Routes::open_uplink(bool open) {
+  if (std::exchange(uplink_open_, open) != open) set_uplink(uplink_);
 }
 
 void Routes::throw_to_main(const Prefix& prefix) {

@@ -52,10 +52,10 @@ class Routes {
   // Babel's routes outside the pool.
   void route_outside(const Prefix& prefix, const std::optional<NextHop>& via);
   void forget_outside(const Prefix& prefix);
-  // While the uplink has a default route, phones take that unless Babel has installed one. Before
-  // open_uplink(), those packets are dropped, silently.
+  // While the uplink has a default route, phones take that unless Babel has installed one. Unless
+  // it is open, those packets are dropped, silently.
   void set_uplink(bool working);
-  void open_uplink();
+  void open_uplink(bool open);
   // Phones' packets for the prefix follow the main table from now on, also before take_over().
   void throw_to_main(const Prefix& prefix);
   // It is written by the next comparison, also before take_over().

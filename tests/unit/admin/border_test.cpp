@@ -86,6 +86,30 @@ TEST_F(Borders, AStandbyThatStartsKeepsItsUplinkClosed) {
   EXPECT_FALSE(net_.host(11).uplink_open);
 }
 
+TEST_F(Borders, OneThatIsRelievedClosesItsUplink) {
+  ASSERT_TRUE(net_.host(0).uplink_open);
+  ASSERT_TRUE(net_[11].admin.border.take_over());
+  net_.run(3s);
+  EXPECT_FALSE(net_.host(0).uplink_open);
+  EXPECT_TRUE(net_.host(11).uplink_open);
+}
+
+TEST_F(Borders, OneThatWasRelievedWhileItHadNoUplinkDoesNotResume) {
+  const Settings settings = net_.context(0).settings;
+  const Buffer disk = net_[0].admin.notices.save();
+  net_.start(0, settings);
+  net_[0].admin.notices.load(disk);
+  net_.run(10s);
+  expect_only(11, 1s);
+  net_.kill(11);
+  net_.run(2s);
+  net_[0].admin.border.on_upstream(Upstream::working);
+  net_.run(1s);
+  EXPECT_THAT(active(), ElementsAre());
+}
+
+TEST_F(Borders, AStandbyThatWasReadyFirstClosesItsUplink) { EXPECT_FALSE(net_.host(11).uplink_open); }
+
 TEST(OnlyBorder, KeepsForwardingWhenItIsGivenAPreference) {
   AdminNet net = town(3, 1);
   Settings settings = net.context(0).settings;

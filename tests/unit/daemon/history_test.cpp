@@ -263,6 +263,18 @@ TEST_F(HistoryTest, EndsALeaseWhenItRunsOutAndNoticesStationsWithNone) {
   EXPECT_EQ(who(squatted), "not certain");
 }
 
+TEST_F(HistoryTest, NamesNoPhoneJustBeforeLateNewsOfItsReleaseAndOfAStation) {
+  lapses_ = uptime_ + 1h;
+  routed_ = true;
+  start();
+  const WallTime heard = run(1min) + 30s;
+  lapses_ = uptime_;
+  recorder_->touch(kAddress, true);
+  run(1min);
+  EXPECT_EQ(who(heard - 10s), to_string(kAnn));
+  EXPECT_EQ(who(heard - 1s), "not certain");
+}
+
 TEST_F(HistoryTest, IsNotCertainWhileTwoPhonesHaveLeases) {
   start();
   run(1min);

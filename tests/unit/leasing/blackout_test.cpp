@@ -1,33 +1,74 @@
+#include <gtest/gtest-spi.h>
+
 #include "store/log.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
 namespace {
 
+Buffer disk_with_leases(uint32_t first, uint32_t count) {
+  Writer file;
+  store::write_header(file);
+  for (uint32_t number = first; number < first + count; ++number) {
+    const uint32_t stamp = 1 + number * 997 % 7200;
+    Writer firm;
+    firm.u32(settings(false).pool.at(10 + number).value).u32(stamp).u32(stamp);
+    firm.u16(0x02dd).u32(number).u8(1).u32(0).u32(3600).u16(0);
+    store::write_entry(file, firm.bytes());
+  }
+  return file.take();
+}
+
 // After a power cut, the leases are on the last router's disk alone, and take seconds to cross a link.
 struct Blackout : Street {
   static constexpr uint32_t kLeases = 60'000;
 
   Blackout() : Street(4) {
-    Writer file;
-    store::write_header(file);
-    for (uint32_t number = 0; number < kLeases; ++number) {
-      const uint32_t stamp = 1 + number % 7200;
-      Writer firm;
-      firm.u32(settings(false).pool.at(10 + number).value).u32(stamp).u32(stamp);
-      firm.u16(0x02dd).u32(number).u8(1).u32(0).u32(3600).u16(0);
-      store::write_entry(file, firm.bytes());
-    }
-    posts.back().disk = file.take();
+    posts.back().disk = disk_with_leases(0, kLeases);
     cut_power();
+  }
+  size_t leases_when_ready(size_t index) {
+    EXPECT_TRUE(run_until(1min, [&] { return posts[index].router->status().ready; })) << index;
+    return posts[index].router->status().leases;
   }
 };
 
 TEST_F(Blackout, NoRouterIsReadyWhileLeasesFromADiskAreStillArriving) {
-  for (size_t index = posts.size(); index-- > 0;) {
-    ASSERT_TRUE(run_until(1min, [&] { return posts[index].router->status().ready; })) << index;
-    EXPECT_EQ(posts[index].router->status().leases, kLeases) << index;
+  for (size_t index = posts.size(); index-- > 0;) EXPECT_EQ(leases_when_ready(index), kLeases) << index;
+}
+
+using BlackoutExpectedToFail = Blackout;
+
+TEST_F(BlackoutExpectedToFail, NoRouterIsReadyInAGapOfThatFlood) {
+  run(3s);
+  cut(2);
+  run(1s);
+  mend(2);
+  const size_t known = leases_when_ready(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(known, kLeases), "known");
+}
+
+struct SlowReturnOfPower : Street {
+  SlowReturnOfPower() : Street(30) {}
+};
+
+TEST_F(SlowReturnOfPower, TheFirstRouterDoesNotWaitForTheLast) {
+  for (size_t index = 0; index < posts.size(); ++index) {
+    posts[index].router.reset();
+    const Buffer own = posts[index].disk;
+    posts[index].disk = disk_with_leases(20 * index, 20);
+    for (const Bytes entry : store::read(own).entries) {
+      Writer more;
+      store::write_entry(more, entry);
+      posts[index].disk.insert(posts[index].disk.end(), more.bytes().begin(), more.bytes().end());
+    }
   }
+  const Time returned = now();
+  for (size_t index = 0; now() < returned + 5s; ++index) {
+    start(index);
+    run(200ms);
+  }
+  EXPECT_TRUE(posts[0].router->status().ready);
 }
 
 }  // namespace
