@@ -144,7 +144,56 @@ TEST_F(EarlierReleaseExpectedToFail, SparesALeaseThatNoOwnerHasBacked) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
 }
 
+TEST_F(EarlierReleaseExpectedToFail, SparesALeaseFromALoneRouterThatHasRenewedTheOneOnItsDisk) {
+  cut(0);
+  run(5s);
+  Phone& guest = stranger(1, {});
+  discover(guest);
+  mend(0);
+  run(6s);
+  cut(0);
+  posts[0].router.reset();
+  run(20s);
+  start(0);
+  run(5s);
+  send(guest, naming(DhcpType::request, guest.mac, guest.address).frame());
+  ASSERT_TRUE(run_until(4s, [&] { return guest.acks == 2; }));
+  roam(guest, 5);
+  ask_for_lease(guest);
+  run(2s);
+  ASSERT_EQ(lease(5, guest).state, LeaseView::State::firm);
+  send(guest, Dhcp{.type = DhcpType::release, .from = guest.mac, .ciaddr = guest.address}.frame());
+  run(1s);
+  guest.at = 0;
+  discover(guest);
+  mend(0);
+  run(11s);
+  const bool stands = std::ranges::any_of(posts[5].router->leases(guest.mac), &LeaseView::holder);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
+}
+
 using ReleasesExpectedToFail = Releases;
+
+TEST_F(ReleasesExpectedToFail, AnInitRebootThatWaitedForAStartingRouterDoesNotUndoALaterRelease) {
+  Phone& guest = join(1, address(500), 3);
+  run(8s);
+  start(0);
+  run(500ms);
+  const Buffer request = naming(DhcpType::request, guest.mac, guest.address).frame();
+  guest.at = 0;
+  send(guest, request);
+  run(400ms);
+  ASSERT_EQ(guest.acks, 1);
+  guest.at = 3;
+  send(guest, request);
+  ASSERT_TRUE(run_until(2s, [&] { return guest.acks == 2; }));
+  release(guest);
+  run(300ms);
+  ASSERT_FALSE(holds(guest));
+  run(10s);
+  const bool runs_again = holds(guest);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_again), "runs_again");
+}
 
 TEST_F(ReleasesExpectedToFail, APhoneThatReleasedAcrossASplitStartsTentativelyInASmallFragment) {
   Phone& guest = join(1, address(500), 5);
