@@ -269,7 +269,7 @@ TEST_F(HistoryTest, NamesNoPhoneJustBeforeLateNewsOfItsReleaseAndOfAStation) {
   start();
   const WallTime heard = run(1min) + 30s;
   lapses_ = uptime_;
-  recorder_->touch(kAddress, true);
+  recorder_->touch(kAddress, false);
   run(1min);
   EXPECT_EQ(who(heard - 10s), to_string(kAnn));
   EXPECT_EQ(who(heard - 1s), "not certain");
