@@ -143,11 +143,14 @@ found later. Those that are still open are among the README's [known issues](../
 - [The audit took an advertised route for a lease](bug-audit-takes-a-route-for-a-lease.md)
 - [After going back to 0.3.0 and forward again, an old backup brought a lifted ban back](bug-backup-after-going-back.md)
 - [A backup from an earlier hold replaced or ended the present one](bug-backup-of-an-earlier-hold.md)
+- [A ban lifted itself at a repeated upgrade](bug-ban-lifts-itself.md)
 - [A router that went back to 0.3.0 alone brought a lifted ban back](bug-ban-returns-with-one-router.md)
 - [Going back to 0.3.0 lost every ban](bug-bans-lost-going-back.md)
 - [A null route for a bogon made a working uplink `down`](bug-bogon-route-stops-the-uplink.md)
 - [A border that rebooted beside babeld was refused for three minutes](bug-border-reboots-beside-babeld.md)
+- [An active border that restarted twice forgot that it was active](bug-border-restarts-twice.md)
 - [One fragment granted an address twice as it met routers that it had never known](bug-borrowed-from-a-stranger.md)
+- [`uplink_check` does not take the phones' route](bug-check-beside-a-rule.md)
 - [The check took a conflict's winner for an intruder](bug-check-long-exchange-beside-a-rival.md)
 - [`--clean` left the gateway's address after a switch that moved `control_socket`](bug-clean-after-moved-socket.md)
 - [`--clean` removed the only copy of confirmed leases, or stopped half way on a hung disk](bug-clean-forgets-the-state-folder.md)
@@ -155,12 +158,15 @@ found later. Those that are still open are among the README's [known issues](../
 - [A dead lease came back from a disk or a backup after a blackout or a switch](bug-dead-lease-from-a-lost-era.md)
 - [A dead lease that 0.3.0 had saved took the address from a running firm one](bug-dead-lease-from-the-last-release.md)
 - [A dead router's seat was never forgotten where routers restart daily](bug-dead-seat-never-forgotten.md)
+- [The emulated MIPS router went deaf](bug-deaf-card-under-qemu.md)
 - [A phone could send to another phone's DHCPv6 client](bug-dhcpv6-client-port-open.md)
 - [1,200 daemons on one machine never finished starting](bug-district-never-starts-on-one-kernel.md)
 - [When many downloads began at once, one stalled, or a phone got nothing](bug-downloads-in-a-rush.md)
 - [A new phone was reached late from the far end of a long mesh](bug-far-new-phone.md)
 - [A phone that had released its lease got a firm one in a small fragment](bug-firm-after-a-release-across-a-split.md)
 - [A restart test could lose a datagram by itself](bug-flush-drops-a-datagram.md)
+- [A forced switch can cut off a router that it counts as switching](bug-forced-switch-and-overlapping-keys.md)
+- [After the pool grows, older phones cannot reach its former last address](bug-former-broadcast-address.md)
 - [A lease was not promoted 10 to 12 s after a merge](bug-former-owner-counts-too-long.md)
 - [A freed location was passed on, and routes looped for good](bug-freed-location-is-passed-on.md)
 - [Packets for an address with no lease looped for a minute after two links healed](bug-freed-locations-cross-on-two-links.md)
@@ -171,7 +177,10 @@ found later. Those that are still open are among the README's [known issues](../
 - [`history` was certain of the wrong phone](bug-history-certain-after-a-split.md)
 - [`history` was certain of one phone during a split](bug-history-certain-before-a-merge.md)
 - [`history` was hardly ever certain in a large district](bug-history-never-certain.md)
+- [`history` said that nobody had an address which a phone still used](bug-history-nobody-after-expiry.md)
 - [`tidemeshctl history` printed a JSON exception during the upgrade](bug-history-of-a-held-old-daemon.md)
+- [A keeper that started alone on an empty disk was certain that nobody had any address](bug-history-on-an-empty-disk.md)
+- [An INIT-REBOOT that waits for a starting router undoes a later release](bug-init-reboot-at-a-starting-router.md)
 - [The kernel asked for a neighbour's MAC address, which anyone could answer](bug-kernel-asks-for-a-neighbour.md)
 - [Half of the tests on real processes failed together, twice](bug-labs-starve-each-other.md)
 - [A lamppost's slow restart changes the border](bug-lamppost-restart-changes-the-border.md)
@@ -186,11 +195,15 @@ found later. Those that are still open are among the README's [known issues](../
 - [A phone that had stayed for an hour got no packets after every daemon restarted](bug-long-stay-sleeper-is-retired.md)
 - [A loser that came back to a router was not thrown off in time](bug-loser-returns-after-asking.md)
 - [K22: among slow routers, a new phone was reached late from far away (in part open)](bug-new-phone-among-slow-routers.md)
+- [An earlier release ended a later lease at a merge](bug-old-release-ends-a-later-lease.md)
+- [Replies from an open prefix never prove the uplink](bug-open-prefix-hides-replies.md)
 - [With a low `link_kbps` on fast links, roams were slower than in 0.3.0](bug-pace-rises-slowly.md)
 - [A paused daemon stopped hostapd](bug-paused-daemon-stops-hostapd.md)
 - [A silent phone kept a prefix that another fragment had told it](bug-prefix-from-another-fragment.md)
 - [A phone's IPv6 prefix rested on one frame](bug-prefix-rests-on-one-frame.md)
+- [A router stayed ready though the link to its program had moved](bug-program-link-moved.md)
 - [A firm lease was lost to one that was promoted as strangers merged](bug-promoted-as-strangers-merge.md)
+- [After a power cut, routers grant addresses while the disks' leases are still on their way](bug-ready-before-the-disks-are-heard.md)
 - [A router whose start was slow became ready without having listened](bug-ready-without-listening.md)
 - [A released lease came back from a disk after `lease_s` was lowered](bug-release-after-a-lowered-lease.md)
 - [A released lease ran again after a merge](bug-release-undone.md)
@@ -212,11 +225,16 @@ found later. Those that are still open are among the README's [known issues](../
 - [A stale guard cut phones off after going back to 0.3.0](bug-stale-guard-after-going-back.md)
 - [A router that only listed a sleeper took its route](bug-stale-list-takes-a-sleeper.md)
 - [A router that kept stalling never gave up a dead neighbour](bug-stalling-router-keeps-a-dead-neighbour.md)
+- [A standby that starts sends phones out by its own uplink](bug-standby-leaks-at-its-start.md)
 - [A stock uplink that rebooted was refused for three minutes](bug-stock-uplink-far-behind.md)
 - [A storm on a full machine cuts phones off for longer than under 0.3.0](bug-storm-on-a-full-machine.md)
+- [A router that missed a switch never followed once the key had been changed](bug-straggler-after-a-change-of-key.md)
+- [A planned switch revived firm leases that had just run out](bug-switch-revives-dead-leases.md)
 - [A lease is tentative just over 2 s after the tenth router resumes](bug-tenth-router-resumes.md)
 - [Unit tests of bans, history and borders that had never failed](bug-tests-that-could-not-fail.md)
 - [Packets looped for 5 s after a neighbour lost power while an interface was down](bug-trail-outlives-a-fresh-start.md)
+- [A trial that was ended by hand hides 0.3.0's next hold](bug-trial-ended-by-hand.md)
+- [The internet reaches phones by an IPv6 tunnel beside the uplink](bug-tunnel-is-unfiltered.md)
 - [A router that had staged another change switched anyway](bug-unlike-change-switched.md)
 - [The daemon could not start on Linux 6.18](bug-verifier-gives-up.md)
 - [A VPN that takes a lamppost's default route cuts off its phones](bug-vpn-on-a-lamppost.md)

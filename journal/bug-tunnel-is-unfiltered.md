@@ -8,4 +8,4 @@
 
 **Fix.** The file has a third setting, `outside`, for the interfaces by which the internet comes in. The operator must add the tunnel to it, since the file cannot tell a tunnel from a LAN that may reach phones. The docs say so beside `2000::/3`.
 
-**Test.** `test_the_firewall_lets_only_answers_in_by_a_tunnel`.
+**Test.** `test_the_firewall_lets_only_answers_in_by_a_tunnel`. With the file as it is shipped, that is expected to fail, so the bug stays among the known issues.

@@ -290,10 +290,12 @@ def test_such_a_provider_serves_a_border_with_phones(net: Network) -> None:
     assert provider.pings("100.90.1.2")
 
 
-def test_the_firewall_lets_only_answers_in_by_a_tunnel(net: Network) -> None:
+@pytest.mark.parametrize("outside", [
+    '{ $uplink, "six0" }', pytest.param("$uplink", marks=known_issue("a tunnel looks like a LAN"))])
+def test_the_firewall_lets_only_answers_in_by_a_tunnel(net: Network, outside: str) -> None:
     server, border, lamp = tunnel_behind_rule(net, POOL_ONLY)
     shipped = (SOURCE / "packaging/border.nft").read_text()
-    border.nft(shipped.replace("define outside = $uplink", 'define outside = { $uplink, "six0" }'))
+    border.nft(shipped.replace("define outside = $uplink", f"define outside = {outside}"))
     phone = served_phone(net, lamp)
     phone.wait_to_ping(PUBLIC6)
     with listening(phone, PUBLIC6, CLOSED) as service, \

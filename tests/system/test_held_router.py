@@ -375,6 +375,17 @@ def test_but_it_stays_ready_without_the_folder_from_which_it_was_staged(net: Net
     holds_for("the label", lambda: bool(router.ctl("status")["staged"] == "next"), 5)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the daemon takes the link for removed")
+def test_or_if_it_was_staged_through_a_link_that_the_daemon_cannot_see(net: Network) -> None:
+    router, _ = started(net, 2)
+    assert tidemeshd(router, "--hold") == ""
+    home = router.folder / "home"
+    home.mkdir()
+    router.run("unshare", "--mount", "sh", "-ec", 'mount -t tmpfs home "$0"; ln -s ../tidemeshd "$0/link"; '
+               '"$0/link" --config "$1" --stage next', home, router.configure())
+    wait_for("the label", lambda: bool(router.ctl("status")["staged"] == "next"), 10)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="under the old mask it is the broadcast address")
 def test_an_older_phone_reaches_one_that_asks_for_the_last_address_of_the_former_pool(net: Network) -> None:
     west, east = routers = started(net, 2)
