@@ -230,8 +230,10 @@ found later. Those that are still open are among the README's [known issues](../
 - [A storm on a full machine cuts phones off for longer than under 0.3.0](bug-storm-on-a-full-machine.md)
 - [A router that missed a switch never followed once the key had been changed](bug-straggler-after-a-change-of-key.md)
 - [A planned switch revived firm leases that had just run out](bug-switch-revives-dead-leases.md)
+- [A firm lease was granted though ten routers were never together](bug-ten-routers-never-at-once.md)
 - [A lease is tentative just over 2 s after the tenth router resumes](bug-tenth-router-resumes.md)
 - [Unit tests of bans, history and borders that had never failed](bug-tests-that-could-not-fail.md)
+- [Three phones with one MAC address do not settle](bug-three-clones.md)
 - [Packets looped for 5 s after a neighbour lost power while an interface was down](bug-trail-outlives-a-fresh-start.md)
 - [A trial that was ended by hand hides 0.3.0's next hold](bug-trial-ended-by-hand.md)
 - [The internet reaches phones by an IPv6 tunnel beside the uplink](bug-tunnel-is-unfiltered.md)

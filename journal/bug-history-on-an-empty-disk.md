@@ -8,6 +8,6 @@
 
 **Cost.** A router that is a district by itself is never certain, though it still gives the likely phone.
 
-**Limit.** By reading, a keeper whose only acquaintances are as new as it is still takes them for the whole district.
+**Left,** as the tester of this fix (a model) showed. A keeper whose only acquaintances are as new as it is still takes them for the whole district. `test_nor_is_one_whose_only_neighbour_is_as_new` is expected to fail.
 
 **Test.** `test_a_keeper_that_starts_alone_on_an_empty_disk_is_not_certain`.

@@ -11,3 +11,6 @@
 **Cost.** That router does switch at its next start, and is apart as before, until it is given the key.
 
 **Test.** `test_or_though_the_key_was_replaced_if_it_is_given_that_and_staged_again`.
+
+**Left,** found by the tester of this fix (a model). A router that gets the key and is staged again while it is still cut off knows of no order then, and never follows. 0.3.0 does.
+`test_a_router_that_is_given_the_new_key_while_it_is_cut_off_follows` is expected to fail.

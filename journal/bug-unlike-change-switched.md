@@ -47,3 +47,6 @@ and one with the router as it runs: the same test, with `of_key`. If the distric
 
 **Left.** A router that hears the straggler before any other still follows, and by reading so does one that hears it over 2 s before it gets the district's notices. It has the same disk and gets the same packets in two histories:
 the district has made only the first switch, and the straggler is its only member in range; or the district has undone it. In the first it must follow. `test_nor_when_it_hears_that_router_before_any_other` is expected to fail.
+
+A change of key that reloads have undone is also still followed, since reloads leave no notice. The tester of the operator's fixes (a model) found that, and no fix was tried.
+`test_a_router_does_not_follow_a_change_of_key_that_reloads_have_undone` is expected to fail.

@@ -611,6 +611,14 @@ The short audit ran once, and held. 24 of the 56 named scenarios for real daemon
 They were those nearest to these changes, with all six that have short leases. All 56 held in the simulator on 12 new seeds each.
 So few runs cannot rule out a rare failure.
 
+### Twenty runs at 7749e10
+
+Seeds 4401 to 4420 ran once each, ten at a time. The second ten all held. The first ten shared the machine with other work and were void, with phones delayed by 0.8 to 6.8 s.
+
+In five void runs a phone that won its address was deauthenticated, 11 times in all. Three of those were traced. Each phone had come back to a router within a second, and the deauthentication
+that clears a stale station was due before its return. So the rig most likely read it late; that is not proved, but no valid run shows it.
+Two void runs also broke `clones.settled`, and two `arp.answered`. The run that was delayed by 6.8 s broke many checks. None of those was traced.
+
 ### The tests of K31 and K32
 
 | Test | What was measured | Verdict |

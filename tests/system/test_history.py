@@ -218,6 +218,20 @@ def test_a_keeper_that_starts_alone_on_an_empty_disk_is_not_certain(net: Network
     assert not ask(keeper, phone.address, when)["recorded"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two take themselves for the district")
+def test_nor_is_one_whose_only_neighbour_is_as_new(net: Network) -> None:
+    keeper, near, lamp = net.line(3, lease_s=6)
+    keeper.settings["history_days"] = 7
+    net.links[1].cut()
+    net.start(lamp)
+    net.start(keeper, near)
+    time.sleep(12)  # A start is in doubt in any case.
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    when = moment()
+    holds_for("the doubt", lambda: not ask(keeper, phone.address, when)["recorded"], 20)
+
+
 def test_a_lease_ends_in_the_record_when_it_ends_for_find(net: Network) -> None:
     keeper, lamp = routers = net.line(2, lease_s=6)
     keeper.settings["history_days"] = 7
