@@ -39,3 +39,9 @@ The long stalls and brief loops of `rush` at full size did not appear, and are n
 But that was one run on a shared machine, and it rerouted no faster (800 ms at p99, against 400 and 760).
 
 **Test.** None, since it takes the whole machine: `sudo bench/figures "storm --seed 3401" --engine procs`.
+
+## A valid `rush` broke too
+
+At 8232c2a, `rush --seed 4401` ran three times in turns with 0.3.0. The first two turns held. In the third, 0.3.0 broke `roam_reached` once and 0.4.0 141 times, with 126 roams over 2 s.
+Neither run was void. Both took a fifth more processor time than in the other turns, so the machine was slower then. The five breaks that the output kept were all of packets from one router, for 1 to 3 s.
+It is not traced.

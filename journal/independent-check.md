@@ -619,6 +619,12 @@ In five void runs a phone that won its address was deauthenticated, 11 times in 
 that clears a stale station was due before its return. So the rig most likely read it late; that is not proved, but no valid run shows it.
 Two void runs also broke `clones.settled`, and two `arp.answered`. The run that was delayed by 6.8 s broke many checks. None of those was traced.
 
+### A record with no allowances, at 8232c2a
+
+The core's tester (a model) wrote the recorder and the checker: two runs of 21 daemons under faults, and twelve scripts. No daemon crashed, no loop lasted 1 s, and no fragment granted an address twice.
+All 6,161 acknowledged leases survived their granters. Other promises broke. A lease was missing from a table in 54 of 9,264 looks after a power cut or a lost granter, and ended early in 32 of 1,898.
+In a small fragment, 14 of 499 were not kept. These were not traced. In the same tester's run at 1dd2183, most of those that were traced were phones that crossed a split to where their lease was unknown.
+
 ### The tests of K31 and K32
 
 | Test | What was measured | Verdict |
