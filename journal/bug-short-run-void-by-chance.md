@@ -7,3 +7,6 @@
 **Cause.** That run carries about 160 frames, so its 99th percentile is its second latest frame. One delay of the machine's decides it; the longest was 10.4 ms.
 
 **Not fixed.** The limit is unchanged, and the test was not run again. Judging so few frames by the 100 ms limit alone would end it, but that is a looser check.
+
+**Again at af3d4d1,** with the product code that had passed an hour before, 14 lab tests were void, with frames 6 to 20 ms late. The cause was not found.
+In the same stage `named-address-once-a-former-owner-is-back` broke `small_fragment` once, in a run that was not void. It is not traced, and was not run again.
