@@ -33,7 +33,8 @@ add_custom_command(OUTPUT ${counters} DEPENDS list_counters.cmake ${core_files} 
 embed_page(live_map ../web/live_map.html STYLE ../web/page.css SCRIPT ../web/common.js ../web/map.js ../web/live_map.js)
 
 # The daemon but for main(), so that tests can link it.
-file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp daemon/*.cpp)
+file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp history/*.cpp commands/*.cpp
+  daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES} ${counters})
 target_include_directories(tidemesh_shell PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
@@ -45,7 +46,7 @@ target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
-  daemon/daemon.cpp daemon/desk.cpp daemon/live_map.cpp daemon/roster.cpp PROPERTIES COMPILE_OPTIONS -Os)
+  daemon/daemon.cpp daemon/operator_commands.cpp daemon/live_map.cpp commands/roster.cpp PROPERTIES COMPILE_OPTIONS -Os)
 
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)

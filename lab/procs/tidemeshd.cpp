@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "daemon/json.hpp"
+#include "commands/json.hpp"
 #include "procs/daemon.hpp"
 
 namespace tidemesh::lab::procs {

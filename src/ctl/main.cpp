@@ -1,7 +1,7 @@
 #include <CLI/CLI.hpp>
 
+#include "commands/client.hpp"
 #include "ctl/tables.hpp"
-#include "daemon/client.hpp"
 
 namespace {
 

@@ -55,7 +55,7 @@ Reply Control::on_request(std::string_view line) {
         line, [](int depth, Json::parse_event_t, Json&) { return depth < 4; }, false);
     if (!request.is_object())
       throw std::invalid_argument(R"(a request is one line such as {"command":"status"})");
-    if (request.value("names", false)) return source_.desk->with_names(dispatch(request));
+    if (request.value("names", false)) return source_.commands->with_names(dispatch(request));
     return dispatch(request);
   } catch (const std::invalid_argument& error) {
     return {once(line_of({{"error", error.what()}}))};
@@ -71,11 +71,11 @@ Reply Control::dispatch(const Json& request) {
   if (command == "neighbours") return list(router.neighbours());
   if (command == "routes") return list(router.routes());
   if (command == "leases") return all_leases(sample_in(request));
-  if (command == "find") return list(source_.desk->find(request.value("what", "")));
+  if (command == "find") return list(source_.commands->find(request.value("what", "")));
   if (command == "conflicts") return list(router.conflicts());
   if (command == "metrics") return {one_object({{"text", metrics()}})};
   if (command == "monitor") return monitor(request);
-  if (std::optional<Reply> reply = source_.desk->on_request(command, request)) return *std::move(reply);
+  if (std::optional<Reply> reply = source_.commands->on_request(command, request)) return *std::move(reply);
   throw std::invalid_argument(fmt::format(R"(unknown command "{}")", command));
 }
 
@@ -91,8 +91,8 @@ Json Control::named(Json view) const {
     const std::optional<RouterId> id = source_.router->admin().router_at(view["at"]);
     view["router"] = id ? Json(*id) : Json();
   }
-  if (view.contains("router") && source_.desk != nullptr)
-    view["router_name"] = view["router"].is_null() ? Json() : source_.desk->name_of(view["router"]);
+  if (view.contains("router") && source_.commands != nullptr)
+    view["router_name"] = view["router"].is_null() ? Json() : source_.commands->name_of(view["router"]);
   for (const char* key : {"at", "via"}) {
     const auto hop = view.find(key);
     if (hop != view.end() && hop->is_object())
@@ -155,8 +155,8 @@ Reply Control::monitor(const Json& request) {
 }
 
 void Control::publish(const Event& event) {
-  // A router reports some things while it is being made, before there is a desk.
-  if (source_.desk != nullptr) source_.desk->on_event(event);
+  // A router reports some things while it is being made, before it takes commands.
+  if (source_.commands != nullptr) source_.commands->on_event(event);
   const bool sampled = event.kind >= EventKind::lease && event.kind <= EventKind::location;
   bool crowded = false;
   for (const std::weak_ptr<Monitor>& each : monitors_) {

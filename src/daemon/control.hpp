@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/desk.hpp"
+#include "daemon/operator_commands.hpp"
 
 namespace tidemesh::shell {
 
@@ -9,7 +9,7 @@ class Control {
  public:
   struct Source {
     const Router* router = nullptr;
-    Desk* desk = nullptr;
+    OperatorCommands* commands = nullptr;
     std::function<Json()> status;
   };
 
@@ -18,7 +18,7 @@ class Control {
 
   // Must come before the loop next waits.
   void serve(Source source) { source_ = std::move(source); }
-  // To the desk and to each monitor.
+  // To the history and to each monitor.
   void publish(const Event& event);
   Time poll(Time now);
   // Adds the names of the interfaces and routers in it.

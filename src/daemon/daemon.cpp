@@ -115,10 +115,10 @@ Daemon::Daemon(std::string config_path, Config config)
 void Daemon::make_router(Buffer leases) {
   router_.emplace(config_.settings, static_cast<Host&>(*this), boot(std::move(leases)), os::now());
   hardware_ = identity_.hardware();
-  desk_.emplace(config_, hold_, *router_, loop_, disk_,
-                [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
+  commands_.emplace(config_, hold_, *router_, loop_, disk_,
+                    [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
-  control_->serve({&*router_, &*desk_, [this] { return status(); }});
+  control_->serve({&*router_, &*commands_, [this] { return status(); }});
   if (const auto& prefix = config_.settings.management)
     interfaces_.set_management(admin::management_address(*prefix, hardware_));
 }
@@ -155,7 +155,7 @@ void Daemon::replace_router() {
   Buffer leases = store_.read();
   const Buffer notices = std::as_const(*router_).admin().notices.save();
   control_.reset();
-  desk_.reset();
+  commands_.reset();
   router_->vacate();
   disk_.finish();
   control_.emplace(loop_, config_, identity_.hardware());
@@ -223,7 +223,7 @@ Time Daemon::poll() {
   kernel_.netlink.flush();
   replayer_.poll(now);
   supervisor_.poll(now);
-  due = std::min(due, desk_->poll());
+  due = std::min(due, commands_->poll());
   if (reload_wanted_ && !reloader_.busy()) reload();
   due = std::min(due, control_->poll(now));
   identity_.poll();
@@ -242,7 +242,7 @@ void Daemon::send_access(Bytes frame) {
 void Daemon::deauthenticate(Mac phone) { access_points_.deauthenticate(phone); }
 
 void Daemon::on_station(Time arrived, Mac phone, StationEvent event) {
-  if (event != StationEvent::disconnected && desk_->banned(phone)) return deauthenticate(phone);
+  if (event != StationEvent::disconnected && commands_->banned(phone)) return deauthenticate(phone);
   kernel_.restart_file.preserve_listing(phone, event != StationEvent::disconnected);
   if (arrived == Time::min()) arrived = kernel_.restart_file.came_after(phone);
   router_->on_station(os::now(), arrived, phone, event);
@@ -364,7 +364,7 @@ Json Daemon::status() {
   status["version"] = TIDEMESH_VERSION;
   status["pool"] = config_.settings.pool.ipv4;
   status["pool_size"] = config_.settings.pool.size() - 3;
-  desk_->add_to_status(status);
+  commands_->add_to_status(status);
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
   status["forwarding"] = config_.forwarding == BackEnd::bpf ? "bpf" : "netlink";
   status["uplink"] = uplink_ ? Json(uplink_->states().worst() == Upstream::working) : Json();

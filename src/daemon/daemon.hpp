@@ -94,7 +94,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   bool reload_wanted_ = false;
   // These and the control socket are made anew when the identity changes, and are never empty otherwise.
   std::optional<Router> router_;
-  std::optional<Desk> desk_;
+  std::optional<OperatorCommands> commands_;
   uint32_t hardware_ = 0;  // of the router
   Time replace_at_ = kNever;
 };

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/hold.hpp"
-#include "linux/io/errands.hpp"
+#include "linux/io/job_thread.hpp"
 #include "linux/io/system.hpp"
 
 namespace tidemesh::shell {
@@ -34,7 +34,7 @@ class HoldWatch {
   bool slow_ = false;
   Time begun_;
   Time trial_ends_ = state_.held ? kNever : os::now() + Hold::kTrial;
-  std::optional<os::Errands> thread_;  // last, since its jobs use the rest
+  std::optional<os::JobThread> thread_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::shell

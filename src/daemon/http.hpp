@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/replies.hpp"
+#include "commands/replies.hpp"
 
 // As much of HTTP as a scraper and a browser need: one GET on each connection.
 namespace tidemesh::shell {

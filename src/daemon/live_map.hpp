@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/replies.hpp"
+#include "commands/replies.hpp"
 
 namespace tidemesh::shell {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/json.hpp"
+#include "commands/json.hpp"
 
 namespace tidemesh::shell {
 

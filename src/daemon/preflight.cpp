@@ -9,7 +9,7 @@
 #include <climits>
 
 #include "admin/management.hpp"
-#include "daemon/client.hpp"
+#include "commands/client.hpp"
 #include "linux/io/stream_server.hpp"
 #include "linux/mesh_socket.hpp"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "daemon/replies.hpp"
-#include "daemon/roster.hpp"
+#include "commands/replies.hpp"
+#include "commands/roster.hpp"
 #include "router/router.hpp"
 
 namespace tidemesh::shell {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "linux/io/errands.hpp"
 #include "linux/io/event_loop.hpp"
+#include "linux/io/job_thread.hpp"
 
 namespace tidemesh::os {
 
@@ -32,7 +32,7 @@ class Worker {
   const Fd signal_;
   Done done_;
   std::string error_;
-  std::optional<Errands> thread_;  // last, since its jobs use the rest
+  std::optional<JobThread> thread_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os

@@ -76,16 +76,16 @@ Netlink::Progress Netlink::progress() const {
 // Each batch takes one of the thread's few places, so changes gather while it is behind.
 void Netlink::flush() {
   if (queued_.empty()) return;
-  if (errands_) errands_->wait(kPatience);
+  if (writer_) writer_->wait(kPatience);
   if (!behind()) hand_over();
 }
 
 void Netlink::hand_over() {
   if (queued_.empty()) return;
   const Batch batch = gathering_++;
-  if (!errands_) return write(std::exchange(queued_, {}), batch);
-  errands_->add([this, batch, requests = std::exchange(queued_, {})] { write(requests, batch); });
-  errands_->wait(kPatience);
+  if (!writer_) return write(std::exchange(queued_, {}), batch);
+  writer_->add([this, batch, requests = std::exchange(queued_, {})] { write(requests, batch); });
+  writer_->wait(kPatience);
 }
 
 void Netlink::defer(std::function<void(const Attempt&)> job) {
@@ -93,13 +93,13 @@ void Netlink::defer(std::function<void(const Attempt&)> job) {
   auto run = [this, work = std::move(job)] {
     work([this](Request request) { return exchange(request, nullptr); });
   };
-  if (!errands_) return run();
-  errands_->add(std::move(run));
+  if (!writer_) return run();
+  writer_->add(std::move(run));
 }
 
 void Netlink::finish() {
   hand_over();
-  if (errands_) errands_->finish();
+  if (writer_) writer_->finish();
 }
 
 void Netlink::write(const Buffer& requests, Batch batch) {

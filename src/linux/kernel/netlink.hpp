@@ -10,7 +10,7 @@
 #include <mutex>
 
 #include "base/address.hpp"
-#include "linux/io/errands.hpp"
+#include "linux/io/job_thread.hpp"
 #include "linux/io/system.hpp"
 
 namespace tidemesh::os {
@@ -97,8 +97,8 @@ class Netlink {
 
   // Every change takes a lock that a driver or another namespace may hold for long. From this call on, a
   // thread waits for it, and flush() waits only briefly for that thread.
-  void write_behind() { errands_ = std::make_unique<Errands>(); }
-  bool behind() const { return errands_ && !errands_->idle(); }
+  void write_behind() { writer_ = std::make_unique<JobThread>(); }
+  bool behind() const { return writer_ && !writer_->idle(); }
   // Runs `job` after the queued requests, on that thread if there is one. It gets what attempt() would give.
   using Attempt = std::function<int(Request)>;
   void defer(std::function<void(const Attempt&)> job);
@@ -153,7 +153,7 @@ class Netlink {
   Progress progress_;
   std::atomic<uint32_t> failures_ = 0;
   Time next_complaint_;
-  std::unique_ptr<Errands> errands_;  // last, since its jobs use the rest
+  std::unique_ptr<JobThread> writer_;  // last, since its jobs use the rest
 };
 
 }  // namespace tidemesh::os

@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "daemon/recorder.hpp"
+#include "history/recorder.hpp"
 #include "unit/daemon/folder.hpp"
 
 namespace tidemesh::shell {

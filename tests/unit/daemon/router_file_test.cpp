@@ -1,4 +1,4 @@
-#include "daemon/router_file.hpp"
+#include "commands/router_file.hpp"
 
 #include "unit/daemon/loop.hpp"
 

@@ -10,15 +10,15 @@
 namespace tidemesh::os {
 
 // A thread that runs, in order, jobs that may block.
-class Errands {
+class JobThread {
  public:
   static constexpr size_t kMaxJobs = 64;
 
-  Errands() : thread_([this] { work(); }) {}
+  JobThread() : thread_([this] { work(); }) {}
   // Runs the jobs that are left.
-  ~Errands();
-  Errands(const Errands&) = delete;
-  Errands& operator=(const Errands&) = delete;
+  ~JobThread();
+  JobThread(const JobThread&) = delete;
+  JobThread& operator=(const JobThread&) = delete;
 
   // Waits only while kMaxJobs are left. The job must not throw.
   void add(std::function<void()> job);

@@ -1,4 +1,4 @@
-#include "daemon/wall_time.hpp"
+#include "history/wall_time.hpp"
 
 #include <sys/timex.h>
 

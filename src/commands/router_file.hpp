@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/settings.hpp"
-#include "daemon/wall_time.hpp"
+#include "history/wall_time.hpp"
 #include "linux/io/disk.hpp"
 
 namespace tidemesh::shell {

@@ -1,4 +1,4 @@
-#include "linux/io/errands.hpp"
+#include "linux/io/job_thread.hpp"
 
 #include <gmock/gmock.h>
 
@@ -9,41 +9,41 @@
 namespace tidemesh::os {
 namespace {
 
-TEST(Errands, ABlockedJobHoldsUpLaterJobsButNotTheCaller) {
+TEST(JobThread, ABlockedJobHoldsUpLaterJobsButNotTheCaller) {
   std::promise<void> lock;
   std::vector<int> done;
-  Errands errands;
-  errands.add([&] {
+  JobThread thread;
+  thread.add([&] {
     lock.get_future().wait();
     done.push_back(1);
   });
-  errands.add([&] { done.push_back(2); });
-  errands.wait(std::chrono::milliseconds(1));
-  EXPECT_FALSE(errands.idle());
+  thread.add([&] { done.push_back(2); });
+  thread.wait(std::chrono::milliseconds(1));
+  EXPECT_FALSE(thread.idle());
 
   lock.set_value();
-  errands.finish();
-  EXPECT_TRUE(errands.idle());
+  thread.finish();
+  EXPECT_TRUE(thread.idle());
   EXPECT_THAT(done, testing::ElementsAre(1, 2));
 }
 
-TEST(Errands, LosesNoJobWhenFullOrDestroyed) {
+TEST(JobThread, LosesNoJobWhenFullOrDestroyed) {
   size_t done = 0;
   {
-    Errands errands;
-    for (size_t job = 0; job < 10 * Errands::kMaxJobs; ++job) errands.add([&] { ++done; });
+    JobThread thread;
+    for (size_t job = 0; job < 10 * JobThread::kMaxJobs; ++job) thread.add([&] { ++done; });
   }
-  EXPECT_EQ(done, 10 * Errands::kMaxJobs);
+  EXPECT_EQ(done, 10 * JobThread::kMaxJobs);
 }
 
-TEST(Errands, ChangesOfRouteGatherWhileTheKernelIsBusy) {
+TEST(JobThread, ChangesOfRouteGatherWhileTheKernelIsBusy) {
   std::promise<void> lock;
   Netlink netlink;
   netlink.write_behind();
   std::future_status waited{};
   const std::future<void> released = lock.get_future();
   netlink.defer([&](const Netlink::Attempt&) { waited = released.wait_for(std::chrono::seconds(20)); });
-  for (size_t change = 0; change < 4 * Errands::kMaxJobs; ++change) {
+  for (size_t change = 0; change < 4 * JobThread::kMaxJobs; ++change) {
     netlink.queue(Request(NLMSG_NOOP, 0, rtmsg{}));
     netlink.flush();
   }

@@ -1,4 +1,4 @@
-#include "daemon/recorder.hpp"
+#include "history/recorder.hpp"
 
 #include "table/claim.hpp"
 

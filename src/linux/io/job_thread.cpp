@@ -1,8 +1,8 @@
-#include "linux/io/errands.hpp"
+#include "linux/io/job_thread.hpp"
 
 namespace tidemesh::os {
 
-Errands::~Errands() {
+JobThread::~JobThread() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
@@ -11,7 +11,7 @@ Errands::~Errands() {
   thread_.join();
 }
 
-void Errands::add(std::function<void()> job) {
+void JobThread::add(std::function<void()> job) {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return jobs_.size() < kMaxJobs; });
   if (jobs_.empty()) busy_since_ = std::chrono::steady_clock::now();
@@ -19,22 +19,22 @@ void Errands::add(std::function<void()> job) {
   changed_.notify_all();
 }
 
-bool Errands::idle() const {
+bool JobThread::idle() const {
   const std::lock_guard lock(mutex_);
   return jobs_.empty();
 }
 
-void Errands::wait(std::chrono::steady_clock::duration patience) {
+void JobThread::wait(std::chrono::steady_clock::duration patience) {
   std::unique_lock lock(mutex_);
   changed_.wait_until(lock, busy_since_ + patience, [this] { return jobs_.empty(); });
 }
 
-void Errands::finish() {
+void JobThread::finish() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return jobs_.empty(); });
 }
 
-void Errands::work() {
+void JobThread::work() {
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return !jobs_.empty() || stopping_; });

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/acquaintances.hpp"
-#include "daemon/router_file.hpp"
+#include "commands/router_file.hpp"
 
 namespace tidemesh::shell {
 

@@ -1,24 +1,24 @@
 #pragma once
 
+#include "commands/history.hpp"
+#include "commands/past_neighbours.hpp"
+#include "commands/replies.hpp"
+#include "commands/roster.hpp"
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
-#include "daemon/history.hpp"
 #include "daemon/hold_watch.hpp"
 #include "daemon/notices_file.hpp"
-#include "daemon/past_neighbours.hpp"
-#include "daemon/replies.hpp"
-#include "daemon/roster.hpp"
 #include "router/router.hpp"
 
 namespace tidemesh::shell {
 
 // The operator's requests that concern the whole district, and what this router keeps on disk for them.
-class Desk {
+class OperatorCommands {
  public:
-  Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop& loop, os::Disk& disk,
-       std::function<void(Mac phone, bool banned)> enforce_ban);
+  OperatorCommands(const Config& config, const Hold& hold, Router& router, os::EventLoop& loop,
+                   os::Disk& disk, std::function<void(Mac phone, bool banned)> enforce_ban);
 
-  // Nothing if the command is not the desk's. A bad request throws std::invalid_argument.
+  // Nothing if the command is not one of these. A bad request throws std::invalid_argument.
   std::optional<Reply> on_request(const std::string& command, const Json& request);
   // Holds a reply back until the routers that it may mention have names.
   Reply with_names(const Reply& reply);

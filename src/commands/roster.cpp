@@ -1,4 +1,4 @@
-#include "daemon/roster.hpp"
+#include "commands/roster.hpp"
 
 #include <cmath>
 

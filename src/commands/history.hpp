@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "admin/inquiry.hpp"
-#include "daemon/recorder.hpp"
-#include "daemon/replies.hpp"
+#include "commands/replies.hpp"
+#include "history/recorder.hpp"
 #include "linux/io/worker.hpp"
 #include "router/router.hpp"
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "core/settings.hpp"
-#include "daemon/history_files.hpp"
+#include "history/files.hpp"
 
 namespace tidemesh::shell {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/json.hpp"
+#include "commands/json.hpp"
 #include "linux/io/system.hpp"
 
 // The asking end of the control socket.

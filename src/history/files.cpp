@@ -1,4 +1,4 @@
-#include "daemon/history_files.hpp"
+#include "history/files.hpp"
 
 #include <dirent.h>
 #include <fcntl.h>

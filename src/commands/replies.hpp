@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/json.hpp"
+#include "commands/json.hpp"
 #include "linux/io/stream_server.hpp"
 
 // Answers on the control socket: one JSON object a line, and then an end.

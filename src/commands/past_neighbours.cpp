@@ -1,4 +1,4 @@
-#include "daemon/past_neighbours.hpp"
+#include "commands/past_neighbours.hpp"
 
 namespace tidemesh::shell {
 namespace {

@@ -1,4 +1,4 @@
-#include "daemon/router_file.hpp"
+#include "commands/router_file.hpp"
 
 #include "core/messages.hpp"
 #include "core/sealed.hpp"

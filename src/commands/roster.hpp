@@ -1,8 +1,8 @@
 #pragma once
 
 #include "admin/admin.hpp"
-#include "daemon/json.hpp"
-#include "daemon/router_file.hpp"
+#include "commands/json.hpp"
+#include "commands/router_file.hpp"
 
 namespace tidemesh::shell {
 

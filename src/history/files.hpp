@@ -4,7 +4,7 @@
 
 #include "base/address.hpp"
 #include "core/views.hpp"
-#include "daemon/wall_time.hpp"
+#include "history/wall_time.hpp"
 #include "linux/io/system.hpp"
 
 namespace tidemesh::shell {

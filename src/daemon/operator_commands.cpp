@@ -1,4 +1,4 @@
-#include "daemon/desk.hpp"
+#include "daemon/operator_commands.hpp"
 
 #include "daemon/run_files.hpp"
 #include "daemon/switch_order.hpp"
@@ -29,8 +29,9 @@ const char* word_for(admin::Hop::Outcome outcome) {
 
 }  // namespace
 
-Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop& loop, os::Disk& disk,
-           std::function<void(Mac, bool)> enforce_ban)
+OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Router& router,
+                                   os::EventLoop& loop, os::Disk& disk,
+                                   std::function<void(Mac, bool)> enforce_ban)
     : config_(config),
       hold_(hold),
       router_(router),
@@ -64,7 +65,7 @@ Desk::Desk(const Config& config, const Hold& hold, Router& router, os::EventLoop
 }
 
 // In a tight pool, routers beyond a cut soon hand out addresses that are not their own.
-Recorder::Reach Desk::reach() const {
+Recorder::Reach OperatorCommands::reach() const {
   const admin::Admin::Views& views = std::as_const(router_).admin().views;
   Roster::Missing missing = roster_.out_of_reach();
   std::string trouble = views.settled() ? "" : "this router was catching up, or stopping";
@@ -75,11 +76,11 @@ Recorder::Reach Desk::reach() const {
   return {std::move(trouble), std::move(missing.routers), missing.given_up};
 }
 
-void Desk::on_event(const Event& event) {
+void OperatorCommands::on_event(const Event& event) {
   if (history_) history_->on_event(event);
 }
 
-Time Desk::poll() {
+Time OperatorCommands::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
   const HoldWatch::State hold = hold_.poll(os::now());
   if (hold.staged != state.switchover.staged()) admin().switchover.set_staged(hold.staged);
@@ -93,12 +94,12 @@ Time Desk::poll() {
   return history_ ? history_->poll(os::now()) : kNever;
 }
 
-void Desk::load_notices(Bytes file) {
+void OperatorCommands::load_notices(Bytes file) {
   if (!notices_file_.load(file, admin().notices))
     os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config_));
 }
 
-void Desk::save_notices() {
+void OperatorCommands::save_notices() {
   const std::optional<Buffer> found = disk_.found(notices_path(config_));
   if (found) load_notices(*found);
   const admin::Admin& state = std::as_const(router_).admin();
@@ -107,7 +108,7 @@ void Desk::save_notices() {
   notices_saved_ = disk_.save(notices_path(config_), notices_file_.save(state.notices));
 }
 
-Reply Desk::once_saved(Answer answer) {
+Reply OperatorCommands::once_saved(Answer answer) {
   save_notices();
   return Reply::later(
       [this, answer = std::move(answer), saved = notices_saved_, asked = os::now()]() -> Answer {
@@ -123,7 +124,7 @@ Reply Desk::once_saved(Answer answer) {
       });
 }
 
-void Desk::add_to_status(Json& status) {
+void OperatorCommands::add_to_status(Json& status) {
   const admin::Admin& state = std::as_const(router_).admin();
   const std::optional<Prefix>& management = config_.settings.management;
   constexpr std::array kWaysOut{"none", "doubtful", "working"};
@@ -143,11 +144,11 @@ void Desk::add_to_status(Json& status) {
   status["history_error"] = history_ ? Json(history_->error()) : Json();
 }
 
-Json Desk::name_of(RouterId id) {
+Json OperatorCommands::name_of(RouterId id) {
   return id.hardware() == id_.hardware() ? Json(config_.settings.name) : roster_.name_of(id.hardware());
 }
 
-std::optional<Reply> Desk::on_request(const std::string& command, const Json& request) {
+std::optional<Reply> OperatorCommands::on_request(const std::string& command, const Json& request) {
   if (command == "routers") return surveyed(false, [this] { return routers(); });
   if (command == "topology") return surveyed(true, [this] { return topology(); });
   if (command == "trace") return trace(request.value("what", ""));
@@ -161,24 +162,24 @@ std::optional<Reply> Desk::on_request(const std::string& command, const Json& re
   return once_saved(once(std::string(kEnd)));
 }
 
-Reply Desk::ban(const Json& request) {
+Reply OperatorCommands::ban(const Json& request) {
   const Mac phone = mac_in(request);
   const bool already = banned(phone);
   bans_.ban(admin().notices, phone, request.value("note", ""));
   return once_saved(already ? one_object({{"already", true}}) : once(std::string(kEnd)));
 }
 
-Reply Desk::surveyed(bool links, std::function<Answer()> make) {
+Reply OperatorCommands::surveyed(bool links, std::function<Answer()> make) {
   return when([this, links, since = os::now()] { return admin().survey.refresh(since, links); },
               std::move(make));
 }
 
-Reply Desk::with_names(const Reply& reply) {
+Reply OperatorCommands::with_names(const Reply& reply) {
   if (!reply.answer || reply.endless || roster_.names_all_in_reach(id_.hardware())) return reply;
   return surveyed(false, [answer = reply.answer] { return answer; });
 }
 
-Answer Desk::routers() {
+Answer OperatorCommands::routers() {
   const std::shared_ptr<const Roster::List> list = roster_.list();
   return paged(
       list->entries.size(),
@@ -188,7 +189,7 @@ Answer Desk::routers() {
       4 * kPageRouters);
 }
 
-Answer Desk::topology() {
+Answer OperatorCommands::topology() {
   const std::shared_ptr<const Roster::List> list = roster_.list();
   const Json graph{
       {"type", "NetworkGraph"},
@@ -206,7 +207,7 @@ Answer Desk::topology() {
   return paged(list->entries.size(), lines_of, kPageRouters);
 }
 
-std::optional<Ipv4> Desk::address_in(const std::string& what) const {
+std::optional<Ipv4> OperatorCommands::address_in(const std::string& what) const {
   const Pool& pool = config_.settings.pool;
   std::optional<Ipv4> address = parse_ipv4(what);
   if (!address) {
@@ -217,13 +218,13 @@ std::optional<Ipv4> Desk::address_in(const std::string& what) const {
   return address && pool.leasable(*address) ? address : std::nullopt;
 }
 
-std::vector<LeaseView> Desk::find(const std::string& what) const {
+std::vector<LeaseView> OperatorCommands::find(const std::string& what) const {
   if (const std::optional<Mac> phone = parse_mac(what)) return router_.leases(*phone);
   const std::optional<Ipv4> address = address_in(what);
   return address ? router_.leases(*address, 1) : std::vector<LeaseView>();
 }
 
-Reply Desk::trace(const std::string& what) {
+Reply OperatorCommands::trace(const std::string& what) {
   const std::vector<LeaseView> leases = find(what);
   const auto lease = std::ranges::find(leases, true, &LeaseView::holder);
   if (lease == leases.end()) return {once(std::string(kEnd))};
@@ -232,7 +233,7 @@ Reply Desk::trace(const std::string& what) {
               [this, running, held = *lease] { return hops_of(*running, held); });
 }
 
-Answer Desk::hops_of(const admin::Trace& trace, const LeaseView& lease) {
+Answer OperatorCommands::hops_of(const admin::Trace& trace, const LeaseView& lease) {
   std::vector<Json> lines;
   const auto name = [&](uint32_t hardware) { return name_of({uint64_t{hardware} << 40}); };
   const auto add = [&](size_t distance, uint32_t hardware, Json named, const char* outcome) -> Json& {
@@ -268,14 +269,14 @@ Answer Desk::hops_of(const admin::Trace& trace, const LeaseView& lease) {
   return paged(lines.size(), [lines](size_t index) { return line_of(lines[index]); });
 }
 
-Answer Desk::list_bans() const {
+Answer OperatorCommands::list_bans() const {
   const std::vector<std::pair<Mac, std::string>> bans(bans_.all().begin(), bans_.all().end());
   return paged(bans.size(), [bans](size_t index) {
     return line_of({{"phone", bans[index].first}, {"note", bans[index].second}});
   });
 }
 
-Reply Desk::history(const Json& request) {
+Reply OperatorCommands::history(const Json& request) {
   if (!history_)
     throw std::invalid_argument("this router keeps no history; set history_days on one that should");
   const std::string what = request.value("what", "");
@@ -287,14 +288,14 @@ Reply Desk::history(const Json& request) {
   return history_->ask(*address, time);
 }
 
-Answer Desk::take_over() {
+Answer OperatorCommands::take_over() {
   if (!admin().border.take_over())
     throw std::invalid_argument(
         "only a router with uplink_preference, whose uplink works as well as any other's, can take over");
   return once(std::string(kEnd));
 }
 
-Reply Desk::switch_all(const Json& request) {
+Reply OperatorCommands::switch_all(const Json& request) {
   return order_switch(request, router_, roster_, [this] {
     poll();
     return notices_saved_;

@@ -1,4 +1,4 @@
-#include "daemon/history.hpp"
+#include "commands/history.hpp"
 
 #include "admin/admin.hpp"
 #include "linux/io/disk.hpp"
