@@ -10,7 +10,6 @@ void add_procs_options(CLI::App& command, ProcsOptions& options) {
   };
   add("--daemon", options.daemon, "What each router runs")
       ->check(CLI::IsMember({"tidemeshd", "babeld", "bird"}));
-  add("--forwarding", options.forwarding, "tidemeshd's back end")->check(CLI::IsMember({"bpf", "netlink"}));
   add("--pin", options.pin,
       "Keep each thread of the lab and its routers on one core (from 24 routers a core)");
   add("--tick-us", options.tick_us,

@@ -13,7 +13,6 @@ namespace tidemesh::lab {
 
 struct ProcsOptions {
   std::string daemon = "tidemeshd";  // or babeld, or bird
-  std::string forwarding;            // empty: tidemeshd's default
   bool kernel_tcp = false;           // downloads use real sockets, and not the model
   std::optional<bool> pin;  // each shard and its daemons to one core; by default, if the machine is full
   std::optional<uint32_t> tick_us;

@@ -47,7 +47,6 @@ class Tidemeshd : public Daemon {
   Tidemeshd(const Site& site, const ProcsOptions& options, uint32_t sample)
       : site_(site),
         program_(find_program("tidemeshd")),
-        forwarding_(options.forwarding),
         sample_(sample),
         table_sample_(options.recover.empty() ? sample : 1) {}
 
@@ -103,7 +102,6 @@ class Tidemeshd : public Daemon {
               {"state_dir", site_.state},
               {"control_socket", control()}};
     if (settings.pool.ipv6) keys["ipv6"] = *settings.pool.ipv6;
-    if (!forwarding_.empty()) keys["forwarding"] = forwarding_;
     // The lab's internet host never fails, and answers no pings.
     if (site_.uplink) keys.update({{"uplink", kWireName}, {"uplink_check", "route"}});
     // These values are written alike in JSON and TOML.
@@ -138,7 +136,6 @@ class Tidemeshd : public Daemon {
 
   const Site& site_;
   fs::path program_;
-  std::string forwarding_;
   uint32_t sample_;
   uint32_t table_sample_;
   std::optional<Conversation> monitor_;

@@ -29,8 +29,8 @@ Terms terms_of(const Scenario& scenario, RunOptions options, const ProcsOptions&
               digest(procs::read_file("/proc/self/exe"), procs::read_file(procs::find_program(procs.daemon))),
           .machines = digest(procs.machines),
           .scenario = digest(text.str()),
-          .options = digest(options, procs.forwarding, procs.hello_s, procs.update_s, procs.shape_kbps,
-                            procs.extra, procs::read_file(procs.recover))};
+          .options = digest(options, procs.hello_s, procs.update_s, procs.shape_kbps, procs.extra,
+                            procs::read_file(procs.recover))};
 }
 
 void join(Share& all, Share more, const std::string& machine) {

@@ -345,10 +345,8 @@ Config read_config(const std::string& path, const std::string& original, const s
   if (!config.interfaces.access.empty()) config.uplink_check.entrances.push_back(config.interfaces.access);
   config.open_ports = read_open_ports(file, config.settings);
   if (const auto value = file.find("open_prefixes")) config.open_prefixes = read_open_prefixes(*value);
-  config.forwarding = config.settings.routes == RouteMode::anchored ? BackEnd::bpf : BackEnd::netlink;
-  if (const auto value = file.find("forwarding")) {
-    config.forwarding = value->one_of({"bpf", "netlink"}) == 0 ? BackEnd::bpf : BackEnd::netlink;
-  }
+  if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)
+    value->refuse("the \"netlink\" back end was removed in 0.5; delete this line");
   if (const auto value = file.find("hostapd")) {
     config.hostapd.emplace();
     for (const Value& item : value->list(16))
@@ -410,7 +408,6 @@ std::optional<std::string_view> needs_restart(const Config& old, const Config& f
   if (old.interfaces.mesh != fresh.interfaces.mesh) return "mesh";
   if (old.interfaces.access != fresh.interfaces.access) return "access";
   if (old.interfaces.uplink != fresh.interfaces.uplink) return "uplink";
-  if (old.forwarding != fresh.forwarding) return "forwarding";
   if (old.state_dir != fresh.state_dir) return "state_dir";
   if (old.control_socket != fresh.control_socket) return "control_socket";
   if (old.metrics_listen != fresh.metrics_listen) return "metrics_listen";

@@ -8,8 +8,6 @@
 
 namespace tidemesh::shell {
 
-enum class BackEnd : uint8_t { bpf, netlink };
-
 struct Endpoint {
   std::optional<Prefix> address;  // none for the management address
   uint16_t port = 0;
@@ -21,7 +19,6 @@ struct Config {
   Settings settings;
   bool named = false;  // by the file, and not after the host
   os::Roles interfaces;
-  BackEnd forwarding{};
   uint32_t checksum = 0;  // of the file and the keys, as they were read
   std::vector<uint16_t> open_ports;
   std::vector<Prefix> open_prefixes;

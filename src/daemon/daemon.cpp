@@ -26,10 +26,8 @@ std::vector<os::Link> all_links() {
 
 std::string restart_path(const Config& config) { return config.control_socket + ".restart"; }
 
-// Only the BPF back end can hold a second set of host routes, and only anchored routes leave trails.
-bool restarts_gracefully(const Config& config) {
-  return config.forwarding == BackEnd::bpf && config.settings.routes == RouteMode::anchored;
-}
+// Only anchored routes leave trails.
+bool restarts_gracefully(const Config& config) { return config.settings.routes == RouteMode::anchored; }
 
 os::Fd take_signals() {
   std::signal(SIGPIPE, SIG_IGN);
@@ -74,7 +72,6 @@ Daemon::Daemon(std::string config_path, Config config)
       identity_(config_.state_dir, config_.interfaces.mesh, all_links(), disk_),
       control_(std::in_place, loop_, config_, identity_.hardware()),
       kernel_(config_.settings.pool, keep_in_memory(undo_path(config_)),
-              config_.forwarding == BackEnd::bpf ? os::make_bpf_forwarding : os::make_netlink_forwarding,
               restarts_gracefully(config_) ? keep_in_memory(restart_path(config_)) : ""),
       interfaces_(config_.interfaces, loop_, kernel_, *this),
       mesh_(babel_port_, loop_, kernel_.netlink, kernel_.next_hops,
@@ -108,8 +105,7 @@ Daemon::Daemon(std::string config_path, Config config)
   apply_config();
   drop_capabilities(config_);
   os::start_log();
-  // The netlink back end's routes carry phones' packets, so each must be in place before it is announced.
-  if (config_.forwarding == BackEnd::bpf) kernel_.netlink.write_behind();
+  kernel_.netlink.write_behind();
 }
 
 void Daemon::make_router(Buffer leases) {
@@ -366,7 +362,7 @@ Json Daemon::status() {
   status["pool_size"] = config_.settings.pool.size() - 3;
   commands_->add_to_status(status);
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
-  status["forwarding"] = config_.forwarding == BackEnd::bpf ? "bpf" : "netlink";
+  status["forwarding"] = "bpf";
   status["uplink"] = uplink_ ? Json(uplink_->states().worst() == Upstream::working) : Json();
   const auto add_interface = [&](const std::string& name, const char* role) {
     const os::Link* link = interfaces_.find(name);

@@ -26,7 +26,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   End run();
 
  private:
-  Forwarding& forwarding() override { return *kernel_.forwarding; }
+  Forwarding& forwarding() override { return kernel_.forwarding; }
   void send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urgency urgency) override;
   void send_access(Bytes frame) override;
   void deauthenticate(Mac phone) override;

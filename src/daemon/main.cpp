@@ -5,7 +5,6 @@
 
 #include "daemon/daemon.hpp"
 #include "daemon/run_files.hpp"
-#include "linux/kernel/leftovers.hpp"
 
 namespace {
 
@@ -47,19 +46,11 @@ void follow_socket(const shell::Hold& hold, bool back) try {
   os::log_line(error.what());
 }
 
-// For when the next daemon may be of release 0.3.0. Phones then wait for it, as they do after a reboot.
-void clear_way_back(const std::function<shell::Config()>& paths) try {
-  if (os::would_outlast_last_release()) shell::clean(paths());
-} catch (const std::runtime_error& error) {
-  os::log_line(error.what());
-}
-
 int run_daemon(const shell::Hold& hold, const std::string& path) {
   using enum shell::Hold::Start;
   os::queue_log();
   const auto go_back = [&](const std::string& why) {
     follow_socket(hold, true);
-    clear_way_back([&] { return hold.read_former_paths(); });
     hold.fall_back();
     os::log("{}, so this router goes back to its held copy", why);
     return kStartAgain;
@@ -81,10 +72,7 @@ int run_daemon(const shell::Hold& hold, const std::string& path) {
   const shell::Daemon::End end = daemon->run();
   if (end.switched) {
     daemon.reset();
-    if (!hold.staging().thorough()) {
-      clear_way_back([&] { return config; });
-      hold.finish_switch_back(config);
-    }
+    if (!hold.staging().thorough()) hold.finish_switch_back(config);
   }
   if (!end.told_to_stop) return kStartAgain;
   hold.note_stop();

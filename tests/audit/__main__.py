@@ -25,7 +25,6 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=1, help="run this many from --seed, with a line for each")
     parser.add_argument("--jobs", type=int, default=4, help="runs side by side, each of about two cores")
     parser.add_argument("--routes", choices=["anchored", "plain"], default="anchored")
-    parser.add_argument("--forwarding", choices=["bpf", "netlink"], help="by default, the daemon's own choice")
     parser.add_argument("--load", type=int, choices=[1, 2, 4, 8], default=1,
                         help="multiplies the 170 residents, the visitors and the pool")
     parser.add_argument("--routers", type=int, choices=range(20, 25), default=21)
@@ -65,7 +64,7 @@ def main() -> int:
         given = Conditions(options.routers, options.load, options.pool_bits or (24 if options.seed % 2 else 21),
                            options.lease, options.delay, options.pongs_by_scope)
         record = perform(folder.resolve(), given, options.seed, acts,
-                         routes=options.routes, forwarding=options.forwarding)
+                         routes=options.routes)
         record.save(folder / "record.json")
     if options.trace:
         print(trace(record, options.trace[0], float(options.trace[1])))

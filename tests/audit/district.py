@@ -137,7 +137,7 @@ class District:
         self.stop(number) if cleanly else self.kill(number)
         yield
         self.start(number)
-        if settings["routes"] == "anchored" and settings["forwarding"] != "netlink":
+        if settings["routes"] == "anchored":
             self.record.relaunches.append(Relaunch(began, self.now(), number))
 
     def set_keys(self, number: int, *keys: str) -> None:

@@ -1,4 +1,4 @@
-// What a change of route costs in each back end. It needs root, and works in a network namespace of its own.
+// What a change of route costs. It needs root, and works in a network namespace of its own.
 #include <sched.h>
 
 #include <cstdlib>
@@ -27,7 +27,7 @@ struct Links final : os::Interfaces::Listener {
   os::NextHops& next_hops;
 };
 
-void measure(const char* name, os::Kernel::MakeForwarding& make) {
+void measure() {
   os::check(unshare(CLONE_NEWNET), "cannot make a network namespace");
   if (std::system("ip link add mesh0 up type veth peer name peer && ip link set peer up") != 0) {
     throw std::runtime_error("cannot make a veth pair");
@@ -35,10 +35,10 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
   const Pool pool{.ipv4 = *parse_prefix("100.64.0.0/14")};
   const std::string undo = std::filesystem::temp_directory_path() / fmt::format("bench-{}.undo", getpid());
   os::EventLoop loop;
-  os::Kernel kernel(pool, undo, make);
+  os::Kernel kernel(pool, undo);
   Links links(kernel.next_hops);
   os::Interfaces interfaces({.mesh = {"mesh0"}}, loop, kernel, links);
-  kernel.forwarding->take_over();
+  kernel.forwarding.take_over();
   for (interfaces.poll(os::now()); !kernel.next_hops.link(0); interfaces.poll(os::now())) {
     loop.wait(kNever);
     loop.run_handlers();
@@ -59,11 +59,11 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
   const auto move_anchor = [&](uint32_t i) {
     Ipv6 neighbour = kGatewayLinkLocal;
     neighbour.bytes.back() = 10 + random.below(6);
-    kernel.forwarding->route_anchor(1 + i % kAnchors, NextHop{0, neighbour});
+    kernel.forwarding.route_anchor(1 + i % kAnchors, NextHop{0, neighbour});
   };
   const auto move_host = [&](uint32_t i) {
-    kernel.forwarding->anchor_host(pool.at(2 + mix(i % kHosts) % (pool.size() - 3)),
-                                   1 + random.below(kAnchors));
+    kernel.forwarding.anchor_host(pool.at(2 + mix(i % kHosts) % (pool.size() - 3)),
+                                  1 + random.below(kAnchors));
   };
   micros_each(kAnchors, move_anchor);
   const double fill = micros_each(kHosts, move_host) * kHosts / 1000;
@@ -86,7 +86,7 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
   if (kernel.netlink.progress().done != written)
     throw std::runtime_error("the comparison found a difference");
   if (kernel.netlink.failures() != 0) throw std::runtime_error("the kernel refused some changes");
-  fmt::print("{:8} {:9.1f} ms {:9.3f} us {:11.3f} us {:7.2f} ms {:7.2f} ms {:9.2f} ms\n", name, fill, host,
+  fmt::print("{:8} {:9.1f} ms {:9.3f} us {:11.3f} us {:7.2f} ms {:7.2f} ms {:9.2f} ms\n", "", fill, host,
              anchor, list / 1000, compare / 1000, step / 1000);
 }
 
@@ -95,8 +95,7 @@ void measure(const char* name, os::Kernel::MakeForwarding& make) {
 int main() try {
   fmt::print("CPU time {:>12} {:>12} {:>14} {:>10} {:>10} {:>12}\n", "60,000 hosts", "move a host",
              "move an anchor", "list", "compare", "longest step");
-  measure("bpf", os::make_bpf_forwarding);
-  measure("netlink", os::make_netlink_forwarding);
+  measure();
   return 0;
 } catch (const std::exception& error) {
   os::log_line(error.what());

@@ -180,9 +180,8 @@ def test_a_routers_own_packets_on_a_mesh_cable_keep_their_source(net: Network, i
         assert "src 10.9.0.2 " in router.run(f"ip route get {address} oif to-r1")
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
-def test_the_management_subnet_may_be_on_a_lan_too(net: Network, forwarding: str) -> None:
-    _, border, lamp = district(net, management="fd5e:7a1d:e000::/64", forwarding=forwarding)
+def test_the_management_subnet_may_be_on_a_lan_too(net: Network) -> None:
+    _, border, lamp = district(net, management="fd5e:7a1d:e000::/64")
     ip(add_lan(net, border), "address add fd5e:7a1d:e000::2/64 dev eth0 nodad")
     ip(border, "address add fd5e:7a1d:e000::1/64 dev lan0 nodad")
     net.start(border, lamp)
@@ -190,7 +189,6 @@ def test_the_management_subnet_may_be_on_a_lan_too(net: Network, forwarding: str
         border.wait_to_ping(address, timeout=15)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
 @pytest.mark.parametrize("own_route, host, management", [
     ("2001:db8:cccc::/64", SERVER6, None), ("default", SERVER6, None), ("default", PRIVATE6, None),
     ("default", PRIVATE6, "fd5e:7a1d:e000::/64"),
@@ -198,11 +196,11 @@ def test_the_management_subnet_may_be_on_a_lan_too(net: Network, forwarding: str
         "the error comes from the management address, which is nearer, and so misses the phones' table")),
 ], ids=["no-default", "default", "private", "private-with-management", "public-management"])
 def test_packet_too_big_keeps_off_a_routers_own_default_route(
-        net: Network, own_route: str, host: str, management: str | None, forwarding: str) -> None:
-    server, border, relay = district(net, forwarding=forwarding, management=management,
+        net: Network, own_route: str, host: str, management: str | None) -> None:
+    server, border, relay = district(net, management=management,
                                      open_prefixes=["fd00:9::/64"])
     ip(server, f"address add {PRIVATE6} dev lo")
-    far = net.router("far", ipv6=POOL6, forwarding=forwarding, management=management)
+    far = net.router("far", ipv6=POOL6, management=management)
     net.link(relay, far)
     net.wire(relay, "wan0", net.node("provider"), "eth0")
     ip(relay, "link set to-far mtu 1400", "address add 2001:db8:dddd::2/64 dev wan0 nodad",

@@ -37,10 +37,9 @@ def boot_router(board: Router, name: str) -> None:
                 "-append", f"console={console} quiet").wait_for_output("\nready", timeout=60)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
 @pytest.mark.parametrize("name", BOARDS)
-def test_another_processor_routes_between_two_of_ours(net: Network, name: str, forwarding: str) -> None:
-    west, board, east = net.line(3, ipv6="2001:db8::/46", forwarding=forwarding)
+def test_another_processor_routes_between_two_of_ours(net: Network, name: str) -> None:
+    west, board, east = net.line(3, ipv6="2001:db8::/46")
     for router in [west, east]:
         router.start()
     boot_router(board, name)

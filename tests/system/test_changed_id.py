@@ -14,8 +14,8 @@ def change_id(router: Router) -> None:
     identity.write_text("02:cc:00:00:43:43\n" + "".join(interfaces))
 
 
-def beside_a_sleeper(net: Network, forwarding: str) -> tuple[list[Router], Phone, Phone]:
-    router, other = routers = net.line(2, forwarding=forwarding)
+def beside_a_sleeper(net: Network, routes: str) -> tuple[list[Router], Phone, Phone]:
+    router, other = routers = net.line(2, routes=routes)
     net.start(*routers)
     point = AccessPoint(router)
     sleeper, caller = net.phone("sleeper", router), net.phone("caller", other)
@@ -43,11 +43,12 @@ def start_and_reach(net: Network, routers: list[Router], sleeper: Phone, caller:
     wait_for("a packet", reached, timeout=15)
 
 
-@pytest.mark.parametrize("forwarding, stopped_s, killed", [
-    ("bpf", 0, False), ("bpf", 11, False), ("netlink", 0, False), ("bpf", 0, True), ("netlink", 0, True)])
-def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stopped_s: int,
+@pytest.mark.parametrize("routes, stopped_s, killed", [
+    ("anchored", 0, False), ("anchored", 11, False), ("plain", 0, False),
+    ("anchored", 0, True), ("plain", 0, True)])
+def test_its_sleeping_phone_is_still_reached(net: Network, routes: str, stopped_s: int,
                                              killed: bool) -> None:
-    routers, sleeper, caller = beside_a_sleeper(net, forwarding)
+    routers, sleeper, caller = beside_a_sleeper(net, routes)
     router = routers[0]
     router.stop()
     change_id(router)
@@ -60,10 +61,10 @@ def test_its_sleeping_phone_is_still_reached(net: Network, forwarding: str, stop
     start_and_reach(net, routers, sleeper, caller)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
+@pytest.mark.parametrize("routes", ["anchored", "plain"])
 def test_so_it_is_after_a_kill_that_follows_a_change_under_a_running_daemon(net: Network,
-                                                                            forwarding: str) -> None:
-    routers, sleeper, caller = beside_a_sleeper(net, forwarding)
+                                                                            routes: str) -> None:
+    routers, sleeper, caller = beside_a_sleeper(net, routes)
     router = routers[0]
     change_id(router)
     router.daemon.wait_for_output("started again as")

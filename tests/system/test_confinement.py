@@ -128,17 +128,15 @@ def test_with_no_rule_and_no_daemon_phones_stay_off_a_routers_networks(net: Netw
 def our_state(router: Router) -> list[str]:
     lines = [line for family in ["-4", "-6"] for command in ["rule", "route show table all proto 116"]
              for line in router.run(f"ip {family} {command}").splitlines()]
-    lines += router.run("ip nexthop").splitlines()
     for link, side in [("br-guest", "ingress"), ("wlan0", "ingress"), ("to-r1", "ingress"), ("to-r1", "egress"),
                        ("tidemesh0", "egress")]:
         lines += router.run(f"tc filter show dev {link} {side}").splitlines()
     return sorted(lines)
 
 
-@pytest.mark.parametrize("routes, forwarding",
-                         [("anchored", "bpf"), ("anchored", "netlink"), ("plain", "netlink")])
-def test_whatever_is_removed_is_put_back(net: Network, routes: str, forwarding: str) -> None:
-    router, border = net.line(2, ipv6=POOL6, routes=routes, forwarding=forwarding)
+@pytest.mark.parametrize("routes", ["anchored", "plain"])
+def test_whatever_is_removed_is_put_back(net: Network, routes: str) -> None:
+    router, border = net.line(2, ipv6=POOL6, routes=routes)
     add_provider(net, border)
     border.configure(uplink="wan0")
     net.start(router, border)
@@ -152,8 +150,6 @@ def test_whatever_is_removed_is_put_back(net: Network, routes: str, forwarding: 
         "rule delete priority 11600", "route flush table 116", "route flush proto 116"]]
     removals += ["tc qdisc delete dev br-guest clsact", "tc filter delete dev to-r1 egress",
                  "tc filter delete dev wlan0 ingress priority 116", "tc qdisc delete dev tidemesh0 clsact"]
-    if routes == "anchored" and forwarding == "netlink":
-        removals.append("ip nexthop flush protocol 116")
     for removal in removals:
         router.daemon.send(signal.SIGSTOP)  # or `ip` may find new routes to flush for ever
         router.run(removal)

@@ -1,4 +1,4 @@
-"""What the kernel does with phones' packets, under each back end."""
+"""What the kernel does with phones' packets, with each kind of routes."""
 
 import contextlib
 import os
@@ -18,10 +18,9 @@ UNUSED = "100.67.255.200"
 SERVER = "198.51.100.2"
 
 
-@pytest.fixture(params=["anchored-bpf", "anchored-netlink", "plain-bpf", "plain-netlink"])
+@pytest.fixture(params=["anchored", "plain"])
 def mode(request: pytest.FixtureRequest) -> dict[str, Any]:
-    routes, forwarding = request.param.split("-")
-    return {"routes": routes, "forwarding": forwarding, "ipv6": POOL6}
+    return {"routes": request.param, "ipv6": POOL6}
 
 
 @dataclass

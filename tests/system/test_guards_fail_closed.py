@@ -15,8 +15,6 @@ from test_forwarding import tunnel
 GATEWAY6 = "2001:db8:0:1::1"
 CLOSED, OPEN = 22, 8080
 
-back_ends = pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
-
 
 def family_of(address: str) -> int:
     return socket.AF_INET6 if ":" in address else socket.AF_INET
@@ -66,10 +64,9 @@ def district(net: Network, **settings: object) -> tuple[Node, Router, Router]:
     return server, border, lamp
 
 
-@back_ends
 @pytest.mark.parametrize("kind", ["cable", "vxlan"])
-def test_a_subnet_on_a_mesh_interface_is_no_part_of_the_mesh(net: Network, forwarding: str, kind: str) -> None:
-    _, border, lamp = district(net, forwarding=forwarding)
+def test_a_subnet_on_a_mesh_interface_is_no_part_of_the_mesh(net: Network, kind: str) -> None:
+    _, border, lamp = district(net)
     host = net.node("host")
     net.wire(border, "eth1", host, "eth1")
     interface = "eth1"
@@ -100,9 +97,8 @@ def test_a_subnet_on_a_mesh_interface_is_no_part_of_the_mesh(net: Network, forwa
     assert not view.received(b"refuse")
 
 
-@back_ends
-def test_every_address_that_the_kernel_takes_for_its_own_is_guarded(net: Network, forwarding: str) -> None:
-    _, border, lamp = district(net, forwarding=forwarding)
+def test_every_address_that_the_kernel_takes_for_its_own_is_guarded(net: Network) -> None:
+    _, border, lamp = district(net)
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     for address in [SERVER, SERVER6]:
@@ -137,10 +133,9 @@ def enabled(router: Router, interface: str) -> bool:
     return "UP" in json.loads(router.run(f"ip -json link show {interface}"))[0]["flags"]
 
 
-@back_ends
 @pytest.mark.parametrize("filters", [[], ["10"]], ids=["empty", "with-a-filter"])
-def test_the_guard_goes_first_on_a_shapers_queue(net: Network, forwarding: str, filters: list[str]) -> None:
-    _, border, lamp = district(net, forwarding=forwarding)
+def test_the_guard_goes_first_on_a_shapers_queue(net: Network, filters: list[str]) -> None:
+    _, border, lamp = district(net)
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     replace_queue(lamp, "br-guest", *filters)

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from rig import Network, Router, wait_for
 
 MANAGEMENT = "fd00:1d::/64"
@@ -25,9 +23,8 @@ def wait_to_part(net: Network, *routers: Router) -> None:
     net.settle(*routers)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
-def test_two_with_one_id_part_at_a_merge_and_keep_their_leases(net: Network, forwarding: str) -> None:
-    west, middle, east = routers = net.line(3, management=MANAGEMENT, forwarding=forwarding)
+def test_two_with_one_id_part_at_a_merge_and_keep_their_leases(net: Network) -> None:
+    west, middle, east = routers = net.line(3, management=MANAGEMENT)
     west.run("ip link set dev to-r1 address 02:aa:00:00:42:42")
     east.run("ip link set dev to-r1 address 02:bb:00:00:42:42")
     net.start(west, middle)

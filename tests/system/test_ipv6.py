@@ -99,8 +99,7 @@ def test_an_ipv6_only_phone_outlives_its_first_lease_and_loses_the_last_by_leavi
     wait_for("the address to expire", lambda: not addresses(phone), timeout=3)
 
 
-@pytest.mark.parametrize("settings", [{"forwarding": "bpf"}, {"forwarding": "netlink"}, {"routes": "plain"}],
-                         ids=["bpf", "netlink", "plain"])
+@pytest.mark.parametrize("settings", [{}, {"routes": "plain"}], ids=["anchored", "plain"])
 def test_tcp_between_ipv6_only_phones_survives_roams(net: Network, settings: dict[str, str]) -> None:
     routers = net.ring(4, 0.05, ipv6=POOL6, **settings)
     net.set_rate(2000)

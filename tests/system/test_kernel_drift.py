@@ -1,6 +1,5 @@
 """However the kernel comes to differ from what the daemon wants, the daemon puts it right."""
 
-import json
 import re
 import socket
 import time
@@ -12,13 +11,13 @@ from rig import GATEWAY, Network, Phone, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 
 MANAGEMENT = "fd5e:7a1d:e000::/64"
-MODES = [("anchored", "bpf"), ("anchored", "netlink"), ("plain", "netlink")]
+MODES = ["anchored", "plain"]
 
 
 def kernel_state(router: Router) -> list[str]:
     commands = [f"ip {family} {what}" for family in ["-4", "-6"]
                 for what in ["rule", "route show table all proto 116"]]
-    commands += ["ip nexthop", "ip -6 neighbour show nud permanent to fe80::/10",
+    commands += ["ip -6 neighbour show nud permanent to fe80::/10",
                  "ip -brief address show tidemesh0", "ip -4 -brief address",
                  r"sysctl -a -r net.ipv..conf.(to-|br-|all).*\\.(rp_filter|forwarding|accept_local)$"]
     return sorted(line for command in commands for line in router.run(command).splitlines())
@@ -55,9 +54,9 @@ def lose_addresses(interface: str) -> list[str]:
     return [f"ip address add 192.0.2.1/32 dev {interface}", f"ip -4 address flush dev {interface}"]
 
 
-@pytest.mark.parametrize("routes, forwarding", MODES)
-def test_whatever_differs_is_put_right(net: Network, routes: str, forwarding: str) -> None:
-    made = street(net, routes=routes, forwarding=forwarding)
+@pytest.mark.parametrize("routes", MODES)
+def test_whatever_differs_is_put_right(net: Network, routes: str) -> None:
+    made = street(net, routes=routes)
     lamp, whole = made.lamp, kernel_state(made.lamp)
     changes = [
         *map(lose_addresses, ["to-border", "tidemesh0"]),
@@ -75,11 +74,6 @@ def test_whatever_differs_is_put_right(net: Network, routes: str, forwarding: st
         ["ip -6 route replace default via fe80::99 dev to-r1 table 116 metric 2048 proto 116"],
         ["ip route add blackhole 198.51.100.0/25 table 116 proto 116"],
     ]
-    if routes == "plain":  # or no IPv4 route names that interface
-        changes.append(lose_addresses("to-r1"))
-    if (routes, forwarding) == ("anchored", "netlink"):
-        changes.append([f"ip -6 nexthop replace id {hop['id']} blackhole protocol 116"
-                        for hop in json.loads(lamp.run("ip -json nexthop"))])
     for commands in changes:
         with lamp.paused():
             for command in commands:
@@ -189,9 +183,9 @@ def test_an_access_bridge_that_snoops_hides_no_solicitation(net: Network) -> Non
     assert "mcast_snooping 1" in router.run("ip -details link show br-guest")
 
 
-@pytest.mark.parametrize("routes, forwarding", MODES)
-def test_a_border_clamps_tcp_to_its_narrowest_link(net: Network, routes: str, forwarding: str) -> None:
-    server, settings = add_internet(net), {"routes": routes, "forwarding": forwarding, "ipv6": POOL6}
+@pytest.mark.parametrize("routes", MODES)
+def test_a_border_clamps_tcp_to_its_narrowest_link(net: Network, routes: str) -> None:
+    server, settings = add_internet(net), {"routes": routes, "ipv6": POOL6}
     border = add_border(net, server, "border", 1, **settings)
     wide, narrow = (net.router(name, True, **settings) for name in ["wide", "narrow"])
     net.link(border, wide)

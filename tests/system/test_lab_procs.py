@@ -20,7 +20,7 @@ def run(tmp_path: Path) -> Iterator[Run]:
     started.close()
 
 
-@pytest.mark.parametrize("options", ["--forwarding bpf", "--forwarding netlink", "--routes plain"])
+@pytest.mark.parametrize("options", ["--routes anchored", "--routes plain"])
 def test_a_small_run_passes(run: Run, options: str) -> None:
     run.start(*options.split())
     assert run.status() == 0

@@ -6,12 +6,9 @@ import os
 from pathlib import Path
 from typing import Iterator
 
-import pytest
-
 from rig import Network, Router, holds_for, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 from rig.tracing import traced
-from test_beside_other_settings import known_issue
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 ANY_THREAD = 0x40000000
@@ -62,10 +59,8 @@ def test_no_route_is_advertised_before_the_kernel_has_it(net: Network) -> None:
         phone.wait_to_ping(address)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", pytest.param("netlink", marks=known_issue(
-    "each route to a phone must be in the kernel before it is announced"))])
-def test_the_event_loop_leaves_changes_of_route_to_a_thread(net: Network, forwarding: str) -> None:
-    router, other = net.line(2, forwarding=forwarding)
+def test_the_event_loop_leaves_changes_of_route_to_a_thread(net: Network) -> None:
+    router, other = net.line(2)
     net.start(router)
     with traced(router, "-e", "trace=sendto") as record:
         net.start(other)

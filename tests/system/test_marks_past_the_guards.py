@@ -48,7 +48,7 @@ def test_a_mark_opens_no_lan_of_a_border_with_another_firewall(net: Network, fir
 @with_either_firewall
 @pytest.mark.parametrize("form", ["plain", "several", "object"])
 def test_nor_does_a_default_route_for_marked_packets(net: Network, form: str, firewall: str) -> None:
-    _, border, lamp = district(net, forwarding="netlink")
+    _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark", by_default=True)
     if firewall == "own":
         border.nft("delete table inet tidemesh_border")

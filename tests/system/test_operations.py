@@ -128,7 +128,7 @@ def test_interfaces_may_come_late_go_and_come_again(net: Network) -> None:
 
 
 def test_clean_restores_the_kernel_even_after_a_crash(net: Network) -> None:
-    router, neighbour = net.line(2, ipv6="2001:db8::/46", routes="anchored", forwarding="netlink")
+    router, neighbour = net.line(2, ipv6="2001:db8::/46")
     router.sysctl("net.ipv4.conf.all.rp_filter", 1)
     wait_for("the kernel to give all three interfaces their link-local addresses",
              lambda: router.run("ip -6 route show table local").count("local fe80") == 3)

@@ -16,9 +16,9 @@ SEGMENTS = 6
 TCP_INFO_TOTAL_RETRANS = 100  # its offset in struct tcp_info
 
 
-def street(net: Network, forwarding: str) -> tuple[list[Router], Phone, Phone]:
+def street(net: Network) -> tuple[list[Router], Phone, Phone]:
     # At the usual pace some segments would still be queued at the roam, and might overtake the replayed ones.
-    routers = net.line(3, ipv6=POOL6, link_kbps=1_000_000, forwarding=forwarding)
+    routers = net.line(3, ipv6=POOL6, link_kbps=1_000_000)
     net.start(*routers)
     sender, walker = net.phone("sender", routers[0]), net.phone("walker", routers[1])
     for phone in (sender, walker):
@@ -33,11 +33,11 @@ def leave_checksums_to_hardware(net: Network) -> None:
             node.run(f"ethtool --offload {link['ifname']} tx on tso on gso on")
 
 
-@pytest.mark.parametrize("family, forwarding, offloads", [
-    (socket.AF_INET, "bpf", False), (socket.AF_INET6, "bpf", True), (socket.AF_INET, "netlink", True)])
+@pytest.mark.parametrize("family, offloads", [
+    (socket.AF_INET, False), (socket.AF_INET6, True), (socket.AF_INET, True)])
 def test_tcp_repeats_nothing_that_it_sent_while_the_phone_was_off_the_air(
-        net: Network, family: int, forwarding: str, offloads: bool) -> None:
-    routers, sender, walker = street(net, forwarding)
+        net: Network, family: int, offloads: bool) -> None:
+    routers, sender, walker = street(net)
     if offloads:
         leave_checksums_to_hardware(net)
     address = sender.address if family == socket.AF_INET else sender.address6()
@@ -81,7 +81,7 @@ def acknowledgement(options: bytes, data: bytes = b"") -> bytes:
 
 @pytest.mark.parametrize("timestamps", [b"", b"\x01\x01\x08\x0a" + bytes(8)], ids=["bare", "timestamps"])
 def test_a_phone_that_has_just_arrived_reports_no_hole(net: Network, timestamps: bytes) -> None:
-    routers, sender, walker = street(net, "bpf")
+    routers, sender, walker = street(net)
     sack = timestamps + b"\x01\x01\x05\x0a" + bytes(8)
     hole, others = acknowledgement(sack), [acknowledgement(timestamps), acknowledgement(sack, b"upload")]
     places = itertools.cycle(routers[:0:-1])

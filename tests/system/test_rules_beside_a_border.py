@@ -114,11 +114,9 @@ def route_by_rules(net: Network, border: Router, choice: str, by_default: bool =
     return lan
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
 @pytest.mark.parametrize("choice", [*RULES, "marked-default"])
-def test_a_network_behind_a_mark_or_a_suppressed_route_is_closed(net: Network, choice: str,
-                                                                 forwarding: str) -> None:
-    _, border, lamp = district(net, forwarding=forwarding)
+def test_a_network_behind_a_mark_or_a_suppressed_route_is_closed(net: Network, choice: str) -> None:
+    _, border, lamp = district(net)
     lan = route_by_rules(net, border, choice if choice in RULES else "mark", choice not in RULES)
     net.start(border, lamp)
     phone = served_phone(net, lamp)

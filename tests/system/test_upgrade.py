@@ -9,15 +9,12 @@ from typing import Any
 
 import pytest
 
-from rig import BUILD, GATEWAY, Network, Router, Transfer, holds_for, wait_for
-from rig.border import POOL6
-from rig.switching import HELD, START_AGAIN, install, restart_after_switch, running, start_as_it_is, tidemeshd
-from rig.tracing import traced
+from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
+from rig.switching import HELD, install, restart_after_switch, running, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
 PEST, FORGIVEN = "02:00:00:00:99:01", "02:00:00:00:99:02"
 # A clean-up begins by opening a socket.
-KILL_AT_CLEAN_UP = "inject=bind:signal=KILL"
 
 pytestmark = pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
 
@@ -132,76 +129,6 @@ def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
     assert [(ban["phone"], ban["note"]) for ban in desk.ctl("bans")] == [(FORGIVEN, "again")]
     (desk.folder / "state/notices").write_bytes(backup)
     holds_for("the backup is in vain", lambda: [ban["phone"] for ban in desk.ctl("bans")] == [FORGIVEN], 3)
-
-
-def start_until_it_stays(router: Router) -> None:
-    """Starts it, and starts it once more if it asks for that."""
-    start_as_it_is(router)
-    daemon = router.daemon
-    wait_for("0.3.0 or an exit", lambda: not daemon.running() or "0.3.0 started" in daemon.output())
-    if not daemon.running():
-        restart_after_switch(router)
-
-
-@pytest.mark.parametrize("way", ["switch", "stop", "failure", "killed-switch", "killed-failure"])
-@pytest.mark.parametrize("own", [
-    "tc filter add dev br-guest ingress protocol ip priority 10 u32 match ip dport 25 0xffff classid 1:1",
-    "ip -6 rule add table 52 priority 5000"], ids=["filter", "rule"])
-def test_the_last_release_finds_nothing_that_it_cannot_remove(net: Network, own: str, way: str) -> None:
-    killed, way = way.startswith("killed"), way.removeprefix("killed-")
-    router, _ = net.line(2, ipv6=POOL6)
-    router.run("tc qdisc add dev br-guest clsact")
-    router.run("ip route add throw fd00:9::/64 table 52")
-    router.run(own)
-    has_rule = "rule" in own
-
-    def wait_for_the_cover() -> None:
-        wait_for("a rule before the operator's", lambda: ("4999:" in router.run("ip -6 rule")) == has_rule)
-
-    first, second = (install_old, install) if way == "failure" else (install, install_old)
-    first(router)
-    if way == "stop":
-        router.configure(drain_ms=5000)  # The switch falls due while it drains.
-    net.start(router)
-    if way != "failure":
-        wait_for_the_cover()
-    assert tidemeshd(router, "--hold") == ""
-    (router.folder / "tidemeshd").unlink()
-    second(router)
-    assert tidemeshd(router, "--stage", "next") == ""
-    wait_for("the change to be staged", lambda: bool(old_ctl(router, "routers")[0]["staged"] == "next"))
-    router.run((OLD if way == "failure" else BUILD) / "tidemeshctl", "switch", "next")
-    if way == "stop":
-        router.daemon.stop()
-        start_as_it_is(router)
-    elif killed and way == "switch":
-        with traced(router, "-e", KILL_AT_CLEAN_UP):
-            assert router.daemon.wait() != START_AGAIN and "switching to" in router.daemon.output()
-        start_until_it_stays(router)
-    else:
-        restart_after_switch(router)
-    if way == "failure":
-        for crash in range(5):
-            router.wait_ready()
-            wait_for_the_cover()
-            router.kill()
-            if crash < 4:
-                start_as_it_is(router)
-        if killed:
-            done = router.attempt("strace", "-e", KILL_AT_CLEAN_UP, *router.program, "-c", "tidemesh.toml")
-            assert "killed by SIGKILL" in done.stderr
-            start_until_it_stays(router)
-        else:
-            start_as_it_is(router)
-            restart_after_switch(router)
-    router.wait_ready()
-    assert old_ctl(router, "status")["version"] == "0.3.0"
-    phone = net.phone("phone", router)
-    phone.lease()
-    phone.wait_to_ping(GATEWAY, timeout=10)
-    rules = router.run("ip -6 rule")
-    assert "4999:" not in rules
-    assert rules.count("5000:\tfrom all lookup 52") == int(has_rule)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a restore during the trial")

@@ -79,11 +79,10 @@ def test_the_standby_takes_over_when_phones_have_no_ipv4_route(net: Network, fau
     holds_for("the main border stays down", lambda: district.roles() == ["down", "working"], 2)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
-def test_each_family_has_its_own_way_out(net: Network, forwarding: str) -> None:
+def test_each_family_has_its_own_way_out(net: Network) -> None:
     server = add_internet(net)
-    border = add_border(net, server, ipv6=POOL6, forwarding=forwarding)
-    lamp = net.router("lamp", ipv6=POOL6, forwarding=forwarding)
+    border = add_border(net, server, ipv6=POOL6)
+    lamp = net.router("lamp", ipv6=POOL6)
     net.link(border, lamp)
     add_office(net, border)
     net.start(border, lamp)
@@ -122,7 +121,7 @@ def test_each_family_has_its_own_way_out(net: Network, forwarding: str) -> None:
     ["ip route replace default dev wan0"],
 ], ids=["several-hops", "other-family", "object", "no-gateway"])
 def test_a_silent_provider_is_noticed_whatever_the_form_of_the_route(net: Network, route: list[str]) -> None:
-    district = two_borders(net, forwarding="netlink")  # which hides the next hops of an object from its routes
+    district = two_borders(net)
     for command in route:
         district.main.run(command)
     phone = district.start(net)
@@ -143,11 +142,10 @@ def test_a_rule_that_sends_phones_to_the_uplink_is_followed(net: Network) -> Non
     district.start(net)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
 @pytest.mark.parametrize("own_default", ["replace default via 10.7.0.1", "delete default"], ids=["lan", "none"])
-def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network, forwarding: str,
+def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network,
                                                                 own_default: str) -> None:
-    district = two_borders(net, forwarding=forwarding)
+    district = two_borders(net)
     add_office(net, district.main)
     for command in [f"ip route {own_default}", f"ip route add default via {SERVER} table 7",
                     "ip rule add iif to-lamp lookup 7 priority 20000",
@@ -189,10 +187,9 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     assert office or ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
 
 
-@pytest.mark.parametrize("forwarding", ["netlink", "bpf"])
-def test_a_standby_that_starts_sends_no_phone_out_by_its_own_uplink(net: Network, forwarding: str) -> None:
+def test_a_standby_that_starts_sends_no_phone_out_by_its_own_uplink(net: Network) -> None:
     """Its NAT would give the packet another source, and the server's reset would end the connection."""
-    district = two_borders(net, forwarding=forwarding)
+    district = two_borders(net)
     net.give_access(district.spare)
     phone = district.start(net)
     phone.roam(district.spare)
@@ -291,12 +288,11 @@ def test_no_single_network_decides_about_the_uplink(net: Network, networks: tupl
     wait_for("a way out", lambda: ways_out(lamp) == ("working",) * 3, 15)
 
 
-@pytest.mark.parametrize("forwarding", ["bpf", "netlink"])
 @pytest.mark.parametrize("family, change", [("-4", "delete default"), ("-6", "delete default"),
                                             ("-4", "replace default via 10.7.0.1")], ids=["4", "6", "office"])
-def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network, family: str, change: str,
-                                                                        forwarding: str) -> None:
-    district, far = beside_a_mute_standby(net, family, forwarding), FAR if family == "-4" else FAR6
+def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Network, family: str,
+                                                                        change: str) -> None:
+    district, far = beside_a_mute_standby(net, family), FAR if family == "-4" else FAR6
     phone = net.phone("phone", district.lamp)
     phone.lease()
     district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::1")
@@ -320,9 +316,9 @@ def test_but_one_that_phones_packets_take_keeps_its_border_active(net: Network) 
     phone.wait_to_ping(FAR)
 
 
-def beside_a_mute_standby(net: Network, family: str, forwarding: str) -> District:
+def beside_a_mute_standby(net: Network, family: str) -> District:
     """The standby's gateway ignores it in that family. The main border also has a route for marked packets."""
-    district = two_borders(net, forwarding=forwarding, ipv6=POOL6)
+    district = two_borders(net, ipv6=POOL6)
     mute = f"ip saddr 198.51.100.3 ip daddr {SERVER}" if family == "-4" else (
         "ip6 saddr 2001:db8:ffff::3 icmpv6 type echo-request")
     district.server.nft("add table inet mute\n"

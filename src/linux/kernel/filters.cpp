@@ -134,14 +134,6 @@ void Filters::take_over(Netlink& netlink) {
   }
 }
 
-bool Filters::displaced(Netlink& netlink, int link) {
-  return std::ranges::any_of(std::array{Side::ingress, Side::egress}, [&](Side side) {
-    return std::ranges::any_of(read_filters(netlink, place_of(link, side)), [](const Filter& filter) {
-      return filter.program != 0 && filter.priority != kUsualPriority;
-    });
-  });
-}
-
 void Filters::detach(Netlink& netlink, int link) {
   const tcmsg place = place_of(link, Side::ingress);
   remove_ours(netlink, place, read_filters(netlink, place));

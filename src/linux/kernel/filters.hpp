@@ -18,8 +18,6 @@ class Filters {
   // The same, but an earlier daemon's program will do until take_over(), which replaces it with no gap.
   bool attach_in_turn(Netlink& netlink, int link, Side side, const Program& program);
   void take_over(Netlink& netlink);
-  // Whether one of ours has had to give up its usual priority.
-  static bool displaced(Netlink& netlink, int link);
   static void detach(Netlink& netlink, int link);
   static void detach_egress(Netlink& netlink, int link);
 

@@ -6,6 +6,10 @@ namespace tidemesh::os {
 
 static_assert(bpf::kAnchors == kMaxAnchors && kMaxAnchors <= bpf::kLocal);
 
+void KernelForwarding::route_anchor(Anchor anchor, const std::optional<NextHop>& via) {
+  publish(parts_.programs.tables().anchor_hops[anchor % kMaxAnchors], parts_.next_hops.route_through(via));
+}
+
 void KernelForwarding::deliver_host(Ipv4 address, Mac phone) {
   __u64 mac = 0;
   std::memcpy(&mac, phone.bytes.data(), phone.bytes.size());
@@ -26,7 +30,7 @@ void KernelForwarding::set_host(Ipv4 address, uint16_t entry) {
   const uint32_t index = parts_.pool.index(address);
   assert(index < parts_.pool.size());
   const uint16_t old = hosts_[index];
-  publish(hosts_[index], route_host(index, entry));
+  publish(hosts_[index], entry);
   if ((old & bpf::kLocal) == 0) return;
   parts_.programs.tables().phones[old % bpf::kPhones] = 0;
   parts_.restart_file.preserve_delivery(old % bpf::kPhones);
@@ -49,12 +53,15 @@ void KernelForwarding::route_prefix(const Prefix& prefix, const std::optional<Ne
   if (prefix == parts_.pool.ipv4 || prefix == parts_.pool.ipv6 ||
       (prefix.length > 64 && parts_.routes.in_pool(prefix)))
     return;
-  route_inside(prefix, via);
+  parts_.programs.set_prefix(prefix, parts_.next_hops.route_through(via));
+  // Another interface may have the management subnet too, and its route would beat the hub's.
+  if (!parts_.routes.in_pool(prefix)) parts_.routes.to_hub({prefix});
 }
 
 void KernelForwarding::forget_prefix(const Prefix& prefix) {
   if (!is_inside(prefix)) return parts_.routes.forget_outside(prefix);
-  forget_inside(prefix);
+  parts_.programs.set_prefix(prefix, std::nullopt);
+  parts_.routes.remove({prefix});
 }
 
 void KernelForwarding::take_over() {

@@ -259,9 +259,6 @@ void InterfaceSetup::set_up_forwarding() {
   set(all, "ipv4", "send_redirects", "0");
   set(all, "ipv6", "forwarding", "1");
   note_change(0, undo_.set_sysctl("ipv4/icmp_errors_use_inbound_ifaddr", "1"));
-  // Or each change of a nexthop object walks the whole table, to announce the routes that use it.
-  if (kernel_.forwarding->uses_nexthop_objects())
-    note_change(0, undo_.set_sysctl("ipv4/nexthop_compat_mode", "0"));
 }
 
 // Paths are not symmetric, and a packet may leave by the interface that it came in on. An interface with no

@@ -8,7 +8,7 @@ namespace tidemesh::os {
 namespace {
 
 constexpr Duration kLookInterval = 5s;
-// Listing links, filters and nexthop objects takes the routing lock, which all namespaces share. Where many
+// Listing links and filters takes the routing lock, which all namespaces share. Where many
 // daemons keep it busy, one that starts never gets it, since the kernel only tries it to write a sysctl.
 // Changes to those come with a notice, so they are seldom listed without one.
 constexpr Duration kThoroughInterval = 2min;
@@ -47,7 +47,7 @@ void Interfaces::remove_hub(Netlink& netlink) {
 
 void Interfaces::set_management(const Ipv6& address) {
   kernel_.programs.tables().management = Reader(address.bytes).u64();
-  kernel_.forwarding->set_management(Prefix::of(address, 64));
+  kernel_.forwarding.set_management(Prefix::of(address, 64));
   management_ = Prefix::of(address, 128);
   due_ = {};
 }
@@ -94,7 +94,7 @@ Time Interfaces::poll(Time now) {
   publish(kernel_.programs.tables().unattended_since, 0U);
   if (const uint64_t refusals = kernel_.netlink.failures(); std::exchange(refusals_, refusals) != refusals)
     doubt(false);
-  if (kernel_.forwarding->in_charge() && !std::exchange(in_charge_, true)) doubt(false);
+  if (kernel_.forwarding.in_charge() && !std::exchange(in_charge_, true)) doubt(false);
   if (now >= look_due()) {
     const bool first = !looked_;
     start_look(now);
@@ -125,7 +125,7 @@ void Interfaces::start_look(Time now) {
 // On the thread.
 void Interfaces::take_look(Look& look) {
   look.outcome = look.thorough ? setup_.look(look.wishes) : setup_.glance(look.wishes);
-  look.listing.read(netlink_, look.thorough || kernel_.forwarding->uses_nexthop_objects());
+  look.listing.read(netlink_);
   if (!look.listing.routes) return;
   const Duration before = thread_time();
   look.listing.routes = read_routes(netlink_);

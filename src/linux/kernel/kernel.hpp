@@ -7,17 +7,14 @@ namespace tidemesh::os {
 // The kernel's forwarding state. Making one closes the pool. What an earlier daemon left goes on forwarding
 // until Forwarding::take_over.
 struct Kernel {
-  using MakeForwarding = std::unique_ptr<KernelForwarding>(const KernelForwarding::Parts&);
-
-  Kernel(const Pool& district, std::string undo_file, MakeForwarding& make_forwarding,
-         const std::string& restart_path = {})
+  Kernel(const Pool& district, std::string undo_file, const std::string& restart_path = {})
       : pool(district),
         undo_path(std::move(undo_file)),
         programs(pool),
         restart_file(restart_path, netlink),
         next_hops(netlink, programs),
         routes(netlink, next_hops, pool),
-        forwarding(make_forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file})) {}
+        forwarding({pool, netlink, programs, next_hops, routes, filters, restart_file}) {}
 
   const Pool pool;
   const std::string undo_path;
@@ -27,7 +24,7 @@ struct Kernel {
   RestartFile restart_file;
   NextHops next_hops;
   Routes routes;
-  const std::unique_ptr<KernelForwarding> forwarding;
+  KernelForwarding forwarding;
 };
 
 }  // namespace tidemesh::os

@@ -9,9 +9,8 @@ Prefix everything_like(const Prefix& prefix) { return {.v4 = prefix.v4}; }
 
 }  // namespace
 
-void Listing::read(Netlink& netlink, bool with_objects) {
+void Listing::read(Netlink& netlink) {
   rules = read_rules(netlink, &others_rules);
-  if (with_objects) objects = read_nexthop_objects(netlink);
   neighbours = read_neighbours(netlink);
 }
 
@@ -28,9 +27,6 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
     rules_.push_back(rule_from(each));
     // The guards' IPv6 lookup would stop at that throw route.
     if (!each.v4) rules_.push_back(rule_within(each));
-    // A border of release 0.3.0 hides its unreachable default route behind a throw route.
-    if (netlink_.attempt(set_route({everything_like(each), RouteKey::old_uplink, kPhonesTable}, {})) == 0)
-      netlink_.attempt(set_route({everything_like(each), RouteKey::last, kPhonesTable}, {}));
   }
   for (const Rule& rule : rules_) {
     const int error = netlink_.attempt(add_rule(rule));
@@ -41,7 +37,6 @@ Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
 
 void Routes::take_over() {
   in_charge_ = true;
-  for (auto& [id, wanted] : objects_) write(wanted, set_nexthop_object(id, way_of(wanted.target)));
   for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(key, wanted.target)));
   netlink_.finish();
   Listing listing{.after = netlink_.progress().done, .routes = read_routes(netlink_)};
@@ -59,7 +54,6 @@ void Routes::take_over() {
 void Routes::remove_all(Netlink& netlink) {
   for (const ListedRoute& route : read_routes(netlink)) netlink.queue(set_route(route.key, {}));
   for (const Rule& rule : read_rules(netlink)) netlink.queue(remove_rule(rule));
-  for (const auto& [id, way] : read_nexthop_objects(netlink)) netlink.queue(set_nexthop_object(id, {}));
   for (const Neighbour& each : read_neighbours(netlink))
     netlink.queue(remove_neighbour(each.link, each.address));
   netlink.flush();
@@ -83,8 +77,6 @@ Routes::Target Routes::through(const std::optional<NextHop>& via) {
 
 Way Routes::way_of(const Target& target) const {
   if (const int* type = std::get_if<int>(&target)) return {static_cast<uint8_t>(*type)};
-  if (const auto* id = std::get_if<ObjectId>(&target))
-    return {.type = RTN_UNICAST, .object = static_cast<uint32_t>(*id)};
   if (const auto* via = std::get_if<NextHop>(&target)) {
     const std::optional<MeshLink>& link = next_hops_.link(via->interface);
     return link ? Way{RTN_UNICAST, link->index, via->address} : Way{RTN_BLACKHOLE};
@@ -117,16 +109,6 @@ void Routes::set_at_once(const RouteKey& key, const Target& target) {
 void Routes::remove(const RouteKey& key) {
   if (!in_charge_) routes_.erase(key);
   if (routes_.contains(key)) set(key, RTN_UNSPEC);
-}
-
-void Routes::to_nexthop_object(const RouteKey& key, uint32_t id) {
-  if (!objects_.contains(id)) set_object(id, std::nullopt);
-  set(key, ObjectId{id});
-}
-
-void Routes::set_object(uint32_t id, const std::optional<NextHop>& via) {
-  Wanted& wanted = objects_[id] = {through(via)};
-  if (in_charge_) write(wanted, set_nexthop_object(id, way_of(wanted.target)));
 }
 
 void Routes::route_outside(const Prefix& prefix, const std::optional<NextHop>& via) {
@@ -208,7 +190,6 @@ bool Routes::differs(Wanted& wanted, const Way& way, const Way& found, Netlink::
 
 void Routes::compare(Listing listing) {
   if (rules_written_ <= listing.after) compare_rules(listing.rules);
-  compare_objects(listing);
   if (hub_ != 0 && std::ranges::count(listing.neighbours, Neighbour{hub_, kHubNeighbour, kGatewayMac}) == 0)
     netlink_.queue(add_neighbour(hub_, kHubNeighbour, kGatewayMac));
   next_hops_.compare(listing.neighbours);
@@ -236,18 +217,6 @@ void Routes::compare_rules(const std::vector<Rule>& rules) {
     drifted_ |= !listed && std::ranges::count(rules_, rule) + std::ranges::count(seen_rules_, rule) != 0;
   }
   seen_rules_ = rules;
-}
-
-void Routes::compare_objects(const Listing& listing) {
-  for (auto& [id, wanted] : objects_) {
-    const auto found = listing.objects.find(id);
-    if (differs(wanted, way_of(wanted.target), found != listing.objects.end() ? found->second : Way{},
-                listing.after))
-      write(wanted, set_nexthop_object(id, way_of(wanted.target)));
-  }
-  for (const auto& [id, way] : listing.objects) {
-    if (in_charge_ && !objects_.contains(id)) netlink_.queue(set_nexthop_object(id, {}));
-  }
 }
 
 // Walks both tables in the order of their keys.

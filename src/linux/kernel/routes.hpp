@@ -14,17 +14,16 @@ inline constexpr Ipv6 kHubNeighbour{{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 
 // What the kernel had of ours. Any thread may read it, with a socket of its own.
 struct Listing {
-  void read(Netlink& netlink, bool with_objects = true);
+  void read(Netlink& netlink);
 
   Netlink::Batch after = 0;  // what had been done before the reading began
   std::vector<Rule> rules;
   std::vector<OthersRule> others_rules;
-  std::map<uint32_t, Way> objects;
   std::vector<Neighbour> neighbours;
   std::optional<std::vector<ListedRoute>> routes;  // which may be many, and are read apart
 };
 
-// The routes, rules and nexthop objects that the kernel should have. Packets from the pool look in a table of
+// The routes and rules that the kernel should have. Packets from the pool look in a table of
 // their own, so that they follow Babel and never a default route that the operator keeps for the router
 // itself.
 class Routes {
@@ -42,11 +41,8 @@ class Routes {
   bool in_pool(const Prefix& prefix) const;
 
   void to_hub(const RouteKey& key) { set(key, Hub{}); }
-  // One that was never set drops.
-  void to_nexthop_object(const RouteKey& key, uint32_t id);
-  // For these two, no next hop drops, silently.
+  // No next hop drops, silently.
   void to_neighbour(const RouteKey& key, const std::optional<NextHop>& via) { set(key, through(via)); }
-  void set_object(uint32_t id, const std::optional<NextHop>& via);
   void remove(const RouteKey& key);
 
   // Babel's routes outside the pool.
@@ -76,9 +72,8 @@ class Routes {
   struct Hub {
     bool operator==(const Hub&) const = default;
   };
-  enum class ObjectId : uint32_t {};
   // The first is a type of route that needs no next hop, or RTN_UNSPEC for a route that is being removed.
-  using Target = std::variant<int, Hub, NextHop, ObjectId>;
+  using Target = std::variant<int, Hub, NextHop>;
 
   struct Wanted {
     Target target = RTN_UNSPEC;
@@ -94,7 +89,6 @@ class Routes {
   void write(Wanted& wanted, const Request& request);
   bool differs(Wanted& wanted, const Way& way, const Way& found, Netlink::Batch listed_after);
   void compare_rules(const std::vector<Rule>& rules);
-  void compare_objects(const Listing& listing);
   void install_default(const Prefix& everything);
 
   Netlink& netlink_;
@@ -113,7 +107,6 @@ class Routes {
   std::map<Prefix, std::optional<NextHop>> defaults_;
   // The core's routes bound these. A removed route stays until a listing lacks it.
   std::map<RouteKey, Wanted> routes_;
-  std::map<uint32_t, Wanted> objects_;
 
   // The routes that are being compared.
   struct Comparison {

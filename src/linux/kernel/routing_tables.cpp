@@ -1,7 +1,5 @@
 #include "linux/kernel/routing_tables.hpp"
 
-#include <linux/nexthop.h>
-
 namespace tidemesh::os {
 namespace {
 
@@ -35,9 +33,7 @@ Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes) {
 
 Way way_of(const rtmsg& route, const Attributes& attributes) {
   const auto mtu = attributes.nested(RTA_METRICS).get<uint32_t>(RTAX_MTU);
-  // The kernel shows such a route with its object's type, and an IPv6 route that refuses with `lo`.
-  if (const auto object = attributes.get<uint32_t>(RTA_NH_ID))
-    return {.type = RTN_UNICAST, .object = object, .mtu = mtu};
+  // The kernel shows an IPv6 route that refuses with `lo`.
   if (route.rtm_type != RTN_UNICAST) return {route.rtm_type};
   const Ipv6 gateway =
       route.rtm_family == AF_INET ? attributes.get<Via>(RTA_VIA).address : attributes.get<Ipv6>(RTA_GATEWAY);
@@ -59,18 +55,9 @@ Request set_route(const RouteKey& key, const Way& way) {
       .number(RTA_TABLE, key.table);
   if (way.type != RTN_UNICAST) return request;
   if (way.mtu != 0) request.nest(RTA_METRICS, [&](Request& metrics) { metrics.number(RTAX_MTU, way.mtu); });
-  if (way.object != 0) return request.number(RTA_NH_ID, way.object);
   request.number(RTA_OIF, way.link);
   return key.prefix.v4 ? request.number(RTA_VIA, Via{AF_INET6, way.gateway})
                        : request.bytes(RTA_GATEWAY, way.gateway.bytes);
-}
-
-Request set_nexthop_object(uint32_t id, const Way& way) {
-  if (way.type == RTN_UNSPEC) return Request(RTM_DELNEXTHOP, 0, nhmsg{}).number(NHA_ID, id);
-  Request request(RTM_NEWNEXTHOP, kReplace, nhmsg{.nh_family = AF_INET6, .nh_protocol = kProtocol});
-  request.number(NHA_ID, id);
-  if (way.type != RTN_UNICAST) return request.bytes(NHA_BLACKHOLE, {});
-  return request.number(NHA_OIF, way.link).bytes(NHA_GATEWAY, way.gateway.bytes);
 }
 
 Rule rule_from(const Prefix& pool) { return {pool, {.v4 = pool.v4}, kPhonesTable, kPhonesPriority}; }
@@ -96,17 +83,6 @@ std::vector<ListedRoute> read_routes(Netlink& netlink) {
   const auto alike = [](const ListedRoute& a, const ListedRoute& b) { return a.key == b.key; };
   routes.erase(std::unique(routes.begin(), routes.end(), alike), routes.end());
   return routes;
-}
-
-std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink) {
-  std::map<uint32_t, Way> objects;
-  netlink.dump<nhmsg>(RTM_GETNEXTHOP, [&](const nhmsg& header, const Attributes& attributes) {
-    if (header.nh_protocol != kProtocol) return;
-    const int link = attributes.get<int>(NHA_OIF);
-    objects[attributes.get<uint32_t>(NHA_ID)] =
-        link != 0 ? Way{RTN_UNICAST, link, attributes.get<Ipv6>(NHA_GATEWAY)} : Way{RTN_BLACKHOLE};
-  });
-  return objects;
 }
 
 std::vector<Rule> read_rules(Netlink& netlink, std::vector<OthersRule>* others) {

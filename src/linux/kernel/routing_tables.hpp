@@ -9,7 +9,7 @@
 #include "linux/bpf/tables.hpp"
 #include "linux/kernel/netlink.hpp"
 
-// The kernel's routes, rules and nexthop objects, as far as they are ours.
+// The kernel's routes and rules, as far as they are ours.
 namespace tidemesh::os {
 
 inline constexpr uint8_t kPhonesTable = kProtocol;
@@ -25,7 +25,6 @@ struct RouteKey {
     first = 512,
     host = bpf::kHostMetric,
     babel = bpf::kBabelMetric,
-    old_uplink = 3072,  // of release 0.3.0's throw route
     last = 4096,
     fallback = bpf::kFallbackMetric,
   };
@@ -36,13 +35,12 @@ struct RouteKey {
   auto operator<=>(const RouteKey&) const = default;
 };
 
-// What a route or a nexthop object does with packets. The default is that there is none.
+// What a route does with packets. The default is that there is none.
 struct Way {
   uint8_t type = RTN_UNSPEC;
   int link = 0;
   Ipv6 gateway;
-  uint32_t object = 0;  // in place of those two
-  uint32_t mtu = 0;     // in place of the link's
+  uint32_t mtu = 0;  // in place of the link's
   bool operator==(const Way&) const = default;
 };
 
@@ -78,16 +76,14 @@ struct OthersRule {
 
 inline constexpr size_t kMostOthersRules = 512;
 
-// These two add, replace or remove.
+// Adds, replaces or removes.
 Request set_route(const RouteKey& key, const Way& way);
-Request set_nexthop_object(uint32_t id, const Way& way);
 // To add one that exists does nothing.
 Request add_rule(const Rule& rule);
 Request remove_rule(const Rule& rule);
 
 // In the order of their keys, each of which comes once.
 std::vector<ListedRoute> read_routes(Netlink& netlink);
-std::map<uint32_t, Way> read_nexthop_objects(Netlink& netlink);
 // `others` gets the rest, in their order. It stops at one more than kMostOthersRules.
 std::vector<Rule> read_rules(Netlink& netlink, std::vector<OthersRule>* others = nullptr);
 // The firewall marks that any rule goes by, or the first few of them.

@@ -11,8 +11,7 @@
 namespace tidemesh::os {
 namespace {
 
-// Release 0.3.0 lets its file grow with each new address of a tunnel.
-constexpr size_t kLongestFile = 64 << 20;
+constexpr size_t kLongestFile = 1 << 20;
 
 }  // namespace
 

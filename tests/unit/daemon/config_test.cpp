@@ -49,7 +49,7 @@ TEST_F(ConfigTest, ReadsEveryKey) {
       authentication = true
       mac_algorithm = "HMAC-SHA256"
       routes = "anchored"
-      forwarding = "netlink"
+      forwarding = "bpf"
       lease_s = 600
       dns = ["100.64.0.1", "2001:db8:ff::53"]
       portal = "https://portal.example/api"
@@ -76,7 +76,6 @@ TEST_F(ConfigTest, ReadsEveryKey) {
   EXPECT_EQ(settings.link_kbps, 5000);
   EXPECT_EQ(config.interfaces.access, "br-guest");
   EXPECT_EQ(config.interfaces.uplink, "wan0");
-  EXPECT_EQ(config.forwarding, BackEnd::netlink);
   EXPECT_THAT(config.open_ports, ElementsAre(443, 53));
   EXPECT_THAT(config.open_prefixes, ElementsAre(parse_prefix("10.0.0.0/8"), parse_prefix("fd00::1/128")));
   EXPECT_THAT(config.hostapd, testing::Optional(ElementsAre("/run/a")));
@@ -105,6 +104,7 @@ TEST_F(ConfigTest, ABadLineIsNamedWithItsCause) {
       {"lease_s = 0", "from 4 to"},
       {"lease_s = 60.5", "whole number"},
       {"lease_s = '60'", "whole number"},
+      {"forwarding = 'netlink'", "removed in 0.5"},
       {"routes = 'fast'", R"("plain" or "anchored")"},
       {"dns = '9.9.9.9'", "must be a list"},
       {"dns = ['dns.example']", "not an IP address"},
