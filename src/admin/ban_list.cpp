@@ -24,14 +24,6 @@ BanList::News BanList::to_lift(Mac phone) const {
   return news;
 }
 
-BanList::News BanList::from_notice(Mac phone, uint32_t stamp, const std::optional<std::string>& note) {
-  const RouterId run = last_releases_run(phone);
-  News news;
-  if (stamp > 0) news.lifted.push_back({{run, 0}, stamp - 1, stamp});
-  if (note) news.bans.push_back({{run, stamp}, phone, stamp, *note});
-  return news;
-}
-
 std::vector<BanList::Span> BanList::merge(const News& news) {
   std::vector<Span> learnt;
   for (const Span& span : news.lifted) {

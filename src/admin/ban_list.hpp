@@ -47,14 +47,9 @@ class BanList {
     auto fields() { return std::tie(lifted, bans); }
   };
 
-  // These three change nothing, but give what is to be merged. A phone that is banned gets only a new note.
+  // These two change nothing, but give what is to be merged. A phone that is banned gets only a new note.
   News to_ban(RouterId run, Mac phone, const std::string& note);
   News to_lift(Mac phone) const;
-  // For a phone's notice in a file of 0.3.0, which replaced all with lower stamps. No note if it was lifted.
-  static News from_notice(Mac phone, uint32_t stamp, const std::optional<std::string>& note);
-  // Every router must name such a ban alike. The ids of real runs are odd.
-  static RouterId last_releases_run(Mac phone) { return RouterId{phone.number() << 1}; }
-  static bool from_last_release(Name name) { return name.run.value % 2 == 0; }
 
   // Gives the names about which something was learnt.
   std::vector<Span> merge(const News& news);

@@ -1,97 +1,9 @@
 #include "admin/notices.hpp"
 
+#include "admin/notices_file.hpp"
 #include "core/sealed.hpp"
 
 namespace tidemesh::admin {
-namespace {
-
-// 0.3.0 sends records in order of key, so these follow those of the bans.
-constexpr uint8_t kHandedOver = 'h';
-constexpr uint8_t kNamed = 'n';
-
-std::string key_of(uint8_t kind, BanList::Name name) {
-  const Buffer key = Writer().u8(kind).u64(name.run.value).u32(name.number).take();
-  return {key.begin(), key.end()};
-}
-
-std::optional<BanList::Name> name_in(uint8_t kind, const Notices::Record& record) {
-  const Buffer key(record.key.begin(), record.key.end());
-  Reader in(key);
-  if (in.u8() != kind) return std::nullopt;
-  const BanList::Name name{RouterId{in.u64()}, in.u32()};
-  return in.ok() ? std::optional(name) : std::nullopt;
-}
-
-// `named` are the phone's bans that were handed over. If 0.3.0 has left its record alone, they stand under
-// their names, so that an unban which was given elsewhere meanwhile lifts them. Otherwise its record replaces
-// them, as it does if another router has handed one over as `lifted`.
-BanList::News news_of(Mac phone, const Notices::Record& record, std::vector<BanList::Ban> named,
-                      const BanList& lifted) {
-  BanList::News over;
-  for (const BanList::Ban& ban : named) lifted.describe(ban.name, over);
-  const auto note = record.value.empty() ? std::nullopt : std::optional(record.value.substr(1));
-  if (!note || !over.lifted.empty() || std::ranges::count(named, record.stamp, &BanList::Ban::stamp) == 0) {
-    BanList::News news = BanList::from_notice(phone, record.stamp, note);
-    // An earlier upgrade may have given the record this very name.
-    for (const BanList::Ban& given : news.bans)
-      std::erase_if(named, [&](const BanList::Ban& ban) { return ban.name == given.name; });
-    for (const BanList::Ban& ban : named) news.lifted.push_back({ban.name, ban.name.number, record.stamp});
-    return news;
-  }
-  // Only a name from 0.3.0 replaces that release's lower stamps. Any other name may itself have been replaced
-  // by one of them elsewhere, and the two would lift each other.
-  std::optional<uint32_t> oldest;
-  for (BanList::Ban& ban : named) {
-    if (BanList::from_last_release(ban.name))
-      oldest = std::min(oldest.value_or(record.stamp), ban.name.number);
-    std::tie(ban.stamp, ban.note) = std::tie(record.stamp, *note);
-  }
-  return {BanList::from_notice(phone, oldest.value_or(0), std::nullopt).lifted, std::move(named)};
-}
-
-void read_first_format(Reader& in, Notices::Records& out) {
-  std::map<Mac, std::pair<Notices::Record, std::vector<BanList::Ban>>> phones;
-  while (!in.empty()) {
-    Notices::Record record;
-    wire::get(in, record);
-    if (const std::optional<Mac> phone = Notices::banned_by(record.key)) {
-      phones[*phone].first = record;
-    } else if (const auto first = name_in(kHandedOver, record)) {
-      out.bans.lifted.push_back({*first, record.stamp, record.stamp});
-    } else if (const auto name = name_in(kNamed, record)) {
-      if (const auto whose = parse_mac(record.value))
-        phones[*whose].second.push_back({*name, *whose, record.stamp});
-    } else {
-      out.records.push_back(record);
-    }
-  }
-  BanList lifted;
-  lifted.merge(out.bans);
-  for (const auto& [phone, records] : phones) {
-    const BanList::News news = news_of(phone, records.first, records.second, lifted);
-    std::ranges::copy(news.lifted, std::back_inserter(out.bans.lifted));
-    std::ranges::copy(news.bans, std::back_inserter(out.bans.bans));
-  }
-}
-
-}  // namespace
-
-// 0.3.0 keeps a ban as a record: "b" and the MAC address, and then "!" and the note.
-std::optional<Mac> Notices::banned_by(std::string_view key) {
-  Mac phone;
-  if (!key.starts_with('b') || key.size() != 1 + phone.bytes.size()) return std::nullopt;
-  std::ranges::copy(key.substr(1), phone.bytes.begin());
-  return phone;
-}
-
-// Of two spans that begin alike, the longer wins. With no value, it never takes the room of a ban.
-Notices::Record Notices::handed_over(const BanList::Span& names) {
-  return {key_of(kHandedOver, names.first), names.last};
-}
-
-Notices::Record Notices::named(const BanList::Ban& ban, uint32_t stamp) {
-  return {key_of(kNamed, ban.name), stamp, to_string(ban.phone)};
-}
 
 void Notices::post(const std::string& key, std::string value) {
   merge({.records = {{key, clock_ + 1, std::move(value)}}}, std::nullopt);
@@ -197,16 +109,10 @@ Buffer Notices::contents() const {
   return out.take();
 }
 
-// A file of 0.3.0 has a checksum but no mark.
 bool Notices::load(Bytes saved) {
-  const std::optional<Bytes> sealed = unseal(saved);
-  const std::optional<Bytes> contents = sealed ? sealed : checked(saved);
-  if (!contents) return saved.empty();
-  Records all;
-  Reader in(*contents);
-  sealed ? wire::get(in, all) : read_first_format(in, all);
-  if (in.ok()) merge(all, std::nullopt);
-  return in.ok();
+  const std::optional<Records> all = read_notices_file(saved);
+  if (all) merge(*all, std::nullopt);
+  return all.has_value();
 }
 
 }  // namespace tidemesh::admin

@@ -52,13 +52,6 @@ class Notices {
   Buffer save() const;
   // False if it is damaged. It is then passed over, and the neighbours fill the gap.
   bool load(Bytes saved);
-  // The phone, if a file of 0.3.0 has its ban under that key.
-  static std::optional<Mac> banned_by(std::string_view key);
-  // A record that 0.3.0 keeps and passes on without knowing it. It says that those bans are replaced by that
-  // release's records of their phones.
-  static Record handed_over(const BanList::Span& names);
-  // Another, which says that the ban keeps its name for as long as its phone's record has that stamp.
-  static Record named(const BanList::Ban& ban, uint32_t stamp);
 
   void on_neighbour_up(NeighbourId neighbour);
   void on_neighbour_down(NeighbourId neighbour) { owed_.erase(neighbour); }

@@ -16,7 +16,7 @@ std::optional<Row> decode_row(Bytes bytes) {
   Row row;
   row.hardware = in.number(3);
   row.seconds = in.u32();
-  wire::get(in, row);
+  wire::get_to_end(in, row);
   return in.ok() ? std::optional(std::move(row)) : std::nullopt;
 }
 

@@ -66,6 +66,7 @@ class Link {
 
   Kind kind() const { return kind_; }
   RouterId id() const { return id_; }
+  uint32_t features() const { return features_; }
   bool open() const { return open_; }
   bool up() const { return open_ && state_ != Liveness::State::down; }
   bool suspect() const { return open_ && state_ == Liveness::State::suspect; }
@@ -95,6 +96,7 @@ class Link {
   Duration hold_;
   Kind kind_ = Kind::stock;
   RouterId id_;
+  uint32_t features_ = 0;
   bool open_ = false;
   Time heard_;
   Time ihu_due_;

@@ -47,7 +47,6 @@ uint32_t tag_of(const Settings& settings) {
 }
 
 std::string_view why_foreign(const Identity& theirs, const Identity& ours) {
-  if (theirs.version == 0) return "runs tidemesh 0.2.0 or older, and must be upgraded";
   if (theirs.version != ours.version) return "runs a tidemesh with another wire format";
   return theirs.tag != ours.tag ? "different pool or route mode" : "";
 }
@@ -67,7 +66,8 @@ Neighbours::Neighbours(Context& context, Observer& observer, const Key& entropy)
     : context_(context),
       observer_(observer),
       nonces_(entropy),
-      identity_{context.id, tag_of(context.settings), kWireVersion},
+      identity_{
+          .id = context.id, .tag = tag_of(context.settings), .version = kWireVersion, .features = kFeatures},
       last_run_(context.now) {}
 
 void Neighbours::on_settings_changed() {
@@ -625,7 +625,8 @@ std::vector<NeighbourView> Neighbours::views() const {
   for (const Neighbour& neighbour : table_) {
     const Link& link = neighbour.link;
     views.push_back({neighbour.at, neighbour.up(), link.kind() != Link::Kind::stock, link.rxcost(now),
-                     link.txcost(), neighbour.cost, now - link.heard(), note_for(neighbour, now)});
+                     link.txcost(), neighbour.cost, now - link.heard(), note_for(neighbour, now),
+                     link.features()});
   }
   for (const Stranger& stranger : strangers_) {
     const auto known = std::ranges::find(views, stranger.at, &NeighbourView::at);

@@ -23,7 +23,9 @@ inline constexpr size_t kHeaderSize = 4;
 
 // Of tidemesh's own TLVs and of the messages in them. New fields and messages need no new version, since a
 // router skips those that it does not know.
-inline constexpr uint8_t kWireVersion = 4;
+inline constexpr uint8_t kWireVersion = 5;
+// A bit for each later addition that a neighbour must understand before it is used on their link.
+inline constexpr uint32_t kFeatures = 0;
 
 using Centiseconds = std::chrono::duration<uint16_t, std::centi>;
 inline constexpr Centiseconds kNoRefresh{0xffff};
@@ -88,9 +90,10 @@ struct ChallengeReply {
 struct Identity {
   RouterId id;
   uint32_t tag = 0;      // a hash of the pools and the route mode
-  uint8_t version = 0;   // of the wire format; 0 for releases up to 0.2.0, which give none
+  uint8_t version = 0;   // of the wire format
   uint16_t stamp = 0;    // milliseconds
   Centiseconds hello{};  // the true interval; Hellos give a longer one, for stock routers
+  uint32_t features = 0;
 };
 
 // Opens a session between two tidemesh routers, and later checks that it still works.

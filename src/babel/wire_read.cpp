@@ -157,6 +157,7 @@ class Parser {
       identity.stamp = in.u16();
       identity.hello = Centiseconds(in.u8());
     }
+    if (!in.empty()) identity.features = in.varint();
     tlvs_.emplace_back(identity);
   }
 

@@ -60,6 +60,7 @@ void list(NeighbourView& neighbour, auto&& field) {
   field("cost", neighbour.cost);
   field("silent_s", neighbour.silent);
   field("note", neighbour.note);
+  field("features", neighbour.features);
 }
 
 void list(RouteView& route, auto&& field) {

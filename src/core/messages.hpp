@@ -12,7 +12,8 @@
 // Turns messages between routers into typed values and back, so that no handler sees bytes.
 //
 // A message is a struct with `static constexpr Topic kTopic`, and `auto fields()`, which ties its members in
-// their order on the wire. A later release may add fields at the end, which this one skips.
+// their order on the wire. Releases mix, so a message grows only at its end: a router skips the fields that
+// it does not know, and those that a sender left out keep their defaults. A record inside it cannot grow.
 namespace tidemesh {
 namespace wire {
 
@@ -99,6 +100,12 @@ void get(Reader& in, T& value) {
   std::apply([&](auto&... field) { (get(in, field), ...); }, value.fields());
 }
 
+// For a record that ends where the reader does, and may be an earlier or a later release's.
+template <Record T>
+void get_to_end(Reader& in, T& value) {
+  std::apply([&](auto&... field) { ((in.empty() ? void() : get(in, field)), ...); }, value.fields());
+}
+
 }  // namespace wire
 
 template <wire::Record Message>
@@ -123,7 +130,7 @@ std::optional<Variant> decode(Topic topic, Reader& in) {
     using Message = std::variant_alternative_t<kIndex, Variant>;
     if (topic != Message::kTopic) return decode<Variant, kIndex + 1>(topic, in);
     Message value{};
-    wire::get(in, value);
+    wire::get_to_end(in, value);
     return in.ok() ? std::optional<Variant>(std::move(value)) : std::nullopt;
   }
 }

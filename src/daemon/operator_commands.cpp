@@ -95,7 +95,7 @@ Time OperatorCommands::poll() {
 }
 
 void OperatorCommands::load_notices(Bytes file) {
-  if (!notices_file_.load(file, admin().notices))
+  if (!admin().notices.load(file))
     os::log("{} is damaged, so the bans must come from the neighbours", notices_path(config_));
 }
 
@@ -105,7 +105,7 @@ void OperatorCommands::save_notices() {
   const admin::Admin& state = std::as_const(router_).admin();
   if (std::exchange(notices_seen_, state.notices.revision()) == state.notices.revision() && !found) return;
   bans_.on_notices(state.notices);
-  notices_saved_ = disk_.save(notices_path(config_), notices_file_.save(state.notices));
+  notices_saved_ = disk_.save(notices_path(config_), state.notices.save());
 }
 
 Reply OperatorCommands::once_saved(Answer answer) {

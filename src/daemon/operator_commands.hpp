@@ -7,7 +7,6 @@
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
 #include "daemon/hold_watch.hpp"
-#include "daemon/notices_file.hpp"
 #include "router/router.hpp"
 
 namespace tidemesh::shell {
@@ -58,7 +57,6 @@ class OperatorCommands {
   Roster roster_;
   PastNeighbours past_neighbours_;
   Bans bans_;
-  NoticesFile notices_file_;
   std::optional<History> history_;
   bool active_ = false;  // as a border, when last logged
   uint64_t notices_seen_ = 0;

@@ -181,7 +181,7 @@ TEST(Neighbours, ARouterOfTheFirstWireFormatIsToldApart) {
   net.inject(0, {.sender = 1, .to = babel::kAllRouters, .bytes = packet.take()});
   net.run(100ms);
   EXPECT_TRUE(net[0].up.empty());
-  EXPECT_EQ(net[0].speaker.neighbours().at(0).note, "runs tidemesh 0.2.0 or older, and must be upgraded");
+  EXPECT_EQ(net[0].speaker.neighbours().at(0).note, "runs a tidemesh with another wire format");
 }
 
 TEST(Neighbours, AFlappingLinkReturnsAtOnceButDear) {

@@ -49,9 +49,18 @@ TEST(Messages, OfAnUnknownTopicAreNotMalformed) {
   EXPECT_TRUE(in.ok());
 }
 
-TEST(Messages, AreRefusedIfCutShort) {
+TEST(Messages, GiveDefaultsToFieldsThatAnEarlierReleaseLacks) {
+  EXPECT_EQ(read(message(Sample::kTopic).varint(200).u8(1).bytes()), Table(Sample{200, true}));
+}
+
+TEST(Messages, AreRefusedIfCutShortInsideAField) {
   const Buffer whole = encode(sample());
-  for (size_t size = 0; size < whole.size(); ++size) EXPECT_FALSE(read(Bytes(whole).first(size))) << size;
+  std::vector<size_t> taken;
+  for (size_t size = 0; size < whole.size(); ++size) {
+    if (read(Bytes(whole).first(size))) taken.push_back(size);
+  }
+  const std::vector<size_t> between_fields{1, 3, 4, 9};
+  EXPECT_EQ(taken, between_fields);
 }
 
 TEST(Messages, AreRefusedIfANumberDoesNotFit) {

@@ -552,8 +552,9 @@ TEST(Messages, ThatAreMalformedAreCountedAndChangeNothing) {
   net.line();
   net.run(5s);
   const NeighbourId neighbour = *net.peek(0).synced.begin();
-  const std::vector<Buffer> bad{{},   {16, 1},       {17},          {18, 0, 1}, {18, 2, 0},
-                                {19}, {20, 0, 0, 1}, {21, 0, 0, 0}, {22, 1, 2}};
+  // Each but the first ends inside a field, or has a value out of range.
+  const std::vector<Buffer> bad{{},         {16, 1, 0x80}, {17, 0x80},          {18, 0, 1}, {18, 2, 0},
+                                {19, 0x80}, {20, 0, 0, 1}, {21, 0, 0, 0, 0, 9}, {22, 1, 2}};
   for (const Buffer& message : bad) net[0].mesh.on_message(neighbour, message, false);
   EXPECT_EQ(net.counted("mesh.malformed"), bad.size());
   net[1].step();
