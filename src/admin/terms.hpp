@@ -6,9 +6,6 @@
 // pools, routes, MAC algorithm and wire format, and then a fingerprint of each key.
 namespace tidemesh::admin {
 
-// Of a change that release 0.3.0 has staged.
-constexpr std::string_view kUnknownTerms = "0";
-
 uint32_t fingerprint(const Key& key);
 std::string terms_of(const Settings& settings);
 bool alike_but_for_keys(std::string_view terms, std::string_view others);

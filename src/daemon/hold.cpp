@@ -26,9 +26,6 @@ constexpr const char* kSettings = "/tidemesh.toml";
 constexpr const char* kKeys = "/key";
 // In the state folder. The hold has its next version ready, since the disk may be full by the switch.
 constexpr const char* kSpent = "/switched";
-// Second names of the program and its settings. A daemon of release 0.3.0 removes the first as it switches.
-constexpr const char* kSpareProgram = "/spare";
-constexpr const char* kSpareSettings = "/spare.toml";
 // While a change is on trial, this has a newline, and then the machine's boot id once for each start since
 // the last clean stop. It is written in place, and --stage makes it under the second name, since the disk may
 // fill.
@@ -95,7 +92,6 @@ std::vector<std::string> spent_labels(const Config& config) {
 // A backup that is restored during a trial brings the program back, but not the hold.
 bool Hold::held() const { return exists(program()) && !on_trial() && !exists(end_mark()); }
 
-// The link's age, since 0.3.0 uses one folder for all its holds.
 std::string Hold::name() const {
   struct stat link {};
   lstat(folder_.c_str(), &link);
@@ -135,8 +131,7 @@ void Hold::begin(const Config& config) const {
   if (held())
     throw ConfigError("this router is held already; install the change and run --stage, or run --release");
   const std::optional<Running> running = find_running(config);
-  if (running && (running->pool != config.settings.pool.ipv4 ||
-                  running->checksum.value_or(config.checksum) != config.checksum)) {
+  if (running && (running->pool != config.settings.pool.ipv4 || running->checksum != config.checksum)) {
     throw ConfigError(fmt::format(
         "{} or its key file has changed since the daemon read it; put the old one back, or reload the daemon",
         config_path_));
@@ -177,12 +172,6 @@ void Hold::stage(const Config& fresh, const std::string& label) const {
   const auto kept = std::span(spent).last(std::min(spent.size(), admin::Switchover::kRemembered));
   staging().erase();
   os::save_durably(folder_ + kSpent, os::bytes_of(fmt::format("{}", fmt::join(kept, "\n"))));
-  // A file system with no hard links only loses the way back from a switch by 0.3.0.
-  for (const auto& [first, second] :
-       {std::pair(folder_ + kSettings, kSpareSettings), {program(), kSpareProgram}}) {
-    unlink((folder_ + second).c_str());
-    std::ignore = link(first.c_str(), (folder_ + second).c_str());
-  }
   unlink((folder_ + kStarts).c_str());
   os::save_durably(folder_ + kUnstarted, os::bytes_of("\n"));
   staging().record({label, admin::terms_of(fresh.settings)}, os::real_path(kSelf), fresh.key_file,
@@ -266,8 +255,7 @@ void Hold::release() const {
   unlink(trial_mark().c_str());
   staging().erase();
   for (size_t copies = key_copies(); copies > 0;) unlink(key_copy(--copies).c_str());
-  for (const char* name : {kSettings, kSpent, kSpareProgram, kSpareSettings, kStarts, kUnstarted})
-    unlink((folder_ + name).c_str());
+  for (const char* name : {kSettings, kSpent, kStarts, kUnstarted}) unlink((folder_ + name).c_str());
   if (exists(folder_)) os::sync_folder(folder_);
   if (unlink(folder_.c_str()) == 0) {
     os::sync_folder(os::folder_of(folder_));
@@ -281,7 +269,6 @@ bool Hold::switch_over(const Config& config) const {
   try {
     if (label.empty()) throw std::runtime_error("the change is no longer ready");
     os::log("switching to {}", label);
-    if (!staging().thorough()) return true;
     begin_trial(config.state_dir);
   } catch (const std::runtime_error& error) {
     os::log("{}{}", error.what(), held() ? ", so this router does not switch" : "");
@@ -289,24 +276,9 @@ bool Hold::switch_over(const Config& config) const {
   return !held();
 }
 
-// Release 0.3.0 would never remove what was set aside.
-void Hold::finish_switch_back(const Config& config) const try {
-  const std::string label = staging().change().label;
-  if (label.empty()) return;
-  release();
-  os::save_durably(config.state_dir + kSpent, os::bytes_of(label));
-} catch (const std::runtime_error& error) {
-  os::log_line(error.what());
-  staging().erase();  // or the next daemon would switch again, without end
-}
-
 // A power cut is no fault of the program's, so only the starts of this boot count.
 Hold::Start Hold::note_start() const try {
   if (!exists(folder_) || held()) return Start::usual;
-  if (!on_trial() && exists(folder_ + kSpareProgram) && staging().installed()) {
-    if (exists(folder_ + kSpareSettings)) move_durably(folder_ + kSpareSettings, folder_ + kSettings);
-    move_durably(folder_ + kSpareProgram, set_aside());
-  }
   if (!on_trial()) {
     release();
     return Start::usual;

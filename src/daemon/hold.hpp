@@ -35,9 +35,7 @@ class Hold {
   Staging staging() const { return {folder_, config_path_}; }
   void release() const;
   // Ends the hold, and remembers that the label is spent. False, with the reason logged, if the hold stands.
-  // If 0.3.0 staged the change, the second does that once the daemon has cleaned up, which 0.3.0 cannot.
   bool switch_over(const Config& config) const;
-  void finish_switch_back(const Config& config) const;
 
   // After a switch the change is on trial: the copies stay until a daemon has run for this long.
   static constexpr Duration kTrial = 40s;

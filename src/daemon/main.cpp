@@ -69,12 +69,7 @@ int run_daemon(const shell::Hold& hold, const std::string& path) {
     if (start != first && (start != again || !refused)) throw;
     return go_back(fmt::format("{}; the change does not start", error.what()));
   }
-  const shell::Daemon::End end = daemon->run();
-  if (end.switched) {
-    daemon.reset();
-    if (!hold.staging().thorough()) hold.finish_switch_back(config);
-  }
-  if (!end.told_to_stop) return kStartAgain;
+  if (!daemon->run().told_to_stop) return kStartAgain;
   hold.note_stop();
   return 0;
 }

@@ -129,7 +129,7 @@ std::optional<Running> find_running(const Config& config) {
   Running running{.process = process_behind(socket)};
   ask(socket, {{"command", "status"}}, [&](const Json& status) {
     running.pool = parse_prefix(status.at("pool").get<std::string>()).value();
-    if (status.contains("settings_checksum")) running.checksum = status["settings_checksum"].get<uint32_t>();
+    running.checksum = status.at("settings_checksum").get<uint32_t>();
   });
   return running;
 }
@@ -151,9 +151,7 @@ bool runs(const std::string& program, std::vector<std::string> arguments) {
 
 void check_change(const Config& held, const Config& fresh, const std::string& config_path) {
   refuse_lost_addresses(held.settings.pool, fresh.settings.pool);
-  // Release 0.3.0 holds a file that has been edited already.
   const std::optional<Running> running = find_running(held);
-  if (running) refuse_lost_addresses({running->pool}, fresh.settings.pool);
   if (held.state_dir != fresh.state_dir)
     throw ConfigError("phones would lose their addresses: state_dir has changed");
   if (running && running->process != 0)

@@ -9,7 +9,7 @@ namespace tidemesh::shell {
 struct Running {
   pid_t process = 0;  // 0 if it cannot be seen from here
   Prefix pool;
-  std::optional<uint32_t> checksum;  // as Config::checksum; release 0.3.0 does not say
+  uint32_t checksum = 0;  // as Config::checksum
 };
 
 // Nothing if no daemon runs.

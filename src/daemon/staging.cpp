@@ -16,7 +16,7 @@
 namespace tidemesh::shell {
 namespace {
 
-// A held daemon of release 0.3.0 reads `staged`, so that keeps its four lines: the label, the program, and
+// A held daemon of the last release reads `staged`, so that keeps its four lines: the label, the program, and
 // the size and time of the program and of the configuration. `checked` repeats them, and adds a line for the
 // terms and one for each file.
 constexpr const char* kStaged = "/staged";
@@ -85,16 +85,9 @@ std::string Staging::checks_of(const std::string& staged) const {
   return checked.starts_with(staged + '\n') ? checked.substr(staged.size() + 1) : "";
 }
 
-bool Staging::thorough() const { return !checks_of(os::read_text_if_there(folder_ + kStaged)).empty(); }
-
 bool Staging::in_place(const std::vector<std::string_view>& lines) const {
   return lines.size() >= 4 && lines[2] == version_of(std::string(lines[1])) &&
          lines[3] == version_of(config_path_);
-}
-
-bool Staging::installed() const {
-  const std::string checked = os::read_text_if_there(folder_ + kChecked);
-  return in_place(os::split(checked, '\n'));
 }
 
 admin::Staged Staging::change() {
@@ -106,8 +99,8 @@ admin::Staged Staging::change() {
   for (const std::string_view line : os::split(files, '\n')) {
     if (!line.empty() && !unchanged(std::string(line))) return {};
   }
-  return {std::string(lines[0]),
-          checks.empty() ? std::string(admin::kUnknownTerms) : checks.substr(0, checks.find('\n'))};
+  if (checks.empty()) return {};
+  return {std::string(lines[0]), checks.substr(0, checks.find('\n'))};
 }
 
 // A file system that has stopped itself after an error may still be mounted as writable, but opens no file
@@ -118,9 +111,6 @@ bool Staging::writable() const {
 }
 
 std::vector<Key> Staging::keys() const try {
-  // 0.3.0 records none.
-  if (!thorough() && access((folder_ + kStaged).c_str(), F_OK) == 0)
-    return read_config(config_path_).settings.keys;
   const std::string saved = os::read_text_if_there(folder_ + kNextKeys);
   Reader in(os::bytes_of(saved));
   std::vector<Key> keys(saved.size() / sizeof(Key));

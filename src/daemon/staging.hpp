@@ -21,10 +21,6 @@ class Staging {
   admin::Staged change();
   // Those that the change signs with.
   std::vector<Key> keys() const;
-  // False if it was release 0.3.0 that staged the change.
-  bool thorough() const;
-  // The program and configuration that were staged are still in place, even if 0.3.0 has ended the hold.
-  bool installed() const;
   void erase() const;
 
  private:

@@ -49,10 +49,6 @@ def test_what_is_held_is_what_runs(net: Network) -> None:
     assert tidemeshd(router, "--hold") == ""
     assert (router.folder / HELD).stat().st_size == (BUILD / "tidemeshd").stat().st_size
 
-    # As release 0.3.0 leaves it, if the file is edited before the hold.
-    shutil.copy(router.configure(pool="10.0.0.0/16"), router.folder / "tidemesh.toml.held/tidemesh.toml")
-    assert "would lose their addresses" in tidemeshd(router, "--stage", "moved")
-
 
 def test_a_held_router_keeps_its_key_and_can_still_change_it(net: Network) -> None:
     router, other = started(net, 2)
@@ -139,7 +135,7 @@ def test_a_port_is_tried_with_the_rights_that_the_daemon_starts_with(net: Networ
 def test_a_held_setting_that_the_new_program_refuses_does_not_stop_a_stage(net: Network) -> None:
     router, _ = started(net, 2)
     assert tidemeshd(router, "--hold") == ""
-    # Release 0.3.0 runs with these, and holds them.
+    # An earlier release runs with these, and holds them.
     shutil.copy(router.configure(portal="portal.example/api", map_listen="[fe80::1]:9642"),
                 router.folder / "tidemesh.toml.held/tidemesh.toml")
     assert "must be a URI" in tidemeshd(router, "--stage", "next")

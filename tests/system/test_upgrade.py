@@ -14,7 +14,6 @@ from rig.switching import HELD, install, restart_after_switch, running, start_as
 
 OLD = BUILD / "last-release"
 PEST, FORGIVEN = "02:00:00:00:99:01", "02:00:00:00:99:02"
-# A clean-up begins by opening a socket.
 
 pytestmark = pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/last-release has not built it")
 
@@ -85,98 +84,6 @@ def test_no_address_ban_or_history_is_lost_and_a_router_that_was_off_follows(net
     assert desk.ctl("history", far.address, before)["phone"] == far.mac
 
 
-def test_bans_outlast_a_switch_back_to_the_last_release(net: Network) -> None:
-    *district, late = routers = net.line(3)
-    desk = district[0]
-    for router in routers:
-        install(router)
-    net.start(*routers)
-    desk.ctl("ban", PEST, "spam")
-    desk.ctl("ban", FORGIVEN)
-    wait_for("the bans", lambda: len(late.ctl("bans")) == 2)
-    late.ctl("ban", FORGIVEN, "which this router has now saved")
-    backup = (desk.folder / "state/notices").read_bytes()
-    names = [row["name"] for row in desk.ctl("routers")]
-    for router in routers:
-        assert tidemeshd(router, "--hold") == ""
-        (router.folder / "tidemeshd").unlink()
-        install_old(router)
-        assert tidemeshd(router, "--stage", "back") == ""
-    wait_for("the note", lambda: all(ban["note"] for ban in desk.ctl("bans")))
-    late.kill()
-    wait_for("it to be missed", lambda: desk.number("routers") == 2)
-    desk.ctl("unban", FORGIVEN)
-    desk.ctl("switch", "back")
-    restart_after_switch(*district)
-    net.settle(*district)
-    start_as_it_is(late)
-    restart_after_switch(late)
-    net.settle(*routers)
-
-    def bans() -> list[list[tuple[str, str]]]:
-        return [[(ban["phone"], ban["note"]) for ban in old_ctl(router, "bans")] for router in routers]
-
-    wait_for("the one ban everywhere", lambda: bans() == [[(PEST, "spam")]] * 3)
-    assert [row["name"] for row in old_ctl(desk, "routers")] == names
-
-    # What 0.3.0 then changes counts, when the district comes forward again.
-    old_ctl(desk, "unban", PEST)
-    old_ctl(desk, "ban", FORGIVEN, "again")
-    desk.stop()
-    (desk.folder / "tidemeshd").unlink()
-    install(desk)
-    net.start(desk)
-    assert [(ban["phone"], ban["note"]) for ban in desk.ctl("bans")] == [(FORGIVEN, "again")]
-    (desk.folder / "state/notices").write_bytes(backup)
-    holds_for("the backup is in vain", lambda: [ban["phone"] for ban in desk.ctl("bans")] == [FORGIVEN], 3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a restore during the trial")
-def test_a_hold_by_the_last_release_counts_after_a_trial_was_ended_by_hand(net: Network) -> None:
-    router, _ = net.line(2)
-    install_old(router)
-    net.start(router)
-    assert tidemeshd(router, "--hold") == ""
-    install(router)
-    assert tidemeshd(router, "--stage", "next") == ""
-    wait_for("the change to be staged", lambda: bool(old_ctl(router, "routers")[0]["staged"] == "next"))
-    router.run(OLD / "tidemeshctl", "switch", "next")
-    restart_after_switch(router)
-    router.wait_ready()
-    router.stop()
-    (router.folder / "tidemeshd").unlink()
-    install_old(router)
-    net.start(router)
-    assert tidemeshd(router, "--hold") == ""
-    install(router)
-    assert tidemeshd(router, "--stage", "again") == ""
-
-
-def test_a_router_that_cannot_end_its_hold_on_the_way_back_tries_only_once(net: Network) -> None:
-    router, _ = net.line(2)
-    install(router)
-    net.start(router)
-    assert tidemeshd(router, "--hold") == ""
-    (router.folder / "tidemeshd").unlink()
-    install_old(router)
-    assert tidemeshd(router, "--stage", "back") == ""
-    held = router.folder / HELD
-    router.run("mount", "--bind", held, held)  # A mount point cannot be removed.
-    wait_for("the change to be staged", lambda: bool(router.ctl("status")["staged"] == "back"))
-    router.ctl("switch", "back")
-    restart_after_switch(router)
-    holds_for("it keeps running", router.daemon.running, 10)
-    assert router.ctl("status")["held"]
-
-
-def test_this_tidemeshctl_reads_the_last_releases_history(net: Network) -> None:
-    router, _ = net.line(2, history_days=1)
-    install_old(router)
-    net.start(router)
-    said = router.attempt(BUILD / "tidemeshctl", "history", "100.64.0.9", "2020-01-01T00:00:00Z")
-    assert "no record" in said.stdout, said.stderr
-
-
 def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Network) -> None:
     router, _ = net.line(2)
     install_old(router)
@@ -194,30 +101,3 @@ def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Ne
         restart_after_switch(router)
         assert running(router)[1] == HELD
     assert [ban["phone"] for ban in old_ctl(router, "bans")] == [PEST]
-
-
-@pytest.mark.parametrize("new_first", [False, True])
-def test_a_router_that_was_off_follows_a_switch_back_by_routers_with_a_second_key(net: Network,
-                                                                                  new_first: bool) -> None:
-    desk, relay, sleeper = routers = net.line(3)
-    for router in routers:
-        install(router)
-    net.start(*routers)
-    for router in [desk, relay]:
-        key = router.folder / "key"
-        keys = [key.read_text().strip(), "d4" * 32]
-        key.write_text("\n".join(reversed(keys) if new_first else keys))
-        router.reload()
-    holds_for("all stay together", lambda: desk.number("routers") == 3, 2)
-    for router in routers:
-        assert tidemeshd(router, "--hold") == ""
-        (router.folder / "tidemeshd").unlink()
-        install_old(router)
-        assert tidemeshd(router, "--stage", "back") == ""
-    sleeper.kill()
-    wait_for("its loss", lambda: desk.number("routers") == 2)
-    desk.ctl("switch", "back")
-    restart_after_switch(desk, relay)
-    net.settle(desk, relay)
-    start_as_it_is(sleeper)
-    wait_for("its switch", lambda: not sleeper.daemon.running(), 15)

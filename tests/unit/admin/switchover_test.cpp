@@ -28,9 +28,7 @@ TEST(Terms, WorkTogetherIfTheyShareAKeyOrHaveNone) {
   EXPECT_LE(terms({1, 2, 3, 4}).size(), admin::Notices::kLongestValue);
   EXPECT_TRUE(admin::work_together(terms({}), terms({})));
   EXPECT_TRUE(admin::work_together(terms({1, 2}), terms({2, 3, 4})));
-  const std::string unknown(admin::kUnknownTerms);
-  EXPECT_TRUE(admin::work_together(unknown, unknown));
-  for (const std::string& other : {terms({}), terms({3}), terms({1, 2}, RouteMode::plain), unknown}) {
+  for (const std::string& other : {terms({}), terms({3}), terms({1, 2}, RouteMode::plain)}) {
     EXPECT_FALSE(admin::work_together(terms({1, 2}), other)) << other;
     EXPECT_FALSE(admin::work_together(other, terms({1, 2}))) << other;
   }
