@@ -86,7 +86,7 @@ bool Border::lives(RouterId id) const {
   return !context_.id.continues(id) && anchor && mesh_.next_hop(*anchor);
 }
 
-void Border::decide() {
+void Border::decide(bool waited) {
   own_.id = context_.id;
   own_.preference = *context_.settings.uplink_preference;
   bool best = true;
@@ -120,10 +120,10 @@ void Border::decide() {
   const bool wanted = own_.active ? best || !challenged : best && own_.upstream.best() != Upstream::down;
   if (wanted == own_.active) {
     changing_.cancel();
-  } else if (!wanted && relieved) {
-    return set_active(false);
+  } else if (waited || (!wanted && relieved)) {
+    return set_active(wanted);
   } else if (changing_.due() == kNever) {
-    context_.after(changing_, wanted ? kTakeOverAfter : kYieldAfter, [this, wanted] { set_active(wanted); });
+    context_.after(changing_, wanted ? kTakeOverAfter : kYieldAfter, [this] { decide(true); });
   }
   const bool has_uplink = own_.upstream.best() != Upstream::down;
   // The only border is no standby, and may have been forwarding up to a restart.

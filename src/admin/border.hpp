@@ -52,7 +52,8 @@ class Border {
 
   std::vector<Standing> standings() const;
   bool lives(RouterId id) const;
-  void decide();
+  // `waited` says that a change of role has been wanted for long enough, if it still is.
+  void decide(bool waited = false);
   bool had_larger_side(uint32_t served, uint32_t by_rivals) const;
   // `side` is the count of routers with which it goes on with a contest after a restart.
   void set_active(bool active, std::optional<uint32_t> side = {});

@@ -67,7 +67,7 @@ TEST_F(Borders, ARestartOrABriefDoubtMovesNothing) {
   expect_only(0, 10s);
 }
 
-TEST_F(Borders, NorDoesASecondRestartBeforeItHasCaughtUp) {
+TEST_F(Borders, ASecondRestartBeforeItHasCaughtUpMovesNothing) {
   ASSERT_TRUE(net_[11].admin.border.take_over());
   net_.run(3s);
   const Settings settings = net_.context(11).settings;
@@ -136,6 +136,16 @@ TEST_F(Borders, OneThatRecoversJustAsItIsRelievedStandsBy) {
   net_[0].admin.border.on_upstream(Upstream::working);
   net_.run(500ms);
   expect_only(11, 20s);
+}
+
+TEST_F(Borders, AStandbyWhoseLinkReturnsJustAsItsWaitEndsDisplacesNobody) {
+  for (Duration cut = 4500ms; cut < 6500ms; cut += 50ms) {
+    net_.cut(10, 11);
+    net_.run(cut);
+    net_.mend(10, 11);
+    net_.run(60s);
+    ASSERT_THAT(active(), ElementsAre(0)) << "after a cut of " << cut / 1ms << " ms";
+  }
 }
 
 TEST_F(Borders, AfterASplitTheOneWithTheLargerSideStays) {
