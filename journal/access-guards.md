@@ -62,3 +62,22 @@ since hostapd lists the stations that have really associated.
 With the same flood for 50 s in a ring of 12 real routers, 35 of 35 honest phones at that router were served, and
 the district held 936 leases at the end. A station that associates under each made-up
 name is still listed, and only `max_num_sta` and the time that an association takes hold it back.
+
+## Rations bound what is held
+
+A rate bounds nothing that can be renewed. Ten new addresses a second are 36,000 in an hour, and renewals were free, so the hoard had no end.
+
+| Option | Why not, or why |
+|---|---|
+| Unlisted stations start with a tentative lease in every pool | The first plan. A renewal, or an INIT-REBOOT that names a free address, makes that lease firm, so it costs the sender one more frame. |
+| Unlisted stations never get a firm lease | A phone on a cable would lose every conflict and, if it runs Android, have no IPv6. Renewing every two minutes still has no bound. And on a real radio a made-up address must associate before it can send, so it is listed. |
+| Firm only after a minute's stay | It takes the firm first lease from every phone, which the promises rest on. |
+| A token bucket of address-seconds, which renewals may overdraw | It has the same bound at length, but twice that in the first hour, and a crowd in a small fragment would drain it. |
+| Count the running leases that were asked for here | Chosen. The bound is exact, holds with or without hostapd, and no honest router comes near it. A phone on a cable, or whose report is late, is firm like any other. |
+
+A request counts whether or not it is answered. Counting ACKs would miss a claim that is saved while its sender abandons the exchange.
+
+In `Hoarder.*`, a sender makes up eight addresses a second and renews each as late as it can. Unlisted, it has 256 firm and 1,024 tentative leases after two hours, of 57,600 that it asked for.
+If it associates under each name it has 4,096 of each. The cost is one entry for each running lease that was asked for at the router, and no timer.
+
+**Left.** A sender that takes leases at one router and renews them at another can gather 8,192 more in each lease length. A restart forgets the count until the leases are renewed.

@@ -8,6 +8,7 @@
 
 **Cost.** One write for each new radio. A radio that is removed or renamed on purpose shows as missing until a reload.
 
-**Left.** A hostapd that is killed leaves its socket. If its port leaves the bridge too, it passes for a radio that was moved to another network.
+**A second fault.** A hostapd that is killed leaves its socket. If its port left the bridge too, it passed for a radio that was moved to another network, since the file was taken
+for a running program. Now such a radio is left out only while a connection to its socket succeeds.
 
-**Test.** `ARadioThatHasDiedIsMissedAfterItsPortGoesAndAfterARestart` in `tests/unit/daemon/access_points_test.cpp`.
+**Tests.** `ARadioThatHasDiedIsMissedAfterItsPortGoesAndAfterARestart` and `ARadioThatLeavesTheBridgeIsAnotherNetworksOnlyWhileItsHostapdRuns` in `tests/unit/daemon/access_points_test.cpp`.

@@ -278,7 +278,7 @@ void Advertiser::request(Phone& phone, const LeaseRequest& request) {
   if (context_.now < phone.quiet_until || dhcp_.busy(request.phone)) return;
   phone.quiet_until = context_.now + kRetry;
   if (!guard_.admit_claim(request.phone, request.address)) return;
-  authority_.request(request);
+  if (const auto rationed = guard_.ration(request)) authority_.request(*rationed);
 }
 
 }  // namespace tidemesh::access

@@ -14,8 +14,9 @@ class Associations {
 
   Associations(Context& context, const Server::Authority& authority);
 
-  bool empty() const { return stations_.empty(); }
   bool lists(Mac phone) const { return stations_.contains(phone); }
+  // It lists other stations, but not this one.
+  bool omits(Mac phone) const { return !stations_.empty() && !lists(phone); }
 
   void on_station(Mac phone, StationEvent event, Time arrived);
   void on_heard(Mac phone, Time arrived);

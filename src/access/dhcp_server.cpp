@@ -61,8 +61,8 @@ void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ip
     if (!paid_for(phone, address) && !guard_.admit_claim(phone, address)) return;
     if (!guard_.admit_renewal(phone)) return;
   }
-  if (remember(message, {phone, kind, address, message.xid}))
-    authority_.request({phone, kind, address, message.xid, waited});
+  const auto request = guard_.ration({phone, kind, address, message.xid, waited});
+  if (request && remember(message, {phone, kind, address, message.xid})) authority_.request(*request);
 }
 
 void DhcpServer::offer(Mac phone, Ipv4 address) {

@@ -57,6 +57,18 @@ bool Guard::admit_renewal(Mac phone) {
                       "stations keep renewing fresh leases; phones that reconnect may have to retry");
 }
 
+std::optional<LeaseRequest> Guard::ration(LeaseRequest request) {
+  if (request.kind == LeaseRequest::Kind::discover) return request;
+  const Rations::Verdict verdict = rations_.take(request, !associations_.omits(request.phone));
+  if (verdict == Rations::Verdict::firm) return request;
+  context_.problem("access_router_lease_limit",
+                   "stations here have more leases than any crowd; new ones are tentative, or must wait");
+  request.rationed = true;
+  const bool renews = request.takes_any() ? authority_.hosted(request.phone).has_value()
+                                          : authority_.holder(*request.address) == request.phone;
+  return renews || verdict == Rations::Verdict::tentative ? std::optional(request) : std::nullopt;
+}
+
 bool Guard::admit_decline(Mac phone) {
   return spend(station(phone).declines, "access_station_decline_limit") &&
          spend_shared(phone, declines_, "access_router_decline_limit",
@@ -89,8 +101,7 @@ bool Guard::spend(TokenBucket& bucket, std::string_view counter) {
 // the way. Such senders have only the top of the budget, so the rest, and every refill, goes to listed ones
 // first.
 bool Guard::spend_shared(Mac phone, TokenBucket& bucket, std::string_view counter, std::string_view problem) {
-  const bool unlisted = !associations_.empty() && !associations_.lists(phone);
-  const double reserve = unlisted ? bucket.burst() * (1 - kUnlistedShare) : 0;
+  const double reserve = associations_.omits(phone) ? bucket.burst() * (1 - kUnlistedShare) : 0;
   if (bucket.available(context_.now) >= reserve + 1 && bucket.try_spend(context_.now)) return true;
   context_.problem(counter, problem);
   return false;

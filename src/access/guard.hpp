@@ -3,6 +3,7 @@
 #include <map>
 
 #include "access/associations.hpp"
+#include "access/rations.hpp"
 #include "base/token_bucket.hpp"
 
 namespace tidemesh::access {
@@ -31,6 +32,9 @@ class Guard {
   bool admit_claim(Mac phone, std::optional<Ipv4> address);
   // Each renewal is written to flash and flooded. It is free once a quarter of the lease has gone.
   bool admit_renewal(Mac phone);
+  // The request as it may be put to the Authority, if at all. A lease's holder is never turned away.
+  std::optional<LeaseRequest> ration(LeaseRequest request);
+  void on_address_found(Mac phone, Ipv4 address) { rations_.on_address_found(phone, address); }
   bool admit_decline(Mac phone);
   // The phone gave its lease up, so it pays for the next.
   void on_lease_ended(Mac phone);
@@ -60,6 +64,7 @@ class Guard {
   std::map<Mac, Station> older_;
   Time generation_began_;
 
+  Rations rations_{context_};
   TokenBucket answers_{2000, 4000};
   TokenBucket exchanges_{200, 2500};
   TokenBucket claims_{10, 4000};

@@ -78,11 +78,16 @@ class Server::Parts {
   }
 
   void grant(Mac phone, Ipv4 address, Seconds lease) {
+    guard_.on_address_found(phone, address);
     dhcp_.grant(phone, address, lease);
     if (advertiser_) advertiser_->on_granted(phone, address, lease);
   }
 
-  void offer(Mac phone, Ipv4 address) { dhcp_.offer(phone, address); }
+  void offer(Mac phone, Ipv4 address) {
+    guard_.on_address_found(phone, address);
+    dhcp_.offer(phone, address);
+  }
+
   void refuse(Mac phone) {
     const auto address = dhcp_.refuse(phone);
     if (address && advertiser_) advertiser_->on_barred(phone, *address);
@@ -147,9 +152,7 @@ std::optional<Peers> Server::on_seen_elsewhere(Mac phone, Duration ago) {
 }
 void Server::on_message(RouterId /*from*/, const Peers& peers) { parts_->associations().on_peers(peers); }
 
-bool Server::unlisted(Mac phone) const {
-  return !parts_->associations().empty() && !parts_->associations().lists(phone);
-}
+bool Server::unlisted(Mac phone) const { return parts_->associations().omits(phone); }
 
 void Server::offer(Mac phone, Ipv4 address) { parts_->offer(phone, address); }
 void Server::grant(Mac phone, Ipv4 address, Seconds lease) { parts_->grant(phone, address, lease); }

@@ -73,8 +73,8 @@ std::vector<std::string> AccessPoints::wanted_paths() {
   for (const std::string& path : paths) {
     const std::vector<std::string> found = sockets_at(path);
     if (found.empty() && (each_ || expected_.contains(path))) wanted.push_back(path);
-    // A radio that has left the bridge and still runs is another network's.
-    if (!paths_.contains(path)) continue;
+    // A radio that has left the bridge is another network's only if it is known to run.
+    if (!paths_.contains(path) && std::ranges::any_of(found, Hostapd::listens_at)) continue;
     wanted.insert(wanted.end(), found.begin(), found.end());
     if (!found.empty() && !each_ && expected_.size() < kMaxExpected && expected_.insert(path).second) save_();
   }

@@ -17,6 +17,7 @@ constexpr int kMissedPings = 3;
 constexpr Duration kRelist = 30s;
 constexpr size_t kMaxUnsent = 1024;
 constexpr int kMaxStations = 2007;  // 802.11's limit
+constexpr std::string_view kNotIsolating = "refuses ap_isolate=1, so its stations are thrown off";
 
 // The earliest that the station can have associated, since hostapd rounds its seconds down.
 Time associated(Time arrived, const std::vector<std::string_view>& lines) {
@@ -47,6 +48,12 @@ Hostapd::Hostapd(EventLoop& loop, std::string path, std::string own_path, bool a
       listener_(listener) {}
 
 Hostapd::~Hostapd() { close(); }
+
+bool Hostapd::listens_at(const std::string& path) try {
+  return connect_to(open_socket(AF_UNIX, SOCK_DGRAM), unix_address(path)) == 0;
+} catch (const std::system_error&) {
+  return false;
+}
 
 void Hostapd::open() try {
   DatagramSocket socket(AF_UNIX, SOCK_DGRAM);
@@ -80,6 +87,7 @@ void Hostapd::close() {
   loop_.forget(socket_->fd());
   socket_.reset();
   unsent_.clear();
+  isolation_ = {};
   if (has_file_) unlink(own_path_.c_str());
   attached_ = broken_ = false;
   unanswered_ = 0;
@@ -107,6 +115,15 @@ void Hostapd::complain(std::string problem) {
 
 Time Hostapd::poll(Time now) {
   flush();
+  if (now >= isolation_.due()) {
+    isolation_.on_told(now);
+    for (const std::string_view command : StationIsolation::kCommands) send(std::string(command));
+  }
+  const Time due = keep_in_touch(now);
+  return std::min(due, isolation_.due());
+}
+
+Time Hostapd::keep_in_touch(Time now) {
   if (now < due_) return due_;
   if (broken_ || unanswered_ >= kMissedPings) {
     if (attached_) log("lost hostapd at {}", path_);
@@ -135,6 +152,7 @@ void Hostapd::deauthenticate(Mac phone) { send("DEAUTHENTICATE " + to_string(pho
 void Hostapd::on_message(Time arrived, std::string_view text) {
   unanswered_ = 0;
   if (text.starts_with('<')) return on_event(arrived, text.substr(text.find('>') + 1));
+  if (isolation_.on_answer(trim(text))) return on_isolation_answered();
   // Until ATTACH is answered, a station is from a listing that has been given up.
   if (!listing_wanted_) return on_listing(arrived, text);
   if (trim(text) != "OK") return;
@@ -148,6 +166,18 @@ void Hostapd::on_message(Time arrived, std::string_view text) {
   listed_ = 0;
   dated_ = false;
   send("STA-FIRST");
+}
+
+void Hostapd::on_isolation_answered() {
+  if (isolation_.refused() == (problem_ == kNotIsolating)) return;
+  if (!isolation_.refused()) return problem_.clear();
+  complain(std::string(kNotIsolating));
+  list_soon();
+}
+
+void Hostapd::on_present(Time arrived, Mac station, StationEvent event) {
+  isolation_.on_station();
+  isolation_.refused() ? deauthenticate(station) : listener_.on_station(*this, arrived, station, event);
 }
 
 // Stations may have come unreported before this daemon attached. The moment at which their whole seconds go
@@ -175,7 +205,7 @@ void Hostapd::on_listing(Time arrived, std::string_view text) {
   if (authorized) {
     const Time since = associated(arrived, lines);
     dated_ = dated_ || since != Time::min();
-    listener_.on_station(*this, since, *station, StationEvent::listed);
+    on_present(since, *station, StationEvent::listed);
   }
   if (++listed_ < kMaxStations) send("STA-NEXT " + to_string(*station));
 }
@@ -187,7 +217,7 @@ void Hostapd::on_event(Time arrived, std::string_view text) {
   if (!station) return;
   // With protected management frames, the handshake is the only sign of a phone that returns while listed.
   if (words[0] == "AP-STA-CONNECTED" || words[0] == "EAPOL-4WAY-HS-COMPLETED")
-    listener_.on_station(*this, arrived, *station, StationEvent::connected);
+    on_present(arrived, *station, StationEvent::connected);
   if (words[0] == "AP-STA-DISCONNECTED")
     listener_.on_station(*this, arrived, *station, StationEvent::disconnected);
 }

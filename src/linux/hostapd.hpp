@@ -6,6 +6,7 @@
 #include "core/host.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
+#include "linux/station_isolation.hpp"
 
 namespace tidemesh::os {
 
@@ -27,6 +28,9 @@ class Hostapd {
   Hostapd(const Hostapd&) = delete;
   ~Hostapd();
 
+  // False if the socket is what a killed hostapd has left behind, or is closed to this daemon.
+  static bool listens_at(const std::string& path);
+
   Time poll(Time now);
   void deauthenticate(Mac phone);
   void list_soon() { next_listing_ = {}; }
@@ -41,8 +45,11 @@ class Hostapd {
   void close();
   void send(std::string command);
   void flush();
+  Time keep_in_touch(Time now);
   void complain(std::string problem);
   void on_message(Time arrived, std::string_view text);
+  void on_present(Time arrived, Mac station, StationEvent event);
+  void on_isolation_answered();
   void on_listing(Time arrived, std::string_view text);
   void on_listing_ended();
   void on_event(Time arrived, std::string_view text);
@@ -55,6 +62,7 @@ class Hostapd {
   Listener& listener_;
   std::optional<DatagramSocket> socket_;
   std::deque<std::string> unsent_;
+  StationIsolation isolation_;
   std::string problem_;
   bool has_file_ = false;
   bool attached_ = false;

@@ -352,7 +352,8 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
     if (known.phone == request.phone) record.renewed = std::max(record.renewed, known.renewed + 1);
   }
   // A made-up MAC address never renews, so a tight pool gets its address back soon.
-  const bool unproven = request.has_no_lease() && tight(env) && env.unlisted(request.phone);
+  const bool unproven =
+      request.rationed || (request.has_no_lease() && tight(env) && env.unlisted(request.phone));
   // A phone that names an address which no owner backs starts tentatively, in case another has it nearby.
   const bool on_trust = record.generation == 0 && !exchange.borrower.drawn() &&
                         (!standing.own || exchange.borrower.refused(address));

@@ -1,10 +1,12 @@
 """What tidemeshd hears from hostapd, and tells it."""
 
 import itertools
+import re
 import signal
 
 from rig import BUILD, Network, Phone, holds_for, wait_for
 from rig.access_point import AccessPoint
+from rig.router import SOURCE
 from rig.station import ACK, DISCOVER, Station
 
 
@@ -111,9 +113,13 @@ def test_the_old_access_point_forgets_a_phone_that_has_roamed(net: Network) -> N
     assert not new_point.has_dropped(phone) and not old_point.has_dropped(resident)
 
 
-def test_hostapd_may_run_as_another_user(net: Network) -> None:
+def test_hostapd_may_run_as_another_user_though_the_daemon_has_only_its_units_rights(net: Network) -> None:
     """As on OpenWrt, where root is neither the owner of its socket nor in the socket's group."""
     router, _ = net.line(2)
+    unit = dict(re.findall(r"^(\w+)=(.*)", (SOURCE / "packaging/tidemesh.service").read_text(), re.M))
+    capabilities = unit["CapabilityBoundingSet"].lower().replace("cap_", "+").split()
+    router.program = ["setpriv", "--bounding-set=" + ",".join(["-all", *capabilities]), *router.program]
+    router.run(f"mkdir --mode {unit['RuntimeDirectoryMode']} /run/tidemesh")
     net.start(router)
     router.run("install --directory --owner 101 --group 101 --mode 750 /var/run/hostapd")
     AccessPoint(router, "setpriv", "--reuid=101", "--regid=101", "--clear-groups")
@@ -176,3 +182,16 @@ def test_a_tight_pool_lends_a_made_up_mac_address_its_address_for_two_minutes_on
     assert Station(honest, made_up).ask(DISCOVER).kind == ACK
     (firm,), (brief,) = (point.router.ctl("find", mac) for mac in [honest.mac, made_up])
     assert firm["state"] == "firm" and brief["state"] == "tentative" and brief["remaining_s"] < 125
+
+
+def test_made_up_mac_addresses_get_few_firm_leases_in_a_roomy_pool(net: Network) -> None:
+    routers = net.line(10)
+    net.start(*routers)
+    point = AccessPoint(routers[0])
+    forger = Station(quiet_phone(net, "forger", point), "")
+    for number in range(300):
+        forger.mac = f"06:00:00:00:{number >> 8:02x}:{number & 255:02x}"
+        reply = forger.ask(DISCOVER)
+        assert (reply.kind, reply.lease_s) == (ACK, 3600 if number < 256 else 120)
+    (honest,) = point.router.ctl("find", quiet_phone(net, "honest", point).mac)
+    assert honest["state"] == "firm"

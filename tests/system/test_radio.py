@@ -9,7 +9,8 @@ import time
 import pytest
 
 from rig import GATEWAY, Network, Node, Transfer, holds_for, wait_for
-from rig.station import REQUEST, Station
+from rig.packets import Capture, udp_packet
+from rig.station import EVERYONE, REQUEST, Station
 from rig.wifi import SECURITY, Handset, Lamppost, Monitor, Town
 
 pytestmark = pytest.mark.radio
@@ -192,6 +193,38 @@ def test_the_loser_of_a_conflict_is_thrown_off_its_radio_once(net: Network) -> N
     winner.wait_to_ping(loser.address)
     holds_for("only the loser is thrown off, and once",
               lambda: [len(p.times_of("CTRL-EVENT-DISCONNECTED")) for p in (winner, loser)] == [0, 1], 3)
+
+
+def test_stations_of_one_radio_are_kept_apart_though_hostapds_file_does_not_ask_for_it(net: Network) -> None:
+    town = Town(net, 3, "wpa2")
+    town.start()
+    router = town.routers[0]
+    phone, other = town.phone("phone", router), town.phone("other", router)
+    sender, listener = Capture(other), Capture(phone)
+
+    def relayed(words: bytes) -> bool:
+        for destination in [EVERYONE, phone.mac]:
+            sender.send(destination, other.mac, *udp_packet("192.168.137.1", "255.255.255.255", words, 68))
+        time.sleep(0.2)
+        return bool(listener.received(words))
+
+    def reload_hostapd() -> None:
+        before = [len(each.times_of("CTRL-EVENT-CONNECTED")) for each in (phone, other)]
+        router.hostapd.send(signal.SIGHUP)
+        wait_for("both phones to connect again", lambda: all(
+            len(each.times_of("CTRL-EVENT-CONNECTED")) > count for each, count in zip((phone, other), before)))
+        time.sleep(1.1)
+
+    assert not relayed(b"at first")
+    reload_hostapd()
+    assert not relayed(b"after a reload")
+    router.kill()
+    reload_hostapd()
+    assert relayed(b"with no daemon")
+    net.start(router)
+    assert not relayed(b"after a restart")
+    phone.lease()
+    phone.wait_to_ping(other.lease())
 
 
 def test_an_access_radio_needs_no_bridge_and_keeps_its_own_bssid(net: Network) -> None:

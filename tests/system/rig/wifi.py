@@ -101,8 +101,8 @@ class Lamppost(Router):
     def start_hostapd(self, *extra: str) -> None:
         """Without 802.11n. Its request to aggregate frames can outrun the phone's key, and mac80211 then holds
         every frame for a second."""
-        lines = ["interface=wlan0", "ssid=Town", f"channel={ACCESS_CHANNEL}", "hw_mode=g", "ap_isolate=1",
-                 "wmm_enabled=1", "ctrl_interface=/var/run/hostapd", *self.security.point, *extra]
+        lines = ["interface=wlan0", "ssid=Town", f"channel={ACCESS_CHANNEL}", "hw_mode=g", "wmm_enabled=1",
+                 "ctrl_interface=/var/run/hostapd", *self.security.point, *extra]
         self.hostapd = self.spawn("hostapd", "hostapd", "-t", self.write("hostapd.conf", "\n".join(lines)))
         self.hostapd.wait_for_output("AP-ENABLED")
 

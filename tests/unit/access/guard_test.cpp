@@ -83,6 +83,79 @@ TEST_F(GuardTest, MadeUpAddressesStarveNoPhoneThatHasALease) {
   EXPECT_TRUE(join(2));
 }
 
+// One sender that makes up eight MAC addresses a second, and renews every lease as late as it can.
+class Hoarder : public GuardTest {
+ public:
+  struct Hoard {
+    size_t firm = 0;
+    size_t tentative = 0;
+  };
+
+  Hoard hoard_for(Seconds duration, bool listed) {
+    std::multimap<Time, uint16_t> due;
+    std::set<uint16_t> firm_ones;
+    const auto ask = [&](uint16_t number) {
+      if (listed) server.on_station(phone(number), StationEvent::listed, context.now);
+      requests.clear();
+      hear(naming(DhcpType::request, phone(number), address(number)).frame());
+      server.on_station(phone(number), StationEvent::disconnected, context.now);
+      if (requests.empty()) return;
+      if (!requests[0].rationed) firm_ones.insert(number);
+      const Seconds length = firm_ones.contains(number) ? 1h : 120s;
+      lease(phone(number), address(number), length);
+      server.grant(phone(number), address(number), length);
+      due.emplace(context.now + length - 1s, number);
+    };
+    server.on_station(phone(5), StationEvent::listed, context.now);
+    uint16_t next = 10;
+    for (const Time end = context.now + duration; context.now < end; wait(125ms)) {
+      while (!due.empty() && due.begin()->first <= context.now) ask(due.extract(due.begin()).mapped());
+      ask(next++);
+    }
+    return {firm_ones.size(), due.size() - firm_ones.size()};
+  }
+
+  LeaseRequest request_by(uint16_t number) {
+    requests.clear();
+    hear(naming(DhcpType::request, phone(number), address(number)).frame());
+    return requests.at(0);
+  }
+};
+
+TEST_F(Hoarder, UnlistedStationsKeepABoundedNumberOfLeasesAndCostAListedPhoneNothing) {
+  const Hoard hoard = hoard_for(2h, false);
+  EXPECT_EQ(hoard.firm, 256);
+  EXPECT_EQ(hoard.tentative, 1024);
+  EXPECT_FALSE(request_by(5).rationed);
+}
+
+TEST_F(Hoarder, StationsThatAssociateUnderEachNameKeepABoundedNumberOfLeases) {
+  const Hoard hoard = hoard_for(70min, true);
+  EXPECT_EQ(hoard.firm, 4096);
+  EXPECT_EQ(hoard.tentative, 4096);
+}
+
+TEST_F(Hoarder, APhoneWithALeaseRenewsBesideAHoardAndNewOnesAreFirmOnceThatHasRunOut) {
+  hoard_for(5min, false);
+  lease(phone(2), address(2), 10min);
+  EXPECT_EQ(request_by(2).phone, phone(2));
+  wait(61min);
+  EXPECT_FALSE(request_by(3).rationed);
+}
+
+TEST_F(GuardTest, APhoneThatKeepsComingBackByRapidCommitTakesOneRation) {
+  server.on_station(phone(2), StationEvent::listed, context.now);
+  for (uint16_t number = 3; number < 3 + Rations::kUnlisted.firm; ++number) {
+    for (int visit = 0; visit < (number == 3 ? 5 : 1); ++visit) {
+      hear(Dhcp{.type = DhcpType::discover, .from = phone(number), .options = {{80, {}}}}.frame());
+      server.grant(phone(number), address(number), 1h);
+      hear(Dhcp{.type = DhcpType::request, .from = phone(number), .ciaddr = address(number)}.frame());
+      wait(1s);
+    }
+  }
+  EXPECT_FALSE(limited());
+}
+
 TEST_F(GuardTest, OneStationCannotDeclineThePoolAway) {
   for (uint32_t second = 0; second < 3600; ++second) {
     hear(naming(DhcpType::decline, phone(1), address(2 + second)).frame());

@@ -28,7 +28,12 @@ struct ControlSocket {
     if (recvfrom(socket.get(), request.data(), request.size() - 1, 0, address(), &size) > 0)
       say(answer(request.data()));
   }
-  std::string answer(std::string_view request) const {
+  std::string answer(std::string_view request) {
+    if (request == "GET_CONFIG") return "bssid=02:00:00:0a:00:00\nssid=Town\n";
+    if (request == "SET ap_isolate 1") told_to_isolate = true;
+    if (request == "UPDATE_BEACON" && refusals-- > 0) return "FAIL\n";
+    if (request == "UPDATE_BEACON") isolates = told_to_isolate;
+    if (request.starts_with("DEAUTHENTICATE ")) stations.erase(parse_mac(request.substr(15)).value());
     if (!request.starts_with("STA-")) return request == "PING" ? "PONG\n" : "OK\n";
     if (!can_list) return "UNKNOWN COMMAND\n";
     const auto next = stations.upper_bound(parse_mac(request.substr(9)).value_or(Mac{}));
@@ -45,6 +50,9 @@ struct ControlSocket {
   std::set<Mac> stations;
   std::string details;  // of each
   bool can_list = true;
+  bool told_to_isolate = false;
+  bool isolates = false;
+  int refusals = 0;  // still to come
 };
 
 class AccessPointsTest : public LoopTest {
@@ -103,6 +111,60 @@ TEST_F(AccessPointsTest, ARadioThatHasDiedIsMissedAfterItsPortGoesAndAfterAResta
 
   points_.forget_others();
   run(2);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
+}
+
+TEST_F(AccessPointsTest, ARadioThatLeavesTheBridgeIsAnotherNetworksOnlyWhileItsHostapdRuns) {
+  start("wlan0");
+  start("wlan1");
+  run();
+  points_.look_at({folder_ + "wlan0", folder_ + "br0"}, false);
+  run(2);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
+  servers_.pop_back();  // which leaves its socket behind
+  run(2);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached"), Pair("wlan1", "Connection refused")));
+}
+
+TEST_F(AccessPointsTest, ARadioIsToldToIsolateItsStationsWhenItHasAnyAndAgainAfterAReload) {
+  ControlSocket& radio = start("wlan0");
+  run(40);
+  EXPECT_FALSE(radio.isolates) << "a radio with no station may be one that must not send beacons";
+  for (const Mac phone : {kPhone, kOther}) {
+    radio.told_to_isolate = radio.isolates = false;
+    radio.tell("AP-STA-CONNECTED", phone);
+    EXPECT_THAT(run(2), ElementsAre(Pair(phone, connected)));
+    EXPECT_TRUE(radio.isolates);
+  }
+}
+
+TEST_F(AccessPointsTest, ARadioThatRefusesIsolationWhileItChangesChannelKeepsItsStations) {
+  ControlSocket& radio = start("wlan0");
+  radio.stations = {kPhone};
+  radio.refusals = 2;
+  run(10);
+  EXPECT_TRUE(radio.isolates);
+  EXPECT_THAT(radio.stations, ElementsAre(kPhone));
+}
+
+TEST_F(AccessPointsTest, ARadioThatWillNotIsolateItsStationsKeepsNoneUntilItWill) {
+  ControlSocket& radio = start("wlan0");
+  radio.stations = {kPhone};
+  radio.refusals = 100;
+  run(10);
+  EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", HasSubstr("refuses ap_isolate"))));
+  EXPECT_THAT(radio.stations, IsEmpty());
+  const auto join = [&] {
+    radio.stations = {kOther};
+    radio.tell("AP-STA-CONNECTED", kOther);
+    return run(2);
+  };
+  EXPECT_THAT(join(), IsEmpty());
+  EXPECT_THAT(radio.stations, IsEmpty());
+
+  radio.refusals = 0;
+  join();
+  EXPECT_THAT(join(), ElementsAre(Pair(kOther, connected)));
   EXPECT_THAT(shown(), ElementsAre(Pair("wlan0", "attached")));
 }
 

@@ -1,0 +1,27 @@
+# Keeping the stations of one radio apart
+
+## The problem
+
+A radio relays frames between its own stations unless hostapd has `ap_isolate=1`, and those frames never reach the router's guards. The manual asked for the setting, and nothing checked it.
+With real hostapd and mac80211, and the line left out, one station's forged DHCP answer reached another.
+
+## Options
+
+These were weighed by what hostapd and the kernel offer. Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Read the setting, and refuse | Neither hostapd's socket nor nl80211 can be asked for it. |
+| Read hostapd's file | Its path is unknown, and OpenWrt changes a running hostapd without it. |
+| `NL80211_CMD_SET_BSS` from the daemon | It needs no socket, and gives the driver's own answer. But hostapd undoes it at each change of its beacon, it waits for the routing lock, and Wi-Fi 7 needs a link's number, which the tests' kernel and hostapd cannot try. |
+| `SET ap_isolate 1` and `UPDATE_BEACON`, on attaching | A reload of hostapd undoes it with no event. And a new beacon could start a radio that is choosing its channel, or was told to stay silent. |
+| The same, whenever hostapd reports a station | Chosen. A station shows that the radio is sending beacons. After a reload every station must connect again, which sets it again. A list with stations, every 30 s, covers lost events. |
+
+hostapd's answers name no command, and the kernel drops some while the daemon is stalled. So counting them would go wrong for good. `GET_CONFIG` goes first instead, since no other answer looks like its own.
+`UPDATE_BEACON` fails while a radio changes channel, so stations are thrown off only after four refusals, a second apart.
+
+## What is left
+
+hostapd ignores the driver's answer to the setting, so its "OK" does not show that a driver obeys. Stations that connect within a second of the last time it was told can reach each other for the rest of that second, if hostapd was reloaded in between.
+
+`test_stations_of_one_radio_are_kept_apart_though_hostapds_file_does_not_ask_for_it` shows the leak while no daemon runs, and none at first, after a reload or after a restart. No radio test has the line in its file any more.
