@@ -44,10 +44,30 @@ std::optional<double> number_in(const json& object, const char* key, double low,
   return as_number(unquoted.is_number() ? unquoted : *value, key, low, high);
 }
 
+std::string quoted(const json& id) { return id.is_string() ? id.dump() : json(id.dump()).dump(); }
+
 std::string name(const json& object, const char* key) {
   if (!object.contains(key) || !object[key].is_primitive())
     throw BadInput(fmt::format("\"{}\" is missing", key));
-  return object[key].is_string() ? object[key].dump() : json(object[key].dump()).dump();
+  return quoted(object[key]);
+}
+
+bool says(const json& object, const char* key, std::string_view word) {
+  const json* value = property(object, key);
+  return value != nullptr && *value == word;
+}
+
+size_t count_links(const json& graph) { return graph.contains("links") ? graph["links"].size() : 0; }
+
+// A collection may hold routes and devices too, and one graph of the same routers for each address family.
+const json& graph_in(const json& object, int depth = 2) {
+  if (depth == 0 || !object.contains("collection")) return object;
+  const json* fullest = &object;
+  for (const json& member : object["collection"]) {
+    const json& graph = graph_in(member, depth - 1);
+    if (count_links(graph) > count_links(*fullest)) fullest = &graph;
+  }
+  return *fullest;
 }
 
 class Importer {
@@ -61,7 +81,8 @@ class Importer {
       }
     }
     const json* metric = property(graph, "metric");
-    etx_ = metric != nullptr && metric->is_string() && boost::iequals(metric->get<std::string>(), "etx");
+    // olsrd names the algorithm, such as "etx_ff".
+    etx_ = metric != nullptr && metric->is_string() && boost::istarts_with(metric->get<std::string>(), "etx");
     each(graph, "nodes", &Importer::read_node);
     each(graph, "links", &Importer::read_link);
     if (scenario_.links.empty()) throw BadInput("no working link joins two different nodes");
@@ -82,8 +103,16 @@ class Importer {
   }
 
   void read_node(const json& node) {
+    // olsrd2 draws each prefix that a router announces as a node.
+    if (says(node, "type", "lan") || says(node, "type", "attached")) {
+      prefixes_.insert(name(node, "id"));
+      return;
+    }
     if (!names_.emplace(name(node, "id"), names_.size()).second) {
       throw BadInput(fmt::format("node {} is listed twice", name(node, "id")));
+    }
+    if (const json* addresses = property(node, "local_addresses")) {
+      for (const json& address : *addresses) aliases_[quoted(address)].insert(names_.size() - 1);
     }
     RouterSpec& router = scenario_.routers.emplace_back(RouterSpec{.id = scenario_.routers.size()});
     const json* uplink = property(node, "uplink");
@@ -106,19 +135,28 @@ class Importer {
   }
 
   RouterIndex end(const json& link, const char* key) const {
-    const auto found = names_.find(name(link, key));
-    if (found == names_.end()) throw BadInput(fmt::format("{} is not among the nodes", name(link, key)));
-    return found->second;
+    const std::string named = name(link, key);
+    if (const auto node = names_.find(named); node != names_.end()) return node->second;
+    const auto alias = aliases_.find(named);
+    if (alias == aliases_.end()) throw BadInput(fmt::format("{} is not among the nodes", named));
+    if (alias->second.size() > 1)
+      throw BadInput(
+          fmt::format("{} is in the \"local_addresses\" of several nodes; name one by its id", named));
+    return *alias->second.begin();
   }
 
   // Many daemons list a link once in each direction.
   void read_link(const json& link) {
+    // OpenWISP goes on listing a link that is down.
+    if (says(link, "status", "down")) return;
+    if (prefixes_.contains(name(link, "source")) || prefixes_.contains(name(link, "target"))) return;
     const RouterIndex a = end(link, "source");
     const RouterIndex b = end(link, "target");
-    const std::optional<double> etx = etx_ ? number_in(link, "cost", 1, 1e12) : std::nullopt;
+    const std::optional<double> etx = etx_ ? number_in(link, "cost", 0, 1e12) : std::nullopt;
     if (a == b || etx >= kDeadEtx || !pairs_.insert(std::minmax(a, b)).second) return;
     LinkSpec& spec = scenario_.links.emplace_back(draw_link(a, b, random_));
-    if (etx) spec.loss.fill(std::round(1000 - 1000 / std::sqrt(*etx)) / 1000);
+    // "etx_ffeth" gives a cable 0.1.
+    if (etx) spec.loss.fill(std::round(1000 - 1000 / std::sqrt(std::max(*etx, 1.0))) / 1000);
     if (const json* kbps = property(link, "kbps")) spec.kbps = as_whole(*kbps, "kbps", 1, 100'000'000);
     if (const json* delay = property(link, "delay_ms")) {
       spec.delay = from_seconds(as_number(*delay, "delay_ms", 0, 1e9) / 1e3);
@@ -156,6 +194,8 @@ class Importer {
   size_t placed_ = 0;
   std::pair<double, double> origin_;
   std::map<std::string, RouterIndex> names_;
+  std::map<std::string, std::set<RouterIndex>> aliases_;
+  std::set<std::string> prefixes_;
   std::set<std::pair<RouterIndex, RouterIndex>> pairs_;
 };
 
@@ -165,7 +205,7 @@ void import_district(Scenario& scenario, const std::string& path, Random& random
   std::ifstream in(path);
   try {
     if (!in) throw BadInput(std::strerror(errno));
-    Importer(scenario, random).read(json::parse(in));
+    Importer(scenario, random).read(graph_in(json::parse(in)));
   } catch (const std::exception& error) {
     throw BadInput(fmt::format("{}: {}", path, error.what()));
   }

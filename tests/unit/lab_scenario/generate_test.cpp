@@ -156,6 +156,55 @@ TEST(NetJson, TakesQuotedNumbersAndLeavesDeadLinksOut) {
               testing::ThrowsMessage<BadInput>(testing::HasSubstr("north")));
 }
 
+TEST(NetJson, TakesOlsrdsCollectionWithLinksBetweenInterfacesAndCablesOfCostUnderOne) {
+  const Scenario scenario = imported("olsrd", R"({"type": "NetworkCollection", "collection": [
+      {"type": "NetworkRoutes", "routes": []},
+      {"type": "NetworkGraph", "protocol": "olsrv1", "metric": "etx_ffeth",
+       "nodes": [{"id": "10.7.0.1", "local_addresses": ["10.7.1.1", "10.7.2.1"]}, {"id": "10.7.1.2"}, {"id": "10.7.2.2"}],
+       "links": [{"source": "10.7.1.1", "target": "10.7.1.2", "cost": 0.1, "cost_text": "0.100"},
+                 {"source": "10.7.1.2", "target": "10.7.0.1", "cost": 0.1},
+                 {"source": "10.7.2.2", "target": "10.7.2.1", "cost": 4}]}]})");
+  ASSERT_EQ(scenario.links.size(), 2);
+  EXPECT_THAT(scenario.links[0].ends, testing::ElementsAre(0, 1));
+  EXPECT_THAT(scenario.links[0].loss, testing::Each(0));
+  EXPECT_THAT(scenario.links[1].ends, testing::ElementsAre(2, 0));
+  EXPECT_THAT(scenario.links[1].loss, testing::Each(0.5));
+}
+
+TEST(NetJson, TakesTheFullestOfOlsrd2sGraphsWithoutItsPrefixes) {
+  const Scenario scenario = imported("olsrd2", R"({"type": "NetworkCollection", "collection": [
+      {"type": "NetworkGraph", "nodes": [{"id": "id_10.0.0.1"}], "links": []},
+      {"type": "NetworkGraph", "metric": "ff_dat_metric", "nodes": [
+         {"id": "id_fd00::1", "properties": {"type": "local"}}, {"id": "id_::/0", "properties": {"type": "attached"}},
+         {"id": "id_fd00::2", "properties": {"type": "node"}}],
+       "links": [{"source": "id_fd00::2", "target": "id_::/0", "cost": 1},
+                 {"source": "id_fd00::1", "target": "id_fd00::2", "cost": 2105088}]}]})");
+  EXPECT_EQ(scenario.routers.size(), 2);
+  ASSERT_EQ(scenario.links.size(), 1);
+  EXPECT_THAT(scenario.links[0].ends, testing::ElementsAre(0, 1));
+}
+
+TEST(NetJson, LeavesOutALinkThatOpenWispListsAsDown) {
+  const Scenario scenario = imported("openwisp", R"({"protocol": "batman-adv", "metric": "TQ", "nodes": [
+      {"id": "a", "local_addresses": []}, {"id": "b", "local_addresses": null}, {"id": "c"}],
+    "links": [{"source": "a", "target": "b", "cost": 1.0, "properties": {"status": "down"}},
+              {"source": "b", "target": "c", "cost": 1.1, "properties": {"status": "up"}}]})");
+  ASSERT_EQ(scenario.links.size(), 1);
+  EXPECT_THAT(scenario.links[0].ends, testing::ElementsAre(1, 2));
+}
+
+TEST(NetJson, RefusesAnAddressOfSeveralNodesOnlyIfALinkNamesIt) {
+  const auto linked_to = [](const std::string& target) {
+    return imported("shared", R"({"nodes": [{"id": "a", "local_addresses": ["gateway", "c"]},
+        {"id": "b", "local_addresses": ["gateway"]}, {"id": "c"}],
+      "links": [{"source": "b", "target": ")" +
+                                  target + R"("}]})");
+  };
+  EXPECT_THAT(linked_to("c").links.at(0).ends, testing::ElementsAre(1, 2));
+  EXPECT_THAT([&] { linked_to("gateway"); },
+              testing::ThrowsMessage<BadInput>(testing::HasSubstr("of several nodes")));
+}
+
 TEST(NetJson, NamesAHubWithMoreLinksThanARouterKeeps) {
   const auto star = [](int rays) {
     nlohmann::json graph{{"nodes", {{{"id", "hub"}}}}};
