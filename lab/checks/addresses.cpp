@@ -79,9 +79,9 @@ bool discovered_anew(const Inquiry& inquiry, const Hold& hold, const Sight& ack)
 void check_ending(Inquiry& inquiry, const Hold& hold) {
   if (hold.end > inquiry.end || hold.ended_by(Saw::released) || hold.ended_by(Saw::declined)) return;
   if (const Sight* request = hold.ended_by(Saw::nak) ? nullptr : ignored_request(inquiry, hold)) {
-    inquiry.violate(Check::address_kept, hold.end, "the lease of {} {}, unanswered by {} since t={:.3f}",
-                    inquiry.lease(hold), hold.ending == nullptr ? "ran out" : "was given up",
-                    inquiry.router(request->router), to_seconds(request->t));
+    inquiry.miss(Check::address_kept, hold.end, "the lease of {} {}, unanswered by {} since t={:.3f}",
+                 inquiry.lease(hold), hold.ending == nullptr ? "ran out" : "was given up",
+                 inquiry.router(request->router), to_seconds(request->t));
     return;
   }
   if (hold.ending == nullptr) return;

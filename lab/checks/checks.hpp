@@ -105,6 +105,7 @@ struct Verdict {
 
   std::array<Tally, kCheckNames.size()> tallies;
   std::vector<Violation> violations;  // in order of time
+  uint64_t missed_deadlines = 0;      // the violations that a late machine can cause
   std::string void_because;
 
   Samples handover, hard_handover, handover_floor, reroute, dhcp, lease_known, merge, merge_sync, catch_up,

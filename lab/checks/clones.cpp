@@ -37,9 +37,9 @@ void check_pair(Inquiry& inquiry, const Hold& hold, const Stay& one, const Stay&
     return event.kind == EventKind::clone && event.t <= due;
   };
   if (inquiry.said.first(hold.address, reports) == nullptr) {
-    inquiry.violate(
-        Check::conflict_settled, due, "{} is at {} and at {} since t={:.3f}, and no router reports a clone",
-        inquiry.lease(hold), inquiry.router(one.router), inquiry.router(other.router), to_seconds(from));
+    inquiry.miss(Check::conflict_settled, due,
+                 "{} is at {} and at {} since t={:.3f}, and no router reports a clone", inquiry.lease(hold),
+                 inquiry.router(one.router), inquiry.router(other.router), to_seconds(from));
     return;
   }
   RouterIndex place = kNone;
@@ -48,9 +48,9 @@ void check_pair(Inquiry& inquiry, const Hold& hold, const Stay& one, const Stay&
     if (event->t <= due || event->t >= to || stirred(inquiry, hold, event->t) ||
         !inquiry.timeline.faults(event->t - inquiry.timeline.merge_limit(), event->t).empty())
       continue;
-    inquiry.violate(Check::conflict_settled, event->t,
-                    "{} and its clone have not settled: the route moves to {}", inquiry.lease(hold),
-                    inquiry.router(event->at));
+    inquiry.miss(Check::conflict_settled, event->t,
+                 "{} and its clone have not settled: the route moves to {}", inquiry.lease(hold),
+                 inquiry.router(event->at));
     return;
   }
 }

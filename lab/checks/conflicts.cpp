@@ -37,9 +37,9 @@ class Conflict {
  private:
   template <typename... Args>
   bool fail(Duration t, fmt::format_string<Args...> format, Args&&... args) {
-    inquiry_.violate(Check::conflict_settled, t, "{} and {} share {} since t={:.3f}: {}",
-                     inquiry_.phone(holds_[0]->phone), inquiry_.phone(holds_[1]->phone), to_string(address_),
-                     to_seconds(arose_), fmt::format(format, std::forward<Args>(args)...));
+    inquiry_.miss(Check::conflict_settled, t, "{} and {} share {} since t={:.3f}: {}",
+                  inquiry_.phone(holds_[0]->phone), inquiry_.phone(holds_[1]->phone), to_string(address_),
+                  to_seconds(arose_), fmt::format(format, std::forward<Args>(args)...));
     return false;
   }
 

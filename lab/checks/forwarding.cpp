@@ -23,10 +23,10 @@ void check_loops(Inquiry& inquiry) {
     if (inquiry.timeline.faults(loop.first - kKnownLimit, loop.first).empty())
       inquiry.saw("loops_from_roams");
     if (loop.last - loop.first <= kLoopLimit + inquiry.timeline.slack()) continue;
-    inquiry.violate(Check::no_long_loop, loop.first + kLoopLimit,
-                    "{} for {} looped through {} from t={:.3f} to t={:.3f}",
-                    loop.in_tables ? "the routes" : "packets", to_string(loop.address),
-                    inquiry.router(loop.router), to_seconds(loop.first), to_seconds(loop.last));
+    inquiry.miss(Check::no_long_loop, loop.first + kLoopLimit,
+                 "{} for {} looped through {} from t={:.3f} to t={:.3f}",
+                 loop.in_tables ? "the routes" : "packets", to_string(loop.address),
+                 inquiry.router(loop.router), to_seconds(loop.first), to_seconds(loop.last));
   }
 }
 

@@ -91,9 +91,10 @@ void check_ack(Inquiry& inquiry, const Hold& hold, const Sight& ack, const Sight
     const bool fresh = chosen_by_router(inquiry, hold, ack);
     const bool renews = knows(inquiry, ack.router, hold, ack.asked) && !inquiry.contested(hold, ack.t);
     if (!fresh && !renews && !owner_can_back(inquiry, ack)) return;
-    inquiry.violate(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
-                    inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",
-                    inquiry.lease(hold), size, to_seconds(ack.asked));
+    // A router falls back on a tentative lease when the votes are late.
+    inquiry.miss(Check::small_fragment, ack.t, "{} {} {} in a settled fragment of {} (asked at t={:.3f})",
+                 inquiry.router(ack.router), fresh ? "gave a tentative lease to" : "did not promote",
+                 inquiry.lease(hold), size, to_seconds(ack.asked));
   }
 }
 

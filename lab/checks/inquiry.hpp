@@ -21,6 +21,12 @@ struct Inquiry {
   void violate(Check check, Duration t, fmt::format_string<Args...> format, Args&&... args) {
     verdict.violate(check, t, fmt::format(format, std::forward<Args>(args)...));
   }
+  // A violation that is only a missed deadline, and so shows nothing in a void run.
+  template <typename... Args>
+  void miss(Check check, Duration t, fmt::format_string<Args...> format, Args&&... args) {
+    ++verdict.missed_deadlines;
+    violate(check, t, format, std::forward<Args>(args)...);
+  }
 
   // For messages, by the file's numbers.
   std::string router(RouterIndex index) const;

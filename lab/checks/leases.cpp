@@ -146,6 +146,7 @@ void check_spread(Inquiry& inquiry, const Hold& hold, const Sight& ack, Duration
     if (took <= due || due > until || !inquiry.timeline.together(duty.source, duty.router, duty.due, due))
       continue;
     if (check == Check::lease_known && only_renewal_was_late(inquiry, hold, ack, duty, took)) continue;
+    inquiry.verdict.missed_deadlines += check == Check::lease_known || took != kLost;
     inquiry.violate(check, due, "{} lacks the {} lease of {} that {} acknowledged at t={:.3f}; it {}",
                     inquiry.router(duty.router), inquiry.ledger.firm(ack) ? "firm" : "tentative",
                     inquiry.lease(hold), inquiry.router(ack.router), to_seconds(ack.t),

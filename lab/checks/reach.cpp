@@ -148,7 +148,7 @@ class Stretch {
     const std::string far = !series_.upstream                   ? "from " + inquiry_.router(probe.from)
                             : series_.end == Series::End::phone ? "to " + inquiry_.phone(series_.peer)
                                                                 : "to the internet";
-    inquiry_.violate(
+    inquiry_.miss(
         Check::roam_reached, t,
         "{}, at {} since t={:.3f} (before that {}), lost every {} packet {} from t={:.3f} {} t={:.3f}{}",
         inquiry_.lease(hold_), inquiry_.router(stay_.router), to_seconds(stay_.begin),

@@ -66,8 +66,8 @@ bool disputed(const Inquiry& inquiry, const Sight& request, Duration t) {
 // Returns false if it is too soon to tell.
 bool explain(Inquiry& inquiry, const Sight& request, Duration due) {
   if (!may_be_full(inquiry, request, due)) {
-    inquiry.violate(Check::small_fragment, due, "{} has asked {} for an address since t={:.3f}, in vain",
-                    inquiry.phone(request.phone), inquiry.router(request.router), to_seconds(request.t));
+    inquiry.miss(Check::small_fragment, due, "{} has asked {} for an address since t={:.3f}, in vain",
+                 inquiry.phone(request.phone), inquiry.router(request.router), to_seconds(request.t));
     return true;
   }
   // The last addresses may be with any router, so none can call the pool full while others come and go.
@@ -78,8 +78,8 @@ bool explain(Inquiry& inquiry, const Sight& request, Duration due) {
            notice->t <= due && due < inquiry.timeline.next_kill(request.router, notice->t);
   };
   if (inquiry.said.given() && std::ranges::none_of(inquiry.said.notices(request.router), explains)) {
-    inquiry.violate(Check::small_fragment, due, "{} made {} no offer, and did not report a full pool",
-                    inquiry.router(request.router), inquiry.phone(request.phone));
+    inquiry.miss(Check::small_fragment, due, "{} made {} no offer, and did not report a full pool",
+                 inquiry.router(request.router), inquiry.phone(request.phone));
   }
   return true;
 }

@@ -118,6 +118,13 @@ void write_file(const std::string& path, Write write) {
   if (!out) throw BadInput(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
 }
 
+// A time or a rate, such as dhcp_ms.max, and not a count of them, such as dhcp_ms.samples.
+bool measures_speed(std::string_view figure) {
+  const std::string_view group = figure.substr(0, figure.rfind('.'));
+  return (group.ends_with("_ms") || group.ends_with("_kbps")) && !figure.ends_with(".samples") &&
+         !figure.ends_with(".downloads");
+}
+
 }  // namespace
 
 Json report_of(const Scenario& scenario, const Record& record, const Verdict& verdict) {
@@ -127,7 +134,8 @@ Json report_of(const Scenario& scenario, const Record& record, const Verdict& ve
               {"phones", scenario.phones.size()},
               {"seconds", to_seconds(scenario.length)},
               {"seed", scenario.seed},
-              {"void", !verdict.void_because.empty()}};
+              {"void", !verdict.void_because.empty()},
+              {"missed_deadlines", verdict.missed_deadlines}};
   if (!verdict.void_because.empty()) report["void_because"] = verdict.void_because;
   for (size_t index = 0; index < kCheckNames.size(); ++index) {
     report[index < kPromises ? "promises" : "other_checks"][std::string(kCheckNames[index])] = {
@@ -179,8 +187,10 @@ void check_expectations(const Scenario& scenario, const Record& record, Verdict&
     if (found == figures.end()) {
       miss("is not a number in the report");
     } else if (at_least && found->second < *at_least) {
+      verdict.missed_deadlines += measures_speed(figure);
       miss(fmt::format("is {}, and at least {} was expected", found->second, *at_least));
     } else if (at_most && found->second > *at_most) {
+      verdict.missed_deadlines += measures_speed(figure);
       miss(fmt::format("is {}, and at most {} was expected", found->second, *at_most));
     }
   }

@@ -1,5 +1,6 @@
 """A short run of the audit on real daemons."""
 
+import re
 import shutil
 import subprocess
 import tempfile
@@ -7,9 +8,19 @@ from pathlib import Path
 
 import pytest
 
-from .batch import CLOSING_LINES, HELD
+from rig.void import void
+
+from .batch import CLOSING_LINES, HELD, VOID
 from .record import Record
 from .samples import correct
+
+# The checks that something happened in time, which a late machine can break.
+DEADLINES = {
+    "address_kept.renewed", "arp.answered", "clones.reported", "clones.settled", "conflict_settled.location",
+    "conflict_settled.logged", "conflict_settled.loser_told", "conflict_settled.reported", "connections.resume",
+    "lease_known.in_table", "no_long_loop.hops", "restart.drained", "restart.graceful",
+    "roam_reached.full_links", "roam_reached.internet", "roam_reached.probe", "routers_ran.answer",
+    "small_fragment.large_is_firm", "small_fragment.served"}
 
 
 def audit(*words: str | Path) -> None:
@@ -17,8 +28,10 @@ def audit(*words: str | Path) -> None:
     done = subprocess.run([Path(__file__).with_name("run"), *words], stdout=subprocess.PIPE,
                           stderr=subprocess.STDOUT, text=True)
     print(done.stdout)
+    closing = done.stdout.rpartition("\n\n")[2].splitlines()[-CLOSING_LINES:]
+    if done.returncode == VOID and set(re.findall(r"; (\S+) \(\d+\)", closing[-1])) <= DEADLINES:
+        void(closing[-1].removeprefix("void: "))
     if done.returncode != HELD:
-        closing = done.stdout.rpartition("\n\n")[2].splitlines()[-CLOSING_LINES:]
         pytest.fail("\n".join(closing[-1:] + closing[:-1]) or f"the audit ended with status {done.returncode}")
 
 
@@ -31,23 +44,31 @@ def test_the_promises_hold_as_seen_from_outside() -> None:
     shutil.rmtree(folder)
 
 
-def failure_of(record: Record, folder: Path) -> list[str]:
+def ending_of(record: Record, folder: Path, kind: type[BaseException] = pytest.fail.Exception) -> list[str]:
     record.save(folder / "record.json")
-    with pytest.raises(pytest.fail.Exception) as failure:
+    with pytest.raises((pytest.fail.Exception, pytest.skip.Exception)) as ending:
         audit("--record", folder / "record.json")
-    return str(failure.value).splitlines()
+    assert ending.type is kind
+    return str(ending.value).splitlines()
 
 
 def test_a_failure_says_which_promise_broke_and_how(tmp_path: Path) -> None:
     record = correct()
     record.crashes.append("router 3 ended")
-    verdict, finding = failure_of(record, tmp_path)
+    verdict, finding = ending_of(record, tmp_path)
     assert verdict.startswith("broken: routers_ran.no_crash (1); ")
     assert finding == "routers_ran.no_crash at t=0.00: router 3 ended"
 
 
-def test_a_void_run_fails_and_says_so(tmp_path: Path) -> None:
+def test_a_void_run_is_no_pass_and_says_so(tmp_path: Path) -> None:
     record = correct()
     record.lag_s = 0.51
-    assert failure_of(record, tmp_path) == [
+    assert ending_of(record, tmp_path, pytest.skip.Exception) == [
         "void: the machine delayed phones by 0.51 s at most, and paused a daemon 0 times"]
+
+
+def test_a_void_run_fails_on_what_is_no_deadline(tmp_path: Path) -> None:
+    record = correct()
+    record.lag_s = 0.51
+    record.crashes.append("router 3 ended")
+    assert ending_of(record, tmp_path)[0].endswith("0 times; routers_ran.no_crash (1)")

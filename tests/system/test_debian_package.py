@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from rig import BUILD, KEY, SOURCE, Network, Transfer
+from rig.void import faults, judging, void
 
 UNIT = "usr/lib/systemd/system/tidemesh.service"
 
@@ -69,6 +70,8 @@ def test_its_demo_needs_no_checkout(net: Network, root: Path) -> None:
     output = node.run(root / "usr/bin/tidemesh-demo", timeout=500)
     assert "roam_reached" in output and "need root" not in output
     assert (node.folder / "tidemesh-demo/report.html").exists()
+    if reason := re.search("^VOID: (.*)", output, re.M):  # and then the simulator has judged the same scenario
+        void(reason[1])
 
 
 @pytest.mark.lab
@@ -77,4 +80,6 @@ def test_its_lab_can_set_a_routers_clock(net: Network, root: Path) -> None:
     lines = [{"scenario": "clock", "seconds": 3}, {"router": 0}, {"router": 1}, {"link": [0, 1]},
              {"phone": 0, "at": 0}, {"t": 1, "do": "clock", "routers": [1], "offset_s": 86400}]
     scenario = node.write("clock.jsonl", "".join(json.dumps(line) + "\n" for line in lines))
-    assert "roam_reached" in node.run(root / "usr/bin/tidemesh-lab", "run", scenario, "--engine", "procs")
+    done = node.attempt(root / "usr/bin/tidemesh-lab", "run", scenario, "--engine", "procs", "--out", "out")
+    with judging(done.returncode, node.folder / "out") as report:
+        assert faults(report) == 0, done.stdout

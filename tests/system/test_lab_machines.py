@@ -8,7 +8,8 @@ from typing import Callable, Iterator
 import pytest
 
 from rig import Network
-from rig.lab import PEER_TIMING, ROUTERS, Run
+from rig.lab import PEER_TIMING, ROUTERS, Run, check_peer_handovers
+from rig.void import faults
 
 pytestmark = pytest.mark.lab
 
@@ -35,13 +36,13 @@ def test_two_machines_make_one_report(start: Start) -> None:
     first, second = start(0), start(1)
     first.await_time_zero()
     assert len(first.daemons()) == len(second.daemons()) == ROUTERS // 2
-    assert (first.status(), second.status()) == (0, 0)
-    report = first.report()
-    assert report["handover_ms"]["samples"] == ROUTERS - 1 and report["handover_ms"]["max"] < 1e9
-    assert report["promises"]["lease_known"]["checked"] == ROUTERS
-    assert report["other_checks"]["tables_equal"]["checked"] == ROUTERS - 1
-    assert report["machines"]["count"] == 2 and report["machines"]["letters"] > 100
-    assert not (second.out / "report.json").exists()
+    with first.judging() as report:
+        assert faults(report) == 0 and second.status() == 0
+        assert report["handover_ms"]["samples"] == ROUTERS - 1 and report["handover_ms"]["max"] < 1e9
+        assert report["promises"]["lease_known"]["checked"] == ROUTERS
+        assert report["other_checks"]["tables_equal"]["checked"] == ROUTERS - 1
+        assert report["machines"]["count"] == 2 and report["machines"]["letters"] > 100
+        assert not (second.out / "report.json").exists()
 
 
 def test_a_machine_that_stalls_voids_the_report(start: Start) -> None:
@@ -79,10 +80,11 @@ def test_leases_are_looked_for_after_a_crash(start: Start, tmp_path: Path, empti
 
     first, _ = [start(index, *disk(index), "--recover", str(leases)) for index in (0, 1)]
     lost = "*" in emptied  # each lease is on two disks
-    assert first.status() == lost
-    assert first.report()["promises"]["lease_saved"] == {"checked": ROUTERS, "violations": lost * ROUTERS}
-    assert first.report()["other_checks"]["routers_ran"]["violations"] == 0
-    assert ("4 of 4 routers lack the tentative lease" in first.output.read_text()) == lost
+    with first.judging() as report:
+        assert (faults(report) > 0) == lost
+        assert report["promises"]["lease_saved"] == {"checked": ROUTERS, "violations": lost * ROUTERS}
+        assert report["other_checks"]["routers_ran"]["violations"] == 0
+        assert ("4 of 4 routers lack the tentative lease" in first.output.read_text()) == lost
 
 
 @pytest.mark.parametrize("option, complaint", [("--seed", "another scenario"), ("--tail", "other options")])
@@ -111,6 +113,6 @@ def test_bad_addresses_are_explained(start: Start, machines: str, complaint: str
 @pytest.mark.long
 def test_a_peer_gives_up_a_phone_that_walks_to_another_machine(start: Start) -> None:
     first, second = (start(index, "--daemon", "babeld", *PEER_TIMING) for index in (0, 1))
-    assert first.status() in (0, 1) and second.status() == 0  # a peer breaks the promises about leases
-    handovers = first.report()["handover_ms"]
-    assert handovers["samples"] == ROUTERS - 1 and handovers["max"] < 1e9
+    with first.judging() as report:
+        assert second.status() == 0
+        check_peer_handovers(report)

@@ -8,7 +8,8 @@ from typing import Iterator
 import pytest
 
 from rig import wait_for
-from rig.lab import PEER_TIMING, ROUTERS, Run, alive
+from rig.lab import PEER_TIMING, ROUTERS, Run, alive, check_peer_handovers
+from rig.void import faults
 
 pytestmark = pytest.mark.lab
 
@@ -23,21 +24,19 @@ def run(tmp_path: Path) -> Iterator[Run]:
 @pytest.mark.parametrize("options", ["--routes anchored", "--routes plain"])
 def test_a_small_run_passes(run: Run, options: str) -> None:
     run.start(*options.split())
-    assert run.status() == 0
-    report = run.report()
-    assert (report["engine"], report["void"]) == ("procs", False)
-    assert report["handover_ms"]["samples"] == ROUTERS - 1
-    assert report["promises"]["lease_known"]["checked"] > 0
-    assert report["memory_mb"]["max"] > 1 and report["cpu_share"]["max"] > 0
+    with run.judging() as report:
+        assert report["engine"] == "procs" and faults(report) == 0
+        assert report["handover_ms"]["samples"] == ROUTERS - 1
+        assert report["promises"]["lease_known"]["checked"] > 0
+        assert report["memory_mb"]["max"] > 1 and report["cpu_share"]["max"] > 0
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("daemon", ["babeld", "bird"])
 def test_a_peer_carries_a_roaming_phone(run: Run, daemon: str) -> None:
     run.start("--daemon", daemon, *PEER_TIMING, "--peer-kbps", "1000")
-    assert run.status() in (0, 1)  # a peer keeps no table of leases, so it breaks the promises about one
-    handovers = run.report()["handover_ms"]
-    assert handovers["samples"] == ROUTERS - 1 and handovers["max"] < 1e9
+    with run.judging() as report:
+        check_peer_handovers(report)
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
@@ -73,15 +72,23 @@ def test_a_starved_lab_is_void(run: Run) -> None:
     run.await_time_zero()
     run.stall(0.3)
     assert run.status() == 3
-    assert run.report()["void"] is True
+    assert run.report()["void"] is True and faults(run.report()) == 0
+
+
+def test_a_daemon_that_dies_fails_a_void_run_too(run: Run) -> None:
+    run.start()
+    run.await_time_zero()
+    run.stall(0.3)
+    os.kill(run.daemons()[0], signal.SIGKILL)
+    assert run.status() == 3 and faults(run.report()) > 0
 
 
 def test_a_daemon_that_dies_fails_the_run(run: Run) -> None:
     run.start()
     run.await_time_zero()
     os.kill(run.daemons()[0], signal.SIGKILL)
-    assert run.status() == 1
-    assert "ended with signal 9; its log ends" in run.output.read_text()
+    with run.judging() as report:
+        assert faults(report) > 0 and "ended with signal 9; its log ends" in run.output.read_text()
 
 
 def test_no_privilege_is_explained_in_one_line(run: Run) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from rig import BUILD, SOURCE
+from rig.void import faults, judging
 
 SCENARIOS = sorted(path for path in (SOURCE / "tests/scenarios").glob("*.jsonl") if ".sim" not in path.suffixes)
 
@@ -16,14 +17,19 @@ def case(path: Path) -> object:
     return pytest.param(path, id=path.stem, marks=[pytest.mark.long] * (seconds > 30))
 
 
+def check(scenario: Path, out: Path, *options: str) -> None:
+    done = subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--out", out,
+                           *options])
+    with judging(done.returncode, out) as report:
+        assert faults(report) == 0
+
+
 @pytest.mark.lab
 @pytest.mark.parametrize("scenario", map(case, SCENARIOS))
 def test_every_promise_holds(scenario: Path, tmp_path: Path) -> None:
-    subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--out", tmp_path],
-                   check=True)
+    check(scenario, tmp_path)
 
 
 @pytest.mark.lab
-def test_the_kernels_tcp_meets_what_is_expected_of_the_model() -> None:
-    scenario = SOURCE / "tests/scenarios/downloads.jsonl"
-    subprocess.run([BUILD / "tidemesh-lab", "run", scenario, "--engine", "procs", "--kernel-tcp"], check=True)
+def test_the_kernels_tcp_meets_what_is_expected_of_the_model(tmp_path: Path) -> None:
+    check(SOURCE / "tests/scenarios/downloads.jsonl", tmp_path, "--kernel-tcp")

@@ -6,9 +6,10 @@ import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, ContextManager
 
 from .router import BUILD
+from .void import judging
 from .waiting import wait_for
 
 LAB = BUILD / "tidemesh-lab"
@@ -16,6 +17,12 @@ ROUTERS = 4
 # BIRD can hold an update back for half of its interval. After a roam, babeld 1.12.1 sometimes loops packets
 # until its next look at the kernel's routes. Neither is the lab's doing, so the run outlasts both.
 PEER_TIMING = ("--peer-hello", "0.2", "--peer-update", "1", "--tail", "50")
+
+
+def check_peer_handovers(report: Any) -> None:
+    """A peer keeps no table of leases, so it breaks the promises about one. It need only reach the phone."""
+    handovers = report["handover_ms"]
+    assert handovers["samples"] == ROUTERS - 1 and handovers["max"] < 1e9
 
 
 class Run:
@@ -75,6 +82,9 @@ class Run:
             self.process.kill()
             self.process.wait()
             print(self.output.read_text())
+
+    def judging(self) -> ContextManager[Any]:
+        return judging(self.status(), self.out)
 
     def report(self) -> Any:
         return json.loads((self.out / "report.json").read_text())

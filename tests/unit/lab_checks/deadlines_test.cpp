@@ -213,6 +213,21 @@ TEST(Report, WritesInfiniteAndMissingFiguresAndNeverPassesAVoidRun) {
   EXPECT_EQ(verdict.exit_status(), 3);
 }
 
+TEST(Report, CountsMissedDeadlinesApartFromOtherViolations) {
+  Trial trial(12, R"({"expect": "dhcp_ms.max", "at_most": 1}
+{"expect": "dhcp_ms.samples", "at_least": 9})");
+  trial.roams(5, 25s);
+  trial.record.sights.push_back({.t = 95s, .phone = 1, .router = 0, .saw = Saw::discover});
+  trial.record.crashes.emplace_back("router 3 ended");
+  Verdict verdict = trial.verdict();
+  EXPECT_EQ(verdict.tally(Check::roam_reached).violations, 1);
+  EXPECT_EQ(verdict.missed_deadlines, verdict.violations.size() - 1) << "all but the crash";
+  const uint64_t before = verdict.missed_deadlines;
+  check_expectations(trial.scenario, trial.record, verdict);
+  EXPECT_EQ(verdict.tally(Check::expectations).violations, 2);
+  EXPECT_EQ(report_of(trial.scenario, trial.record, verdict)["missed_deadlines"], before + 1);
+}
+
 TEST(Report, FailsARunThatMissesItsExpectationOrMisspellsIt) {
   Trial trial(2, R"({"expect": "routers", "at_least": 2}
 {"expect": "seen.merges", "at_least": 1}
