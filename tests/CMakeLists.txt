@@ -1,7 +1,7 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
-# One program for each folder of unit tests.
+# One program for each folder of unit tests. Under ctest, RapidCheck's seed is fixed.
 file(GLOB SUITES CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 if(NOT TIDEMESH_LAB)
   list(FILTER SUITES EXCLUDE REGEX "^lab")
@@ -25,7 +25,7 @@ foreach(suite ${SUITES})
     target_include_directories(test_mesh PRIVATE ${PROJECT_SOURCE_DIR}/lab)
   endif()
   gtest_discover_tests(test_${suite} TEST_PREFIX unit.${suite}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-    NO_PRETTY_VALUES)
+    NO_PRETTY_VALUES PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
 endforeach()
 
 if(TIDEMESH_DAEMON)

@@ -1,12 +1,16 @@
 """Builds and runs every kind of test. Stages that run in real time wait until the others are done."""
 
 import argparse
+import fcntl
+import hashlib
 import os
 import re
+import shutil
 import subprocess
 import sys
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Callable
@@ -15,8 +19,21 @@ from xml.etree import ElementTree
 SOURCE = Path(__file__).resolve().parents[1]
 BUILD = SOURCE / "build"
 SUMMARY = BUILD / "results/summary.txt"
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tidemesh"
 AUDIT = "tests/audit/test_daemons.py"
-CORES = len(os.sched_getaffinity(0))
+LAB_TESTS = ("tests", "-m", "lab", "--ignore", AUDIT)
+MEMORY_GB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") >> 30
+# A core may have two compilers, a linter and a test in memory at once.
+CORES = max(min(len(os.sched_getaffinity(0)), MEMORY_GB // 2), 1)
+# While one build links or waits for its longest file, the other has the cores.
+BUILDS = threading.Semaphore(2)
+# Compilers lose nothing by waiting, so tests go before them. The linters take what is left after both.
+AFTER_TESTS, WHEN_IDLE = ("nice", "--adjustment", "10"), ("chrt", "--idle", "0")
+ENVIRONMENT = {
+    **os.environ, "CMAKE_CXX_COMPILER_LAUNCHER": "ccache", "CMAKE_BUILD_PARALLEL_LEVEL": str(CORES),
+    # With paths taken from the clone's root, all clones share their objects.
+    "CCACHE_BASEDIR": str(SOURCE), "CCACHE_NOHASHDIR": "1", "CCACHE_SLOPPINESS": ""}
+VOID = "void: "  # begins the reason of a test that was skipped because the machine was late
 SHOWN_LINES = 150  # of a failure's output; the log has it all
 GIST_LINES, GIST_WIDTH = 6, 160  # of each failure, in the summary
 # The lines that say why: from pytest, the lab and the audit, GoogleTest, the sanitizers, and the build.
@@ -24,6 +41,8 @@ TELLING = re.compile(r"^(?:E  .*|\S+\.py:\d+: .*|VOID: .*|tidemesh-lab: .*| *t=[
                      r"|.*: Failure\n.*\n.*\n.*|SUMMARY: .*|.*error: .*)", re.MULTILINE)
 SUDO = ["sudo", "--"] if os.geteuid() != 0 else []
 TRIPLES = {"arm64": "aarch64-linux-gnu", "mips": "mips-linux-gnu"}
+SYSROOT_PACKAGES = ("googletest libb2-dev libbpf-dev libelf-dev libfmt-dev libmnl-dev librapidcheck-dev "
+                    "nettle-dev zlib1g-dev")
 
 Argument = str | int | Path
 
@@ -48,10 +67,12 @@ class Stage:
 
     name: str
     werror: bool
-    jobs: int  # compilers or tests at once
+    jobs: int  # tests at once
     passed: int = 0
     skipped: int = 0
     failures: dict[str, str] = field(default_factory=dict)
+    void: dict[str, str] = field(default_factory=dict)
+    processor_s: float = 0
 
     @property
     def log(self) -> Path:
@@ -60,31 +81,55 @@ class Stage:
     def attempt(self, *argv: Argument) -> bool:
         with self.log.open("a") as log:
             print("$", *argv, file=log, flush=True)
-            return subprocess.run([str(word) for word in argv], cwd=SOURCE, stdin=subprocess.DEVNULL,
-                                  stdout=log, stderr=log).returncode == 0
+            process = subprocess.Popen([str(word) for word in argv], cwd=SOURCE, env=ENVIRONMENT,
+                                       stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            _, process.returncode, usage = os.wait4(process.pid, 0)
+            self.processor_s += usage.ru_utime + usage.ru_stime
+            print(f"[{usage.ru_utime + usage.ru_stime:.0f} s of processor time]", file=log)
+            return process.returncode == 0
 
     def step(self, *argv: Argument) -> None:
         if not self.attempt(*argv):
-            raise StepFailed(argv[0])
+            raise StepFailed(" ".join(map(str, argv)))
 
     def build(self, folder: Path, *options: Argument, target: str = "all") -> None:
-        self.step("cmake", "-G", "Ninja", "-B", folder, "-DTIDEMESH_TESTS=ON",
-                  *["-DTIDEMESH_WERROR=ON"] * self.werror, *options)
-        self.step("cmake", "--build", folder, "--parallel", self.jobs, "--target", target, "--", "--quiet")
+        with BUILDS:
+            self.step("cmake", "-G", "Ninja", "-B", folder, "-DTIDEMESH_TESTS=ON",
+                      "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache", *["-DTIDEMESH_WERROR=ON"] * self.werror, *options)
+            self.step(*AFTER_TESTS, "cmake", "--build", folder, "--target", target, "--", "--quiet")
+
+    def cached(self, script: str, *arguments: str, inputs: str) -> Path:
+        """The folder that a script fills once for all clones. The command prints what else it rests on."""
+        key = (SOURCE / script).read_bytes() + subprocess.run(inputs, shell=True, cwd=SOURCE,
+                                                              capture_output=True).stdout
+        folder = CACHE / "-".join([Path(script).name, *arguments, hashlib.sha256(key).hexdigest()[:16]])
+        CACHE.mkdir(parents=True, exist_ok=True)
+        with folder.with_suffix(".lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            self.step(*AFTER_TESTS, script, *arguments, folder)
+        return folder
+
+    def count(self, junit: Path) -> None:
+        for case in ElementTree.parse(junit).iter("testcase"):
+            name, skipped = case.attrib["name"], case.find("skipped")
+            if case.find("failure") is not None or case.find("error") is not None:
+                self.failures[name] = "\n".join(tail(part.text) for part in case if part.text)
+            elif skipped is None:
+                self.passed += 1
+            elif skipped.get("message", "").startswith(VOID):
+                self.void[name] = skipped.attrib["message"].removeprefix(VOID)
+            else:
+                self.skipped += 1
 
     def tests(self, junit_option: str, *argv: Argument) -> None:
         """Runs a test program and counts its cases. One that ran nothing, or failed unexplained, fails."""
         junit = self.log.with_suffix(".xml")
         junit.unlink(missing_ok=True)
+        before = self.passed + len(self.void)
         succeeded = self.attempt(*argv, junit_option, junit)
-        for case in ElementTree.parse(junit).iter("testcase") if junit.exists() else []:
-            if case.find("failure") is not None or case.find("error") is not None:
-                self.failures[case.attrib["name"]] = "\n".join(tail(part.text) for part in case if part.text)
-            elif case.find("skipped") is not None:
-                self.skipped += 1
-            else:
-                self.passed += 1
-        if not self.failures and not (succeeded and self.passed):
+        if junit.exists():
+            self.count(junit)
+        if not self.failures and not (succeeded and self.passed + len(self.void) > before):
             raise StepFailed(argv[0])
 
     def ctest(self, folder: Path, *options: Argument) -> None:
@@ -95,9 +140,15 @@ class Stage:
         sudo = SUDO if root else []
         if root:
             self.step(*sudo, "unshare", "--net", "--mount", "true")
+        # With no groups named, loadgroup deals the tests one at a time, so no worker is left with a long queue.
         self.tests("--junitxml", *sudo, sys.executable, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-v",
                    "--tb", "short", "--override-ini", "junit_logging=system-out", "--durations", 10,
-                   "--numprocesses", max(workers, 1), *options)
+                   "--numprocesses", max(workers, 1), "--dist", "loadgroup", *options)
+
+
+def quick(stage: Stage) -> None:
+    """only if named: `unit` without the model, the explorer and the largest scenarios"""
+    stage.ctest(BUILD, "--exclude-regex", r"^(model|explore)\.|among-slow-routers")
 
 
 def unit(stage: Stage) -> None:
@@ -122,9 +173,12 @@ def fuzz(stage: Stage) -> None:
 
 def cross_build(stage: Stage, name: str, target: str = "all") -> Path:
     folder, triple = BUILD / "cross" / name, TRIPLES[name]
-    stage.step("packaging/cross/sysroot", triple, folder / "root")
-    stage.build(folder, "--toolchain", SOURCE / "packaging/cross/toolchain.cmake", f"-DCROSS_TRIPLE={triple}",
-                f"-DCROSS_ROOT={folder / 'root'}", "-DTIDEMESH_LAB=OFF", target=target)
+    root = stage.cached("packaging/cross/sysroot", triple, inputs=f"""
+        cat packaging/cross/toolchain.cmake; {triple}-g++ --version
+        apt-cache show --no-all-versions {SYSROOT_PACKAGES} | grep ^Version""")
+    # Afresh, or CMake would keep the libraries that it found in an earlier root.
+    stage.build(folder, "--fresh", "--toolchain", SOURCE / "packaging/cross/toolchain.cmake",
+                f"-DCROSS_TRIPLE={triple}", f"-DCROSS_ROOT={root}", "-DTIDEMESH_LAB=OFF", target=target)
     return folder
 
 
@@ -145,27 +199,35 @@ def tools(stage: Stage) -> None:
 
 def radio(stage: Stage) -> None:
     """802.11s, hostapd and wpa_supplicant on simulated radios, in machines that qemu emulates"""
-    stage.step("tests/radio/kernel", BUILD / "radio")
+    kernel = stage.cached("tests/radio/kernel", inputs="apt-cache depends linux-image-amd64")
+    shutil.rmtree(BUILD / "radio", ignore_errors=True)
+    shutil.copytree(kernel, BUILD / "radio")
     # An emulated machine keeps time by counting instructions, so other stages may run beside it.
     stage.pytest(min(stage.jobs, 16), "tests/system", "-m", "radio")
 
 
 def system(stage: Stage) -> None:
     """tidemeshd in network namespaces, with real kernels, DHCP clients, babeld, BIRD and hostapd"""
-    stage.step("tests/last-release", BUILD / "last-release")
-    stage.pytest(max(CORES // 2, 2), "tests/system", "-m", "not lab and not boot and not radio", root=True)
+    stage.pytest(max(CORES, 2), "tests/system", "-m", "not lab and not boot and not radio", root=True)
 
 
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
-    # A lab wakes thousands of times a second, which takes over two cores if a virtual machine's host is busy.
-    stage.pytest(max(CORES * 3 // 8, 2), "tests", "-m", "lab", "--ignore", AUDIT, root=True)
+    stage.pytest(max(CORES * 5 // 8, 2), *LAB_TESTS, root=True)
 
 
 def audit(stage: Stage) -> None:
     """a short run of the audit, which checks the promises from outside"""
-    # It needs cores to itself, and the lab's threads have real-time priority over its phones.
     stage.pytest(1, AUDIT, "-m", "lab", root=True)
+
+
+def timing(stage: Stage) -> None:
+    """only if named: `procs` and then `audit` with the machine to themselves, where a void run fails"""
+    # A lab wakes thousands of times a second, which takes over two cores if a virtual machine's host is busy.
+    stage.pytest(max(CORES * 3 // 8, 2), *LAB_TESTS, root=True)
+    audit(stage)
+    stage.failures |= {name: f"VOID: {reason}" for name, reason in stage.void.items()}
+    stage.void.clear()
 
 
 def boot(stage: Stage) -> None:
@@ -177,13 +239,30 @@ def boot(stage: Stage) -> None:
     stage.pytest(min(CORES // 3, 5), "tests/system", "-m", "boot", root=True)
 
 
+def lint(stage: Stage) -> None:
+    """only if named: scripts/lint, on the cores that the other stages leave idle"""
+    stage.step("scripts/install-packages", "lint")
+    stage.step(*WHEN_IDLE, "scripts/lint")
+
+
 def build(stage: Stage) -> None:
     stage.build(BUILD)
 
 
+def last_release(stage: Stage) -> None:
+    with BUILDS:
+        stage.step(*AFTER_TESTS, "tests/last-release", BUILD / "last-release")
+
+
 Work = Callable[[Stage], None]
-BUSY: list[Work] = [sanitized, tools, mips, arm64, radio, fuzz, unit]  # the longest first
-REAL_TIME: list[Work] = [system, procs, audit, boot]
+# The stages that keep cores busy, in the order in which they start, with their tests' share of the cores.
+BUSY: dict[Work, float] = {sanitized: 1 / 2, mips: 1 / 4, arm64: 1 / 4, fuzz: 1 / 8,
+                           unit: 1 / 4, quick: 1, radio: 1 / 4, tools: 1 / 8}
+OWN_BUILD: list[Work] = [sanitized, mips, arm64, fuzz]
+REAL_TIME: list[Work] = [system, procs, audit]
+ALONE: list[Work] = [timing, boot]
+STAGES: list[Work] = [*BUSY, *REAL_TIME, *ALONE, lint]
+ONLY_IF_NAMED: list[Work] = [quick, *ALONE, lint]
 
 
 def run(work: Work, werror: bool, jobs: int) -> Stage:
@@ -197,42 +276,67 @@ def run(work: Work, werror: bool, jobs: int) -> Stage:
     except StepFailed as step:
         stage.failures[f"{step} (no test was counted after it)"] = tail(stage.log.read_text(errors="replace"))
     lines = [f"---- {stage.name}: {name}\n{output}" for name, output in stage.failures.items()]
-    counts = {"ok": stage.passed, "FAILED": len(stage.failures), "skipped": stage.skipped}
+    counts = {"ok": stage.passed, "FAILED": len(stage.failures), "VOID": len(stage.void),
+              "skipped": stage.skipped}
     outcome = ", ".join(f"{count} {word}" for word, count in counts.items() if count) or "done"
-    print("\n".join([*lines, f"{stage.name}: {outcome} in {time.monotonic() - started:.0f} s"]), flush=True)
+    took = f"{time.monotonic() - started:.0f} s, with {stage.processor_s:.0f} s of processor time"
+    print("".join(f"{line}\n" for line in [*lines, f"{stage.name}: {outcome} in {took}"]), end="", flush=True)
     return stage
+
+
+def run_all(chosen: list[Work], werror: bool) -> list[Stage]:
+    """If build/ fails to build, the stages that use it are left out."""
+    busy = [work for work in BUSY if work in chosen]
+    lanes = max(CORES // 4, 1)
+    # Together they ask for more cores than there are, since a stage often waits on one long test.
+    fair = min(2 * CORES // max(min(lanes, len(busy)), 1), CORES)
+
+    def run_after_build(work: Work) -> Stage | None:
+        if work not in OWN_BUILD and built.result().failures:
+            return None
+        return run(work, werror, max(int(CORES * BUSY.get(work, 1)), fair))
+
+    with ThreadPoolExecutor(1) as background, ThreadPoolExecutor(lanes) as pool:
+        built = pool.submit(run, build, werror, CORES)
+        linting = [background.submit(run_after_build, lint)] if lint in chosen else []
+        started: list[Future[Stage | None]] = []
+        for group in busy + [last_release] * (system in chosen), [work for work in REAL_TIME if work in chosen]:
+            started += [pool.submit(run_after_build, work) for work in group]
+            wait(started)
+    stages = [built.result(), *(future.result() for future in started + linting)]
+    stages += [run_after_build(work) for work in ALONE if work in chosen]
+    return [stage for stage in stages if stage]
 
 
 def summary(stages: list[Stage]) -> str:
     """Short, for a reader who sees only the end of the output."""
-    lines = [line for stage in stages for name, output in stage.failures.items()
-             for line in [f"FAILED {stage.name}: {name}", *gist(output)]]
+    lines = [f"VOID {stage.name}: {name}: {reason}"[:GIST_WIDTH] for stage in stages
+             for name, reason in stage.void.items()]
+    void = len(lines)
+    lines += [f"{void} void, counted below as skipped: the machine was late, so their deadlines were not judged"
+              ] * bool(void)
+    lines += [line for stage in stages for name, output in stage.failures.items()
+              for line in [f"FAILED {stage.name}: {name}", *gist(output)]]
     passed, failed = sum(stage.passed for stage in stages), sum(len(stage.failures) for stage in stages)
-    return "\n".join([*lines, f"{passed} passed, {failed} failed\n"])
+    skipped = void + sum(stage.skipped for stage in stages)
+    return "\n".join([*lines, f"{passed} passed, {failed} failed" + f", {skipped} skipped" * bool(skipped), ""])
 
 
 def main() -> int:
-    names = [work.__name__ for work in BUSY + REAL_TIME]
+    named = {work.__name__: [work] for work in STAGES}
+    named["all"] = [work for work in STAGES if work not in ONLY_IF_NAMED]
     parser = argparse.ArgumentParser(
         prog="./test", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
-        epilog="stages:\n" + "\n".join(f"  {work.__name__:10} {work.__doc__}" for work in BUSY + REAL_TIME))
-    parser.add_argument("stages", nargs="*", metavar="STAGE", help="run only these")
+        epilog="stages:\n" + "\n".join(f"  {work.__name__:10} {work.__doc__}" for work in STAGES))
+    parser.add_argument("stages", nargs="*", metavar="STAGE", default=["all"],
+                        help="run only these; `all` stands for those that run by default")
     parser.add_argument("--werror", action="store_true", help="treat compiler warnings as errors")
     options = parser.parse_args()
-    chosen = options.stages or [name for name in names if name != boot.__name__]
-    if unknown := [name for name in chosen if name not in names]:
-        parser.error(f"no stage is called {unknown[0]}; there are {', '.join(names)}")
+    if unknown := [name for name in options.stages if name not in named]:
+        parser.error(f"no stage is called {unknown[0]}; there are {', '.join(named)}")
 
     SUMMARY.unlink(missing_ok=True)
-    stages = [run(build, options.werror, CORES)]
-    if not stages[0].failures:
-        busy = [work for work in BUSY if work.__name__ in chosen]
-        # A stage often waits on one long job, so together they ask for twice the cores that there are.
-        at_once = max(min(CORES // 8, len(busy)), 1)
-        jobs = min(2 * CORES // at_once, CORES)
-        with ThreadPoolExecutor(at_once) as pool:
-            stages += pool.map(lambda work: run(work, options.werror, jobs), busy)
-        stages += [run(work, options.werror, CORES) for work in REAL_TIME if work.__name__ in chosen]
+    stages = run_all([work for name in options.stages for work in named[name]], options.werror)
     SUMMARY.write_text(summary(stages))
     print(SUMMARY.read_text(), end="")
     return 1 if any(stage.failures for stage in stages) else 0

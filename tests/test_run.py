@@ -1,5 +1,7 @@
 """The summary that ./test ends with."""
 
+from pathlib import Path
+
 from run import Stage, summary
 
 VOID_RUN = """tests/system/test_lab_procs.py:26: in test_a_small_run_passes
@@ -14,6 +16,17 @@ def test_the_summary_says_where_and_why_and_ends_with_the_count() -> None:
     assert summary(stages).splitlines() == [
         "FAILED procs: a", "  tests/system/test_lab_procs.py:26: in test_a_small_run_passes",
         "  E assert 3 == 0", "  VOID: the lab stalled for 114.0 ms", "7 passed, 1 failed"]
+
+
+def test_a_void_run_is_named_and_is_no_pass(tmp_path: Path) -> None:
+    (tmp_path / "junit.xml").write_text("""<testsuite><testcase name="a"/>
+        <testcase name="b"><skipped message="void: the lab stalled"/></testcase>
+        <testcase name="c"><skipped message="no history"/></testcase></testsuite>""")
+    stage = Stage("procs", False, 1)
+    stage.count(tmp_path / "junit.xml")
+    named, counted, last = summary([stage]).splitlines()
+    assert named == "VOID procs: b: the lab stalled" and counted.startswith("1 void")
+    assert last == "1 passed, 0 failed, 2 skipped"
 
 
 def test_output_of_an_unknown_form_is_shown_by_its_end() -> None:

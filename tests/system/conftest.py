@@ -26,11 +26,8 @@ def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, Non
 
 @pytest.hookimpl(trylast=True)  # type: ignore[misc]
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Starts the long tests first. Workers are dealt two tests at a time, so a short one follows each."""
-    long = [item for item in items if item.get_closest_marker("long")]
-    items[:] = [item for item in items if item not in long]
-    for place, item in enumerate(long):
-        items.insert(2 * place, item)
+    """Starts the long tests first."""
+    items.sort(key=lambda item: not item.get_closest_marker("long"))
 
 
 @pytest.hookimpl(tryfirst=True)  # type: ignore[misc]

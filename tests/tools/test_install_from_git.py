@@ -8,16 +8,18 @@ from pathlib import Path
 
 import pytest
 
-from rig import SOURCE
+from rig import BUILD, SOURCE
 
 
 def install(prefix: Path) -> None:
+    # With the same flags and relative paths as build/, ccache has every file that is the same in the commit.
+    werror = ["-DTIDEMESH_WERROR=ON"] * ("TIDEMESH_WERROR:BOOL=ON" in (BUILD / "CMakeCache.txt").read_text())
     with tempfile.TemporaryDirectory() as clone:
         for command in [["git", "clone", "--quiet", SOURCE.as_uri(), "."],
-                        ["cmake", "-G", "Ninja", "-B", "build", "-DTIDEMESH_TESTS=OFF"],
+                        ["cmake", "-G", "Ninja", "-B", "build", "-DTIDEMESH_TESTS=OFF", *werror],
                         ["cmake", "--build", "build", "--parallel", str(min(len(os.sched_getaffinity(0)), 12))],
                         ["cmake", "--install", "build", "--prefix", str(prefix)]]:
-            subprocess.run(command, cwd=clone, check=True)
+            subprocess.run(command, cwd=clone, env={**os.environ, "CCACHE_BASEDIR": clone}, check=True)
 
 
 @pytest.mark.timeout(3600)
