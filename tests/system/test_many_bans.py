@@ -12,7 +12,7 @@ pytestmark = pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/
 
 def test_hundreds_of_bans_and_an_unban_outlast_an_upgrade_and_a_fallback(net: Network) -> None:
     (router,) = net.line(1)
-    new, old = router.program, [OLD / "tidemeshd"]
+    new, old = router.program, [OLD / "tidemeshd", *router.program[1:]]
     router.program = old
     router.start()
     for pest in PESTS:

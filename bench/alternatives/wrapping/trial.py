@@ -118,8 +118,8 @@ def main() -> None:
     for (name, (way, size)), (link, header) in itertools.product(WAYS.items(), LINKS.items()):
         program = folder / f"{name}-{header}.o"
         if verb == "build":
-            run(f"clang -target bpf -O2 -I/usr/include/x86_64-linux-gnu -DWAY={way} -DSIZE={size} -DLINK={header} "
-                f"-c {Path(__file__).with_name('wrap.bpf.c')} -o {program}")
+            run(f"clang -target bpf -O2 -I/usr/include/x86_64-linux-gnu -DWAY={way} -DSIZE={size} "
+                f"-DLINK={header} -c {Path(__file__).with_name('wrap.bpf.c')} -o {program}")
             continue
         failed = []
         ends = pair(link, program)
