@@ -60,9 +60,9 @@ void Verdict::violate(Check check, Duration t, std::string detail) {
 
 Verdict check(const Scenario& scenario, const Record& record) {
   Inquiry inquiry(scenario, record);
-  for (const auto part :
-       {check_run, check_leases, check_addresses, check_reach, check_forwarding, check_conflicts,
-        check_clones, check_fragments, check_service, check_tables, measure_merges, measure_costs}) {
+  for (const auto part : {check_run, check_leases, check_addresses, check_reach, check_forwarding,
+                          check_conflicts, check_clones, check_connections, check_fragments, check_service,
+                          check_tables, measure_merges, measure_costs}) {
     part(inquiry);
   }
   Verdict& verdict = inquiry.verdict;

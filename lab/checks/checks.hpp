@@ -15,15 +15,16 @@ namespace tidemesh::lab {
 enum class Check : uint8_t {
   // clang-format off
   lease_saved, lease_known, address_kept, roam_reached, no_long_loop, conflict_settled, small_fragment,
+  connection_kept,
   // clang-format on
   tables_equal,  // from here on they are not promises, but they fail a run too
   routers_ran,   // none crashed, and the warm-up ended
   expectations,  // the scenario's own
 };
-inline constexpr size_t kPromises = 7;
+inline constexpr size_t kPromises = 8;
 inline constexpr auto kCheckNames = std::to_array<std::string_view>(
     {"lease_saved", "lease_known", "address_kept", "roam_reached", "no_long_loop", "conflict_settled",
-     "small_fragment", "tables_equal", "routers_ran", "expectations"});
+     "small_fragment", "connection_kept", "tables_equal", "routers_ran", "expectations"});
 
 inline std::string_view name_of(Check check) { return kCheckNames[static_cast<size_t>(check)]; }
 

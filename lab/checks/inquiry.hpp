@@ -69,15 +69,16 @@ struct Inquiry {
   boost::unordered_flat_map<const Hold*, const TableEvent*> revocations_;
 };
 
-void check_leases(Inquiry& inquiry);      // lease_saved, lease_known
-void check_addresses(Inquiry& inquiry);   // address_kept
-void check_reach(Inquiry& inquiry);       // roam_reached, and the handover gaps
-void check_conflicts(Inquiry& inquiry);   // conflict_settled: one address, two phones
-void check_clones(Inquiry& inquiry);      // conflict_settled: one MAC address, two phones
-void check_fragments(Inquiry& inquiry);   // small_fragment: which leases are firm
-void check_service(Inquiry& inquiry);     // small_fragment: phones are served; and the time that DHCP takes
-void check_tables(Inquiry& inquiry);      // tables_equal, and where the tables place each phone
-void check_forwarding(Inquiry& inquiry);  // no_long_loop, outages and route flaps
+void check_leases(Inquiry& inquiry);       // lease_saved, lease_known
+void check_addresses(Inquiry& inquiry);    // address_kept
+void check_reach(Inquiry& inquiry);        // roam_reached, and the handover gaps
+void check_conflicts(Inquiry& inquiry);    // conflict_settled: one address, two phones
+void check_clones(Inquiry& inquiry);       // conflict_settled: one MAC address, two phones
+void check_connections(Inquiry& inquiry);  // connection_kept
+void check_fragments(Inquiry& inquiry);    // small_fragment: which leases are firm
+void check_service(Inquiry& inquiry);      // small_fragment: phones are served; and the time that DHCP takes
+void check_tables(Inquiry& inquiry);       // tables_equal, and where the tables place each phone
+void check_forwarding(Inquiry& inquiry);   // no_long_loop, outages and route flaps
 // For each second from time 0: some link was at least half full, or the links share a channel.
 std::vector<bool> crowded_seconds(const Inquiry& inquiry);
 void measure_merges(Inquiry& inquiry);

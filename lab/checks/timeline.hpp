@@ -16,6 +16,7 @@ inline constexpr Duration kKnownLimit = 5s;
 inline constexpr Duration kMergeLimit = 10s;
 inline constexpr Duration kLoopLimit = 1s;
 inline constexpr Duration kServeLimit = 10s;
+inline constexpr Duration kExitPatience = 30s;
 inline constexpr Duration kLongPause = 5s;
 inline constexpr size_t kQuorum = 10;
 

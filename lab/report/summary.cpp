@@ -44,6 +44,9 @@ std::string evidence(Check check, const Record& record, const Verdict& verdict) 
     case Check::small_fragment:
       return fmt::format("{} ACKs in small fragments, {} tentative in all, {} promoted",
                          seen.at("small_fragment_acks"), seen.at("tentative_acks"), seen.at("promotions"));
+    case Check::connection_kept:
+      if (record.exits.empty()) return "";
+      return fmt::format("connections through NAT; {} resets excused", seen.at("resets_excused"));
     default:
       return "";
   }

@@ -353,7 +353,8 @@ Scenario generate(const GenerateOptions& options) {
   Scenario scenario{.name = options.workload,
                     .length = from_seconds(options.seconds.value_or(workload->seconds)),
                     .seed = options.seed,
-                    .channel_kbps = options.channel_kbps};
+                    .channel_kbps = options.channel_kbps,
+                    .nat = options.nat};
   Random random(options.seed);
   if (options.topology.empty()) {
     draw_district(scenario, options.shape, options.routers.value_or(workload->routers), random);

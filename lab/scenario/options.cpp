@@ -30,6 +30,9 @@ void add_generate_options(CLI::App& command, GenerateOptions& options) {
   command.add_flag("--ipv6", options.ipv6, "Make the district dual-stack");
   command.add_option("--channel-kbps", options.channel_kbps, "Put all links on one channel of this rate")
       ->check(CLI::Range(1, 100'000'000));
+  // Checks `connection_kept`. Off because routers do not yet keep a connection's exit, so every large run
+  // would fail; turn it on to count the resets (journal/nat-in-the-lab.md).
+  command.add_flag("--nat", options.nat, "Give each uplink a provider of its own, with NAT");
   command.add_option("--slow", options.slow, "Make every router's processor this many times slower")
       ->check(CLI::Range(1.0, 1e5));
   command

@@ -161,6 +161,7 @@ struct Scenario {
   Seconds lease = 1h;
   uint32_t link_kbps = 2000;             // the routers' setting, which need not be true of any link
   std::optional<uint32_t> channel_kbps;  // all links share one half-duplex channel of this rate
+  bool nat = false;                      // each uplink has a provider of its own, which translates IPv4
   std::vector<RouterSpec> routers;
   std::vector<LinkSpec> links;
   std::vector<PhoneSpec> phones;  // the residents, and every phone that a step names

@@ -119,6 +119,7 @@ void write_scenario(std::ostream& out, const Scenario& scenario) {
   if (scenario.ipv6) header["ipv6"] = to_string(*scenario.ipv6);
   put_unless(header, "link_kbps", scenario.link_kbps, Scenario{}.link_kbps);
   if (scenario.channel_kbps) header["channel_kbps"] = *scenario.channel_kbps;
+  put_unless(header, "nat", scenario.nat, false);
   out << header << '\n';
   for (const Expectation& expectation : scenario.expectations) {
     Line line{{"expect", expectation.figure}};

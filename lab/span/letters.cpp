@@ -63,8 +63,10 @@ struct Luggage {
   }
 
   static void carry_prober(auto& pack, auto& prober) {
-    auto& [plan, phone, tasks, series, handovers_begun, step, previous, uplink, stay_at] = prober;
-    pack(tasks, series, handovers_begun, step, previous, uplink, stay_at);
+    auto& [plan, phone, tasks, series, handovers_begun, step, previous, uplink, stay_at, newest, connections,
+           wants_connection] = prober;
+    pack(tasks, series, handovers_begun, step, previous, uplink, stay_at, newest, connections,
+         wants_connection);
   }
 
   static void check(const Phone& phone) {
@@ -75,10 +77,10 @@ struct Luggage {
             "a phone that is beyond its script");
     bounds.step_or_none(phone.arriving_by_);
     bounds.step_or_none(prober.step_);
-    bounds.routers_or_none(prober.previous_, prober.uplink_);
+    bounds.routers_or_none(prober.previous_, prober.uplink_, prober.newest_.exit);
     for (const Prober::Task& task : prober.tasks_) {
       bounds.series(task.series);
-      bounds.routers_or_none(task.place);
+      bounds.routers_or_none(task.place, task.connection.exit);
     }
     for (const Downloads::Task& task : phone.downloads_.tasks_)
       require(task.download < phone.plan_.downloads.size(), "an unknown download");
@@ -204,6 +206,11 @@ void check_log(const Log& log, const Plan& plan) {
     bounds.phones_or_none(event.phone, event.other);
   }
   for (const Notice& notice : log.notices) bounds.router(notice.router);
+  for (const Exit& exit : log.exits) {
+    bounds.router(exit.router);
+    bounds.phone(exit.phone);
+    bounds.routers_or_none(exit.former);
+  }
   for (const Loop& loop : log.loops) bounds.router(loop.router);
   for (const TableDump& table : log.tables) check_table(bounds, table);
   check_probes(bounds, log);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kHeader = 32;  // with the timestamps
 constexpr uint8_t kSyn = 0x02;
+constexpr uint8_t kRst = 0x04;
 constexpr uint8_t kAck = 0x10;
 constexpr uint8_t kEce = 0x40;
 constexpr uint8_t kCwr = 0x80;
@@ -20,7 +21,7 @@ Buffer encode(const Segment& segment, size_t payload) {
   Writer out;
   out.u16(segment.source_port).u16(segment.destination_port).u32(segment.seq).u32(segment.ack);
   const uint8_t ecn = (segment.congestion_echo ? kEce : 0) | (segment.window_reduced ? kCwr : 0);
-  out.u8(header / 4 << 4).u8(segment.syn ? kSyn : kAck | ecn).u16(UINT16_MAX).zeros(4);
+  out.u8(header / 4 << 4).u8(segment.syn ? kSyn : segment.reset ? kRst : kAck | ecn).u16(UINT16_MAX).zeros(4);
   out.number(kTimestamps, 3).u8(10).u32(segment.stamp).u32(segment.echo);
   if (blocks > 0) out.number(kSack, 3).u8(2 + 8 * blocks);
   for (const Block& block : segment.sack) out.u32(block.first).u32(block.end);
@@ -34,6 +35,7 @@ std::optional<Segment> decode(Bytes bytes) {
   const size_t header = size_t{4} * (in.u8() >> 4);
   const uint8_t flags = in.u8();
   segment.syn = flags == kSyn;
+  segment.reset = flags == kRst;
   segment.congestion_echo = (flags & kEce) != 0;
   segment.window_reduced = (flags & kCwr) != 0;
   in.take(6);

@@ -31,6 +31,7 @@ struct Segment {
   uint32_t seq = 0;
   uint32_t ack = 0;
   bool syn = false;
+  bool reset = false;
   // RFC 3168's ECE and CWR.
   bool congestion_echo = false;
   bool window_reduced = false;

@@ -4,8 +4,7 @@ namespace tidemesh::lab {
 namespace {
 
 constexpr uint16_t kProbePort = 7357;
-constexpr uint32_t kFirstEphemeral = 49152;
-constexpr uint32_t kEphemerals = 16384;
+constexpr uint16_t kConnectionPort = 7358;
 constexpr size_t kReplaysAt = 16;
 
 }  // namespace
@@ -15,9 +14,12 @@ Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t byt
   out.u32(datagram.id.phone).u32(datagram.id.series).u32(datagram.id.number).u32(datagram.receiver);
   out.u8(datagram.replays).u8(datagram.upstream << 1 | datagram.traced);
   if (bytes > out.size()) out.zeros(bytes - out.size());
+  if (datagram.port != 0) {
+    return udp_frame(header, datagram.upstream ? Udp{datagram.port, kConnectionPort, out.bytes()}
+                                               : Udp{kConnectionPort, datagram.port, out.bytes()});
+  }
   // Each series has a socket of its own, as separate programs would.
-  const auto port = static_cast<uint16_t>(kFirstEphemeral + datagram.id.series % kEphemerals);
-  return udp_frame(header, {port, kProbePort, out.bytes()});
+  return udp_frame(header, {ephemeral_port(datagram.id.series), kProbePort, out.bytes()});
 }
 
 void count_replay(Buffer& frame) {
@@ -28,9 +30,13 @@ void count_replay(Buffer& frame) {
 
 std::optional<Datagram> parse_datagram(const Packet& packet) {
   const auto udp = parse_udp(packet);
-  if (!udp || udp->destination_port != kProbePort) return std::nullopt;
+  if (!udp) return std::nullopt;
+  const uint16_t port = udp->destination_port == kConnectionPort ? udp->source_port
+                        : udp->source_port == kConnectionPort    ? udp->destination_port
+                                                                 : 0;
+  if (port == 0 && udp->destination_port != kProbePort) return std::nullopt;
   Reader in(udp->payload);
-  Datagram datagram{.id = {in.u32(), in.u32(), in.u32()}};
+  Datagram datagram{.id = {in.u32(), in.u32(), in.u32()}, .port = port};
   datagram.receiver = in.u32();
   datagram.replays = in.u8();
   const uint8_t flags = in.u8();

@@ -19,7 +19,10 @@ struct Datagram {
   bool traced = false;          // the routers that it passes are recorded
   PhoneIndex receiver = kNone;  // kNone is the internet host
   uint8_t replays = 0;
+  uint16_t port = 0;  // the phone's, if it is on a Connection
 };
+
+inline uint16_t ephemeral_port(uint32_t count) { return 49152 + count % 16384; }
 
 // The UDP payload is padded to `bytes`.
 Buffer datagram_frame(const Packet& header, const Datagram& datagram, size_t bytes);

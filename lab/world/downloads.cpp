@@ -53,17 +53,24 @@ uint32_t Downloads::receive(Task& task, const Packet& packet) {
   }
   const auto segment = tcp::decode(packet.payload);
   if (!segment || segment->destination_port != task.port) return 0;
+  if (segment->reset) {
+    connect_again(task);
+    return 0;
+  }
   task.connect_at = kNever;
   return task.receiver.on_data(now(), *segment, packet.ecn() == kCongestionMark) *
          tcp::segment_bytes(packet.v6);
+}
+
+void Downloads::connect_again(Task& task) const {
+  task = {task.download, task.until, phone_.stack().address(), static_cast<uint16_t>(task.port + 1)};
 }
 
 void Downloads::run() {
   std::erase_if(tasks_, [this](const Task& task) { return task.until <= now(); });
   if (tasks_.empty() || !can_send()) return;
   for (Task& task : tasks_) {
-    if (const Ipv4 address = phone_.stack().address(); address != task.address)
-      task = {task.download, task.until, address, static_cast<uint16_t>(task.port + 1)};
+    if (phone_.stack().address() != task.address) connect_again(task);
     if (Socket* real = socket(task)) {
       for (const Buffer& segment : real->take())
         phone_.stack().send_tcp(plan_.over_ipv6(task.download), segment);

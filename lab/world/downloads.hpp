@@ -15,7 +15,8 @@ inline constexpr uint16_t kFirstDownloadPort = 1024;
 // The position in Plan::downloads of the one that uses that port of the internet host, or kNone.
 uint32_t download_at(const Plan& plan, uint16_t port);
 
-// A phone's end of its downloads. It connects when it has an address, and again if that changes.
+// A phone's end of its downloads. It connects when it has an address, and again if that changes or it is
+// reset.
 class Downloads {
  public:
   Downloads(const Plan& plan, Phone& phone) : plan_(plan), phone_(phone) {}
@@ -43,6 +44,7 @@ class Downloads {
   bool can_send() const;
   Socket* socket(const Task& task) const;
   uint32_t receive(Task& task, const Packet& packet);
+  void connect_again(Task& task) const;
   void send(const Task& task, tcp::Segment segment);
 
   const Plan& plan_;

@@ -27,31 +27,48 @@ void FileServer::on(const letters::ToServer& letter) {
   const auto packet = parse_packet(letter.frame);
   const uint32_t download = packet ? download_of(site_.shard().plan(), *packet) : kNone;
   if (!packet || download == kNone) return;
-  Connection& connection = connections_[download];
+  Transfer& transfer = transfers_[download];
   if (Socket* real = site_.shard().engine().socket(download, Socket::End::host)) {
     real->give(*packet);
   } else {
     const auto segment = tcp::decode(packet->payload);
     if (!segment) return;
-    if (segment->syn && segment->source_port > connection.port) connection = {.port = segment->source_port};
-    if (segment->source_port != connection.port) return;
-    if (!segment->syn) connection.sender.on_ack(site_.shard().now(), *segment);
+    if (segment->syn && segment->source_port > transfer.port) transfer = {.port = segment->source_port};
+    if (segment->source_port != transfer.port) return;
+    if (!segment->syn) transfer.sender.on_ack(site_.shard().now(), *segment);
   }
-  connection.uplink = letter.uplink;
-  connection.header = {.from = kInternetMac,
-                       .v6 = packet->v6,
-                       .source = kInternetIpv4,
-                       .destination = packet->source,
-                       .source6 = kInternetIpv6,
-                       .destination6 = packet->source6,
-                       .traffic_class = site_.shard().plan().options.ecn ? kEcnCapable : uint8_t{0}};
-  serve(download);
+  transfer.uplink = letter.uplink;
+  transfer.header = {.from = kInternetMac,
+                     .v6 = packet->v6,
+                     .source = kInternetIpv4,
+                     .destination = packet->source,
+                     .source6 = kInternetIpv6,
+                     .destination6 = packet->source6,
+                     .traffic_class = site_.shard().plan().options.ecn ? kEcnCapable : uint8_t{0}};
+  Shard& shard = site_.shard();
+  const PhoneIndex phone = shard.plan().scenario.steps[shard.plan().downloads[download]].phone;
+  if (through_nat(transfer) && !transfer.reset)
+    transfer.reset = !transfer.translated.on_packet(shard.log(), shard.now(), phone, letter.uplink);
+  if (!transfer.reset) return serve(download);
+  const auto port = static_cast<uint16_t>(kFirstDownloadPort + download);
+  send(transfer, tcp::encode({.source_port = port, .destination_port = transfer.port, .reset = true}, 0));
+}
+
+bool FileServer::through_nat(const Transfer& transfer) const {
+  return site_.shard().plan().scenario.nat && !transfer.header.v6;
+}
+
+void FileServer::send(const Transfer& transfer, Bytes segment) {
+  Packet header = transfer.header;
+  header.to = wire_mac(transfer.uplink);
+  site_.post(transfer.uplink, site_.shard().now() + kDelay,
+             letters::Frame{Port::wire, kNone, tcp_frame(header, segment)});
 }
 
 void FileServer::on(const letters::ServerWake& wake) {
-  Connection& connection = connections_.at(wake.download);
-  if (connection.armed > site_.shard().now()) return;
-  connection.armed = kNever;
+  Transfer& transfer = transfers_.at(wake.download);
+  if (transfer.armed > site_.shard().now()) return;
+  transfer.armed = kNever;
   serve(wake.download);
 }
 
@@ -59,27 +76,25 @@ void FileServer::serve(uint32_t download) {
   Shard& shard = site_.shard();
   const Step& step = shard.plan().scenario.steps[shard.plan().downloads[download]];
   if (shard.elapsed() >= step.t + step.length) return;
-  Connection& connection = connections_.at(download);
-  connection.uplink = uplink_for(step.phone, connection.uplink);
-  connection.header.to = wire_mac(connection.uplink);
+  Transfer& transfer = transfers_.at(download);
+  if (transfer.reset) return;
+  if (!through_nat(transfer)) transfer.uplink = uplink_for(step.phone, transfer.uplink);
   Socket* real = shard.engine().socket(download, Socket::End::host);
-  for (const Buffer& segment : real != nullptr ? real->take() : modelled_segments(download)) {
-    site_.post(connection.uplink, shard.now() + kDelay,
-               letters::Frame{Port::wire, kNone, tcp_frame(connection.header, segment)});
-  }
-  const Time due = real != nullptr ? shard.now() + Socket::kLook : connection.sender.next_due();
-  if (due >= connection.armed) return;
-  connection.armed = std::max(due, shard.now());
-  site_.post(connection.armed, letters::ServerWake{download});
+  for (const Buffer& segment : real != nullptr ? real->take() : modelled_segments(download))
+    send(transfer, segment);
+  const Time due = real != nullptr ? shard.now() + Socket::kLook : transfer.sender.next_due();
+  if (due >= transfer.armed) return;
+  transfer.armed = std::max(due, shard.now());
+  site_.post(transfer.armed, letters::ServerWake{download});
 }
 
 std::vector<Buffer> FileServer::modelled_segments(uint32_t download) {
-  Connection& connection = connections_.at(download);
+  Transfer& transfer = transfers_.at(download);
   std::vector<Buffer> segments;
-  for (tcp::Segment& segment : connection.sender.poll(site_.shard().now())) {
+  for (tcp::Segment& segment : transfer.sender.poll(site_.shard().now())) {
     segment.source_port = kFirstDownloadPort + download;
-    segment.destination_port = connection.port;
-    segments.push_back(tcp::encode(segment, tcp::segment_bytes(connection.header.v6)));
+    segment.destination_port = transfer.port;
+    segments.push_back(tcp::encode(segment, tcp::segment_bytes(transfer.header.v6)));
   }
   return segments;
 }

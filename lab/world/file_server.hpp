@@ -3,6 +3,7 @@
 #include <map>
 
 #include "tcp/sender.hpp"
+#include "world/connection.hpp"
 #include "world/letter.hpp"
 
 namespace tidemesh::lab {
@@ -24,20 +25,24 @@ class FileServer {
   void on(const letters::ServerWake& wake);
 
  private:
-  struct Connection {
+  struct Transfer {
     Packet header;  // of its data
     uint16_t port = 0;
     RouterIndex uplink = kNone;
     Time armed = kNever;
     tcp::Sender sender;
+    Connection translated;  // if it comes through NAT
+    bool reset = false;
   };
 
+  bool through_nat(const Transfer& transfer) const;
+  void send(const Transfer& transfer, Bytes segment);
   void serve(uint32_t download);
   std::vector<Buffer> modelled_segments(uint32_t download);
   RouterIndex uplink_for(PhoneIndex phone, RouterIndex last) const;
 
   Site& site_;
-  std::map<uint32_t, Connection> connections_;  // by position in Plan::downloads
+  std::map<uint32_t, Transfer> transfers_;  // by position in Plan::downloads
 };
 
 }  // namespace tidemesh::lab

@@ -25,7 +25,7 @@ struct End {};
 struct PhoneWake { PhoneIndex phone; };
 struct Arrival { std::unique_ptr<Phone> phone; };
 // An upstream probe has arrived: through that uplink, or at another phone.
-struct Receipt { ProbeId probe; RouterIndex uplink; };
+struct Receipt { ProbeId probe; RouterIndex uplink; uint16_t port; };
 // A download's packet for the internet host, which left by that uplink.
 struct ToServer { RouterIndex uplink; Buffer frame; };
 struct ServerWake { uint32_t download; };

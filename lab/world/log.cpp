@@ -85,6 +85,11 @@ void merge_logs(std::vector<Log>& logs, Time origin, const Scenario& scenario, R
   }
   record.table_events = gather_in_order(logs, &Log::table_events, shift);
   record.notices = gather_in_order(logs, &Log::notices, shift);
+  record.exits = gather_in_order(logs, &Log::exits, shift);
+  // Each is in the log of its phone's router, and not of its own.
+  std::ranges::sort(record.exits, {}, [](const Exit& exit) {
+    return std::tie(exit.t, exit.router, exit.phone, exit.former, exit.lasted);
+  });
   record.tables = gather_in_order(logs, &Log::tables, shift);
   std::ranges::sort(record.tables, {}, &TableDump::router);
 

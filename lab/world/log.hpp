@@ -43,6 +43,7 @@ struct Log {
   std::deque<ProbeId> faded;
   std::deque<Seen> passed;  // traced probes, at each router
   std::deque<Delivery> deliveries;
+  std::deque<Exit> exits;
   std::vector<Used> used;
   std::vector<std::vector<uint32_t>> air;  // Record::air, in one log
 };

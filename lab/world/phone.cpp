@@ -185,7 +185,8 @@ void Phone::on_frame(Bytes frame) {
   arm();
 }
 
-void Phone::on_receipt(ProbeId probe, RouterIndex uplink) {
+void Phone::on_receipt(ProbeId probe, RouterIndex uplink, uint16_t port) {
+  if (port != 0) prober_.on_connection_used(port, uplink);
   prober_.on_arrived(probe, uplink);
   arm();
 }

@@ -28,7 +28,7 @@ class Phone : Stack::Listener {
   void admit(Duration delay, Duration span);
   void on_begin();
   void on_frame(Bytes frame);
-  void on_receipt(ProbeId probe, RouterIndex uplink);
+  void on_receipt(ProbeId probe, RouterIndex uplink, uint16_t port);
   void on_deauthenticated();
   void on_power_lost();
   void on_router_started();

@@ -1,5 +1,7 @@
 #include "world/prober.hpp"
 
+#include <utility>
+
 #include "scenario/words.hpp"
 #include "world/shard.hpp"
 
@@ -89,6 +91,7 @@ void Prober::start_handover(uint32_t step) {
     lead = std::min(lead, kLeadFromUplink + kLeadPerHop * hops);
   }
   task.next = std::max(now(), roam - lead) + phone_.random().between(0ms, 10ms);
+  if (through_nat(task)) open_connection();
 }
 
 void Prober::start_arrival() {
@@ -141,6 +144,8 @@ void Prober::on_left(uint32_t step) {
 
 void Prober::on_address_changed() {
   stay_at_ = kNever;
+  newest_ = {};
+  for (Task& task : tasks_) task.connection = {};
   std::erase_if(tasks_, [](const Task& task) {
     return !task.series.stream() && (task.series.kind != Kind::handover || task.sent > 0);
   });
@@ -158,6 +163,54 @@ void Prober::on_arrived(ProbeId probe, RouterIndex uplink) {
     if (now() - task->steady_since < kSteady) return;
   }
   tasks_.erase(task);
+}
+
+// After a reset the program connects again at once.
+void Prober::on_connection_used(uint16_t port, RouterIndex uplink) {
+  const auto task = std::ranges::find_if(
+      tasks_, [&](const Task& each) { return each.series.upstream && each.connection.port == port; });
+  if (task == tasks_.end()) return;
+  // Any other series ends with this packet, so there is nothing to keep.
+  if (!task->series.stream()) task->connection = {port, uplink, now()};
+  if (!task->connection.on_packet(phone_.site().shard().log(), now(), phone_.index(), uplink)) {
+    task->connection = {};
+  } else if (newest_.exit == kNone || task->connection.began >= newest_.began) {
+    newest_ = task->connection;
+  }
+}
+
+bool Prober::through_nat(const Task& task) const {
+  return plan_.scenario.nat && task.series.end == End::internet && !task.series.ipv6;
+}
+
+RouterIndex Prober::uplink_of(const Task& task) const {
+  return through_nat(task) ? task.connection.exit : uplink_;
+}
+
+void Prober::open_connection() {
+  const auto opening = [&](const Task& task) {
+    return task.series.upstream && !task.series.stream() && through_nat(task);
+  };
+  if (phone_.associated() && std::ranges::none_of(tasks_, opening))
+    add(Kind::stay, End::internet, true, step_, now()).series.ipv6 = false;
+}
+
+// A call's two directions share a connection. Any other series keeps to the one that was newest as it began,
+// for as long as that is in reach.
+RouterIndex Prober::exit_for(Task& task, RouterIndex router) {
+  const auto in_reach = [&](const Connection& connection) {
+    return connection.exit != kNone && phone_.site().shard().truth().together(connection.exit, router);
+  };
+  if (task.series.kind == Kind::flow) {
+    const auto twin = std::ranges::find_if(tasks_, [&](const Task& each) {
+      return each.series.upstream && each.series.step == task.series.step && each.series.kind == Kind::flow;
+    });
+    task.connection = twin != tasks_.end() ? twin->connection : Connection{};
+  } else if (!in_reach(task.connection)) {
+    task.connection = newest_;
+    wants_connection_ = wants_connection_ || !in_reach(newest_);
+  }
+  return in_reach(task.connection) ? task.connection.exit : kNone;
 }
 
 Time Prober::next_due() const {
@@ -178,6 +231,7 @@ void Prober::run() {
     task.next = std::max(task.next + interval(task), now() + 1us);
   }
   std::erase_if(tasks_, [](const Task& task) { return task.next >= task.until; });
+  if (std::exchange(wants_connection_, false)) open_connection();
 }
 
 // After one loss, the next probe must still come within kSilence.
@@ -221,17 +275,18 @@ RouterIndex Prober::source_for(Task& task) {
   const RouterIndex target = series.kind == Kind::handover ? plan_.scenario.steps[series.step].to : here();
   if (series.kind == Kind::restart && task.sent > 0) {
     // The source stays, though its own daemon may be the one that restarts.
-    const RouterIndex source = series.end == End::internet ? uplink_ : task.place;
+    const RouterIndex source = series.end == End::internet ? uplink_of(task) : task.place;
     if (source != kNone && truth.state(source) != RouterState::off) return source;
   }
   if (!truth.running(target)) {
     // The kernel of a paused or crashed router may still carry a flow.
-    return series.kind == Kind::flow && uplink_ != kNone && truth.running(uplink_) ? uplink_ : kNone;
+    const RouterIndex uplink = uplink_of(task);
+    return series.kind == Kind::flow && uplink != kNone && truth.running(uplink) ? uplink : kNone;
   }
   if (series.end == End::internet) {
-    const RouterIndex uplink = uplink_for(target);
+    const RouterIndex uplink = through_nat(task) ? exit_for(task, target) : uplink_for(target);
     if (uplink != kNone || (series.stream() && series.kind != Kind::restart)) return uplink;
-    // The fragment has lost its uplinks, and the phone must still be probed.
+    // The fragment has lost its uplinks, or the phone has no connection, and it must still be probed.
     if (task.sent == 0) series.end = End::place;
   }
   if (task.place == kNone || !truth.together(task.place, target)) {
@@ -245,7 +300,7 @@ void Prober::send_downstream(Task& task) {
   const RouterIndex source = source_for(task);
   if (source == kNone) return;
   const bool by_wire =
-      task.series.end == End::internet && source == uplink_ && plan_.scenario.routers[source].uplink;
+      task.series.end == End::internet && source == uplink_of(task) && plan_.scenario.routers[source].uplink;
   const Ipv4 address = phone_.stack().address();
   Packet header{.to = by_wire ? wire_mac(source) : radio_mac(source),
                 .from = kInternetMac,
@@ -273,6 +328,7 @@ void Prober::send_upstream(Task& task) {
   const PhoneIndex peer = series.peer;
   const Ipv4 to = peer == kNone ? kInternetIpv4 : shard.address_of(peer);
   if (to == Ipv4{}) return;
+  if (through_nat(task) && task.connection.port == 0) task.connection = {ephemeral_port(connections_++)};
   const Datagram datagram = record(task, now(), here(), peer);
   if (series.ipv6) return phone_.stack().send(kInternetIpv6, datagram, bytes_of(task));
   phone_.stack().send(to, datagram, bytes_of(task));
@@ -325,7 +381,8 @@ Datagram Prober::record(Task& task, Time when, RouterIndex from, PhoneIndex rece
       task.series.upstream && task.series.ipv6 &&
       phone_.stack().address6() != address_in(plan_.pool.subnet_of(address), phone_.mac());
   log.sent.push_back({id, from, address, when - Time{}, off_prefix});
-  return {id, task.series.upstream, traced, receiver};
+  return {
+      id, task.series.upstream, traced, receiver, 0, through_nat(task) ? task.connection.port : uint16_t{0}};
 }
 
 size_t Prober::bytes_of(const Task& task) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "world/connection.hpp"
 #include "world/datagram.hpp"
 #include "world/record.hpp"
 
@@ -22,6 +23,8 @@ class Prober {
   void on_address_changed();
   // `uplink` is the one that brought an upstream probe to the internet host, or kNone.
   void on_arrived(ProbeId probe, RouterIndex uplink);
+  // The same, before that, if the probe went through NAT from that port.
+  void on_connection_used(uint16_t port, RouterIndex uplink);
 
   void run();
   Time next_due() const;
@@ -41,6 +44,7 @@ class Prober {
     Time trace_at;
     Time steady_since = kNever;  // handover: the first arrival after the last silence
     Time last_arrival = kNever;
+    Connection connection;  // if it goes through NAT
   };
 
   Time now() const;
@@ -57,6 +61,10 @@ class Prober {
   void send_downstream(Task& task);
   void send_upstream(Task& task);
   RouterIndex source_for(Task& task);
+  bool through_nat(const Task& task) const;
+  RouterIndex uplink_of(const Task& task) const;
+  void open_connection();
+  RouterIndex exit_for(Task& task, RouterIndex router);
   RouterIndex uplink_for(RouterIndex router);
   bool aim_upstream(Task& task);
   bool good_peer(PhoneIndex peer) const;
@@ -73,6 +81,9 @@ class Prober {
   RouterIndex previous_ = kNone;  // the router that it last left
   RouterIndex uplink_ = kNone;    // that the internet host uses for it
   Time stay_at_ = kNever;
+  Connection newest_;  // of those that have an exit
+  uint32_t connections_ = 0;
+  bool wants_connection_ = false;
 };
 
 }  // namespace tidemesh::lab

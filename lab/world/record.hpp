@@ -115,6 +115,15 @@ struct Delivery {
   uint32_t bytes = 0;
 };
 
+// A connection through NAT left by an uplink for the first time. That reset it, if it had a former one.
+struct Exit {
+  Duration t{};
+  RouterIndex router = 0;
+  PhoneIndex phone = 0;
+  RouterIndex former = kNone;
+  Duration lasted{};  // by the former
+};
+
 // In frames: a packet crossed one link twice in the same direction, which being turned back by a roam does
 // not cause. It runs from the first of those crossings to the last, over all packets that overlapped in time.
 struct Loop {
@@ -212,11 +221,12 @@ struct Record {
   size_t lightly_probed = 0;  // sampled roams beyond RunOptions::full_probes
   bool sampled(Ipv4 address) const { return address.value % sample == 0; }
 
-  // These four are in order of time.
+  // These five are in order of time.
   std::vector<Sight> sights;
   std::vector<TableEvent> table_events;
   std::vector<Notice> notices;
   std::vector<Loop> loops;
+  std::vector<Exit> exits;
 
   std::vector<Series> series;                 // by phone, and then by when they began
   std::vector<Path> paths;                    // by series, and then by probe

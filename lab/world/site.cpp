@@ -54,7 +54,7 @@ void Site::on_probe_arrived(const Datagram& datagram, PhoneIndex stranger, bool 
   if (!datagram.upstream || stranger != kNone) return;
   const Plan& plan = shard_.plan();
   post(plan.keeper(datagram.id.phone, shard_.elapsed()), shard_.now() + plan.lookahead,
-       letters::Receipt{datagram.id, at_internet ? index_ : kNone});
+       letters::Receipt{datagram.id, at_internet ? index_ : kNone, datagram.port});
 }
 
 void Site::note(PhoneIndex phone, Sight sight) {
@@ -170,7 +170,7 @@ void Site::on(letters::Arrival& arrival) {
 
 void Site::on(letters::Receipt& receipt) {
   const auto phone = phones_.find(receipt.probe.phone);
-  if (phone != phones_.end()) phone->second->on_receipt(receipt.probe, receipt.uplink);
+  if (phone != phones_.end()) phone->second->on_receipt(receipt.probe, receipt.uplink, receipt.port);
 }
 
 // In a large district a router's residents join together, so that their records cross it as a few long runs.

@@ -8,6 +8,7 @@ const PROMISES = {
   no_long_loop: ["No long loop", "No forwarding loop lasts over 1 s."],
   conflict_settled: ["Conflict settled", "One winner everywhere within 10 s."],
   small_fragment: ["Small fragment", "Under 10 routers, new leases are tentative."],
+  connection_kept: ["Connection kept", "Through NAT, it keeps its public address."],
 };
 const TIMINGS = {
   all_handover_ms: "Handover gap, every roam",
