@@ -341,8 +341,7 @@ Config read_config(const std::string& path, const std::string& original, const s
                 .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};
-  config.uplink_check.entrances = config.interfaces.mesh;
-  if (!config.interfaces.access.empty()) config.uplink_check.entrances.push_back(config.interfaces.access);
+  config.uplink_check.entrances = {os::kHubName};
   config.open_ports = read_open_ports(file, config.settings);
   if (const auto value = file.find("open_prefixes")) config.open_prefixes = read_open_prefixes(*value);
   if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)

@@ -93,9 +93,6 @@ Daemon::Daemon(std::string config_path, Config config)
     });
   }
   if (!config_.interfaces.uplink.empty()) {
-    for (const bool v4 : {true, false}) {
-      for (const Prefix& address : os::far_away(v4)) kernel_.routes.throw_to_main(address);
-    }
     uplink_.emplace(
         loop_, config_.interfaces.uplink, config_.settings.pool,
         [this](bool v4) { return kernel_.programs.answers(v4); },
@@ -288,9 +285,9 @@ void Daemon::on_links() {
 void Daemon::on_uplink(Upstreams states) {
   // A route is never announced while the kernel would send its packets back into the mesh.
   const bool usable = states.best() != Upstream::down;
-  if (usable) kernel_.routes.set_uplink(true);
+  if (usable) kernel_.forwarding.set_uplink(true);
   router_->on_uplink(os::now(), states);
-  if (!usable) kernel_.routes.set_uplink(false);
+  if (!usable) kernel_.forwarding.set_uplink(false);
 }
 
 void Daemon::on_signal() {

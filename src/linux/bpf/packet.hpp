@@ -14,6 +14,7 @@ struct Packet {
   Address source;
   Address destination;
   __u32 payload;  // its offset, or 0 in a later fragment
+  __u32 length;   // as its header states it
   bool v6;
   bool options;  // of IPv4
   __u8 protocol;
@@ -29,6 +30,7 @@ struct Packet {
       __builtin_memcpy(&source, &header.saddr, sizeof source);
       __builtin_memcpy(&destination, &header.daddr, sizeof destination);
       payload = offset + sizeof header;
+      length = sizeof header + swapped(header.payload_len);
       protocol = header.nexthdr;
       ttl = header.hop_limit;
       options = false;
@@ -44,6 +46,7 @@ struct Packet {
     source = {{0, 0, swapped(0xffffU), header.saddr}};
     destination = {{0, 0, swapped(0xffffU), header.daddr}};
     payload = (swapped(header.frag_off) & 0x1fff) == 0 ? offset + header.ihl * 4 : 0;
+    length = swapped(header.tot_len);
     options = header.ihl * 4U > sizeof header;
     protocol = header.protocol;
     ttl = header.ttl;
@@ -110,6 +113,17 @@ struct Packet {
     store(frame, offset + __builtin_offsetof(iphdr, ttl), value);
   }
 };
+
+// The Internet checksum, in two steps. The value's size is a multiple of four.
+template <typename T>
+INLINE __u32 sum_of(const T& value, __u32 before = 0) {
+  return helper<BPF_FUNC_csum_diff, __u32>(__u64{0}, __u64{0}, &value, sizeof value, __u64{before});
+}
+
+INLINE __u16 checksum(__u32 sum) {
+  sum = (sum & 0xffff) + (sum >> 16);
+  return ~(sum + (sum >> 16));
+}
 
 INLINE __u64 subnet_of(const Address& address) {
   return __u64{swapped(address.words[0])} << 32 | swapped(address.words[1]);

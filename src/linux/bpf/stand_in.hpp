@@ -76,10 +76,8 @@ INLINE bool answer_solicitation(__sk_buff* frame, const __u8* gateway_mac, __u64
     __builtin_memcpy(nd.mac, gateway_mac, ETH_ALEN);
   }
   const __u64 summed = sizeof nd - __builtin_offsetof(decltype(nd), source);
-  auto sum = helper<BPF_FUNC_csum_diff, __u32>(__u64{0}, __u64{0}, &nd.source, summed,
-                                               __u64{swapped(length + IPPROTO_ICMPV6)});
-  sum = (sum & 0xffff) + (sum >> 16);
-  nd.checksum = ~(sum + (sum >> 16));
+  nd.checksum = checksum(helper<BPF_FUNC_csum_diff, __u32>(__u64{0}, __u64{0}, &nd.source, summed,
+                                                           __u64{swapped(length + IPPROTO_ICMPV6)}));
   if (length != 24 && !store(frame, ETH_HLEN, nd)) return false;
   return helper<BPF_FUNC_skb_store_bytes>(frame, ETH_HLEN, &nd, sizeof nd - kOption, __u64{0}) == 0 &&
          address_back(frame, gateway_mac);

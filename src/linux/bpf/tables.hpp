@@ -19,16 +19,10 @@ inline constexpr __u32 kTalkers = 1024;
 inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 256;
 inline constexpr __u32 kNetworks = 256;
-inline constexpr __u32 kThrows = 256;
+inline constexpr __u32 kErrorShares = 64;
 inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
-
-// The metrics of the daemon's routes through neighbours, by which the guards know them. The last is for the
-// router's own use of the mesh's default route, and is behind any that an operator or a DHCP client gives it.
-inline constexpr __u32 kHostMetric = 1024;
-inline constexpr __u32 kBabelMetric = 2048;
-inline constexpr __u32 kFallbackMetric = 2'000'000'000;
 
 // A host entry is 0 for no route, an anchor, or kLocal with a place in Tables::phones.
 inline constexpr __u16 kLocal = 0x8000;
@@ -47,6 +41,14 @@ struct PrefixKey {
   __u32 length;
   Address address;
 };
+
+// A prefix of a route. With the family first, no IPv6 route covers the mapped IPv4 addresses.
+struct Destination {
+  __u32 length;  // of what follows
+  __u32 v6;
+  Address address;
+};
+inline constexpr __u32 kDestinationBits = 32 + 128;
 
 struct MeshInterface {
   __u32 index;
@@ -94,11 +96,11 @@ enum class Reach : __u8 {
   public_open_resolver,
 };
 
-// Where an IPv6 packet goes on to, after another program's throw route.
-enum class Thrown : __u8 {
-  maybe_local,
-  to_main,    // no other program's table has a route for it
-  elsewhere,  // one has
+// What becomes of a phone's packet that has no route in the mesh.
+enum class WayOut : __u32 {
+  none,    // its sender is told
+  closed,  // it is dropped: the uplink works, but another border's NAT has the connections
+  open,    // it goes to the kernel
 };
 
 // docs/forwarding.md explains each, under the name that Programs::counters gives it.
@@ -117,6 +119,7 @@ enum Drop : __u32 {
   banned,
   isolated,
   hole_before_replay,
+  no_error_sent,
   drop_kinds
 };
 
@@ -134,13 +137,14 @@ struct Tables {
   __u64 salt;        // for label_of()
   __u32 bans;        // how many MAC addresses are banned
   __u32 isolate_phones;
+  WayOut way_out;
   // Interfaces, or 0.
   __u32 access;
   __u32 hub;
   __u32 uplink;
   __u8 gateway_mac[6];
   __u8 hub_mac[6];
-  __u16 hub_mtu;
+  __u16 in_charge;  // so that the routes here are the ones to follow
   __u16 open_ports[kOpenPorts];
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
@@ -154,6 +158,7 @@ struct Tables {
   // When each group of stations will have paid for the frames that were copied to the daemon.
   __u64 control_paid[kStations];
   __u64 traffic_paid[kStations];
+  __u64 errors_paid[kErrorShares];  // and each group of hosts for its ICMP errors
   // The same for the copies of delivered frames, and their number, which wraps.
   __u64 copies_paid;
   __u32 copied;

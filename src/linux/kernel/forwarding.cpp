@@ -39,35 +39,58 @@ void KernelForwarding::set_host(Ipv4 address, uint16_t entry) {
 void KernelForwarding::set_management(const Prefix& subnet) {
   management_ = subnet;
   parts_.routes.to_hub({subnet, RouteKey::first});
-  parts_.routes.throw_to_main(subnet);
 }
 
-bool KernelForwarding::is_inside(const Prefix& prefix) const {
-  return parts_.routes.in_pool(prefix) ||
-         (management_ && prefix != *management_ && management_->contains(prefix));
+bool KernelForwarding::is_management_address(const Prefix& prefix) const {
+  return management_ && prefix != *management_ && management_->contains(prefix);
 }
 
+// The whole pool's route always drops, and a part of a phone's /64 must not beat its host route.
+bool KernelForwarding::may_be_routed(const Prefix& prefix) const {
+  return prefix != parts_.pool.ipv4 && prefix != parts_.pool.ipv6 &&
+         (prefix.length <= 64 || !parts_.routes.in_pool(prefix));
+}
+
+// The kernel's copy, which may come late, is only for packets that are no phone's.
 void KernelForwarding::route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) {
-  if (!is_inside(prefix)) return parts_.routes.route_outside(prefix, via);
-  // The whole pool is not inside the pool, and a part of a phone's /64 must not beat its host route.
-  if (prefix == parts_.pool.ipv4 || prefix == parts_.pool.ipv6 ||
-      (prefix.length > 64 && parts_.routes.in_pool(prefix)))
-    return;
+  if (!may_be_routed(prefix)) return;
   parts_.programs.set_prefix(prefix, parts_.next_hops.route_through(via));
-  // Another interface may have the management subnet too, and its route would beat the hub's.
-  if (!parts_.routes.in_pool(prefix)) parts_.routes.to_hub({prefix});
+  if (is_management_address(prefix)) {
+    // Another interface may have the management subnet too, and its route would beat the hub's.
+    parts_.routes.to_hub({prefix});
+  } else if (!parts_.routes.in_pool(prefix)) {
+    parts_.routes.route_outside(prefix, via);
+  }
 }
 
 void KernelForwarding::forget_prefix(const Prefix& prefix) {
-  if (!is_inside(prefix)) return parts_.routes.forget_outside(prefix);
+  if (!may_be_routed(prefix)) return;
   parts_.programs.set_prefix(prefix, std::nullopt);
-  parts_.routes.remove({prefix});
+  if (!parts_.routes.in_pool(prefix)) parts_.routes.forget_outside(prefix);
+}
+
+void KernelForwarding::set_uplink(bool working) {
+  uplink_works_ = working;
+  parts_.routes.set_uplink(working);
+  publish_way_out();
+}
+
+void KernelForwarding::open_uplink(bool open) {
+  uplink_open_ = open;
+  publish_way_out();
+}
+
+void KernelForwarding::publish_way_out() {
+  using enum bpf::WayOut;
+  const bpf::WayOut working = uplink_open_ ? open : closed;
+  publish(parts_.programs.tables().way_out, uplink_works_ ? working : none);
 }
 
 void KernelForwarding::take_over() {
   if (std::exchange(taken_over_, true)) return;
   parts_.restart_file.take_over();
   parts_.filters.take_over(parts_.netlink);
+  publish(parts_.programs.tables().in_charge, 1);
   parts_.routes.take_over();
 }
 

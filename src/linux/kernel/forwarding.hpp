@@ -29,7 +29,6 @@ class KernelForwarding final : public Forwarding {
   void drop_host(Ipv4 address) override { set_host(address, 0); }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override;
   void forget_prefix(const Prefix& prefix) override;
-  bool lags(const Prefix& prefix) override { return parts_.routes.lags(prefix); }
   void preserve(Anchor anchor, const Preserved::Source& source) override {
     parts_.restart_file.preserve(anchor, source);
   }
@@ -44,18 +43,22 @@ class KernelForwarding final : public Forwarding {
     if ((entry & bpf::kLocal) != 0) parts_.restart_file.preserve_use(entry % bpf::kPhones, in_use);
   }
   void take_over() override;
-  void open_uplink(bool open) override { parts_.routes.open_uplink(open); }
+  void open_uplink(bool open) override;
   void on_authentic(const NextHop& from, bool fresh) override { parts_.next_hops.on_authentic(from, fresh); }
   void pace(const NextHop& to, uint32_t ns_per_byte) override;
   Traffic traffic(const NextHop& to) override;
 
+  // While the uplink works, packets that Babel has no route for take it, or are dropped unless it is open.
+  void set_uplink(bool working);
   // Routes to the routers' addresses follow the anchors, whose updates wait for no kernel route. So they are
   // kept as the pool's are.
   void set_management(const Prefix& subnet);
   bool in_charge() const { return taken_over_; }
 
  private:
-  bool is_inside(const Prefix& prefix) const;
+  bool is_management_address(const Prefix& prefix) const;
+  bool may_be_routed(const Prefix& prefix) const;
+  void publish_way_out();
   void shape(const NextHop& to);
   void set_host(Ipv4 address, uint16_t entry);
 
@@ -64,6 +67,8 @@ class KernelForwarding final : public Forwarding {
   Shaper shaper_{parts_.netlink, parts_.restart_file.found().has_value()};
   std::optional<Prefix> management_;
   bool taken_over_ = false;
+  bool uplink_works_ = false;
+  bool uplink_open_ = false;
   uint32_t last_phone_ = 0;
   bool overflowed_ = false;
 };

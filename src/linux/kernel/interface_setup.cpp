@@ -151,19 +151,17 @@ void InterfaceSetup::set_up_hub() {
   if (ignored) netlink_.require(remove_link(kHubName), "cannot remove the hub");
   if (found == nullptr || ignored) make_hub();
   const Link& hub = require(kHubName);
-  // The kernel checks a packet's size before the program picks its interface.
+  // A border clamps TCP's segments to fit the hub, since the phone may roam behind its narrowest link.
   uint32_t mtu = ETH_DATA_LEN;
   for (const Link& link : state().links) {
     if (link.name != roles_.access && std::ranges::count(roles_.mesh, link.name) == 0) continue;
     mtu = std::clamp<uint32_t>(link.mtu, 1280, mtu);
   }
-  outcome_.state.least_mtu = mtu < ETH_DATA_LEN ? mtu : 0;
   if (hub.mtu != mtu) netlink_.require(change_link(hub.index).number(IFLA_MTU, mtu), "cannot set the MTU");
   if (const std::string mark = kernel_.restart_file.mark(); hub.alias != mark)
     netlink_.require(change_link(hub.index).text(IFLA_IFALIAS, mark), "cannot mark the hub");
 
   publish(kernel_.programs.tables().hub, hub.index);
-  publish(kernel_.programs.tables().hub_mtu, mtu);
   std::ranges::copy(hub.mac.value_or(Mac{}).bytes, kernel_.programs.tables().hub_mac);
   note_change(hub.index,
               kernel_.filters.attach_in_turn(netlink_, hub.index, Side::egress, kernel_.programs.hub_out));
@@ -196,7 +194,7 @@ void InterfaceSetup::guard_own_addresses() {
   kernel_.programs.set_own_addresses(own);
 }
 
-// The guard on one mesh interface lets packets leave only by those that it knows, so all are listed first.
+// A program must know whether its interface has Ethernet headers before it is attached.
 void InterfaceSetup::list_mesh_links() {
   for (InterfaceId id = 0; id < roles_.mesh.size(); ++id) {
     const Link* link = find(roles_.mesh[id]);
@@ -320,10 +318,12 @@ void InterfaceSetup::let_answers_in(const Link& link) {
   Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.lan_in);
 }
 
-// For those that lan_in and mesh_in hand to the hub. With link scope, the gateway's address is picked for
+// For those that the programs hand to the kernel. With link scope, the gateway's address is picked for
 // errors about them, and for nothing else. A provider's gateway that has the same address needs it more.
 void InterfaceSetup::take_packets_in(const Link& hub) {
   forward_any_path(hub);
+  set(hub, "ipv6", "forwarding", "1");
+  set(hub, "ipv4", "accept_local", "1");  // errors for the internet come from the gateway's address
   const Prefix gateway = Prefix::of(kernel_.pool.gateway(), 32);
   const Link* uplink = find(roles_.uplink);
   bool in_the_way = provider_has_gateway_;
@@ -338,8 +338,8 @@ void InterfaceSetup::take_packets_in(const Link& hub) {
 }
 
 std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std::optional<MeshLink>& before) {
-  // The daemon needs mesh_in from the start, to learn its neighbours' MAC addresses, and it uses no host
-  // route.
+  // The daemon needs mesh_in from the start, to learn its neighbours' MAC addresses. It follows no route of
+  // this daemon's before its turn.
   guard(link, [&] { return Filters::attach(netlink_, link.index, Side::ingress, kernel_.programs.mesh_in); });
   note_change(link.index,
               kernel_.filters.attach_in_turn(netlink_, link.index, Side::egress, kernel_.programs.mesh_out));

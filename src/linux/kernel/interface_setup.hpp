@@ -19,7 +19,6 @@ struct InterfaceState {
   std::vector<std::optional<MeshLink>> mesh;
   int hub = 0;
   int access = 0;
-  uint32_t least_mtu = 0;    // of the mesh and access interfaces, or 0 if none is below Ethernet's
   std::set<uint32_t> marks;  // that a border's routing rules go by
 };
 

@@ -37,6 +37,9 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
       state_(setup_.state()),
       worker_(loop) {
   kernel_.routes.set_hub(state_.hub);
+  for (const std::string& name : roles_.mesh) kernel_.routes.close_entrance(name);
+  if (!roles_.access.empty()) kernel_.routes.close_entrance(roles_.access);
+  if (!roles_.uplink.empty()) kernel_.routes.lead_to_hub_from(roles_.uplink);
 }
 
 void Interfaces::remove_hub(Netlink& netlink) {
@@ -129,8 +132,6 @@ void Interfaces::take_look(Look& look) {
   if (!look.listing.routes) return;
   const Duration before = thread_time();
   look.listing.routes = read_routes(netlink_);
-  if (kernel_.pool.ipv6) kernel_.programs.set_throws(read_throws(netlink_));
-  look.cover = read_cover(netlink_, kernel_.pool, look.listing.others_rules);
   look.cost = thread_time() - before;
 }
 
@@ -140,18 +141,13 @@ void Interfaces::on_look(Look& look, const std::string& error) {
   if (std::exchange(last_errors_, errors) != errors && !errors.empty()) log_line(errors);
   if (!error.empty()) return;
   report_drift(look.outcome.drifted);
-  if (look.listing.routes) {
-    listing_cost_ = look.cost;
-    kernel_.routes.set_cover(std::move(look.cover));
-  }
+  if (look.listing.routes) listing_cost_ = look.cost;
   follow(std::move(look.outcome.state), look.breaks);
   kernel_.routes.compare(std::move(look.listing));
 }
 
 void Interfaces::follow(InterfaceState state, const Notices::Breaks& breaks) {
   kernel_.routes.set_hub(state.hub);
-  // A border clamps TCP's segments to fit the route, and the phone may roam behind its narrowest link.
-  if (!roles_.uplink.empty()) kernel_.routes.set_mtu(state.least_mtu);
   // A socket that was bound to an interface is not bound to one that returns with its index.
   if (state_.access != 0 && breaks.vanished(state_.access)) {
     state_.access = 0;

@@ -51,7 +51,6 @@ class Interfaces {
     bool thorough = false;
     InterfaceSetup::Outcome outcome;
     Listing listing;
-    Cover cover;      // read with the routes
     Duration cost{};  // of listing the routes
   };
 

@@ -12,7 +12,7 @@ constexpr size_t kMaxBreaks = 1024;
 
 constexpr unsigned group(rtnetlink_groups number) { return 1U << (number - 1); }
 
-// The netlink back end changes a thousand routes a second, and must not wake itself for each.
+// The daemon must not wake itself for each of its own changes.
 void ignore_sender(const Fd& socket, uint32_t port) {
   std::array<sock_filter, 4> program{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(nlmsghdr, nlmsg_pid)),
                                       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(port), 1, 0),

@@ -60,19 +60,6 @@ void set_entry(const Fd& map, const void* key, std::optional<uint8_t> value, con
   }
 }
 
-// New entries come first, so that what is open both before and after never closes.
-template <typename Entries>
-void replace_entries(const Fd& map, Entries& known, const Entries& wanted, const char* failure) {
-  for (const auto& [prefix, value] : wanted) {
-    const bpf::PrefixKey key = key_of(prefix);
-    set_entry(map, &key, static_cast<uint8_t>(value), failure);
-  }
-  for (const auto& [prefix, value] : std::exchange(known, wanted)) {
-    const bpf::PrefixKey key = key_of(prefix);
-    if (!wanted.contains(prefix)) bpf_map_delete_elem(map.get(), &key);
-  }
-}
-
 // libbpf warns at length when the kernel refuses the programs' type information, as it does for C++, although
 // nothing needs that. So its words are kept, and shown only if loading fails.
 std::string& warnings() {
@@ -121,7 +108,6 @@ Programs::Programs(const Pool& pool) {
   prefixes_ = map("prefixes");
   own_addresses_ = map("own_addresses");
   networks_ = map("networks");
-  throws_ = map("throws");
   places_ = map("places");
   bans_ = map("bans");
   alerts_ = map("alerts");
@@ -143,15 +129,17 @@ Programs::Programs(const Pool& pool) {
   check(getrandom(&tables().salt, sizeof tables().salt, 0), "cannot get random bytes");
   if (pool.ipv6) tables().pool6 = Reader(pool.ipv6->bytes).u64();
   std::ranges::copy(kGatewayMac.bytes, tables().gateway_mac);
+  set_prefix(pool.ipv4, 0);
+  if (pool.ipv6) set_prefix(*pool.ipv6, 0);
   set_networks(networks_behind_border({}, {}));
 }
 
 std::map<std::string_view, uint64_t> Programs::counters() {
   constexpr std::array kNames{
-      "kernel_no_route",       "kernel_not_routable",      "kernel_over_pace",     "kernel_left_to_daemon",
-      "guard_not_ip",          "guard_wrong_source",       "guard_not_for_phones", "guard_management",
-      "guard_private_network", "guard_wrong_way_out",      "guard_over_rate",      "guard_banned",
-      "guard_isolated",        "kernel_hole_before_replay"};
+      "kernel_no_route",       "kernel_not_routable",       "kernel_over_pace",     "kernel_left_to_daemon",
+      "guard_not_ip",          "guard_wrong_source",        "guard_not_for_phones", "guard_management",
+      "guard_private_network", "guard_wrong_way_out",       "guard_over_rate",      "guard_banned",
+      "guard_isolated",        "kernel_hole_before_replay", "kernel_no_error_sent"};
   static_assert(kNames.size() == bpf::drop_kinds);
   std::map<std::string_view, uint64_t> counters{{"uplink_replies", uplink_replies()}};
   for (size_t kind = 0; kind < kNames.size(); ++kind) counters[kNames[kind]] = tables().drops[kind];
@@ -159,7 +147,8 @@ std::map<std::string_view, uint64_t> Programs::counters() {
 }
 
 void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
-  const bpf::PrefixKey key = key_of(prefix);
+  const auto [length, address] = key_of(prefix);
+  const bpf::Destination key{bpf::kDestinationBits - 128 + length, prefix.v4 ? 0U : 1U, address};
   set_entry(prefixes_, &key, hop, "cannot add a route");
 }
 
@@ -175,11 +164,15 @@ void Programs::set_banned(Mac phone, bool banned) {
 }
 
 void Programs::set_networks(const Networks& networks) {
-  replace_entries(networks_, known_networks_, networks, "cannot list a network");
-}
-
-void Programs::set_throws(const Throws& throws) {
-  if (throws != known_throws_) replace_entries(throws_, known_throws_, throws, "cannot list a throw route");
+  // New entries come first, so that what is open both before and after never closes.
+  for (const auto& [prefix, reach] : networks) {
+    const bpf::PrefixKey key = key_of(prefix);
+    set_entry(networks_, &key, static_cast<uint8_t>(reach), "cannot list a network");
+  }
+  for (const auto& [prefix, reach] : std::exchange(known_networks_, networks)) {
+    const bpf::PrefixKey key = key_of(prefix);
+    if (!networks.contains(prefix)) bpf_map_delete_elem(networks_.get(), &key);
+  }
 }
 
 void Programs::set_own_addresses(const std::set<Prefix>& addresses) {

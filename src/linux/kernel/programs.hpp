@@ -9,7 +9,6 @@
 #include "core/settings.hpp"
 #include "linux/io/system.hpp"
 #include "linux/kernel/networks.hpp"
-#include "linux/kernel/throws.hpp"
 
 namespace tidemesh::os {
 
@@ -40,9 +39,8 @@ class Programs {
   void set_prefix(const Prefix& prefix, std::optional<uint8_t> hop);
   // Names the place in Tables::outlets for frames to that neighbour, or forgets it.
   void set_place(const bpf::HopKey& key, std::optional<uint8_t> place);
-  // Only InterfaceSetup's thread calls these two.
+  // Only InterfaceSetup's thread calls this.
   void set_own_addresses(const std::set<Prefix>& addresses);
-  void set_throws(const Throws& throws);
   // Only for a change.
   void set_banned(Mac phone, bool banned);
   void set_networks(const Networks& networks);
@@ -68,7 +66,6 @@ class Programs {
   Fd prefixes_;
   Fd own_addresses_;
   Fd networks_;
-  Fd throws_;
   Fd places_;
   Fd bans_;
   Fd alerts_;
@@ -79,7 +76,6 @@ class Programs {
   Program copy_report_;
   std::set<Prefix> own_;
   Networks known_networks_;
-  Throws known_throws_;
 };
 
 // The programs read while the daemon writes, and must see whole values, in the order written.

@@ -10,7 +10,8 @@
 namespace tidemesh::os {
 namespace {
 
-constexpr uint32_t kVersion = 1;
+// Of the file's layout, and of what one daemon's programs expect of the last one's.
+constexpr uint32_t kVersion = 2;
 constexpr std::string_view kIdMark = "tidemesh router ";
 constexpr std::string_view kFormerMark = " after ";
 

@@ -10,34 +10,41 @@ Prefix everything_like(const Prefix& prefix) { return {.v4 = prefix.v4}; }
 }  // namespace
 
 void Listing::read(Netlink& netlink) {
-  rules = read_rules(netlink, &others_rules);
+  rules = read_rules(netlink);
   neighbours = read_neighbours(netlink);
 }
 
 Routes::Routes(Netlink& netlink, NextHops& next_hops, const Pool& pool)
     : netlink_(netlink), next_hops_(next_hops), pools_{pool.ipv4} {
   if (pool.ipv6) pools_.push_back(*pool.ipv6);
-  const auto add = [&](const RouteKey& key, uint8_t type) {
-    netlink_.require(set_route(key, {type}), "cannot add a route for " + to_string(key.prefix));
-    set_at_once(key, type);
+  const auto drop = [&](const RouteKey& key) {
+    netlink_.require(set_route(key, {RTN_BLACKHOLE}), "cannot add a route for " + to_string(key.prefix));
+    set_at_once(key, RTN_BLACKHOLE);
   };
   for (const Prefix& each : pools_) {
-    add({each, RouteKey::last}, RTN_BLACKHOLE);  // in case the hub is missing
-    add({each, RouteKey::first, kPhonesTable}, RTN_THROW);
-    rules_.push_back(rule_from(each));
-    // The guards' IPv6 lookup would stop at that throw route.
-    if (!each.v4) rules_.push_back(rule_within(each));
+    drop({each, RouteKey::last});  // in case the hub is missing
+    drop({everything_like(each), RouteKey::last, kPhonesTable});
+    // What the router says as the gateway is for a phone, even if another network overlaps the pool.
+    add({each.v4 ? Prefix::of(pool.gateway(), 32) : Prefix::of(pool.gateway6(), 128), each});
   }
-  for (const Rule& rule : rules_) {
-    const int error = netlink_.attempt(add_rule(rule));
-    if (error != 0 && error != EEXIST) fail(error, "cannot add a routing rule");
-  }
-  set_uplink(false);
+}
+
+void Routes::add(const Rule& rule) {
+  const int error = netlink_.attempt(add_rule(rules_.emplace_back(rule)));
+  if (error != 0 && error != EEXIST) fail(error, "cannot add a routing rule");
+}
+
+void Routes::close_entrance(const std::string& name) {
+  for (const Prefix& pool : pools_) add({pool, everything_like(pool), name});
+}
+
+void Routes::lead_to_hub_from(const std::string& name) {
+  for (const Prefix& pool : pools_) add({everything_like(pool), pool, name});
 }
 
 void Routes::take_over() {
   in_charge_ = true;
-  for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(key, wanted.target)));
+  for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(wanted.target)));
   netlink_.finish();
   Listing listing{.after = netlink_.progress().done, .routes = read_routes(netlink_)};
   listing.read(netlink_);
@@ -62,7 +69,10 @@ void Routes::remove_all(Netlink& netlink) {
 void Routes::set_hub(int index) {
   if (std::exchange(hub_, index) == index || index == 0) return;
   netlink_.queue(add_neighbour(hub_, kHubNeighbour, kGatewayMac));
-  for (const Prefix& pool : pools_) set_at_once({pool, RouteKey::first}, Hub{});
+  for (const Prefix& pool : pools_) {
+    set_at_once({pool, RouteKey::first}, Hub{});
+    set_at_once({pool, RouteKey::first, kPhonesTable}, Hub{});
+  }
 }
 
 bool Routes::in_pool(const Prefix& prefix) const {
@@ -84,12 +94,6 @@ Way Routes::way_of(const Target& target) const {
   return hub_ != 0 ? Way{RTN_UNICAST, hub_, kHubNeighbour} : Way{RTN_BLACKHOLE};
 }
 
-Way Routes::way_of(const RouteKey& key, const Target& target) const {
-  Way way = way_of(target);
-  if (way.type == RTN_UNICAST && way.link != hub_ && in_pool(key.prefix)) way.mtu = mtu_;
-  return way;
-}
-
 void Routes::write(Wanted& wanted, const Request& request) {
   wanted.written = netlink_.queue(request);
   wanted.seen = false;
@@ -98,12 +102,12 @@ void Routes::write(Wanted& wanted, const Request& request) {
 void Routes::set(const RouteKey& key, const Target& target) {
   Wanted& wanted = routes_[key];
   if (std::exchange(wanted.target, target) != target && in_charge_)
-    write(wanted, set_route(key, way_of(key, target)));
+    write(wanted, set_route(key, way_of(target)));
 }
 
 // For a route that every daemon has alike.
 void Routes::set_at_once(const RouteKey& key, const Target& target) {
-  write(routes_[key] = {target}, set_route(key, way_of(key, target)));
+  write(routes_[key] = {target}, set_route(key, way_of(target)));
 }
 
 void Routes::remove(const RouteKey& key) {
@@ -112,14 +116,12 @@ void Routes::remove(const RouteKey& key) {
 }
 
 void Routes::route_outside(const Prefix& prefix, const std::optional<NextHop>& via) {
-  to_neighbour({prefix, RouteKey::babel, kPhonesTable}, via);
   if (prefix.length != 0) return to_neighbour({prefix}, via);
   defaults_[prefix] = via;
   install_default(prefix);
 }
 
 void Routes::forget_outside(const Prefix& prefix) {
-  remove({prefix, RouteKey::babel, kPhonesTable});
   remove({prefix, prefix.length == 0 ? RouteKey::fallback : RouteKey::babel});
   defaults_.erase(prefix);
 }
@@ -134,47 +136,6 @@ void Routes::install_default(const Prefix& everything) {
 void Routes::set_uplink(bool working) {
   uplink_ = working;
   for (const auto& [everything, via] : defaults_) install_default(everything);
-  for (const Prefix& pool : pools_) {
-    const RouteKey key{everything_like(pool), RouteKey::last, kPhonesTable};
-    if (working && uplink_open_) {
-      remove(key);
-    } else {
-      set(key, working ? RTN_BLACKHOLE : RTN_UNREACHABLE);
-    }
-    // The guards could not tell a packet with no route from one for the router, and a firewall's mark may yet
-    // give it one.
-    if (const Rule last = last_rule(pool); working && std::ranges::count(rules_, last) == 0) {
-      rules_written_ = netlink_.queue(add_rule(rules_.emplace_back(last)));
-      set_at_once({everything_like(pool), RouteKey::last, kLastTable}, RTN_UNREACHABLE);
-    }
-  }
-}
-
-void Routes::open_uplink(bool open) {
-  if (std::exchange(uplink_open_, open) != open) set_uplink(uplink_);
-}
-
-void Routes::throw_to_main(const Prefix& prefix) {
-  set_at_once({prefix, RouteKey::first, kPhonesTable}, RTN_THROW);
-  netlink_.flush();
-}
-
-void Routes::set_cover(Cover cover) {
-  if (!cover.complete && cover_.complete)
-    log("other programs have too many routing rules or routes; the guards may drop IPv6 under a throw route");
-  cover_ = std::move(cover);
-}
-
-// A refusal does not say which change it was, so it puts all those in doubt that no listing has shown.
-bool Routes::lags(const Prefix& prefix) {
-  netlink_.flush();
-  const auto [done, refused] = netlink_.progress();
-  for (auto each = routes_.lower_bound({prefix, {}, 0});
-       each != routes_.end() && each->first.prefix == prefix; ++each) {
-    const Wanted& wanted = each->second;
-    if (!wanted.seen && (wanted.written > done || wanted.written <= refused)) return true;
-  }
-  return false;
 }
 
 // A listing says nothing of what has been written since it began.
@@ -196,27 +157,20 @@ void Routes::compare(Listing listing) {
   if (listing.routes) listed_ = Comparison{std::move(*listing.routes), listing.after};
 }
 
-// The kernel keeps rules of one priority in the order in which they came. So from the first that is out of
-// place, the rest of them are removed and added again.
+// A request to remove a rule fits any that is narrower too. So if one of ours goes with it, that is added
+// again.
 void Routes::compare_rules(const std::vector<Rule>& rules) {
-  std::vector<Rule> wanted = rules_;
-  for (const Rule& rule : cover_.rules) {
-    if (std::ranges::count(wanted, rule) == 0) wanted.push_back(rule);
-  }
+  bool removed = false;
   for (const Rule& rule : rules) {
-    if (in_charge_ && std::ranges::count(wanted, rule) == 0) netlink_.queue(remove_rule(rule));
+    if (!in_charge_ || std::ranges::count(rules_, rule) != 0) continue;
+    netlink_.queue(remove_rule(rule));
+    removed = true;
   }
-  std::map<std::pair<bool, uint32_t>, std::vector<Rule>::const_iterator> rest;
-  for (const Rule& rule : wanted) {
-    auto& place = rest.try_emplace({rule.from.v4, rule.priority}, rules.begin()).first->second;
-    place = std::find(place, rules.end(), rule);
-    if (place != rules.end()) continue;
+  for (const Rule& rule : rules_) {
     const bool listed = std::ranges::count(rules, rule) != 0;
-    if (listed) netlink_.queue(remove_rule(rule));
-    rules_written_ = netlink_.queue(add_rule(rule));
-    drifted_ |= !listed && std::ranges::count(rules_, rule) + std::ranges::count(seen_rules_, rule) != 0;
+    if (!listed || removed) rules_written_ = netlink_.queue(add_rule(rule));
+    drifted_ |= !listed;
   }
-  seen_rules_ = rules;
 }
 
 // Walks both tables in the order of their keys.
@@ -234,9 +188,9 @@ void Routes::compare_more() {
     }
     auto& [key, wanted] = *ours;
     done = key;
-    if (differs(wanted, way_of(key, wanted.target), more_listed && listed->key == key ? listed++->way : Way{},
+    if (differs(wanted, way_of(wanted.target), more_listed && listed->key == key ? listed++->way : Way{},
                 after))
-      write(wanted, set_route(key, way_of(key, wanted.target)));
+      write(wanted, set_route(key, way_of(wanted.target)));
     ours = wanted.seen && wanted.target == Target(RTN_UNSPEC) ? routes_.erase(ours) : std::next(ours);
   }
 }

@@ -3,8 +3,8 @@
 #include <variant>
 
 #include "core/settings.hpp"
-#include "linux/kernel/blind_spots.hpp"
 #include "linux/kernel/next_hops.hpp"
+#include "linux/kernel/routing_tables.hpp"
 
 namespace tidemesh::os {
 
@@ -18,14 +18,12 @@ struct Listing {
 
   Netlink::Batch after = 0;  // what had been done before the reading began
   std::vector<Rule> rules;
-  std::vector<OthersRule> others_rules;
   std::vector<Neighbour> neighbours;
   std::optional<std::vector<ListedRoute>> routes;  // which may be many, and are read apart
 };
 
-// The routes and rules that the kernel should have. Packets from the pool look in a table of
-// their own, so that they follow Babel and never a default route that the operator keeps for the router
-// itself.
+// The routes and rules that the kernel should have. They lead its packets for the pool to the hub, and serve
+// packets that are neither from nor to a phone.
 class Routes {
  public:
   // Closes the pool. An earlier daemon's other routes stay as they are until take_over(), which puts this
@@ -34,8 +32,10 @@ class Routes {
   void take_over();
   static void remove_all(Netlink& netlink);
   void set_hub(int index);
-  // For the routes into the pool, from the next comparison on. At 0 each has its link's.
-  void set_mtu(uint32_t mtu) { mtu_ = mtu; }
+  // The kernel is to forward no phone's packet from that interface, even if its guard is removed.
+  void close_entrance(const std::string& name);
+  // Packets for the pool from that interface go to the hub, even if another network overlaps the pool.
+  void lead_to_hub_from(const std::string& name);
 
   // Whether it is the pool or a part of it.
   bool in_pool(const Prefix& prefix) const;
@@ -48,17 +48,7 @@ class Routes {
   // Babel's routes outside the pool.
   void route_outside(const Prefix& prefix, const std::optional<NextHop>& via);
   void forget_outside(const Prefix& prefix);
-  // While the uplink has a default route, phones take that unless Babel has installed one. Unless
-  // it is open, those packets are dropped, silently.
   void set_uplink(bool working);
-  void open_uplink(bool open);
-  // Phones' packets for the prefix follow the main table from now on, also before take_over().
-  void throw_to_main(const Prefix& prefix);
-  // It is written by the next comparison, also before take_over().
-  void set_cover(Cover cover);
-
-  // Whether the kernel may not yet have made the last change to the prefix's routes, or has refused it.
-  bool lags(const Prefix& prefix);
 
   // Puts right whatever differs. The listing's routes are left for compare_more(), which does as many as take
   // about a millisecond, and no other routes may be given while comparing().
@@ -83,11 +73,11 @@ class Routes {
 
   Target through(const std::optional<NextHop>& via);
   Way way_of(const Target& target) const;
-  Way way_of(const RouteKey& key, const Target& target) const;
   void set(const RouteKey& key, const Target& target);
   void set_at_once(const RouteKey& key, const Target& target);
   void write(Wanted& wanted, const Request& request);
   bool differs(Wanted& wanted, const Way& way, const Way& found, Netlink::Batch listed_after);
+  void add(const Rule& rule);
   void compare_rules(const std::vector<Rule>& rules);
   void install_default(const Prefix& everything);
 
@@ -95,14 +85,10 @@ class Routes {
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
   std::vector<Rule> rules_;
-  Cover cover_;
-  std::vector<Rule> seen_rules_;  // by the last comparison
   Netlink::Batch rules_written_ = 0;
   int hub_ = 0;
-  uint32_t mtu_ = 0;
   bool in_charge_ = false;
   bool uplink_ = false;
-  bool uplink_open_ = false;
   bool drifted_ = false;
   std::map<Prefix, std::optional<NextHop>> defaults_;
   // The core's routes bound these. A removed route stays until a listing lacks it.

@@ -3,7 +3,6 @@
 namespace tidemesh::os {
 namespace {
 
-constexpr uint32_t kLastPriority = 2'000'000'000;
 constexpr size_t kMostMarks = 8;
 
 // An IPv4 route's IPv6 gateway.
@@ -19,25 +18,25 @@ Request rule_request(uint16_t type, uint16_t flags, const Rule& rule) {
                             .action = FR_ACT_TO_TBL};
   Request request(type, flags, header);
   if (rule.to.length != 0) request.bytes(FRA_DST, address_of(rule.to));
-  return request.bytes(FRA_SRC, address_of(rule.from))
-      .number(FRA_TABLE, rule.table)
+  if (rule.from.length != 0) request.bytes(FRA_SRC, address_of(rule.from));
+  if (!rule.entrance.empty()) request.text(FRA_IIFNAME, rule.entrance);
+  return request.number(FRA_TABLE, rule.table)
       .number(FRA_PRIORITY, rule.priority)
       .number(FRA_PROTOCOL, kProtocol);
 }
 
 Rule rule_of(const fib_rule_hdr& header, const Attributes& attributes) {
   return {attributes.prefix(FRA_SRC, header.family, header.src_len),
-          attributes.prefix(FRA_DST, header.family, header.dst_len), attributes.get<uint32_t>(FRA_TABLE),
-          attributes.get<uint32_t>(FRA_PRIORITY)};
+          attributes.prefix(FRA_DST, header.family, header.dst_len), attributes.text(FRA_IIFNAME),
+          attributes.get<uint32_t>(FRA_TABLE), attributes.get<uint32_t>(FRA_PRIORITY)};
 }
 
 Way way_of(const rtmsg& route, const Attributes& attributes) {
-  const auto mtu = attributes.nested(RTA_METRICS).get<uint32_t>(RTAX_MTU);
   // The kernel shows an IPv6 route that refuses with `lo`.
   if (route.rtm_type != RTN_UNICAST) return {route.rtm_type};
   const Ipv6 gateway =
       route.rtm_family == AF_INET ? attributes.get<Via>(RTA_VIA).address : attributes.get<Ipv6>(RTA_GATEWAY);
-  return {.type = RTN_UNICAST, .link = attributes.get<int>(RTA_OIF), .gateway = gateway, .mtu = mtu};
+  return {.type = RTN_UNICAST, .link = attributes.get<int>(RTA_OIF), .gateway = gateway};
 }
 
 }  // namespace
@@ -54,17 +53,10 @@ Request set_route(const RouteKey& key, const Way& way) {
       .number(RTA_PRIORITY, key.metric)
       .number(RTA_TABLE, key.table);
   if (way.type != RTN_UNICAST) return request;
-  if (way.mtu != 0) request.nest(RTA_METRICS, [&](Request& metrics) { metrics.number(RTAX_MTU, way.mtu); });
   request.number(RTA_OIF, way.link);
   return key.prefix.v4 ? request.number(RTA_VIA, Via{AF_INET6, way.gateway})
                        : request.bytes(RTA_GATEWAY, way.gateway.bytes);
 }
-
-Rule rule_from(const Prefix& pool) { return {pool, {.v4 = pool.v4}, kPhonesTable, kPhonesPriority}; }
-
-Rule rule_within(const Prefix& pool) { return {pool, pool, RT_TABLE_MAIN, kPhonesPriority - 1}; }
-
-Rule last_rule(const Prefix& pool) { return {pool, {.v4 = pool.v4}, kLastTable, kLastPriority}; }
 
 Request add_rule(const Rule& rule) { return rule_request(RTM_NEWRULE, NLM_F_CREATE | NLM_F_EXCL, rule); }
 
@@ -85,17 +77,11 @@ std::vector<ListedRoute> read_routes(Netlink& netlink) {
   return routes;
 }
 
-std::vector<Rule> read_rules(Netlink& netlink, std::vector<OthersRule>* others) {
+std::vector<Rule> read_rules(Netlink& netlink) {
   std::vector<Rule> rules;
   netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
     if (header.family != AF_INET && header.family != AF_INET6) return;
-    if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol) {
-      rules.push_back(rule_of(header, attributes));
-    } else if (others != nullptr && others->size() <= kMostOthersRules) {
-      others->push_back({rule_of(header, attributes), attributes.get<uint32_t>(FRA_FWMARK), header.action,
-                         (header.flags & FIB_RULE_INVERT) != 0,
-                         attributes.get<int32_t>(FRA_SUPPRESS_PREFIXLEN)});
-    }
+    if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol) rules.push_back(rule_of(header, attributes));
   });
   return rules;
 }

@@ -2,20 +2,16 @@
 
 #include <linux/fib_rules.h>
 
-#include <map>
 #include <set>
 #include <vector>
 
-#include "linux/bpf/tables.hpp"
 #include "linux/kernel/netlink.hpp"
 
 // The kernel's routes and rules, as far as they are ours.
 namespace tidemesh::os {
 
+// It leads the pool to the hub, and drops the rest.
 inline constexpr uint8_t kPhonesTable = kProtocol;
-// On a border, it refuses phones' packets that no other table has a route for.
-inline constexpr uint8_t kLastTable = kProtocol + 1;
-
 inline constexpr uint32_t kPhonesPriority = 11600;
 
 // Names a route.
@@ -23,10 +19,9 @@ struct RouteKey {
   // Of routes to one prefix, the first of these wins.
   enum Metric : uint32_t {
     first = 512,
-    host = bpf::kHostMetric,
-    babel = bpf::kBabelMetric,
+    babel = 2048,
     last = 4096,
-    fallback = bpf::kFallbackMetric,
+    fallback = 2'000'000'000,  // behind any default route that an operator or a DHCP client adds
   };
 
   Prefix prefix;
@@ -40,7 +35,6 @@ struct Way {
   uint8_t type = RTN_UNSPEC;
   int link = 0;
   Ipv6 gateway;
-  uint32_t mtu = 0;  // in place of the link's
   bool operator==(const Way&) const = default;
 };
 
@@ -52,29 +46,11 @@ struct ListedRoute {
 struct Rule {
   Prefix from;
   Prefix to;
-  uint32_t table = 0;
-  uint32_t priority = 0;
+  std::string entrance;  // an interface's name, or none for any
+  uint32_t table = kPhonesTable;
+  uint32_t priority = kPhonesPriority;
   bool operator==(const Rule&) const = default;
 };
-
-// For packets from a pool: to the phones' table, to the main one if they are for the same pool, and to the
-// last.
-Rule rule_from(const Prefix& pool);
-Rule rule_within(const Prefix& pool);
-Rule last_rule(const Prefix& pool);
-
-struct OthersRule {
-  Rule rule;
-  uint32_t mark;
-  uint8_t action;
-  bool inverted;
-  int32_t suppressed;  // the longest prefix that it passes over, or -1
-
-  bool refuses() const { return action >= FR_ACT_BLACKHOLE; }
-  bool steers_by_mark() const { return mark != 0 && !refuses(); }
-};
-
-inline constexpr size_t kMostOthersRules = 512;
 
 // Adds, replaces or removes.
 Request set_route(const RouteKey& key, const Way& way);
@@ -84,8 +60,7 @@ Request remove_rule(const Rule& rule);
 
 // In the order of their keys, each of which comes once.
 std::vector<ListedRoute> read_routes(Netlink& netlink);
-// `others` gets the rest, in their order. It stops at one more than kMostOthersRules.
-std::vector<Rule> read_rules(Netlink& netlink, std::vector<OthersRule>* others = nullptr);
+std::vector<Rule> read_rules(Netlink& netlink);
 // The firewall marks that any rule goes by, or the first few of them.
 std::set<uint32_t> read_marks(Netlink& netlink);
 // The interface by which the router's own packets for that address leave, or 0.

@@ -1,0 +1,95 @@
+#pragma once
+
+#include "linux/bpf/copies.hpp"
+#include "linux/bpf/forward.hpp"
+#include "linux/bpf/stand_in.hpp"
+
+// The programs on the interfaces that phones are behind.
+namespace tidemesh::bpf {
+
+INLINE bool reports_hole_before_replay(__sk_buff* frame, const Packet& packet) {
+  const auto byte_at = [&](__u32 offset) __attribute__((always_inline)) {
+    __u8 byte = 0;
+    load(frame, packet.payload + offset, byte);
+    return byte;
+  };
+  return packet.protocol == IPPROTO_TCP && packet.payload != 0 &&
+         tables.arrivals.expects_replay(index_of(packet, packet.source),
+                                        helper<BPF_FUNC_ktime_get_ns, __u64>()) &&
+         only_reports_hole(frame->len - packet.payload, byte_at);
+}
+
+// A daemon that runs wakes for its Hellos more often than this.
+INLINE bool daemon_is_away() {
+  constexpr __u32 kTicks = 600;
+  const __u32 since = tables.unattended_since;
+  const auto tick = static_cast<__u32>(helper<BPF_FUNC_ktime_get_ns, __u64>() >> kTickShift);
+  if (since == 0) tables.unattended_since = tick;
+  return since != 0 && tick - since > kTicks;
+}
+
+// A phone that is delivered here is answered about the gateway, or another phone that has a route. Linux asks
+// from the source of the packet that is waiting, which may have strayed from another interface.
+INLINE bool stand_in_for_arp(__sk_buff* frame) {
+  Arp arp;
+  if (!load(frame, ETH_HLEN, arp) || !arp.is_request() || arp.sender == arp.target) return false;
+  const Packet packet{.source = {{0, 0, 0, arp.sender}}, .destination = {{0, 0, 0, arp.target}}};
+  const __u32 target = index_of(packet, packet.destination);
+  const bool may_ask =
+      index_of(packet, packet.source) == kOutside ? target == kGateway : sent_by_holder(frame, packet);
+  return may_ask && (target == kGateway || host_entry(target) != 0) &&
+         answer_arp(frame, arp, tables.gateway_mac);
+}
+
+INLINE int leave_to_daemon(__sk_buff* frame) {
+  if (!daemon_is_away()) return drop(left_to_daemon);
+  const __u64 subnet = tables.pool6 != 0 ? tables.pool6 + kGateway : kLinkLocalSubnet;
+  const bool answered = frame->protocol == swapped<__u16>(ETH_P_ARP)
+                            ? stand_in_for_arp(frame)
+                            : frame->protocol == swapped<__u16>(ETH_P_IPV6) &&
+                                  answer_solicitation(frame, tables.gateway_mac, subnet);
+  return answered ? helper<BPF_FUNC_redirect>(frame->ifindex, __u64{0}) : drop(left_to_daemon);
+}
+
+// Runs after copy_access, so the daemon sees what the kernel must not answer.
+extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
+  if (frame->vlan_present != 0) return drop(not_ip);
+  // WPA's handshake. With many drivers, hostapd reads it from a packet socket behind this filter.
+  if (frame->protocol == swapped<__u16>(ETH_P_PAE)) return kPass;
+  if (is_banned(mac_at(frame, ETH_ALEN))) return drop(banned);
+  if (frame->protocol == swapped<__u16>(ETH_P_ARP)) return leave_to_daemon(frame);
+  Packet packet;
+  if (!packet.read(frame, ETH_HLEN)) return drop(not_ip);
+  if (is_control(frame, packet)) return leave_to_daemon(frame);
+  __u64 gateway = 0;
+  __builtin_memcpy(&gateway, tables.gateway_mac, ETH_ALEN);
+  if (mac_at(frame, 0) != gateway || stays_on_link(packet)) return drop(not_for_phones);
+  if (!sent_by_holder(frame, packet)) return drop(wrong_source);
+  const __u32 peer = index_of(packet, packet.destination);
+  if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);
+  // Options could route it by source. The port is another phone's DHCP client.
+  if (!packet.v6 && packet.options) return drop(not_for_phones);
+  if (packet.protocol == IPPROTO_UDP && packet.port(frame) == (packet.v6 ? 546 : 68))
+    return drop(not_for_phones);
+  if (reports_hole_before_replay(frame, packet)) return drop(hole_before_replay);
+  if (to_management(packet)) return drop(management);
+  if (!is_for_router(packet)) return relay(frame, packet);
+  // An interface that is not a bridge keeps its own MAC address, so the kernel took this frame for another
+  // host's.
+  helper<BPF_FUNC_skb_change_type>(frame, PACKET_HOST);
+  return guard_router(frame, packet);
+}
+
+// A bridge gives frames for 01:80:c2:00:00:0x to the port's own stack, where access_in would not see them.
+// hostapd needs those that are not IP.
+extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
+  __u32 start = 0;
+  if (!load(frame, 0, start) || start != swapped(0x0180c200U)) return kPass;
+  Packet packet;
+  const bool arp = frame->protocol == swapped<__u16>(ETH_P_ARP);
+  const bool tagged =
+      frame->protocol == swapped<__u16>(ETH_P_8021Q) || frame->protocol == swapped<__u16>(ETH_P_8021AD);
+  return arp || tagged || packet.read(frame, ETH_HLEN) ? drop(not_for_phones) : kPass;
+}
+
+}  // namespace tidemesh::bpf

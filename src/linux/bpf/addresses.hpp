@@ -1,0 +1,55 @@
+#pragma once
+
+#include "linux/bpf/maps.hpp"
+
+// Whose an address is.
+namespace tidemesh::bpf {
+
+constexpr __u32 kOutside = ~0U;
+constexpr __u32 kGateway = 1;
+
+INLINE bool to_management(const Packet& packet) {
+  return packet.v6 && tables.management != 0 && subnet_of(packet.destination) == tables.management;
+}
+
+INLINE bool is_banned(__u64 mac) { return tables.bans != 0 && lookup<__u8>(&bans, &mac) != nullptr; }
+
+// The address's place in the pool.
+INLINE __u32 index_of(const Packet& packet, const Address& address) {
+  if (packet.v6 && tables.pool6 == 0) return kOutside;
+  const __u64 index = packet.v6 ? subnet_of(address) - tables.pool6 : swapped(address.words[3]) - tables.pool;
+  return index < tables.size ? index : kOutside;
+}
+
+INLINE __u16 host_entry(__u32 index) {
+  const __u32 key = index / 4;
+  const volatile HostGroup* group = lookup<HostGroup>(&hosts, &key);
+  return group != nullptr ? group->entries[index % 4] : 0;
+}
+
+// In the form of Tables::phones.
+INLINE __u64 mac_at(__sk_buff* frame, __u32 offset) {
+  __u64 mac = 0;
+  helper<BPF_FUNC_skb_load_bytes>(frame, offset, &mac, ETH_ALEN);
+  return mac;
+}
+
+INLINE bool sent_by_holder(__sk_buff* frame, const Packet& packet) {
+  const __u16 entry = host_entry(index_of(packet, packet.source));
+  return (entry & kLocal) != 0 && tables.phones[entry % kPhones] == mac_at(frame, ETH_ALEN);
+}
+
+// The router may have an address inside the pool, from a carrier. A phone that is leased it still gets its
+// packets.
+INLINE bool is_for_router(const Packet& packet) {
+  const __u32 index = index_of(packet, packet.destination);
+  if (index == kGateway) return true;
+  return host_entry(index) == 0 && lookup<__u8>(&own_addresses, &packet.destination) != nullptr;
+}
+
+INLINE bool stays_on_link(const Packet& packet) {
+  if (packet.v6) return swapped(packet.destination.words[0]) >> 25 == 0x7f;
+  return swapped(packet.destination.words[3]) >= 0xe0000000;
+}
+
+}  // namespace tidemesh::bpf

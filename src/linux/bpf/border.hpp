@@ -1,0 +1,112 @@
+#pragma once
+
+#include "linux/bpf/frames.hpp"
+#include "linux/bpf/guards.hpp"
+
+// Where phones' packets meet the kernel's own routing.
+namespace tidemesh::bpf {
+
+// What the kernel's rules and routes would do with a packet that has no mark.
+struct Way {
+  // The kernel does not tell a packet for the router from one that it has no route for.
+  enum Kind : __u32 { maybe_local, refused, forwarded } kind;
+  __u32 interface;
+};
+
+INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u32 entrance) {
+  constexpr __u8 kInet = 2;  // AF_INET and AF_INET6 are only in the C library's headers
+  constexpr __u8 kInet6 = 10;
+  // A rule may go by the ports or the DSCP, which a phone chooses.
+  const __u32 ports = packet.ports(frame);
+  bpf_fib_lookup route{.family = packet.v6 ? kInet6 : kInet,
+                       .l4_protocol = packet.protocol,
+                       .sport = swapped<__u16>(ports >> 16),
+                       .dport = swapped<__u16>(ports),
+                       .ifindex = entrance};
+  if (packet.v6) {
+    route.flowinfo = swapped(__u32{packet.dscp()} << 22);
+    __builtin_memcpy(route.ipv6_src, &packet.source, sizeof packet.source);
+    __builtin_memcpy(route.ipv6_dst, &packet.destination, sizeof packet.destination);
+  } else {
+    route.tos = packet.dscp() << 2;
+    route.ipv4_src = packet.source.words[3];
+    route.ipv4_dst = packet.destination.words[3];
+  }
+  switch (helper<BPF_FUNC_fib_lookup>(frame, &route, sizeof route, __u64{0})) {
+    case BPF_FIB_LKUP_RET_SUCCESS:
+    case BPF_FIB_LKUP_RET_NO_NEIGH:
+    case BPF_FIB_LKUP_RET_FRAG_NEEDED:
+      return {Way::forwarded, route.ifindex};
+    case BPF_FIB_LKUP_RET_BLACKHOLE:
+    case BPF_FIB_LKUP_RET_UNREACHABLE:
+    case BPF_FIB_LKUP_RET_PROHIBIT:
+      return {Way::refused};
+    case BPF_FIB_LKUP_RET_NOT_FWDED:
+    case BPF_FIB_LKUP_RET_FWD_DISABLED:
+      return {Way::maybe_local};
+    default:
+      return {Way::forwarded};  // by a route that wraps it, which names no interface
+  }
+}
+
+// In place of a verdict.
+constexpr int kNoWay = -2;
+
+// Gives the kernel a packet for the outside. The border's firewall has the last word, since only it sees the
+// route that the packet takes. The lookup keeps the border's networks closed if that firewall is flushed.
+INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
+  const Way way = look_up(frame, packet, tables.hub);
+  if (way.kind == Way::maybe_local) return suits_router(frame, packet) ? come_in_by_hub(frame) : kNoWay;
+  const Reach reach = reach_of(packet.destination);
+  if (!is_open(reach) && !(is_resolver(reach) && suits_resolver(frame, packet))) {
+    if (!is_internet(reach)) return drop(private_network);
+    if (way.kind == Way::forwarded && way.interface != tables.uplink) return drop(wrong_way_out);
+  }
+  return come_in_by_hub(frame);
+}
+
+// For a packet on its way to a phone. A provider's gateway or resolver answers even when the internet is
+// gone, so errors and private senders prove nothing.
+INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
+  if (tables.uplink == 0) return;
+  Answers& answers = packet.v6 ? tables.answers[0] : tables.answers[1];
+  if (!packet.is_icmp_error(frame)) {
+    if (frame->ingress_ifindex == tables.uplink && is_internet(reach_of(packet.source)))
+      __sync_fetch_and_add(&answers.replies, 1);
+    return;
+  }
+  // The type and code that an unreachable route gives.
+  __u16 error = 0;
+  if (frame->ingress_ifindex == 0 && load(frame, packet.payload, error) &&
+      swapped(error) == (packet.v6 ? 0x0100 : 0x0301))
+    __sync_fetch_and_add(&answers.refusals, 1);
+}
+
+// Whether it is from a host that phones may reach, or an error from a router on the way to one.
+INLINE bool answers_phone(__sk_buff* frame, const Packet& packet) {
+  const Reach reach = reach_of(packet.source);
+  const bool answers_question = is_dns(packet.ports(frame) >> 16) || packet.is_later_fragment() ||
+                                (packet.protocol == IPPROTO_ICMP && !packet.is_ping(frame));
+  if (is_open(reach) || (is_resolver(reach) && answers_question)) return true;
+  constexpr __u32 kIcmpHeader = 8;
+  const __u8 type = packet.icmp_type(frame);
+  Packet quoted;
+  // "Destination unreachable", which includes "fragmentation needed", and "time exceeded".
+  if ((type != 3 && type != 11) || !quoted.read(frame, packet.payload + kIcmpHeader)) return false;
+  const Reach asked = reach_of(quoted.destination);
+  return is_open(asked) || is_resolver(asked);
+}
+
+// For a border's interface behind which phones may reach some hosts. If it does not forward IPv4, their
+// answers come in by the hub, which does. Every other packet is left as it is.
+extern "C" SECTION("tc") int lan_in(__sk_buff* frame) {
+  Packet packet;
+  if (frame->pkt_type != PACKET_HOST || !packet.read(frame, ETH_HLEN) || packet.v6) return kPass;
+  if (is_of_a_vlan(frame)) return kPass;
+  if (index_of(packet, packet.destination) == kOutside || !answers_phone(frame, packet)) return kPass;
+  if (lookup<__u8>(&own_addresses, &packet.destination) != nullptr) return kPass;
+  if (look_up(frame, packet, frame->ifindex).kind != Way::maybe_local) return kPass;
+  return come_in_by_hub(frame);
+}
+
+}  // namespace tidemesh::bpf

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "linux/bpf/frames.hpp"
+
+// Packets that are too long for their next hop. Only hub_out may call these.
+namespace tidemesh::bpf {
+
+constexpr __u16 kDontFragment = 0x4000;
+constexpr __u16 kMoreFragments = 0x2000;
+
+// The kernel then splits a merged TCP packet into shorter ones. It takes what is added for a new header,
+// which leaves less room for data, and can be told to forget that only when it is removed again.
+INLINE bool shorten_segments(__sk_buff* frame, int by) {
+  return make_room(frame, by, BPF_ADJ_ROOM_MAC) &&
+         make_room(frame, -by, BPF_ADJ_ROOM_MAC, BPF_F_ADJ_ROOM_FIXED_GSO);
+}
+
+// The kernel leaves such a checksum alone when it is told that the data have changed.
+INLINE bool is_unfinished(__sk_buff* frame, __u32 checksum_at) {
+  __u16 before = 0;
+  __u16 after = 0;
+  load(frame, checksum_at, before);
+  helper<BPF_FUNC_l4_csum_replace>(frame, checksum_at, __u64{0}, __u64{1}, sizeof before);
+  load(frame, checksum_at, after);
+  store(frame, checksum_at, before);
+  return before == after;
+}
+
+// A packet from a virtual interface may have left its checksum to the hardware, which would see only a
+// fragment.
+INLINE bool finish_checksum(__sk_buff* frame, const Packet& packet) {
+  if (packet.payload == 0 || (packet.protocol != IPPROTO_TCP && packet.protocol != IPPROTO_UDP)) return true;
+  const __u32 checksum_at = packet.payload + (packet.protocol == IPPROTO_TCP ? 16 : 6);
+  if (!is_unfinished(frame, checksum_at)) return true;
+  __u32 piece[32];
+  constexpr __u32 kPieces = ETH_DATA_LEN / sizeof piece + 1;
+  if (packet.length > ETH_DATA_LEN || !resize(frame, sizeof(iphdr) + kPieces * sizeof piece)) return false;
+  __u32 sum = 0;
+  for (__u32 each = 0; each < kPieces; ++each) {
+    if (!load(frame, packet.payload + each * sizeof piece, piece)) return false;
+    sum = sum_of(piece, sum);
+  }
+  const __u16 finished = checksum(sum);
+  return store(frame, checksum_at, finished != 0 ? finished : __u16{0xffff}) &&  // in UDP, 0 means none
+         load(frame, ETH_HLEN, piece) && make_room(frame, -int{sizeof piece}, BPF_ADJ_ROOM_MAC) &&
+         make_room(frame, sizeof piece, BPF_ADJ_ROOM_MAC) && store(frame, ETH_HLEN, piece) &&
+         resize(frame, packet.length);
+}
+
+INLINE bool store_header(__sk_buff* frame, iphdr header, __u16 data, __u16 fragment) {
+  header.tot_len = swapped<__u16>(sizeof header + data);
+  header.frag_off = swapped(fragment);
+  header.check = 0;
+  header.check = checksum(sum_of(header));
+  return store(frame, ETH_HLEN, header, BPF_F_RECOMPUTE_CSUM);
+}
+
+// Each fragment is a copy of all that is left, which hub_out cuts to the length that its header states. What
+// is left after the last round stays in the frame.
+INLINE bool send_fragments(__sk_buff* frame, const iphdr& header, __u32 mtu) {
+  constexpr int kRounds = 8;
+  const __u32 each = ((mtu < ETH_DATA_LEN ? mtu : ETH_DATA_LEN) - sizeof header) & ~7U;
+  __u32 left = frame->len - ETH_HLEN - sizeof header;
+  __u16 fragment = swapped(header.frag_off);
+  for (int round = 0; round < kRounds && left > each; ++round) {
+    if (!store_header(frame, header, each, fragment | kMoreFragments)) return false;
+    helper<BPF_FUNC_clone_redirect>(frame, tables.hub, __u64{0});
+    if (!make_room(frame, -static_cast<int>(each), BPF_ADJ_ROOM_NET)) return false;
+    left -= each;
+    fragment += each / 8;
+  }
+  return store_header(frame, header, left, fragment);
+}
+
+// False if it may not be split. Otherwise the frame has what is still to be sent, which may need splitting
+// again.
+INLINE bool split(__sk_buff* frame, const Packet& packet, __u32 mtu) {
+  iphdr header;
+  if (packet.v6 || packet.options || !load(frame, ETH_HLEN, header) ||
+      (swapped(header.frag_off) & kDontFragment) != 0)
+    return false;
+  if (frame->gso_size != 0) return shorten_segments(frame, length_on_link(frame, packet) - mtu);
+  return finish_checksum(frame, packet) && send_fragments(frame, header, mtu);
+}
+
+}  // namespace tidemesh::bpf

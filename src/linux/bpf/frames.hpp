@@ -1,0 +1,94 @@
+#pragma once
+
+#include <linux/if_packet.h>
+
+#include "linux/bpf/maps.hpp"
+
+// What is around a packet: its link-layer header, its length, and the interfaces.
+namespace tidemesh::bpf {
+
+INLINE const MeshInterface* mesh_interface(__u32 index) {
+  for (const MeshInterface& interface : tables.mesh) {
+    if (interface.index == index) return &interface;
+  }
+  return nullptr;
+}
+
+INLINE bool is_ethernet(__sk_buff* frame) {
+  const MeshInterface* interface = mesh_interface(frame->ifindex);
+  return interface == nullptr || interface->ethernet != 0;
+}
+
+// Where the packet starts in a tunnel's frame. Multipoint GRE, for one, leaves its outer headers before it.
+INLINE __u32 offset_in_tunnel(__sk_buff* frame) {
+  constexpr __u32 kAllHeaders = 256;
+  __u16 start[3]{};
+  const auto read = [&]() __attribute__((always_inline)) {
+    return helper<BPF_FUNC_skb_load_bytes_relative>(frame, 0, start, sizeof start, BPF_HDR_START_NET) == 0;
+  };
+  if (!read()) {
+    const __u32 all = frame->len;
+    helper<BPF_FUNC_skb_pull_data>(frame, all < kAllHeaders ? all : kAllHeaders);
+    read();
+  }
+  __u16 first[3]{};
+  load(frame, 0, first);
+  if (first[0] == start[0] && first[1] == start[1] && first[2] == start[2]) return 0;
+  const bool v6 = frame->protocol == swapped<__u16>(ETH_P_IPV6);
+  const __u32 length = swapped(start[v6 ? 2 : 1]) + (v6 ? sizeof(ipv6hdr) : 0);
+  // A merged packet of over 64 kB states no length.
+  return frame->len - length < kAllHeaders ? frame->len - length : 0;
+}
+
+// It is then another interface's. The tag of VLAN 0 only carries a priority.
+INLINE bool is_of_a_vlan(__sk_buff* frame) {
+  return frame->vlan_present != 0 && (frame->vlan_tci & 0xfff) != 0;
+}
+
+// For a packet that came with no link-layer header. Its addresses are left empty.
+INLINE bool add_ethernet_header(__sk_buff* frame, Packet& packet) {
+  if (helper<BPF_FUNC_skb_change_head>(frame, ETH_HLEN, __u64{0}) != 0) return false;
+  if (packet.payload != 0) packet.payload += ETH_HLEN;
+  return store(frame, 2 * ETH_ALEN, static_cast<__u16>(frame->protocol));
+}
+
+// Cuts the frame's end off, or adds zeros. A merged packet becomes a single one.
+INLINE bool resize(__sk_buff* frame, __u32 packet_length) {
+  return helper<BPF_FUNC_skb_change_tail>(frame, __u64{ETH_HLEN + packet_length}, __u64{0}) == 0;
+}
+
+// Adds bytes, or takes them away, just after the Ethernet header or the IP header. To take away the start of
+// a checksum's data is the only way to make the kernel forget that the checksum is still to be finished.
+INLINE bool make_room(__sk_buff* frame, int bytes, bpf_adj_room_mode after, __u64 flags = 0) {
+  return helper<BPF_FUNC_skb_adjust_room>(frame, bytes, after, flags) == 0;
+}
+
+// The length that a link must carry. Each of the packets in a merged one counts by itself.
+INLINE __u32 length_on_link(__sk_buff* frame, const Packet& packet) {
+  if (frame->gso_size == 0) return frame->len - ETH_HLEN;
+  constexpr __u32 kTcpWords = 12;
+  constexpr __u32 kUdpHeader = 8;
+  __u8 words = 0;
+  load(frame, packet.payload + kTcpWords, words);
+  const __u32 header = packet.protocol == IPPROTO_TCP ? (words >> 4) * 4 : kUdpHeader;
+  return packet.payload - ETH_HLEN + header + frame->gso_size;
+}
+
+// As it is now, even if no daemon runs. 0 if the interface has gone.
+INLINE __u32 mtu_of(__sk_buff* frame, __u32 interface) {
+  __u32 mtu = 0;
+  helper<BPF_FUNC_check_mtu>(frame, interface, &mtu, 0, __u64{0});
+  return mtu;
+}
+
+// To hub_out.
+INLINE int go_out_by_hub() { return helper<BPF_FUNC_redirect>(tables.hub, __u64{0}); }
+
+// To the kernel's own routing.
+INLINE int come_in_by_hub(__sk_buff* frame) {
+  if (!store(frame, 0, tables.hub_mac)) return drop(not_routable);
+  frame->mark = 0;
+  return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
+}
+
+}  // namespace tidemesh::bpf

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "linux/bpf/errors.hpp"
+#include "linux/bpf/forward.hpp"
+#include "linux/bpf/fragments.hpp"
+
+// The program on the hub, which has the kernel's own packets for the pool, and those that met a snag.
+namespace tidemesh::bpf {
+
+extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
+  Packet packet;
+  if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet) || !cut_to_length(frame, packet))
+    return drop(not_routable);
+  if (index_of(packet, packet.destination) != kOutside) count_answer(frame, packet);
+  const Outcome outcome = forward(frame, packet, packet.ttl);
+  if (outcome.snag == Snag::none) return outcome.verdict;
+  if (outcome.snag == Snag::too_long && split(frame, packet, outcome.mtu)) return go_out_by_hub();
+  return send_error(frame, packet, outcome);
+}
+
+}  // namespace tidemesh::bpf

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <linux/pkt_cls.h>
+
+#include "linux/bpf/packet.hpp"
+
+using namespace tidemesh::bpf;
+
+// The state that all the programs share. libbpf finds no map that is inside a namespace.
+extern "C" {
+
+Tables tables;
+
+// The daemon fits it to the pool.
+MAP(hosts, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, __u32, HostGroup);
+// Babel's routes, to places in Tables::hops.
+MAP(prefixes, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kPrefixes, Destination, __u8);
+MAP(own_addresses, BPF_MAP_TYPE_HASH, 0, kOwnAddresses, Address, __u8);
+MAP(networks, BPF_MAP_TYPE_LPM_TRIE, BPF_F_NO_PREALLOC, kNetworks, PrefixKey, Reach);
+// MAC addresses, in the form of Tables::phones.
+MAP(bans, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kBans, __u64, __u8);
+// To places in Tables::hops and Tables::outlets.
+MAP(places, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, kHops, HopKey, __u8);
+// Of Alerts. One that finds no room is raised again soon.
+struct AlertsMap {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[4096];
+} alerts SECTION(".maps");
+}
+
+namespace tidemesh::bpf {
+
+// Passing a packet on lets the operator's own filters run too.
+constexpr int kPass = TC_ACT_UNSPEC;
+
+// Every drop is counted.
+INLINE int drop(Drop why) {
+  __sync_fetch_and_add(&tables.drops[why], 1);
+  return TC_ACT_SHOT;
+}
+
+// A token bucket in one number: `paid` is when it will be full again.
+INLINE bool afford(__u64& paid, __u64 per_second, __u64 burst) {
+  const __u64 price = 1'000'000'000 / per_second;
+  const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
+  const __u64 from = paid > now ? paid : now;
+  if (from - now >= burst * price) return false;
+  paid = from + price;
+  return true;
+}
+
+}  // namespace tidemesh::bpf

@@ -1,0 +1,92 @@
+#pragma once
+
+#include "linux/bpf/forward.hpp"
+
+// The programs on the mesh interfaces.
+namespace tidemesh::bpf {
+
+INLINE void note_sender(__sk_buff* frame, const Packet& packet) {
+  Sender& sender = tables.senders[sender_slot(frame->ifindex, packet.source)];
+  const __u64 mac = mac_at(frame, ETH_ALEN);
+  sender.address = packet.source;
+  sender.interface = frame->ifindex;
+  __builtin_memcpy(sender.mac, &mac, ETH_ALEN);
+  __u32 start = 0;
+  if (!load(frame, ETH_HLEN, start)) return;
+  start = swapped((swapped(start) & ~kLabelMask) | label_of(mac, tables.salt));
+  store(frame, ETH_HLEN, start, BPF_F_RECOMPUTE_CSUM);
+}
+
+// Of the neighbour whose MAC address is at that offset of the frame.
+INLINE const __u8* place_of(__sk_buff* frame, bool ethernet, __u64 offset) {
+  HopKey key{.interface = frame->ifindex};
+  if (ethernet) helper<BPF_FUNC_skb_load_bytes>(frame, offset, key.mac, ETH_ALEN);
+  return lookup<__u8>(&places, &key);
+}
+
+INLINE void watch_sent(__u8 place, __u64 now) {
+  const Alert alert{place, tables.watches[place].on_sent(now)};
+  if (alert.alarm != Alarm::none) helper<BPF_FUNC_ringbuf_output>(&alerts, &alert, sizeof alert, __u64{0});
+}
+
+// Packets that are neither from nor to the pool are the kernel's.
+extern "C" SECTION("tc") int mesh_in(__sk_buff* frame) {
+  Packet packet;
+  const bool ethernet = is_ethernet(frame);
+  const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
+  if (is_of_a_vlan(frame) || !packet.read(frame, offset)) return kPass;
+  const bool on_link = stays_on_link(packet);
+  if (const __u8* place = place_of(frame, ethernet, ETH_ALEN))
+    tables.watches[*place].on_heard(helper<BPF_FUNC_ktime_get_ns, __u64>(), !on_link);
+  if (packet.v6 && ethernet && on_link && packet.port(frame) == kBabelPort) note_sender(frame, packet);
+  // It may be for an interface that shares the cable. No router sends a phone's packet that way.
+  if (ethernet && frame->pkt_type != PACKET_HOST) return kPass;
+  const bool from_phone = index_of(packet, packet.source) != kOutside;
+  if (!from_phone && index_of(packet, packet.destination) == kOutside) return kPass;
+  if (to_management(packet)) return drop(management);
+  if (on_link || is_for_router(packet)) return from_phone ? guard_router(frame, packet) : kPass;
+  if (ethernet) {
+    if (frame->vlan_present != 0) helper<BPF_FUNC_skb_vlan_pop>(frame);
+  } else if (offset != 0) {
+    // No helper takes the outer headers off, but the frame loses them as it comes in again.
+    return helper<BPF_FUNC_redirect>(frame->ifindex, __u64{BPF_F_INGRESS});
+  } else if (!add_ethernet_header(frame, packet)) {
+    return drop(not_routable);
+  }
+  return relay(frame, packet);
+}
+
+// Names the shaper's class for the packet. False if the packet is to be dropped.
+INLINE bool classify(__sk_buff* frame, const Packet& packet, bool ethernet) {
+  const __u8* place = place_of(frame, ethernet, 0);
+  if (place == nullptr) return true;
+  const __u32 sender = index_of(packet, packet.source);
+  const __u32 phone = sender != kOutside ? sender : index_of(packet, packet.destination);
+  const auto now = helper<BPF_FUNC_ktime_get_ns, __u64>();
+  watch_sent(*place, now);
+  const Offer offer{frame->len, *place, phone, packet.ports(frame), packet.ecn_capable()};
+  const auto [lane, marked] = tables.outlets[*place].admit(now, offer, tables.usage);
+  if (marked) helper<BPF_FUNC_skb_ecn_set_ce>(frame);
+  frame->priority = class_of(*place, lane);
+  return lane != Lane::dropped;
+}
+
+extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
+  Packet packet;
+  const bool ethernet = is_ethernet(frame);
+  const __u32 offset = ethernet ? ETH_HLEN : offset_in_tunnel(frame);
+  if (is_of_a_vlan(frame) || !packet.read(frame, offset) || stays_on_link(packet)) return kPass;
+  const bool to_phone = index_of(packet, packet.destination) != kOutside;
+  if (to_phone || index_of(packet, packet.source) != kOutside) limit_to_best_effort(frame, packet, offset);
+  if (!classify(frame, packet, ethernet)) return drop(over_pace);
+  // A path can be longer than the usual TTL of 64, so a packet gets a new one as it enters the mesh. Those
+  // under 32 are left for traceroute. One has already been taken off.
+  const __u32 from = frame->ingress_ifindex;
+  if (packet.ttl < 31 || (from != 0 && mesh_interface(from) != nullptr)) return kPass;
+  const bool own_error = from == 0 && packet.is_icmp_error(frame);
+  if ((from != 0 && from == tables.access) || to_phone || to_management(packet) || own_error)
+    packet.set_ttl(frame, offset, kMeshTtl);
+  return kPass;
+}
+
+}  // namespace tidemesh::bpf
