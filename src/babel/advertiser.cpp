@@ -19,7 +19,6 @@ constexpr size_t kMaxAckBytes = 128;
 constexpr Duration kAckDelay = 10ms;
 constexpr Centiseconds kStockAckDeadline{10};
 constexpr int kMaxBackoff = 5;
-constexpr Duration kHeldRetry = 10ms;
 
 // A stock neighbour's refresh slows down as the table grows, so that it costs at most about 6 kB/s.
 Centiseconds refresh_interval(size_t prefixes) {
@@ -107,11 +106,6 @@ bool Advertiser::admit(const AckRequest& request) {
   return true;
 }
 
-void Advertiser::withhold_acks() {
-  acks_.clear();
-  acks_due_ = kNever;
-}
-
 void Advertiser::on_ack(const Ack& ack) {
   const auto batch = std::ranges::find(in_flight_, ack.opaque, &Batch::number);
   if (batch == in_flight_.end()) return;
@@ -146,19 +140,6 @@ void Advertiser::requeue_lost() {
   }
 }
 
-void Advertiser::release_held() {
-  std::erase_if(held_, [&](Index index) {
-    Destination& destination = table_[index];
-    if (wants_route(destination) && context_.host.forwarding().lags(destination.prefix)) return false;
-    destination.urgent &= ~only(neighbour_.id);
-    enqueue(index, true);
-    return true;
-  });
-  // The more there are, the longer it takes to ask after them.
-  release_due_ =
-      held_.empty() ? kNever : context_.now + kHeldRetry * static_cast<int>(1 + held_.size() / 1024);
-}
-
 Time Advertiser::send_at() const {
   if (!resetting_ && urgent_.empty() && bulk_.empty() && one_offs_.empty()) return kNever;
   if (in_flight_.size() >= (resetting_ ? 1 : kMaxInFlight)) return kNever;
@@ -171,13 +152,12 @@ Time Advertiser::send_at() const {
 Time Advertiser::due() const {
   if (!neighbour_.up()) return kNever;
   const Time retry = in_flight_.empty() ? kNever : in_flight_.front().sent + timeout();
-  return std::min({send_at(), retry, acks_due_, refresh_due_, release_due_});
+  return std::min({send_at(), retry, acks_due_, refresh_due_});
 }
 
 std::optional<Buffer> Advertiser::take() {
   const Time now = context_.now;
   requeue_lost();
-  if (now >= release_due_) release_held();
   if (now >= refresh_due_) offer_all();
 
   Writer out;
@@ -228,13 +208,6 @@ void Advertiser::write_updates(Writer& out, size_t room, Batch& batch) {
     const bool finite = wants_route(destination);
     const bool owed = (destination.dirty & bit) != 0 && (finite || (destination.told & bit) != 0);
     (urgent ? destination.urgent : destination.bulk) &= ~bit;
-    // Feasibility holds for the route that is advertised, and packets follow the kernel's.
-    if (owed && finite && context_.host.forwarding().lags(destination.prefix)) {
-      if ((destination.urgent & bit) == 0) held_.push_back(index);
-      destination.urgent |= bit;
-      release_due_ = std::min(release_due_, context_.now + kHeldRetry);
-      continue;
-    }
     destination.dirty &= ~bit;
     if (!owed) {
       settled_(index);

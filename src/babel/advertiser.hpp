@@ -34,8 +34,6 @@ class Advertiser {
 
   // Plans the acknowledgment of one of the neighbour's batches. False if the batch has been overtaken.
   bool admit(const AckRequest& request);
-  // As if they had been lost, so that the neighbour sends those batches again.
-  void withhold_acks();
   void on_ack(const Ack& ack);
 
   // Gives the chunk to send now, if any.
@@ -52,7 +50,6 @@ class Advertiser {
   bool wants_route(const Destination& destination) const;
   void enqueue(Index index, bool urgent);
   void requeue_lost();
-  void release_held();
   Duration timeout() const;
   Time send_at() const;
   void write_batch(Writer& out);
@@ -69,9 +66,6 @@ class Advertiser {
   // A destination may be in a queue and no longer dirty, or in both queues.
   std::deque<Index> urgent_;
   std::deque<Index> bulk_;
-  // Those that wait for the kernel to have their route. They count as standing in the urgent queue.
-  std::vector<Index> held_;
-  Time release_due_ = kNever;
   std::deque<std::variant<SeqnoRequest, Update>> one_offs_;
   std::deque<Batch> in_flight_;
   int backoff_ = 0;

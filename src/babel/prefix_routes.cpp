@@ -131,11 +131,9 @@ void PrefixRoutes::on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& t
   if (multicast && neighbour.tidemesh) return;
   Advertiser& advertiser = advertisers_.at(neighbour.id);
   bool admitted = !neighbour.tidemesh;
-  std::vector<Prefix> retracted;
   for (const Tlv& tlv : tlvs) {
     if (const auto* update = std::get_if<Update>(&tlv)) {
       if (admitted) on_update(neighbour, *update);
-      if (admitted && update->prefix && update->distance.retraction()) retracted.push_back(*update->prefix);
     } else if (const auto* ack_request = std::get_if<AckRequest>(&tlv)) {
       admitted = advertiser.admit(*ack_request);
     } else if (const auto* ack = std::get_if<Ack>(&tlv)) {
@@ -146,11 +144,6 @@ void PrefixRoutes::on_tlvs(const Neighbour& neighbour, const std::vector<Tlv>& t
       on_seqno_request(neighbour.id, *seqno_request);
     }
   }
-  // Once a retraction is acknowledged, the neighbour may send such packets by a shorter prefix, and back
-  // here.
-  if (std::ranges::any_of(retracted,
-                          [&](const Prefix& prefix) { return context_.host.forwarding().lags(prefix); }))
-    advertiser.withhold_acks();
 }
 
 std::optional<RouteTable::Index> PrefixRoutes::find_or_add(const Prefix& prefix) {

@@ -42,7 +42,7 @@ struct Departure {
 };
 
 // The forwarding tables. Changes must take effect in the order given, and before any packet that is
-// sent after them leaves, except while lags() says otherwise: loop freedom rests on that.
+// sent after them leaves: loop freedom rests on that.
 //
 // A packet for the pool follows a local host route, or else an anchored host route, or else a prefix
 // route inside the pool. Failing those it is dropped: it never takes a shorter prefix.
@@ -60,9 +60,6 @@ class Forwarding {
   // Babel's prefix routes. No next hop means unreachable, with no fallback to a covering route.
   virtual void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
   virtual void forget_prefix(const Prefix& prefix) = 0;
-  // Whether packets for the prefix may still go as they did before its last change, since the kernel is busy
-  // or has refused it.
-  virtual bool lags(const Prefix& /*prefix*/) { return false; }
 
   // These two are given each feasibility distance before it is advertised, to become the next daemon's
   // Preserved.

@@ -228,7 +228,6 @@ void Daemon::send_mesh(InterfaceId interface, const Ipv6& to, Bytes packet, Urge
 }
 
 void Daemon::send_access(Bytes frame) {
-  kernel_.netlink.flush();
   if (!access_ || !access_->send(frame)) ++unsent_access_;
 }
 

@@ -76,7 +76,6 @@ size_t Replayer::replay(const Departure& departure, const NextHop& via) {
   const std::optional<MeshLink>& link = kernel_.next_hops.link(via.interface);
   const bpf::Hop& hop = kernel_.programs.tables().hops[kernel_.next_hops.place(via)];
   if (!link || hop.interface == 0) return 0;
-  kernel_.netlink.flush();
   size_t sent = 0;
   for (Buffer& copy : copies_.take(departure, last_heard(departure.address)))
     sent += send(std::move(copy), *link, hop);

@@ -69,7 +69,7 @@ void measure() {
   const double fill = micros_each(kHosts, move_host) * kHosts / 1000;
   const double host = micros_each(2 * kHosts, move_host);
   const double anchor = micros_each(5 * kAnchors, move_anchor);
-  const os::Netlink::Batch written = kernel.netlink.progress().done;
+  const os::Netlink::Batch written = kernel.netlink.done();
   os::Listing listing{.after = written};
   const double list = micros_each(1, [&](uint32_t) {
     listing.read(kernel.netlink);
@@ -83,8 +83,7 @@ void measure() {
     step = std::max(step, one);
   }
   std::filesystem::remove(undo);
-  if (kernel.netlink.progress().done != written)
-    throw std::runtime_error("the comparison found a difference");
+  if (kernel.netlink.done() != written) throw std::runtime_error("the comparison found a difference");
   if (kernel.netlink.failures() != 0) throw std::runtime_error("the kernel refused some changes");
   fmt::print("{:8} {:9.1f} ms {:9.3f} us {:11.3f} us {:7.2f} ms {:7.2f} ms {:9.2f} ms\n", "", fill, host,
              anchor, list / 1000, compare / 1000, step / 1000);

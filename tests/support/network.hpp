@@ -78,22 +78,9 @@ class RecordingHost : public Host, public Forwarding {
   void drop_host(Ipv4 address) override { hosts.erase(address); }
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override { anchors[anchor] = via; }
   void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) override {
-    asked_[prefix] = via;
-    if (!busy_) prefixes[prefix] = via;
+    prefixes[prefix] = via;
   }
-  void forget_prefix(const Prefix& prefix) override {
-    asked_.erase(prefix);
-    if (!busy_) prefixes.erase(prefix);
-  }
-  bool lags(const Prefix& prefix) override {
-    if (!busy_) return false;
-    return asked_.contains(prefix) != prefixes.contains(prefix) ||
-           (asked_.contains(prefix) && asked_[prefix] != prefixes[prefix]);
-  }
-  // A busy kernel changes no prefix route.
-  void set_busy(bool busy) {
-    if (std::exchange(busy_, busy)) prefixes = asked_;
-  }
+  void forget_prefix(const Prefix& prefix) override { prefixes.erase(prefix); }
   void pace(const NextHop& to, uint32_t ns_per_byte) override {
     outlets[router_at(to.address)].ns_per_byte = ns_per_byte;
   }
@@ -111,8 +98,6 @@ class RecordingHost : public Host, public Forwarding {
   std::map<size_t, bpf::Outlet> outlets;
 
  private:
-  std::map<Prefix, std::optional<NextHop>> asked_;
-  bool busy_ = false;
 };
 
 // A Node is built from (Context&, entropy), has a member `babel::Speaker speaker`, and has a `Time poll()`

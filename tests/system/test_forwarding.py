@@ -113,6 +113,7 @@ def test_forwarding_outlasts_the_daemon(net: Network, mode: dict[str, Any]) -> N
 def test_a_new_daemon_uses_nothing_that_the_last_one_left(net: Network, mode: dict[str, Any]) -> None:
     first, second = net.line(2, **mode)
     street = populate(net, [first, second])
+    rules = first.run("ip rule")
     for router in street.routers:
         router.kill()
     first.start()
@@ -121,7 +122,7 @@ def test_a_new_daemon_uses_nothing_that_the_last_one_left(net: Network, mode: di
     assert not street.near.pings(street.far.address)
     assert not street.near.pings(street.far.address6())
     assert street.far.address not in first.run("ip route show table all")
-    assert first.run("ip rule").count("lookup 116") == 1
+    assert first.run("ip rule") == rules
     assert first.run("tc filter show dev br-guest ingress").count("direct-action") == 1
     second.start()
     street.far.wait_to_ping(street.near.address)

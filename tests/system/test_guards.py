@@ -95,7 +95,7 @@ def test_a_phone_cannot_speak_the_mesh_protocol(cafe: Cafe) -> None:
         air.send(to_mac, guest.mac, *udp_packet("fe80::99", destination, b"\x2a\x02\0\0refuse", 6696, ttl=1))
     cafe.assert_only_honest_packets_pass(Capture(cafe.other))
     assert delivered() == before and not mesh.received(b"refuse")
-    assert guest.pings(cafe.other.address6()) and delivered() > before
+    assert guest.pings("2001:db8:0:1::1") and delivered() > before
 
 
 def test_a_phone_reaches_only_the_open_ports_of_any_router(cafe: Cafe) -> None:

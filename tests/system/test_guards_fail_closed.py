@@ -98,22 +98,31 @@ def test_a_subnet_on_a_mesh_interface_is_no_part_of_the_mesh(net: Network, kind:
 
 
 def test_every_address_that_the_kernel_takes_for_its_own_is_guarded(net: Network) -> None:
-    _, border, lamp = district(net)
+    server, border, lamp = district(net)
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     for address in [SERVER, SERVER6]:
         phone.wait_to_ping(address)
     for router in [border, lamp]:
         router.kill()  # the guards must need no list of these
+    own = {}
     for router, number in [(lamp, 1), (border, 2)]:
         router.run(f"ip address add 203.0.{112 + number}.1/24 dev lo")
         router.run(f"ip route add local 2001:db8:ee0{number}::/64 dev lo")
         router.run(f"ip address add 2001:db8:ef0{number}::1/128 dev lo")
-        for address in [f"203.0.{112 + number}.9", f"2001:db8:ee0{number}::9", f"2001:db8:ef0{number}::1"]:
-            assert_only_open_port(phone, router, address)
+        own[router] = [f"203.0.{112 + number}.9", f"2001:db8:ee0{number}::9", f"2001:db8:ef0{number}::1"]
+    for address in own[border]:
+        assert_only_open_port(phone, border, address)
+    internet = Capture(server, "eth0")
+    for address in own[lamp]:  # its kernel never sees these
+        with listening(lamp, address, CLOSED) as closed:
+            phone.send_udp(phone.address6() if ":" in address else phone.address, address, address.encode(),
+                           CLOSED)
+            internet.wait_for(address.encode())
+            assert not heard(closed)
     # With forwarding off, the kernel does not tell the guard where a packet would go.
-    lamp.sysctl("net.ipv4.conf.br-guest.forwarding", 0)
-    assert_only_open_port(phone, lamp, "203.0.113.9")
+    border.sysctl("net.ipv4.conf.tidemesh0.forwarding", 0)
+    assert_only_open_port(phone, border, "203.0.114.9")
 
 
 def replace_queue(router: Router, interface: str, *filters: str) -> None:

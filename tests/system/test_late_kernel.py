@@ -6,7 +6,7 @@ import os
 from pathlib import Path
 from typing import Iterator
 
-from rig import Network, Router, holds_for, wait_for
+from rig import Network, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 from rig.tracing import traced
 
@@ -31,8 +31,8 @@ def only_the_event_loop_runs(router: Router) -> Iterator[None]:
             ptrace(PTRACE_DETACH, thread, None, None)
 
 
-def test_no_route_is_advertised_before_the_kernel_has_it(net: Network) -> None:
-    settings = {"ipv6": POOL6, "management": "fd5e:7a1d:e000::/64"}
+def test_phones_take_a_new_way_out_while_the_kernel_is_busy(net: Network) -> None:
+    settings = {"ipv6": POOL6}
     border = add_border(net, add_internet(net), "border", 1, **settings)
     first, slow, third, fourth = lamps = net.line(4, 0, **settings)
     direct = net.link(border, first)
@@ -43,20 +43,17 @@ def test_no_route_is_advertised_before_the_kernel_has_it(net: Network) -> None:
     phone.address6()
 
     def ways(router: Router) -> str:
-        return "".join(router.run(f"ip {family} route show default table 116") for family in ["-4", "-6"])
+        return "".join(router.run(f"ip {family} route show default") for family in ["-4", "-6"])
 
     wait_for("each to take its nearest way",
              lambda: ways(slow).count("to-r0") == ways(third).count("to-r3") == 2, timeout=40)
-    office = wait_for("the border's address",
-                      lambda: [row["address"] for row in first.ctl("routers") if row["name"] == "border"])[0]
     with only_the_event_loop_runs(slow):
         direct.cut()
-        first.wait_to_ping(office, timeout=10)  # which needs no change of the kernel's routes
         slow.run("ip address add 192.0.2.1/32 dev lo")  # a notice, which must not make the loop wait
-        holds_for("no two routers send to each other",
-                  lambda: "to-r1" not in ways(first) and "to-r0" in ways(slow) and slow.ctl("status"), 3)
-    for address in [SERVER, SERVER6]:
-        phone.wait_to_ping(address)
+        for address in [SERVER, SERVER6]:
+            phone.wait_to_ping(address, timeout=10)
+        assert ways(slow).count("to-r0") == 2, "the kernel was not late"
+    wait_for("the kernel to catch up", lambda: ways(slow).count("to-r2") == 2)
 
 
 def test_the_event_loop_leaves_changes_of_route_to_a_thread(net: Network) -> None:

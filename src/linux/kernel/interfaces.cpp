@@ -113,7 +113,7 @@ Time Interfaces::poll(Time now) {
 void Interfaces::start_look(Time now) {
   const auto look = std::make_shared<Look>(
       Look{notices_.take_breaks(), {management_, kernel_.programs.networks(), in_charge_}, now >= due_});
-  look->listing.after = kernel_.netlink.progress().done;
+  look->listing.after = kernel_.netlink.done();
   if (now >= routes_due()) {
     look->listing.routes.emplace();
     routes_listed_ = now;

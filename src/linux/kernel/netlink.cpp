@@ -4,8 +4,6 @@ namespace tidemesh::os {
 namespace {
 
 constexpr size_t kBatchBytes = 16384;
-// Well under the time in which a neighbour's probe counts as lost.
-constexpr auto kPatience = std::chrono::milliseconds(10);
 
 // The errno in an NLMSG_ERROR or NLMSG_DONE.
 int error_in(const nlmsghdr& message) { return -*static_cast<const int*>(mnl_nlmsg_get_payload(&message)); }
@@ -68,15 +66,13 @@ Netlink::Batch Netlink::queue(Request request) {
   return gathering_;
 }
 
-Netlink::Progress Netlink::progress() const {
+Netlink::Batch Netlink::done() const {
   const std::lock_guard lock(mutex_);
-  return progress_;
+  return done_;
 }
 
 // Each batch takes one of the thread's few places, so changes gather while it is behind.
 void Netlink::flush() {
-  if (queued_.empty()) return;
-  if (writer_) writer_->wait(kPatience);
   if (!behind()) hand_over();
 }
 
@@ -85,7 +81,6 @@ void Netlink::hand_over() {
   const Batch batch = gathering_++;
   if (!writer_) return write(std::exchange(queued_, {}), batch);
   writer_->add([this, batch, requests = std::exchange(queued_, {})] { write(requests, batch); });
-  writer_->wait(kPatience);
 }
 
 void Netlink::defer(std::function<void(const Attempt&)> job) {
@@ -112,7 +107,7 @@ void Netlink::write(const Buffer& requests, Batch batch) {
   if (!whole && refusal == 0) refusal = ENOBUFS;
   {
     const std::lock_guard lock(mutex_);
-    progress_ = {batch, refusal != 0 ? batch : progress_.refused};
+    done_ = batch;
   }
   if (refusal != 0) complain(refusal);
 }

@@ -84,19 +84,15 @@ class Netlink {
 
   // Queued requests go to the kernel in batches, which are numbered from 1.
   using Batch = uint64_t;
-  struct Progress {
-    Batch done = 0;
-    Batch refused = 0;  // the last of which a request may have failed
-  };
 
   // Queued requests are done in order, by flush() at the latest. A failure is logged and counted.
   Batch queue(Request request);
-  Progress progress() const;
+  Batch done() const;
   void flush();
   uint64_t failures() const { return failures_; }
 
   // Every change takes a lock that a driver or another namespace may hold for long. From this call on, a
-  // thread waits for it, and flush() waits only briefly for that thread.
+  // thread waits for it, and flush() does not.
   void write_behind() { writer_ = std::make_unique<JobThread>(); }
   bool behind() const { return writer_ && !writer_->idle(); }
   // Runs `job` after the queued requests, on that thread if there is one. It gets what attempt() would give.
@@ -150,7 +146,7 @@ class Netlink {
   Buffer queued_;
   Batch gathering_ = 1;
   mutable std::mutex mutex_;  // for the next
-  Progress progress_;
+  Batch done_ = 0;
   std::atomic<uint32_t> failures_ = 0;
   Time next_complaint_;
   std::unique_ptr<JobThread> writer_;  // last, since its jobs use the rest

@@ -81,7 +81,7 @@ std::optional<Mac> NextHops::mac_of_packet(int link, const Entry& from) const {
 NextHops::Ways NextHops::prepare(const NextHop& to) {
   const Entry& entry = find_or_add(to);
   netlink_.flush();
-  const bool by_kernel = entry.key && netlink_.progress().done >= entry.told;
+  const bool by_kernel = entry.key && netlink_.done() >= entry.told;
   return {by_kernel, entry.claimed || by_kernel ? entry.claimed : entry.mac};
 }
 

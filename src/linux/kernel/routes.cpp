@@ -46,7 +46,7 @@ void Routes::take_over() {
   in_charge_ = true;
   for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(wanted.target)));
   netlink_.finish();
-  Listing listing{.after = netlink_.progress().done, .routes = read_routes(netlink_)};
+  Listing listing{.after = netlink_.done(), .routes = read_routes(netlink_)};
   listing.read(netlink_);
   for (const auto& [link, address, mac] : listing.neighbours) {
     const bool multicast = !address.link_local() && next_hops_.interface_at(link);
