@@ -50,7 +50,7 @@ bool seen_out(const Inquiry& inquiry, const Bid& bid, RouterIndex router, Durati
          t >= lapse_of(inquiry, bid) + timeline.merge_limit();
 }
 
-// The release or NAK that ended the claim at a router which knew it, or null.
+// The NAK that ended the claim at a router which knew it, or null.
 const Sight* ending_of(const Inquiry& inquiry, const Bid& bid) {
   const Sight* ending = bid.ending;
   const bool taken = ending != nullptr && inquiry.timeline.settled(ending->router, ending->t, ending->t) &&

@@ -38,7 +38,7 @@ Ledger::Ledger(const Scenario& scenario, const Record& record)
     for (const Hold& hold : phone.holds) {
       all_.push_back(&hold);
       holds_[hold.address.value].push_back(&hold);
-      if (!hold.ended_by(Saw::released) && !hold.ended_by(Saw::nak)) continue;
+      if (!hold.ended_by(Saw::nak)) continue;
       for (Bid& bid : phone.bids) {
         if (std::ranges::count(hold.acks, bid.sight) > 0) bid.ending = hold.ending;
       }

@@ -41,7 +41,7 @@ struct Hold {
 struct Bid {
   const Sight* sight = nullptr;   // its `ack`, or the `request` or `solicited` if the phone heard none
   Duration t{};                   // when that router was first asked
-  const Sight* ending = nullptr;  // the release or NAK that ended the hold of that `ack`
+  const Sight* ending = nullptr;  // the NAK that ended the hold of that `ack`
 
   bool heard() const { return sight->saw == Saw::ack; }
 };

@@ -16,8 +16,6 @@ constexpr ptrdiff_t kDeclines = 3;
 // consent, so that router keeps it aside for minutes unless it can ask the borrower.
 constexpr Duration kPrompt = 1s;
 constexpr Duration kLoan = 4min;
-// A declined address is out of use for as long as its claim would have run and rested.
-constexpr Duration kQuarantineMargin = 12s;
 
 // Other phones may have claims or offers on every address that the fragment may hand out.
 bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
@@ -34,12 +32,9 @@ bool may_be_full(const Inquiry& inquiry, const Sight& request, Duration due) {
       const bool lent = dragged && sight.asking == Asking::discover && bid.t < request.t &&
                         request.t < bid.t + kLoan &&
                         !inquiry.timeline.steady(sight.router, request.router, request.t, due);
-      const bool quarantined = bid.ending != nullptr && bid.ending->saw == Saw::declined &&
-                               request.t < bid.ending->t + inquiry.scenario.lease + kQuarantineMargin;
       unnamed += lent && bid.heard();
-      if (bid.t > due ||
-          (!lent && !quarantined && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t)) &&
-           !may_stand(inquiry, bid, request.router, due)))
+      if (bid.t > due || (!lent && !may_stand(inquiry, bid, request.router, std::max(bid.t, request.t)) &&
+                          !may_stand(inquiry, bid, request.router, due)))
         continue;
       if (sight.address != Ipv4{}) {
         if (share.contains(sight.address)) named.insert(sight.address);

@@ -11,7 +11,7 @@ namespace {
 constexpr std::array kSights{"associated", "left",      "ack",     "nak",      "deauth",
                              "released",   "expired",   "reached", "discover", "declined",
                              "request",    "solicited", "assumed"};
-constexpr std::array kEvents{"ready",    "lease", "released",     "revoked",        "expired", "location",
+constexpr std::array kEvents{"ready",    "lease", "declined",     "revoked",        "expired", "location",
                              "conflict", "clone", "neighbour up", "neighbour down", "problem"};
 
 const char* name_of(EventKind kind) { return kEvents.at(static_cast<size_t>(kind)); }

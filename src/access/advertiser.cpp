@@ -14,6 +14,13 @@ constexpr Duration kLeastGap = 1s;
 // How long a phone whose prefix is withdrawn has to come back, or to answer while it is asked often.
 constexpr Duration kRenumbering = 1min;
 constexpr size_t kMaxPrefixes = 4;
+// For a lease that may turn out to be over. Android ignores a prefix of under 3 minutes.
+constexpr Seconds kRecalledLifetime = 5min;
+
+// A phone ignores any attempt to shorten this (RFC 4862 section 5.5.3), so it never outlasts the lease.
+Seconds promised(const Server::Authority::Held& held) {
+  return held.recalled ? std::min(held.remaining, kRecalledLifetime) : held.remaining;
+}
 
 bool link_local(const Ipv6& address) { return Prefix::of(address, 64) == Prefix::of(kGatewayLinkLocal, 64); }
 
@@ -200,7 +207,7 @@ void Advertiser::serve_hosted(Mac mac, Phone& phone, Held held) {
   if (withheld || (runs_low(held) && !doubted)) probe(mac);
   // Several advertisements fit in any lifetime, so one or two may be lost.
   const Duration interval =
-      std::clamp<Duration>(Duration(held.remaining) / 4, kLeastGap, context_.random.between(300s, 600s));
+      std::clamp<Duration>(Duration(promised(held)) / 4, kLeastGap, context_.random.between(300s, 600s));
   // But a phone that missed the news lives by what it was told before, perhaps by another router.
   schedule(mac, phone, std::min(interval, std::max(kRetry, 3 * (context_.now - phone.changed))));
 }
@@ -239,8 +246,7 @@ void Advertiser::advertise(Mac mac, const Phone& phone, const std::optional<Held
   std::vector<PrefixInformation> prefixes;
   // A lifetime of zero would withdraw a prefix whose renewal may be on its way.
   if (held && held->remaining > 0s) {
-    // A phone ignores any attempt to shorten this (RFC 4862 section 5.5.3), so it never outlasts the lease.
-    const Seconds valid = std::min<Seconds>(held->remaining, kAdvertisedLifetime);
+    const Seconds valid = std::min<Seconds>(promised(*held), kAdvertisedLifetime);
     prefixes.push_back({pool.subnet_of(held->address), valid, valid * 3 / 4});
   }
   // The phone may have lost an address at another router, or before this one started.

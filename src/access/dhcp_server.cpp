@@ -10,7 +10,7 @@ using Kind = LeaseRequest::Kind;
 DhcpServer::DhcpServer(Context& context, Server::Authority& authority, Guard& guard)
     : context_(context), authority_(authority), guard_(guard), next_sweep_(context.now) {}
 
-void DhcpServer::on_message(const DhcpMessage& message, Duration waited) {
+void DhcpServer::on_message(const DhcpMessage& message) {
   const Mac phone = message.chaddr;
   if (!busy(phone) && !guard_.admit_exchange(phone, named_by(message))) return;
   if (message.type != DhcpType::discover && message.server_id &&
@@ -21,9 +21,9 @@ void DhcpServer::on_message(const DhcpMessage& message, Duration waited) {
   switch (message.type) {
     case DhcpType::discover:
       return pass_on(message, message.rapid_commit ? Kind::commit : Kind::discover,
-                     if_leasable(message.requested), waited);
+                     if_leasable(message.requested));
     case DhcpType::request:
-      return on_request(message, waited);
+      return on_request(message);
     case DhcpType::decline:
       return on_ending(message, if_leasable(message.requested));
     case DhcpType::release:
@@ -34,7 +34,7 @@ void DhcpServer::on_message(const DhcpMessage& message, Duration waited) {
   }
 }
 
-void DhcpServer::on_request(const DhcpMessage& message, Duration waited) {
+void DhcpServer::on_request(const DhcpMessage& message) {
   // SELECTING and INIT-REBOOT name the address in an option, RENEWING and REBINDING in ciaddr.
   const auto address = message.requested ? message.requested : message.ciaddr;
   if (!address) return context_.count("access_bad_dhcp");
@@ -46,11 +46,10 @@ void DhcpServer::on_request(const DhcpMessage& message, Duration waited) {
     context_.count("dhcp_wrong_network");
     return send(message, {.type = DhcpType::nak}, "dhcp_naks");
   }
-  pass_on(message, kind, address, waited);
+  pass_on(message, kind, address);
 }
 
-void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ipv4> address,
-                         Duration waited) {
+void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ipv4> address) {
   const Mac phone = message.chaddr;
   const auto last = exchanges_.find(phone);
   // The NAK was lost, and the claim that it was judged by has ended.
@@ -61,7 +60,7 @@ void DhcpServer::pass_on(const DhcpMessage& message, Kind kind, std::optional<Ip
     if (!paid_for(phone, address) && !guard_.admit_claim(phone, address)) return;
     if (!guard_.admit_renewal(phone)) return;
   }
-  const auto request = guard_.ration({phone, kind, address, message.xid, waited});
+  const auto request = guard_.ration({phone, kind, address, message.xid});
   if (request && remember(message, {phone, kind, address, message.xid})) authority_.request(*request);
 }
 

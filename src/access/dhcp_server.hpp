@@ -19,7 +19,7 @@ class DhcpServer {
 
   DhcpServer(Context& context, Server::Authority& authority, Guard& guard);
 
-  void on_message(const DhcpMessage& message, Duration waited);
+  void on_message(const DhcpMessage& message);
   void offer(Mac phone, Ipv4 address);
   void grant(Mac phone, Ipv4 address, Seconds lease);
   // Gives the address that the phone said it had, if it did.
@@ -39,10 +39,9 @@ class DhcpServer {
     std::optional<Ipv4> offered;
   };
 
-  void on_request(const DhcpMessage& message, Duration waited);
+  void on_request(const DhcpMessage& message);
   void on_ending(const DhcpMessage& message, std::optional<Ipv4> address);
-  void pass_on(const DhcpMessage& message, LeaseRequest::Kind kind, std::optional<Ipv4> address,
-               Duration waited);
+  void pass_on(const DhcpMessage& message, LeaseRequest::Kind kind, std::optional<Ipv4> address);
   bool paid_for(Mac phone, std::optional<Ipv4> address) const;
   bool remember(const DhcpMessage& message, const LeaseRequest& request);
   const Exchange* find(Mac phone) const;

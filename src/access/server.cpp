@@ -59,7 +59,7 @@ class Server::Parts {
 
     if (dhcp != nullptr) {
       if (advertiser_) advertiser_->on_dhcp(frame.phone);
-      dhcp_.on_message(*dhcp, context_.now - arrived);
+      dhcp_.on_message(*dhcp);
     }
     if (const auto* arp = std::get_if<ArpMessage>(&frame.message)) on_arp(frame, *arp);
     if (frame.source6 && advertiser_) on_ipv6(frame);

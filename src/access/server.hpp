@@ -68,6 +68,7 @@ class Server {
       Ipv4 address;
       Seconds remaining;
       bool firm = true;
+      bool recalled = false;  // from a disk, so it may turn out to be over
     };
     // The lease that the phone is using, if this router hosts it.
     virtual std::optional<Held> hosted(Mac phone) const = 0;

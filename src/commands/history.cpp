@@ -114,7 +114,7 @@ void History::on_event(const Event& event) {
   if (!ready_ || !pool_.leasable(event.address)) return;
   const bool moved = event.kind == EventKind::location;
   recorder_.touch(event.address, moved);
-  if (event.kind == EventKind::released || event.kind == EventKind::revoked) {
+  if (event.kind == EventKind::declined || event.kind == EventKind::revoked) {
     for (const LeaseView& lease : router_.leases(event.address, 1)) {
       if (lease.phone == event.phone) recorder_.on_ended(event.address, lease.phone, since_granted(lease));
     }

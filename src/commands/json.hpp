@@ -13,7 +13,7 @@ using Json = nlohmann::json;
 NLOHMANN_JSON_SERIALIZE_ENUM(EventKind, {{EventKind::problem, "problem"},
                                          {EventKind::ready, "ready"},
                                          {EventKind::lease, "lease"},
-                                         {EventKind::released, "released"},
+                                         {EventKind::declined, "declined"},
                                          {EventKind::revoked, "revoked"},
                                          {EventKind::expired, "expired"},
                                          {EventKind::location, "location"},
@@ -23,7 +23,6 @@ NLOHMANN_JSON_SERIALIZE_ENUM(EventKind, {{EventKind::problem, "problem"},
                                          {EventKind::neighbour_down, "neighbour_down"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(LeaseView::State, {{LeaseView::State::firm, "firm"},
                                                 {LeaseView::State::tentative, "tentative"},
-                                                {LeaseView::State::released, "released"},
                                                 {LeaseView::State::revoked, "revoked"},
                                                 {LeaseView::State::declined, "declined"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(ConflictView::Kind,

@@ -9,7 +9,7 @@ namespace tidemesh {
 enum class EventKind : uint8_t {
   ready,           // caught up after a start
   lease,           // the table took a new lease or a renewal: address, phone, firm, version (renewal stamp)
-  released,        // address, phone
+  declined,        // address, phone
   revoked,         // address, phone
   expired,         // address, phone
   location,        // address, router, version

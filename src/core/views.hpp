@@ -66,7 +66,7 @@ struct LocationView {
 
 // One phone's hold on one address.
 struct LeaseView {
-  enum class State : uint8_t { firm, tentative, released, revoked, declined };
+  enum class State : uint8_t { firm, tentative, revoked, declined };
 
   Ipv4 address;
   Mac phone;

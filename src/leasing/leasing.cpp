@@ -67,8 +67,13 @@ void Leasing::on_caught_up() {
   for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.started);
   std::vector<Claim> disk = helpers_.store.recall();
   table_.resume(disk, helpers_.store.clocks());
-  for (Claim& record : disk) record = dated(record, table_.clock());
+  for (Claim& record : disk) {
+    if (!record.recalled() && record.state != Claim::State::lent)
+      record.deadline = table_.clock().reading_at(record.until);
+    record = dated(record, table_.clock());
+  }
   ownership_.on_caught_up(*this, disk, restarted && !std::exchange(has_caught_up_, true));
+  table_.end_disk();
 }
 
 void Leasing::on_ready() {
@@ -132,6 +137,7 @@ void Leasing::on_next_hop_changed(Anchor anchor) {
 void Leasing::on_claim_merged(const Claim& record) {
   const bool owned = readiness_.ready() && ring_.owner(record.address) == context_.id;
   if (owned) helpers_.store.note(record);
+  helpers_.store.keep_time(record.until);
   record.ended() ? helpers_.store.note_ending(record) : helpers_.server.on_claimed(record.address);
   if (const table::Location place = table_.location(record.address); place.known() && place.anchor == kSelf)
     on_hosted(record.address);

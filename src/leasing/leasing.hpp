@@ -30,7 +30,8 @@ class Leasing final : ownership::Environment {
 
   void request(const access::LeaseRequest& request);
   void on_station(Mac phone, StationEvent event);
-  void release(Mac phone, Ipv4 address) { ownership_.granter.on_release(*this, phone, address); }
+  // Nothing can order a RELEASE against requests at other routers, so its lease is left to run out.
+  void release(Mac phone) { ownership_.granter.abandon(*this, phone); }
   void decline(Mac phone, Ipv4 address) { ownership_.granter.on_decline(*this, phone, address); }
 
   void on_caught_up();

@@ -12,6 +12,7 @@ constexpr size_t kMaxUnwritten = 4096;
 // The file is rewritten once it has this many more entries than twice those that matter.
 constexpr size_t kSlackEntries = 1024;
 constexpr Duration kLongestLaziness = 30s;
+constexpr Duration kLongestIdleness = 1min;
 constexpr Duration kSoon = table::kRest / 2;
 // A crowd's arrivals share a write, and the phones' own requests are ahead of it.
 constexpr Duration kAtOnce = 250ms;
@@ -29,6 +30,13 @@ constexpr Ipv4 kSizeEntry{1};
 constexpr Ipv4 kAbsenceEntry{2};
 // And one with this, the table's clock and those of its eras.
 constexpr Ipv4 kClocksEntry{3};
+// By their numbers in the file. Older files have 2 for a release, which still ends its lease.
+constexpr std::array kStates{Claim::State::tentative, Claim::State::firm,    Claim::State::revoked,
+                             Claim::State::declined,  Claim::State::revoked, Claim::State::lent};
+
+uint8_t number_of(Claim::State state) {
+  return kStates.rend() - std::find(kStates.rbegin(), kStates.rend(), state) - 1;
+}
 
 }  // namespace
 
@@ -52,7 +60,7 @@ void Store::absorb(Bytes file) {
     const Claim before = known != kept_.end() ? known->second : record;
     keep(record);
     // Deadlines of two eras cannot be compared, but both are this router's, and the later renewal's counts.
-    if (before.deadline.era != 0 && record.deadline.era != 0 && before.deadline.era != record.deadline.era)
+    if (before.recalled() && record.recalled() && before.deadline.era != record.deadline.era)
       kept_.at(record.name()).deadline = (record.renewed > before.renewed ? record : before).deadline;
     if (recalled_.size() < kMaxKept) recalled_.push_back(kept_.at(record.name()));
   }
@@ -104,18 +112,18 @@ void Store::load(Bytes file) {
     record.generation = in.u32();
     record.renewed = in.u32();
     record.phone = {in.array<6>()};
-    record.state = static_cast<Claim::State>(in.u8());
+    const uint8_t state = in.u8();
+    if (state >= kStates.size()) in.fail();
+    record.state = kStates[state % kStates.size()];
     const Seconds written(in.u32());
     const Seconds until(in.u32());
-    // Release 0.1.0 wrote none of these, and 0.2.0 the first byte.
+    // Older files end their entries sooner.
     if (!in.empty()) record.nonce = in.u8();
     if (!in.empty()) record.nonce |= in.u8() << 8;
     if (record.ended()) record.ended_at = in.empty() ? record.renewed : in.u32();
-    // 0.3.0 wrote no deadline.
-    if (record.state != Claim::State::lent) record.deadline = {table::kNoClock, record.renewed};
     if (!in.empty()) record.deadline = {static_cast<table::Era>(in.number(table::kEraBits / 8)), in.u32()};
-    if (!in.ok() || record.state > Claim::State::lent ||
-        !table::well_formed(record, context_.settings.pool)) {
+    if (record.deadline.era > table::kLastEra) record.deadline = {};
+    if (!in.ok() || !table::well_formed(record, context_.settings.pool)) {
       context_.count("disk_entries_ignored");
       continue;
     }
@@ -139,15 +147,14 @@ void Store::load(Bytes file) {
 void Store::encode(Writer& file, const Claim& record) const {
   Writer entry;
   entry.u32(record.address.value).u32(record.generation).u32(record.renewed).put(record.phone.bytes);
-  entry.u8(static_cast<uint8_t>(record.state));
+  entry.u8(number_of(record.state));
   entry.u32(std::chrono::floor<Seconds>(context_.now - epoch_).count());
   entry.u32(std::chrono::ceil<Seconds>(std::max(record.until, epoch_) - epoch_).count())
       .u8(record.nonce)
       .u8(record.nonce >> 8);
   if (record.ended()) entry.u32(record.ended_at);
   if (record.state != Claim::State::lent) {
-    const table::Reading deadline =
-        record.deadline.era != 0 ? record.deadline : clock_.reading_at(record.until);
+    const table::Reading deadline = record.recalled() ? record.deadline : clock_.reading_at(record.until);
     entry.number(deadline.era, table::kEraBits / 8).u32(deadline.stamp);
   }
   store::write_entry(file, entry.bytes());
@@ -201,7 +208,9 @@ void Store::keep(const Claim& record) {
   if (record.state == Claim::State::lent) return;
   // As in the table, a renewal from a side that knew the claim only as tentative leaves it firm.
   const bool ranks_differ = !record.ended() && !kept.ended() && record.firm() != kept.firm();
-  const bool replaces = ranks_differ ? record.firm() : compare_records(record, kept) > 0;
+  const bool later =
+      supersedes(record, kept) || (!supersedes(kept, record) && compare_records(record, kept) > 0);
+  const bool replaces = ranks_differ ? record.firm() : later;
   const Claim other = replaces ? std::exchange(kept, record) : record;
   kept.outlast(other);
 }
@@ -309,6 +318,22 @@ void Store::note_time() {
   write_within(0s);
 }
 
+void Store::keep_time(Time until) {
+  const bool keeping = time_timer_.due() != kNever;
+  time_needed_until_ = std::max(time_needed_until_, until);
+  if (!keeping) write_time_when_idle();
+}
+
+// Any write shows how far the clock has come, so a busy router adds none.
+void Store::write_time_when_idle() {
+  if (last_write_ >= time_needed_until_) return;
+  const Duration gap = std::min<Duration>(kLongestIdleness, context_.settings.lease / 4);
+  const bool idle = context_.now >= last_write_ + gap;
+  if (idle && error_.empty()) write_within(0s);
+  context_.after(time_timer_, idle ? gap : last_write_ + gap - context_.now,
+                 [this] { write_time_when_idle(); });
+}
+
 bool Store::hurry() {
   if (!error_.empty()) return false;
   if (write_by_ != kNever) write_within(0s);
@@ -320,7 +345,7 @@ void Store::on_era_joined() {
   const size_t over =
       std::erase_if(kept_, [&](const auto& entry) { return entry.second.until <= context_.now; });
   const auto dated_here = [](const auto& entry) {
-    return entry.second.state != Claim::State::lent && entry.second.deadline.era == 0;
+    return entry.second.state != Claim::State::lent && !entry.second.recalled();
   };
   if (over == 0 && std::ranges::none_of(kept_, dated_here)) return;
   must_replace_ = true;
@@ -356,9 +381,12 @@ void Store::send(bool replace, bool in_its_stead) {
     written_ = kept_.size();
   } else {
     if (ring_writing_) encode_ring(file);
-    if (in_its_stead) encode_clocks(file);
+    const bool only_time = writing_.empty() && syncing_.empty();
+    if (in_its_stead || only_time) encode_clocks(file);
+    // The file's own clock is in its records.
+    if (only_time && !kept_.empty()) encode(file, kept_.begin()->second);
     for (const Claim& record : writing_) encode(file, covering(record));
-    written_ += writing_.size();
+    written_ += only_time ? 2 : writing_.size();
   }
   for (const auto& [record, done] : syncing_) encode(file, covering(record));
   written_ += syncing_.size();
@@ -418,12 +446,12 @@ void Store::answer(std::string_view error) {
 void Store::prune() {
   const size_t spent =
       std::erase_if(kept_, [&](const auto& entry) { return entry.second.until <= context_.now; });
-  // The file's clock moves only with a write, and a quiet router should not recall long-gone leases.
-  if (spent > 0 && (kept_.empty() || context_.now - last_write_ > context_.settings.lease / 2)) {
+  // With no record left to write, nothing else would show that the last ones have run out.
+  if (spent > 0 && kept_.empty()) {
     must_replace_ = true;
     write_within(0s);
   }
-  context_.after(prune_timer_, 2 * kLongestLaziness, [this] { prune(); });
+  context_.after(prune_timer_, kLongestIdleness, [this] { prune(); });
 }
 
 }  // namespace tidemesh::leasing

@@ -29,8 +29,8 @@ class Store {
   const table::SavedClocks& clocks() const { return clocks_; }
   const std::set<uint32_t>& routers() const { return routers_; }
   const ownership::Ring::Absences& absences() const { return absences_; }
-  // The size of the pool when the ring was last the same on every router; 0 if it never was. 0.3.0 saved
-  // none.
+  // The size of the pool when the ring was last the same on every router; 0 if it never was. Older
+  // files have none.
   std::optional<uint32_t> agreed_size() const { return agreed_size_; }
   const std::string& error() const { return error_; }
   bool keeps(const Claim& record) const { return kept_.contains(record.name()); }
@@ -51,7 +51,10 @@ class Store {
   void set_ring(std::span<const uint32_t> routers, uint32_t agreed_size,
                 ownership::Ring::Absences absences = {});
 
-  // Before a stop. The file's clocks move only with a write, so a lease that ran out since would run again.
+  // The file's clocks move only with a write, and a lease that ran out since the last would run again after a
+  // power cut. So it is written about once a minute, for as long as any disk may have a lease.
+  void keep_time(Time until);
+  // And before a stop.
   void note_time();
   // Writes now what was waiting. False once there is nothing more to wait for.
   bool hurry();
@@ -71,6 +74,7 @@ class Store {
   void encode_clocks(Writer& file) const;
   void read_clocks(Reader& in);
   void write_within(Duration delay);
+  void write_time_when_idle();
   void write_lazily(const Claim& record);
   void encode_ring(Writer& file) const;
   void write();
@@ -107,6 +111,7 @@ class Store {
   bool time_noted_ = false;
   size_t written_ = 0;  // entries in the file
   Time last_write_;
+  Time time_needed_until_ = Time::min();
   Time write_by_ = kNever;
   RoundTrip sync_time_{10ms};
   std::string error_;
@@ -114,6 +119,7 @@ class Store {
   Timer watch_timer_;
   Timer refusal_timer_;
   Timer prune_timer_;
+  Timer time_timer_;
 };
 
 }  // namespace tidemesh::leasing

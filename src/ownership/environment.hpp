@@ -23,8 +23,8 @@ enum class Safeguard : uint8_t {
   no_consent,       // a steward that does not answer has lent nothing
   introduction,     // a router that starts takes its arc over from those before it
   wariness,         // a router that has restarted uses its own arc last
-  consultation,     // a renewal that may cross an ending goes through the steward
-  fresh_nonce,      // a DISCOVER makes a claim that no earlier release names
+  consultation,     // a renewal that may cross the end of its lease goes through the steward
+  fresh_nonce,      // a DISCOVER makes a claim that no earlier DECLINE names
   generation_zero,  // a stand-in backs no address
   last_look,        // the winner is judged again just before the ACK
   given_back,       // a loan whose claim cannot be saved is given back

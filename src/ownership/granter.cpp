@@ -24,10 +24,6 @@ constexpr Duration kFullFor = 500ms;
 constexpr Duration kWinnersPatience = 2s;
 // A wish waits for a stand-in too, and still leaves time to find another address.
 constexpr Duration kWishPatience = 4s;
-// A request that has waited longer to be read may be older than an ending at another router.
-constexpr Duration kReadLate = 100ms;
-// By this long after a stall, the router has heard what it missed.
-constexpr Duration kStallMended = 1s;
 
 Seconds length(const Environment& env, bool firm) {
   return firm ? env.settings().lease : env.settings().tentative_lease();
@@ -59,13 +55,6 @@ bool declined(const Environment& env, Ipv4 address) {
 bool declined_by(const Environment& env, Mac phone, Ipv4 address) {
   return std::ranges::any_of(env.claims_at(address), [&](const Claim& record) {
     return record.phone == phone && quarantines(env, record);
-  });
-}
-
-bool given_up(const Environment& env, const LeaseRequest& request, Duration within = Duration::max()) {
-  return std::ranges::any_of(env.claims_at(*request.address), [&](const Claim& record) {
-    return record.phone == request.phone && record.ended() && record.state != Claim::State::revoked &&
-           env.since(record.ended_at) < within;
   });
 }
 
@@ -112,26 +101,6 @@ bool Granter::make_room(Environment& env, Mac phone) {
   return true;
 }
 
-// While a renewal waited to be read, its phone may have walked on and given the lease up. That news may have
-// been read first, or be on its way. A mistake here only delays the answer.
-void Granter::date_renewal(const Environment& env, Exchange& exchange) {
-  const LeaseRequest& request = exchange.request;
-  const Standing standing = env.standing(request.phone, *request.address);
-  exchange.renews_known = standing.own.has_value();
-  if (request.waited <= kReadLate) return;
-  exchange.renews_known |= given_up(env, request, request.waited + table::kMargin);
-  // Such a phone has just roamed, so it waits only for the news that is queued behind its request.
-  if (request.kind == Kind::init_reboot) {
-    if (standing.wins()) exchange.held_until = env.now() + kReadLate;
-    return;
-  }
-  // An unknown lease may have come and gone in a stall that long.
-  const bool missed = standing.unclaimed() && request.waited > kStallMended && !given_up(env, request);
-  exchange.renews_known |= missed;
-  if (missed || (standing.wins() && standing.lapses - table::kMargin > env.now() + 2 * kStallMended))
-    exchange.held_until = env.now() + kStallMended;
-}
-
 bool Granter::on_request(Environment& env, const LeaseRequest& request) {
   Exchange* exchange = find(env, request.phone);
   const auto continues = [&](const Exchange& open) {
@@ -150,11 +119,8 @@ bool Granter::on_request(Environment& env, const LeaseRequest& request) {
     exchange->request = request;
     exchange->ticket = ++next_ticket_;
     exchange->awaited = awaited;
-    if (request.kind == Kind::renewing || (request.kind == Kind::init_reboot && request.waited > kReadLate))
-      date_renewal(env, *exchange);
     env.wake(request.phone, kExchangeLife);
   }
-  if (request.waited <= kReadLate) exchange->held_until = Time::min();
   exchange->asked = env.now();
   if (!request.takes_any()) exchange->request = request;
   advance(env, *exchange);
@@ -256,8 +222,7 @@ bool Granter::needs_loan(const Environment& env, const Exchange& exchange, const
   const Claim& own = *standing.own;
   const bool promotes = own.generation == 0 && !exchange.confirmation.by_fewer() &&
                         !exchange.borrower.put_off() && env.ring().owner_in_reach(own.address);
-  const bool may_have_ended = standing.lapses - env.now() < length(env, own.firm()) / 3 ||
-                              (exchange.request.has_no_lease() && tight(env));
+  const bool may_have_ended = standing.lapses - env.now() < length(env, own.firm()) / 3;
   return promotes || (may_have_ended && env.keeps(Safeguard::consultation));
 }
 
@@ -272,9 +237,6 @@ void Granter::advance(Environment& env, Exchange& exchange) {
   if (const auto& loan = exchange.borrower.loan(); loan && loan->address != address)
     exchange.borrower.reject(env);
   const Standing standing(address ? env.claims_at(*address) : table::ClaimList{}, request.phone, env.now());
-  // The renewal may have waited out a pause. If it is the later of the two, the phone will repeat it.
-  if (exchange.renews_known && !standing.own && given_up(env, request)) return abandon(env, request.phone);
-  if (env.now() < exchange.held_until) return env.wake(request.phone, exchange.held_until - env.now());
   if (standing.barred()) return refuse(env, exchange, standing);
   if (request.kind == Kind::init_reboot && !standing.own && declined_by(env, request.phone, *address))
     return refuse(env, exchange, standing);
@@ -359,10 +321,6 @@ void Granter::write(Environment& env, Exchange& exchange, Ipv4 address, const St
                         (!standing.own || exchange.borrower.refused(address));
   const bool firm = renews_firm(env, request, standing) ||
                     (exchange.confirmation.by_ten(env) && !env.merging() && !on_trust && !unproven);
-  // A lease from a disk may have been made firm and released since, by a clock that is ahead of this one.
-  // That ending would supersede a short lease of its generation, whatever the nonce.
-  const bool recalled = standing.own && standing.own->deadline.era != 0 && standing.own->generation != 0;
-  if (recalled && !firm && request.has_no_lease()) ++record.generation;
   record.state = firm ? Claim::State::firm : Claim::State::tentative;
   record.until = table::until_for(env.now(), length(env, firm) + exchange.saving_took);
   if (loan) unsaved_[exchange.ticket] = exchange.borrower.spend();
@@ -420,20 +378,13 @@ void Granter::end_claims(Environment& env, Mac phone, Ipv4 address, Claim::State
     for (const Claim& other : records) {
       if (other.same_claim(record)) record.outlast(other);
     }
-    record = table::ending(record, how, env.stamp());
+    record.state = how;
+    record.ended_at = env.stamp();
     record.until = std::max(record.until, env.now() + at_least);
     // A quarantine begins now, however long the lease has lain on a disk.
     if (how == Claim::State::declined) record.deadline = {};
     env.publish(record);
   }
-}
-
-// Each ending stays as long as its lease would have. A phone that has left many keeps its lease for its next
-// visit instead, so that its releases never use up the room for a new one.
-void Granter::on_release(Environment& env, Mac phone, Ipv4 address) {
-  abandon(env, phone);
-  if (env.claims_of(phone).size() >= kMaxRecordsOfPhone / 2) return;
-  end_claims(env, phone, address, Claim::State::released, table::kRest);
 }
 
 void Granter::on_decline(Environment& env, Mac phone, Ipv4 address) {

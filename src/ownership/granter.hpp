@@ -21,7 +21,6 @@ class Granter {
 
   // False if too many exchanges are open.
   bool on_request(Environment& env, const LeaseRequest& request);
-  void on_release(Environment& env, Mac phone, Ipv4 address);
   void on_decline(Environment& env, Mac phone, Ipv4 address);
   void on_disconnected(Environment& env, Mac phone);
   void on_ready(Environment& env);
@@ -47,21 +46,18 @@ class Granter {
     Time asked;  // most recently
     Borrower borrower;
     Confirmation confirmation;
-    Time awaited = kNever;          // since when a steward has said neither yes nor no
-    Time held_until = Time::min();  // for news that this router may have missed in a stall
-    bool renews_known = false;      // a lease that was running, by the table, when the request came
+    Time awaited = kNever;  // since when a steward has said neither yes nor no
     bool wish_refused = false;
     bool saving = false;
     Duration saving_took{};  // if that was so long that the claim no longer covered the lease
     auto fields() {
-      return std::tie(request, ticket, asked, borrower, confirmation, awaited, held_until, renews_known,
-                      wish_refused, saving, saving_took);
+      return std::tie(request, ticket, asked, borrower, confirmation, awaited, wish_refused, saving,
+                      saving_took);
     }
   };
 
   Exchange* find(Environment& env, Mac phone, std::optional<Ticket> ticket = std::nullopt);
   bool make_room(Environment& env, Mac phone);
-  static void date_renewal(const Environment& env, Exchange& exchange);
   void advance(Environment& env, Exchange& exchange);
   static std::optional<Ipv4> address_for(Environment& env, Exchange& exchange);
   static bool needs_loan(const Environment& env, const Exchange& exchange, const table::Standing& standing);

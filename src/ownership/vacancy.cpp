@@ -9,14 +9,9 @@ bool small(const Environment& env) { return env.settings().pool.size() <= kHeadr
 bool tight(const Environment& env) { return 2 * (env.records() + kHeadroom) > env.settings().pool.size(); }
 
 bool may_keep(const Environment& env, Ipv4 address, Mac phone) {
-  // Only in a tight pool is the steward told when a phone that has released its lease asks for it again.
-  const Duration rest = std::min<Duration>(kLongestTransit, env.settings().lease / 2);
   return std::ranges::none_of(env.claims_at(address), [&](const Claim& record) {
-    if (record.until <= env.now()) return false;
-    if (record.phone == phone) return record.state == Claim::State::declined;
-    // A phone does not come back for an address that it has declined.
-    const bool may_return = record.ended() && record.state != Claim::State::declined;
-    return record.live(env.now()) || (may_return && !tight(env) && env.since(record.ended_at) < rest);
+    if (record.phone != phone) return record.live(env.now());
+    return record.state == Claim::State::declined && record.until > env.now();
   });
 }
 

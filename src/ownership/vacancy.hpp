@@ -7,7 +7,7 @@ namespace tidemesh::ownership {
 
 // Two routers that draw from one arc are likely to draw the same address.
 bool small(const Environment& env);
-// The pool is so small or so full that a released address may soon go to another phone.
+// The pool is so small or so full that a spent address may soon go to another phone.
 bool tight(const Environment& env);
 
 // For a phone that is using the address already: no other phone has it, or may get it back unasked.

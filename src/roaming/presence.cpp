@@ -210,6 +210,8 @@ void Presence::on_given_up(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   if (station.use.shown() == address) station.use.set(std::nullopt);
   if (routed_.contains({phone, address})) withdraw(address);
+  // A released lease runs on, and is delivered again only once the phone is heard.
+  if (routed(phone).empty()) station.where.state = State::disconnected;
   review_within(phone, station, 0s);
 }
 
@@ -335,7 +337,7 @@ void Presence::review_within(Mac phone, Station& station, Duration delay) {
 }
 
 void Presence::review(Mac phone, Station& station) {
-  review_within(phone, station, routed(phone).empty() ? kMerge : kRepeatUnclaimed);
+  review_within(phone, station, routed(phone).empty() ? kMerge : kRepeatUnclaimed / 2);
   if (!readiness_.caught_up()) return;
   if (const Time lapse = station.use.next_lapse(); lapse != kNever)
     review_within(phone, station, lapse - context_.now);
@@ -359,7 +361,7 @@ void Presence::review(Mac phone, Station& station) {
     if (!routed_.contains({phone, address})) {
       seek(phone, station, address);
     } else if (table_.overdue(table_.location(address)) &&
-               where.heard > context_.now - context_.settings.lease) {
+               (where.heard > context_.now - context_.settings.lease || !on_credit(address))) {
       // The clock has jumped at a merge, and a router that lacks the claim would free the location.
       announce(phone, station, address);
     }
@@ -552,7 +554,7 @@ void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
   const bool list_may_be_old =
       (station.where.heard == Time::min() || only_listed(phone)) && location.known() &&
       !earlier_self(location.anchor) &&
-      !(standing.own && table::Ticks(int64_t{standing.own->renewed} - location.version) > kMerge / 2);
+      !(standing.own && table::Ticks(int64_t{standing.renewed} - location.version) > kMerge / 2);
   if (!entitled || !readiness_.caught_up()) return;
   // With nobody to ask, the location's version is the best that can be had of the other router's sighting.
   const bool listed_since = station.where.seen_before > table_.clock().time_of(location.version);

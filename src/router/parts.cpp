@@ -27,7 +27,7 @@ uint64_t seed_of(const Boot& boot) { return Reader(Bytes(boot.entropy).subspan(5
 
 EventKind event_for(const Claim& record) {
   if (record.state == Claim::State::revoked) return EventKind::revoked;
-  return record.ended() ? EventKind::released : EventKind::lease;
+  return record.ended() ? EventKind::declined : EventKind::lease;
 }
 
 }  // namespace
@@ -278,7 +278,8 @@ std::optional<access::Server::Authority::Held> Router::Parts::hosted(Mac phone) 
   // A claim that was slow to save is longer than the lease that it covers.
   const Duration length = standing.own->firm() ? context.settings.lease : context.settings.tentative_lease();
   const Duration left = std::min<Duration>(length, standing.lapses - table::kMargin - context.now);
-  return Held{*address, std::max(0s, std::chrono::ceil<Seconds>(left)), standing.own->firm()};
+  return Held{*address, std::max(0s, std::chrono::ceil<Seconds>(left)), standing.own->firm(),
+              standing.own->recalled()};
 }
 
 }  // namespace tidemesh

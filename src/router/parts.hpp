@@ -103,7 +103,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void on_outdated(const table::Move& move, table::Location winner) override {
     handover.on_outdated(move, winner);
   }
-  void on_retirement_changed(Ipv4 address) override { routes.on_retirement_changed(address); }
+  void on_retired(Ipv4 address) override { routes.on_retirement_changed(address); }
   void on_published(table::Lane lane) override { flood.on_published(lane); }
   void on_era_joined() override {
     // Any batch carries the clock, but a quiet district sends none.
@@ -126,7 +126,7 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   void release(Mac phone, Ipv4 address) override {
     presence.on_given_up(phone, address);
-    leases.release(phone, address);
+    leases.release(phone);
   }
   void decline(Mac phone, Ipv4 address) override {
     presence.on_given_up(phone, address);

@@ -7,8 +7,8 @@ namespace {
 constexpr Duration kClearlyLater = 30s;
 // A clock is behind its era's by the delay of the path that it hears it over.
 constexpr Duration kClockLag = 3s;
-// A router that lengthens a record gives it the next stamp, though the phone has renewed nothing.
-constexpr Stamp kLengthenings = 8;
+// After a longer one, a router catches up before it renews anything.
+constexpr Duration kLongestStall = 5s;
 
 void keep_better(std::optional<Claim>& best, const Claim& claim) {
   if (!best || outranks(claim, *best)) best = claim;
@@ -24,19 +24,8 @@ void Claim::outlast(const Claim& other) {
 }
 
 Claim dated(Claim record, const Clock& clock) {
-  const auto deadline = record.deadline.era != 0 ? clock.time_of(record.deadline) : std::nullopt;
-  if (!deadline) return record;
-  record.until = std::min(record.until, *deadline + kClockLag);
-  // A former era may yet turn out to be further on.
-  if (record.deadline.era == clock.era()) record.deadline = {};
-  return record;
-}
-
-// A true renewal after the ending has a later stamp than these, if its router has heard this clock at all.
-Claim ending(Claim record, Claim::State how, Stamp now) {
-  if (now > record.renewed + kLengthenings + kClockLag / Ticks(1)) record.renewed += kLengthenings;
-  record.state = how;
-  record.ended_at = now;
+  if (const auto deadline = record.recalled() ? clock.time_of(record.deadline) : std::nullopt)
+    record.until = std::min(record.until, *deadline + kClockLag);
   return record;
 }
 
@@ -46,16 +35,27 @@ bool well_formed(const Claim& record, const Pool& pool) {
 }
 
 std::strong_ordering compare_records(const Claim& a, const Claim& b) {
-  return std::tuple(a.renewed, a.state, a.ended_at) <=> std::tuple(b.renewed, b.state, b.ended_at);
+  const auto order = [](const Claim& c) {
+    return std::tuple(c.renewed, c.state, c.ended_at, !c.recalled(), c.deadline.era, c.deadline.stamp);
+  };
+  return order(a) <=> order(b);
 }
 
 bool supersedes(const Claim& later, const Claim& earlier) {
   if (later.address != earlier.address || later.phone != earlier.phone) return false;
-  if (later.generation != earlier.generation || compare_records(later, earlier) <= 0) return false;
+  if (later.generation != earlier.generation) return false;
+  // A phone renews no lease that it has declined, so that request had waited in a stalled router.
+  if (later.state == Claim::State::declined && later.nonce == earlier.nonce && !earlier.ended() &&
+      earlier.renewed <= later.ended_at + kLongestStall / Ticks(1))
+    return true;
+  if (compare_records(later, earlier) <= 0) return false;
   if (earlier.firm() && later.state == Claim::State::tentative) return false;
   if (later.ended() && later.nonce == earlier.nonce) return true;
+  // Any disk's account of a record lasts long enough, and so does the record itself.
+  if (later.nonce == earlier.nonce && later.renewed == earlier.renewed && later.state == earlier.state)
+    return true;
   // It may turn out to be over, and must not take a running lease with it.
-  if (later.deadline.era != 0 &&
+  if (later.recalled() &&
       (later.deadline.era != earlier.deadline.era || later.deadline.stamp < earlier.deadline.stamp))
     return false;
   // A phone that reconnects by DISCOVER would otherwise leave a record behind each time.
@@ -70,8 +70,8 @@ bool covers(const ClaimList& records, const Claim& record) {
 
 bool outranks(const Claim& a, const Claim& b) {
   // The last two terms only pick the latest among one phone's records.
-  return std::tuple(a.firm(), !a.undatable(), a.generation, b.phone, a.renewed, a.nonce) >
-         std::tuple(b.firm(), !b.undatable(), b.generation, a.phone, b.renewed, b.nonce);
+  return std::tuple(a.firm(), !a.recalled(), a.generation, b.phone, a.renewed, a.nonce) >
+         std::tuple(b.firm(), !b.recalled(), b.generation, a.phone, b.renewed, b.nonce);
 }
 
 std::optional<Claim> winner(const ClaimList& records, Time now) {
@@ -86,7 +86,9 @@ Standing::Standing(const ClaimList& records, Mac phone, Time now) {
   for (const Claim& record : records) {
     if (!record.live(now)) continue;
     keep_better(record.phone == phone ? own : rival, record);
-    if (record.phone == phone) lapses = std::max(lapses, record.lapses());
+    if (record.phone != phone) continue;
+    renewed = std::max(renewed, record.renewed);
+    lapses = std::max(lapses, record.lapses());
   }
 }
 

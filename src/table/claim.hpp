@@ -18,7 +18,7 @@ inline constexpr Duration kMargin = 2s;
 // them.
 struct Claim {
   // `lent` marks a steward's loan on its own disk, and never enters the table.
-  enum class State : uint8_t { tentative, firm, released, declined, revoked, lent };
+  enum class State : uint8_t { tentative, firm, declined, revoked, lent };
   static constexpr int kNonceBits = 12;
 
   Time until;  // when the record is freed; a lease ends kRest before
@@ -28,17 +28,17 @@ struct Claim {
   Stamp ended_at = 0;    // a loan has its borrower's hardware address here
   Mac phone;
   State state = State::tentative;
-  // Drawn afresh at each DISCOVER, so that a release which is still on its way cannot end the new lease.
+  // Drawn afresh at each DISCOVER, so that a DECLINE which is still on its way cannot end the new lease.
   uint16_t nonce = 0;
-  // Time stands still on a disk, so a record that comes from one has an `until` that may be far too late.
-  // This is the true one, by the clock that saved it. It is dropped once that clock is heard again.
+  // Only a record that comes from a disk has one. Time stood still there, so its `until` may be far too late.
+  // This is the true one, by the clock that saved it.
   Reading deadline;
 
   bool operator==(const Claim&) const = default;
   bool firm() const { return state == State::firm; }
   bool ended() const { return state > State::firm; }
-  // It is from a file with no deadlines, as 0.3.0 wrote, and may have run out long ago.
-  bool undatable() const { return deadline.era == kNoClock; }
+  // Only a disk vouches for it, so it may have run out long ago.
+  bool recalled() const { return deadline.era != 0; }
   Time lapses() const { return until - kRest; }
   bool live(Time now) const { return !ended() && now < lapses(); }
   // Makes it last as long as the other too.
@@ -55,9 +55,6 @@ inline Time until_for(Time now, Duration lease) { return now + lease + kMargin +
 // With no more of its lifetime than may be left, if that clock knows the era of its deadline.
 Claim dated(Claim record, const Clock& clock);
 
-// Ends that record, and any that routers have made of it by lengthening it.
-Claim ending(Claim record, Claim::State how, Stamp now);
-
 // For a record from a disk or another router.
 bool well_formed(const Claim& record, const Pool& pool);
 
@@ -73,7 +70,7 @@ bool supersedes(const Claim& later, const Claim& earlier);
 // Whether that record, a copy of it or a later one is among them.
 bool covers(const ClaimList& records, const Claim& record);
 
-// The winner rule for live claims on one address: firm, then one that is not undatable, then the higher
+// The winner rule for live claims on one address: firm, then not recalled, then the higher
 // generation, then the lower MAC address.
 bool outranks(const Claim& a, const Claim& b);
 
@@ -85,6 +82,7 @@ struct Standing {
 
   std::optional<Claim> own;    // its best live claim
   std::optional<Claim> rival;  // the best live claim of any other phone
+  Stamp renewed = 0;           // the last renewal of any of its live claims
   Time lapses = Time::min();   // when its last live claim does
 
   bool wins() const { return own && (!rival || outranks(*own, *rival)); }

@@ -83,22 +83,21 @@ void Claims::erase_extras(uint32_t index, Unwanted unwanted) {
 void Claims::set_life(const Claim& record) {
   const uint32_t index = pool_.index(record.address);
   if (const auto packed = packed_.at(index); packed && copies(packed->claim, record))
-    packed_.set_life(index, record);
+    packed_.set_life(index, record.until);
   if (auto* extras = extras_.find(index)) {
     for (Logged& extra : *extras) {
-      if (!copies(extra.claim, record)) continue;
-      extra.claim.until = record.until;
-      extra.claim.deadline = record.deadline;
+      if (copies(extra.claim, record)) extra.claim.until = record.until;
     }
   }
   sweep_by(index, record.until);
 }
 
-// Only one copy of a record is kept, and it lasts as long as the longest: a phone may have been told of that.
+// Two routers may renew a lease with one stamp. Only one copy is kept, and the phone may have heard of the
+// longer.
 Claim Claims::share_life(Claim record) {
   for (const Claim& held : at(record.address)) {
     if (!copies(held, record)) continue;
-    record.outlast(held);
+    record.until = std::max(record.until, held.until);
     set_life(record);
   }
   return record;

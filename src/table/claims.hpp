@@ -31,7 +31,7 @@ class Claims {
   // must be in the pool.
   bool merge(const Claim& record, LogId log, Mark seq);
 
-  // Gives the copy of that record which is held its `until` and `deadline`.
+  // Gives the copy of that record which is held its `until`.
   void set_life(const Claim& record);
 
   void prefetch(Ipv4 address, Depth depth) const {

@@ -19,8 +19,8 @@ constexpr bool plausible(Stamp stamp) { return stamp > 0 && stamp < 0xf000'0000;
 // of two stamps is time that really passed. Stamps of two eras say nothing about each other.
 using Era = uint32_t;
 inline constexpr int kEraBits = 24;
-// No clock has this one, so nothing can date what is in it.
-inline constexpr Era kNoClock = (1 << kEraBits) - 1;
+// Lease files use the next one to say that a record has no deadline.
+inline constexpr Era kLastEra = (1 << kEraBits) - 2;
 
 struct Reading {
   Era era = 0;  // 0 for no reading
@@ -66,7 +66,7 @@ class Clock {
   const std::vector<FormerEra>& former_eras() const { return former_; }
   // False if it is no news.
   bool remember(const FormerEra& former) {
-    if (former.era == era_ || former.era == kNoClock) return false;
+    if (former.era == era_) return false;
     if (const auto known = std::ranges::find(former_, former.era, &FormerEra::era); known != former_.end()) {
       if (former.epoch >= known->epoch - kWorthCorrecting) return false;
       known->epoch = former.epoch;
@@ -114,9 +114,7 @@ class Clock {
     const Era left = std::exchange(era_, first.era);
     if (left != era_ && std::exchange(shared_, false) && used_) remember({first.stamp, left, epoch_});
   }
-  Era new_era(Stamp first) const {
-    return std::min<Era>(1 + mix(mix(context_.id.value) + first) % kNoClock, kNoClock - 1);
-  }
+  Era new_era(Stamp first) const { return 1 + mix(mix(context_.id.value) + first) % kLastEra; }
 
   const Context& context_;
   Time epoch_;

@@ -70,10 +70,17 @@ void Flood::on_next_hop_changed(Anchor anchor) {
 void Flood::forget(Anchor anchor) {
   grown_to(progress_, anchor) = {};
   vouching_.forget(anchor);
+  unfinished_disks_.erase(anchor);
   for (Queue& queue : queues_) queue.origins.erase(anchor);
   for (std::vector<Heard>& heard : heard_) {
     if (anchor < heard.size()) heard[anchor] = {};
   }
+}
+
+Time Flood::disks_awaited_until() const {
+  Time until = Time::min();
+  for (const auto& [origin, heard] : unfinished_disks_) until = std::max(until, heard + kLongestMerge);
+  return until;
 }
 
 Mark Flood::heard(NeighbourId neighbour, LogId log) const {
@@ -271,12 +278,10 @@ bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
   const Mark mark = table_.mark(log);
   if (run.lane == kLocations && run.skips_after(mark)) vouching_.on_skip(origin, mark);
   table_.append(origin, run);
-  const auto predates_start = [&](const Run::Record& record) {
-    return !record.claim.ended() &&
-           table_.clock().since(record.claim.renewed) > context_.now - context_.started;
-  };
-  if (const size_t count = run.lane == kLocations ? 0 : std::ranges::count_if(run.records, predates_start))
-    old_leases_ = {old_leases_.count + count, context_.now};
+  if (run.lane == kGrants && mark < Table::kDiskPublished) {
+    unfinished_disks_[origin] = context_.now;
+    if (run.to >= Table::kDiskPublished) unfinished_disks_.erase(origin);
+  }
   queue(log);
   return true;
 }

@@ -49,12 +49,8 @@ class Flood {
   // Whether a new neighbour may be about to show that this router is behind.
   bool joining() const { return mesh_.joining(); }
   bool meeting() const { return mesh_.meeting(); }
-  // Leases that have come from before this router's start. After a power cut, the disks flood those.
-  struct OldLeases {
-    uint64_t count = 0;
-    Time last;
-  };
-  OldLeases old_leases() const { return old_leases_; }
+  // For routers that have begun to flood their disks, and whose end marks have not come. They may have died.
+  Time disks_awaited_until() const;
   Mark heard(NeighbourId neighbour, LogId log) const;
   Mark vouched(NeighbourId neighbour, Anchor origin) const { return vouching_.by(neighbour, origin); }
   // The neighbour has every location that is in force here, up to `mark`.
@@ -115,7 +111,7 @@ class Flood {
   std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
   Vouching vouching_;
   std::map<Anchor, Recheck> rechecks_;
-  OldLeases old_leases_{.last = context_.now};
+  std::map<Anchor, Time> unfinished_disks_;  // and when each log last grew
   bool urgent_ = false;
   Run run_;
 };

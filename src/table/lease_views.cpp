@@ -7,7 +7,7 @@ namespace {
 
 LeaseView::State view_of(Claim::State state) {
   using enum LeaseView::State;
-  return std::array{tentative, firm, released, declined, revoked}[static_cast<size_t>(state)];
+  return std::array{tentative, firm, declined, revoked}[static_cast<size_t>(state)];
 }
 
 Claim last_record(const ClaimList& records, Mac phone) {

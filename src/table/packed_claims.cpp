@@ -118,10 +118,9 @@ void PackedClaims::unchain(uint32_t index, const Slot& slot) {
   earlier->next = slot.next;
 }
 
-void PackedClaims::set_life(uint32_t index, const Claim& record) {
+void PackedClaims::set_life(uint32_t index, Time until) {
   slots_.find(index)->until =
-      milliseconds(std::clamp<Time>(record.until, swept_, earliest_ + 1ms * ((1 << kTimeBits) - 1)));
-  set_deadline(index, record.deadline);
+      milliseconds(std::clamp<Time>(until, swept_, earliest_ + 1ms * ((1 << kTimeBits) - 1)));
 }
 
 void PackedClaims::erase(uint32_t index) {

@@ -34,8 +34,7 @@ class PackedClaims {
 
   // Takes the place of the address's record. If it does not fit, nothing changes and the result is false.
   bool put(const Logged& record);
-  // Gives the address's record the `until` and `deadline` of that one.
-  void set_life(uint32_t index, const Claim& record);
+  void set_life(uint32_t index, Time until);
   void erase(uint32_t index);
   // Times are kept in whole milliseconds, modulo 12 days. Each call says that the records which were spent at
   // the time of the one before have been erased.

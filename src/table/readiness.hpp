@@ -57,24 +57,16 @@ class Readiness {
   // A neighbour that is itself catching up, or passing on what the disks held, keeps bringing more.
   static constexpr Duration kQuiet = 700ms;
   static constexpr Duration kBriefGap = 500ms;
-  // Of a link's rate. The flood takes under half of this, which leaves room for losses.
-  static constexpr uint64_t kBitsForALease = 500;
 
   bool in_step() const { return catch_up_.behind() == 0 && !flood_.joining(); }
   bool awaits_links() const {
     return !caught_up() && context_.now < since_ + stalled_ + kLateLinksUp && flood_.meeting();
   }
-  // Routers that start one after another bring a trickle of old leases, which must not keep this one waiting.
-  Time disks_flooded() const {
-    const auto [count, last] = flood_.old_leases();
-    const std::chrono::milliseconds needed(count * kBitsForALease / context_.settings.link_kbps);
-    return std::min(last + kQuiet, context_.started + kDisksHeard + needed);
-  }
   Time due() const {
     if (stage_ == Stage::ready) return kNever;
     if (stage_ == Stage::behind) return since_ + stalled_ + kLinksUp;
     const Time informed = std::max({since_ + kDisksHeard, since_ + stalled_ + kLeastListening,
-                                    catch_up_.last_pulled_claims() + kQuiet, disks_flooded()});
+                                    catch_up_.last_pulled_claims() + kQuiet, flood_.disks_awaited_until()});
     return stage_ == Stage::informed ? std::max(informed, formation_.over_at()) : informed;
   }
 

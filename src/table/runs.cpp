@@ -9,14 +9,15 @@ constexpr int kLaneBits = 2;
 constexpr int kMacBits = 48;
 constexpr int kSumBits = 32;
 
-constexpr int kFlagBits = 6;
-constexpr uint8_t kStateMask = 0x07;
-constexpr uint8_t kRenewed = 0x08;
-constexpr uint8_t kBrief = 0x10;
-constexpr uint8_t kHasDeadline = 0x20;
+constexpr int kFlagBits = 5;
+constexpr uint8_t kStateMask = 0x03;
+constexpr uint8_t kRenewed = 0x04;
+constexpr uint8_t kBrief = 0x08;
+constexpr uint8_t kHasDeadline = 0x10;
+static_assert(static_cast<uint8_t>(Claim::State::revoked) == kStateMask);
 
 uint8_t flags_of(const Claim& claim, const Claims* shared) {
-  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.deadline.era != 0 ? kHasDeadline : 0);
+  const uint8_t flags = static_cast<uint8_t>(claim.state) | (claim.recalled() ? kHasDeadline : 0);
   const auto youngest = shared != nullptr ? shared->youngest(claim.address) : std::nullopt;
   if (youngest && youngest->same_claim(claim)) return flags | kBrief;
   return flags | (claim.renewed != claim.generation ? kRenewed : 0);
@@ -134,7 +135,6 @@ Claim RunReader::read_claim(const Run::Record& sighting) {
               .generation = sighting.version,
               .renewed = sighting.version,
               .state = static_cast<Claim::State>(flags & kStateMask)};
-  if (claim.state > Claim::State::revoked) bits_.fail();
   if ((flags & kBrief) == 0) {
     claim.phone = Mac::of(bits_.take(kMacBits));
     claim.nonce = bits_.take(Claim::kNonceBits);

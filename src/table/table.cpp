@@ -10,14 +10,10 @@ constexpr size_t kClaimSweepParts = 16;
 constexpr size_t kOriginsPerSweep = 3;
 constexpr size_t kEntriesAtOnce = 128;
 
-// Dating leaves a copy some 3 s too long. The address rests for longer than that, so it is not worth a new
-// stamp, which a release across a split may not cover.
-constexpr Duration kAlike = kRest / 2;
-
 // A location can come before its lease, by as long as a merge takes.
 constexpr Duration kUnleasedLocationLife = 2min;
 
-// A router that has a phone on credit repeats an overdue location within this time.
+// A router that delivers to a phone repeats an overdue location within this time.
 constexpr Duration kTimeToRepeat = 1min;
 
 // A superseded location is still passed on for a while, since a router that skips one cannot vouch for
@@ -52,11 +48,6 @@ bool Table::abandoned(Location location) const {
   return clock_.since(location.version) > context_.settings.lease + kTimeToRepeat;
 }
 
-void Table::set_retired(Ipv4 address, bool retired) {
-  locations_[context_.settings.pool.index(address)].retired = retired;
-  observer_.on_retirement_changed(address);
-}
-
 bool Table::beats(const Move& move, Location location) const {
   if (move.version != location.version) return move.version > location.version;
   return id_of_(move.anchor) > id_of_(location.anchor);
@@ -79,7 +70,7 @@ void Table::resume(std::span<const Claim> disk, const SavedClocks& saved) {
     clock_.resume(std::max(record.renewed, record.state == Claim::State::lent ? 0 : record.ended_at));
   // A record has no more left than its disk says, so its era has come at least that near to its deadline.
   for (const Claim& record : disk) {
-    if (record.deadline.era != 0)
+    if (record.recalled())
       clock_.remember(clock_.from_disk(record.deadline.era, record.until - Ticks(record.deadline.stamp)));
   }
   for (const Clock::FormerEra& former : saved.eras) clock_.remember(former);
@@ -97,27 +88,11 @@ void Table::remember(std::span<const Clock::FormerEra> eras) {
 
 // A fragment that started alone from its disks has met the clock that they were written by.
 void Table::date_claims() {
-  std::vector<Claim> undated;
+  std::vector<Claim> cut;
   claims_.for_each([&](const Claim& record) {
-    if (record.deadline.era != 0 && dated(record, clock_) != record) undated.push_back(record);
+    if (const Claim left = dated(record, clock_); left.until < record.until) cut.push_back(left);
   });
-  for (Claim record : undated) {
-    const Claim cut = dated(record, clock_);
-    claims_.set_life(cut);
-    if (cut.until == record.until) continue;
-    const Location place = location(record.address);
-    if (record.ended() || !context_.settings.pool.ipv6 || !place.known() || place.anchor != kSelf) continue;
-    // This router may have advertised the prefix for all the time that the disk gave it.
-    ++record.renewed;
-    record.deadline = {};
-    // A lease that is over must not beat one that was granted since. So this is a new claim, the weakest.
-    if (!cut.live(context_.now)) {
-      record.state = Claim::State::tentative;
-      record.generation = 0;
-      record.nonce ^= 1;
-    }
-    publish(record);
-  }
+  for (const Claim& record : cut) claims_.set_life(record);
 }
 
 Log::Entries Table::entries_after(LogId log, Mark mark, size_t limit) const {
@@ -226,28 +201,9 @@ void Table::add(LogId log, Mark seq, Claim record) {
   if (record.until <= context_.now) return;
   record.until = std::chrono::ceil<std::chrono::milliseconds>(record.until);  // so that it can be packed
   make_room(log, 1);
-  const ClaimList before = claims_.at(record.address);
-  const bool stands = claims_.merge(record, log, seq);
-  if (stands) {
-    log_of(log).add({seq, context_.settings.pool.index(record.address)});
-    if (record.live(context_.now) && location(record.address).retired) set_retired(record.address, false);
-    observer_.on_claim_merged(record, log.origin);
-  }
-  const auto copy = std::ranges::find_if(before, [&](const Claim& held) { return copies(held, record); });
-  if (copy != before.end()) stands ? reconcile(*copy, record) : reconcile(record, *copy);
-}
-
-// Two copies of one record differ in lifetime when one has been on a disk, and only one is passed on.
-void Table::reconcile(const Claim& dropped, const Claim& standing) {
-  if (dropped.until <= standing.until + kAlike || !dropped.live(context_.now)) return;
-  Claim longer = dropped;
-  longer.outlast(standing);
-  // The routers agree on its era's clock, which cuts every copy alike.
-  if (longer.deadline.era != 0 && !longer.undatable()) return;
-  // The routers that have the shorter need a later record. The margin lets that supersede the longer too.
-  ++longer.renewed;
-  longer.until += kMargin;
-  publish(longer);
+  if (!claims_.merge(record, log, seq)) return;
+  log_of(log).add({seq, context_.settings.pool.index(record.address)});
+  observer_.on_claim_merged(record, log.origin);
 }
 
 void Table::merge(const Move& move) {
@@ -255,8 +211,7 @@ void Table::merge(const Move& move) {
   if (move.is(before)) return;
   if (!beats(move, before)) return observer_.on_outdated(move, before);
   Location after{.version = move.version, .anchor = move.anchor, .learnt = uptime()};
-  // A sleeper's location may be far older than its lease, if it is dated by an access point's list.
-  after.retired = abandoned(after) && !winner(claims_.at(move.address), context_.now);
+  after.retired = abandoned(after);
   locations_[context_.settings.pool.index(move.address)] = after;
   observer_.on_moved(move.address, before, after);
 }
@@ -297,8 +252,15 @@ void Table::publish(const Claim& record) {
   observer_.on_published(log.lane);
 }
 
+void Table::end_disk() {
+  log_of({kSelf, kGrants}).advance(kDiskPublished);
+  observer_.on_published(kGrants);
+}
+
 Move Table::publish_location(Ipv4 address, Stamp above, Duration age) {
   const LogId log{kSelf, kLocations};
+  // A sleeper may have been seen long ago, but its location must not be retired as it arrives.
+  age = std::min<Duration>(age, context_.settings.lease / 2);
   const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
   const Move move{address, version, kSelf, mark(log) + 1};
   add(move);
@@ -319,19 +281,18 @@ void Table::forget(Anchor origin) {
 size_t Table::origins_in_a_round() const { return std::max<size_t>(logs_.size(), 256); }
 
 // Routers free a location at different times, and none that has is sent it again. So it must be one that
-// stands for nothing: a lease that is still to be heard of comes with a later location.
+// stands for nothing: a phone that is still served has a later location.
 //
 // A router that has freed one, or has never been sent it, may have an older one. So it is first retired for a
 // whole round, in which every other router retires both.
 void Table::sweep_locations(Anchor origin) {
   const Duration round = kSweepInterval * static_cast<int>(origins_in_a_round() / kOriginsPerSweep + 1);
-  const std::vector<Move> moves = moves_after(origin, 0);
-  for (const Move& move : moves) claims_.prefetch(move.address, Depth::item);
-  for (const Move& move : moves) {
+  for (const Move& move : moves_after(origin, 0)) {
     const Location last = location(move.address);
-    if (!abandoned(last) || !claims_.at(move.address).empty()) continue;
+    if (!abandoned(last)) continue;
     if (!last.retired) {
-      set_retired(move.address, true);
+      locations_[context_.settings.pool.index(move.address)].retired = true;
+      observer_.on_retired(move.address);
     } else if (age(last) >= std::max(kUnleasedLocationLife, round)) {
       locations_.erase(context_.settings.pool.index(move.address));
       observer_.on_moved(move.address, last, {});

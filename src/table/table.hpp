@@ -17,8 +17,8 @@ class Table {
     virtual void on_claim_freed(const Claim& record) = 0;
     // `after` is unknown when the location was freed.
     virtual void on_moved(Ipv4 address, Location before, Location after) = 0;
-    // The location in force has been retired, or is no longer.
-    virtual void on_retirement_changed(Ipv4 /*address*/) {}
+    // The location in force stands for no phone, and never will again.
+    virtual void on_retired(Ipv4 /*address*/) {}
     virtual void on_outdated(const Move& move, Location winner) = 0;
     virtual void on_published(Lane lane) = 0;
     // The clock has joined an era or learnt of one, which the neighbours and the disk may not have.
@@ -39,7 +39,7 @@ class Table {
     return found != nullptr ? *found : Location{};
   }
   Seconds age(Location location) const;
-  // Its router would have repeated it by now, if the phone had renewed there or were there on credit.
+  // Its router would have repeated it by now, if it still delivered to the phone.
   bool overdue(Location location) const;
 
   Mark mark(LogId log) const { return log.origin < logs_.size() ? logs_[log.origin][log.lane].mark() : 0; }
@@ -48,6 +48,9 @@ class Table {
 
   // These append to this router's own logs.
   void publish(const Claim& record);
+  // A router's log of grants jumps to this mark once all that its disk held is in it.
+  static constexpr Mark kDiskPublished = 1 << 17;
+  void end_disk();
   // `age` is how long ago the phone was seen.
   Move publish_location(Ipv4 address, Stamp above, Duration age = {});
 
@@ -80,14 +83,12 @@ class Table {
   bool needed(Anchor origin, const Log::Entry& entry) const;
   bool beats(const Move& move, Location location) const;
   bool abandoned(Location location) const;
-  void set_retired(Ipv4 address, bool retired);
   void merge(const Move& move);
   void compact(LogId log, size_t to_come);
   void make_room(LogId log, size_t entries);
   void add(const Move& move);
   void add(LogId log, Mark seq, Claim record);
   void date_claims();
-  void reconcile(const Claim& dropped, const Claim& standing);
   size_t origins_in_a_round() const;
   void sweep_locations(Anchor origin);
 

@@ -29,7 +29,7 @@ class Claim(NamedTuple):
     phone: int
     router: int
     may_be_firm: bool
-    ending: Sight | None  # the RELEASE or DECLINE that cut it short
+    ending: Sight | None  # the DECLINE that cut it short. A RELEASE ends no claim.
     revivals: list[Revival]
 
     @property
@@ -80,7 +80,7 @@ class Claims:
         self._boots = list(_boots(record))
         self._endings: dict[tuple[str, int], list[Sight]] = defaultdict(list)
         for sight in record.sights:
-            if sight.saw in ("released", "declined"):
+            if sight.saw == "declined":
                 self._endings[sight.address, sight.phone].append(sight)
         for sight in (sight for sight in record.sights if sight.saw in (*GRANTS, *MISSED)):
             by_dhcp = sight.saw != "unused" and (not record.kinds or record.kinds[sight.phone] != "Ipv6Only")
@@ -95,7 +95,7 @@ class Claims:
         self._read_tables(_open_requests(record, truth))
 
     def _add(self, address: str, sight: Sight, until: float, may_be_firm: bool) -> None:
-        """A release ends only what its router can have heard of, and only if that router hears it."""
+        """A decline ends only what its router can have heard of, and only if that router hears it."""
         ending = next((end for end in self._endings[address, sight.phone] if sight.t <= end.t < until
                        and self._truth.healthy(end.router, end.t, end.t + NOTICE_S)
                        and (end.router in self._truth.at(sight.t).fragment[sight.router]

@@ -33,10 +33,17 @@ def test_neither_a_power_cut_nor_a_squatter_excuses_anything(check: str, sight: 
     assert fails(check, record)
 
 
-@pytest.mark.parametrize("released, excused", [(11.9, False), (12.1, True)])
-def test_a_lease_that_ended_before_a_grant_is_no_rival(released: float, excused: bool) -> None:
+@pytest.mark.parametrize("ended, excused", [(11.9, False), (12.1, True)])
+def test_a_lease_that_ended_before_a_grant_is_no_rival(ended: float, excused: bool) -> None:
     record = after_a_power_cut()
-    seen(ack(6, 4, 5, A, FIRM), Sight(released - 0.5, 4, "released", 5, A), nak(65, 0, 1, A))(record)
+    seen(ack(6, 4, 5, A, FIRM), Sight(ended - 0.5, 4, "declined", 5, A), nak(65, 0, 1, A))(record)
+    assert fails("address_kept.not_refused", record) != excused
+
+
+@pytest.mark.parametrize("how, excused", [("declined", False), ("released", True)])
+def test_a_released_lease_is_still_a_rival(how: str, excused: bool) -> None:
+    record = after_a_power_cut()
+    seen(ack(6, 4, 5, A, FIRM), Sight(11, 4, how, 5, A), nak(65, 0, 1, A))(record)
     assert fails("address_kept.not_refused", record) != excused
 
 
@@ -47,15 +54,15 @@ def test_a_dead_lease_beats_only_a_tentative_one_that_its_disk_could_not_hear_of
     record = correct()
     record.backed_up = 11
     record.faults += [Fault(40, "kill", router), Fault(41, "start", router, disk="old")]
-    seen(ack(6, 4, 5, D, FIRM), Sight(12, 4, "released", 5, D), ack(33, 5, 5, D, lease_s),
+    seen(ack(6, 4, 5, D, FIRM), Sight(12, 4, "declined", 5, D), ack(33, 5, 5, D, lease_s),
          nak(51, 5, 5, D))(record)
     assert fails("address_kept.not_refused", record) != excused
 
 
-@pytest.mark.parametrize("released_at, excused", [(11, True), (5, False)])
-def test_a_release_across_a_split_is_not_yet_known(released_at: int, excused: bool) -> None:
+@pytest.mark.parametrize("declined_at, excused", [(11, True), (5, False)])
+def test_a_decline_across_a_split_is_not_yet_known(declined_at: int, excused: bool) -> None:
     record = correct()
-    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "released", released_at, D), ack(42, 5, 5, D, TENTATIVE),
+    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "declined", declined_at, D), ack(42, 5, 5, D, TENTATIVE),
          nak(51, 5, 5, D))(record)
     assert fails("address_kept.not_refused", record) != excused
 
@@ -69,9 +76,9 @@ def test_a_firm_claim_may_be_renewed_just_after_its_end(late_s: float) -> None:
 
 
 @pytest.mark.parametrize("renewed_at, excused", [(11, True), (5, False)])
-def test_a_release_does_not_end_a_renewal_from_across_a_split(renewed_at: int, excused: bool) -> None:
+def test_a_decline_does_not_end_a_renewal_from_across_a_split(renewed_at: int, excused: bool) -> None:
     record = correct()
-    seen(ack(25, 4, 5, D, FIRM), ack(35, 4, renewed_at, D, FIRM), Sight(37, 4, "released", 5, D),
+    seen(ack(25, 4, 5, D, FIRM), ack(35, 4, renewed_at, D, FIRM), Sight(37, 4, "declined", 5, D),
          ack(42, 5, 5, D, FIRM), nak(51, 5, 5, D))(record)
     assert fails("address_kept.not_refused", record) != excused
 
@@ -406,9 +413,9 @@ def test_a_router_clears_a_phone_only_once_it_can_know_that_it_has_gone(came_bac
 
 @pytest.mark.parametrize("judge, lease_s, excused", [
     (5, TENTATIVE, True), (5, FIRM, False), (10, TENTATIVE, False)])
-def test_a_release_that_is_unheard_of_ends_nothing(judge: int, lease_s: int, excused: bool) -> None:
+def test_a_decline_that_is_unheard_of_ends_nothing(judge: int, lease_s: int, excused: bool) -> None:
     record = correct()
-    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "released", 11, D), ack(42, 5, 11, D, TENTATIVE),
+    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "declined", 11, D), ack(42, 5, 11, D, TENTATIVE),
          ack(44, 5, judge, D, lease_s), Sight(51, 5, "deauth", judge, D))(record)
     assert fails("address_kept.not_refused", record) != excused
 
@@ -418,7 +425,7 @@ def test_an_advertisement_across_a_split_shows_a_claim_of_its_own(advertised_at:
     record = correct()
     record.kinds = ["Phone"] * 4 + ["DualStack", "Phone"]
     record.adverts = [Advert(34, 4, advertised_at, D, FIRM, 75, "")]
-    seen(ack(33, 4, 11, D, FIRM), Sight(37, 4, "released", 11, D), ack(42, 5, 11, D, TENTATIVE),
+    seen(ack(33, 4, 11, D, FIRM), Sight(37, 4, "declined", 11, D), ack(42, 5, 11, D, TENTATIVE),
          nak(51, 5, 11, D))(record)
     assert fails("address_kept.not_refused", record) != excused
 
@@ -482,7 +489,7 @@ def test_only_a_connection_that_never_opened_may_time_out(echoes: list[float]) -
 @pytest.mark.parametrize("read_at, asked, excused", [(45, 51, True), (45, 49, True), (40, 51, False)])
 def test_addresses_that_rest_beyond_a_merge_may_fill_the_pool(read_at: int, asked: int, excused: bool) -> None:
     record = correct()
-    rows = [Lease(f"100.64.0.{host}", 5, "released", False, 0, -1) for host in range(5, 255)]
+    rows = [Lease(f"100.64.0.{host}", 5, "revoked", False, 0, -1) for host in range(5, 255)]
     said(read_at, 11, rows)(record)
     seen(*(Sight(t, 4, "asked", 3) for t in range(asked, 59)))(record)
     assert fails("small_fragment.served", record) != excused
@@ -526,11 +533,11 @@ def test_a_request_that_is_refused_may_leave_a_claim_only_at_a_merge(asked: floa
 
 
 @pytest.mark.parametrize("dark, excused", [((10, 11), True), ((11,), False)])
-def test_a_release_is_lost_when_all_who_heard_it_lose_power(dark: tuple[int, ...], excused: bool) -> None:
+def test_a_decline_is_lost_when_all_who_heard_it_lose_power(dark: tuple[int, ...], excused: bool) -> None:
     record = correct()
     record.faults += [Fault(t, what, router, disk=disk) for router in dark
                       for t, what, disk in [(38, "kill", "kept"), (39, "start", "empty")]]
-    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "released", 11, D), ack(45, 5, 11, D, TENTATIVE),
+    seen(ack(24, 4, 5, D, FIRM), Sight(37, 4, "declined", 11, D), ack(45, 5, 11, D, TENTATIVE),
          Sight(51, 5, "deauth", 11, D))(record)
     assert fails("address_kept.not_refused", record) != excused
 
@@ -546,7 +553,7 @@ def test_a_slow_request_may_leave_a_longer_claim(renewed: int, excused: bool) ->
 @pytest.mark.parametrize("thrown_off", [False, True])
 def test_a_loser_that_was_thrown_off_and_left_holds_the_address_no_longer(thrown_off: bool) -> None:
     record = correct()
-    seen(*[Sight(53, 3, "deauth", 10, C)] * thrown_off, Sight(55, 2, "released", 5, C), ack(68, 4, 5, C, FIRM),
+    seen(*[Sight(53, 3, "deauth", 10, C)] * thrown_off, Sight(55, 2, "declined", 5, C), ack(68, 4, 5, C, FIRM),
          without=71)(record)
     assert fails("lease_saved.no_second_grant", record) != thrown_off
 
@@ -584,7 +591,7 @@ def test_a_fragment_is_full_when_its_own_addresses_are_taken(own_left: int) -> N
     record = correct()
     record.hardware = [*range(12)]
     own = sorted(share_of(record, frozenset({10, 11}), set()) - {A, B, C})
-    said(33, 11, [Lease(address, 5, "released", False, 0, -1) for address in own[own_left:]])(record)
+    said(33, 11, [Lease(address, 5, "revoked", False, 0, -1) for address in own[own_left:]])(record)
     seen(*(Sight(t, 4, "asked", 11) for t in range(33, 41)))(record)
     assert fails("small_fragment.served", record) == (own_left > 3)
 
@@ -595,7 +602,7 @@ def starved_from(t: int, record: Record) -> bool:
     record.faults.remove(next(fault for fault in record.faults if fault.what == "mend"))
     own = sorted(share_of(record, frozenset({10, 11} - {fault.router for fault in record.faults
                                                         if fault.disk == "empty"}), set()))
-    record.tables = [Table(t, t, 11, [Lease(address, 5, "released", False, 0, -1) for address in own], [])]
+    record.tables = [Table(t, t, 11, [Lease(address, 5, "revoked", False, 0, -1) for address in own], [])]
     seen(*(Sight(t + second, 4, "asked", 11) for second in range(8)))(record)
     return fails("small_fragment.served", record)
 
@@ -622,8 +629,8 @@ def test_a_declined_address_goes_only_to_a_phone_that_uses_it(named: str, afresh
     assert fails("dhcp.declined_rests", record) != excused
 
 
-def test_a_phone_that_has_released_a_declined_address_does_not_get_it_again_by_a_wish() -> None:
+def test_a_phone_that_has_declined_an_address_twice_does_not_get_it_again_by_a_wish() -> None:
     record = correct()
     seen(ack(55, 4, 5, D, FIRM), Sight(55.1, 4, "declined", 5, D), ack(62, 5, 5, D, FIRM)._replace(named=D),
-         Sight(63, 5, "released", 5, D), ack(79, 5, 5, D, FIRM)._replace(named=D, afresh=True))(record)
+         Sight(63, 5, "declined", 5, D), ack(79, 5, 5, D, FIRM)._replace(named=D, afresh=True))(record)
     assert fails("dhcp.declined_rests", record)

@@ -63,7 +63,7 @@ DOCTORS: dict[str, Doctor] = {
     "lease_saved.granted_once": seen(ack(65, 4, 2, D, FIRM), ack(65.01, 5, 9, D, FIRM)),
     "lease_saved.no_second_grant": seen(ack(65, 4, 7, A, FIRM)),
     "lease_saved.only_by_request": said(65, 7, firm_row(65, A, 0, 40, 1)),
-    "lease_saved.outlives_granter": said(28, 1, [Lease(A, 0, "released", False, 84, -1)]),
+    "lease_saved.outlives_granter": said(28, 1, [Lease(A, 0, "revoked", False, 84, -1)]),
     "lease_saved.own_share": trespass,
     "roam_reached.full_links": starve,
     "no_long_loop.hops": lambda record: record.loops.append(Loop(31.2, 9, B)),

@@ -34,7 +34,8 @@ def test_an_old_lease_file_opens_whole_and_outlives_its_rewriting(desk: Desk, ve
         for record in before.keys() - {renewed}:
             assert before[record] - (time.monotonic() - began) <= table[record] <= before[record] + OPENING_S
 
-    before = json.loads((FOLDER / f"{version}.json").read_text())
+    # A lease that an old router ended at its phone's release stays ended.
+    before = json.loads((FOLDER / f"{version}.json").read_text().replace("released", "revoked"))
     renewed, coveted, *_ = (record for record in before if record.endswith("firm"))
     stranger: set[str] = set()
     began = time.monotonic()

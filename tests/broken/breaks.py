@@ -67,7 +67,7 @@ BREAKS = [
     Break("expired_beats_running", "address_kept", "no claim that may beat it", "expired-lease-on-a-disk.sim",
           "ownership/ownership.cpp", "for (const Claim& record : disk) {",
           "for (Claim record : disk) { if (BROKEN) { record.generation = record.renewed = env.stamp();"
-          " record.until = env.now() + env.settings().lease + table::kRest; }"),
+          " record.deadline = {}; record.until = env.now() + env.settings().lease + table::kRest; }"),
     Break("route_an_intruder", "address_kept", "gave the packets", "intruder-after-a-power-cut",
           "table/claim.cpp", "keep_better(record.phone == phone ? own : rival, record);",
           "if (!BROKEN || record.phone == phone) OLD"),

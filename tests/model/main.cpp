@@ -42,6 +42,7 @@ int run(int count, char** arguments) {
   budget("--waits", bounds.budget.waits);
   budget("--ages", bounds.budget.ages);
   app.add_flag("--resident", bounds.resident, "One phone starts with a lease");
+  app.add_flag("--late", bounds.late, "That lease has a second left");
   app.add_flag("--newcomer", bounds.newcomer, "One router has yet to start");
   app.add_flag("--apart", bounds.apart, "One router starts cut off");
   app.add_flag("--roomy", bounds.roomy, "The pool counts as large");

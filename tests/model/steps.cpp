@@ -33,7 +33,7 @@ void deliver(World& world, const Bounds& bounds, Index to, const Pending& pendin
     case Pending::Kind::ending:
       if (pending.record.state == Claim::State::declined)
         return turn.rules().granter.on_decline(turn, pending.record.phone, pending.record.address);
-      return turn.rules().granter.on_release(turn, pending.record.phone, pending.record.address);
+      return turn.rules().granter.abandon(turn, pending.record.phone);
     case Pending::Kind::witness:
       for (const Index other : {(to + 1) % kRouters, (to + 2) % kRouters}) {
         if (!world.joined(to, other)) continue;
@@ -301,9 +301,10 @@ void Steps::of_phone(Index index, Index at) const {
       [&](World& next) {
         next.phones[index] = {.request = {.transaction = phone.request.transaction}};
         Turn turn(next, bounds_, at);
-        turn.rules().granter.on_release(turn, mac_of(index), phone.lease->address);
+        turn.rules().granter.abandon(turn, mac_of(index));
       },
       &Budget::releases);
+  // `how` is what the lease is to become, so a RELEASE leaves it firm.
   const auto ends_unread = [&](Claim::State how) {
     return [=, this](World& next) {
       next.phones[index] = {.request = {.transaction = phone.request.transaction}};
@@ -313,7 +314,7 @@ void Steps::of_phone(Index index, Index at) const {
                   .record = {.address = phone.lease->address, .phone = mac_of(index), .state = how}});
     };
   };
-  take({"phone {}'s release waits in router {}", index, at}, ends_unread(Claim::State::released),
+  take({"phone {}'s release waits in router {}", index, at}, ends_unread(Claim::State::firm),
        &Budget::late_endings);
   take({"phone {}'s decline waits in router {}", index, at}, ends_unread(Claim::State::declined),
        &Budget::late_endings);
@@ -349,7 +350,7 @@ World first_world(const Bounds& bounds) {
   if (bounds.apart) world.cut_off = 0;
   world.history.split = bounds.apart;
   settle(world, bounds);
-  pass(world, bounds, 3s);
+  pass(world, bounds, bounds.late ? 1h - 1s : 3s);
   world.left = bounds.budget;
   return world;
 }

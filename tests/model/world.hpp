@@ -42,6 +42,7 @@ struct Budget {
 struct Bounds {
   Budget budget;
   bool resident = false;   // the first phone starts with a lease that every router knows
+  bool late = false;       // that lease has a second left
   bool newcomer = false;   // the second address's owner has yet to start for the first time
   bool apart = false;      // the first router has been cut off for a while
   bool roomy = false;      // the pool counts as large

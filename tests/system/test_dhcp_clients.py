@@ -131,8 +131,9 @@ def test_gets_a_lease_and_renews_and_releases_it_at_another_router(net: Network,
     phone.wait_to_ping(GATEWAY)
 
     client.release()
+    wait_for("the release", lambda: second.ctl("status")["phones"] == 0)
     for router in [first, second]:
-        wait_for("the release", lambda: [lease["state"] for lease in router.ctl("leases")] == ["released"])
+        assert holder(router, settings[0]) == phone.mac, "the lease runs out by itself"
 
 
 @every_client

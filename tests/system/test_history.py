@@ -236,18 +236,11 @@ def test_a_lease_ends_in_the_record_when_it_ends_for_find(net: Network) -> None:
     keeper, lamp = routers = net.line(2, lease_s=6)
     keeper.settings["history_days"] = 7
     net.start(*routers)
-    lapsing, leaving = net.phone("lapsing", lamp), net.phone("leaving", lamp)
+    lapsing = net.phone("lapsing", lamp)
     lapsing.lease()
     wait_for("the record", lambda: bool(ask(keeper, lapsing.address)["phone"] == lapsing.mac))
     wait_for("its end", lambda: keeper.attempt(BUILD / "tidemeshctl", "find", lapsing.address).returncode == 1)
     assert ask(keeper, lapsing.address)["phone"] is None
-    client = leaving.spawn("udhcpc", "busybox udhcpc -i wlan0 -s /bin/true -fR")
-    client.wait_for_output("obtained")
-    leaving.run("ip", "address", "add", keeper.ctl("find", leaving.mac)[0]["address"] + "/14", "dev", "wlan0")
-    client.stop()
-    wait_for("the release",
-             lambda: "released" in keeper.attempt(BUILD / "tidemeshctl", "find", leaving.mac).stdout)
-    assert keeper.attempt(BUILD / "tidemeshctl", "find", leaving.mac).returncode == 1
 
 
 def test_the_files_of_0_3_0_open_whole_and_go_when_history_is_turned_off(net: Network) -> None:

@@ -174,24 +174,24 @@ class Inquiry:
         known = claims and self.known(judge, hold, t - FLIGHT_S)
         return [claim for claim in claims
                 if hold.start < claim.end + FLIGHT_S or not (known or self._seen_to_end(claim, judge, t))
-                or self._back_unawares(claim, hold, judge, t) or self._released_unawares(claim, hold, judge, t)]
+                or self._back_unawares(claim, hold, judge, t) or self._declined_unawares(claim, hold, judge, t)]
 
-    def _released_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
-        """Its release was across a split from this router. The hold's grant was too, or is only tentative."""
+    def _declined_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
+        """Its decline was across a split from this router. The hold's grant was too, or is only tentative."""
         grant = hold.acks[0]
-        if not claim.ending or grant.t >= claim.until or self._knows_release(claim, judge, t):
+        if not claim.ending or grant.t >= claim.until or self._knows_decline(claim, judge, t):
             return False
         heard = self.truth.at(claim.ending.t).fragment[claim.ending.router]
-        # A release is not acknowledged, so it need not have been saved before a power cut.
+        # A decline is not acknowledged, so it need not have been saved before a power cut.
         erased = len(heard) < self.record.routers and all(self.truth.death(router, claim.ending.t) < t
                                                           for router in heard)
-        return grant.router not in heard and not self._knows_release(claim, grant.router, grant.t) \
+        return grant.router not in heard and not self._knows_decline(claim, grant.router, grant.t) \
             or (erased or judge not in heard) and t < claim.until + ROUNDING_S \
             and not self.known_firm(judge, hold, t)
 
-    def _knows_release(self, claim: Claim, router: int, t: float) -> bool:
-        release = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
-        return bool(release and self.truth.must_know(router, release, t))
+    def _knows_decline(self, claim: Claim, router: int, t: float) -> bool:
+        decline = claim.ending and claim.ending._replace(lease_s=self.record.lease_s + MERGE_S)
+        return bool(decline and self.truth.must_know(router, decline, t))
 
     def _back_unawares(self, claim: Claim, hold: Hold, judge: int, t: float) -> bool:
         """A disk brought a firm claim back out of reach of the hold, which is only tentative."""
@@ -201,9 +201,9 @@ class Inquiry:
             for revival in claim.revivals)
 
     def _seen_to_end(self, claim: Claim, judge: int, t: float) -> bool:
-        """No disk can have brought the claim back, and it has run out or its release is known."""
+        """No disk can have brought the claim back, and it has run out or its decline is known."""
         return claim.lasts_until(t) == claim.until and (
-            claim.until + ROUNDING_S < t or self._knows_release(claim, judge, t))
+            claim.until + ROUNDING_S < t or self._knows_decline(claim, judge, t))
 
     def betters(self, hold: Hold, judge: int, t: float) -> list[Claim]:
         """The rivals that may win. Where a firm lease is known, only another firm one does."""

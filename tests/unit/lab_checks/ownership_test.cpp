@@ -176,14 +176,25 @@ TEST(AddressKept, LetsNoLeaseFromADiskBeatOneGrantedAfterItEnded) {
   }
 }
 
+TEST(AddressKept, TakesAReleasedLeaseToRunOn) {
+  for (const bool released : {false, true}) {
+    Trial trial(24);
+    trial.acks(10s, 1, 0);
+    if (released) trial.sees(17s, 1, 0, Saw::released);
+    trial.acks(30s, 0, 0);
+    trial.sees(45s, 0, 23, Saw::nak);
+    EXPECT_EQ(trial.violations(Check::address_kept), 0U);
+  }
+}
+
 TEST(AddressKept, ExcusesARouterThatKnowsNeitherTheEndingNorTheLaterGrant) {
   for (const bool healed : {false, true}) {
     Trial trial(24, split(16, healed ? 25 : 99, 11));
     trial.acks(10s, 1, 0);
-    trial.sees(17s, 1, 0, Saw::released);
+    trial.sees(17s, 1, 0, Saw::nak);  // which is the first violation
     trial.acks(30s, 0, 0);
     trial.sees(45s, 0, 23, Saw::nak);
-    EXPECT_EQ(trial.violations(Check::address_kept), healed);
+    EXPECT_EQ(trial.violations(Check::address_kept), healed ? 2U : 1U);
   }
 }
 

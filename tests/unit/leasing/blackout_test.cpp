@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "store/log.hpp"
 #include "unit/roaming/street.hpp"
 
@@ -37,15 +35,20 @@ TEST_F(Blackout, NoRouterIsReadyWhileLeasesFromADiskAreStillArriving) {
   for (size_t index = posts.size(); index-- > 0;) EXPECT_EQ(leases_when_ready(index), kLeases) << index;
 }
 
-using BlackoutExpectedToFail = Blackout;
-
-TEST_F(BlackoutExpectedToFail, NoRouterIsReadyInAGapOfThatFlood) {
+TEST_F(Blackout, NoRouterIsReadyInAGapOfADisksFlood) {
   run(3s);
   cut(2);
   run(1s);
   mend(2);
-  const size_t known = leases_when_ready(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(known, kLeases), "known");
+  EXPECT_EQ(leases_when_ready(0), kLeases);
+}
+
+TEST_F(Blackout, ARouterThatDiesWhileItFloodsItsDiskHoldsTheOthersUpForSecondsOnly) {
+  run(3s);
+  posts[3].router.reset();
+  run(5s);
+  ASSERT_FALSE(posts[0].router->status().ready);
+  EXPECT_TRUE(run_until(7s, [&] { return posts[0].router->status().ready; }));
 }
 
 struct SlowReturnOfPower : Street {

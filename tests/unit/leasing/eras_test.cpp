@@ -3,7 +3,6 @@
 #include <set>
 
 #include "leasing/store.hpp"
-#include "unit/leasing/last_release.hpp"
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -181,7 +180,7 @@ TEST_F(StopOfEveryRouter, RevivesNoLeaseThatHasJustRunOut) {
   expect_that_nobody_has_it();
 }
 
-TEST_F(StopOfEveryRouter, NorOneFromTheDiskOfARouterThatWasOff) {
+TEST_F(StopOfEveryRouter, RevivesNoLeaseFromTheDiskOfARouterThatWasOff) {
   posts[0].router.reset();
   grow_older(59min);
   run(50s);
@@ -203,48 +202,20 @@ TEST_F(StopOfEveryRouter, WritesNothingJustAfterAStart) {
   EXPECT_FALSE(posts[0].router->save_all(now()));
 }
 
-// Router 0's copy comes back a little longer than the others', which have not heard of the release.
-struct LengthenedAcrossASplit : Eras {
-  bool release_stands(Duration at_each_router) {
-    Phone& walker = join(1, address(100), 5);
-    for (const size_t to : {0, 9}) {
-      roam(walker, to);
-      run(at_each_router);
-    }
-    posts[0].router.reset();
-    if (went_back) posts[0].disk = as_the_last_release_wrote(posts[0].disk);
-    for (const size_t link : {0, 8}) cut(link);
-    send(walker, Dhcp{.type = DhcpType::release, .ciaddr = walker.address}.frame());
-    run(10s);
-    start(0);
-    for (const size_t link : {0, 8}) {
-      run(10s);
-      mend(link);
-    }
-    run(10s);
-    return std::ranges::all_of(posts, [&](Post& post) {
-      return std::ranges::none_of(post.router->leases(walker.mac), &LeaseView::holder);
-    });
-  }
-
-  bool went_back = false;  // router 0, so that its copy has no deadline and is longer by all of its downtime
-};
-
-TEST_F(LengthenedAcrossASplit, AReleaseStands) { EXPECT_TRUE(release_stands(6s)); }
-
-TEST_F(LengthenedAcrossASplit, AReleaseJustAfterTheGrantStands) { EXPECT_TRUE(release_stands(1s)); }
-
-TEST_F(LengthenedAcrossASplit, AReleaseStandsAgainstACopyWithNoDeadline) {
-  went_back = true;
-  EXPECT_TRUE(release_stands(6s));
+TEST_F(DeadLease, StaysDeadThroughABlackoutLongAfterTheLastLeaseWasWritten) {
+  posts[0].router.reset();
+  grow_older(57min);
+  run(4min);
+  black_out();
+  expect_that_nobody_has_it();
 }
 
-using LengthenedExpectedToFail = LengthenedAcrossASplit;
-
-TEST_F(LengthenedExpectedToFail, AReleaseJustAfterTheGrantStandsAgainstACopyWithNoDeadline) {
-  went_back = true;
-  const bool stands = release_stands(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
+TEST_F(DeadLease, NoDiskIsWrittenOnceItHasRunOut) {
+  grow_older(1h);
+  run(3min);
+  const Buffer before = posts[5].disk;
+  run(3min);
+  EXPECT_EQ(posts[5].disk, before);
 }
 
 TEST_F(DeadLease, ADeclineKeepsItsQuarantineThoughTheLeaseFromTheDiskProvesToBeOver) {
@@ -269,7 +240,7 @@ struct DeadPrefix : Street {
 };
 
 // The address is router 0's, so the lease that is given while it is off has no generation.
-TEST_F(DeadPrefix, IsKeptForItsPhoneButTakesNoAddressFromARunningFirmLease) {
+TEST_F(DeadPrefix, TakesNoAddressFromARunningFirmLease) {
   run(10s);
   ownership::Ring ring(settings(true).pool.first_leasable(), settings(true).pool.leasable_count(),
                        posts[0].router->status().id);
@@ -292,35 +263,11 @@ TEST_F(DeadPrefix, IsKeptForItsPhoneButTakesNoAddressFromARunningFirmLease) {
   run(2s);
   mend(0);
   run(15s);
-  for (size_t index = 0; index < posts.size(); ++index) {
-    EXPECT_TRUE(lease(index, next).holder);
-    EXPECT_GT(lease(index, old).remaining, 50min);
-  }
+  for (size_t index = 0; index < posts.size(); ++index) EXPECT_TRUE(lease(index, next).holder);
   EXPECT_EQ(next.deauthentications, 0);
 }
 
-TEST_F(DeadPrefix, DoesNotOutlastAReleaseAcrossASplit) {
-  run(10s);
-  Phone& walker = join(1, address(100), 0);
-  run(6s);
-  cut(0);
-  start(0);
-  run(10s);
-  roam(walker, 0);
-  run(2s);
-  roam(walker, 5);
-  run(2s);
-  send(walker, Dhcp{.type = DhcpType::release, .ciaddr = walker.address}.frame());
-  walker.awake = false;
-  run(2s);
-  mend(0);
-  run(15s);
-  for (size_t index = 0; index < posts.size(); ++index) EXPECT_FALSE(lease(index, walker).holder);
-}
-
-using DeadLeaseExpectedToFail = DeadLease;
-
-TEST_F(DeadLeaseExpectedToFail, FromABackupTakesNoAddressFromARunningOneThoughEveryDiskWasLost) {
+TEST_F(DeadLease, FromABackupTakesNoAddressFromARunningOneThoughEveryDiskWasLost) {
   const Buffer backup = posts[0].disk;
   for (Post& post : posts) post.disk.clear();
   black_out();
@@ -331,9 +278,11 @@ TEST_F(DeadLeaseExpectedToFail, FromABackupTakesNoAddressFromARunningOneThoughEv
   posts[0].disk = backup;
   start(0);
   run(10s);
-  const bool kept = lease(5, here).holder;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  EXPECT_TRUE(lease(5, here).holder);
 }
+
+// A router that starts alone cannot tell how long it was off.
+using DeadLeaseExpectedToFail = DeadLease;
 
 TEST_F(DeadLeaseExpectedToFail, IsNotRenewedAsFirmByARouterThatStartsAlone) {
   posts[0].router.reset();
@@ -361,40 +310,23 @@ TEST_F(DeadLeaseExpectedToFail, DoesNotBarARunningOneThatWalksToARouterThatStart
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(served), "served");
 }
 
-TEST(Ending, CoversARecordThatWasLengthenedAcrossASplitButNoLaterRenewal) {
-  using table::Claim;
-  const Claim lease{.until = Time{} + 1h, .generation = 40, .renewed = 45, .state = Claim::State::firm};
-  const Claim release = table::ending(lease, Claim::State::released, 300);
-  Claim later = lease;
-  later.renewed = 47;
-  EXPECT_TRUE(table::supersedes(release, later));
-  later.renewed = 290;
-  EXPECT_FALSE(table::supersedes(release, later));
-  later.renewed = 47;
-  EXPECT_FALSE(table::supersedes(table::ending(lease, Claim::State::released, 46), later));
-}
-
-struct ErasExpectedToFail : Street {
-  ErasExpectedToFail() : Street(3, true) {}
-};
-
-TEST_F(ErasExpectedToFail, APrefixThatWasAdvertisedFromAnOldDiskStaysLeased) {
+TEST_F(DeadPrefix, IsAdvertisedForFiveMinutesAndNoMoreOftenThanThatNeeds) {
   Phone& guest = join(1, address(100), 0);
-  posts[0].router.reset();
-  grow_older(2h);
+  run(3s);
+  ask_for_lease(guest);
+  run(3s);
+  ASSERT_GT(guest.promised, 5min);
   cut(0);
   start(0);
   run(10s);
-  guest.prefixes = 0;
+  guest.promised = {};
   roam(guest, 0);
-  run(2s);
-  ASSERT_EQ(guest.prefixes, 1U);
-  guest.awake = false;
-  mend(0);
-  start(0);
-  run(15s);
-  const bool leased = !posts[1].router->leases(guest.mac).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leased), "leased");
+  run(1min);
+  EXPECT_EQ(guest.promised, 5min);
+  const int before = guest.advertisements;
+  run(5min);
+  EXPECT_GE(guest.advertisements - before, 3);
+  EXPECT_LE(guest.advertisements - before, 6);
 }
 
 }  // namespace

@@ -96,19 +96,7 @@ TEST_F(AfterPowerCut, AnEndingThatIsReadLateSparesTheLeaseThatCameAfterIt) {
     run(2s);
     EXPECT_TRUE(router->leases(kLeased, 1).at(0).holder);
   }
-  EXPECT_FALSE(lease_after(Dhcp{.type = DhcpType::release, .ciaddr = kLeased}.frame()).holder);
-}
-
-// Phone 1 released its lease a quarter of an hour after its last renewal.
-TEST_F(AfterPowerCut, AReleasedAddressDoesNotRestAgain) {
-  run(15min);
-  router->on_access_frame(now, now, Dhcp{.type = DhcpType::release, .ciaddr = kLeased}.frame());
-  run(6s);
-  router.emplace(settings(false), *this, Boot{.disk = disk}, now);
-  run(4min);
-  router->on_access_frame(now, now, naming(DhcpType::request, phone(2), kLeased).frame());
-  run(3s);
-  EXPECT_EQ(router->status().counters["dhcp_acks"], 1U);
+  EXPECT_FALSE(lease_after(naming(DhcpType::decline, phone(1), kLeased).frame()).holder);
 }
 
 struct AfterPowerCutWithARival : AfterPowerCut {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/roaming/street.hpp"
 
 namespace tidemesh::roaming::test {
@@ -34,58 +32,35 @@ TEST_F(Releases, APhoneThatReleasesAtEveryVisitIsAlwaysServed) {
   }
 }
 
-TEST_F(Releases, ALeaseStaysReleasedWhenItsFirstGranterStartsAgainAlone) {
+TEST_F(Releases, DeliveryStopsUntilThePhoneIsHeardAgain) {
   Phone& guest = join(1, address(500), 0);
-  run(31s);
+  run(5s);
+  ASSERT_TRUE(hosts(0, guest));
+  release(guest);
+  guest.awake = false;
+  run(10ms);
+  EXPECT_FALSE(run_until(2min, [&] { return hosts(0, guest); }));
+  greet(guest);
+  EXPECT_TRUE(run_until(1s, [&] { return hosts(0, guest); }));
+}
+
+TEST_F(Releases, TheLeaseIsKeptForThePhoneAndFromOthersUntilItRunsOut) {
+  Phone& guest = join(1, address(500), 0);
+  release(guest);
+  run(5min);
+  Phone& other = stranger(2, guest.address);
+  other.at = 3;
+  ask_for_lease(other);
+  run(5s);
+  EXPECT_EQ(other.acks, 0);
   guest.at = 7;
   send(guest, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
   ASSERT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
+  EXPECT_EQ(posts[7].router->leases(guest.mac).size(), 1U);
   release(guest);
-  run(10s);
-  cut(0);
-  start(0);
-  run(5s);
-  mend(0);
-  run(10s);
-  EXPECT_FALSE(holds(guest));
-}
-
-TEST_F(Releases, ARenewalThatWaitedInAStalledRouterDoesNotUndoALaterRelease) {
-  Phone& guest = join(1, address(500), 0);
-  run(5s);
-  posts[0].stalled = true;
-  run(2s);
-  roam(guest, 7);
-  release(guest);
-  run(15s);
-  ASSERT_FALSE(holds(guest));
-  posts[0].stalled = false;
-  guest.at = 0;
-  send(guest, renewal(guest), 16s);
-  guest.at = 7;
-  run(15s);
-  EXPECT_FALSE(holds(guest));
-
-  // One that is sent after the release is served.
-  send(guest, renewal(guest));
-  EXPECT_TRUE(run_until(3s, [&] { return holds(guest); }));
-}
-
-TEST_F(Releases, AReleaseOutlastsALeaseFromBeforeTheLengthWasLowered) {
-  Phone& guest = join(1, address(500), 0);
-  run(5s);
-  posts[0].router.reset();
-  set_lease(20s);
-  roam(guest, 7);
-  run(5s);
-  send(guest, renewal(guest));
-  ASSERT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
-  release(guest);
-  run(60s);
-  ASSERT_FALSE(holds(guest));
-  start(0);
-  run(10s);
-  EXPECT_FALSE(holds(guest));
+  grow_older(1h);
+  ask_for_lease(other);
+  EXPECT_TRUE(run_until(5s, [&] { return other.acks == 1; }));
 }
 
 // Router 0 is off while its tentative lease is promoted and released, so its clock then lags.
@@ -130,9 +105,7 @@ TEST_F(EarlierRelease, SparesALeaseFromARouterThatStartedAloneAfterIt) {
   EXPECT_TRUE(next_lease_stands(guest));
 }
 
-using EarlierReleaseExpectedToFail = EarlierRelease;
-
-TEST_F(EarlierReleaseExpectedToFail, SparesALeaseThatNoOwnerHasBacked) {
+TEST_F(EarlierRelease, SparesALeaseThatNoOwnerHasBacked) {
   cut(10);
   cut(0);
   run(5s);
@@ -140,11 +113,10 @@ TEST_F(EarlierReleaseExpectedToFail, SparesALeaseThatNoOwnerHasBacked) {
   sample.at = 11;
   discover(sample);
   posts[11].router.reset();
-  const bool stands = next_lease_stands(join(2, Ipv4{sample.address.value + 1}, 0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
+  EXPECT_TRUE(next_lease_stands(join(2, Ipv4{sample.address.value + 1}, 0)));
 }
 
-TEST_F(EarlierReleaseExpectedToFail, SparesALeaseFromALoneRouterThatHasRenewedTheOneOnItsDisk) {
+TEST_F(EarlierRelease, SparesALeaseFromALoneRouterThatHasRenewedTheOneOnItsDisk) {
   cut(0);
   run(5s);
   Phone& guest = stranger(1, {});
@@ -168,58 +140,20 @@ TEST_F(EarlierReleaseExpectedToFail, SparesALeaseFromALoneRouterThatHasRenewedTh
   discover(guest);
   mend(0);
   run(11s);
-  const bool stands = std::ranges::any_of(posts[5].router->leases(guest.mac), &LeaseView::holder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
-}
-
-using ReleasesExpectedToFail = Releases;
-
-TEST_F(ReleasesExpectedToFail, AnInitRebootThatWaitedForAStartingRouterDoesNotUndoALaterRelease) {
-  Phone& guest = join(1, address(500), 3);
-  run(8s);
-  start(0);
-  run(500ms);
-  const Buffer request = naming(DhcpType::request, guest.mac, guest.address).frame();
-  guest.at = 0;
-  send(guest, request);
-  run(400ms);
-  ASSERT_EQ(guest.acks, 1);
-  guest.at = 3;
-  send(guest, request);
-  ASSERT_TRUE(run_until(2s, [&] { return guest.acks == 2; }));
-  release(guest);
-  run(300ms);
-  ASSERT_FALSE(holds(guest));
-  run(10s);
-  const bool runs_again = holds(guest);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(runs_again), "runs_again");
-}
-
-TEST_F(ReleasesExpectedToFail, APhoneThatReleasedAcrossASplitStartsTentativelyInASmallFragment) {
-  Phone& guest = join(1, address(500), 5);
-  run(5s);
-  cut(1);
-  run(5s);
-  release(guest);
-  run(1s);
-  guest.at = 0;
-  send(guest, Dhcp{.type = DhcpType::discover, .options = {{80, {}}}}.frame());
-  ASSERT_TRUE(run_until(4s, [&] { return guest.acks == 2; }));
-  const bool tentative = lease(0, guest).state == LeaseView::State::tentative;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tentative), "tentative");
+  EXPECT_TRUE(std::ranges::any_of(posts[5].router->leases(guest.mac), &LeaseView::holder));
 }
 
 // After so short a stall the router does not catch up before it serves.
 struct ShortStall : Releases {
-  // The phone renews at router 0 as that stalls, and then ends its lease at router 7.
-  bool ending_stands(DhcpType how, Duration stall, Duration news_first = 0s) {
+  // The phone renews at router 0 as that stalls, and then declines its lease at router 7.
+  bool decline_stands(Duration stall, Duration news_first = 0s) {
     ++phones;
     Phone& guest = join(phones, address(500 + phones), 0);
     run(30s);
     posts[0].stalled = true;
     run(stall - 100ms);
     roam(guest, 7);
-    how == DhcpType::release ? release(guest) : send(guest, naming(how, guest.mac, guest.address).frame());
+    send(guest, naming(DhcpType::decline, guest.mac, guest.address).frame());
     run(100ms);
     posts[0].stalled = false;
     run(news_first);
@@ -235,53 +169,37 @@ struct ShortStall : Releases {
   bool reboots = false;  // it asks by INIT-REBOOT instead
 };
 
-TEST_F(ShortStall, ARenewalThatWaitedDoesNotUndoALaterRelease) {
-  for (Duration stall = 200ms; stall < 6s; stall += 300ms)
-    EXPECT_TRUE(ending_stands(DhcpType::release, stall)) << stall / 1ms;
+TEST_F(ShortStall, ARenewalThatWaitedDoesNotUndoALaterDecline) {
+  for (Duration stall = 200ms; stall < 6s; stall += 300ms) EXPECT_TRUE(decline_stands(stall)) << stall / 1ms;
+  for (const Duration stall : {3s, 15s}) EXPECT_TRUE(decline_stands(stall)) << stall / 1ms;
 }
 
-TEST_F(ShortStall, NorOneFromEarlyInTheStall) {
-  Phone& guest = join(1, address(500), 0);
-  run(30s);
-  posts[0].stalled = true;
-  run(100ms);
-  roam(guest, 7);
-  release(guest);
-  run(400ms);
-  posts[0].stalled = false;
-  guest.at = 0;
-  send(guest, renewal(guest), 500ms);
-  guest.at = 7;
-  run(15s);
-  EXPECT_FALSE(holds(guest));
+TEST_F(ShortStall, AnInitRebootThatWaitedDoesNotUndoALaterDecline) {
+  reboots = true;
+  for (Duration stall = 200ms; stall < 2s; stall += 300ms) EXPECT_TRUE(decline_stands(stall)) << stall / 1ms;
 }
 
-TEST_F(ShortStall, NorALaterDecline) {
-  for (const Duration stall : {500ms, 3000ms, 15000ms})
-    EXPECT_TRUE(ending_stands(DhcpType::decline, stall)) << stall / 1ms;
+TEST_F(ShortStall, ARequestThatWaitedDoesNotUndoADeclineThatWasReadFirst) {
+  for (const bool by_init_reboot : {false, true}) {
+    reboots = by_init_reboot;
+    EXPECT_TRUE(decline_stands(200ms, 1s));
+    EXPECT_TRUE(decline_stands(500ms, 1s));
+  }
 }
 
-TEST_F(ShortStall, NorIfTheNewsIsReadFirst) {
-  for (const DhcpType how : {DhcpType::release, DhcpType::decline})
-    EXPECT_TRUE(ending_stands(how, 500ms, 1s));
+TEST_F(ShortStall, AnInitRebootThatWaitedDoesNotUndoADeclineWhoseNewsIsSlow) {
+  reboots = true;
+  delay = 50ms;
+  EXPECT_TRUE(decline_stands(500ms));
 }
 
-TEST_F(ShortStall, ARenewalThatWaitedIsAnsweredWithNoRepeat) {
+TEST_F(ShortStall, ARequestThatWaitedIsAnsweredAtOnce) {
   Phone& guest = join(1, address(500), 0);
   run(30s);
   send(guest, renewal(guest), 500ms);
-  EXPECT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
-}
-
-TEST_F(ShortStall, AndAtOnceIfItIsRepeatedOrItsLeaseIsNearlyOver) {
-  Phone& guest = join(1, address(500), 0);
-  run(30s);
-  send(guest, renewal(guest), 500ms);
-  send(guest, renewal(guest));
   EXPECT_TRUE(run_until(100ms, [&] { return guest.acks == 2; }));
-  grow_older(59min);
-  ASSERT_TRUE(run_until(1min, [&] { return lease(0, guest).remaining <= 3s; }));
-  send(guest, renewal(guest), 500ms);
+  roam(guest, 7);
+  send(guest, naming(DhcpType::request, guest.mac, guest.address).frame(), 500ms);
   EXPECT_TRUE(run_until(100ms, [&] { return guest.acks == 3; }));
 }
 
@@ -294,76 +212,6 @@ TEST_F(ShortStall, AnUnknownLeaseIsRenewedIfItWaitedNoLongerThanAnExchangeLasts)
     run(5s);
     EXPECT_EQ(guest.acks, waited < 16s) << waited / 1s;
   }
-}
-
-TEST_F(ShortStall, NorDoesOneUndoTheReleaseOfALeaseThatCameAndWentInTheStall) {
-  for (const Duration stall : {2500ms, 4000ms, 8000ms}) {
-    ++phones;
-    run(30s);
-    posts[0].stalled = true;
-    Phone& guest = join(phones, address(500 + phones), 7);
-    run(stall - 100ms);
-    release(guest);
-    run(100ms);
-    posts[0].stalled = false;
-    guest.at = 0;
-    send(guest, renewal(guest), stall);
-    guest.at = 7;
-    run(15s);
-    EXPECT_FALSE(holds(guest)) << stall / 1ms;
-  }
-}
-
-// Its next lease may be beyond a split.
-TEST_F(ShortStall, ARouterThatIsAlwaysLateServesAPhoneThatReleasedLongAgo) {
-  Phone& guest = join(1, address(500), 0);
-  release(guest);
-  run(4min);
-  send(guest, renewal(guest), 500ms);
-  EXPECT_TRUE(run_until(3s, [&] { return guest.acks == 2; }));
-}
-
-TEST_F(ShortStall, AnInitRebootThatWaitedDoesNotUndoAReleaseThatWasReadFirst) {
-  reboots = true;
-  EXPECT_TRUE(ending_stands(DhcpType::release, 200ms, 1s));
-  EXPECT_TRUE(ending_stands(DhcpType::release, 500ms, 1s));
-}
-
-TEST_F(ShortStall, AnInitRebootThatWaitedCostsARoamLittle) {
-  Phone& guest = join(1, address(500), 0);
-  run(30s);
-  roam(guest, 7);
-  send(guest, naming(DhcpType::request, guest.mac, guest.address).frame(), 500ms);
-  EXPECT_TRUE(run_until(150ms, [&] { return guest.acks == 2; }));
-}
-
-TEST_F(ShortStall, OneThatFollowsAReleaseIsAnsweredWhenItIsRepeated) {
-  Phone& guest = join(1, address(500), 0);
-  run(30s);
-  release(guest);
-  const Buffer request = naming(DhcpType::request, guest.mac, guest.address).frame();
-  run(600ms);
-  send(guest, request, 500ms);
-  run(4s);
-  send(guest, request, 500ms);
-  EXPECT_TRUE(run_until(1s, [&] { return guest.acks >= 2 && holds(guest); }));
-}
-
-TEST_F(ShortStall, AnInitRebootThatWaitedDoesNotUndoALaterRelease) {
-  reboots = true;
-  EXPECT_TRUE(ending_stands(DhcpType::release, 500ms));
-  EXPECT_TRUE(ending_stands(DhcpType::decline, 500ms));
-  for (Duration stall = 200ms; stall < 2s; stall += 300ms)
-    EXPECT_TRUE(ending_stands(DhcpType::release, stall)) << stall / 1ms;
-}
-
-using ShortStallExpectedToFail = ShortStall;
-
-TEST_F(ShortStallExpectedToFail, AnInitRebootThatWaitedDoesNotUndoAReleaseWhoseNewsIsSlow) {
-  reboots = true;
-  delay = 50ms;
-  const bool stands = ending_stands(DhcpType::release, 500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stands), "stands");
 }
 
 }  // namespace

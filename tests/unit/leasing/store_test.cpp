@@ -7,6 +7,12 @@
 namespace tidemesh::leasing {
 namespace {
 
+Claim ended(Claim lease) {
+  lease.state = Claim::State::revoked;
+  lease.ended_at = 10;
+  return lease;
+}
+
 // One life of a router, on a file that outlasts it.
 struct Life : test::RecordingHost {
   explicit Life(Buffer& disk, Time start = Time{} + 1h)
@@ -84,7 +90,7 @@ TEST(Store, OpensAFileOfTheFirstRelease) {
   const std::vector<Claim> recalled = life.store.recall();
   EXPECT_TRUE(life.problems.empty());
   ASSERT_EQ(recalled.size(), 3U);
-  const std::array states{Claim::State::firm, Claim::State::tentative, Claim::State::released};
+  const std::array states{Claim::State::firm, Claim::State::tentative, Claim::State::revoked};
   const std::array<Seconds, 3> left{59min, 2min, 59min};
   for (uint8_t i = 0; i < 3; ++i) {
     EXPECT_EQ(recalled[i].address, life.lease(i).address);
@@ -284,13 +290,13 @@ TEST(Store, NoSaveIsGivenUpWhenASlowDiskReplacesItsFile) {
   EXPECT_TRUE(saved);
 }
 
-TEST(Store, AnOldReleaseEndsNoOtherClaimHoweverLongItHasLainOnTheDisk) {
+TEST(Store, AnOldEndingEndsNoOtherClaimHoweverLongItHasLainOnTheDisk) {
   Buffer disk;
   Life life(disk);
-  Claim release = life.lease(0);
-  release.renewed = release.ended_at = 900;
-  release.state = Claim::State::released;
-  ASSERT_TRUE(life.sync({release}));
+  Claim ending = life.lease(0);
+  ending.renewed = ending.ended_at = 900;
+  ending.state = Claim::State::revoked;
+  ASSERT_TRUE(life.sync({ending}));
   const Time granted = life.context.now + 5s;
 
   Life later(disk, granted + 2min);
@@ -368,7 +374,7 @@ TEST_F(Cramped, ADiskWithNoRoomForASecondCopyGoesOnSaving) {
 }
 
 TEST_F(Cramped, AnEndingAndTheRingOutlastAFailedAppend) {
-  life.store.note_ending(table::ending(life.lease(0), Claim::State::released, 10));
+  life.store.note_ending(ended(life.lease(0)));
   life.store.set_ring(std::array{5U, 6U}, 509);
   const Buffer before = disk;
   EXPECT_FALSE(save(1, kNoSpace));
@@ -429,12 +435,12 @@ TEST(Store, TheFileStaysSmall) {
   EXPECT_LT(largest, 64'000U);
 }
 
-TEST(Store, AReleaseRidesWithTheNextWrite) {
+TEST(Store, AnEndingRidesWithTheNextWrite) {
   Buffer disk;
   Life life(disk);
   Claim record = life.lease(0);
   ASSERT_TRUE(life.sync({record}));
-  record.state = Claim::State::released;
+  record.state = Claim::State::revoked;
   life.store.note(record);
   life.context.timers.run(life.context.now);
   EXPECT_EQ(life.syncs, 1);
@@ -442,7 +448,7 @@ TEST(Store, AReleaseRidesWithTheNextWrite) {
   EXPECT_TRUE(Life(disk).store.recall().front().ended());
 }
 
-TEST(Store, AReleaseAlsoEndsWhatThePhoneLeftBehindByADiscover) {
+TEST(Store, AnEndingAlsoEndsWhatThePhoneLeftBehindByADiscover) {
   Buffer disk;
   Life life(disk);
   ASSERT_TRUE(life.sync({life.lease(0)}));
@@ -450,10 +456,10 @@ TEST(Store, AReleaseAlsoEndsWhatThePhoneLeftBehindByADiscover) {
   Claim ending = life.lease(0);
   ending.nonce = 77;
   ending.renewed = ending.ended_at = 200;
-  ending.state = Claim::State::released;
+  ending.state = Claim::State::revoked;
   life.store.note_ending(ending);
   life.run(6s);
-  EXPECT_EQ(Life(disk).store.recall().at(0).state, Claim::State::released);
+  EXPECT_EQ(Life(disk).store.recall().at(0).state, Claim::State::revoked);
 }
 
 TEST(Store, ATentativeRenewalLeavesAFirmLeaseFirm) {

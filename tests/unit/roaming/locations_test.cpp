@@ -32,7 +32,7 @@ TEST_F(Locations, NoAddressIsForwardedWithoutOne) {
 
 TEST_F(Locations, AGrantToAPhoneThatHasLeftReplacesTheLastHolders) {
   const Phone& first = join(1, kAddress, 0);
-  send(first, Dhcp{.type = DhcpType::release, .ciaddr = kAddress}.frame());
+  send(first, naming(DhcpType::decline, first.mac, kAddress).frame());
   run(3min);
   Phone& second = stranger(2, kAddress);
   pass_by(second, 2);

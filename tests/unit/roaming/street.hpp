@@ -29,6 +29,7 @@ class Street : public testing::Test {
     int thrown_off = 0;  // those that came from the router where it was
     int advertisements = 0;
     size_t prefixes = 0;  // in the last of them
+    Seconds promised{};   // the longest lifetime of a prefix in any of them
     int acks = 0;
     std::function<void()> on_ipv6_probe;
   };
@@ -241,8 +242,11 @@ class Street : public testing::Test {
     if (type == 0x86dd && field(54, 1) == 134) {
       ++to.advertisements;
       to.prefixes = 0;
-      for (size_t option = 70; option < frame.size(); option += 8 * field(option + 1, 1))
-        to.prefixes += field(option, 1) == 3 ? 1 : 0;
+      for (size_t option = 70; option < frame.size(); option += 8 * field(option + 1, 1)) {
+        if (field(option, 1) != 3) continue;
+        ++to.prefixes;
+        to.promised = std::max(to.promised, Seconds(field(option + 4, 4)));
+      }
     }
     if (type == 0x86dd && (field(54, 1) == 128 || field(54, 1) == 135) && to.on_ipv6_probe)
       to.on_ipv6_probe();

@@ -34,7 +34,8 @@ TEST_F(Unleased, OneThatHasTurnedIpv4OffClaimsThePrefixThatItGoesOnUsing) {
   Phone& guest = join(1, address(9), 0);
   answer_over_ipv6(guest, 0);
   send(guest, Dhcp{.type = DhcpType::release, .ciaddr = guest.address}.frame());
-  run(20s);
+  run(1s);
+  grow_older(2min);
   EXPECT_FALSE(holds(guest));
   send(guest, ping6(guest.mac, address6(9)));
   EXPECT_TRUE(run_until(10s, [&] { return holds(guest); }));

@@ -36,13 +36,17 @@ std::vector<Sourced> any_records() {
   Mark seq = 0;
   for (Sourced& each : records) {
     const Stamp generation = 1 + pick(2);
-    each = {claim(pick(2), static_cast<Claim::State>(pick(5)), generation, generation + pick(3)),
+    each = {claim(pick(2), static_cast<Claim::State>(pick(4)), generation, generation + 100 * pick(3)),
             {static_cast<Anchor>(pick(3)), kGrants},
             ++seq};
     each.record.address.value += pick(2);
     each.record.nonce = pick(2);
     // An ending lasts as long as the records that it ends.
-    each.record.until = until_for(kNow, each.record.ended() ? 30min : 10min * (1 + pick(3)));
+    Claim& record = each.record;
+    if (record.ended()) record.ended_at = record.renewed;
+    record.until = until_for(kNow, record.ended() ? 30min : 10min * (1 + pick(3)));
+    if (record.until < until_for(kNow, 30min) && pick(2) == 0)
+      record.deadline = {static_cast<Era>(1 + pick(2)), static_cast<Stamp>((record.until - kNow) / Ticks(1))};
   }
   return records;
 }
@@ -103,11 +107,29 @@ TEST(Merge, RivalsStandSideBySide) {
   EXPECT_TRUE(Standing(claims.at(kAddress), phone(2), kNow).barred());
 }
 
-TEST(Merge, AReleaseEndsOnlyTheRenewalsThatItKnew) {
-  const Sourced release{claim(1, released, 10, 20), {1}, 1};
-  EXPECT_FALSE(
-      Standing(merged({release, {claim(1, firm, 10, 20), {2}, 1}}).at(kAddress), phone(1), kNow).own);
-  EXPECT_TRUE(Standing(merged({release, {claim(1, firm, 10, 21), {2}, 1}}).at(kAddress), phone(1), kNow).own);
+TEST(Merge, ARecalledClaimLosesToARunningOneOfItsKindButBeatsATentativeOne) {
+  Claim recalled = claim(1, firm, 20);
+  recalled.deadline = {7, 9000};
+  EXPECT_TRUE(outranks(claim(2, firm, 10), recalled));
+  EXPECT_TRUE(outranks(recalled, claim(2, tentative, 30)));
+}
+
+TEST(Merge, AnEndingEndsOnlyTheRenewalsThatItKnew) {
+  const Sourced ending{claim(1, revoked, 10, 20), {1}, 1};
+  EXPECT_FALSE(Standing(merged({ending, {claim(1, firm, 10, 20), {2}, 1}}).at(kAddress), phone(1), kNow).own);
+  EXPECT_TRUE(Standing(merged({ending, {claim(1, firm, 10, 21), {2}, 1}}).at(kAddress), phone(1), kNow).own);
+}
+
+TEST(Merge, ADeclineAlsoEndsARenewalThatHadWaitedButNoNewLease) {
+  Claim decline = claim(1, declined, 10, 20);
+  decline.ended_at = 100;
+  Claim renewal = claim(1, firm, 10, 120);
+  EXPECT_TRUE(supersedes(decline, renewal));
+  ++renewal.renewed;
+  EXPECT_FALSE(supersedes(decline, renewal));
+  Claim fresh = claim(1, tentative, 10, 100, 2min);
+  fresh.nonce = 1;
+  EXPECT_FALSE(supersedes(decline, fresh));
 }
 
 TEST(Merge, ARenewalWithALaggingStampIsNotShortened) {
@@ -204,7 +226,7 @@ TEST(Winner, FirmThenHigherGenerationThenLowerPhone) {
 TEST(Merge, AReleaseDoesNotEndALaterDiscoverWhoseClockLags) {
   Claim later = claim(1, firm, 10, 11, 61min);
   later.nonce = 5;
-  const Claims claims = merged({{claim(1, released, 10, 99), {1}, 1}, {later, {2}, 1}});
+  const Claims claims = merged({{claim(1, revoked, 10, 99), {1}, 1}, {later, {2}, 1}});
   EXPECT_TRUE(Standing(claims.at(kAddress), phone(1), kNow).wins());
 }
 

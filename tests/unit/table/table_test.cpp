@@ -106,17 +106,6 @@ TEST(Table, ALeaseThatIsPassedOnAtOnceGrowsNoLonger) {
             100s + kMargin);
 }
 
-TEST(Table, TheLongerCopyReachesARouterWhoseShorterOneDisplacedIt) {
-  Replica running;
-  Replica restarted;
-  running.lease(0, 100s);
-  restarted.lease(0, 200s);
-  running.send(restarted, kGrants);
-  restarted.send(running, kGrants);
-  EXPECT_EQ(running.table.claims().at(running.address(0)), restarted.table.claims().at(running.address(0)));
-  EXPECT_GT(running.table.standing(kPhone, running.address(0)).lapses, running.context.now + 200s);
-}
-
 // `running` grants a lease of 100 s, and `restarted` reads it from its disk some time later.
 struct Deadline : testing::Test {
   Deadline() {
@@ -153,7 +142,7 @@ TEST_F(Deadline, ALeaseThatHasJustRunOutIsDroppedOnBothSides) {
   EXPECT_EQ(left(restarted), 0s);
 }
 
-TEST_F(Deadline, SoIsOneThatEveryOtherRouterHasFreed) {
+TEST_F(Deadline, ALeaseThatEveryOtherRouterHasFreedIsDroppedOnBothSides) {
   restart_after(1000s);
   merge();
   EXPECT_EQ(left(running), 0s);
@@ -192,6 +181,16 @@ TEST_F(Deadline, ARecordFromADiskTakesNoRunningRenewalWithIt) {
   merge();
   EXPECT_GT(left(running), 70s);
   EXPECT_GT(left(restarted), 70s);
+}
+
+TEST_F(Deadline, TheRunningRecordTakesThePlaceOfTheRecalledOneOnBothSides) {
+  restart_after(60s);
+  merge();
+  for (const Replica* each : {&running, &restarted}) {
+    const ClaimList records = each->table.claims().at(each->address(0));
+    ASSERT_EQ(records.size(), 1U);
+    EXPECT_FALSE(records[0].recalled());
+  }
 }
 
 TEST(Table, OnlyWhatStillStandsIsSent) {
@@ -320,7 +319,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
       table::Run::Record record{run.to += 1 + any() / 8, replica.address(any()),
                                 replica.table.clock().now() + 9 - any()};
       if (run.lane != kLocations) {
-        const auto state = static_cast<Claim::State>(random.chance(0.8) ? 1 : random.below(5));
+        const auto state = static_cast<Claim::State>(random.chance(0.8) ? 1 : random.below(4));
         const Time until =
             replica.context.now - replica.table.clock().since(record.version) + 1h + Ticks(any());
         record.claim = {until, record.address, record.version - any(), record.version, 0, kPhone,
@@ -477,24 +476,25 @@ TEST(Table, NoLocationIsFreedWhileAnotherRouterFollowsIt) {
   }
 }
 
-TEST(Table, AnAbandonedLocationIsRetiredAsItComesAndWaitsForARunningClaim) {
+TEST(Table, AnAbandonedLocationIsRetiredAsItComesAndNoClaimBringsItBack) {
   Replica host;
   const Ipv4 address = host.table.publish_location(host.address(0), 0).address;
   host.lease(0, 3h);
-  host.run(62min);
+  host.run(61min + 1s);
   Replica late(host.context.now);
   host.send(late, kLocations);
   EXPECT_TRUE(late.table.location(address).retired);
-  const Claim record = test::grant(late.table, late.context.now, kPhone, address, 1h);
-  late.table.publish(ending(record, Claim::State::released, late.table.clock().now()));
-  EXPECT_TRUE(late.table.location(address).retired);
-  late.run(1s);
+  host.send(late, kGrants);
   late.lease(0);
-  EXPECT_FALSE(late.table.location(address).retired);
+  EXPECT_TRUE(late.table.location(address).retired);
+}
 
+TEST(Table, ASleeperThatWasSeenLongAgoGetsALocationThatIsNotRetired) {
+  Replica host;
+  host.run(3h);
+  const Ipv4 address = host.table.publish_location(host.address(0), 0, 2h).address;
   Replica other(host.context.now);
   host.send(other, kLocations);
-  host.send(other, kGrants);
   EXPECT_FALSE(other.table.location(address).retired);
 }
 

@@ -5,7 +5,7 @@
 namespace tidemesh::roaming::test {
 
 // Release 0.3.0 wrote no clocks, and no deadline after a lease.
-inline Buffer as_the_last_release_wrote(Bytes file) {
+inline Buffer without_deadlines(Bytes file) {
   constexpr size_t kLeaseWithDeadline = 36;
   constexpr size_t kDeadline = 7;
   Writer old;
