@@ -33,7 +33,7 @@ add_custom_command(OUTPUT ${counters} DEPENDS list_counters.cmake ${core_files} 
 embed_page(live_map ../web/live_map.html STYLE ../web/page.css SCRIPT ../web/common.js ../web/map.js ../web/live_map.js)
 
 # The daemon but for main(), so that tests can link it.
-file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp history/*.cpp commands/*.cpp
+file(GLOB SHELL_SOURCES CONFIGURE_DEPENDS linux/*.cpp linux/io/*.cpp linux/kernel/*.cpp history/*.cpp commands/*.cpp upgrade/*.cpp backup/*.cpp
   daemon/*.cpp)
 list(FILTER SHELL_SOURCES EXCLUDE REGEX "/main.cpp$")
 add_library(tidemesh_shell STATIC ${SHELL_SOURCES} ${counters})

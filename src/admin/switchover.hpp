@@ -20,14 +20,11 @@ class Switchover {
 
   // Does nothing if that order is known.
   void order(const std::string& label);
-  // The same, but only for routers that have staged it on terms that fit those.
+  // The same, but only for routers that have staged it on those terms.
   void order(const Staged& change);
   // The change that this router is ready for, or nothing.
   void set_staged(const Staged& change);
   const Staged& staged() const { return staged_; }
-  // The keys of that change. Routers that have switched give the order under these.
-  void set_next_keys(const std::vector<Key>& keys) { context_.switch_keys = keys; }
-  const std::vector<Key>& next_keys() const { return context_.switch_keys; }
   void on_notices();
   void poll();
   bool due() const { return due_; }
@@ -37,11 +34,10 @@ class Switchover {
  private:
   void review();
   bool ordered();
-  Notices::Record latest_terms() const;
-  // A later switch than the staged one has other terms. If only its keys differ, it has gone back to this
-  // router's.
+  // Those of the latest switch, if the staged one was ordered with terms and does not fit these.
+  std::optional<Notices::Record> unlike_terms() const;
+  // A later switch than the staged one has other terms.
   bool undone() const;
-  std::vector<std::string> passwords() const;
 
   Context& context_;
   Notices& notices_;
@@ -50,9 +46,7 @@ class Switchover {
   std::vector<Notices::Record> orders_;  // the latest first
   Timer timer_;
   bool due_ = false;
-  bool overheard_ = false;    // the order came in a Hello while this router was apart from the district
-  bool staged_late_ = false;  // after the order, so the district may have changed its keys in between
-  bool passwords_given_ = false;
+  bool overheard_ = false;  // the order came in a Hello while this router was apart from the district
 };
 
 }  // namespace tidemesh::admin

@@ -196,20 +196,17 @@ bool Neighbours::check_mac(const NextHop& from, const Ipv6& to, const Envelope& 
   return false;
 }
 
-// A switch may change the MAC's algorithm, or bring in keys, and a router that missed it must still hear of
+// A switch may change the MAC's algorithm, and a router that missed it must still hear of
 // it. A replay can only repeat an order that was given.
 void Neighbours::overhear_switch(const NextHop& from, const Ipv6& to, const Envelope& envelope) {
-  if (to != kAllRouters) return;
+  if (to != kAllRouters || context_.settings.keys.empty()) return;
   const auto tlvs = parse_body(envelope.body);
   const Switched* switched = tlvs ? babel::find<Switched>(*tlvs) : nullptr;
   if (!switched) return;
-  context_.switch_unsigned = switched->change;
   for (const MacAlgorithm algorithm : {MacAlgorithm::blake2s128, MacAlgorithm::hmac_sha256}) {
-    Settings changed{.keys = context_.switch_keys};
+    Settings changed{.keys = context_.settings.keys};
     changed.mac_algorithm = algorithm;
-    changed.keys.insert(changed.keys.end(), context_.settings.keys.begin(), context_.settings.keys.end());
-    if (context_.settings.keys.empty() || authentic(changed, from.address, to, envelope))
-      context_.switch_heard = switched->change;
+    if (authentic(changed, from.address, to, envelope)) context_.switch_heard = switched->change;
   }
 }
 

@@ -37,29 +37,32 @@ Bytes without_checksum(Bytes file) {
 
 }  // namespace
 
-RouterFile::Entries RouterFile::load() { return parse(disk_.read(path_, 4 << 20)); }
+RouterFile::Entries RouterFile::load() { return take(disk_.read(path_, 4 << 20)); }
 
 std::optional<RouterFile::Entries> RouterFile::found() {
   const std::optional<Buffer> file = disk_.found(path_);
   if (!file) return std::nullopt;
-  saved_ = 0;
-  return parse(*file);
+  const Entries entries = take(*file);
+  saved_ = 0;  // a backup counts as merged only once a save has followed it
+  return entries;
 }
 
-RouterFile::Entries RouterFile::parse(Bytes file) {
-  const Bytes contents = without_checksum(file);
+RouterFile::Entries RouterFile::take(Bytes file) {
+  const std::optional<Entries> entries = parse(file);
+  if (!entries) os::log("{} is damaged, and is passed over", path_);
+  saved_ = checksum(without_checksum(file));
+  return entries.value_or(Entries());
+}
+
+std::optional<RouterFile::Entries> RouterFile::parse(Bytes file) {
   Entries entries;
-  for (Reader in(contents); !in.empty();) {
+  for (Reader in(without_checksum(file)); !in.empty();) {
     Saved saved;
     wire::get(in, saved);
-    if (!in.ok() || saved.name.size() > kLongestName) {
-      os::log("{} is damaged, and is passed over", path_);
-      return {};
-    }
+    if (!in.ok() || saved.name.size() > kLongestName) return std::nullopt;
     entries[saved.hardware] = {saved.name, saved.position, from_minutes(saved.last_seen),
                                from_minutes(saved.down_since)};
   }
-  saved_ = checksum(contents);
   return entries;
 }
 

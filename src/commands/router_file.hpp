@@ -21,6 +21,8 @@ class RouterFile {
 
   RouterFile(os::Disk& disk, std::string path) : disk_(disk), path_(std::move(path)) {}
 
+  // Nothing if it is damaged.
+  static std::optional<Entries> parse(Bytes file);
   // Empty if it is damaged. It waits for the disk, so it is for the start.
   Entries load();
   // Those of a file that has taken this one's place. Nothing more is saved until this has given them.
@@ -29,7 +31,7 @@ class RouterFile {
   void save(const Entries& entries);
 
  private:
-  Entries parse(Bytes file);
+  Entries take(Bytes file);
 
   os::Disk& disk_;
   const std::string path_;

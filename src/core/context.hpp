@@ -49,8 +49,6 @@ struct Context {
   // of.
   uint32_t switch_ordered = 0;
   uint32_t switch_heard = 0;
-  uint32_t switch_unsigned = 0;  // the same from a Hello that anyone could have sent
-  std::vector<Key> switch_keys;  // of the staged change; until the switch they vouch only for its order
   Timers timers;
 
  private:

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "backup/restore.hpp"
 #include "commands/client.hpp"
 #include "ctl/tables.hpp"
 
@@ -45,6 +46,10 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
 
 int run(Options options) {
   const std::string command = options.request["command"];
+  if (command == "restore") {
+    backup::restore(options.request["what"], options.socket, options.request.contains("force"));
+    return 0;
+  }
   // Names may have to be gathered, which a script that reads ids does not need.
   if (!options.json && (command == "routes" || command == "leases" || command == "find"))
     options.request["names"] = true;
@@ -88,6 +93,10 @@ void declare_commands(CLI::App& app, Json& request) {
   text(order, "what", "The label that was given to tidemeshd --stage")->required();
   order->add_flag_callback(
       "--force", [&] { request["force"] = true; }, "Even if some routers are not ready");
+  CLI::App* restore = app.add_subcommand("restore", "Merge a backup of state_dir into this router");
+  text(restore, "what", "A folder, a tar file, or - for a tar file on standard input")->required();
+  restore->add_flag_callback(
+      "--force", [&] { request["force"] = true; }, "Even if another router made it");
   CLI::App* monitor = app.add_subcommand("monitor", "Print events as they happen");
   monitor
       ->add_option_function<std::vector<std::string>>(

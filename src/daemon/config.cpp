@@ -100,8 +100,8 @@ std::optional<Key> parse_key(std::string_view digits) {
   return key;
 }
 
-std::vector<Key> read_key_file(const Value& value, const std::string& copy) {
-  const std::string path = copy.empty() ? value.path() : copy;
+std::vector<Key> read_key_file(const Value& value) {
+  const std::string path = value.path();
   std::string text;
   try {
     text = read_saved_text(path);
@@ -126,10 +126,10 @@ std::vector<Key> read_key_file(const Value& value, const std::string& copy) {
   return keys;
 }
 
-void read_authentication(const ConfigFile& file, const std::string& key_copy, Settings& settings) {
+void read_authentication(const ConfigFile& file, Settings& settings) {
   const auto authentication = file.find("authentication");
   if (!authentication || authentication->flag()) {
-    settings.keys = read_key_file(file.require("key_file", R"("/etc/tidemesh/key")"), key_copy);
+    settings.keys = read_key_file(file.require("key_file", R"("/etc/tidemesh/key")"));
   } else if (const auto key_file = file.find("key_file")) {
     key_file->refuse("is not used while authentication = false; remove one of the two");
   }
@@ -189,9 +189,9 @@ void read_identity(const ConfigFile& file, Settings& settings) {
   }
 }
 
-Settings read_settings(const ConfigFile& file, const std::string& key_copy) {
+Settings read_settings(const ConfigFile& file) {
   Settings settings{.pool = read_pool(file)};
-  read_authentication(file, key_copy, settings);
+  read_authentication(file, settings);
   read_identity(file, settings);
   if (const auto value = file.find("routes")) {
     settings.routes = value->one_of({"plain", "anchored"}) == 0 ? RouteMode::plain : RouteMode::anchored;
@@ -335,9 +335,9 @@ uint32_t checksum_of(const ConfigFile& file, const std::vector<Key>& keys) {
 
 }  // namespace
 
-Config read_config(const std::string& path, const std::string& original, const std::string& key_copy) {
+Config read_config(const std::string& path, const std::string& original) {
   const ConfigFile file(path, original.empty() ? path : original, kKeys);
-  Config config{.settings = read_settings(file, key_copy),
+  Config config{.settings = read_settings(file),
                 .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};
@@ -376,13 +376,15 @@ Config read_paths(const std::string& path, const std::string& original) {
   return config;
 }
 
-Config read_outline(const std::string& path, const std::string& original) {
+Config read_outline(const std::string& path, const std::string& original, const std::vector<Key>& keys) {
   const ConfigFile file(path, original, kKeys);
   Config config{.settings = {.pool = read_pool(file)}};
   read_places(file, config);
   if (const auto value = file.find("metrics_listen"))
     config.metrics_listen = {.port = port_in(value->text())};
   if (const auto value = file.find("map_listen")) config.map_listen = {.port = port_in(value->text())};
+  if (const auto value = file.find("key_file")) config.key_file = value->path();
+  config.checksum = checksum_of(file, keys);
   return config;
 }
 

@@ -50,17 +50,15 @@ struct ConfigError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// If the file is a copy, its relative paths start from beside the `original`. A `key_copy` is read in place
-// of the key file.
-Config read_config(const std::string& path, const std::string& original = {},
-                   const std::string& key_copy = {});
+// If the file is a copy, its relative paths start from beside the `original`.
+Config read_config(const std::string& path, const std::string& original = {});
 
 // Only `state_dir`, and `control_socket`, beside which a daemon records what it has set up.
 Config read_paths(const std::string& path, const std::string& original);
 
-// Only the pools, the paths and the ports, which a change is compared with. The rest may be settings that an
-// earlier release took and this one refuses.
-Config read_outline(const std::string& path, const std::string& original);
+// Only the pools, the paths, the ports and the checksum with those keys, which a change is compared with. The
+// rest may be settings that an earlier release took and this one refuses.
+Config read_outline(const std::string& path, const std::string& original, const std::vector<Key>& keys);
 
 // What is allowed but is most likely a mistake, on this machine as it is now.
 std::vector<std::string> warnings_about(const Config& config);

@@ -60,9 +60,8 @@ void drop_capabilities(const Config& config) {
 
 }  // namespace
 
-Daemon::Daemon(std::string config_path, Config config)
-    : config_path_(std::move(config_path)),
-      hold_(config_path_),
+Daemon::Daemon(const Hold& hold, Config config)
+    : hold_(hold),
       config_(std::move(config)),
       signals_(take_signals()),
       babel_port_(os::bind_babel_port()),
@@ -83,7 +82,7 @@ Daemon::Daemon(std::string config_path, Config config)
       access_points_(
           loop_, config_.control_socket + ".h",
           [this](Time arrived, Mac phone, StationEvent event) { on_station(arrived, phone, event); }) {
-  make_router(store_.read(spare_for(config_.control_socket, "leases")));
+  make_router(store_.read());
   access_points_.filter_with(kernel_.programs);
   if (!in_memory(os::folder_of(config_.control_socket))) access_points_.avoid_files();
   access_points_.remember_in(disk_, config_.state_dir + "/radios");
@@ -138,13 +137,12 @@ void Daemon::settle_files() {
     const bool leases_settled = store_.settle();
     if (disk_.settle() && leases_settled) return;
   }
-  os::log("another program is still writing in {}; restore that backup again", config_.state_dir);
 }
 
 // This is a restart in all but the process, which no longer has the capabilities to start itself again.
 void Daemon::replace_router() {
   settle_files();
-  // A backup may yet take the files' place while the rest waits for the disk.
+  // A late disk may yet take the files' place while the rest waits for the disk.
   Buffer leases = store_.read();
   const Buffer notices = std::as_const(*router_).admin().notices.save();
   control_.reset();
@@ -176,7 +174,7 @@ Boot Daemon::boot(Buffer leases) {
   return boot;
 }
 
-Daemon::End Daemon::run() {
+bool Daemon::run() {
   os::log("tidemeshd {} started as {}, router {}", TIDEMESH_VERSION, config_.settings.name,
           to_string(router_->status().id));
   if (config_.settings.keys.empty()) os::log("authentication is off: anyone in range can join the mesh");
@@ -196,15 +194,14 @@ Daemon::End Daemon::run() {
     follow_identity(os::now());
     if (!std::as_const(*router_).admin().switchover.due()) continue;
     // There is no drain, since the neighbours are stopping too. The kernel forwards until the next start.
-    switched = hold_.switch_over(config_);
+    switched = hold_.switch_over(config_.state_dir);
     router_->admin(os::now()).switchover.postpone();
-  } while (os::now() < stop_at_ && !switched);
+  } while (os::now() < stop_at_ && !switched && !commands_->hold_found_late());
   // A release that no router has saved would be undone when they all stop together.
   for (const Time end = os::now() + 1s; router_->save_all(os::now()) && os::now() < end;) turn();
   settle_files();
-  remove_spares(config_.control_socket, config_.state_dir);
   kernel_.netlink.finish();
-  return {switched, stop_at_ != kNever};
+  return stop_at_ != kNever;
 }
 
 Time Daemon::poll() {
@@ -309,12 +306,11 @@ void Daemon::on_signal() {
 void Daemon::reload() {
   reload_wanted_ = false;
   const auto fresh = std::make_shared<Config>();
-  const bool apart = router_->status().apart();
   reloader_.start(
-      [this, fresh, keys = config_.settings.keys, apart] { *fresh = hold_.read_config(keys, apart); },
+      [this, fresh] { *fresh = read_config(hold_.settings(), hold_.installed_settings()); },
       [this, fresh](std::string error) {
         if (const auto key = error.empty() ? needs_restart(config_, *fresh) : std::nullopt)
-          error = fmt::format("{}: a change of {} needs a restart", config_path_, *key);
+          error = fmt::format("{}: a change of {} needs a restart", hold_.installed_settings(), *key);
         error.empty() ? take_config(std::move(*fresh)) : os::log("{}; keeping the old settings", error);
       });
 }
@@ -326,7 +322,7 @@ void Daemon::take_config(Config fresh) {
   apply_config();
   update_hostapd();
   access_points_.forget_others();
-  os::log("reloaded {}", config_path_);
+  os::log("reloaded {}", hold_.installed_settings());
 }
 
 void Daemon::apply_config() {
@@ -384,8 +380,6 @@ void clean(const Config& config) {
   for (const std::string& link : {undo_path(config), restart_path(config)}) unlink(link.c_str());
   os::Routes::remove_all(netlink);
   os::Interfaces::remove_hub(netlink);
-  // Last, since it reads the state folder, whose disk may hang.
-  remove_spares(config.control_socket, config.state_dir);
 }
 
 }  // namespace tidemesh::shell

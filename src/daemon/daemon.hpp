@@ -16,14 +16,10 @@ namespace tidemesh::shell {
 // Joins one Router to Linux.
 class Daemon final : Host, os::Interfaces::Listener {
  public:
-  Daemon(std::string config_path, Config config);
+  Daemon(const Hold& hold, Config config);
 
-  // Both can hold, since a switch may fall due while it drains.
-  struct End {
-    bool switched = false;
-    bool told_to_stop = false;
-  };
-  End run();
+  // False if it ends only to be started again, as after a switch.
+  bool run();
 
  private:
   Forwarding& forwarding() override { return kernel_.forwarding; }
@@ -63,8 +59,7 @@ class Daemon final : Host, os::Interfaces::Listener {
   void update_hostapd();
   Json status();
 
-  const std::string config_path_;
-  const Hold hold_;
+  const Hold& hold_;
   Config config_;
   os::EventLoop loop_;
   os::Fd signals_;

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "daemon/daemon.hpp"
+#include "daemon/preflight.hpp"
 #include "daemon/run_files.hpp"
 
 namespace {
@@ -19,7 +20,7 @@ A mesh router that lets phones keep their address while they roam.
       --check        read the settings and keys, and change nothing
       --clean        remove the routes, addresses and sysctls that a stopped daemon left
       --hold         keep running this program and these settings while new ones are installed
-      --stage LABEL  check the new ones, and be ready for `tidemeshctl switch LABEL`
+      --stage LABEL  check and copy the new ones, and be ready for `tidemeshctl switch LABEL`
       --release      end the hold, so that the next start uses what is installed
       --version
   -h, --help
@@ -32,66 +33,74 @@ constexpr int kStartAgain = 75;
 
 enum Action : uint8_t { serve, check, clean, hold, stage, release };
 
-shell::Config warned(shell::Config config, const std::string& path) {
-  for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", path, warning);
-  return config;
-}
-
-// A change may move the control socket, and what is kept beside it must follow, there or back.
-void follow_socket(const shell::Hold& hold, bool back) try {
-  const std::string former = hold.read_former_paths().control_socket;
-  const std::string present = hold.read_paths().control_socket;
-  shell::move_run_files(back ? present : former, back ? former : present);
+// The next daemon may be of an earlier release, which would not know what this one has left in the kernel.
+void clean_up(const std::string& settings, const shell::Hold& hold) try {
+  shell::clean(shell::read_paths(settings, hold.installed_settings()));
 } catch (const std::runtime_error& error) {
   os::log_line(error.what());
 }
 
-int run_daemon(const shell::Hold& hold, const std::string& path) {
+// A change may move the control socket, and what is kept beside it must follow.
+void follow_socket(const shell::Hold& hold) try {
+  const auto socket_in = [&](const std::string& settings) {
+    return shell::read_paths(settings, hold.installed_settings()).control_socket;
+  };
+  shell::move_run_files(socket_in(hold.held_settings()), socket_in(hold.staged_settings()));
+} catch (const std::runtime_error& error) {
+  os::log_line(error.what());
+}
+
+int run_daemon(shell::Hold& hold, char** argv) {
   using enum shell::Hold::Start;
+  if (const std::string copy = hold.choose_program(); !copy.empty())
+    os::check(execv(copy.c_str(), argv), "cannot run " + copy);
   os::queue_log();
   const auto go_back = [&](const std::string& why) {
-    follow_socket(hold, true);
+    clean_up(hold.staged_settings(), hold);
     hold.fall_back();
     os::log("{}, so this router goes back to its held copy", why);
     return kStartAgain;
   };
   const shell::Hold::Start start = hold.note_start();
   if (start == after_crashes) return go_back("the change keeps crashing");
-  if (start == first) follow_socket(hold, false);
+  if (start == first) follow_socket(hold);
   std::optional<shell::Daemon> daemon;
-  shell::Config config;
   try {
-    config = warned(hold.read_config(), path);
-    daemon.emplace(path, config);
+    daemon.emplace(hold, shell::read_and_warn(hold.settings(), hold.installed_settings()));
   } catch (const std::exception& error) {
     // The service manager does not try refused settings again, so they would never count as crashes.
     const bool refused = dynamic_cast<const shell::ConfigError*>(&error) != nullptr;
     if (start != first && (start != again || !refused)) throw;
     return go_back(fmt::format("{}; the change does not start", error.what()));
   }
-  if (!daemon->run().told_to_stop) return kStartAgain;
+  const bool told_to_stop = daemon->run();
+  if (hold.found_late()) {
+    os::log("the disk has come, so this router goes back to its copies");
+    daemon.reset();
+    clean_up(hold.installed_settings(), hold);
+  }
+  if (!told_to_stop) return kStartAgain;
   hold.note_stop();
   return 0;
 }
 
 int run(Action action, const std::string& path, const std::string& label, char** argv) {
-  const shell::Hold held(path);
+  shell::Hold held(path);
   switch (action) {
     case serve:
-      held.enter(argv);
-      return run_daemon(held, path);
+      return run_daemon(held, argv);
     case check:
-      warned(shell::read_config(path), path);
+      shell::check_settings(path);
       fmt::print("{} is valid{}\n", path, held.held() ? ", but is not used while this router is held" : "");
       break;
     case clean:
-      shell::clean(held.read_paths());
+      shell::clean(shell::read_paths(held.settings(), path));
       break;
     case hold:
-      held.begin(shell::read_config(path));
+      shell::begin_hold(held);
       break;
     case stage:
-      held.stage(warned(shell::read_config(path), path), label);
+      shell::stage_change(held, label);
       break;
     case release:
       held.release();

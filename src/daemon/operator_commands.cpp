@@ -1,7 +1,8 @@
 #include "daemon/operator_commands.hpp"
 
-#include "daemon/run_files.hpp"
-#include "daemon/switch_order.hpp"
+#include <filesystem>
+
+#include "upgrade/switch_order.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -33,7 +34,7 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
                                    os::EventLoop& loop, os::Disk& disk,
                                    std::function<void(Mac, bool)> enforce_ban)
     : config_(config),
-      hold_(hold),
+      hold_(hold, os::now()),
       router_(router),
       disk_(disk),
       id_(router.status().id),
@@ -43,18 +44,18 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
   admin::Admin::Installation& installation = admin().installation;
   installation.version = TIDEMESH_VERSION;
   installation.has_uplink = !config.interfaces.uplink.empty();
-  installation.staged = [this] { return hold_.look().staged; };
+  installation.staged = [this] { return hold_.look(os::now()).staged; };
   installation.disk_failing = [this] {
     return !disk_.problem(os::now()).empty() || (history_ && !history_->error().empty());
   };
   installation.on_met = [](const admin::Acquaintances::Entry& met) {
     os::log("neighbour {} is {}", to_string(met.id), met.name);
   };
-  load_notices(disk.read(notices_path(config), kLargestNotices, spare_for(config.control_socket, "notices")));
+  load_notices(disk.read(notices_path(config), kLargestNotices));
   notices_seen_ = admin().notices.revision();
   bans_.on_notices(admin().notices);
   // The disk may have been too full for the order itself, and routers that missed it are still to follow.
-  if (const std::vector<std::string> spent = spent_labels(config); !spent.empty())
+  if (const std::vector<std::string> spent = spent_labels(config.state_dir); !spent.empty())
     admin().switchover.order(spent.back());
   const std::string folder = config.state_dir + "/history";
   if (config.history == std::chrono::days(0)) {
@@ -84,7 +85,6 @@ Time OperatorCommands::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
   const HoldWatch::State hold = hold_.poll(os::now());
   if (hold.staged != state.switchover.staged()) admin().switchover.set_staged(hold.staged);
-  if (hold.keys != state.switchover.next_keys()) admin().switchover.set_next_keys(hold.keys);
   roster_.poll();
   past_neighbours_.poll(os::now());
   if (config_.settings.uplink_preference &&
@@ -136,9 +136,10 @@ void OperatorCommands::add_to_status(Json& status) {
   status["way_out_ipv4"] = word_of(ways.v4);
   status["way_out_ipv6"] = config_.settings.pool.ipv6 ? Json(word_of(ways.v6)) : Json();
   status["uplink_state"] = state.installation.has_uplink ? uplink_word(state.border.role()) : Json();
-  const HoldWatch::State hold = hold_.look();
+  const HoldWatch::State hold = hold_.look(os::now());
   status["held"] = hold.held;
   status["staged"] = hold.staged.label.empty() ? Json() : Json(hold.staged.label);
+  status["state_dir"] = std::filesystem::absolute(config_.state_dir);
   status["settings_checksum"] = config_.checksum;
   status["bans"] = bans_.all().size();
   status["history_error"] = history_ ? Json(history_->error()) : Json();

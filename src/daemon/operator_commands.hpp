@@ -6,8 +6,8 @@
 #include "commands/roster.hpp"
 #include "daemon/bans.hpp"
 #include "daemon/config.hpp"
-#include "daemon/hold_watch.hpp"
 #include "router/router.hpp"
+#include "upgrade/hold_watch.hpp"
 
 namespace tidemesh::shell {
 
@@ -28,6 +28,7 @@ class OperatorCommands {
   std::vector<LeaseView> find(const std::string& what) const;
   Json name_of(RouterId id);
   bool banned(Mac phone) const { return bans_.all().contains(phone); }
+  bool hold_found_late() const { return hold_.last(os::now()).found_late; }
   void add_to_status(Json& status);
 
  private:

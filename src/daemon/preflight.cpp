@@ -1,162 +1,160 @@
 #include "daemon/preflight.hpp"
 
-#include <fcntl.h>
-#include <linux/capability.h>
-#include <spawn.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
+#include <netinet/in.h>
 
-#include <climits>
+#include <filesystem>
 
-#include "admin/management.hpp"
-#include "commands/client.hpp"
+#include "admin/terms.hpp"
 #include "linux/io/stream_server.hpp"
 #include "linux/mesh_socket.hpp"
+#include "upgrade/service.hpp"
 
 namespace tidemesh::shell {
 namespace {
 
-pid_t process_behind(const os::Fd& socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) < 0) return {};
-  const std::string path = fmt::format("/proc/{}/exe", peer.pid);
-  std::array<char, PATH_MAX> target{};
-  const bool seen = readlink(path.c_str(), target.data(), target.size() - 1) > 0;
-  return seen && std::string_view(target.data()).find("/tidemeshd") != std::string_view::npos ? peer.pid : 0;
+std::optional<Service> service_at(const std::string& control_socket) try {
+  return find_service(control_socket);
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
-bool babel_port_taken() try {
-  os::bind_babel_port();
-  return false;
-} catch (const std::runtime_error&) {
-  return true;
+// The daemon that runs with those settings, if any runs at all.
+std::optional<Service> service_of(const Config& config, std::string_view if_changed) {
+  std::optional<Service> service = service_at(config.control_socket);
+  if (service && service->status.at("settings_checksum") != config.checksum)
+    throw ConfigError(std::string(if_changed));
+  try {
+    if (!service) os::bind_babel_port();
+  } catch (const std::runtime_error&) {
+    throw ConfigError("a daemon runs, but not with these settings: none answers at " + config.control_socket);
+  }
+  return service;
+}
+
+std::vector<Endpoint> endpoints_of(const Config& config) {
+  std::vector<Endpoint> endpoints;
+  for (const std::optional<Endpoint>& at : {config.metrics_listen, config.map_listen}) {
+    if (at) endpoints.push_back(*at);
+  }
+  return endpoints;
+}
+
+// A port may be taken by the daemon that these settings are for, so `is_ours` has the last word on that.
+void refuse_unusable_ports(const Config& config, const std::function<bool(uint16_t)>& is_ours) {
+  for (const Endpoint& at : endpoints_of(config)) {
+    try {
+      // Any address of the management prefix shows a program that listens at all of them.
+      os::listen_at_port(at.address ? *at.address : *config.settings.management, at.port);
+    } catch (const std::system_error& error) {
+      if (error.code().value() != EADDRINUSE || !is_ours(at.port))
+        throw ConfigError(fmt::format("the daemon could not start: {}", error.what()));
+    }
+  }
+}
+
+void refuse_beyond_rights(const Service& service, const Config& config, const std::string& path,
+                          const std::function<bool(uint16_t)>& is_ours) {
+  const AsService confined(service.process);
+  // A draft may be anywhere.
+  if (confined.sees(path)) confined.require_readable(path);
+  if (!config.key_file.empty()) confined.require_readable(config.key_file);
+  confined.require_writable(os::folder_of(config.control_socket));
+  // A disk that has turned read-only must not stand in the way of a reload.
+  if (std::filesystem::absolute(config.state_dir) != service.status.value("state_dir", config.state_dir))
+    confined.require_writable(config.state_dir);
+  refuse_unusable_ports(config, is_ours);
+}
+
+// With no daemon to look at, its rights are those of packaging/tidemesh.service, unless a drop-in adds some.
+void warn_of_unit(const Config& config, const std::string& path) {
+  const auto warn = [&](std::string_view key, std::string_view need) {
+    os::log("{}: warning: {}: under systemd, this needs a drop-in with {}", path, key, need);
+  };
+  const auto under = [](const std::string& place, std::initializer_list<std::string_view> folders) {
+    const std::string real = std::filesystem::weakly_canonical(place).string() + '/';
+    return std::ranges::any_of(folders, [&](std::string_view folder) { return real.starts_with(folder); });
+  };
+  if (!config.key_file.empty() && under(config.key_file, {"/home/", "/root/", "/tmp/", "/var/tmp/"}))
+    warn("key_file", "ProtectHome=read-only and BindReadOnlyPaths=" + config.key_file);
+  if (!under(config.state_dir, {"/var/lib/tidemesh/"}))
+    warn("state_dir", "ReadWritePaths=" + config.state_dir);
+  if (!under(config.control_socket, {"/run/tidemesh/", "/var/lib/tidemesh/"}))
+    warn("control_socket", "ReadWritePaths=" + os::folder_of(config.control_socket));
+  for (const Endpoint& at : endpoints_of(config)) {
+    if (at.port < IPPORT_RESERVED)
+      warn(fmt::format("port {}", at.port), "CapabilityBoundingSet=CAP_NET_BIND_SERVICE");
+  }
 }
 
 // A phone's addresses stay valid only if the new pools begin where the old ones did, and are no smaller.
-void refuse_lost_addresses(const Pool& before, const Pool& after) {
+void refuse_lost_addresses(const Config& held, const Config& fresh) {
   const auto refuse = [](std::string_view key, const Prefix& prefix) {
     throw ConfigError(
         fmt::format("phones would lose their addresses: {} must begin where {} does, and be no smaller", key,
                     to_string(prefix)));
   };
+  const Pool& before = held.settings.pool;
+  const Pool& after = fresh.settings.pool;
   if (after.ipv4.bytes != before.ipv4.bytes || after.ipv4.length > before.ipv4.length)
     refuse("pool", before.ipv4);
   if (before.ipv6 && !(after.ipv6 && after.ipv6->bytes == before.ipv6->bytes)) refuse("ipv6", *before.ipv6);
-}
-
-void refuse_taken_ports(const Config& held, const Config& fresh) {
-  for (const std::optional<Endpoint>& at : {fresh.metrics_listen, fresh.map_listen}) {
-    const auto is_ours = [&](const std::optional<Endpoint>& old) { return old && old->port == at->port; };
-    if (!at || is_ours(held.metrics_listen) || is_ours(held.map_listen)) continue;
-    // Any address of the management prefix shows a program that listens at all of them.
-    const Prefix address = at->address ? *at->address : *fresh.settings.management;
-    try {
-      os::listen_at_port(address, at->port);
-    } catch (const std::system_error& error) {
-      throw ConfigError(fmt::format("the daemon could not start after the switch: {}", error.what()));
-    }
-  }
-}
-
-// Acts as a daemon would at its start, which its service manager confines: it looks at files in the daemon's
-// mounts, and has no more than its capabilities.
-class Confined {
- public:
-  explicit Confined(pid_t daemon)
-      : root_(open(fmt::format("/proc/{}/root", daemon).c_str(), O_PATH | O_CLOEXEC)) {
-    Capabilities fewer = own_;
-    const uint64_t its = capabilities_at_start(daemon);
-    for (size_t word = 0; word < fewer.size(); ++word) fewer.at(word).effective &= its >> (32 * word);
-    adopt(fewer);
-  }
-  ~Confined() { adopt(own_); }
-  Confined(const Confined&) = delete;
-  Confined& operator=(const Confined&) = delete;
-
-  void require(const std::string& path, int mode) const {
-    if (!root_ || faccessat(root_.get(), ("." + os::real_path(path)).c_str(), mode, AT_EACCESS) == 0) return;
-    throw ConfigError(fmt::format(
-        "the daemon could not start after the switch: as its service runs it, it cannot {} {}: {}",
-        mode == R_OK ? "read" : "write in", path, std::generic_category().message(errno)));
-  }
-
- private:
-  using Capabilities = std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3>;
-
-  // It has dropped most of them since, but its bounding set stays.
-  static uint64_t capabilities_at_start(pid_t daemon) {
-    constexpr std::string_view kField = "\nCapBnd:";
-    const std::string status = os::read_text(fmt::format("/proc/{}/status", daemon));
-    return std::stoull(status.substr(status.find(kField) + kField.size()), nullptr, 16);
-  }
-  static Capabilities own_capabilities() {
-    __user_cap_header_struct self{.version = _LINUX_CAPABILITY_VERSION_3};
-    Capabilities found{};
-    os::check(syscall(SYS_capget, &self, found.data()), "cannot read capabilities");
-    return found;
-  }
-  static void adopt(const Capabilities& capabilities) {
-    __user_cap_header_struct self{.version = _LINUX_CAPABILITY_VERSION_3};
-    syscall(SYS_capset, &self, capabilities.data());
-  }
-
-  const os::Fd root_;
-  const Capabilities own_ = own_capabilities();
-};
-
-void refuse_confined_start(pid_t daemon, const Config& held, const Config& fresh,
-                           const std::string& config_path) {
-  std::string folder = os::folder_of(fresh.control_socket);
-  while (access(folder.c_str(), F_OK) < 0 && folder != os::folder_of(folder)) folder = os::folder_of(folder);
-  const Confined confined(daemon);
-  confined.require(config_path, R_OK);
-  if (!fresh.key_file.empty()) confined.require(fresh.key_file, R_OK);
-  confined.require(folder, W_OK);
-  refuse_taken_ports(held, fresh);
+  if (held.state_dir != fresh.state_dir)
+    throw ConfigError("phones would lose their addresses: state_dir has changed");
 }
 
 }  // namespace
 
-std::optional<Running> find_running(const Config& config) {
-  os::Fd socket;
-  try {
-    socket = reach_daemon(config.control_socket);
-  } catch (const std::system_error& error) {
-    if (!babel_port_taken()) return std::nullopt;
-    throw ConfigError(fmt::format("a daemon runs, but not with these settings: {}", error.what()));
+Config read_and_warn(const std::string& path, const std::string& original) {
+  Config config = read_config(path, original);
+  for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", original, warning);
+  return config;
+}
+
+void check_settings(const std::string& path) {
+  const Config config = read_and_warn(path, path);
+  std::optional<Service> service = service_at(config.control_socket);
+  if (!service) service = service_at(Config().control_socket);
+  if (service && service->process != 0) {
+    refuse_beyond_rights(*service, config, path, [](uint16_t) { return true; });
+  } else if (access("/run/systemd/system", F_OK) == 0) {
+    warn_of_unit(config, path);
   }
-  Running running{.process = process_behind(socket)};
-  ask(socket, {{"command", "status"}}, [&](const Json& status) {
-    running.pool = parse_prefix(status.at("pool").get<std::string>()).value();
-    running.checksum = status.at("settings_checksum").get<uint32_t>();
-  });
-  return running;
 }
 
-bool runs(const std::string& program, std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), program);
-  std::vector<char*> argv(arguments.size() + 1);
-  std::ranges::transform(arguments, argv.begin(), [](std::string& each) { return each.data(); });
-  posix_spawn_file_actions_t quiet;
-  posix_spawn_file_actions_init(&quiet);
-  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
-    posix_spawn_file_actions_addopen(&quiet, output, "/dev/null", O_WRONLY, 0);
-  pid_t child = 0;
-  const int error = posix_spawn(&child, program.c_str(), &quiet, nullptr, argv.data(), environ);
-  posix_spawn_file_actions_destroy(&quiet);
-  int status = 0;
-  return error == 0 && waitpid(child, &status, 0) == child && status == 0;
+void begin_hold(const Hold& hold) {
+  const std::string& path = hold.installed_settings();
+  if (hold.held())
+    throw ConfigError("this router is held already; install the change and run --stage, or run --release");
+  const Config config = read_config(hold.settings(), path);
+  const std::optional<Service> service = service_of(
+      config,
+      path + " or its key file has changed since the daemon read it; put the old one back, or reload");
+  std::string program = hold.program().empty() ? Hold::kSelf : hold.program();
+  // That can be read even if a package has since taken its place.
+  if (service && service->process != 0) program = fmt::format("/proc/{}/exe", service->process);
+  hold.begin(config.state_dir, program);
 }
 
-void check_change(const Config& held, const Config& fresh, const std::string& config_path) {
-  refuse_lost_addresses(held.settings.pool, fresh.settings.pool);
-  const std::optional<Running> running = find_running(held);
-  if (held.state_dir != fresh.state_dir)
-    throw ConfigError("phones would lose their addresses: state_dir has changed");
-  if (running && running->process != 0)
-    return refuse_confined_start(running->process, held, fresh, config_path);
-  refuse_taken_ports(held, fresh);
+void stage_change(const Hold& hold, const std::string& label) {
+  const std::string& path = hold.installed_settings();
+  check_label(label);
+  if (!hold.held()) throw ConfigError("this router is not held; run --hold before you install a change");
+  const std::string text = os::read_text_if_there(path);
+  const Config fresh = read_and_warn(path, path);
+  if (os::read_text(path) != text) throw ConfigError(path + " changed while it was being checked");
+
+  const Config held = read_outline(hold.held_settings(), path, fresh.settings.keys);
+  refuse_lost_addresses(held, fresh);
+  if (held.key_file != fresh.key_file)
+    throw ConfigError("keys change only by a reload, so key_file and authentication must stay as they were");
+  const std::optional<Service> service =
+      service_of(held, "keys change only by a reload, and the key file has changed since the daemon read it");
+  const auto is_ours = [ours = endpoints_of(held)](uint16_t port) {
+    return std::ranges::count(ours, port, &Endpoint::port) != 0;
+  };
+  service && service->process != 0 ? refuse_beyond_rights(*service, fresh, path, is_ours)
+                                   : refuse_unusable_ports(fresh, is_ours);
+  hold.stage(fresh.state_dir, {label, admin::terms_of(fresh.settings)}, text, fresh.settings.keys);
 }
 
 }  // namespace tidemesh::shell

@@ -1,25 +1,19 @@
 #pragma once
 
 #include "daemon/config.hpp"
+#include "upgrade/hold.hpp"
 
-// What is checked before a hold or a switch, while a refusal is still cheap. Refusals throw ConfigError.
+// --check, --hold and --stage, which refuse while that is still cheap. Refusals throw ConfigError or
+// std::invalid_argument.
 namespace tidemesh::shell {
 
-// What the running daemon says of itself, which may differ from what is installed.
-struct Running {
-  pid_t process = 0;  // 0 if it cannot be seen from here
-  Prefix pool;
-  uint32_t checksum = 0;  // as Config::checksum
-};
+// Logs its warnings too.
+Config read_and_warn(const std::string& path, const std::string& original);
 
-// Nothing if no daemon runs.
-std::optional<Running> find_running(const Config& config);
-
-// Whether the program starts, and exits with 0.
-bool runs(const std::string& program, std::vector<std::string> arguments);
-
-// Refuses a change from `held` that would cost phones their addresses, or after which the daemon cannot
-// start.
-void check_change(const Config& held, const Config& fresh, const std::string& config_path);
+// Refuses settings with which the service could not start.
+void check_settings(const std::string& path);
+void begin_hold(const Hold& hold);
+// Run by the new program. It also refuses a change that would cost phones their addresses, or change a key.
+void stage_change(const Hold& hold, const std::string& label);
 
 }  // namespace tidemesh::shell

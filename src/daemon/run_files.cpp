@@ -7,8 +7,7 @@
 #include <filesystem>
 
 #include "core/sealed.hpp"
-#include "linux/io/log.hpp"
-#include "linux/io/spare.hpp"
+#include "linux/io/system.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -53,19 +52,6 @@ std::string keep_in_memory(const std::string& path) try {
 std::string kept_at(const std::string& path) {
   std::array<char, PATH_MAX> target{};
   return readlink(path.c_str(), target.data(), target.size() - 1) > 0 ? target.data() : path;
-}
-
-std::string spare_for(const std::string& socket, std::string_view name) {
-  return keep_in_memory(fmt::format("{}.{}", socket, name));
-}
-
-void remove_spares(const std::string& socket, const std::string& state_dir) {
-  for (const char* name : {"leases", "notices"}) {
-    const std::string path = fmt::format("{}.{}", socket, name);
-    if (os::Spare::has_more(path, fmt::format("{}/{}", state_dir, name))) continue;
-    unlink(kept_at(path).c_str());
-    unlink(path.c_str());
-  }
 }
 
 void move_run_files(const std::string& from_socket, const std::string& to_socket) try {

@@ -13,10 +13,6 @@ bool in_memory(const std::string& folder);
 std::string keep_in_memory(const std::string& path);
 // Where it is now.
 std::string kept_at(const std::string& path);
-// Where the os::Spare of "leases" or "notices" is kept. This too is for the start.
-std::string spare_for(const std::string& socket, std::string_view name);
-// Those that have nothing which the files in `state_dir` lack.
-void remove_spares(const std::string& socket, const std::string& state_dir);
 // For a daemon that is to start with another control socket than the last. A failure is only logged.
 void move_run_files(const std::string& from_socket, const std::string& to_socket);
 

@@ -4,8 +4,6 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include "store/log.hpp"
-
 namespace tidemesh::os {
 namespace {
 
@@ -44,13 +42,6 @@ void StoreFile::lock_folder() {
   lock_ = std::move(folder);
 }
 
-// What the spare has would be saved over a later release's file.
-Buffer StoreFile::read(const std::string& spare) {
-  Buffer bytes = file_.read();
-  if (!spare.empty() && !store::read(bytes).newer_format) file_.keep_spare(spare, bytes);
-  return bytes;
-}
-
 void StoreFile::save(Bytes bytes, bool replace) {
   waiting_ = [this, copy = Buffer(bytes.begin(), bytes.end()), replace] { write(copy, replace); };
   if (!writer_.busy()) start(std::exchange(waiting_, nullptr), true);
@@ -74,7 +65,7 @@ bool StoreFile::settle() {
   while (writer_.busy()) writer_.finish();
   look();
   while (writer_.busy()) writer_.finish();
-  return !took_in_ && !file_.changed();
+  return !took_in_;
 }
 
 void StoreFile::start(Worker::Job job, bool saving) {

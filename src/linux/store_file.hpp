@@ -10,13 +10,14 @@ class StoreFile {
  public:
   // An empty error means that the bytes are synced.
   using Handler = std::function<void(std::string_view error)>;
-  // Another file has taken its place, or none. The next save must replace it, with what it held.
+  // Another file has taken its place, or none, or a backup has come. The next save must replace it, with what
+  // it held.
   using OnFound = std::function<void(Bytes file)>;
 
   // Throws only if another daemon uses the folder. With any other fault, the router can still forward.
   StoreFile(EventLoop& loop, std::string folder, Handler on_saved, OnFound on_found);
 
-  Buffer read(const std::string& spare = {});
+  Buffer read() { return file_.read(); }
   // One at a time.
   void save(Bytes bytes, bool replace);
   Time poll(Time now);

@@ -1,22 +1,25 @@
-"""No hold, stage or switch strands a router or splits the district. The test plays the service manager."""
+"""No hold, stage or trial strands a router. The test plays the service manager."""
 
 import os
 import re
 import shutil
 import socket
-from typing import Callable
+from typing import Any
 
 import pytest
 
 from rig import BUILD, GATEWAY, KEY, SOURCE, Network, Router, holds_for, wait_for
-from rig.switching import (HELD, OTHER_KEY, SMALL, WIDE, crash, install, restart_after_switch, running,
-                           stage_a_wider_pool, start_as_it_is, started, tidemeshd)
+from rig.switching import (HELD, OTHER_KEY, SMALL, STAGED, START_AGAIN, WIDE, crash, install,
+                           refusal_to_switch, restart_after_switch, running, stage_a_wider_pool, start_as_it_is,
+                           started, tidemeshd)
 
 
-def refusal_to_switch(router: Router, *words: str) -> str:
-    done = router.attempt(BUILD / "tidemeshctl", "switch", *words)
-    assert done.returncode == 2, done.stdout
-    return done.stderr
+def reload_with(keys: list[str], *routers: Router) -> None:
+    for router in routers:
+        before = router.daemon.output().count("reloaded")
+        router.write("key", "\n".join(keys))
+        router.reload()
+        wait_for("the reload", lambda: router.daemon.output().count("reloaded") > before)
 
 
 def test_a_copy_that_cannot_run_neither_holds_nor_stops_a_router(net: Network) -> None:
@@ -50,37 +53,66 @@ def test_what_is_held_is_what_runs(net: Network) -> None:
     assert (router.folder / HELD).stat().st_size == (BUILD / "tidemeshd").stat().st_size
 
 
-def test_a_held_router_keeps_its_key_and_can_still_change_it(net: Network) -> None:
-    router, other = started(net, 2)
-    assert tidemeshd(router, "--hold") == ""
-    for change in [f"echo {OTHER_KEY} > key", "rm key"]:
-        router.run("sh", "-c", change)
-        crash(router)
-        net.settle(router, other)
-
-    for keys in [[KEY, OTHER_KEY], [OTHER_KEY]]:
-        for each in [router, other]:
-            each.write("key", "\n".join(keys))
-            each.reload()
-        wait_for(f"each to have {len(keys)} keys",
-                 lambda: [len(row["keys"] or []) for row in other.ctl("routers")] == [len(keys)] * 2)
-    crash(router)
-    net.settle(router, other)
-    assert [len(row["keys"]) for row in router.ctl("routers")] == [1, 1]
-
-
-def test_any_change_to_a_staged_file_is_noticed(net: Network) -> None:
+def test_only_a_change_that_loses_no_address_and_changes_no_key_is_staged(net: Network) -> None:
     router, _ = started(net, 2)
-    stage_a_wider_pool(router)
-    for name, place in [("tidemesh.toml", 12), ("key", 0), ("tidemeshd", 9)]:
-        path = router.folder / name
-        before, original = path.stat(), path.read_bytes()
-        for content, staged in [(original[:place] + b"7" + original[place + 1:], None), (original, "wider")]:
-            path.unlink()
-            path.write_bytes(content)
-            path.chmod(before.st_mode)
-            os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
-            wait_for(f"{name} to make it {staged}", lambda: bool(router.ctl("status")["staged"] == staged))
+    assert "not held" in tidemeshd(router, "--stage", "a")
+    assert tidemeshd(router, "--hold") == "" and "held already" in tidemeshd(router, "--hold")
+    assert "a label is" in tidemeshd(router, "--stage", "a b")
+    settings = dict(router.settings)
+    changes: list[tuple[Any, str]] = [
+        *[({"pool": pool}, "lose their addresses") for pool in ["100.64.0.0/23", "100.0.0.0/8", "10.0.0.0/16"]],
+        ({"state_dir": router.folder / "other"}, "lose their addresses"),
+        ({"key_file": router.write("same-key", KEY)}, "only by a reload"),
+        ({"key_file": None, "authentication": False}, "only by a reload")]
+    for change, cause in changes:
+        router.configure(**change)
+        assert cause in tidemeshd(router, "--stage", "a"), change
+        router.settings = dict(settings)
+    router.configure()
+    router.write("key", f"{KEY}\n{OTHER_KEY}")
+    assert "only by a reload" in tidemeshd(router, "--stage", "a")
+    reload_with([KEY, OTHER_KEY], router)
+    assert tidemeshd(router, "--stage", "a") == "" and router.ctl("status")["staged"] == "a"
+    assert tidemeshd(router, "--release") == "" and not router.ctl("status")["held"]
+
+
+def test_a_key_that_is_changed_during_a_hold_outlasts_a_crash_a_restore_and_the_switch(net: Network) -> None:
+    routers = started(net, 2)
+    for router in routers:
+        stage_a_wider_pool(router)
+    router.run("cp -r state backup")
+    reload_with([KEY, OTHER_KEY], *routers)
+    reload_with([OTHER_KEY], *routers)
+    router.run(BUILD / "tidemeshctl", "restore", "backup")
+    crash(router)
+    net.settle(*routers)
+    assert running(router) == (SMALL, HELD)
+    assert not [file for file in router.folder.glob("state/held/**/*")
+                if file.is_file() and KEY.encode() in file.read_bytes()]
+    router.ctl("switch", "wider")
+    restart_after_switch(*routers)
+    net.settle(*routers)
+    router.run(BUILD / "tidemeshctl", "restore", "backup")
+    crash(router)
+    assert running(router) == (WIDE, "tidemeshd")
+
+
+def test_the_switch_runs_what_was_checked_though_the_files_have_changed_since(net: Network) -> None:
+    router, _ = started(net, 2)
+    assert tidemeshd(router, "--hold") == ""
+    (router.folder / "home").mkdir()
+    # Through a link that the daemon cannot see.
+    router.run("unshare", "--mount", "sh", "-ec", 'mount -t tmpfs home home; ln -s ../tidemeshd home/link; '
+               'home/link --config "$0" --stage next', router.configure(pool=WIDE))
+    router.write("tidemesh.toml", "pool = ")
+    crash(router)
+    assert running(router) == (SMALL, HELD)
+    router.ctl("switch", "next", "--force")
+    restart_after_switch(router)
+    assert running(router) == (WIDE, STAGED)
+    assert tidemeshd(router, "--hold") == ""
+    crash(router)
+    assert running(router) == (WIDE, HELD)
 
 
 def test_a_change_that_cannot_start_is_refused_or_undone(net: Network) -> None:
@@ -102,45 +134,41 @@ def test_a_change_that_cannot_start_is_refused_or_undone(net: Network) -> None:
         holds_for("it does not try again", router.daemon.running, 4)
 
 
-def test_files_that_the_confined_daemon_could_not_use_are_not_staged(net: Network) -> None:
-    router, _ = net.line(2, pool=SMALL)
+@pytest.mark.parametrize("command", [["--check"], ["--stage", "next"]], ids=["check", "stage"])
+def test_what_the_service_has_no_right_to_is_refused(net: Network, command: list[str]) -> None:
+    router, _ = net.line(2)
     install(router)
-    program = router.program
-    router.program = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", *program]
+    program, locked, key = router.program, router.folder / "locked", router.folder / "key"
+    locked.mkdir()
+    router.program = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs -o ro none "$0"; exec "$@"', locked,
+                      "setpriv", "--bounding-set=-dac_override,-dac_read_search,-net_bind_service", *program]
     net.start(router)
     router.program = program
     assert tidemeshd(router, "--hold") == ""
-    for path in [router.configure(pool=WIDE), router.folder / "key"]:
+    for path in [router.configure(), key]:
         os.chown(path, 4242, 4242)
-        assert f"cannot read {path}" in tidemeshd(router, "--stage", "wider")
+        assert f"cannot read {path}" in tidemeshd(router, *command)
         os.chown(path, 0, 0)
-    assert tidemeshd(router, "--stage", "wider") == ""
+    changes = [("map_listen", "127.0.0.1:80", "cannot listen on port 80"),
+               ("control_socket", f"{locked}/run/control", f"cannot write in {locked}")]
+    if command == ["--check"]:
+        shutil.copy(key, locked)
+        changes += [("key_file", f"{locked}/key", "cannot read"),
+                    ("state_dir", f"{locked}/state", "cannot write")]
+    for name, value, cause in changes:
+        before = router.settings.get(name)
+        router.configure(**{name: value})
+        assert cause in tidemeshd(router, *command), name
+        router.configure(**{name: before})
+    assert tidemeshd(router, *command) == ""
 
 
-def test_a_port_is_tried_with_the_rights_that_the_daemon_starts_with(net: Network) -> None:
-    confined, free = routers = net.line(2, pool=SMALL)
-    for router in routers:
-        install(router)
-    program = confined.program
-    confined.program = ["setpriv", "--bounding-set=-net_bind_service", *program]
-    net.start(*routers)
-    confined.program = program
-    for router in routers:
-        assert tidemeshd(router, "--hold") == ""
-        router.configure(map_listen="127.0.0.1:80")
-    assert "cannot listen on port 80" in tidemeshd(confined, "--stage", "map")
-    assert tidemeshd(free, "--stage", "map") == ""
-
-
-def test_a_held_setting_that_the_new_program_refuses_does_not_stop_a_stage(net: Network) -> None:
-    router, _ = started(net, 2)
-    assert tidemeshd(router, "--hold") == ""
-    # An earlier release runs with these, and holds them.
-    shutil.copy(router.configure(portal="portal.example/api", map_listen="[fe80::1]:9642"),
-                router.folder / "tidemesh.toml.held/tidemesh.toml")
-    assert "must be a URI" in tidemeshd(router, "--stage", "next")
-    router.configure(portal="https://portal.example/api", map_listen=None)
-    assert tidemeshd(router, "--stage", "next") == ""
+def test_with_no_daemon_check_names_what_the_systemd_unit_forbids(net: Network) -> None:
+    router, _ = net.line(2, map_listen="127.0.0.1:80", control_socket="/run/control")
+    router.run("mkdir -p /run/systemd/system")
+    said = router.attempt(*router.program, "--config", router.configure(), "--check").stderr
+    assert re.findall(r"warning: ([^:]*): under systemd", said) == [
+        "key_file", "state_dir", "control_socket", "port 80"]
 
 
 def test_a_router_whose_file_system_has_stopped_itself_is_not_ready(net: Network) -> None:
@@ -149,7 +177,7 @@ def test_a_router_whose_file_system_has_stopped_itself_is_not_ready(net: Network
     state.mkdir()
     if not shutil.which("mkfs.ext4"):
         pytest.skip("needs mkfs.ext4")
-    sick.run("mkfs.ext4", "-q", image, f"{2 * (BUILD / 'tidemeshd').stat().st_size // 2**20 + 32}M")
+    sick.run("mkfs.ext4", "-q", image, f"{3 * (BUILD / 'tidemeshd').stat().st_size // 2**20 + 32}M")
     if sick.attempt("mount", "-o", "loop,errors=remount-ro", image, state).returncode != 0:
         pytest.skip("needs loop devices and ext4")
     net.start(*routers)
@@ -159,18 +187,6 @@ def test_a_router_whose_file_system_has_stopped_itself_is_not_ready(net: Network
     sick.run("mount", "-o", "remount,abort", state)
     wait_for("it not to be ready", lambda: sick.ctl("status")["staged"] is None)
     assert "such as: r1" in refusal_to_switch(desk, "wider")
-
-
-def test_switch_is_refused_if_one_label_stands_for_unlike_changes(net: Network) -> None:
-    *district, odd = started(net, 3)
-    for router in district:
-        stage_a_wider_pool(router)
-    assert tidemeshd(odd, "--hold") == ""
-    changes: list[dict[str, object]] = [{}, {"pool": WIDE, "routes": "plain"}]
-    for change in changes:
-        odd.configure(**change)
-        assert tidemeshd(odd, "--stage", "wider") == ""
-        assert "1 of 3 routers" in (refusal := refusal_to_switch(odd, "wider")) and "r2 (its change" in refusal
 
 
 def test_a_router_that_cannot_end_its_hold_is_not_ready_and_keeps_running(net: Network) -> None:
@@ -202,6 +218,55 @@ def test_a_held_router_waits_for_its_disk(net: Network) -> None:
     assert running(router) == (SMALL, HELD)
 
 
+def test_refused_settings_go_back_though_the_first_start_was_cut_short(net: Network) -> None:
+    router, _ = started(net, 2)
+    stage_a_wider_pool(router)
+    router.ctl("switch", "wider", "--force")
+    assert router.daemon.wait() == START_AGAIN
+    key = router.folder / "key"
+    key.unlink()
+    os.mkfifo(key)  # holds the start up
+    start_as_it_is(router)
+    starts = router.folder / "tidemesh.toml.held/starts"
+    wait_for("the start to be counted", lambda: starts.read_text() != "-")
+    router.kill()
+    key.unlink()
+    start_as_it_is(router)
+    assert router.daemon.wait() == START_AGAIN
+
+
+def test_a_program_that_keeps_crashing_goes_back_even_on_a_full_disk(net: Network) -> None:
+    router, _ = net.line(2, pool=SMALL)
+    install(router)
+    state = router.folder / "state"
+    state.mkdir()
+    router.run("mount", "-t", "tmpfs", "-o", f"size={3 * (BUILD / 'tidemeshd').stat().st_size}", "tmpfs", state)
+    net.start(router)
+    stage_a_wider_pool(router)
+    router.attempt("dd", "if=/dev/zero", f"of={state}/filler", "bs=64k")
+    router.ctl("switch", "wider", "--force")
+    restart_after_switch(router)
+    for _ in range(5):
+        assert running(router) == (WIDE, "tidemeshd")
+        router.attempt("dd", "if=/dev/zero", f"of={state}/filler", "bs=4k", "oflag=append", "conv=notrunc")
+        crash(router)
+    wait_for("it to go back", lambda: not router.daemon.running(), 5)
+    restart_after_switch(router)
+    assert running(router) == (SMALL, HELD) and router.ctl("status")["staged"] is None
+
+
+def test_clean_undoes_what_was_set_up_before_the_control_socket_moved(net: Network) -> None:
+    router, _ = started(net, 2)
+    assert tidemeshd(router, "--hold") == ""
+    router.configure(control_socket="/run/tidemesh/moved")
+    assert tidemeshd(router, "--stage", "moved") == ""
+    router.ctl("switch", "moved", "--force")
+    restart_after_switch(router)
+    router.daemon.wait_for_output("started as")
+    router.stop()
+    assert tidemeshd(router, "--clean") == "" and f"inet {GATEWAY}/" not in router.run("ip address")
+
+
 def test_a_release_just_before_a_stop_is_saved(net: Network) -> None:
     router, _ = net.line(2)
     net.start(router)
@@ -230,203 +295,3 @@ def test_the_recipe_adds_a_key_to_any_file_and_clean_needs_none(net: Network) ->
     router.stop()
     (router.folder / "key").unlink()
     assert tidemeshd(router, "--clean") == "" and "tidemesh0" not in router.run("ip link")
-
-
-@pytest.mark.long
-def test_a_backup_does_not_bring_the_hold_back(net: Network) -> None:
-    router, _ = started(net, 2)
-    state, backup = router.folder / "state", router.folder / "backup"
-    stage_a_wider_pool(router)
-    shutil.copytree(state, backup)
-    router.ctl("switch", "wider", "--force")
-    restart_after_switch(router)
-    assert running(router) == (WIDE, "tidemeshd")
-    for on_trial in [True, False]:
-        if not on_trial:
-            wait_for("the copies to go", lambda: not any(state.glob("held/*/*")), 60)
-        router.stop()
-        shutil.copytree(backup, state, dirs_exist_ok=True)
-        start_as_it_is(router)
-        assert running(router) == (WIDE, "tidemeshd")
-
-
-def test_nor_when_it_takes_the_whole_folders_place_during_the_trial(net: Network) -> None:
-    router, _ = started(net, 2)
-    state, backup = router.folder / "state", router.folder / "backup"
-    stage_a_wider_pool(router)
-    shutil.copytree(state, backup)
-    router.ctl("switch", "wider", "--force")
-    restart_after_switch(router)
-    assert running(router) == (WIDE, "tidemeshd")
-    router.stop()
-    shutil.rmtree(state)
-    shutil.copytree(backup, state)
-    start_as_it_is(router)
-    assert running(router) == (WIDE, "tidemeshd")
-    # The trial goes on, and its way back lasts.
-    (router.folder / "key").unlink()
-    crash(router)
-    restart_after_switch(router)
-    assert running(router) == (SMALL, HELD)
-
-
-def test_the_next_change_is_held_after_such_a_restore_under_a_running_daemon(net: Network) -> None:
-    router, _ = started(net, 2)
-    state, backup = router.folder / "state", router.folder / "backup"
-    assert tidemeshd(router, "--hold") == ""
-    shutil.copytree(state, backup)
-    assert tidemeshd(router, "--stage", "first") == ""
-    router.ctl("switch", "first", "--force")
-    restart_after_switch(router)
-    router.wait_ready()
-    with router.paused():
-        shutil.rmtree(state)
-        shutil.copytree(backup, state)
-    assert "not held" in tidemeshd(router, "--stage", "second")
-    stage_a_wider_pool(router)
-    crash(router)
-    assert running(router) == (SMALL, HELD)
-
-
-def test_switch_asks_again_however_fresh_the_last_survey(net: Network) -> None:
-    routers = started(net, 5, link_kbps=64)  # so that a survey is used again for long
-    for router in routers:
-        stage_a_wider_pool(router)
-    assert {row["staged"] for row in routers[0].ctl("routers")} == {"wider"}
-    routers[3].configure(lease_s=900)
-    assert "such as: r3" in refusal_to_switch(routers[0], "wider")
-
-
-def test_switch_is_refused_where_most_of_the_district_is_out_of_reach(net: Network) -> None:
-    desk, *_ = started(net, 4)
-    stage_a_wider_pool(desk)
-    wait_for("the others to be on its disk", lambda: (desk.folder / "state/leases").stat().st_size > 0)
-    desk.stop()
-    net.cut_off(desk)
-    start_as_it_is(desk)
-    wait_for("it to answer", lambda: desk.attempt(BUILD / "tidemeshctl", "status").returncode == 0)
-    assert "--force" in refusal_to_switch(desk, "wider")
-    desk.wait_ready()
-    assert "3 of the 4 routers" in refusal_to_switch(desk, "wider")
-
-
-@pytest.mark.parametrize("change", [{}, {"mac_algorithm": "hmac-sha256"}], ids=["pool", "mac"])
-def test_a_router_that_missed_two_switches_follows_the_first(net: Network, change: dict[str, object]) -> None:
-    *district, late = routers = started(net, 3)
-    for router in routers:
-        assert tidemeshd(router, "--hold") == ""
-        router.configure(pool=WIDE, **change)
-        assert tidemeshd(router, "--stage", "first") == ""
-    late.kill()
-    wait_for("it to be missed", lambda: district[0].number("routers") == 2)
-    for label in ["first", "second"]:
-        district[0].ctl("switch", label)
-        restart_after_switch(*district)
-        net.settle(*district)
-        for router in district:
-            assert tidemeshd(router, "--hold") == "" and "new label" in tidemeshd(router, "--stage", "first")
-            assert tidemeshd(router, "--stage=second" if label == "first" else "--release") == ""
-    start_as_it_is(late)
-    restart_after_switch(late)
-    net.settle(*routers)
-
-
-def miss_a_switch(net: Network, off: bool, change: Callable[[Router], object]) -> list[Router]:
-    """The last of the routers misses it, and has just come back."""
-    *district, late = routers = started(net, 3)
-    for router in routers:
-        assert tidemeshd(router, "--hold") == ""
-        change(router)
-        assert tidemeshd(router, "--stage", "next") == ""
-    late.kill() if off else net.links[-1].cut()
-    wait_for("it to be missed", lambda: district[0].number("routers") == 2)
-    district[0].ctl("switch", "next")
-    restart_after_switch(*district)
-    net.settle(*district)
-    start_as_it_is(late) if off else net.links[-1].mend()
-    return routers
-
-
-@pytest.mark.parametrize("off, key_file", [(False, "key"), (True, "key"), (True, "new-key")])
-def test_a_router_that_missed_a_change_of_key_follows(net: Network, off: bool, key_file: str) -> None:
-    routers = miss_a_switch(net, off, lambda each: each.configure(key_file=each.write(key_file, OTHER_KEY)))
-    restart_after_switch(routers[-1])
-    net.settle(*routers)
-
-
-def end_authentication(router: Router) -> None:
-    router.configure(authentication=False, key_file=None)
-
-
-@pytest.mark.parametrize("off", [False, True])
-def test_a_router_that_missed_the_end_of_authentication_follows(net: Network, off: bool) -> None:
-    routers = miss_a_switch(net, off, end_authentication)
-    restart_after_switch(routers[-1])
-    net.settle(*routers)
-
-
-def test_a_router_without_the_key_cannot_order_the_end_of_authentication(net: Network) -> None:
-    router, outsider = net.line(2, pool=SMALL)
-    outsider.settings["key_file"] = outsider.write("other-key", OTHER_KEY)
-    for each in [router, outsider]:
-        install(each)
-        net.start(each)
-        assert tidemeshd(each, "--hold") == ""
-        end_authentication(each)
-        assert tidemeshd(each, "--stage", "next") == ""
-    outsider.ctl("switch", "next", "--force")
-    restart_after_switch(outsider)
-    wait_for("its Hellos", lambda: bool(router.ctl("status")["counters"].get("babel_no_mac")))
-    holds_for("the router stays", router.daemon.running, 8)
-
-
-def switched_alone(net: Network) -> Router:
-    router, _ = started(net, 2)
-    stage_a_wider_pool(router)
-    router.ctl("switch", "wider", "--force")
-    restart_after_switch(router)
-    return router
-
-
-def test_a_router_whose_new_program_keeps_crashing_goes_back_to_its_copies(net: Network) -> None:
-    router = switched_alone(net)
-    for _ in range(4):
-        assert running(router) == (WIDE, "tidemeshd")
-        crash(router)
-    assert running(router) == (WIDE, "tidemeshd")
-    crash(router)
-    restart_after_switch(router)
-    assert running(router) == (SMALL, HELD) and router.ctl("status")["staged"] is None
-
-
-def test_restarts_and_a_few_crashes_do_not_undo_a_switch(net: Network) -> None:
-    router = switched_alone(net)
-    for _ in range(3):
-        assert running(router) == (WIDE, "tidemeshd")
-        router.stop()
-        start_as_it_is(router)
-        assert running(router) == (WIDE, "tidemeshd")
-        crash(router)
-    assert running(router) == (WIDE, "tidemeshd")
-
-
-def test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_later(net: Network) -> None:
-    *district, late = routers = net.line(3, pool=SMALL)
-    for router in routers:
-        install(router)
-        (router.folder / "state").mkdir()
-        size = 2 * (BUILD / "tidemeshd").stat().st_size
-        router.run("mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", router.folder / "state")
-    net.start(*routers)
-    for router in district:
-        stage_a_wider_pool(router)
-        router.attempt("dd", "if=/dev/zero", f"of={router.folder}/state/filler")
-    district[0].ctl("switch", "wider", "--force")
-    late.kill()
-    restart_after_switch(*district)
-    late.run("rm", "-f", late.folder / "state/notices")
-    start_as_it_is(late)
-    late.daemon.wait_for_output("different pool")
-    stage_a_wider_pool(late)
-    restart_after_switch(late)
-    net.settle(*routers)

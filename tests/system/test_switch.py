@@ -6,8 +6,8 @@ import signal
 import pytest
 
 from rig import BUILD, Network, Transfer, holds_for, wait_for
-from rig.switching import (HELD, SMALL, WIDE, install, restart_after_switch, running, stage_a_wider_pool,
-                           start_as_it_is, tidemeshd)
+from rig.switching import (HELD, SMALL, WIDE, install, refusal_to_switch, restart_after_switch, running, stage,
+                           stage_a_wider_pool, start_as_it_is, started, switch_among, tidemeshd)
 
 
 @pytest.mark.long
@@ -74,31 +74,89 @@ def test_a_neighbour_with_the_new_pool_sets_nobody_off(net: Network) -> None:
     holds_for("it waits for the order", staged.daemon.running, 4)
 
 
-def test_only_a_change_that_is_checked_and_loses_no_address_is_staged(net: Network) -> None:
-    router, _ = net.line(2, pool=SMALL)
-    install(router)
-    net.start(router)
-    assert "not held" in tidemeshd(router, "--stage", "a")
-    assert tidemeshd(router, "--hold") == "" and "held already" in tidemeshd(router, "--hold")
-    for pool in ["100.64.0.0/23", "100.0.0.0/8", "10.0.0.0/16"]:
-        router.configure(pool=pool)
-        assert "would lose their addresses" in tidemeshd(router, "--stage", "a")
-    router.configure(pool=WIDE)
-    assert "a label is" in tidemeshd(router, "--stage", "a b")
-    assert tidemeshd(router, "--stage", "a") == "" and router.ctl("status")["staged"] == "a"
+def test_switch_is_refused_if_one_label_stands_for_unlike_changes(net: Network) -> None:
+    *district, odd = started(net, 3)
+    for router in district:
+        stage_a_wider_pool(router)
+    assert tidemeshd(odd, "--hold") == ""
+    changes: list[dict[str, object]] = [{}, {"pool": WIDE, "routes": "plain"}]
+    for change in changes:
+        odd.configure(**change)
+        assert tidemeshd(odd, "--stage", "wider") == ""
+        assert "1 of 3 routers" in (refusal := refusal_to_switch(odd, "wider")) and "r2 (its change" in refusal
 
-    # A slip of the editor afterwards neither counts as ready nor stops the router.
-    router.write("tidemesh.toml", "pool = ")
-    assert router.ctl("status")["staged"] is None
-    assert router.attempt(BUILD / "tidemeshctl", "switch", "a", "--force").returncode == 2
-    router.kill()
-    start_as_it_is(router)
-    assert running(router) == (SMALL, HELD)
 
-    router.configure()
-    assert tidemeshd(router, "--stage", "a") == ""
-    router.ctl("switch", "a")
-    restart_after_switch(router)
-    assert running(router) == (WIDE, "tidemeshd")
-    assert tidemeshd(router, "--hold") == "" and "choose a new label" in tidemeshd(router, "--stage", "a")
-    assert tidemeshd(router, "--release") == "" and not router.ctl("status")["held"]
+def test_switch_asks_again_however_fresh_the_last_survey(net: Network) -> None:
+    routers = started(net, 5, link_kbps=64)  # so that a survey is used again for long
+    for router in routers:
+        stage_a_wider_pool(router)
+    assert {row["staged"] for row in routers[0].ctl("routers")} == {"wider"}
+    assert tidemeshd(routers[3], "--release") == ""
+    assert "such as: r3" in refusal_to_switch(routers[0], "wider")
+
+
+def test_switch_is_refused_where_most_of_the_district_is_out_of_reach(net: Network) -> None:
+    desk, *_ = started(net, 4)
+    stage_a_wider_pool(desk)
+    wait_for("the others to be on its disk", lambda: (desk.folder / "state/leases").stat().st_size > 0)
+    desk.stop()
+    net.cut_off(desk)
+    start_as_it_is(desk)
+    wait_for("it to answer", lambda: desk.attempt(BUILD / "tidemeshctl", "status").returncode == 0)
+    assert "--force" in refusal_to_switch(desk, "wider")
+    desk.wait_ready()
+    assert "3 of the 4 routers" in refusal_to_switch(desk, "wider")
+
+
+def test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_later(net: Network) -> None:
+    *district, late = routers = net.line(3, pool=SMALL)
+    for router in routers:
+        install(router)
+        (router.folder / "state").mkdir()
+        size = 3 * (BUILD / "tidemeshd").stat().st_size
+        router.run("mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", router.folder / "state")
+    net.start(*routers)
+    for router in district:
+        stage_a_wider_pool(router)
+        router.attempt("dd", "if=/dev/zero", f"of={router.folder}/state/filler")
+    district[0].ctl("switch", "wider", "--force")
+    late.kill()
+    restart_after_switch(*district)
+    late.run("rm", "-f", late.folder / "state/notices")
+    start_as_it_is(late)
+    late.daemon.wait_for_output("different pool")
+    stage_a_wider_pool(late)
+    restart_after_switch(late)
+    net.settle(*routers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a switch that the router missed")
+def test_a_router_makes_no_switch_that_was_undone_though_it_hears_only_a_straggler(net: Network) -> None:
+    desk, late, straggler = routers = [net.router(name, pool=SMALL) for name in ["desk", "late", "straggler"]]
+    net.radio(*routers)
+    for router in routers:
+        install(router)
+    net.start(*routers)
+    stage("there", *routers, routes="plain")
+    late.kill()
+    switch_among(net, "there", desk, straggler)
+    straggler.kill()
+    stage("back", desk, routes="anchored")
+    switch_among(net, "back", desk)
+    desk.kill()
+    start_as_it_is(straggler)
+    start_as_it_is(late)
+    late.daemon.wait_for_output("staying apart")
+    holds_for("it keeps running", late.daemon.running, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under the old mask it is the broadcast address")
+def test_an_older_phone_reaches_one_that_asks_for_the_last_address_of_the_former_pool(net: Network) -> None:
+    west, east = routers = started(net, 2)
+    older = net.phone("older", west)
+    older.lease()
+    stage("wider", *routers, pool=WIDE)
+    switch_among(net, "wider", *routers)
+    newer = net.phone("newer", east)
+    newer.lease(wish="100.64.3.255")
+    newer.wait_to_ping(older.address, timeout=10)

@@ -1,16 +1,20 @@
 """From the last release to this one, by the last release's own --hold and switch."""
 
+import contextlib
 import json
 import os
+import re
 import shutil
 import socket
 from datetime import datetime, timezone
+from pathlib import Path
 from typing import Any
 
 import pytest
 
-from rig import BUILD, Network, Router, Transfer, holds_for, wait_for
-from rig.switching import HELD, install, restart_after_switch, running, start_as_it_is, tidemeshd
+from rig import BUILD, POOL, Network, Node, Phone, Router, Transfer, holds_for, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from rig.switching import HELD, crash, install, restart_after_switch, running, start_as_it_is, tidemeshd
 
 OLD = BUILD / "last-release"
 PEST, FORGIVEN = "02:00:00:00:99:01", "02:00:00:00:99:02"
@@ -31,6 +35,27 @@ def upgraded(router: Router) -> bool:
     return os.path.samefile(f"/proc/{router.daemon.pid}/exe", router.folder / "tidemeshd")
 
 
+def add_old_border(net: Network, server: Node) -> Router:
+    border = add_border(net, server, ipv6=POOL6, history_days=7)
+    border.run("nft", "-f", OLD / "source/packaging/border.nft")
+    return border
+
+
+def stage_this_release(router: Router, **change: object) -> None:
+    assert tidemeshd(router, "--hold") == ""
+    install(router)
+    router.configure(**change)
+    assert tidemeshd(router, "--stage", "next") == ""
+
+
+def holders(router: Router) -> dict[str, str]:
+    return {lease["address"]: lease["phone"] for lease in router.ctl("leases") if lease["holder"]}
+
+
+def in_history(release: Path, keeper: Router, phone: Phone, *time: str) -> bool:
+    return phone.mac in keeper.attempt(release / "tidemeshctl", "history", phone.address, *time).stdout
+
+
 def test_the_two_releases_stay_apart_and_say_so(net: Network) -> None:
     old, new = net.line(2)
     install_old(old)
@@ -42,62 +67,93 @@ def test_the_two_releases_stay_apart_and_say_so(net: Network) -> None:
 
 
 @pytest.mark.long
-def test_no_address_ban_or_history_is_lost_and_a_router_that_was_off_follows(net: Network) -> None:
-    district = net.ring(11)
-    desk, pier = district[0], net.router("pier")
-    net.link(district[5], pier)
-    everyone = [*district, pier]
-    desk.settings["history_days"] = 7
+def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_follows(net: Network) -> None:
+    server = add_internet(net)
+    ring, border, pier = net.ring(10, ipv6=POOL6), add_old_border(net, server), net.router("pier", ipv6=POOL6)
+    net.link(border, ring[0])
+    net.link(ring[5], pier)
+    *district, _ = everyone = [border, *ring, pier]
+    ring[3].settings["forwarding"] = "netlink"
     for router in everyone:
         install_old(router)
     net.start(*everyone)
-    near, far, islander = phones = [net.phone(f"at-{at.name}", at) for at in [district[1], district[7], pier]]
+    near, far, islander = phones = [net.phone(f"at-{at.name}", at) for at in [ring[3], ring[7], pier]]
     held = {phone.lease(): phone.mac for phone in phones}
-    old_ctl(desk, "ban", PEST, "spam")
-    wait_for("the record", lambda: far.mac in desk.attempt(OLD / "tidemeshctl", "history", far.address).stdout)
+    for words in [("ban", PEST, "spam"), ("ban", FORGIVEN)]:
+        old_ctl(border, *words)
+    wait_for("the records", lambda: all(in_history(OLD, border, phone) for phone in phones))
     before = datetime.now(timezone.utc).isoformat()
-    ids = {row["name"]: row["id"] for row in old_ctl(desk, "routers")}
+    ids = {row["name"]: row["id"] for row in old_ctl(border, "routers")}
 
     for router in everyone:
-        assert tidemeshd(router, "--hold") == ""
-        install(router)
-        assert tidemeshd(router, "--stage", "next") == ""
-    wait_for("all to be ready", lambda: [row["staged"] for row in old_ctl(desk, "routers")] == ["next"] * 12)
+        stage_this_release(router, forwarding=None)
+    wait_for("all to be ready", lambda: [row["staged"] for row in old_ctl(border, "routers")] == ["next"] * 12)
     pier.kill()
-    wait_for("the pier to be down", lambda: bool(old_ctl(desk, "routers")[0]["state"] == "down"))
+    wait_for("the pier to be down", lambda: "down" in [row["state"] for row in old_ctl(border, "routers")])
+    old_ctl(border, "unban", FORGIVEN)
+    history = {file: file.read_bytes() for file in border.folder.glob("state/history/*")}
 
-    with Transfer(near, near.address, far) as download:
-        assert old_ctl(desk, "switch", "next") == {"switching": 11, "left_behind": 0, "down": 1}
+    far.address6()
+    far.wait_to_ping(SERVER6)
+    with (Transfer(near, near.address, far) as call, Transfer(server, SERVER, far) as download,
+          Transfer(server, SERVER6, far) as download6):
+        assert old_ctl(border, "switch", "next") == {"switching": 11, "left_behind": 0, "down": 1}
         restart_after_switch(*district)
         net.settle(*district)
-        download.wait_for_progress("the switch")
+        for transfer in [call, download, download6]:
+            transfer.wait_for_progress("the switch")
 
     start_as_it_is(pier)
     restart_after_switch(pier)
     net.settle(*everyone)
     assert all(upgraded(router) for router in everyone)
-    near.wait_to_ping(islander.address)
+    for address in [near.address, SERVER]:
+        islander.wait_to_ping(address)
     for router in everyone:
-        assert {lease["address"]: lease["phone"] for lease in router.ctl("leases") if lease["holder"]} == held
+        assert holders(router) == held
         assert [(ban["phone"], ban["note"]) for ban in router.ctl("bans")] == [(PEST, "spam")]
-    assert {row["name"]: row["id"] for row in desk.ctl("routers")} == ids
-    assert desk.ctl("history", far.address, before)["phone"] == far.mac
+    assert {row["name"]: row["id"] for row in border.ctl("routers")} == ids
+    assert all(in_history(BUILD, border, phone, before) for phone in phones)
+    assert history and all(file.read_bytes().startswith(start) for file, start in history.items())
 
 
-def test_a_router_goes_back_to_the_last_release_if_this_one_cannot_start(net: Network) -> None:
-    router, _ = net.line(2)
-    install_old(router)
-    net.start(router)
-    old_ctl(router, "ban", PEST, "spam")
-    assert tidemeshd(router, "--hold") == ""
-    install(router)
-    router.configure(metrics_listen="127.0.0.1:9100")
-    assert tidemeshd(router, "--stage", "next") == ""
-    with router.inside():
-        squatter = socket.create_server(("127.0.0.1", 9100))
-    with squatter:
-        old_ctl(router, "switch", "next")
-        restart_after_switch(router)
-        restart_after_switch(router)
-        assert running(router)[1] == HELD
-    assert [ban["phone"] for ban in old_ctl(router, "bans")] == [PEST]
+@pytest.mark.long
+@pytest.mark.parametrize("failure", ["no-start", "crashes"])
+def test_the_last_release_works_again_on_its_files_if_this_one_fails(net: Network, failure: str) -> None:
+    server = add_internet(net)
+    border, lamp = routers = [add_old_border(net, server), net.router("lamp", ipv6=POOL6)]
+    net.link(border, lamp)
+    for router in routers:
+        install_old(router)
+    net.start(*routers)
+    phone = net.phone("phone", lamp)
+    held, pests = {phone.lease(): phone.mac}, [PEST]
+    old_ctl(border, "ban", PEST)
+    wait_for("the record", lambda: in_history(OLD, border, phone))
+    before, tables = datetime.now(timezone.utc).isoformat(), border.run("nft list tables")
+    for router in routers:
+        stage_this_release(router, metrics_listen="127.0.0.1:9100")
+    wait_for("both to be ready", lambda: [row["staged"] for row in old_ctl(border, "routers")] == ["next"] * 2)
+    with contextlib.ExitStack() as squatters:
+        for router in routers if failure == "no-start" else []:
+            with router.inside():
+                squatters.enter_context(socket.create_server(("127.0.0.1", 9100)))
+        old_ctl(border, "switch", "next")
+        restart_after_switch(*routers)
+        if failure == "crashes":
+            net.settle(*routers)
+            newcomer = net.phone("newcomer", lamp)
+            held[newcomer.lease()] = newcomer.mac
+            border.ctl("ban", FORGIVEN)
+            pests.append(FORGIVEN)
+            for router in routers * 5:
+                router.daemon.wait_for_output("started as")
+                crash(router)
+        restart_after_switch(*routers)
+    net.settle(*routers)
+    for router in routers:
+        assert running(router) == (POOL, HELD) and holders(router) == held
+        assert [ban["phone"] for ban in old_ctl(router, "bans")] == pests
+        assert not re.search("damaged|later release", router.daemon.output())
+    assert in_history(OLD, border, phone, before) and border.run("nft list tables") == tables
+    phone.wait_to_ping(SERVER)

@@ -18,19 +18,17 @@ bool Disk::settle() {
     if (!file.watched) continue;
     if (!file.found && !file.job) begin(named, now());
     worker_.finish();
-    settled &= !file.found && !file.watched->changed();
+    settled &= !file.found;
   }
   return settled;
 }
 
-Buffer Disk::read(const std::string& path, size_t limit, const std::string& spare) {
+Buffer Disk::read(const std::string& path, size_t limit) {
   worker_.finish();
   File& file = files_[path];
   file.found.reset();
   if (!file.watched) file.watched.emplace(path, limit);
-  Buffer bytes = file.watched->read();
-  if (!spare.empty()) file.watched->keep_spare(spare, bytes);
-  return bytes;
+  return file.watched->read();
 }
 
 std::optional<Buffer> Disk::found(const std::string& path) {

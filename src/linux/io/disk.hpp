@@ -19,12 +19,12 @@ class Disk {
   ~Disk() { finish(); }
   // Tries once more what is left, and waits for it.
   void finish();
-  // The same, and looks once more at the watched files. False if found() has something, or soon will.
+  // The same, and looks once more at the watched files. False if found() has something.
   bool settle();
 
   // Waits for the disk, so it is for the start. From then on the file is watched: if another takes its place,
   // nothing is saved there until found() has given that, and a new save has come.
-  Buffer read(const std::string& path, size_t limit, const std::string& spare = {});
+  Buffer read(const std::string& path, size_t limit);
   // Empty if the file has gone.
   std::optional<Buffer> found(const std::string& path);
 

@@ -7,11 +7,12 @@ from typing import Any
 
 from .network import Network
 from .router import BUILD, Router
+from .waiting import wait_for
 
 SMALL, WIDE = "100.64.0.0/22", "100.64.0.0/14"
 OTHER_KEY = "c3" * 32
 START_AGAIN = 75
-HELD = "tidemesh.toml.held/tidemeshd"
+HELD, STAGED = "tidemesh.toml.held/tidemeshd", "tidemesh.toml.held/next/tidemeshd"
 
 
 def install(router: Router) -> None:
@@ -39,12 +40,10 @@ def started(net: Network, count: int, **settings: Any) -> list[Router]:
     return routers
 
 
-def back_up(router: Router) -> None:
-    """As operating.md says. tar exits with 1 if a file grows meanwhile."""
-    done = router.attempt("tar cf backup.tar state")
-    complaints = done.stderr.splitlines()
-    assert done.returncode == (1 if complaints else 0), done.stderr
-    assert all(line.endswith("file changed as we read it") for line in complaints), done.stderr
+def refusal_to_switch(router: Router, *words: str) -> str:
+    done = router.attempt(BUILD / "tidemeshctl", "switch", *words)
+    assert done.returncode == 2, done.stdout
+    return done.stderr
 
 
 def crash(router: Router) -> None:
@@ -52,11 +51,23 @@ def crash(router: Router) -> None:
     start_as_it_is(router)
 
 
+def stage(label: str, *routers: Router, **change: Any) -> None:
+    for router in routers:
+        assert tidemeshd(router, "--hold") == ""
+        install(router)
+        router.configure(**change)
+        assert tidemeshd(router, "--stage", label) == ""
+
+
 def stage_a_wider_pool(router: Router) -> None:
-    assert tidemeshd(router, "--hold") == ""
-    install(router)
-    router.configure(pool=WIDE)
-    assert tidemeshd(router, "--stage", "wider") == ""
+    stage("wider", router, pool=WIDE)
+
+
+def switch_among(net: Network, label: str, *routers: Router) -> None:
+    wait_for("the loss of the others", lambda: routers[0].number("routers") == len(routers))
+    routers[0].ctl("switch", label, "--force")
+    restart_after_switch(*routers)
+    net.settle(*routers)
 
 
 def restart_after_switch(*routers: Router) -> None:
@@ -67,8 +78,8 @@ def restart_after_switch(*routers: Router) -> None:
 
 
 def running(router: Router) -> tuple[str, str]:
-    """Its pool and its program, which is HELD for the copy that the present hold has."""
+    """Its pool and its program, which is HELD or STAGED for a copy that the present hold has."""
     router.wait_ready()
     path = os.readlink(f"/proc/{router.daemon.pid}/exe")
-    program = HELD if path == os.path.realpath(router.folder / HELD) else os.path.relpath(path, router.folder)
-    return router.ctl("status")["pool"], program
+    copies = {os.path.realpath(router.folder / name): name for name in [HELD, STAGED]}
+    return router.ctl("status")["pool"], copies.get(path, os.path.relpath(path, router.folder))

@@ -1,4 +1,4 @@
-#include "daemon/hold_watch.hpp"
+#include "upgrade/hold_watch.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -10,10 +10,6 @@ constexpr Duration kPatience = 50ms;
 constexpr Duration kHung = 2s;
 
 }  // namespace
-
-HoldWatch::State HoldWatch::read() {
-  return hold_.held() ? State{true, staging_.change(), staging_.keys()} : State{};
-}
 
 void HoldWatch::begin(Time now) {
   begun_ = now;
@@ -32,20 +28,20 @@ void HoldWatch::begin(Time now) {
 HoldWatch::State HoldWatch::last(Time now) const {
   const bool hung = thread_ && now - begun_ > kHung && !thread_->idle();
   const std::lock_guard lock(mutex_);
-  return {state_.held, hung ? admin::Staged{} : state_.staged, state_.keys};
+  return {state_.held, state_.found_late, hung ? admin::Staged{} : state_.staged};
 }
 
-HoldWatch::State HoldWatch::look() {
+HoldWatch::State HoldWatch::look(Time now) {
   std::unique_lock lock(mutex_);
   const bool quick = thread_ && !slow_;
   lock.unlock();
   if (quick) {
     // A reading that is under way may be from before the last change.
     thread_->wait(kPatience);
-    if (thread_->idle()) begin(os::now());
+    if (thread_->idle()) begin(now);
     thread_->wait(kPatience);
   }
-  return last(os::now());
+  return last(now);
 }
 
 HoldWatch::State HoldWatch::poll(Time now) {

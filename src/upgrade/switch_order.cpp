@@ -1,9 +1,8 @@
-#include "daemon/switch_order.hpp"
+#include "upgrade/switch_order.hpp"
 
 #include <fmt/ranges.h>
 
-#include "admin/terms.hpp"
-#include "daemon/hold.hpp"
+#include "upgrade/hold.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -12,7 +11,6 @@ struct Census {
   size_t ready = 0;
   size_t down = 0;
   std::vector<std::string> unready;  // names
-  size_t following = 0;              // of the unready: they have other keys, but share one with the rest
   std::string terms;                 // of those that are ready
 
   size_t up() const { return ready + unready.size(); }
@@ -37,11 +35,9 @@ Census take_census(const Roster::List& list, const StatusView& status, const std
       ++census.ready;
       census.terms = usual->first;
     } else {
-      if (terms_at(entry) && admin::work_together(*terms_at(entry), usual->first)) ++census.following;
       const std::string name = entry.row.name.empty() ? short_id(entry.row.hardware) : entry.row.name;
       census.unready.push_back(
-          name +
-          (terms_at(entry) ? " (its change has other pools, keys, routes or wire format than most)" : ""));
+          name + (terms_at(entry) ? " (its change has other pools, routes or wire format than most)" : ""));
     }
   }
   census.down = std::max(census.down, status.known_routers - std::min(status.known_routers, census.up()));
@@ -88,9 +84,8 @@ Reply order_switch(const Json& request, Router& router, Roster& roster,
     ordered = [census, saved = save_notices(),
                latest = os::now() + admin::Switchover::kDelay / 2]() -> Answer {
       if (!saved() && os::now() < latest) return nullptr;
-      return one_object({{"switching", census.ready + census.following},
-                         {"left_behind", census.unready.size() - census.following},
-                         {"down", census.down}});
+      return one_object(
+          {{"switching", census.ready}, {"left_behind", census.unready.size()}, {"down", census.down}});
     };
     return nullptr;
   });

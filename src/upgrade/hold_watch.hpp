@@ -1,8 +1,7 @@
 #pragma once
 
-#include "daemon/hold.hpp"
 #include "linux/io/job_thread.hpp"
-#include "linux/io/system.hpp"
+#include "upgrade/hold.hpp"
 
 namespace tidemesh::shell {
 
@@ -11,29 +10,29 @@ class HoldWatch {
  public:
   struct State {
     bool held = false;
+    bool found_late = false;
     admin::Staged staged;
-    std::vector<Key> keys;  // of that change
   };
 
-  explicit HoldWatch(const Hold& hold) : hold_(hold), staging_(hold.staging()), state_(read()) {}
+  HoldWatch(const Hold& hold, Time now)
+      : hold_(hold), state_(read()), trial_ends_(hold.on_trial() ? now + Hold::kTrial : kNever) {}
 
   // As the files are now, unless they are slow to read.
-  State look();
+  State look(Time now);
   // As they were a second or so ago. It starts the thread, so capabilities must have been dropped.
   State poll(Time now);
-
- private:
-  State read();
-  void begin(Time now);
   State last(Time now) const;
 
+ private:
+  State read() const { return {hold_.held(), hold_.found_late(), hold_.staged()}; }
+  void begin(Time now);
+
   const Hold& hold_;
-  Staging staging_;
   mutable std::mutex mutex_;  // for the next two
   State state_;
   bool slow_ = false;
   Time begun_;
-  Time trial_ends_ = state_.held ? kNever : os::now() + Hold::kTrial;
+  Time trial_ends_;
   std::optional<os::JobThread> thread_;  // last, since its jobs use the rest
 };
 

@@ -1,0 +1,128 @@
+#include "backup/backup.hpp"
+
+#include <fmt/ranges.h>
+
+#include "admin/notices_file.hpp"
+#include "commands/router_file.hpp"
+#include "linux/io/process.hpp"
+#include "linux/io/text.hpp"
+#include "store/log.hpp"
+
+namespace tidemesh::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+// As much as the daemon reads of each.
+constexpr size_t kLargestLeases = 64 << 20;
+constexpr size_t kLargestOther = 1 << 20;
+// Enough for backups/DATE/ROUTER/var/lib/tidemesh.
+constexpr int kDeepest = 8;
+
+bool is_file(const fs::path& path) { return fs::is_regular_file(fs::symlink_status(path)); }
+
+Buffer read_or_nothing(const fs::path& path, size_t limit) try {
+  return is_file(path) ? os::read_file(path, limit) : Buffer();
+} catch (const std::system_error&) {
+  return {};
+}
+
+bool is_state_folder(const fs::path& folder) {
+  const store::Contents leases = store::read(read_or_nothing(folder / "leases", kLargestLeases));
+  return !leases.entries.empty() || leases.newer_format ||
+         !macs_in(read_or_nothing(folder / "identity", kLargestOther)).empty();
+}
+
+void find_state_folders(const fs::path& folder, int depth, std::vector<fs::path>& found) {
+  if (is_state_folder(folder)) return found.push_back(folder);
+  if (depth == kDeepest) return;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (fs::is_directory(entry.symlink_status())) find_state_folders(entry, depth + 1, found);
+  }
+}
+
+}  // namespace
+
+std::set<Mac> macs_in(Bytes identity) {
+  const std::string text(identity.begin(), identity.end());
+  std::set<Mac> macs;
+  for (const std::string_view line : os::split(text, '\n')) {
+    const std::optional<Mac> mac = parse_mac(os::split(os::trim(line), ' ')[0]);
+    if (!mac) break;
+    macs.insert(*mac);
+  }
+  return macs;
+}
+
+Backup::Scratch::~Scratch() {
+  if (std::error_code ignored; !path.empty()) fs::remove_all(path, ignored);
+}
+
+Backup::Backup(const std::string& source) {
+  if (source != "-" && !fs::exists(source)) throw std::invalid_argument(source + " does not exist");
+  const fs::path root = fs::is_directory(source) ? fs::path(source) : unpack(source);
+  std::vector<fs::path> found;
+  find_state_folders(root, 0, found);
+  if (found.empty()) {
+    throw std::invalid_argument(fmt::format("{} holds no copy of a router's state_dir{}", source,
+                                            damage.empty() ? "" : " (" + damage.front() + ")"));
+  }
+  if (found.size() > 1) {
+    std::ranges::sort(found);
+    throw std::invalid_argument(fmt::format("{} holds {} copies of state_dir, such as {} and {}; restore one",
+                                            source, found.size(), found[0].lexically_relative(root).string(),
+                                            found[1].lexically_relative(root).string()));
+  }
+  take(found.front());
+}
+
+// What tar gets out of a damaged file is still worth having.
+fs::path Backup::unpack(std::string archive) {
+  std::string name = fs::temp_directory_path() / "tidemesh-restore-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) os::fail(errno, "cannot make " + name);
+  scratch_.path = name;
+  // tar recognises a compressed file, but not in a pipe.
+  if (!fs::is_regular_file(archive)) {
+    const std::string whole = scratch_.path / "archive";
+    const os::Outcome copied =
+        os::run({"dd", "if=" + (archive == "-" ? "/dev/stdin" : archive), "of=" + whole});
+    if (!copied.succeeded) throw std::runtime_error(copied.complaint);
+    archive = whole;
+  }
+  fs::path contents = scratch_.path / "contents";
+  fs::create_directory(contents);
+  const os::Outcome unpacked = os::run({"tar", "-x", "-f", fs::absolute(archive), "-C", contents});
+  if (!unpacked.succeeded) damage.push_back(unpacked.complaint);
+  return contents;
+}
+
+void Backup::take(const fs::path& folder) {
+  const auto take_file = [&](const std::string& name, size_t limit,
+                             const std::function<bool(Bytes)>& usable) {
+    if (!is_file(folder / name)) return;
+    Buffer bytes = read_or_nothing(folder / name, limit);
+    if (!bytes.empty() && usable(bytes)) {
+      files[name] = std::move(bytes);
+    } else {
+      damage.push_back(name + " cannot be read");
+    }
+  };
+  take_file("identity", kLargestOther, [](Bytes file) { return !macs_in(file).empty(); });
+  take_file("leases", kLargestLeases, [&](Bytes file) {
+    const store::Contents contents = store::read(file);
+    if (contents.newer_format) throw std::invalid_argument("a later release of tidemesh made this backup");
+    if (contents.damaged_bytes > 0)
+      damage.push_back(fmt::format("{} bytes of leases are lost", contents.damaged_bytes));
+    return true;
+  });
+  take_file("notices", kLargestOther, [](Bytes file) { return admin::read_notices_file(file).has_value(); });
+  for (const char* name : {"routers", "neighbours"})
+    take_file(name, kLargestOther, [](Bytes file) { return shell::RouterFile::parse(file).has_value(); });
+  if (!fs::is_directory(fs::symlink_status(folder / "history"))) return;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder / "history")) {
+    // Other systems leave hidden files beside those that they have handled.
+    if (is_file(entry) && !entry.path().filename().string().starts_with('.')) history.push_back(entry);
+  }
+}
+
+}  // namespace tidemesh::backup

@@ -1,0 +1,124 @@
+"""`tidemeshctl restore` adds what a backup has to a running router, and loses nothing of its own."""
+
+import shutil
+import subprocess
+import zlib
+from datetime import datetime, timezone
+
+import pytest
+
+from rig import BUILD, Network, Router, wait_for
+from rig.state import Kept, kept_by, use, with_backup
+from rig.tracing import traced
+
+
+def restore(router: Router, *words: str) -> "subprocess.CompletedProcess[str]":
+    return router.attempt(BUILD / "tidemeshctl", "restore", *words)
+
+
+def cut_the_power(net: Network, router: Router) -> None:
+    router.kill()
+    router.run("find /run/tidemesh -mindepth 1 -delete")
+    net.start(router)
+
+
+@pytest.mark.parametrize("command", [
+    "$ctl restore backup",
+    "tar cf b.tar backup; $ctl restore b.tar",
+    "tar czf 'my backup.tgz' -C backup .; $ctl restore 'my backup.tgz'",
+    "mkdir -p b/var/lib; cp -r backup b/var/lib/tidemesh; touch b/var/lib/leases; tar cz b | $ctl restore -",
+], ids=["folder", "tar", "gzip", "pipe"])
+def test_a_power_cut_just_after_a_restore_keeps_both(net: Network, command: str) -> None:
+    router, both = with_backup(net)
+    router.run("env", f"ctl={BUILD}/tidemeshctl", "sh", "-ec", command)
+    assert kept_by(router) == both
+    cut_the_power(net, router)
+    assert kept_by(router) == both
+
+
+def test_restore_ends_only_after_the_merged_files_are_synced(net: Network) -> None:
+    router, both = with_backup(net)
+    with traced(router, "-f", "-e", "trace=fsync", "-e", "inject=fsync:error=EIO"):
+        waiting = router.spawn("restore", BUILD / "tidemeshctl", "restore", router.folder / "backup")
+        wait_for("the merge", lambda: kept_by(router) == both)
+        assert waiting.running() and "earlier backup" in restore(router, "backup").stderr
+    assert waiting.wait() == 0
+    cut_the_power(net, router)
+    assert kept_by(router) == both
+
+
+def test_a_lost_disk_gets_its_id_history_and_list_of_routers_back(net: Network) -> None:
+    keeper, dead = routers = net.line(2, history_days=1)
+    net.start(*routers)
+    phone = net.phone("phone", dead)
+    address = phone.lease()
+
+    def history(*time: str) -> str:
+        return keeper.attempt(BUILD / "tidemeshctl", "history", address, *time).stdout
+
+    wait_for("the record", lambda: phone.mac in history())
+    then = datetime.now(timezone.utc).isoformat()
+    keeper.ctl("routers")
+    keeper.stop()
+    dead.kill()
+    keeper.run("mv state backup")
+    (keeper.folder / "backup/identity").write_text(
+        "02:00:00:12:34:56\n" + (keeper.folder / "backup/identity").read_text().partition("\n")[2])
+    net.start(keeper)
+    assert phone.mac not in history(then)
+    assert restore(keeper, "backup").returncode == 0
+    keeper.daemon.wait_for_output("started again as router 123456")
+    assert phone.mac in history(then)
+    assert dead.name in [row["name"] for row in keeper.ctl("routers")]
+
+
+def test_the_history_keeps_what_it_gained_since_the_backup(net: Network) -> None:
+    router, _ = net.line(2, history_days=1)
+    net.start(router)
+    use(net, router, 1)
+    router.stop()
+    file, *_ = router.folder.glob("state/history/*")
+    whole = file.read_bytes()
+    shutil.copytree(router.folder / "state", router.folder / "backup")
+    copy = router.folder / "backup/history" / file.name
+    net.start(router)
+    for shorter in [copy, file]:
+        copy.write_bytes(whole)
+        shorter.write_bytes(whole[:len(whole) // 2])
+        assert restore(router, "backup").returncode == 0 and file.read_bytes() == whole
+
+
+def test_what_is_no_backup_of_this_router_is_refused(net: Network) -> None:
+    router, other = net.line(2)
+    net.start(other)
+    theirs = use(net, other, 1)
+    other.stop()
+    net.start(router)
+    own, own_id = use(net, router, 2), router.ctl("status")["id"]
+    router.run("sh", "-ec", 'mkdir all later; cp -r state all/a; cp -r "$0" all/b; tar cf k.tar key',
+               other.folder / "state")
+    header = b"tidemesh\0\2"
+    (router.folder / "later/leases").write_bytes(header + zlib.crc32(header).to_bytes(4, "big"))
+    for source, cause in [("nothing", "does not exist"), ("key", "holds no copy"), ("k.tar", "holds no copy"),
+                          ("all", "holds 2 copies"), ("later", "a later release"), ("all/b", "another router")]:
+        done = restore(router, source)
+        assert done.returncode == 2 and cause in done.stderr, source
+    assert kept_by(router) == own
+    assert restore(router, "all/b", "--force").returncode == 0
+    assert kept_by(router) == own | theirs and router.ctl("status")["id"] == own_id
+    assert "backup into " + str(router.folder / "state/identity") not in router.daemon.output()
+
+
+@pytest.mark.parametrize("damage, cause", [
+    ("printf X | dd of=backup/notices bs=1 seek=9 conv=notrunc; tar cf b backup", "notices cannot be read"),
+    ("rm backup/notices; echo torn >> backup/leases; tar cf b backup", "5 bytes of leases are lost"),
+    ("tar cf - -b1 -C backup identity leases notices | head -c -1536 > b", "tar: "),
+], ids=["notices", "leases", "cut-short"])
+def test_the_sound_part_of_a_damaged_backup_is_merged(net: Network, damage: str, cause: str) -> None:
+    router, both = with_backup(net)
+    own = kept_by(router)
+    router.run("sh", "-ec", damage)
+    done = restore(router, "b")
+    assert done.returncode == 1 and "damaged" in done.stderr and cause in done.stderr, done.stderr
+    cut_the_power(net, router)
+    assert kept_by(router) == Kept(both.holders, own.bans)
