@@ -223,9 +223,8 @@ void InterfaceSetup::guard_access() {
   const Link* link = find(roles_.access);
   if (link == nullptr) return;
   require_ethernet(*link);
-  for (const Link& port : state().links) {
-    if (port.bridge == link->index) attempt(port.name, [&] { guard_port(port); });
-  }
+  outcome_.state.beneath_access = find_access_ports(netlink_, state().links, *link);
+  for (const Link& port : state().beneath_access.ports) attempt(port.name, [&] { guard_port(port); });
   guard(*link, [&] {
     return kernel_.filters.attach_in_turn(netlink_, link->index, Side::ingress, kernel_.programs.access_in);
   });
@@ -240,7 +239,8 @@ void InterfaceSetup::guard_access() {
 
 void InterfaceSetup::guard_port(const Link& port) {
   guard(port, [&] {
-    undo_.isolate(port);  // frames from one port to another would pass no guard
+    undo_.isolate(port);        // frames from one port to another would pass no guard
+    undo_.stop_proxying(port);  // the bridge would give one phone another's own MAC address
     return kernel_.filters.attach_in_turn(netlink_, port.index, Side::ingress, kernel_.programs.port_in);
   });
 }
@@ -275,12 +275,32 @@ void InterfaceSetup::set_up_access() {
   forward_any_path(link);
   set(link, "ipv6", "forwarding", "1");
   set(link, "ipv6", "disable_ipv6", "0");
-  ensure_address(link, Prefix::of(kernel_.pool.gateway(), 32), 32);
+  ensure_gateway(link, Prefix::of(kernel_.pool.gateway(), 32), kernel_.pool.ipv4.length);
   // The guard drops queries, so a bridge that snoops would come to keep phones' solicitations from the
   // router.
-  undo_.stop_snooping(link);
+  for (const Link& bridge : state().beneath_access.bridges) undo_.stop_snooping(bridge);
+  if (!kernel_.pool.ipv6 || !link.up) return;
   // The kernel never speaks from this one, but joins its multicast group.
-  if (kernel_.pool.ipv6 && link.up) ensure_address(link, Prefix::of(kGatewayLinkLocal, 128), 64);
+  ensure_address(link, Prefix::of(kGatewayLinkLocal, 128), 64);
+  ensure_gateway(link, Prefix::of(kernel_.pool.gateway6(), 128), kernel_.pool.ipv6->length);
+}
+
+// A service such as dnsmasq answers only the router's own subnets, so the pool is one. Its route stays the
+// hub's.
+void InterfaceSetup::ensure_gateway(const Link& link, const Prefix& address, uint8_t subnet_length) {
+  bool has = false;
+  for (const LinkAddress& each : addresses_) {
+    if (each.link != link.index || each.address != address) continue;
+    // Ours is from a smaller pool, whose broadcast address may be a phone's now.
+    if (each.subnet_length != subnet_length && (each.flags & IFA_F_NOPREFIXROUTE) != 0) {
+      netlink_.require(remove_address(each), "cannot remove the gateway's address");
+    } else {
+      has |= each.subnet_length == subnet_length || !address.v4;  // IPv6 takes an address only once
+    }
+  }
+  has ? undo_.keep_address(link, address)
+      : undo_.add_address(
+            link, {link.index, address, subnet_length, false, RT_SCOPE_UNIVERSE, IFA_F_NOPREFIXROUTE});
 }
 
 void InterfaceSetup::set_up_uplink() {

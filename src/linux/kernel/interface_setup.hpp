@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/kernel/access_ports.hpp"
 #include "linux/kernel/kernel.hpp"
 #include "linux/kernel/undo.hpp"
 
@@ -19,6 +20,7 @@ struct InterfaceState {
   std::vector<std::optional<MeshLink>> mesh;
   int hub = 0;
   int access = 0;
+  AccessPorts beneath_access;
   std::set<uint32_t> marks;  // that a border's routing rules go by
 };
 
@@ -59,6 +61,7 @@ class InterfaceSetup {
   void guard_port(const Link& port);
   void set_up_forwarding();
   void set_up_access();
+  void ensure_gateway(const Link& link, const Prefix& address, uint8_t subnet_length);
   void set_up_uplink();
   std::set<int> links_to(const Networks& networks);
   void let_answers_in(const Link& link);

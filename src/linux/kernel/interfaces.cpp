@@ -68,10 +68,9 @@ void Interfaces::set_networks(const Networks& networks) {
 }
 
 std::vector<std::string> Interfaces::access_names() const {
-  std::vector<std::string> names;
-  for (const Link& link : state_.links) {
-    if (access() != 0 && (link.index == access() || link.bridge == access())) names.push_back(link.name);
-  }
+  if (access() == 0) return {};
+  std::vector<std::string> names{roles_.access};
+  for (const Link& port : state_.beneath_access.ports) names.push_back(port.name);
   return names;
 }
 

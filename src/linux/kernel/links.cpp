@@ -6,13 +6,16 @@
 namespace tidemesh::os {
 namespace {
 
+constexpr std::array kProxies{IFLA_BRPORT_PROXYARP, IFLA_BRPORT_PROXYARP_WIFI, IFLA_BRPORT_NEIGH_SUPPRESS};
+
 Request address_request(uint16_t type, uint16_t flags, const LinkAddress& address) {
   const ifaddrmsg header{.ifa_family = family_of(address.address),
                          .ifa_prefixlen = address.subnet_length,
-                         .ifa_flags = IFA_F_NODAD,
                          .ifa_scope = address.scope,
                          .ifa_index = static_cast<uint32_t>(address.link)};
-  return Request(type, flags, header).bytes(IFA_LOCAL, address_of(address.address));
+  return Request(type, flags, header)
+      .bytes(IFA_LOCAL, address_of(address.address))
+      .number<uint32_t>(IFA_FLAGS, IFA_F_NODAD | address.flags);
 }
 
 Request neighbour_request(uint16_t type, uint16_t flags, int link, const Ipv6& address) {
@@ -44,11 +47,20 @@ std::vector<Link> read_links(Netlink& netlink) {
                                          .mtu = attributes.get<uint32_t>(IFLA_MTU)});
     if (header.ifi_type == ARPHRD_ETHER) link.mac = attributes.get<Mac>(IFLA_ADDRESS);
     const Attributes info = attributes.nested(IFLA_LINKINFO);
-    link.is_bridge = info.text(IFLA_INFO_KIND) == "bridge";
-    link.snoops = link.is_bridge && info.nested(IFLA_INFO_DATA).get<uint8_t>(IFLA_BR_MCAST_SNOOPING) != 0;
+    const std::string kind = info.text(IFLA_INFO_KIND);
+    const Attributes data = info.nested(IFLA_INFO_DATA);
+    link.is_bridge = kind == "bridge";
+    link.snoops = link.is_bridge && data.get<uint8_t>(IFLA_BR_MCAST_SNOOPING) != 0;
+    link.filters_vlans = link.is_bridge && data.get<uint8_t>(IFLA_BR_VLAN_FILTERING) != 0;
+    if (kind == "vlan") link.vlan = data.get<uint16_t>(IFLA_VLAN_ID);
+    if ((kind == "vlan" || kind == "macvlan") && attributes.bytes(IFLA_LINK_NETNSID).empty())
+      link.beneath = attributes.get<int>(IFLA_LINK);
     if (info.text(IFLA_INFO_SLAVE_KIND) != "bridge") return;
     link.bridge = attributes.get<int>(IFLA_MASTER);
-    link.isolated = info.nested(IFLA_INFO_SLAVE_DATA).get<uint8_t>(IFLA_BRPORT_ISOLATED) != 0;
+    const Attributes port = info.nested(IFLA_INFO_SLAVE_DATA);
+    link.isolated = port.get<uint8_t>(IFLA_BRPORT_ISOLATED) != 0;
+    for (size_t bit = 0; bit < kProxies.size(); ++bit)
+      link.proxies |= port.get<uint8_t>(kProxies.at(bit)) << bit;
   };
   // A link that a dump skipped would be taken for one that has gone.
   while (!netlink.dump<ifinfomsg>(RTM_GETLINK, add)) links.clear();
@@ -65,7 +77,8 @@ std::vector<LinkAddress> read_addresses(Netlink& netlink) {
         {.link = static_cast<int>(header.ifa_index),
          .address = attributes.prefix(own, header.ifa_family, header.ifa_family == AF_INET ? 32 : 128),
          .subnet_length = header.ifa_prefixlen,
-         .tentative = (header.ifa_flags & IFA_F_TENTATIVE) != 0});
+         .tentative = (header.ifa_flags & IFA_F_TENTATIVE) != 0,
+         .flags = attributes.get<uint32_t>(IFA_FLAGS) & IFA_F_NOPREFIXROUTE});
   };
   while (!netlink.dump<ifaddrmsg>(RTM_GETADDR, add)) addresses.clear();
   return addresses;
@@ -113,6 +126,14 @@ Request set_snooping(int bridge, bool snoops) {
 Request isolate_port(int index, bool isolated) {
   return Request(RTM_SETLINK, 0, ifinfomsg{.ifi_family = AF_BRIDGE, .ifi_index = index})
       .nest(IFLA_PROTINFO, [&](Request& port) { port.number<uint8_t>(IFLA_BRPORT_ISOLATED, isolated); });
+}
+
+Request set_proxies(int port, unsigned proxies) {
+  return Request(RTM_SETLINK, 0, ifinfomsg{.ifi_family = AF_BRIDGE, .ifi_index = port})
+      .nest(IFLA_PROTINFO, [&](Request& settings) {
+        for (size_t bit = 0; bit < kProxies.size(); ++bit)
+          settings.number<uint8_t>(kProxies.at(bit), proxies >> bit & 1);
+      });
 }
 
 Request add_mac(int index, const Mac& mac) { return mac_request(RTM_NEWNEIGH, NLM_F_CREATE, index, mac); }

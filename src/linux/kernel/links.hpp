@@ -18,8 +18,12 @@ struct Link {
   uint32_t mtu = 0;
   bool is_bridge = false;
   bool snoops = false;  // on multicast, as a bridge
-  int bridge = 0;       // that it is a port of
+  bool filters_vlans = false;
+  int beneath = 0;    // the interface that a VLAN or a macvlan is made on
+  uint16_t vlan = 0;  // its id, if it is one
+  int bridge = 0;     // that it is a port of
   bool isolated = false;
+  unsigned proxies = 0;  // a bit for each setting by which the bridge answers ARP from or for this port
 };
 
 struct LinkAddress {
@@ -28,6 +32,7 @@ struct LinkAddress {
   uint8_t subnet_length = 0;
   bool tentative = false;
   uint8_t scope = RT_SCOPE_UNIVERSE;
+  uint32_t flags = 0;  // IFA_F_NOPREFIXROUTE or 0
 };
 
 // One of our permanent entries.
@@ -50,6 +55,7 @@ Request enable_link(int index, bool enabled);
 Request remove_link(const std::string& name);
 Request set_snooping(int bridge, bool snoops);
 Request isolate_port(int index, bool isolated);
+Request set_proxies(int port, unsigned proxies);
 // A further address for which the interface accepts frames.
 Request add_mac(int index, const Mac& mac);
 Request remove_mac(int index, const Mac& mac);

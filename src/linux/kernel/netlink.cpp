@@ -36,6 +36,14 @@ Bytes Attributes::bytes(uint16_t type) const {
   return {};
 }
 
+void Attributes::each(uint16_t type, const std::function<void(Bytes)>& visit) const {
+  Bytes rest = all_;
+  for (Bytes found; !(found = Attributes(rest).bytes(type)).empty();) {
+    visit(found);
+    rest = rest.subspan(std::min<size_t>(rest.size(), found.data() - rest.data() + MNL_ALIGN(found.size())));
+  }
+}
+
 std::string Attributes::text(uint16_t type) const {
   const Bytes found = bytes(type);
   return {found.begin(), std::ranges::find(found, 0)};

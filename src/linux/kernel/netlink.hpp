@@ -56,6 +56,7 @@ class Attributes {
   explicit Attributes(Bytes all) : all_(all) {}
 
   Bytes bytes(uint16_t type) const;
+  void each(uint16_t type, const std::function<void(Bytes)>& visit) const;
   Attributes nested(uint16_t type) const { return Attributes(bytes(type)); }
   std::string text(uint16_t type) const;
   template <typename T>

@@ -73,13 +73,20 @@ void Undo::set_mac(const Link& link, const Mac& mac) {
 }
 
 void Undo::add_mac(const Link& link, const Mac& mac) {
-  if (want({"second_mac", link.name, to_string(mac)}, link.mac != mac))
-    netlink_.require(os::add_mac(link.index, mac), "cannot add the MAC address " + to_string(mac));
+  if (!want({"second_mac", link.name, to_string(mac)}, link.mac != mac)) return;
+  // Only a macvlan minds being given it twice.
+  if (const int error = netlink_.attempt(os::add_mac(link.index, mac)); error != 0 && error != EEXIST)
+    fail(error, "cannot add the MAC address " + to_string(mac));
 }
 
 void Undo::isolate(const Link& port) {
   if (want({"isolated", port.name, "0"}, !port.isolated))
     netlink_.require(isolate_port(port.index, true), "cannot isolate the port " + port.name);
+}
+
+void Undo::stop_proxying(const Link& port) {
+  if (want({"proxies", port.name, std::to_string(port.proxies)}, port.proxies != 0))
+    netlink_.require(set_proxies(port.index, 0), "cannot turn proxy ARP off on " + port.name);
 }
 
 void Undo::stop_snooping(const Link& bridge) {
@@ -112,6 +119,8 @@ void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkA
   }
   if (entry.kind == "down") netlink_.attempt(enable_link(link->index, true));
   if (entry.kind == "snooping") netlink_.attempt(set_snooping(link->index, true));
+  if (entry.kind == "proxies")
+    netlink_.attempt(set_proxies(link->index, std::strtoul(entry.value.c_str(), nullptr, 10)));
   if (entry.kind == "isolated") netlink_.attempt(isolate_port(link->index, false));
   if (const auto mac = parse_mac(entry.value); mac && entry.kind == "mac")
     netlink_.attempt(change_link(link->index).bytes(IFLA_ADDRESS, mac->bytes));

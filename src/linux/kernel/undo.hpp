@@ -22,6 +22,7 @@ class Undo {
   void set_mac(const Link& link, const Mac& mac);
   void add_mac(const Link& link, const Mac& mac);
   void isolate(const Link& port);
+  void stop_proxying(const Link& port);
   void stop_snooping(const Link& bridge);
   void keep_down(const Link& link);
   void add_address(const Link& link, const LinkAddress& address);

@@ -1,0 +1,103 @@
+"""Access interfaces as routers' own tools make them: a VLAN of a bridge, or a bridge that answers ARP."""
+
+import json
+import re
+import time
+
+import pytest
+
+from rig import BUILD, GATEWAY, Network, Node, Phone, Router, wait_for
+from rig.packets import Capture, udp_packet
+from rig.station import EVERYONE
+from rig.wifi import Town
+
+
+def plug_in(net: Network, router: Router, port: str, name: str) -> Phone:
+    """A station behind a new port of br-guest."""
+    phone = net.keep(Phone(name, net.folder / name, net.air, f"02:00:00:00:02:{len(net.nodes):02x}"))
+    net.wire(phone, "wlan0", router, port, phone.mac)
+    router.run(f"ip link set {port} master br-guest")
+    return phone
+
+
+def is_heard(sender: Phone, listener: Node) -> bool:
+    """As a laptop that shares its connection answers DHCP."""
+    capture = Capture(listener)
+    Capture(sender).send(EVERYONE, sender.mac, *udp_packet("192.168.137.1", "255.255.255.255", b"rogue", 68))
+    time.sleep(0.2)
+    return bool(capture.received(b"rogue"))
+
+
+def port_settings(router: Router, port: str) -> dict[str, object]:
+    return dict(json.loads(router.run(f"ip -json -details link show {port}"))[0]["linkinfo"]["info_slave_data"])
+
+
+@pytest.mark.radio
+@pytest.mark.parametrize("bridged_again", [False, True])
+def test_a_guest_vlans_ports_are_isolated_and_its_hostapd_found_and_the_lan_is_left_alone(
+        net: Network, bridged_again: bool) -> None:
+    town = Town(net, 1, "wpa2", ipv6="2001:db8::/46")
+    router, = town.routers
+    router.run("ip link add br-guest up type bridge vlan_filtering 1")
+    router.run("ip link add link br-guest name br-guest.20 up type vlan id 20")
+    router.start_hostapd("bridge=br-guest")
+    cabled, desk, printer = (plug_in(net, router, f"lan{n}", f"at-lan{n}") for n in range(3))
+    router.run("bridge -batch -", stdin="vlan add dev br-guest vid 20 self\n" + "".join(
+        f"vlan del dev {port} vid 1\nvlan add dev {port} vid 20 pvid untagged\n" for port in ["wlan0", "lan0"]))
+    if bridged_again:
+        router.add_bridge("br-outer")
+        router.run("ip link set br-guest.20 master br-outer")
+    phone = town.phone("phone", router)
+    wait_for("the bridge to pass frames between guests", lambda: is_heard(phone, cabled))
+
+    router.start(access="br-outer" if bridged_again else "br-guest.20")
+    router.wait_ready()
+    assert [(each["path"], each["attached"]) for each in router.ctl("status")["hostapd"]] == [
+        ("/var/run/hostapd/wlan0", True)]
+    phone.lease()
+    phone.wait_to_ping(cabled.lease())
+    phone.wait_to_ping(cabled.address6())
+    assert not is_heard(phone, cabled) and not is_heard(cabled, phone)
+    assert is_heard(desk, printer)
+
+    router.run("bridge vlan add dev lan1 vid 10-30")
+    wait_for("a port that joins the VLAN to be isolated", lambda: port_settings(router, "lan1")["isolated"], 2)
+    router.run("bridge vlan del dev lan1 vid 20")
+    wait_for("a port that leaves it to be let go", lambda: not port_settings(router, "lan1")["isolated"], 2)
+
+
+def test_the_ports_of_a_bridge_beneath_a_macvlan_are_isolated(net: Network) -> None:
+    router, _ = net.line(2)
+    router.settings["access"] = "guests"
+    router.run("ip link add link br-guest name guests up type macvlan mode passthru")
+    phone, other = plug_in(net, router, "lan0", "phone"), plug_in(net, router, "lan1", "other")
+    wait_for("the bridge to pass frames", lambda: is_heard(phone, other))
+    net.start(router)
+    assert not is_heard(phone, other)
+    phone.lease()
+    phone.wait_to_ping(other.lease())
+
+
+@pytest.mark.parametrize(("port", "setting"), [("wlan2", "proxy_arp_wifi"), ("wlan1", "proxy_arp"),
+                                               ("wlan2", "neigh_suppress")])
+def test_phones_reach_each_other_though_the_bridge_is_told_to_answer_arp(
+        net: Network, port: str, setting: str) -> None:
+    """The first is what hostapd's proxy_arp=1 sets. It also makes the neighbour entries."""
+    router, _ = net.line(2)
+    caller, called = phones = [plug_in(net, router, name, name) for name in ["wlan1", "wlan2"]]
+    net.start(router)
+    for phone in phones:
+        router.run(f"ip neighbour replace {phone.lease()} lladdr {phone.mac} dev br-guest nud permanent")
+    router.run(f"ip link set {port} type bridge_slave hairpin on {setting} on")
+
+    def calls_afresh() -> bool:
+        for phone in phones:
+            phone.run("ip -4 neighbour flush all")
+        return caller.pings(called.address)
+
+    wait_for("a call", calls_afresh, 5)
+    assert caller.pings(GATEWAY) and called.mac not in caller.run("ip -4 neighbour")
+
+    router.stop()
+    router.run(BUILD / "tidemeshd", "--config", router.configure(), "--clean")
+    assert re.search(rf"\b{setting} on", router.run(f"ip -details link show {port}"))
