@@ -2,11 +2,11 @@
 groups:
   - name: tidemesh
     rules:
-      - alert: TidemeshRouterDown
+      - alert: TidemeshRouterNotHeard
         expr: up{job="tidemesh"} == 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot be reached."}
+        annotations: {summary: "Prometheus has not heard {{ $labels.instance }} for 5 minutes. It may be off, or cut off."}
 
       - alert: TidemeshNoWayOut
         expr: count(tidemesh_default_route == 0) > 0

@@ -46,7 +46,8 @@ target_compile_definitions(tidemesh_shell PRIVATE TOML_ENABLE_FORMATTERS=0 TOML_
 target_link_libraries(tidemesh_shell PUBLIC tidemesh_core ${KERNEL_LDFLAGS} Threads::Threads)
 # JSON and TOML are large and seldom run.
 set_source_files_properties(daemon/config.cpp daemon/config_file.cpp daemon/control.cpp daemon/metrics.cpp
-  daemon/daemon.cpp daemon/operator_commands.cpp daemon/live_map.cpp commands/roster.cpp PROPERTIES COMPILE_OPTIONS -Os)
+  daemon/daemon.cpp daemon/operator_commands.cpp daemon/live_map.cpp commands/roster.cpp commands/history_command.cpp
+  PROPERTIES COMPILE_OPTIONS -Os)
 
 add_executable(tidemeshd daemon/main.cpp)
 target_link_libraries(tidemeshd PRIVATE tidemesh_shell -Wl,--gc-sections)

@@ -20,14 +20,14 @@ async function ask(path) {
 }
 
 const lossOf = (link) => (link.cost >= DEAD_ETX ? 1 : 1 - 1 / Math.sqrt(link.cost));
-const isDown = (node) => node.properties.state === "down";
+const isUnheard = (node) => node.properties.state === "unheard";
 const phonesAt = (node) => node.properties.phones ?? 0;
 const mark = (value) => String.fromCharCode(FIRST_LEVEL + value);
 
 function troubleOf({ properties: { state, since, ready, disk, uplink_state: uplink, shares_id: sharesId } }) {
-  if (state === "down") return since ? `down since ${new Date(since).toLocaleString()}` : "down";
+  if (state === "unheard") return since ? `not heard since ${new Date(since).toLocaleString()}` : "not heard";
   if (ready === null) return "did not answer";
-  if (disk !== "ok") return "cannot save leases";
+  if (disk !== "ok") return "its disk is failing";
   if (uplink === "down" || uplink === "doubtful") return `uplink is ${uplink}`;
   if (sharesId) return "has another router's id";
   return ready ? "" : "catching up";
@@ -105,23 +105,23 @@ function show(lines) {
   map.place(layOut(pairs).map(([x, y], index) => ({ x, y, uplink: nodes[index].properties.uplink })), pairs, Math.max(...crowds));
   frame = {
     crowds,
-    routers: nodes.map((node) => (isDown(node) ? DOWN : mark(0))).join(""),
+    routers: nodes.map((node) => (isUnheard(node) ? DOWN : mark(0))).join(""),
     loss: links.map((link) => (lossOf(link) === 1 ? DOWN : mark(Math.min(Math.round(lossOf(link) * LEVELS * Math.SQRT2), LEVELS)))).join(""),
-    conflicts: [...nodes.keys()].filter((index) => !isDown(nodes[index]) && troubleOf(nodes[index])),
+    conflicts: [...nodes.keys()].filter((index) => !isUnheard(nodes[index]) && troubleOf(nodes[index])),
   };
   draw();
 
-  const down = nodes.filter(isDown).length;
-  const joinsLiving = (index) => !pairs[index].some((end) => isDown(nodes[end]));
+  const unheard = nodes.filter(isUnheard).length;
+  const joinsLiving = (index) => !pairs[index].some((end) => isUnheard(nodes[end]));
   const bad = links.filter((link, index) => joinsLiving(index) && lossOf(link) >= BAD_LOSS)
     .sort((a, b) => b.cost - a.cost);
   const label = (id) => nodes[places.get(id)].label;
   byId("facts").textContent = lines[0].graph.label;
   byId("moment").textContent = [
-    `${counted(nodes.length - down, "router")} in this fragment`, `${number(down)} out of reach`,
+    `${counted(nodes.length - unheard, "router")} in this fragment`, `${number(unheard)} not heard`,
     counted(crowds.reduce((sum, crowd) => sum + crowd, 0), "phone"), counted(bad.length, "bad link"),
   ].join(" \u00b7 ");
-  const troubled = nodes.filter(troubleOf).sort((a, b) => isDown(a) - isDown(b));
+  const troubled = nodes.filter(troubleOf).sort((a, b) => isUnheard(a) - isUnheard(b));
   list("troubled", troubled.map((node) => `${node.label}: ${troubleOf(node)}`));
   list("bad-links", bad.slice(0, 5 * LISTED).map((link) =>
     `${label(link.source)} \u2013 ${label(link.target)}: ${lossOf(link) === 1 ? "down" : `${percent(lossOf(link))} lost`}`));
@@ -129,11 +129,11 @@ function show(lines) {
     .map((node) => `${node.label}: ${counted(phonesAt(node), "phone")}`));
 
   if (!nodes.some((node) => ["working", "doubtful"].includes(node.properties.uplink_state))) {
-    showVerdict("broken", "No way out to the internet");
+    showVerdict("broken", "No router reports a way out to the internet");
   } else if (troubled.length) {
     showVerdict("void", `${counted(troubled.length, "router")} in trouble`);
   } else {
-    showVerdict("held", "Every router is well");
+    showVerdict("held", "No router reports trouble");
   }
 }
 
@@ -156,13 +156,13 @@ async function search(what) {
   if (!last) return [[], `No lease is known for ${what}.`];
   const [phone, place] = [`${last.address} (${last.phone})`, last.name ?? last.id];
   const text = last.outcome === "delivers" ? `${phone} is at ${place}, ${counted(last.hop, "hop")} from here.`
-    : `The path to ${phone} ends at ${place}: ${last.outcome.replace("_", " ")}.`;
+    : `The trace to ${phone} ends at ${place}: ${last.outcome.replace("_", " ")}.`;
   return [hops.map((hop) => hop.id), text];
 }
 
 function describe(index) {
   const node = nodes[index];
-  return `${node.label}: ${[isDown(node) ? "" : counted(phonesAt(node), "phone"), troubleOf(node)].filter(Boolean).join(", ")}`;
+  return `${node.label}: ${[node.properties.phones === null ? "" : counted(phonesAt(node), "phone"), troubleOf(node)].filter(Boolean).join(", ")}`;
 }
 
 const map = new DistrictMap(byId("map"), byId("tip"), describe);

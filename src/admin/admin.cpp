@@ -15,7 +15,6 @@ Admin::Admin(Context& context, babel::Speaker& speaker, mesh::Mesh& mesh)
       tracer(
           context, speaker, mesh, channels_, [this](Ipv4 address) { return locate(address); },
           [this](Ipv4 address) { return delivers(address); }),
-      inquiry(context, mesh, [this](Ipv4 address) { return facts(address); }),
       notices(context, channels_,
               [this] {
                 border.on_news();
@@ -85,34 +84,6 @@ bool Admin::delivers(Ipv4 address) const {
     return lease.holder && views.hosts(lease.phone, address);
   };
   return installation.access_up() && std::ranges::any_of(views.leases(address), hosted);
-}
-
-std::set<Mac> Admin::leased(Ipv4 address) const {
-  std::set<Mac> phones;
-  for (const LeaseView& lease : views.leases(address)) {
-    if (lease.state == LeaseView::State::firm || lease.state == LeaseView::State::tentative)
-      phones.insert(lease.phone);
-  }
-  return phones;
-}
-
-Inquiry::Facts Admin::facts(Ipv4 address) const {
-  std::set<Mac> phones = leased(address);
-  for (const Mac phone : views.lent(address)) phones.insert(phone);
-  return {{phones.begin(), phones.end()}, views.station(address)};
-}
-
-std::shared_ptr<const Inquiry::Result> Admin::agree_with_steward(Ipv4 address) {
-  return inquiry.start(
-      address, [this, address] { return views.stewardship(address).steward; },
-      [this, address](const Inquiry::Facts& told) {
-        return std::ranges::equal(told.phones, leased(address));
-      });
-}
-
-std::shared_ptr<const Inquiry::Result> Admin::ask_host(Ipv4 address) {
-  return inquiry.start(
-      address, [this, address] { return views.host(address); }, [](const Inquiry::Facts&) { return true; });
 }
 
 std::optional<RouterId> Admin::router_at(const NextHop& hop) const {

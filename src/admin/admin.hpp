@@ -1,7 +1,6 @@
 #pragma once
 
 #include "admin/border.hpp"
-#include "admin/inquiry.hpp"
 #include "admin/management.hpp"
 #include "admin/survey.hpp"
 #include "admin/switchover.hpp"
@@ -12,12 +11,6 @@ namespace tidemesh::admin {
 // What lets an operator run the district from any one router. docs/admin.md describes its messages.
 class Admin final : Channels::Listener {
  public:
-  // Who hands an address out.
-  struct Stewardship {
-    uint32_t owner = 0;               // as RouterId::hardware
-    bool former_owner = false;        // another router, which is out of reach, takes it for its own too
-    std::optional<RouterId> steward;  // none while that is changing
-  };
   // How to ask the rest of the router, which happens only for an operator's question or history.
   struct Views {
     std::function<StatusView()> status;
@@ -25,12 +18,7 @@ class Admin final : Channels::Listener {
     std::function<bool()> settled;              // ready, and behind no neighbour
     std::function<std::set<uint32_t>()> seats;  // the routers in the lease file
     std::function<bool(Mac, Ipv4)> hosts = [](Mac, Ipv4) { return true; };
-    std::function<std::optional<RouterId>(Ipv4)> host;  // by its location
-    std::function<std::optional<Mac>(Ipv4)> station;    // that gets its packets here
-    std::function<std::vector<Mac>(Ipv4)> lent;
-    std::function<Stewardship(Ipv4)> stewardship;
-    std::function<bool()> tight;  // the pool
-    std::function<DistrictTime()> clock;
+    std::function<bool(Ipv4)> routed;  // to some router, whether or not it has a lease
   };
   // What only the shell knows.
   struct Installation {
@@ -50,12 +38,6 @@ class Admin final : Channels::Listener {
   // Says whether the message was the operator's.
   bool on_direct(NeighbourId from, Reader in);
 
-  // The steward hears of every lease before its phone does. This has facts once that router knows of the same
-  // leases as this one, so that no news of the address is on its way.
-  std::shared_ptr<const Inquiry::Result> agree_with_steward(Ipv4 address);
-  // Asks the router at which the address was last seen.
-  std::shared_ptr<const Inquiry::Result> ask_host(Ipv4 address);
-
   Health health() const;
   // The router at the far end of a link, if it is a tidemesh neighbour that is up.
   std::optional<RouterId> router_at(const NextHop& hop) const;
@@ -68,8 +50,6 @@ class Admin final : Channels::Listener {
   void on_idle(NeighbourId neighbour) override;
   std::optional<LocationView> locate(Ipv4 address) const;
   bool delivers(Ipv4 address) const;
-  std::set<Mac> leased(Ipv4 address) const;
-  Inquiry::Facts facts(Ipv4 address) const;
 
   Context& context_;
   const babel::Speaker& speaker_;
@@ -80,7 +60,6 @@ class Admin final : Channels::Listener {
   Acquaintances acquaintances;
   Survey survey;
   Tracer tracer;
-  Inquiry inquiry;
   Notices notices;
   Border border;
   Switchover switchover;

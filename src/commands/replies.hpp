@@ -26,6 +26,11 @@ inline Answer once(std::string text) {
 
 inline Answer one_object(const Json& object) { return once(line_of(object).append(kEnd)); }
 
+// For a request that was good, and could not be carried out.
+inline Answer failure(const std::string& error) {
+  return once(line_of({{"error", error}, {"failed", true}}));
+}
+
 // `lines_of` gives the lines of each item in turn.
 inline Answer paged(size_t count, std::function<std::string(size_t)> lines_of, size_t page = kPageLines) {
   return [=, lines_of = std::move(lines_of), next = size_t{0}](std::string& out) mutable {

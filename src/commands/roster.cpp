@@ -1,5 +1,6 @@
 #include "commands/roster.hpp"
 
+#include <charconv>
 #include <cmath>
 
 #include "linux/io/system.hpp"
@@ -20,10 +21,18 @@ Json text_or_null(const std::optional<WallTime>& time) { return time ? Json(to_t
 
 std::string short_id(uint32_t hardware) { return fmt::format("{:06x}", hardware); }
 
-Roster::Roster(os::Disk& disk, std::string path, const admin::Admin& admin)
-    : file_(disk, std::move(path)), admin_(admin), memory_(file_.load()) {}
+Roster::Roster(os::Disk& disk, const std::string& state_dir, const admin::Admin& admin)
+    : file_(disk, state_dir + "/routers"),
+      forgotten_file_(disk, state_dir + "/forgotten"),
+      admin_(admin),
+      memory_(file_.load()),
+      forgotten_(forgotten_file_.load()) {}
 
-void Roster::poll() {
+void Roster::poll(Time now) {
+  if (!forgotten_.empty() && now >= review_at_) {
+    review_at_ = now + 1s;
+    review_forgotten();
+  }
   std::optional<RouterFile::Entries> found = file_.found();
   if (!found) return;
   for (auto& [hardware, theirs] : *found) {
@@ -31,6 +40,29 @@ void Roster::poll() {
     if (own.name.empty()) std::tie(own.name, own.position) = std::tie(theirs.name, theirs.position);
   }
   file_.save(memory_);
+}
+
+void Roster::review_forgotten() {
+  const std::set<uint32_t> routed = admin_.survey.routed();
+  const WallTime oldest = wall_now() - 2 * std::chrono::floor<Seconds>(admin::Acquaintances::kRemembered);
+  const auto over = [&](const auto& each) {
+    return routed.contains(each.first) || each.second.down_since < oldest;
+  };
+  if (std::erase_if(forgotten_, over) != 0) forgotten_file_.save(forgotten_);
+}
+
+os::Disk::Receipt Roster::forget(const std::string& id) {
+  uint32_t hardware = 0;
+  if (id.size() != short_id(0).size() ||
+      std::from_chars(id.data(), &id[id.size()], hardware, 16).ptr != &id[id.size()])
+    throw std::invalid_argument(fmt::format(R"("{}" is not a router's id, such as 0a1b2c)", id));
+  if (admin_.survey.routed().contains(hardware))
+    throw std::invalid_argument(fmt::format("router {} is in reach, so it cannot be forgotten", id));
+  if (!forgotten_.contains(hardware) && !known().contains(hardware))
+    throw std::invalid_argument(fmt::format("this router does not know router {}", id));
+  if (forgotten_.size() >= kMaxAnchors) forgotten_.erase(forgotten_.begin());
+  forgotten_[hardware].down_since = wall_now();
+  return forgotten_file_.save(forgotten_);
 }
 
 void Roster::absorb(const admin::DistrictView& view) {
@@ -80,6 +112,7 @@ void Roster::note_losses(const admin::DistrictView& view, const std::set<uint32_
 std::shared_ptr<const Roster::List> Roster::list() {
   const admin::DistrictView& view = admin_.survey.view();
   absorb(view);
+  review_forgotten();
   auto list = std::make_shared<List>(List{.asked = in_seconds(wall_time_of(view.asked))});
   std::map<uint32_t, size_t> answers;
   std::map<uint32_t, std::vector<admin::Link>> last_links;
@@ -104,6 +137,8 @@ std::shared_ptr<const Roster::List> Roster::list() {
     if (list->ids.insert(hardware).second)
       list->entries.push_back({{.hardware = hardware}, view.routed.contains(hardware)});
   }
+  std::erase_if(list->entries, [&](const Entry& entry) { return forgotten_.contains(entry.row.hardware); });
+  for (const auto& [hardware, when] : forgotten_) list->ids.erase(hardware);
   for (const Entry& entry : list->entries) {
     if (entry.up) list->up.insert(entry.row.hardware);
   }
@@ -135,34 +170,26 @@ bool Roster::names_all_in_reach(uint32_t self) {
   });
 }
 
-// A router that has been silent for a day is taken to be dead, unless it is this one that is in the smaller
-// part.
-Roster::Missing Roster::out_of_reach() const {
-  std::set<uint32_t> lately = admin_.views.seats();
-  std::set<uint32_t> ever = lately;
-  const auto add = [&, now = os::now()](uint32_t hardware, Time lost) {
-    if (lost == kNever || lost < now - admin::Acquaintances::kRemembered) return;
-    ever.insert(hardware);
-    if (lost > now - 24h) lately.insert(hardware);
-  };
-  for (const auto& [hardware, lost] : admin_.survey.lost()) add(hardware, lost);
-  for (const auto& [hardware, known] : admin_.acquaintances.all()) add(hardware, known.lost);
-  const std::set<uint32_t> routed = admin_.survey.routed();
-  for (const uint32_t hardware : routed) {
-    ever.erase(hardware);
-    lately.erase(hardware);
+std::set<uint32_t> Roster::known() const {
+  std::set<uint32_t> ids = admin_.views.seats();
+  const Time oldest = os::now() - admin::Acquaintances::kRemembered;
+  for (const auto& [hardware, lost] : admin_.survey.lost()) {
+    if (lost > oldest) ids.insert(hardware);
   }
-  const bool most = ever.size() >= routed.size();
-  const bool given_up = !most && ever.size() > lately.size();
-  const bool alone = ever.empty() && routed.size() == 1;
-  return {most ? std::move(ever) : std::move(lately), most, given_up, alone};
+  for (const auto& [hardware, met] : admin_.acquaintances.all()) {
+    if (met.lost > oldest) ids.insert(hardware);
+  }
+  for (const auto& [hardware, listed] : memory_) ids.insert(hardware);
+  for (const auto& [hardware, when] : forgotten_) ids.erase(hardware);
+  ids.merge(admin_.survey.routed());
+  return ids;
 }
 
 Json router_line(const Roster::Entry& entry, const std::optional<Prefix>& management) {
   const Row& row = entry.row;
   Json line{{"id", short_id(row.hardware)},
             {"name", row.name.empty() ? Json() : Json(row.name)},
-            {"state", entry.up ? "up" : "down"},
+            {"state", entry.up ? "up" : "unheard"},
             {"since", text_or_null(entry.since)},
             {"last_seen", text_or_null(entry.last_seen)},
             {"address", management ? Json(admin::management_address(*management, row.hardware)) : Json()},
@@ -203,7 +230,7 @@ std::vector<Json> topology_lines(const Roster::Entry& entry, const Roster::List&
   lines.push_back({{"node", node}});
   for (const admin::Link& link : row.links) {
     const bool works = link.percent_in != 0 && link.percent_out != 0;
-    // A router that is down lists its last links itself.
+    // A router that is not heard has its last links in its own row.
     if (!list.ids.contains(link.peer) || (!works && entry.up && !list.up.contains(link.peer))) continue;
     const double etx = works ? std::round(1e6 / (link.percent_in * link.percent_out)) / 100 : kDeadEtx;
     const Json quality{{"link_quality", link.percent_in / 100.0},

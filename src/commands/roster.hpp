@@ -14,9 +14,9 @@ std::string short_id(uint32_t hardware);
 class Roster {
  public:
   struct Entry {
-    admin::Row row;  // without `health` if it is down, or did not answer
-    bool up = false;
-    std::optional<WallTime> since;
+    admin::Row row;                 // without `health` if it did not answer
+    bool up = false;                // there is a route to it
+    std::optional<WallTime> since;  // it started, or was last heard
     std::optional<WallTime> last_seen;
     bool shares_id = false;
   };
@@ -28,30 +28,31 @@ class Roster {
     std::set<uint32_t> up;
   };
 
-  Roster(os::Disk& disk, std::string path, const admin::Admin& admin);
+  Roster(os::Disk& disk, const std::string& state_dir, const admin::Admin& admin);
 
-  // Takes in the file of a late disk or a backup.
-  void poll();
+  void poll(Time now);
   std::shared_ptr<const List> list();
   // Null if it is not known.
   Json name_of(uint32_t hardware);
   bool names_all_in_reach(uint32_t self);
-  // The routers that may be running where this one cannot hear them.
-  struct Missing {
-    std::set<uint32_t> routers;
-    bool most = false;      // at least as many as are in reach
-    bool given_up = false;  // others are taken to be dead
-    bool alone = false;     // no other is known at all
-  };
-  Missing out_of_reach() const;
+  // Those in reach and those not heard, without asking anyone.
+  std::set<uint32_t> known() const;
+  // Takes a router that is not heard off the list, until there is a route to it again. A bad id throws
+  // std::invalid_argument.
+  os::Disk::Receipt forget(const std::string& id);
 
  private:
+  void review_forgotten();
   void absorb(const admin::DistrictView& view);
   void note_losses(const admin::DistrictView& view, const std::set<uint32_t>& up);
 
   RouterFile file_;
+  RouterFile forgotten_file_;
   const admin::Admin& admin_;
   RouterFile::Entries memory_;
+  // Their neighbours go on reporting them, so each is kept for as long as that may last.
+  RouterFile::Entries forgotten_;
+  Time review_at_;
   Time absorbed_ = Time::min();
 };
 

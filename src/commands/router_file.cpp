@@ -67,14 +67,15 @@ std::optional<RouterFile::Entries> RouterFile::parse(Bytes file) {
 }
 
 // Only the day of a sighting is kept, so that a map that is left open does not wear out the flash.
-void RouterFile::save(const Entries& entries) {
+os::Disk::Receipt RouterFile::save(const Entries& entries) {
   Writer out;
   for (const auto& [hardware, known] : entries) {
     wire::put(out, Saved{hardware, known.name, known.position, to_minutes(known.last_seen) / 1440 * 1440,
                          to_minutes(known.down_since)});
   }
   const uint32_t sum = checksum(out.bytes());
-  if (std::exchange(saved_, sum) != sum) disk_.save(path_, with_checksum(out.bytes()));
+  if (std::exchange(saved_, sum) != sum) synced_ = disk_.save(path_, with_checksum(out.bytes()));
+  return synced_;
 }
 
 }  // namespace tidemesh::shell

@@ -28,7 +28,7 @@ class RouterFile {
   // Those of a file that has taken this one's place. Nothing more is saved until this has given them.
   std::optional<Entries> found();
   // Only if the file would change.
-  void save(const Entries& entries);
+  os::Disk::Receipt save(const Entries& entries);
 
  private:
   Entries take(Bytes file);
@@ -36,6 +36,7 @@ class RouterFile {
   os::Disk& disk_;
   const std::string path_;
   uint32_t saved_ = 0;  // the contents' checksum
+  os::Disk::Receipt synced_ = [] { return true; };
 };
 
 }  // namespace tidemesh::shell

@@ -56,8 +56,6 @@ enum class Topic : uint8_t {
   report,
   notice_digest,
   notices,
-  ask_address,  // these two go to any router
-  tell_address,
 };
 
 inline Writer message(Topic topic) {

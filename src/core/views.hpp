@@ -28,13 +28,6 @@ struct StatusView {
   bool apart() const { return routers == 1 || 2 * routers <= known_routers; }
 };
 
-// The table's clock, which runs on while this router is off. Two readings of one era are as far apart as they
-// say, and others cannot be compared.
-struct DistrictTime {
-  uint32_t era = 0;
-  Duration time{};
-};
-
 struct NeighbourView {
   NextHop at;
   bool up = false;

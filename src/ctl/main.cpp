@@ -38,9 +38,13 @@ int print_answer(const Options& options, const std::vector<Json>& lines) {
   if ((command == "find" || command == "trace") && lines.empty())
     throw std::runtime_error("no lease is known for " + options.request["what"].get<std::string>());
   const auto holds = [](const Json& lease) { return lease.at("holder") == true; };
-  const bool failed = (command == "find" && std::ranges::none_of(lines, holds)) ||
-                      (command == "trace" && lines.back().at("outcome") != "delivers") ||
-                      (command == "history" && lines.at(0).at("phone").is_null());
+  const auto names_one = [](const Json& lease) {
+    return lease.at("when") == "then" && !lease.at("phone").is_null();
+  };
+  const bool failed =
+      (command == "find" && std::ranges::none_of(lines, holds)) ||
+      (command == "trace" && lines.back().at("outcome") != "delivers") ||
+      (command == "history" && std::ranges::none_of(lines.at(0).value("leases", Json()), names_one));
   return failed ? 1 : 0;
 }
 
@@ -73,7 +77,10 @@ void declare_commands(CLI::App& app, Json& request) {
   app.add_subcommand("leases", "Every lease in the district, and where its phone is");
   app.add_subcommand("conflicts", "Duplicate addresses and cloned MACs");
   app.add_subcommand("metrics", "Metrics in Prometheus's format");
-  app.add_subcommand("routers", "Every router in the district, up or down");
+  app.add_subcommand("routers", "Every router that this one has heard of, and whether it still does");
+  text(app.add_subcommand("forget", "Take a router that is not heard off this router's list"), "what",
+       "Its id")
+      ->required();
   app.add_subcommand("topology", "Routers and links, as a NetJSON NetworkGraph");
   text(app.add_subcommand("find", "Where a phone is, since when, and by which next hop"), "what",
        "An IP or MAC address")
@@ -85,9 +92,10 @@ void declare_commands(CLI::App& app, Json& request) {
   text(ban, "note", "Why, for the list of bans");
   text(app.add_subcommand("unban", "Lift a ban"), "what", "A MAC address")->required();
   app.add_subcommand("bans", "The phones that are banned");
-  CLI::App* history = app.add_subcommand("history", "Who had an address at some time");
-  text(history, "what", "An IP address")->required();
+  CLI::App* history = app.add_subcommand("history", "The leases that this router heard of, at some time");
+  text(history, "what", "An IP or MAC address")->required();
   text(history, "time", "Such as 2027-01-05T14:03:00Z; the default is now");
+  text(history, "until", "A later time, to ask about all between the two");
   app.add_subcommand("takeover", "Make this standby border the active one");
   CLI::App* order = app.add_subcommand("switch", "Have every router switch to the change that it has staged");
   text(order, "what", "The label that was given to tidemeshd --stage")->required();

@@ -1,6 +1,6 @@
 #include "ctl/tables.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <bit>
 
@@ -101,15 +101,23 @@ Row router_row(const Json& line) {
   std::string note = line.at("shares_id") ? "another router has this id" : "";
   if (line.at("state") == "up" && line.at("ready") != true)
     note = line.at("ready").is_null() ? "did not answer" : "catching up";
-  const bool only_seen =
-      line.at("state") == "down" && line.at("since").is_null() && !line.at("last_seen").is_null();
-  return {
-      cell(line.at("name")),    cell(line.at("id")),
-      cell(line.at("state")),   only_seen ? "after " + cell(line.at("last_seen")) : cell(line.at("since")),
-      cell(line.at("version")), keys.empty() ? "-" : keys,
-      cell(line.at("phones")),  cell(line.at("disk")),
-      cell(line.at("uplink")),  cell(line.at("staged")),
-      cell(line.at("address")), note};
+  const bool up = line.at("state") == "up";
+  if (!up && line.at("since").is_null() && !line.at("last_seen").is_null())
+    note = "was in reach at " + cell(line.at("last_seen"));
+  return {cell(line.at("name")),
+          cell(line.at("id")),
+          up                           ? "up"
+          : line.at("since").is_null() ? "not heard"
+                                       : "not heard since",
+          cell(line.at("since")),
+          cell(line.at("version")),
+          keys.empty() ? "-" : keys,
+          cell(line.at("phones")),
+          cell(line.at("disk")),
+          cell(line.at("uplink")),
+          cell(line.at("staged")),
+          cell(line.at("address")),
+          note};
 }
 
 Row hop_row(const Json& line) {
@@ -117,11 +125,11 @@ Row hop_row(const Json& line) {
       {"forwards", "forwards to {next}"},
       {"delivers", "delivers to {address} ({phone})"},
       {"banned", "FAILS: {phone} is here, but banned"},
-      {"phone_gone", "FAILS: {phone} was last here, but has left, or the access interface is down"},
+      {"phone_gone", "FAILS: {phone} was last here, but is no longer served here"},
       {"no_route", "FAILS: no route to {next}, where the phone was last"},
       {"unknown_phone", "FAILS: does not know where {address} is"},
       {"loop", "FAILS: a loop, on to {next} again"},
-      {"no_answer", "FAILS: does not answer"},
+      {"no_answer", "UNKNOWN: its daemon did not answer, though packets may still pass"},
       {"stock_neighbour", "forwards to a stock Babel router, which cannot be asked"}};
   const auto outcome = outcomes.find(line.at("outcome"));
   return {
@@ -133,22 +141,52 @@ Row hop_row(const Json& line) {
 
 Row ban_row(const Json& line) { return {cell(line.at("phone")), cell(line.at("note"))}; }
 
-std::string format_history(const Json& line) {
-  const std::string at = fmt::format("{} at {}", cell(line.at("address")), cell(line.at("time")));
-  const bool certain = line.at("recorded");
-  if (!certain && line.value("doubt", Json()).is_null())
-    return fmt::format("This router has no record of {}.\n", at);
-  const Json& phone = line.at(certain ? "phone" : "likely");
-  const std::string stay = fmt::format("from {} or earlier{}", cell(line.at("from")),
-                                       line.at("until").is_null() ? "" : ", until " + cell(line.at("until")));
-  if (certain && phone.is_null()) return fmt::format("Nobody had {}.\n", at);
-  if (certain) return fmt::format("{} had {}: {}.\n", cell(phone), at, stay);
-  const std::string likely =
-      line.at("from").is_null()
-          ? fmt::format(" {} was seen using it.", cell(phone))
-          : fmt::format(" As far as this router knew, {} had the lease: {}.", cell(phone), stay);
-  return fmt::format("NOT CERTAIN for {}: {}.{}\n", at, cell(line.at("doubt")),
-                     phone.is_null() ? "" : likely);
+std::string clock_of(const Json& line) {
+  const std::map<std::string, std::string> words{
+      {"synchronised", "synchronised with a time service"},
+      {"set", "set, but not synchronised"},
+      {"unchecked", "neither set nor synchronised since the router booted"},
+      {"changed_later", "changed later"}};
+  return words.at(line.at("clock"));
+}
+
+Row stay_row(const Json& line) {
+  std::vector<std::string> notes;
+  if (line.at("kind") == "lost_lease") notes.emplace_back("lost to another lease");
+  if (line.at("kind") == "route_only") notes.emplace_back("a route, with no lease");
+  if (!line.at("granted").is_null()) notes.push_back("granted at about " + cell(line.at("granted")));
+  if (line.at("clock_moved_s") != 0)
+    notes.push_back(
+        fmt::format("the clock was later changed by {:+} s", line.at("clock_moved_s").get<int64_t>()));
+  return {cell(line.at("when")),
+          cell(line.at("address")),
+          cell(line.at("phone")),
+          cell(line.at("from")) + (line.at("began") ? "" : " or earlier"),
+          cell(line.at("until")) + (line.at("ended") ? "" : " or later"),
+          fmt::format("{}", fmt::join(notes, "; "))};
+}
+
+std::string format_history(const Json& answer) {
+  if (!answer.contains("leases"))
+    throw std::runtime_error("this daemon's history is of another release; add --json");
+  const Json& time = answer.at("time");
+  std::string text = fmt::format("What this router heard of {} {}:\n\n", cell(answer.at("what")),
+                                 time == answer.at("until")
+                                     ? "at " + cell(time)
+                                     : fmt::format("from {} to {}", cell(time), cell(answer.at("until"))));
+  std::vector<Row> stays{{"WHEN", "ADDRESS", "PHONE", "FROM", "UNTIL", "NOTE"}};
+  std::ranges::transform(answer.at("leases"), std::back_inserter(stays), stay_row);
+  text += stays.size() > 1 ? aligned(stays) : "It heard of no lease.\n";
+  const Json& routers = answer.at("routers");
+  std::vector<Row> rows{
+      {"routers", routers.is_null() ? "not recorded"
+                                    : fmt::format("it reached {} of the {} that it knew",
+                                                  cell(routers.at("reached")), cell(routers.at("known")))},
+      {"clock", answer.at("clock").is_null() ? "not recorded" : clock_of(answer)}};
+  for (const Json& gap : answer.at("gaps"))
+    rows.push_back({"gap", fmt::format("{} to {}: {}", cell(gap.at("from")), cell(gap.at("until")),
+                                       cell(gap.at("reason")))});
+  return text + '\n' + aligned(rows);
 }
 
 std::string format_status(const Json& status) {
@@ -159,6 +197,7 @@ std::string format_status(const Json& status) {
                           "leases", "phones", "conflicts", "behind"}) {
     rows.push_back({key, cell(status.at(key))});
   }
+  if (status.contains("known_routers")) rows.push_back({"known routers", cell(status.at("known_routers"))});
   const std::string disk_error = status.at("disk_error");
   rows.push_back({"disk", disk_error.empty() ? "ok" : disk_error});
   const std::map<Json, std::string> ways_out{{"working", "yes"},
@@ -226,16 +265,16 @@ std::string format_found(const Json& lease) {
   if (!lease.at("holder")) return aligned(rows);
   const Json& location = lease.at("location");
   if (location.is_null()) {
-    rows.push_back({"router", "unknown"});
+    rows.push_back({"last seen at", "unknown"});
     return aligned(rows);
   }
-  rows.push_back(
-      {"router", name_or_id(location, "router_name", "router") + (location.at("here") ? " (this one)" : "")});
+  rows.push_back({"last seen at", name_or_id(location, "router_name", "router") +
+                                      (location.at("here") ? " (this one)" : "")});
   rows.push_back({"id", cell(location.at("router"))});
   rows.push_back({"since", fmt::format("{} ago, at version {}", span(location.at("age_s")),
                                        cell(location.at("version")))});
   if (!location.at("here"))
-    rows.push_back({"next hop", location.at("via").is_null() ? "none: that router cannot be reached"
+    rows.push_back({"next hop", location.at("via").is_null() ? "none: this router has no route to that one"
                                                              : cell(location.at("via"))});
   return aligned(rows);
 }
@@ -251,7 +290,8 @@ std::string format_answer(const std::string& command, const std::vector<Json>& l
   if (command == "history") return format_history(lines.at(0));
   if (command == "switch") {
     return fmt::format(
-        "Switching now: {}. Left behind: {}. Down, and following on their return if they have staged it: "
+        "Switching now: {}. Left behind: {}. Not heard, and following on their return if they have staged "
+        "it: "
         "{}.\n",
         cell(lines.at(0).at("switching")), cell(lines.at(0).at("left_behind")), cell(lines.at(0).at("down")));
   }

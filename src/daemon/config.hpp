@@ -37,7 +37,7 @@ struct Config {
   bool isolate_phones = false;
   // Says who had an address at a time. Off because that is personal data, and writes a reckoned 2.7 MB a day
   // or more; turn it on at one router with a real disk if complaints must be answered (journal/operator.md).
-  std::chrono::days history{};
+  std::optional<std::chrono::days> history;  // none: nothing is recorded, and nothing removed
   // Logs each lease and move. Off because the log then shows where people walk; turn it on while tracing a
   // fault. Its cost was not measured (journal/switches.md).
   bool log_movements = false;

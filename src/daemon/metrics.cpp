@@ -60,6 +60,8 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   out.gauge("uptime_seconds", "Time since the daemon started.", status["uptime_s"]);
   out.gauge("ready", "1 once the router has caught up.", status["ready"]);
   out.gauge("routers", "Routers with a route, this one included.", status["routers"]);
+  out.gauge("known_routers", "Those, and the routers that are not heard and not forgotten.",
+            status["known_routers"]);
   out.gauge("neighbours", "Neighbours that are up.", status["neighbours"]);
   out.gauge("leases", "Addresses with a live lease.", status["leases"]);
   out.gauge("pool_addresses", "Addresses that phones can be given.", status["pool_size"]);

@@ -38,7 +38,7 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
       router_(router),
       disk_(disk),
       id_(router.status().id),
-      roster_(disk, config.state_dir + "/routers", std::as_const(router).admin()),
+      roster_(disk, config.state_dir, std::as_const(router).admin()),
       past_neighbours_(disk, config.state_dir + "/neighbours", admin().acquaintances),
       bans_(std::move(enforce_ban)) {
   admin::Admin::Installation& installation = admin().installation;
@@ -60,21 +60,11 @@ OperatorCommands::OperatorCommands(const Config& config, const Hold& hold, Route
   const std::string folder = config.state_dir + "/history";
   if (config.history == std::chrono::days(0)) {
     disk.add(folder, [folder] { HistoryFiles(folder, {}).remove_all(); });
-  } else {
-    history_.emplace(loop, folder, config.history, config.settings.pool, router, [this] { return reach(); });
+  } else if (config.history) {
+    history_.emplace(loop, folder, *config.history, config.settings.pool, router, [this] {
+      return Reach{std::as_const(router_).admin().survey.routed().size(), roster_.known().size()};
+    });
   }
-}
-
-// In a tight pool, routers beyond a cut soon hand out addresses that are not their own.
-Recorder::Reach OperatorCommands::reach() const {
-  const admin::Admin::Views& views = std::as_const(router_).admin().views;
-  Roster::Missing missing = roster_.out_of_reach();
-  std::string trouble = views.settled() ? "" : "this router was catching up, or stopping";
-  // It may have lost its disk, and with that its list of the district.
-  if (missing.alone && trouble.empty()) trouble = "this router knew of no other";
-  if (!missing.routers.empty() && (missing.most || views.tight()))
-    trouble = Recorder::out_of_reach(missing.routers.size());
-  return {std::move(trouble), std::move(missing.routers), missing.given_up};
 }
 
 void OperatorCommands::on_event(const Event& event) {
@@ -85,7 +75,7 @@ Time OperatorCommands::poll() {
   const admin::Admin& state = std::as_const(router_).admin();
   const HoldWatch::State hold = hold_.poll(os::now());
   if (hold.staged != state.switchover.staged()) admin().switchover.set_staged(hold.staged);
-  roster_.poll();
+  roster_.poll(os::now());
   past_neighbours_.poll(os::now());
   if (config_.settings.uplink_preference &&
       std::exchange(active_, state.border.active()) != state.border.active())
@@ -110,18 +100,18 @@ void OperatorCommands::save_notices() {
 
 Reply OperatorCommands::once_saved(Answer answer) {
   save_notices();
-  return Reply::later(
-      [this, answer = std::move(answer), saved = notices_saved_, asked = os::now()]() -> Answer {
-        if (saved()) return answer;
-        if (os::now() - asked < kSavedWithin) return nullptr;
-        const std::string problem = disk_.problem(os::now());
-        return once(line_of(
-            {{"error",
-              fmt::format(
-                  "the order is in force, but a power cut could undo it until this router has saved it: {}",
-                  problem.empty() ? "the disk is slow" : problem)},
-             {"failed", true}}));
-      });
+  return once_saved(std::move(answer), notices_saved_);
+}
+
+Reply OperatorCommands::once_saved(Answer answer, os::Disk::Receipt saved) {
+  return Reply::later([this, answer = std::move(answer), saved = std::move(saved),
+                       asked = os::now()]() -> Answer {
+    if (saved()) return answer;
+    if (os::now() - asked < kSavedWithin) return nullptr;
+    const std::string problem = disk_.problem(os::now());
+    return failure("the order is in force, but a power cut could undo it until this router has saved it: " +
+                   (problem.empty() ? "the disk is slow" : problem));
+  });
 }
 
 void OperatorCommands::add_to_status(Json& status) {
@@ -142,6 +132,7 @@ void OperatorCommands::add_to_status(Json& status) {
   status["state_dir"] = std::filesystem::absolute(config_.state_dir);
   status["settings_checksum"] = config_.checksum;
   status["bans"] = bans_.all().size();
+  status["known_routers"] = roster_.known().size();
   status["history_error"] = history_ ? Json(history_->error()) : Json();
 }
 
@@ -154,6 +145,8 @@ std::optional<Reply> OperatorCommands::on_request(const std::string& command, co
   if (command == "topology") return surveyed(true, [this] { return topology(); });
   if (command == "trace") return trace(request.value("what", ""));
   if (command == "history") return history(request);
+  if (command == "forget")
+    return once_saved(once(std::string(kEnd)), roster_.forget(request.value("what", "")));
   if (command == "takeover") return Reply{take_over()};
   if (command == "switch") return switch_all(request);
   if (command == "bans") return Reply{list_bans()};
@@ -281,12 +274,10 @@ Reply OperatorCommands::history(const Json& request) {
   if (!history_)
     throw std::invalid_argument("this router keeps no history; set history_days on one that should");
   const std::string what = request.value("what", "");
-  const std::optional<Ipv4> address = parse_mac(what) ? std::nullopt : address_in(what);
+  if (const std::optional<Mac> phone = parse_mac(what)) return ask_history(*history_, *phone, request);
+  const std::optional<Ipv4> address = address_in(what);
   if (!address) throw std::invalid_argument(fmt::format(R"("{}" is not a phone's IP address)", what));
-  if (!request.contains("time")) return history_->ask(*address, std::nullopt);
-  const std::optional<WallTime> time = parse_wall_time(request.value("time", ""));
-  if (!time) throw std::invalid_argument("a time looks like 2027-01-05T14:03:00Z or 2027-01-05 15:03+01:00");
-  return history_->ask(*address, time);
+  return ask_history(*history_, *address, request);
 }
 
 Answer OperatorCommands::take_over() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "commands/history.hpp"
+#include "commands/history_command.hpp"
 #include "commands/past_neighbours.hpp"
 #include "commands/replies.hpp"
 #include "commands/roster.hpp"
@@ -36,6 +36,7 @@ class OperatorCommands {
   std::optional<Ipv4> address_in(const std::string& what) const;
   // Holds the answer back until the notices, as they are now, are synced. If that fails, it says so instead.
   Reply once_saved(Answer answer);
+  Reply once_saved(Answer answer, os::Disk::Receipt saved);
   Reply surveyed(bool links, std::function<Answer()> make);
   Answer routers();
   Answer topology();
@@ -44,7 +45,6 @@ class OperatorCommands {
   Reply ban(const Json& request);
   Answer list_bans() const;
   Reply history(const Json& request);
-  Recorder::Reach reach() const;
   void load_notices(Bytes file);
   void save_notices();
   Answer take_over();

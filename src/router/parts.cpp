@@ -206,7 +206,7 @@ void Router::Parts::on_routed(RouterId from, Reader& in) {
   if (topic == Topic::outdated || topic == Topic::outdated_by_last_run)
     return handover.on_outdated(in, topic != Topic::outdated);
   const auto takes = [&](auto&... parts) { return (dispatch(parts, from, topic, in) || ...); };
-  if (!takes(quorum, witness, leases, presence.contests(), server, admin.inquiry, namesakes))
+  if (!takes(quorum, witness, leases, presence.contests(), server, namesakes))
     context.count(in.ok() ? "unknown_messages" : "malformed_messages");
 }
 

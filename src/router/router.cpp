@@ -15,26 +15,7 @@ Router::Router(Settings settings, Host& host, const Boot& boot, Time now)
       .settled = [this] { return parts_->readiness.settled(); },
       .seats = [this] { return parts_->store.routers(); },
       .hosts = [this](Mac phone, Ipv4 address) { return parts_->presence.hosts(phone, address); },
-      .host =
-          [this](Ipv4 address) {
-            const table::Location location = parts_->table.location(address);
-            return location.known() ? std::optional(parts_->mesh.id_of(location.anchor)) : std::nullopt;
-          },
-      .station = [this](Ipv4 address) { return parts_->presence.station_at(address); },
-      .lent = [this](Ipv4 address) { return parts_->leases.lent(address); },
-      .stewardship =
-          [this](Ipv4 address) {
-            const ownership::Ring& ring = parts_->leases.ring();
-            return admin::Admin::Stewardship{ring.owner(address).hardware(),
-                                             ring.owner_in_reach(address) && ring.shared_since(address),
-                                             ring.steward(address, parts_->context.now)};
-          },
-      .tight = [this] { return parts_->leases.tight(); },
-      .clock =
-          [this] {
-            const table::Clock& clock = parts_->table.clock();
-            return DistrictTime{clock.era(), table::Ticks(clock.now())};
-          }};
+      .routed = [this](Ipv4 address) { return parts_->table.location(address).known(); }};
 }
 
 Router::~Router() = default;

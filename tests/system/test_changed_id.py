@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Phone, Router, wait_for
+from rig import BUILD, GATEWAY, GATEWAY_MAC, Capture, Network, Phone, Router, wait_for
 from rig.access_point import AccessPoint
 
 
@@ -73,19 +73,33 @@ def test_so_it_is_after_a_kill_that_follows_a_change_under_a_running_daemon(net:
     start_and_reach(net, routers, sleeper, caller)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody is told that the id was given up")
-def test_its_old_id_is_not_listed_as_down(net: Network) -> None:
-    router, other = routers = net.line(2)
+def test_its_old_id_is_listed_as_not_heard_until_it_is_forgotten(net: Network) -> None:
+    router, neighbour, far = routers = net.line(3)
     net.start(*routers)
-    other.ctl("routers")
+    old = far.ctl("routers")[0]["id"]
     router.stop()
     change_id(router)
     router.start()
     net.settle(*routers)
-    wait_for("one row for each", lambda: [row["state"] for row in other.ctl("routers")] == ["up", "up"], 8)
+
+    def states() -> dict[str, str]:
+        return {row["id"]: row["state"] for row in far.ctl("routers") if row["name"] == router.name}
+
+    wait_for("both ids", lambda: states() == {old: "unheard", "004343": "up"})
+    said = far.run(BUILD / "tidemeshctl", "routers")
+    assert "not heard since" in said and "down" not in said
+    far.ctl("forget", old.upper())
+    assert states() == {"004343": "up"} and far.number("known_routers") == 3
+    assert neighbour.number("known_routers") == 4, "its old neighbour goes on reporting it"
+    far.kill()
+    net.start(far)
+    net.settle(*routers)
+    assert states() == {"004343": "up"}
+    graph = far.ctl("topology")
+    assert old not in [node["id"] for node in graph["nodes"]] + [link["source"] for link in graph["links"]]
 
 
-def test_a_dead_router_that_had_the_same_id_stays_listed_as_down(net: Network) -> None:
+def test_a_dead_router_that_had_the_same_id_stays_listed(net: Network) -> None:
     dead, other, router = net.line(3)
     dead.run("ip link set dev to-r1 address 02:aa:00:00:42:42")
     router.run("ip link set dev to-r1 address 02:bb:00:00:42:42")
@@ -101,4 +115,4 @@ def test_a_dead_router_that_had_the_same_id_stays_listed_as_down(net: Network) -
         return {(row["id"], row["state"]) for row in other.ctl("routers")}
 
     wait_for("the new id", lambda: ("004343", "up") in states(), 30)
-    wait_for("the old id to be down", lambda: ("004242", "down") in states(), 30)
+    wait_for("the old id", lambda: ("004242", "unheard") in states(), 30)

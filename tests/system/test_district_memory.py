@@ -20,7 +20,7 @@ def test_a_router_that_does_not_come_back_from_a_power_cut_is_listed(net: Networ
     for router in routers:
         router.kill()
     net.start(desk, middle)
-    assert states(desk) == {"r0": "up", "r1": "up", "r2": "down"}
+    assert states(desk) == {"r0": "up", "r1": "up", "r2": "unheard"}
     assert [link["cost"] == 4096 for link in desk.ctl("topology")["links"]].count(True) == 1
 
 
@@ -47,7 +47,7 @@ def test_a_dead_router_is_shown_where_it_last_was(net: Network) -> None:
 
     wait_for("the new place", lambda: place() == {"lat": 11, "lng": 21})
     lamp.kill()
-    wait_for("it to be down", lambda: states(desk)["r1"] == "down")
+    wait_for("it to be unheard", lambda: states(desk)["r1"] == "unheard")
     assert place() == {"lat": 11, "lng": 21}
 
 

@@ -70,9 +70,9 @@ def test_a_dead_router_stays_on_the_list_with_its_name_and_time(net: Network) ->
 
     # The desk has never heard of r4, so only r3 can name it.
     routers[4].kill()
-    wait_for("r4 to be down", lambda: desk.number("routers") == 4)
+    wait_for("r4 to be unheard", lambda: desk.number("routers") == 4)
     listed = wait_for("r3 to speak for r4", lambda: "r4" in states(desk) and rows(desk))
-    assert isinstance(listed, dict) and listed["r4"]["state"] == "down"
+    assert isinstance(listed, dict) and listed["r4"]["state"] == "unheard"
     assert 0 <= seconds_ago(listed["r4"]["since"]) < seconds_ago(listed["r3"]["since"])
     assert (listed["r3"]["phones"], listed["r3"]["disk"], listed["r3"]["uplink"]) == (1, "ok", None)
     assert listed["r3"]["version"] == desk.ctl("status")["version"]
@@ -82,10 +82,10 @@ def test_a_dead_router_stays_on_the_list_with_its_name_and_time(net: Network) ->
     net.links[1].cut()
     desk.stop()
     net.start(desk)
-    cut_off = {"r0": "up", "r1": "up", "r2": "down", "r3": "down", "r4": "down"}
-    wait_for("the far side to be listed as down", lambda: states(desk) == cut_off)
+    cut_off = {"r0": "up", "r1": "up", "r2": "unheard", "r3": "unheard", "r4": "unheard"}
+    wait_for("the far side to be listed as unheard", lambda: states(desk) == cut_off)
     assert "r3" in desk.run(BUILD / "tidemeshctl", "routers")
-    wait_for("the other fragment to have its own view", lambda: states(far).get("r1") == "down")
+    wait_for("the other fragment to have its own view", lambda: states(far).get("r1") == "unheard")
 
     net.links[1].mend()
     routers[4].start()

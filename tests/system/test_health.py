@@ -81,7 +81,7 @@ def test_counters_start_at_zero_so_that_their_first_rise_is_seen(net: Network) -
 
 
 @pytest.mark.parametrize("series, value, alert", [
-    ('up{instance="r1",job="tidemesh"}', 0, "RouterDown"), ("tidemesh_routers{", 1, "Split"),
+    ('up{instance="r1",job="tidemesh"}', 0, "RouterNotHeard"), ("tidemesh_routers{", 1, "Split"),
     ("tidemesh_disk_failing", 1, "DiskFailing"), ("tidemesh_history_failing", 1, "DiskFailing"),
     ('name="neighbour_downs"', 40, "LinksFlapping"), ('role="access"', 0, "AccessDown")])
 def test_each_other_rule_watches_a_real_series(net: Network, series: str, value: int, alert: str) -> None:

@@ -1,19 +1,11 @@
-"""Bans, isolation, and the history of addresses."""
+"""Bans and isolation."""
 
-import json
-import signal
-import time
-from datetime import datetime, timedelta, timezone
-from typing import Any
-
-import pytest
 
 from rig import BUILD, GATEWAY, Network, Phone, Router, holds_for, wait_for
 from rig.access_point import AccessPoint
 from rig.border import POOL6
 
 GATEWAY6 = "2001:db8:0:1::1"
-ONLY = "100.64.0.2"
 
 
 def is_served(phone: Phone) -> bool:
@@ -84,68 +76,3 @@ def test_isolated_phones_reach_the_gateway_but_not_each_other(net: Network) -> N
         router.daemon.wait_for_output("reloaded")
     holds_for("they are apart", lambda: not any(map(phone.pings, addresses)), 0.1)
     assert is_served(phone) and routers[0].ctl("status")["counters"]["guard_isolated"] >= len(addresses)
-
-
-@pytest.mark.long
-def test_history_says_who_had_an_address_and_when_it_cannot_know(net: Network) -> None:
-    # The pool has one address, so each phone has it in turn.
-    keeper, lamp = net.line(2, pool="100.64.0.0/30", lease_s=4)
-    old_file = keeper.folder / "state/history/2020-01-01T00:00:00Z"
-    old_file.parent.mkdir(parents=True)
-    old_file.write_text("2020-01-01T00:00:00Z 100.64.0.2 02:00:00:00:00:99\n")
-    keeper.configure(history_days=7)
-    net.start(keeper, lamp)
-
-    def ask(*when: str) -> Any:
-        return json.loads(keeper.attempt(BUILD / "tidemeshctl", "--json", "history", ONLY, *when).stdout)
-
-    def time_when_held_by(mac: str | None, wait_s: float = 0) -> str:
-        """A stall of the keeper puts a moment in doubt. After `wait_s`, no later stall can."""
-        def certain() -> str:
-            when = note_time()
-            time.sleep(wait_s)
-            answer = ask(when)
-            return when if answer["recorded"] and answer["phone"] == mac else ""
-
-        return wait_for(f"{mac} to hold it", certain, 90)
-
-    def note_time() -> str:
-        time.sleep(0.01)
-        now = datetime.now(timezone(timedelta(hours=-3.5))).isoformat()
-        time.sleep(0.01)
-        return now
-
-    def end_of_the_lease() -> str:
-        return str(wait_for("its end", lambda: [each["time"] for each in [ask()] if each["from"] is None])[0])
-
-    passer, first, second = [net.phone(name, lamp) for name in ["passer", "first", "second"]]
-    before = time_when_held_by(None, 15.1)
-    passer.lease()
-    wait_for("the record", lambda: bool(ask()["from"]))
-    between = end_of_the_lease()
-    time.sleep(15.1)
-    assert "no lease" in (ask(between)["doubt"] or ""), "the route outlasts the lease"
-    passer.leave()
-    first.lease(renew=True)
-    early = time_when_held_by(first.mac)
-    first.leave()
-    ended = end_of_the_lease()
-    second.lease(renew=True)
-    late = time_when_held_by(second.mac)
-    keeper.daemon.stop(signal.SIGTERM)
-    while_off = note_time()
-    net.start(keeper)
-
-    # The lamp has to confirm each answer, which it may be too slow to do.
-    for when, phone in [(before, None), (early, first.mac), (late, second.mac)]:
-        answer = wait_for(f"certainty of {when}", lambda: [each for each in [ask(when)] if each["recorded"]])
-        assert answer[0]["phone"] == phone
-    for when in [between, ended]:
-        assert ask(when)["phone"] is None and ask(when)["from"] is None
-    assert (ask(while_off)["recorded"], ask(while_off)["phone"], ask(while_off)["doubt"]) == (False, None, None)
-    assert ask(early)["until"] is not None and not old_file.exists()
-    wait_for("it to say so", lambda: keeper.attempt(
-        BUILD / "tidemeshctl", "history", ONLY, early).stdout.startswith(f"{first.mac} had 100.64.0.2"))
-    assert keeper.attempt(BUILD / "tidemeshctl", "history", ONLY, "yesterday").returncode == 2
-    refusal = lamp.attempt(BUILD / "tidemeshctl", "history", ONLY)
-    assert "keeps no history" in refusal.stderr and not (lamp.folder / "state/history").exists()

@@ -1,6 +1,6 @@
 """What `routers` shows after faults of a disk."""
 
-from rig import Network, wait_for
+from rig import BUILD, Network, wait_for
 
 
 def test_a_restore_gives_a_dead_router_its_name_again(net: Network) -> None:
@@ -27,3 +27,24 @@ def test_a_history_that_cannot_be_written_is_a_failing_disk(net: Network) -> Non
     net.start(desk)
     wait_for("the error", lambda: bool(desk.ctl("status")["history_error"]))
     wait_for("the row", lambda: bool(desk.ctl("routers")[0]["disk"] == "failing"))
+
+
+def test_only_a_router_that_is_not_heard_can_be_forgotten_and_its_return_undoes_that(net: Network) -> None:
+    desk, lamp = routers = net.line(2)
+    net.start(*routers)
+    lamp_id = desk.ctl("routers")[1]["id"]
+    for word, error in [(lamp_id, "in reach"), ("abcdef", "does not know"), ("r1", "not a router's id")]:
+        said = desk.attempt(BUILD / "tidemeshctl", "forget", word)
+        assert said.returncode == 2 and error in said.stderr
+
+    def states() -> list[str]:
+        return [row["state"] for row in desk.ctl("routers")]
+
+    for _ in range(2):
+        lamp.kill()
+        wait_for("its silence", lambda: states() == ["up", "unheard"])
+        assert "tidemesh_known_routers 2" in desk.run(BUILD / "tidemeshctl", "metrics")
+        desk.ctl("forget", lamp_id)
+        assert states() == ["up"] and "tidemesh_known_routers 1" in desk.run(BUILD / "tidemeshctl", "metrics")
+        net.start(lamp)
+        wait_for("its return", lambda: states() == ["up", "up"])

@@ -38,7 +38,7 @@ def test_the_map_follows_the_district_and_finds_a_phone(net: Network) -> None:
 
     with border.inside(), chromium() as browser:
         browser.get("http://127.0.0.1:9642/")
-        wait_for_text(browser, "verdict", "Every router is well")
+        wait_for_text(browser, "verdict", "No router reports trouble")
         wait_for_text(browser, "moment", "5 routers in this fragment")
         wait_for_text(browser, "crowds", f"{MARKUP}: 1 phone")
         assert pixels(browser, "router") > 0 and pixels(browser, "down") == 0
@@ -53,8 +53,8 @@ def test_the_map_follows_the_district_and_finds_a_phone(net: Network) -> None:
         wait_for_text(browser, "bad-links", "r3")
         lossy.cut()
         net.links[1].cut()
-        wait_for_text(browser, "moment", "3 routers in this fragment \u00b7 2 out of reach")
-        wait_for_text(browser, "troubled", "r3: down since")
+        wait_for_text(browser, "moment", "3 routers in this fragment \u00b7 2 not heard")
+        wait_for_text(browser, "troubled", "r3: not heard since")
         assert pixels(browser, "down") > 0
 
         # The far side of a split may have no positions here, and must not squeeze the rest into a corner.

@@ -37,7 +37,7 @@ def test_all_switch_together_and_those_that_were_off_follow(net: Network) -> Non
     assert running(district[10]) == (SMALL, HELD)
     pier[0].kill()
     wait_for("the pier to be out of reach",
-             lambda: [row["state"] for row in desk.ctl("routers")] == ["down"] * 2 + ["up"] * 12)
+             lambda: [row["state"] for row in desk.ctl("routers")] == ["unheard"] * 2 + ["up"] * 12)
 
     with Transfer(near, near.address, far) as download:
         # This phone only ever answers, and there is no hostapd, so its router has to remember it.

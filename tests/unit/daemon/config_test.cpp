@@ -38,7 +38,7 @@ TEST_F(ConfigTest, TheSmallestFileHasSafeDefaults) {
   EXPECT_EQ(config.settings.routes, Settings().routes);
   EXPECT_FALSE(config.log_movements);
   EXPECT_FALSE(config.metrics_listen || config.map_listen);
-  EXPECT_EQ(config.history.count(), 0);
+  EXPECT_EQ(config.history, std::nullopt);
   EXPECT_TRUE(config.open_ports.empty());
 }
 

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "history/recorder.hpp"
 #include "unit/daemon/folder.hpp"
@@ -6,14 +6,16 @@
 namespace tidemesh::shell {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Texts = std::vector<std::string>;
+
 const WallTime kNoon = *parse_wall_time("2027-01-05T12:00:00Z");
 constexpr Ipv4 kAddress{0x64400009};
+constexpr Ipv4 kOtherAddress{0x6440005a};  // whose text begins with that of the first
 constexpr Mac kAnn{{2, 0, 0, 0, 0, 1}};
 constexpr Mac kBob{{2, 0, 0, 0, 0, 2}};
-// Routers: the one whose arc has the address, the one where the phone is, and any other.
-constexpr uint32_t kOwner = 1;
-constexpr uint32_t kHost = 2;
-constexpr uint32_t kOther = 3;
+constexpr Mac kCyd{{2, 0, 0, 0, 0, 3}};
 
 TEST(WallTime, ReadsTimesAsPeopleWriteThem) {
   for (const char* text :
@@ -25,294 +27,288 @@ TEST(WallTime, ReadsTimesAsPeopleWriteThem) {
     EXPECT_EQ(parse_wall_time(text), std::nullopt) << text;
 }
 
+// Such as "then Ann", or "perhaps Bob lost".
+Texts names_in(const Findings& findings) {
+  const std::map<std::optional<Mac>, std::string> names{
+      {{}, "?"}, {kAnn, "Ann"}, {kBob, "Bob"}, {kCyd, "Cyd"}};
+  Texts texts;
+  for (const Stay& stay : findings.stays) {
+    texts.push_back(std::array{"before ", "then ", "perhaps ", "after "}.at(static_cast<size_t>(stay.when)) +
+                    (names.contains(stay.phone) ? names.at(stay.phone) : to_string(*stay.phone)) +
+                    std::array{"", " lost", " routed"}.at(static_cast<size_t>(stay.kind)));
+  }
+  return texts;
+}
+
+Texts reasons_in(const Findings& findings) {
+  Texts texts;
+  std::ranges::transform(findings.gaps, std::back_inserter(texts), &Gap::reason);
+  return texts;
+}
+
 class HistoryTest : public FolderTest {
  protected:
+  struct Lease {
+    Ipv4 address;
+    Mac phone;
+    bool wins = true;
+    Time granted;
+    Time lapses{100000h};
+  };
+
   // The daemon, and with a new `boot` its machine too.
   void start(const std::string& boot = "first") {
     files_.emplace(folder_ + "history", boot);
-    if (!district_runs_on_) ++era_;
-    const auto look = [this](Ipv4 first, uint32_t count) {
-      const bool leased = holder_ && uptime_ < lapses_;
-      std::vector<Recorder::Sight> found;
-      if ((leased || routed_) && kAddress.value - first.value < count) {
-        found.push_back({kAddress,
-                         {leased ? holder_ : std::nullopt, !leased || rival_},
-                         std::chrono::floor<Seconds>(lapses_ - uptime_),
-                         age_,
-                         held_,
-                         kOwner,
-                         host_});
+    const auto leases = [this](Ipv4 first, uint32_t count) {
+      std::vector<Recorder::Lease> found;
+      for (const Lease& each : leases_) {
+        if (each.address.value - first.value < count && uptime_ < each.lapses) {
+          found.push_back({each.address, each.phone, each.wins,
+                           std::chrono::floor<Seconds>(each.lapses - uptime_), uptime_ - each.granted});
+        }
       }
       return found;
     };
-    recorder_.emplace(
-        Pool{*parse_prefix("100.64.0.0/18")},
-        Recorder::Source{look,
-                         [this] {
-                           return Recorder::Reach{trouble_, missing_, given_up_};
-                         },
-                         [this] {
-                           return DistrictTime{era_, uptime_.time_since_epoch() + district_lead_};
-                         },
-                         [this] { return synchronised_; }},
-        [this](const HistoryFiles::Batch& batch) {
-          try {
-            files_->write(batch);
-            error_.clear();
-          } catch (const std::system_error& error) {
-            error_ = error.what();
-            recorder_->on_lost();
-          }
-        });
+    recorder_.emplace(Pool{*parse_prefix("100.64.0.0/18")},
+                      Recorder::Source{leases, [this](Ipv4) { return routed_; }, [this] { return reach_; },
+                                       [this] { return in_step_; }, [this] { return synchronised_; }});
     while (recorder_->poll(uptime_, now_) == uptime_) {
     }
+  }
+  void save() try {
+    for (const HistoryFiles::Batch& batch : recorder_->take(uptime_)) files_->write(batch);
+  } catch (const std::system_error&) {
+    recorder_->on_lost();
   }
   void pass(Seconds time) {
     now_ += time;
     uptime_ += time;
   }
-  // Gives the time half way through.
+  // Gives the time half way through. Long runs are written seldom, to be quick.
   WallTime run(Seconds time) {
-    for (const Time end = uptime_ + time; uptime_ < end; pass(1s)) {
+    for (const Time end = uptime_ + time; uptime_ < end; pass(time < 1h ? 1s : 2s)) {
       recorder_->poll(uptime_, now_);
-      if (uptime_.time_since_epoch() % 30min == 0s) files_->remove_old(retention_, now_);
+      if (time < 1h || uptime_.time_since_epoch() % 10min < 2s) save();
+      if (uptime_.time_since_epoch() % 30min < 2s) files_->remove_old(retention_, now_);
     }
+    flush();
     return now_ - time / 2;
   }
-  void give_to(std::optional<Mac> phone) {
-    holder_ = phone;
-    recorder_->touch(kAddress, false);
-  }
-  std::string who(WallTime time) {
+  void flush() {
     recorder_->flush(uptime_, now_);
-    const HistoryFiles::Answer answer = files_->search(kAddress, time, now_);
-    if (!answer.covered) return "unknown";
-    return !answer.doubt.empty() ? "not certain" : answer.phone ? to_string(*answer.phone) : "nobody";
+    save();
   }
-  std::string first_file() const { return "history/" + to_text(kNoon) + ".2"; }
+  void hear(std::vector<Lease> leases) {
+    leases_ = std::move(leases);
+    for (const Ipv4 address : {kAddress, kOtherAddress}) recorder_->on_lease(address);
+  }
+  void give_to(Mac phone) { hear({{kAddress, phone, true, uptime_}}); }
+  Findings ask(std::variant<Ipv4, Mac> about, WallTime from, WallTime until) {
+    return search(files_->list(), {about, from, until, now_}, retention_);
+  }
+  Findings ask(WallTime time) { return ask(kAddress, time, time); }
+  Texts who(WallTime time) { return names_in(ask(time)); }
+  Texts gaps(WallTime time) { return reasons_in(ask(time)); }
+  std::string file_of(WallTime begun) const { return "history/" + to_text(begun) + ".2"; }
+  bool kept(WallTime begun) const { return std::filesystem::exists(folder_ + file_of(begun)); }
 
-  static constexpr std::chrono::days kRetention{2};
-  std::chrono::days retention_ = kRetention;
+  std::chrono::days retention_{2};
   WallTime now_ = kNoon;
   Time uptime_{1h};
-  std::optional<Mac> holder_ = kAnn;
-  Time lapses_{100000h};
-  Duration age_{};
-  Duration held_{};
-  bool synchronised_ = false;
+  std::vector<Lease> leases_{{kAddress, kAnn, true, uptime_}};
   bool routed_ = false;
-  bool rival_ = false;
-  std::string trouble_;
-  std::set<uint32_t> missing_;
-  bool given_up_ = false;
-  uint32_t host_ = kHost;
-  bool district_runs_on_ = false;  // while this router restarts
-  uint32_t era_ = 1;
-  Duration district_lead_{};
-  std::string error_;
+  bool in_step_ = true;
+  bool synchronised_ = false;
+  Reach reach_{3, 3};
   std::optional<HistoryFiles> files_;
   std::optional<Recorder> recorder_;
 };
 
-TEST_F(HistoryTest, AnswersAcrossDaysAndForgetsWhatIsTooOld) {
+TEST_F(HistoryTest, ListsTheLeaseOfTheTimeAndTheNearestOnEitherSideAcrossDays) {
   start();
-  run(30h);
-  give_to(std::nullopt);
-  run(1h);
+  run(23h);
+  hear({{kOtherAddress, kCyd, true, uptime_}});
+  const WallTime free = run(4h);
   give_to(kBob);
+  const WallTime bobs = run(24h);
+  give_to(kCyd);
   run(1h);
-  EXPECT_EQ(who(kNoon - 1s), "unknown");
-  for (const auto after : {0h, 24h, 29h}) EXPECT_EQ(who(kNoon + after), to_string(kAnn));
-  EXPECT_EQ(who(kNoon + 30h + 30min), "nobody");
-  EXPECT_EQ(who(now_), to_string(kBob));
-  EXPECT_EQ(who(now_ + 1s), "unknown");
-  run(70h);
-  EXPECT_EQ(who(now_ - 47h), to_string(kBob));
-  EXPECT_EQ(who(kNoon + 1h), "unknown");
-  EXPECT_FALSE(std::filesystem::exists(folder_ + first_file()));
+  EXPECT_THAT(who(free), ElementsAre("before Ann", "after Bob"));
+  const Findings found = ask(bobs);
+  ASSERT_THAT(names_in(found), ElementsAre("before Ann", "then Bob", "after Cyd"));
+  const Stay& stay = found.stays[1];
+  EXPECT_EQ(std::tuple(stay.from, stay.until, stay.began, stay.ended),
+            std::tuple(kNoon + 27h, kNoon + 51h - 1ms, true, true));
+  EXPECT_FALSE(found.stays[2].ended);
+  for (const WallTime time : {bobs, kNoon + 24h, now_}) EXPECT_THAT(gaps(time), IsEmpty());
+  EXPECT_THAT(names_in(ask(kAddress, free - 3h, now_)), ElementsAre("then Ann", "then Bob", "then Cyd"));
+  EXPECT_THAT(gaps(now_ + 1h), ElementsAre("nothing was recorded"));
 }
 
-TEST_F(HistoryTest, EachFileGoesWithinTwoDaysOfItsFirstRecordBeingTooOld) {
-  start();
-  run(kRetention + 24h);
-  for (const auto begun : {kNoon, kNoon + 24h, kNoon + 48h}) {
-    const std::string file = folder_ + "history/" + to_text(begun) + ".2";
-    EXPECT_TRUE(std::filesystem::exists(file)) << "its last record is still wanted: " << file;
-    run(24h);
-    ASSERT_EQ(now_, begun + kRetention + 48h);
-    EXPECT_FALSE(std::filesystem::exists(file)) << file;
-  }
-}
-
-TEST_F(HistoryTest, GoesOnInANewFileWhenABackupIsCopiedOverTodays) {
+TEST_F(HistoryTest, ListsEachAddressOfAPhoneAndNoOtherPhone) {
   start();
   run(1min);
-  std::filesystem::copy_file(folder_ + first_file(), folder_ + "backup");
-  const WallTime overwritten = run(1min);
-  std::filesystem::copy_file(folder_ + "backup", folder_ + first_file(),
-                             std::filesystem::copy_options::overwrite_existing);
-  run(30s);
-  give_to(kBob);
-  EXPECT_EQ(who(run(1min)), to_string(kBob));
-  EXPECT_EQ(who(kNoon + 30s), to_string(kAnn));
-  EXPECT_EQ(who(overwritten), "unknown");
-}
-
-TEST_F(HistoryTest, IsNotCertainOfTheTimeThatALeaseTookToArrive) {
-  holder_.reset();
-  start();
-  run(23h + 58min);
-  // The second comes in the next day's file.
-  for (const Mac phone : {kAnn, kBob}) {
-    const WallTime granted = now_ + 20s;
-    run(1min);
-    age_ = 40s;
-    give_to(phone);
-    run(30s);
-    EXPECT_EQ(who(granted - 5s), phone == kAnn ? "nobody" : to_string(kAnn));
-    for (const auto after : {0s, 20s, 39s}) EXPECT_EQ(who(granted + after), "not certain");
-    EXPECT_EQ(who(granted + 60s), to_string(phone));
-  }
-}
-
-TEST_F(HistoryTest, NeverGuessesAcrossACrashOrALeapOfTheClock) {
-  start();
-  run(1h);
-  pass(1h);
-  start("second");
-  run(1h);
-  now_ += 1h;
-  run(1h);
-  for (const auto after : {30min, 270min}) EXPECT_EQ(who(kNoon + after), to_string(kAnn));
-  EXPECT_EQ(who(kNoon + 150min), "not certain");
-  for (const auto after : {90min, 210min}) EXPECT_EQ(who(kNoon + after), "unknown");
-}
-
-TEST_F(HistoryTest, SaysWhenItCannotWriteAndThenCarriesOn) {
-  write("history", "a file in the folder's place");
-  start();
+  hear({{kAddress, kBob, true, uptime_}, {kOtherAddress, kAnn, true, uptime_}});
   run(1min);
-  EXPECT_NE(error_, "");
-  std::filesystem::remove(folder_ + "history");
-  run(1min);
-  EXPECT_EQ(error_, "");
-  EXPECT_EQ(who(kNoon + 30s), "unknown");
-  EXPECT_EQ(who(kNoon + 100s), to_string(kAnn));
+  const Findings found = ask(kAnn, kNoon, now_);
+  ASSERT_THAT(names_in(found), ElementsAre("then Ann", "then Ann"));
+  EXPECT_EQ(std::pair(found.stays[0].address, found.stays[0].until), std::pair(kAddress, kNoon + 1min - 1ms));
+  EXPECT_EQ(found.stays[1].address, kOtherAddress);
 }
 
-TEST_F(HistoryTest, IsNotCertainWhileCutOffNorUntilTheTablesHaveMerged) {
-  start();
-  const WallTime before = run(1min);
-  trouble_ = "1 router was out of reach";
-  const WallTime cut_off = run(25h);
-  trouble_.clear();
-  const WallTime merging = run(8s);
-  give_to(kBob);
-  const WallTime after = run(1min);
-  EXPECT_EQ(who(before), to_string(kAnn));
-  for (const WallTime time : {cut_off, merging - 1min, merging - 3s, merging})
-    EXPECT_EQ(who(time), "not certain");
-  EXPECT_EQ(files_->search(kAddress, cut_off, now_).phone, kAnn);
-  EXPECT_EQ(who(after), to_string(kBob));
-}
-
-TEST_F(HistoryTest, IsNotCertainOfAPauseOrOfAStartOutOfReach) {
-  trouble_ = "1 router was out of reach";
-  start();
-  run(1s);
-  trouble_.clear();
-  const WallTime well = run(1min);
-  pass(20s);
-  give_to(kBob);
-  run(1min);
-  EXPECT_EQ(who(kNoon), "not certain");
-  EXPECT_EQ(who(well), to_string(kAnn));
-  for (const auto after : {35s, 45s, 55s}) EXPECT_EQ(who(well + after), "not certain");
-}
-
-TEST_F(HistoryTest, DoesNotSayNobodyWhileNewsMayBeOnItsWay) {
-  holder_.reset();
-  start();
-  const WallTime free = run(1min);
-  give_to(kAnn);
-  run(1min);
-  give_to(std::nullopt);
-  run(1min);
-  trouble_ = "1 router was out of reach";
-  run(1min);
-  EXPECT_EQ(who(free), "nobody");
-  EXPECT_EQ(who(kNoon + 57s), "not certain");
-  EXPECT_EQ(who(kNoon + 150s), "nobody");
-  EXPECT_EQ(who(kNoon + 175s), "not certain");
-}
-
-TEST_F(HistoryTest, EndsALeaseWhenItRunsOutAndNoticesStationsWithNone) {
-  lapses_ = uptime_ + 1min;
+TEST_F(HistoryTest, EndsALeaseWhenItRunsOutAndNotesALaterRouteWithNoLease) {
+  leases_[0].lapses = uptime_ + 1min;
   routed_ = true;
   start();
   run(2min);
+  recorder_->on_location(kAddress);
+  const WallTime squatted = run(1min);
   routed_ = false;
   const WallTime gone = run(1min);
-  routed_ = true;
-  recorder_->touch(kAddress, true);
-  const WallTime squatted = run(1min);
-  EXPECT_EQ(who(kNoon + 59s), to_string(kAnn));
-  EXPECT_EQ(who(kNoon + 61s), "not certain");
-  EXPECT_EQ(who(kNoon + 90s), "not certain");
-  EXPECT_EQ(who(gone), "nobody");
-  EXPECT_EQ(who(squatted), "not certain");
+  EXPECT_THAT(who(kNoon + 59s), ElementsAre("then Ann"));
+  for (const WallTime time : {kNoon + 60s, gone}) EXPECT_THAT(who(time), ElementsAre("before Ann"));
+  EXPECT_THAT(who(squatted), ElementsAre("before Ann", "then ? routed"));
 }
 
-TEST_F(HistoryTest, NamesNoPhoneJustBeforeLateNewsOfItsReleaseAndOfAStation) {
-  lapses_ = uptime_ + 1h;
-  routed_ = true;
+TEST_F(HistoryTest, ACutOfDaysShowsAsRoutersOutOfReachAndItsRivalIsListedAfterTheMerge) {
+  retention_ = std::chrono::days(10);
   start();
-  const WallTime heard = run(1min) + 30s;
-  lapses_ = uptime_;
-  recorder_->touch(kAddress, false);
-  run(1min);
-  EXPECT_EQ(who(heard - 10s), to_string(kAnn));
-  EXPECT_EQ(who(heard - 1s), "not certain");
+  const WallTime before = run(1h);
+  reach_ = {2, 3};
+  const Time granted = uptime_;
+  const std::array times{run(24h), run(24h), run(24h)};
+  for (const WallTime time : times) EXPECT_EQ(ask(time).routers->reached, 2U);
+  reach_ = {3, 3};
+  hear({leases_[0], {kAddress, kBob, false, granted}, {kAddress, kCyd, false, granted}});
+  const WallTime merging = run(4s);
+  hear({leases_[0]});
+  run(1h);
+  for (const WallTime time : times)
+    EXPECT_THAT(who(time), ElementsAre("then Ann", "perhaps Bob lost", "perhaps Cyd lost"));
+  EXPECT_THAT(who(merging), ElementsAre("then Ann", "then Bob lost", "then Cyd lost"));
+  EXPECT_THAT(who(before), ElementsAre("then Ann", "after Bob lost"));
+  EXPECT_EQ(ask(before).routers->reached, 3U);
+  EXPECT_EQ(ask(kNoon + 1h - 20s).routers->reached, 2U) << "a cut takes time to notice";
 }
 
-TEST_F(HistoryTest, IsNotCertainWhileTwoPhonesHaveLeases) {
+TEST_F(HistoryTest, ListsALeaseOfWhichOnlyTheRevocationWasHeard) {
   start();
-  run(1min);
-  rival_ = true;
-  give_to(kAnn);
-  const WallTime both = run(1min);
-  rival_ = false;
-  EXPECT_EQ(who(run(1min)), to_string(kAnn));
-  EXPECT_EQ(who(both), "not certain");
+  const WallTime unheard = run(2min);
+  recorder_->on_revoked({kAddress, kBob, false, 0s, 90s});
+  const WallTime later = run(1min);
+  EXPECT_THAT(who(unheard), ElementsAre("then Ann", "perhaps Bob lost"));
+  EXPECT_THAT(who(later), ElementsAre("before Bob lost", "then Ann"));
 }
 
-TEST_F(HistoryTest, ABootWithAnOldTimeDoesNotRewriteThePast) {
+TEST_F(HistoryTest, ReportsAPauseAndATimeBehindItsNeighboursAsGaps) {
+  start();
+  run(5min);
+  pass(20s);
+  const WallTime paused = now_ - 10s;
+  const WallTime well = run(5min);
+  in_step_ = false;
+  const WallTime behind = run(20s);
+  in_step_ = true;
+  run(5min);
+  EXPECT_THAT(gaps(paused), ElementsAre("this router was paused"));
+  EXPECT_THAT(gaps(well), IsEmpty());
+  EXPECT_THAT(gaps(behind), ElementsAre("this router was catching up, or stopping"));
+  EXPECT_THAT(who(paused), ElementsAre("then Ann"));
+}
+
+TEST_F(HistoryTest, ReportsTheTimeItWasOffAsAGapAndListsALeaseGrantedThen) {
   start();
   const WallTime anns = run(1h);
+  pass(30min);
   give_to(kBob);
-  run(1min);
-  now_ -= 50min;
+  pass(30min);
   start("second");
-  run(2h);
-  EXPECT_EQ(who(anns), "not certain");
-  now_ += 3h;
-  run(1min);
-  EXPECT_EQ(who(anns), to_string(kAnn));
-  EXPECT_EQ(who(kNoon + 2h), "not certain");
+  run(1h);
+  const Findings found = ask(kNoon + 100min);
+  EXPECT_THAT(names_in(found), ElementsAre("before Ann", "perhaps Bob"));
+  ASSERT_EQ(found.gaps.size(), 1U);
+  EXPECT_EQ(std::pair(found.gaps[0].from, found.gaps[0].until), std::pair(kNoon + 1h, kNoon + 2h));
+  EXPECT_FALSE(found.routers || found.clock || found.stays[0].ended);
+  EXPECT_THAT(who(anns), ElementsAre("then Ann", "after Bob"));
 }
 
-TEST_F(HistoryTest, ASmallStepOfTheClockLeavesInDoubtOnlyWhatIsNearAChange) {
+TEST_F(HistoryTest, CarriesOnInANewFileAfterItsOwnWasSpoilt) {
+  write("obstacle", "a file in the folder's place");
+  start();
+  run(5min);
+  std::filesystem::rename(folder_ + "history", folder_ + "hidden");
+  std::filesystem::rename(folder_ + "obstacle", folder_ + "history");
+  for (int second = 0; second < 300; ++second) {
+    pass(1s);
+    flush();
+  }
+  std::filesystem::remove(folder_ + "history");
+  const WallTime later = run(5min);
+  EXPECT_THAT(gaps(kNoon + 7min), ElementsAre("nothing was recorded"));
+  EXPECT_THAT(who(later), ElementsAre("then Ann"));
+  EXPECT_THAT(gaps(later), IsEmpty());
+}
+
+TEST_F(HistoryTest, SaysWhatVouchesForItsClockAndDoesNotBelieveItsFirst) {
+  start();
+  const WallTime first = run(1h);
+  EXPECT_EQ(ask(first).clock, ClockState::unchecked);
+  synchronised_ = true;
+  run(1min);
+  EXPECT_EQ(ask(first).clock, ClockState::synchronised);
+  synchronised_ = false;
+  start("second");
+  const WallTime second = run(1h);
+  EXPECT_EQ(ask(second).clock, ClockState::unchecked);
+  now_ += 30s;
+  EXPECT_EQ(ask(run(1h)).clock, ClockState::set);
+  EXPECT_EQ(ask(second).clock, ClockState::changed_later);
+}
+
+TEST_F(HistoryTest, AfterASmallStepOfTheClockOnlyTimesNearAChangeArePerhaps) {
   start();
   const WallTime anns = run(1h);
   give_to(kBob);
   run(1h);
   now_ -= 30s;
   run(1min);
-  EXPECT_EQ(who(anns), to_string(kAnn));
-  for (const auto after : {-20s, 20s}) EXPECT_EQ(who(kNoon + 1h + after), "not certain");
+  EXPECT_THAT(who(anns), ElementsAre("then Ann", "after Bob"));
+  EXPECT_THAT(who(kNoon + 1h - 20s), ElementsAre("perhaps Ann", "perhaps Bob", "after Bob"));
+}
+
+TEST_F(HistoryTest, ABootWithAnOldTimeDoesNotRewriteThePast) {
+  start();
+  const WallTime anns = run(1h);
+  now_ -= 50min;
+  give_to(kBob);
+  start("second");
+  run(40min);
+  EXPECT_THAT(who(anns), ElementsAre("then Ann", "then Bob"));
+  now_ += 50min;
+  run(1min);
+  EXPECT_THAT(who(anns), ElementsAre("then Ann", "perhaps Bob", "after Bob"));
+  EXPECT_THAT(who(kNoon + 80min), ElementsAre("before Ann", "perhaps Bob", "after Bob"));
+}
+
+TEST_F(HistoryTest, GivesOutNothingThatIsTooOldAndRemovesItWithinTwoDays) {
+  start();
+  run(1h);
+  give_to(kBob);
+  run(retention_ + 23h - 1min);
+  for (const auto begun : {kNoon, kNoon + 24h, kNoon + 48h}) {
+    EXPECT_TRUE(kept(begun)) << "its last record is still wanted";
+    EXPECT_THAT(who(begun + 30min), IsEmpty());
+    const Findings found = ask(kAddress, kNoon, now_);
+    ASSERT_THAT(names_in(found), ElementsAre("then Bob"));
+    EXPECT_EQ(found.stays[0].from, now_ - retention_);
+    run(2h);
+    EXPECT_FALSE(kept(begun));
+    run(22h);
+  }
 }
 
 TEST_F(HistoryTest, AClockThatIsFarOutErasesNothing) {
+  retention_ = std::chrono::days(7);
   start();
   const WallTime anns = run(30h);
   for (const auto error : {8760h, -8760h, 8790h}) {
@@ -320,422 +316,86 @@ TEST_F(HistoryTest, AClockThatIsFarOutErasesNothing) {
     run(3h);
     now_ -= error;
     run(1min);
-    EXPECT_EQ(who(anns), to_string(kAnn));
+    EXPECT_THAT(who(anns), ElementsAre("then Ann"));
   }
-  run(100h);
-  EXPECT_LE(std::distance(std::filesystem::directory_iterator(folder_ + "history"), {}), 5);
+  run(retention_ + 48h);
+  EXPECT_LE(files_->list().size(), 9U);
 }
 
-TEST_F(HistoryTest, ABootWithAClockThatIsFarAheadErasesNothingInItsFirstDay) {
+TEST_F(HistoryTest, ABootWhoseClockIsFarAheadRemovesEachFileOnlyByItsTrueAge) {
+  for (const bool synchronised : {true, false}) {
+    synchronised_ = synchronised;
+    const WallTime begun = now_;
+    start("first");
+    run(1h);
+    now_ += 8760h;
+    start(synchronised ? "second" : "third");
+    run(47h);
+    EXPECT_TRUE(kept(begun)) << synchronised;
+    run(2h);
+    EXPECT_FALSE(kept(begun)) << synchronised;
+    files_->remove_all();
+  }
+}
+
+TEST_F(HistoryTest, NoFlippedBitNamesAWrongPhoneOrHidesOneWithoutAGap) {
   start();
   const WallTime anns = run(1h);
-  now_ += 8760h;
-  start("second");
-  run(20h);
-  now_ -= 8760h;
-  run(1min);
-  EXPECT_EQ(who(anns), to_string(kAnn));
-}
-
-TEST_F(HistoryTest, NoFlippedBitGivesAWrongAnswer) {
-  start();
-  const WallTime anns = run(20s);
-  give_to(std::nullopt);
-  const WallTime nobodys = run(20s);
   give_to(kBob);
-  const WallTime bobs = run(20s);
-  EXPECT_EQ(who(nobodys), "nobody");
-  const std::string whole = os::read_text(folder_ + first_file());
+  const WallTime bobs = run(10s);
+  std::string whole = os::read_text(folder_ + file_of(kNoon));
   for (size_t bit = 0; bit < 8 * whole.size(); ++bit) {
     std::string damaged = whole;
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
-    write(first_file(), damaged);
-    for (const auto& [time, phone] :
-         std::map<WallTime, std::optional<Mac>>{{anns, kAnn}, {nobodys, {}}, {bobs, kBob}}) {
-      const HistoryFiles::Answer answer = files_->search(kAddress, time, now_);
-      ASSERT_TRUE(!answer.covered || !answer.doubt.empty() || answer.phone == phone) << damaged;
+    write(file_of(kNoon), damaged);
+    for (const auto& [time, phone] : {std::pair(anns, kAnn), {bobs, kBob}}) {
+      const Findings found = ask(time);
+      const auto then = std::ranges::find(found.stays, Stay::When::then, &Stay::when);
+      ASSERT_TRUE(then == found.stays.end() ? !found.gaps.empty() : then->phone == phone) << damaged;
     }
   }
 }
 
-TEST_F(HistoryTest, ReadsAFileOfTheFirstFormat) {
-  start();
-  write("history/2027-01-05T10:00:00.136Z",
-        "2027-01-05T10:00:00.136Z 100.64.0.9 02:00:00:00:00:01\n2027-01-05T10:00:10.136Z\n"
-        "2027-01-05T10:20:00Z 100.64.0.9 -\n2027-01-05T10:40:00Z 100.64.0.9 02:00:00:00:00:02\n"
-        "2027-01-05T10:41:00Z 100.64.0.90 -\n2027-01-05T11:00:00Z\n");
-  EXPECT_EQ(who(kNoon - 110min), to_string(kAnn));
-  EXPECT_EQ(who(kNoon - 90min), "nobody");
-  EXPECT_EQ(who(kNoon - 70min), to_string(kBob));
-  EXPECT_EQ(who(kNoon - 50min), "unknown");
-}
-
-TEST_F(HistoryTest, ALostRouterPutsAllInDoubtUntilItHasStayedAwayForADay) {
-  start();
-  const WallTime before = run(1min);
-  missing_ = {kOther};
-  const WallTime lost = run(1h);
-  run(23h);
-  EXPECT_EQ(who(lost), "not certain");
-  EXPECT_EQ(files_->search(kAddress, lost, now_).phone, kAnn);
-  EXPECT_EQ(who(before), to_string(kAnn));
-  missing_.clear();
-  EXPECT_EQ(who(run(1h)), to_string(kAnn));
-  EXPECT_EQ(who(lost), to_string(kAnn));
-}
-
-TEST_F(HistoryTest, ADeadRouterLeavesInDoubtOnlyItsOwnAddressesAndPhones) {
-  start();
-  run(1min);
-  for (const uint32_t lost : {kOther, kOwner, kHost}) {
-    missing_ = {lost};
-    // The second is in the next day's file.
-    const std::array times{run(1h), run(23h + 30min) + 11h + 40min};
-    missing_.clear();
-    run(24h);
-    for (const WallTime time : times)
-      EXPECT_EQ(who(time), lost == kOther ? to_string(kAnn) : "not certain") << lost;
-  }
-}
-
-TEST_F(HistoryTest, ADeadRouterLeavesInDoubtAFreeAddressAndItsNextHolderButNotAPhoneThatCameAway) {
-  start();
-  run(1min);
-  missing_ = {kHost};
-  run(1min);
-  host_ = kOther;
-  recorder_->touch(kAddress, true);
-  const WallTime came_away = run(1min);
-  give_to(std::nullopt);
-  const WallTime free = run(1min);
-  give_to(kBob);
-  const WallTime bobs = run(1min);
-  run(25h);
-  EXPECT_EQ(who(came_away), to_string(kAnn));
-  for (const WallTime time : {free, bobs}) EXPECT_EQ(who(time), "not certain");
-}
-
-TEST_F(HistoryTest, AStartWithThePhonesRouterOutOfReachIsInDoubtFromItsFirstMoment) {
-  missing_ = {kHost};
-  start();
-  run(25h);
-  EXPECT_EQ(who(kNoon), "not certain");
-}
-
-TEST_F(HistoryTest, NewsOfTheAddressFromBeyondACutPutsTheWholeCutInDoubt) {
-  const auto release = [&] {
-    recorder_->on_ended(kAddress, kAnn, 21h);
-    give_to(std::nullopt);
-  };
-  const auto rival = [&] {
-    rival_ = true;
-    give_to(kAnn);
-  };
-  const auto late_lease = [&] {
-    age_ = 20s;
-    give_to(kBob);
+TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
+  const auto copy = [&](const char* from, const char* to) {
+    std::filesystem::copy(folder_ + from, folder_ + to);
+    return folder_ + to;
   };
   start();
-  for (const std::function<void()>& news : std::vector<std::function<void()>>{release, rival, late_lease}) {
-    const WallTime before = run(1h);
-    missing_ = {kOther};
-    const WallTime cut = run(20h);
-    missing_.clear();
-    run(1s);
-    news();
-    run(24h);
-    EXPECT_EQ(who(cut), "not certain");
-    EXPECT_EQ(who(before), to_string(kAnn));
-    rival_ = false;
-    age_ = {};
-    give_to(kAnn);
-  }
-  missing_ = {kOther};
-  const WallTime cut = run(1h);
-  release();
-  run(24h);
-  EXPECT_EQ(who(cut), to_string(kAnn)) << "it was released on this side";
-}
-
-struct LongCut : HistoryTest {
-  // A second phone has had the address beyond the cut from its start, which only the merge shows.
-  std::string who_early_in_a_cut_of(Seconds length) {
-    missing_ = {kOther};
-    const WallTime early = run(1h);
-    run(length - 1h);
-    missing_.clear();
-    rival_ = true;
-    give_to(kAnn);
-    run(1min);
-    rival_ = false;
-    give_to(kAnn);
-    run(2h);
-    return who(early);
-  }
-  // As a daemon sees it, which stops counting the routers as missing after a day. Gives a time in each day.
-  std::vector<WallTime> cut_for_three_days() {
-    retention_ = std::chrono::days(10);
-    missing_ = {kOther};
-    std::vector<WallTime> times{run(24h)};
-    missing_.clear();
-    given_up_ = true;
-    times.insert(times.end(), {run(24h), run(24h)});
-    return times;
-  }
-  void merge(Mac winner, bool rival) {
-    given_up_ = false;
-    rival_ = rival;
-    give_to(winner);
-    run(1s);
-    rival_ = false;
-    give_to(winner);
-  }
-};
-
-TEST_F(LongCut, IsNotCertainOfOneOfTwoPhonesInACutOfOverADay) {
-  start();
-  run(1min);
-  ASSERT_EQ(who_early_in_a_cut_of(23h), "not certain");
-  EXPECT_EQ(who_early_in_a_cut_of(26h), "not certain");
-}
-
-TEST_F(LongCut, NorOnceTheFarSideIsTakenForDeadWhicheverPhoneWins) {
-  start();
-  for (const Mac winner : {kAnn, kBob}) {
-    const WallTime before = run(1h);
-    const std::vector<WallTime> times = cut_for_three_days();
-    merge(winner, true);
-    EXPECT_EQ(who(run(1h)), to_string(winner));
-    for (const WallTime time : times) EXPECT_EQ(who(time), "not certain");
-    EXPECT_EQ(who(before), to_string(kAnn));
-  }
-}
-
-TEST_F(LongCut, TheRivalOfALaterHolderChangesNothing) {
-  start();
-  const std::vector<WallTime> times = cut_for_three_days();
-  give_to(std::nullopt);
-  run(1h);
+  const WallTime anns = run(5min);
+  const std::string early = copy("history", "early");
   give_to(kBob);
-  run(1h);
-  merge(kBob, true);
-  run(1h);
-  for (const WallTime time : times) EXPECT_EQ(who(time), to_string(kAnn));
+  const WallTime bobs = run(5min);
+  const std::string late = copy("history", "late");
+  files_->merge(early);
+  give_to(kCyd);
+  run(5min);
+  EXPECT_EQ(files_->list().size(), 1U) << "it writes on in the same file";
+  EXPECT_THAT(who(bobs), ElementsAre("before Ann", "then Bob", "after Cyd"));
+
+  std::string damaged = os::read_text(folder_ + file_of(kNoon));
+  write(file_of(kNoon), damaged.replace(damaged.find(to_string(kAnn)), 1, "f"));
+  for (int turn = 0; turn < 2; ++turn) files_->merge(early);
+  EXPECT_EQ(files_->list().size(), 2U);
+  EXPECT_THAT(names_in(ask(kAddress, anns, now_)), ElementsAre("then Ann", "then Bob", "then Cyd"));
+
+  files_->remove_all();
+  for (const std::string& backup : {early, late, early, folder_ + "none"}) files_->merge(backup);
+  EXPECT_EQ(os::read_text(folder_ + file_of(kNoon)), os::read_text(late + "/" + to_text(kNoon) + ".2"));
 }
 
-using HistoryExpectedToFail = LongCut;
-
-TEST_F(HistoryExpectedToFail, IsNotCertainOfOneOfTwoPhonesWhileACutOfOverADayLasts) {
+TEST_F(HistoryTest, ReadsACrowdThatFillsManyBlocks) {
+  leases_.clear();
+  for (uint32_t index = 0; index < 5000; ++index)
+    leases_.push_back({{kAddress.value + index}, kAnn, true, uptime_});
+  leases_.back().phone = kBob;
   start();
-  const WallTime late = cut_for_three_days().back();
-  const std::string before_the_merge = who(late);
-  merge(kAnn, true);
-  ASSERT_EQ(who(late), "not certain");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(before_the_merge, "not certain"), to_string(kAnn));
-}
-
-TEST_F(HistoryTest, NamesNoWrongPhoneThoughTheClockWasWrongForAWholeBoot) {
-  district_runs_on_ = true;
-  start();
-  const WallTime anns = run(1h);
-  now_ += 2h;
-  holder_ = kBob;
-  start("second");
-  const WallTime shown_for_bob = run(1h);
-  give_to(kAnn);
-  run(3h);
-  // When that time truly came, Ann had the address again.
-  EXPECT_EQ(who(shown_for_bob), "not certain");
-  // A third boot shows which of the two was right.
-  now_ -= 2h;
-  start("third");
-  run(1min);
-  EXPECT_EQ(who(anns), to_string(kAnn));
-  EXPECT_EQ(who(shown_for_bob), "not certain");
-}
-
-TEST_F(HistoryTest, AClockThatWasSetIsBelievedOverThatOfAnEarlierBoot) {
-  district_runs_on_ = true;
-  start();
-  const WallTime anns = run(1h);
-  start("second");
-  run(1min);
-  now_ += 3h;
-  EXPECT_EQ(who(run(1h)), to_string(kAnn));
-  EXPECT_EQ(who(anns), "not certain");
-}
-
-TEST_F(HistoryTest, TheDriftOfTheDistrictsClockIsNoSignOfAWrongOne) {
-  district_runs_on_ = true;
-  start();
-  run(20h);
-  district_lead_ = 7s;
-  start("second");
-  run(1min);
-  give_to(kBob);
-  EXPECT_EQ(who(run(4s)), to_string(kBob));
-}
-
-TEST_F(HistoryTest, OutlastsAClockThatIsFarAheadForOverADay) {
-  start();
-  for (const bool runs_on : {false, true}) {
-    district_runs_on_ = runs_on;
-    const WallTime anns = run(1h);
-    now_ += 8760h;
-    start(runs_on ? "third" : "second");
-    run(30h);
-    now_ -= 8760h;
-    run(1min);
-    EXPECT_EQ(who(anns), to_string(kAnn)) << runs_on;
+  const std::array times{run(5min), run(24h) + 12h};
+  for (const WallTime time : times) {
+    EXPECT_THAT(names_in(ask(leases_.back().address, time, time)), ElementsAre("then Bob"));
+    EXPECT_THAT(gaps(time), IsEmpty());
   }
-}
-
-TEST_F(HistoryTest, AClockThatStaysAheadRemovesEachFileByItsTrueAge) {
-  district_runs_on_ = true;
-  start();
-  run(1h);
-  now_ += 8760h;
-  const std::string second = folder_ + "history/" + to_text(now_) + ".2";
-  start("second");
-  run(1h);
-  ASSERT_TRUE(std::filesystem::exists(second));
-  start("third");
-  for (const bool kept : {true, false}) {
-    run(50h);
-    for (const std::string& file : {folder_ + first_file(), second})
-      EXPECT_EQ(std::filesystem::exists(file), kept) << file;
-  }
-}
-
-TEST_F(HistoryTest, NoticesAWrongClockAfterTheWholeDistrictLostPower) {
-  start();
-  const WallTime anns = run(1h);
-  now_ += 2h;
-  holder_ = kBob;
-  start("second");
-  const WallTime shown_for_bob = run(1h);
-  give_to(kAnn);
-  run(3h);
-  EXPECT_EQ(who(shown_for_bob), "not certain");
-  EXPECT_EQ(who(anns), to_string(kAnn));
-  // Neither a boot with the same clock ends the doubt, nor the removal of the older files.
-  district_runs_on_ = true;
-  start("third");
-  run(150h);
-  EXPECT_FALSE(std::filesystem::exists(folder_ + first_file()));
-  EXPECT_EQ(who(now_ - 1h), "not certain");
-}
-
-TEST_F(HistoryTest, ATimeServiceVouchesForTheWholeBootAndForTheNextThatFitsIt) {
-  start();
-  run(1h);
-  pass(2h);
-  start("second");
-  const WallTime early = run(1min);
-  EXPECT_EQ(who(early), "not certain");
-  synchronised_ = true;
-  run(1s);
-  EXPECT_EQ(who(early), to_string(kAnn));
-  synchronised_ = false;
-  district_runs_on_ = true;
-  start("third");
-  run(150h);
-  EXPECT_EQ(who(now_ - 1h), to_string(kAnn));
-}
-
-// After a blackout the clock is two hours ahead, and stays so through a reboot.
-class TwoWrongBoots : public HistoryTest {
- protected:
-  void SetUp() override {
-    HistoryTest::SetUp();
-    start();
-    run(1h);
-    now_ += 2h;
-    holder_ = kBob;
-    start("second");
-    shown_for_bob_ = run(1h);
-    give_to(kAnn);
-    run(1h);
-    district_runs_on_ = true;
-    start("third");
-    run(1min);
-  }
-  void expect_only_the_right_clock_to_be_believed() {
-    run(1min);
-    EXPECT_EQ(who(shown_for_bob_), "not certain");
-    EXPECT_EQ(who(run(10h)), to_string(kAnn));
-  }
-
-  WallTime shown_for_bob_;
-};
-
-TEST_F(TwoWrongBoots, DoNotOutweighOneWhoseClockWasSet) {
-  start("fourth");
-  run(1min);
-  now_ -= 2h;
-  expect_only_the_right_clock_to_be_believed();
-}
-
-TEST_F(TwoWrongBoots, NorOneThatIsSynchronisedInALaterEra) {
-  district_runs_on_ = false;
-  start("third");
-  run(1min);
-  district_runs_on_ = synchronised_ = true;
-  now_ -= 2h;
-  start("fourth");
-  expect_only_the_right_clock_to_be_believed();
-}
-
-TEST_F(HistoryTest, TwoWrongBootsDoNotOutweighTwoRightOnes) {
-  district_runs_on_ = true;
-  start();
-  run(1h);
-  now_ += 2h;
-  holder_ = kBob;
-  start("second");
-  const WallTime shown_for_bob = run(1h);
-  run(1h);
-  start("third");
-  run(1min);
-  now_ -= 2h;
-  start("fourth");
-  run(1min);
-  EXPECT_EQ(who(shown_for_bob), "not certain");
-}
-
-TEST_F(HistoryTest, NorOneRightOneThoughTheClockGoesWrongInTheSameWayAgain) {
-  district_runs_on_ = true;
-  start();
-  run(1h);
-  now_ += 2h;
-  holder_ = kBob;
-  start("second");
-  const WallTime shown_for_bob = run(1h);
-  for (const auto& [boot, step] : {std::pair("third", 0h), {"fourth", -2h}, {"fifth", 2h}}) {
-    now_ += step;
-    start(boot);
-    run(1min);
-    EXPECT_EQ(who(shown_for_bob), "not certain") << boot;
-  }
-}
-
-TEST_F(HistoryTest, IsNotCertainOfALeaseThatWasRenewedOrReleasedBeforeItWasHeardOf) {
-  holder_.reset();
-  start();
-  const WallTime free = run(1min);
-  const WallTime bobs = run(1min);
-  recorder_->on_ended(kAddress, kBob, 1min);
-  run(1min);
-  const WallTime unheard = run(1min);
-  held_ = 1min;
-  give_to(kAnn);
-  const WallTime anns = run(1min);
-  give_to(std::nullopt);
-  run(1s);
-  recorder_->on_ended(kAddress, kAnn, 2min);
-  EXPECT_EQ(who(free), "nobody");
-  for (const WallTime time : {bobs, unheard}) EXPECT_EQ(who(time), "not certain");
-  EXPECT_EQ(who(anns), to_string(kAnn));
+  EXPECT_THROW(ask(kAnn, times[0], times[0]), std::length_error);
 }
 
 }  // namespace
