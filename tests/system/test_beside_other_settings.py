@@ -191,14 +191,11 @@ def test_the_management_subnet_may_be_on_a_lan_too(net: Network) -> None:
 
 @pytest.mark.parametrize("own_route, host, management", [
     ("2001:db8:cccc::/64", SERVER6, None), ("default", SERVER6, None), ("default", PRIVATE6, None),
-    ("default", PRIVATE6, "fd5e:7a1d:e000::/64"),
-    pytest.param("default", SERVER6, "2001:db8:fff0::/64", marks=known_issue(
-        "the error comes from the management address, which is nearer, and so misses the phones' table")),
+    ("default", PRIVATE6, "fd5e:7a1d:e000::/64"), ("default", SERVER6, "2001:db8:fff0::/64"),
 ], ids=["no-default", "default", "private", "private-with-management", "public-management"])
 def test_packet_too_big_keeps_off_a_routers_own_default_route(
         net: Network, own_route: str, host: str, management: str | None) -> None:
-    server, border, relay = district(net, management=management,
-                                     open_prefixes=["fd00:9::/64"])
+    server, border, relay = district(net, management=management, open_prefixes=["fd00:9::/64"])
     ip(server, f"address add {PRIVATE6} dev lo")
     far = net.router("far", ipv6=POOL6, management=management)
     net.link(relay, far)
@@ -218,18 +215,12 @@ def test_packet_too_big_keeps_off_a_routers_own_default_route(
             assert heard(near, 15)
 
 
-def test_a_router_still_speaks_from_its_management_address_and_cleans_its_labels(net: Network) -> None:
+def test_a_router_speaks_to_another_from_its_management_address(net: Network) -> None:
     first, second = net.line(2, ipv6=POOL6, management="fd5e:7a1d:e000::/64")
-    labels = first.run("ip addrlabel")
     net.start(first, second)
     own, other = [re.findall(r"fd5e:[^/]*", router.run("ip address"))[0] for router in [first, second]]
     first.wait_to_ping(other)
     assert f"src {own} " in first.run(f"ip route get {other}")
-    ip(first, "link delete tidemesh0")
-    wait_for("a new hub", lambda: first.run("ip addrlabel").count("tidemesh0") == 2)
-    first.stop()
-    first.run(*first.program, "--clean", "--config", first.configure())
-    assert first.run("ip addrlabel") == labels
 
 
 VIA_GATEWAY = f"route add default via {GATEWAY} dev wan0"

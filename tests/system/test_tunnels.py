@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from rig import Network, wait_for
+from rig import GATEWAY, Network, wait_for
 from rig.border import POOL6
 
 pytestmark = pytest.mark.radio
@@ -66,3 +66,23 @@ def test_a_tunnel_that_leaves_its_outer_header_on_is_guarded(net: Network) -> No
         return router.number("guard_management") > 0
 
     wait_for("the guard to drop a packet from the pool", refused, timeout=10)
+
+
+def test_a_tunnel_that_leaves_its_outer_header_on_brings_packets_to_a_phone(net: Network) -> None:
+    subprocess.run("ip link set wlan0 name radio0".split(), check=True)
+    router, peer = net.router("router", mesh=["tunnel"]), net.node("peer")
+    net.wire(router, "eth0", peer, "eth0")
+    router.run("ip -batch -", stdin="address add 172.20.0.1/24 dev eth0\n"
+                                    "link add tunnel up type gre local 172.20.0.1 key 1\n")
+    peer.run("ip -batch -", stdin="address add 172.20.0.2/24 dev eth0\n"
+                                  "link add tunnel up type gre local 172.20.0.2 remote 172.20.0.1 key 1\n"
+                                  "route add 100.64.0.0/14 dev tunnel\n")
+    net.start(router)
+    phone = net.phone("phone", router)
+    phone.lease()
+    phone.wait_to_ping(GATEWAY)
+    with phone.socket(kind=socket.SOCK_DGRAM) as service, peer.socket(kind=socket.SOCK_DGRAM) as sender:
+        service.bind(("", 9))
+        service.settimeout(10)
+        sender.sendto(b"hello", (phone.address, 9))
+        assert service.recv(9) == b"hello"

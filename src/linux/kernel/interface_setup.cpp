@@ -4,7 +4,6 @@
 #include <linux/if_ether.h>
 #include <sys/random.h>
 
-#include "linux/kernel/address_labels.hpp"
 #include "linux/kernel/exits.hpp"
 
 namespace tidemesh::os {
@@ -13,6 +12,11 @@ namespace {
 using Side = Filters::Side;
 
 constexpr int kGuardTries = 3;
+
+// With the first, each packet in a merged one keeps its own header, where no program can lower the TTL or
+// clear the DSCP. With either, UDP is merged, and so cannot be fragmented. Phones' packets may come by any
+// interface, if only beneath a tunnel.
+constexpr std::array<std::string_view, 2> kHarmfulFeatures{"rx-gro-list", "rx-udp-gro-forwarding"};
 
 bool is_link_local(const Prefix& address) { return Prefix::of(kGatewayLinkLocal, 64).contains(address); }
 
@@ -59,9 +63,6 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   attempt(kHubName, [&] {
     set_up_hub();
     if (wishes.management) ensure_address(require(kHubName), *wishes.management, 128);
-    if (const int former = std::exchange(labelled_hub_, state().hub); former != state().hub)
-      set_address_labels(netlink_, former, {});
-    set_address_labels(netlink_, state().hub, labels_for_hub(kernel_.pool.ipv6, wishes.management));
   });
   // The guards must stand before the kernel forwards.
   attempt("guard", [&] { guard_own_addresses(); });
@@ -77,6 +78,7 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   }
   const std::set<int> lans = links_to(wishes.networks);
   for (const Link& link : state().links) {
+    if (link.enabled) attempt(link.name, [&] { undo_.turn_off(link, kHarmfulFeatures); });
     if (lans.contains(link.index)) attempt(link.name, [&] { let_answers_in(link); });
   }
   // After an error, something that is wanted of that interface may not have been asked for.

@@ -82,7 +82,6 @@ class InterfaceSetup {
   Undo undo_;
   Outcome outcome_;
   std::vector<LinkAddress> addresses_;
-  int labelled_hub_ = 0;
   int access_before_ = 0;
   // It outlasts the provider's route, which the kernel would not take back while the address is the hub's.
   bool provider_has_gateway_ = false;

@@ -2,8 +2,6 @@
 
 #include <ctime>
 
-#include "linux/kernel/address_labels.hpp"
-
 namespace tidemesh::os {
 namespace {
 
@@ -42,11 +40,7 @@ Interfaces::Interfaces(Roles roles, EventLoop& loop, Kernel& kernel, Listener& l
   if (!roles_.uplink.empty()) kernel_.routes.lead_to_hub_from(roles_.uplink);
 }
 
-void Interfaces::remove_hub(Netlink& netlink) {
-  const std::vector<Link> links = read_links(netlink);
-  if (const Link* hub = find_link(links, kHubName)) set_address_labels(netlink, hub->index, {});
-  netlink.attempt(remove_link(kHubName));
-}
+void Interfaces::remove_hub(Netlink& netlink) { netlink.attempt(remove_link(kHubName)); }
 
 void Interfaces::set_management(const Ipv6& address) {
   kernel_.programs.tables().management = Reader(address.bytes).u64();

@@ -44,7 +44,7 @@ void Undo::save() const {
 bool Undo::want(Entry entry, bool differs) {
   const auto known = std::ranges::find_if(entries_, [&](const Entry& old) {
     return old.kind == entry.kind && old.subject == entry.subject &&
-           (entry.kind != "address" || old.value == entry.value);
+           ((entry.kind != "address" && entry.kind != "feature") || old.value == entry.value);
   });
   if (known != entries_.end()) {
     known->wanted = true;
@@ -94,6 +94,15 @@ void Undo::stop_snooping(const Link& bridge) {
     netlink_.require(set_snooping(bridge.index, false), "cannot turn multicast snooping off");
 }
 
+void Undo::turn_off(const Link& link, std::span<const std::string_view> features) {
+  const std::vector<std::string> on = features_.which_are_on(link.name, features);
+  for (const std::string_view feature : features) {
+    if (want({"feature", link.name, std::string(feature)}, std::ranges::count(on, feature) != 0) &&
+        !features_.set(link.name, feature, false))
+      fail(errno, fmt::format("cannot turn {} off", feature));
+  }
+}
+
 void Undo::keep_down(const Link& link) {
   if (want({"down", link.name, "0"}, link.enabled))
     netlink_.require(enable_link(link.index, false), "cannot take " + link.name + " down");
@@ -117,6 +126,7 @@ void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkA
     Filters::detach(netlink_, link->index);
     Shaper::remove(netlink_, link->index);
   }
+  if (entry.kind == "feature") features_.set(link->name, entry.value, true);
   if (entry.kind == "down") netlink_.attempt(enable_link(link->index, true));
   if (entry.kind == "snooping") netlink_.attempt(set_snooping(link->index, true));
   if (entry.kind == "proxies")

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "linux/kernel/features.hpp"
 #include "linux/kernel/links.hpp"
 #include "linux/kernel/sysctls.hpp"
 
@@ -24,6 +25,7 @@ class Undo {
   void isolate(const Link& port);
   void stop_proxying(const Link& port);
   void stop_snooping(const Link& bridge);
+  void turn_off(const Link& link, std::span<const std::string_view> features);
   void keep_down(const Link& link);
   void add_address(const Link& link, const LinkAddress& address);
   void keep_address(const Link& link, const Prefix& address);  // which the link has
@@ -57,6 +59,7 @@ class Undo {
   std::string path_;
   Netlink& netlink_;
   Sysctls sysctls_;
+  Features features_;
   std::vector<Entry> entries_;
 };
 
