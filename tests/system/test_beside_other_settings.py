@@ -321,6 +321,7 @@ def test_a_neighbours_mac_address_comes_only_from_an_authentic_packet(net: Netwo
 
 def test_a_neighbour_that_returns_with_another_mac_address_is_reached(net: Network) -> None:
     first, second = net.line(2)
+    second.run("ip link set to-r0 addrgenmode none")  # or the kernel may yet add an address of its own
     second.run("ip -6 address flush dev to-r0")
     second.run("ip address add fe80::2/64 dev to-r0 nodad")
     net.start(first, second)

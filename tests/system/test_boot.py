@@ -67,6 +67,9 @@ def test_another_processor_routes_between_two_of_ours(net: Network, name: str) -
     wait_for("an honest packet", honest_packet_arrives)
     assert not view.received(b"forged")
 
+    for address in [still.address, still.address6()]:  # the board makes these errors, in its own byte order
+        assert "exceeded" in walker.attempt(f"ping -n -c1 -W5 -t1 {address}").stdout
+
 
 def install_operator(host: Node) -> None:
     """Lays out a root file system that runs tests/boot/operator once it has booted."""

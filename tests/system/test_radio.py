@@ -268,12 +268,16 @@ def test_rules_routes_and_filters_that_are_flushed_are_back_within_a_second(net:
     town = Town(net, 3)
     town.start()
     lamppost = town.routers[1]
+
+    def lines(listing: str) -> list[str]:
+        return sorted(lamppost.run(listing).splitlines())  # the rules have one priority, and no order
+
     for removal, listing in [("ip rule delete priority 11600", "ip rule"),
                              ("ip route flush table 116", "ip route show table all"),
                              ("tc qdisc delete dev br-guest clsact", "tc filter show dev br-guest ingress")]:
-        whole = lamppost.run(listing)
+        whole = lines(listing)
         lamppost.daemon.send(signal.SIGSTOP)
         lamppost.run(removal)
-        assert lamppost.run(listing) != whole
+        assert lines(listing) != whole
         lamppost.daemon.send(signal.SIGCONT)
-        wait_for(f"the undoing of `{removal}`", lambda: lamppost.run(listing) == whole, timeout=1)
+        wait_for(f"the undoing of `{removal}`", lambda: lines(listing) == whole, timeout=1)

@@ -1,0 +1,111 @@
+#!/usr/bin/python3
+"""What it costs a router to forward one packet, in nanoseconds. Run it as root: packet_cost.py [TREE]
+
+TREE is a built checkout, by default this one. Frames are put on a cable to a real daemon's router. The kernel
+handles each before the call that sent it returns, so the time of that call is the cost. That of a frame which
+is not IP, and so is dropped as it arrives, is taken off.
+"""
+
+import contextlib
+import socket
+import struct
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(sys.argv[1] if sys.argv[1:] else Path(__file__).parents[1]) / "tests/system"))
+
+from rig import GATEWAY_MAC, Network, Node  # noqa: E402
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet  # noqa: E402
+from rig.packets import octets, udp_packet  # noqa: E402
+
+BATCHES, FRAMES = 4000, 10
+SOL_PACKET, PACKET_QDISC_BYPASS = 263, 20
+NOT_IP = 0x88B6
+Port = tuple[Node, str]
+
+
+def mac_of(port: Port) -> str:
+    return port[0].run(f"ip -brief link show {port[1]}").split()[2]
+
+
+def received(port: Port) -> int:
+    lines = port[0].run("cat /proc/net/dev").splitlines()
+    return next(int(line.split()[2]) for line in lines if line.split()[0] == f"{port[1]}:")
+
+
+def times_of(sender: Port, frames: list[bytes]) -> list[float]:
+    """Of each frame, in turns, in the batch that one in 50 beats. Other work on the machine only adds time."""
+    times: list[list[int]] = [[] for _ in frames]
+    with sender[0].socket(socket.AF_PACKET, socket.SOCK_RAW) as cable:
+        cable.setsockopt(SOL_PACKET, PACKET_QDISC_BYPASS, 1)
+        cable.bind((sender[1], 0))
+        for _ in range(BATCHES):
+            for frame, record in zip(frames, times):
+                start = time.perf_counter_ns()
+                for _ in range(FRAMES):
+                    cable.send(frame)
+                record.append(time.perf_counter_ns() - start)
+    return [sorted(record)[BATCHES // 50] / FRAMES for record in times]
+
+
+def cost(sender: Port, macs: tuple[str, str], ends: tuple[str, str], size: int, receiver: Port) -> float:
+    kind, packet = udp_packet(*ends, bytes(size))
+    header = octets(macs[0]) + octets(macs[1])
+    before = received(receiver)
+    idle, busy = times_of(sender, [header + struct.pack("!H", each) + packet for each in [NOT_IP, kind]])
+    assert received(receiver) - before >= BATCHES * FRAMES, f"packets from {ends[0]} to {ends[1]} were lost"
+    return busy - idle
+
+
+def main(net: Network) -> None:
+    settings = {"ipv6": POOL6, "link_kbps": 100_000_000}
+    server = add_internet(net)
+    border = add_border(net, server, "border", 1, **settings)
+    lamp, far = net.line(2, 0, **settings)
+    net.link(border, lamp)
+    net.start(border, lamp, far)
+    near, away = phones = [net.phone(f"at-{router.name}", router) for router in [lamp, far]]
+    for phone in phones:
+        phone.lease()
+        phone.address6()
+        for address in [SERVER, SERVER6]:
+            phone.wait_to_ping(address)
+    families = [(SERVER, near.address, away.address, "198.51.100.1"),
+                (SERVER6, near.address6(), away.address6(), away.address6())]
+    west, east, air, provider = (border, "to-r0"), (far, "to-r0"), (net.air, "ap-r0"), (server, "border")
+    inward, outward, uplink = (lamp, "to-border"), (lamp, "to-r1"), (border, "wan0")
+    with contextlib.ExitStack() as stack:
+        for router in [border, lamp, far]:
+            stack.enter_context(router.paused())
+        # So that nothing is done with a frame once it has crossed the router.
+        for node, name in [air, provider]:
+            node.run(f"ip link set {name} nomaster")
+        for address in [SERVER, SERVER6]:
+            border.run(f"ip neighbour replace {address} dev wan0 lladdr 02:00:00:00:00:99")
+
+        def measure(path: str, sender: Port, macs: tuple[str, str], ends: tuple[str, str], to: Port) -> None:
+            costs = [cost(sender, macs, ends, size, to) for size in [160, 1400]]
+            print(f"{path},{6 if ':' in ends[0] else 4},{costs[0]:.0f},{costs[1]:.0f}", flush=True)
+
+        def silence(port: Port) -> None:
+            port[0].run(f"tc qdisc delete dev {port[1]} clsact")
+            port[0].run(f"ip link set {port[1]} address 02:00:00:00:00:98")
+
+        print("path,family,ns_160_bytes,ns_1400_bytes")
+        # Each receiver is silenced only once it need no longer forward.
+        from_west, from_east = (mac_of(inward), mac_of(west)), (mac_of(outward), mac_of(east))
+        silence(east)
+        for host, here, there, _ in families:
+            measure("phone to mesh", air, (GATEWAY_MAC, near.mac), (here, there), east)
+            measure("mesh to mesh", west, from_west, (host, there), east)
+            measure("mesh to phone", east, from_east, (there, here), air)
+        silence(inward)
+        for host, _, there, outside in families:
+            measure("mesh to uplink", inward, (from_west[1], from_west[0]), (there, host), provider)
+            measure("uplink to mesh", provider, (mac_of(uplink), mac_of(provider)), (host, outside), inward)
+
+
+with tempfile.TemporaryDirectory(dir="/tmp") as folder, contextlib.closing(Network(Path(folder))) as network:
+    main(network)
