@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The uplink of {{ $labels.instance }} is down, or gets no answers."}
 
+      - alert: TidemeshSetUpFault
+        expr: tidemesh_faults > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is set up wrongly, and may not start again. `tidemeshctl status` says why."}
+
       - alert: TidemeshSplit
         expr: max(tidemesh_routers) < 0.9 * max(max_over_time(tidemesh_routers[1d]))
         for: 2m

@@ -26,7 +26,7 @@ define Package/tidemesh
   CATEGORY:=Network
   SUBMENU:=Routing and Redirection
   TITLE:=Mesh router that lets phones keep their address while they roam
-  DEPENDS:=@IPV6 +libstdcpp +libatomic +libnettle +libb2 +zlib +libbpf +libmnl \
+  DEPENDS:=@IPV6 +libstdcpp +libatomic +libnettle +libb2 +zlib +libbpf +libmnl +nftables +kmod-nft-nat +kmod-nft-fib \
 	+kmod-sched-core +kmod-sched-bpf $(BPF_DEPENDS)
 endef
 

@@ -204,7 +204,9 @@ void Border::publish() {
 
 UplinkRole Border::role() const {
   if (own_.upstream.best() == Upstream::down) return UplinkRole::down;
-  if (own_.upstream.worst() != Upstream::working) return UplinkRole::doubtful;
+  // The provider routes the IPv6 prefix to one border, so a standby's checks may well be answered elsewhere.
+  if ((own_.active ? own_.upstream.worst() : own_.upstream.v4) != Upstream::working)
+    return UplinkRole::doubtful;
   return own_.active ? UplinkRole::working : UplinkRole::standby;
 }
 

@@ -212,6 +212,7 @@ std::string format_status(const Json& status) {
     rows.push_back({"way out, IPv6", ways_out.at(by_ipv6)});
   }
   if (!status.at("uplink_state").is_null()) rows.push_back({"upstream", cell(status.at("uplink_state"))});
+  for (const Json& fault : status.value("faults", Json::array())) rows.push_back({"FAULT", cell(fault)});
   if (status.at("held"))
     rows.push_back({"held", status.at("staged").is_null() ? "yes, with nothing staged"
                                                           : "yes, ready for " + cell(status.at("staged"))});

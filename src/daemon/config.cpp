@@ -30,6 +30,8 @@ constexpr auto kKeys = std::to_array<std::string_view>({"name",
                                                         "portal",
                                                         "open_ports",
                                                         "open_prefixes",
+                                                        "inbound_from",
+                                                        "nat",
                                                         "link_kbps",
                                                         "hostapd",
                                                         "uplink",
@@ -218,14 +220,19 @@ Settings read_settings(const ConfigFile& file) {
   return settings;
 }
 
+// The last three would mean something else to nft.
+std::string interface_in(const Value& value) {
+  std::string name = value.text();
+  if (name.size() >= IFNAMSIZ || name.find_first_of("/: \"*\\") != std::string::npos || name == "." ||
+      name == "..")
+    value.refuse(fmt::format(R"("{}" is not an interface name)", name));
+  return name;
+}
+
 os::Roles read_roles(const ConfigFile& file) {
   std::set<std::string> taken{"lo", os::kHubName};
   const auto name_in = [&](const Value& value) {
-    std::string name = value.text();
-    if (name.size() >= IFNAMSIZ || name.find_first_of("/: ") != std::string::npos || name == "." ||
-        name == "..") {
-      value.refuse(fmt::format(R"("{}" is not an interface name)", name));
-    }
+    std::string name = interface_in(value);
     if (!taken.insert(name).second) value.refuse(fmt::format(R"("{}" already has another use)", name));
     return name;
   };
@@ -278,6 +285,16 @@ std::vector<Prefix> read_open_prefixes(const Value& value) {
     prefixes.push_back(*prefix);
   }
   return prefixes;
+}
+
+os::BorderPolicy read_border_policy(const ConfigFile& file) {
+  os::BorderPolicy policy;
+  if (const auto value = file.find("nat")) policy.nat = value->flag();
+  if (const auto value = file.find("inbound_from")) {
+    for (const Value& item : value->list(16)) policy.inbound_from.push_back(interface_in(item));
+  }
+  if (const auto value = file.find("open_prefixes")) policy.open_prefixes = read_open_prefixes(*value);
+  return policy;
 }
 
 std::string socket_path_in(const Value& value, size_t longest) {
@@ -341,9 +358,9 @@ Config read_config(const std::string& path, const std::string& original) {
                 .named = file.find("name").has_value(),
                 .interfaces = read_roles(file),
                 .uplink_check = read_uplink_check(file)};
-  config.uplink_check.entrances = {os::kHubName};
   config.open_ports = read_open_ports(file, config.settings);
-  if (const auto value = file.find("open_prefixes")) config.open_prefixes = read_open_prefixes(*value);
+  config.border = read_border_policy(file);
+  config.border.open_ports = config.open_ports;
   if (const auto value = file.find("forwarding"); value && value->one_of({"bpf", "netlink"}) == 1)
     value->refuse("the \"netlink\" back end was removed in 0.5; delete this line");
   if (const auto value = file.find("hostapd")) {

@@ -21,7 +21,7 @@ struct Config {
   os::Roles interfaces;
   uint32_t checksum = 0;  // of the file and the keys, as they were read
   std::vector<uint16_t> open_ports;
-  std::vector<Prefix> open_prefixes;
+  os::BorderPolicy border;
   std::optional<std::vector<std::string>> hostapd;
   os::UplinkCheck uplink_check;
   std::string state_dir = "/var/lib/tidemesh";

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "daemon/run_files.hpp"
+#include "linux/io/nft.hpp"
 
 namespace tidemesh::shell {
 namespace {
@@ -94,7 +95,7 @@ Daemon::Daemon(const Hold& hold, Config config)
   if (!config_.interfaces.uplink.empty()) {
     uplink_.emplace(
         loop_, config_.interfaces.uplink, config_.settings.pool,
-        [this](bool v4) { return kernel_.programs.answers(v4); },
+        [this](bool v4) { return kernel_.programs.replies(v4); },
         [this](Upstreams states) { on_uplink(states); });
   }
   loop_.watch(signals_, [this] { on_signal(); });
@@ -270,11 +271,7 @@ void Daemon::on_links() {
     if (const bool up = link != nullptr && link->up; std::exchange(access_up_, up) != up)
       os::log_line(link == nullptr ? "waiting for " + name : name + (up ? " is up" : " is down"));
   }
-  if (uplink_) {
-    const os::Link* link = interfaces_.find(config_.interfaces.uplink);
-    uplink_->set_link(link != nullptr && link->up ? link->index : 0);
-    uplink_->set_marks(interfaces_.marks());
-  }
+  if (uplink_) uplink_->follow(interfaces_);
   update_hostapd();
 }
 
@@ -326,8 +323,8 @@ void Daemon::take_config(Config fresh) {
 }
 
 void Daemon::apply_config() {
-  if (uplink_) uplink_->configure(config_.uplink_check, config_.open_prefixes);
-  interfaces_.set_networks(os::networks_behind_border(config_.settings, config_.open_prefixes));
+  if (uplink_) uplink_->configure(config_.settings, config_.border, config_.uplink_check);
+  interfaces_.set_networks(os::networks_behind_border(config_.settings, config_.border.open_prefixes));
   kernel_.programs.tables().isolate_phones = config_.isolate_phones ? 1 : 0;
   const std::span ports(kernel_.programs.tables().open_ports);
   std::fill(std::ranges::copy(config_.open_ports, ports.begin()).out, ports.end(), 0);
@@ -355,7 +352,10 @@ Json Daemon::status() {
   commands_->add_to_status(status);
   status["routes"] = config_.settings.routes == RouteMode::plain ? "plain" : "anchored";
   status["forwarding"] = "bpf";
-  status["uplink"] = uplink_ ? Json(uplink_->states().worst() == Upstream::working) : Json();
+  const Json state = status["uplink_state"];
+  status["uplink"] = uplink_ ? Json(state == "working" || state == "standby") : Json();
+  status["faults"] = interfaces_.surroundings().faults;
+  if (uplink_ && !uplink_->fault().empty()) status["faults"].push_back(uplink_->fault());
   const auto add_interface = [&](const std::string& name, const char* role) {
     const os::Link* link = interfaces_.find(name);
     if (!name.empty())
@@ -380,6 +380,7 @@ void clean(const Config& config) {
   for (const std::string& link : {undo_path(config), restart_path(config)}) unlink(link.c_str());
   os::Routes::remove_all(netlink);
   os::Interfaces::remove_hub(netlink);
+  os::remove_firewall();
 }
 
 }  // namespace tidemesh::shell

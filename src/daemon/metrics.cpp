@@ -75,6 +75,7 @@ std::string format_metrics(const Json& status, const Json& neighbours) {
   out.gauge("logs_behind", "Logs that a neighbour has more of.", status["behind"]);
   out.gauge("disk_failing", "1 while leases cannot be saved.",
             !status["disk_error"].get<std::string>().empty());
+  out.gauge("faults", "Things on this router that its operator must mend.", status["faults"].size());
   if (!status["uplink"].is_null()) {
     out.gauge("uplink_working", "1 while the upstream passes its check.", status["uplink"]);
     out.gauge("uplink_standby", "1 while another border is the active one.",

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "admin/terms.hpp"
+#include "daemon/set_up_check.hpp"
 #include "linux/io/stream_server.hpp"
 #include "linux/mesh_socket.hpp"
 #include "upgrade/service.hpp"
@@ -106,6 +107,7 @@ void refuse_lost_addresses(const Config& held, const Config& fresh) {
 
 Config read_and_warn(const std::string& path, const std::string& original) {
   Config config = read_config(path, original);
+  refuse_bad_set_up(config);
   for (const std::string& warning : warnings_about(config)) os::log("{}: warning: {}", original, warning);
   return config;
 }

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <set>
-
-#include "core/settings.hpp"
 #include "core/upstreams.hpp"
-#include "linux/bpf/tables.hpp"
-#include "linux/io/datagrams.hpp"
-#include "linux/io/event_loop.hpp"
+#include "linux/firewall.hpp"
+#include "linux/firewall_rules.hpp"
+#include "linux/kernel/interfaces.hpp"
+#include "linux/uplink_probe.hpp"
 #include "linux/uplink_route.hpp"
 #include "linux/uplink_verdict.hpp"
 
@@ -14,62 +12,66 @@ namespace tidemesh::os {
 
 struct UplinkCheck {
   bool ping = true;
-  std::vector<Prefix> targets;  // single addresses; none means the default route's gateways
+  std::vector<Prefix> targets;  // single addresses; a family with none pings its route's gateways
   Duration interval = 150ms;
-  std::vector<std::string> entrances;  // the interfaces that phones' packets come in by
 };
 
-// Finds out, for each family that phones have, whether the upstream works: their packets would leave by it,
-// and it answers pings or phones.
+// A border's way out. It keeps the firewall in place, and finds out for each family that phones have whether
+// the way works: their packets would leave by it, and answers come back.
 class Uplink {
  public:
-  Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<bpf::Answers(bool v4)> answers,
+  // `replies` counts the packets that have come from the internet for phones.
+  Uplink(EventLoop& loop, std::string name, const Pool& pool, std::function<uint64_t(bool v4)> replies,
          std::function<void(Upstreams)> on_change);
 
-  // Phones may reach the `open` prefixes by any interface.
-  void configure(UplinkCheck check, std::vector<Prefix> open);
-  // 0 while it is down or gone.
-  void set_link(int index);
-  // The firewall marks that the routing rules go by.
-  void set_marks(const std::set<uint32_t>& marks) { marks_ = marks; }
+  void configure(const Settings& settings, BorderPolicy policy, UplinkCheck check);
+  // After each look at the kernel.
+  void follow(const Interfaces& interfaces);
   Time poll(Time now);
   Upstreams states() const { return told_; }
+  // Why the firewall cannot be loaded, or empty.
+  const std::string& fault() const { return firewall_.fault(); }
 
  private:
-  struct Family {
-    Prefix phone;  // any phone's address
-    uint16_t identifier = 0;
+  // Something that must answer: the route as a whole, or one of its several gateways.
+  struct Subject {
     UplinkVerdict verdict;
-    Conversation conversation;
-    MarkedRoute marked_route;
+    uint16_t answered = 0;  // the last round that was
+  };
+
+  struct Family {
+    Upstream state() const;
+
+    Prefix source;
+    std::vector<Subject> subjects{1};  // one for each next hop at most
     bool leaks = false;   // some of its packets would be dropped, since they would leave by another interface
     bool marked = false;  // only packets with a firewall mark have a route, and phones' may get none
     std::string_view note;  // as last logged
     uint16_t round = 0;
-    uint16_t answered = 0;  // the last round that was
-    bpf::Answers answers{};
+    uint64_t replies = 0;
     Time due;
   };
 
-  std::vector<Exit> exits_of(const Family& family, uint32_t mark);
+  RouteOut find_route(Family& family);
   void run_round(Family& family);
   // False if there is nothing to ping.
-  bool ping_all(const Family& family, const std::vector<Exit>& exits);
-  void ping(const Family& family, const Prefix& target, int link);
-  void on_icmp(bool v4, Bytes packet);
+  bool ping(const Family& family, const RouteOut& route, uint16_t subject);
+  void on_answer(const UplinkProbe::Echo& echo);
   void note(Family& family, std::string_view text) const;
   void tell();
+  void update_firewall();
 
   Netlink netlink_;  // its own, so that a lookup waits for no change
   const std::string name_;
-  const std::function<bpf::Answers(bool)> answers_;
+  const std::function<uint64_t(bool)> replies_;
   const std::function<void(Upstreams)> on_change_;
-  DatagramSocket icmp_;
-  DatagramSocket icmp6_;
+  Firewall firewall_;
+  UplinkProbe probe_;
+  Settings settings_;
+  BorderPolicy policy_;
   UplinkCheck check_;
-  std::vector<Prefix> open_;
-  std::set<uint32_t> marks_;
-  int link_ = 0;
+  Surroundings surroundings_;
+  int link_ = 0;                  // 0 while it is down or gone
   std::vector<Family> families_;  // IPv4 first
   Upstreams told_;
 };

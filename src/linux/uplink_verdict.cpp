@@ -1,7 +1,5 @@
 #include "linux/uplink_verdict.hpp"
 
-#include <utility>
-
 namespace tidemesh::os {
 namespace {
 
@@ -20,9 +18,9 @@ uint32_t UplinkVerdict::patience() const {
   return std::clamp(2 * sorted[(sorted.size() - 1) / 2] + 1, kMisses, kMostMisses);
 }
 
-void UplinkVerdict::on_round(bool routed) {
+void UplinkVerdict::on_round(bool routed, bool pinged) {
   const auto count = [](uint32_t rounds) { return std::min(rounds + 1, kMostMisses); };
-  const bool missing = silent_ >= patience();
+  const bool missing = silent_ >= (pinged ? patience() : kMostMisses);
   routed_ = routed ? count(routed_) : 0;
   silent_ = routed ? count(silent_) : 0;
   since_echo_ = routed && since_echo_ ? std::optional(count(*since_echo_)) : std::nullopt;
@@ -49,24 +47,5 @@ void UplinkVerdict::on_proof() {
 }
 
 bool UplinkVerdict::on_trial() const { return state_ != Upstream::working && routed_ < kMostMisses; }
-
-bool Conversation::on_round(uint64_t sent, uint64_t received) {
-  const bool spoke = std::exchange(sent_, sent) != sent;
-  idle_ = spoke ? 0 : std::min(idle_ + 1, kMostMisses);
-  if (spoke) unanswered_ = std::min(unanswered_ + 1, kMisses);
-  // A stray packet now and then needs no answer.
-  if (std::exchange(received_, received) != received || idle_ == kMostMisses) unanswered_ = 0;
-  return unanswered_ < kMisses;
-}
-
-// The kernel may report only the first few refusals, and replies to earlier packets may still follow them.
-void MarkedRoute::on_round(bool needed, bool replied, bool refused) {
-  unanswered_ = needed && !replied ? std::min(unanswered_ + 1, kMisses) : 0;
-  if (replied && owed_ != 0) --owed_;
-  if (refused) owed_ = kProbation;
-  if (!needed) owed_ = 0;
-}
-
-bool MarkedRoute::takes_packets() const { return owed_ == 0 || unanswered_ < kMisses; }
 
 }  // namespace tidemesh::os

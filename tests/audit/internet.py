@@ -24,7 +24,8 @@ class Upstream:
             lines += [f"neighbour add {provider} lladdr {PROVIDER_MAC.hex(':')} dev wan0",
                       f"route add default via {provider} dev wan0"]
         router.run("ip -batch -", stdin="\n".join(lines) + "\n")
-        router.settings["uplink"] = "wan0"
+        # The pool is routed to every uplink, and the server speaks first.
+        router.settings.update(uplink="wan0", nat=False, inbound_from=["wan0"])
 
     def send(self, packet: bytes) -> None:
         if self.plugged:
@@ -41,7 +42,8 @@ class Upstream:
 
     def _answer(self, ping: bytes, protocol: int, kind: bytes, rest: bytes) -> None:
         if protocol == socket.IPPROTO_ICMP:
-            self.send(frames.ip(PROVIDER, UPLINK, protocol, kind + frames.checksum(kind + rest) + rest))
+            self.send(frames.ip(PROVIDER, socket.inet_ntoa(ping[12:16]), protocol,
+                                kind + frames.checksum(kind + rest) + rest))
         else:
             self.send(frames.ip(PROVIDER6, socket.inet_ntop(socket.AF_INET6, ping[8:24]), protocol,
                                 kind + bytes(2) + rest))

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from rig import GATEWAY, SOURCE, Capture, Network, Node, Router, wait_for
+from rig import GATEWAY, Capture, Network, Node, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6
 from rig.packets import octets, udp_packet
 from test_guards_fail_closed import (CLOSED, OPEN, assert_only_open_port, district, first_filter, heard, knock,
@@ -221,76 +221,6 @@ def test_a_router_speaks_to_another_from_its_management_address(net: Network) ->
     own, other = [re.findall(r"fd5e:[^/]*", router.run("ip address"))[0] for router in [first, second]]
     first.wait_to_ping(other)
     assert f"src {own} " in first.run(f"ip route get {other}")
-
-
-VIA_GATEWAY = f"route add default via {GATEWAY} dev wan0"
-UPLINKS = {
-    "host-route": ["address add 100.90.1.2/32 dev wan0", f"route add {GATEWAY} dev wan0", VIA_GATEWAY],
-    "peer": [f"address add 100.90.1.2 peer {GATEWAY} dev wan0", VIA_GATEWAY],
-    "onlink": ["address add 100.90.1.2/32 dev wan0", f"{VIA_GATEWAY} onlink"],
-}
-
-
-@pytest.mark.parametrize("form, when", [
-    *[(form, "before") for form in UPLINKS], ("host-route", "later"), ("peer", "later"),
-    pytest.param("onlink", "later", marks=known_issue("the kernel takes no address of its own as `onlink`"))])
-def test_a_provider_may_have_the_gateways_address(net: Network, form: str, when: str) -> None:
-    provider, lamp = net.node("provider"), net.router("lamp")
-    border = net.router("border", False, uplink="wan0")
-    net.link(border, lamp)
-    net.wire(border, "wan0", provider, "eth0")
-    ip(provider, f"address add {GATEWAY}/10 dev eth0", f"address add {SERVER}/32 dev lo")
-    border.run("nft", "-f", SOURCE / "packaging/border.nft")
-    if when == "later":
-        net.start(border, lamp)
-    ip(border, *UPLINKS[form])
-    if when == "before":
-        net.start(border, lamp)
-    wait_for("the uplink to work", lambda: str(border.ctl("status")["uplink_state"]) == "working", timeout=15)
-    phone = net.phone("phone", lamp)
-    phone.lease()
-    phone.wait_to_ping(SERVER)
-    ip(provider, "neighbour flush dev eth0")
-    phone.wait_to_ping(SERVER, timeout=5)
-
-
-def test_such_a_providers_route_can_be_put_back(net: Network) -> None:
-    provider, border = net.node("provider"), net.router("border", False, uplink="wan0")
-    net.link(border, net.router("lamp"))
-    net.wire(border, "wan0", provider, "eth0")
-    ip(provider, f"address add {GATEWAY}/10 dev eth0")
-    ip(border, *UPLINKS["onlink"])
-    net.start(border)
-    ip(border, "link set wan0 down", "link set wan0 up")
-    wait_for_looks(border)
-    assert border.attempt(f"ip {VIA_GATEWAY} onlink").returncode == 0
-    wait_for("the uplink to work", lambda: str(border.ctl("status")["uplink_state"]) == "working", timeout=15)
-
-
-@known_issue("the access interface has the same address")
-def test_such_a_provider_serves_a_border_with_phones(net: Network) -> None:
-    provider, border = net.node("provider"), net.router("border", True, uplink="wan0")
-    net.link(border, net.router("lamp"))
-    net.wire(border, "wan0", provider, "eth0")
-    ip(provider, f"address add {GATEWAY}/10 dev eth0")
-    ip(border, *UPLINKS["host-route"])
-    net.start(border)
-    ip(provider, "neighbour flush dev eth0")
-    assert provider.pings("100.90.1.2")
-
-
-@pytest.mark.parametrize("outside", [
-    '{ $uplink, "six0" }', pytest.param("$uplink", marks=known_issue("a tunnel looks like a LAN"))])
-def test_the_firewall_lets_only_answers_in_by_a_tunnel(net: Network, outside: str) -> None:
-    server, border, lamp = tunnel_behind_rule(net, POOL_ONLY)
-    shipped = (SOURCE / "packaging/border.nft").read_text()
-    border.nft(shipped.replace("define outside = $uplink", f"define outside = {outside}"))
-    phone = served_phone(net, lamp)
-    phone.wait_to_ping(PUBLIC6)
-    with listening(phone, PUBLIC6, CLOSED) as service, \
-            server.socket(socket.AF_INET6, socket.SOCK_DGRAM) as out:
-        out.sendto(b"knock", (phone.address6(), CLOSED))
-        assert not heard(service, 2)
 
 
 @known_issue("a guard is a filter, and only a running daemon puts it back")

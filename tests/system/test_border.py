@@ -1,4 +1,4 @@
-"""The deployed shape of docs/operating.md: two uplinks are wired to one border, which does NAT.
+"""The deployed shape of docs/border.md: two uplinks are wired to one border, which does NAT.
 
     server - border - west - r0 - r1 - r2 - east - (border again)
 """
@@ -6,16 +6,14 @@
 import contextlib
 import json
 import socket
-from pathlib import Path
 from typing import Callable, Iterator
 
 import pytest
 
-from rig import BUILD, GATEWAY, SOURCE, Capture, Network, Node, Phone, Router, Transfer, holds_for, wait_for
-from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from rig import BUILD, Network, Node, Phone, Router, Transfer, holds_for, wait_for
+from rig.border import FORMER_FIREWALL, POOL6, SERVER, SERVER6, add_border, add_internet
 
 PUBLIC = "198.51.100.1"
-BR_NETFILTER = Path("/proc/sys/net/bridge").exists()
 
 
 def bytes_sent(border: Router, uplink: Router) -> int:
@@ -80,28 +78,6 @@ def drop_at(server: Node, packets: str) -> None:
 
 def trusts(border: Router) -> bool:
     return bool(border.ctl("status")["uplink"])
-
-
-def test_the_internet_reaches_a_phone_only_with_answers(net: Network) -> None:
-    server, border, phone = small_district(net)
-    border.run("nft", "-f", SOURCE / "packaging/border.nft")  # a second time
-    server.run(f"ip route add 100.64.0.0/14 via {PUBLIC}")
-    heard = Capture(phone)
-
-    def knock(payload: bytes) -> None:
-        for family, address in [(socket.AF_INET, phone.address), (socket.AF_INET6, phone.address6())]:
-            with server.socket(family, socket.SOCK_DGRAM) as sender:
-                sender.sendto(payload + address.encode(), (address, 9))
-
-    knock(b"unasked")
-    assert phone.pings(SERVER) and phone.pings(SERVER6) and not heard.received(b"unasked")
-    assert server.pings(PUBLIC) and not server.pings("2001:db8:0:1::1") and not server.pings(GATEWAY)
-
-    border.nft("delete table inet tidemesh_border")
-    knock(b"open")
-    for address in [phone.address, phone.address6()]:
-        wait_for(f"a packet for {address} to get in", lambda: heard.received(b"open" + address.encode()))
-    assert server.pings("2001:db8:0:1::1")
 
 
 @pytest.mark.parametrize("address", [SERVER, SERVER6])
@@ -193,18 +169,15 @@ def flow_through_main(phone: Phone, server: Node, host: str) -> Iterator[Callabl
         yield seen_as
 
 
-@pytest.mark.parametrize("bridge, reloaded", [
-    ("access", False), ("from-lamp", False), ("from-main", False),
-    pytest.param("access", True, marks=pytest.mark.xfail(
-        BR_NETFILTER, strict=True, raises=AssertionError,
-        reason="a load forgets the mesh interfaces until the next Hello")),
-], ids=["access", "from-lamp", "from-main", "reloaded"])
-def test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat(
-        net: Network, bridge: str, reloaded: bool) -> None:
-    """With br_netfilter, the firewall sees such a packet before the guard has tagged it."""
+@pytest.mark.parametrize("bridge, host", [
+    ("access", SERVER), ("from-lamp", SERVER), ("from-main", SERVER), ("access", "10.9.0.5"),
+], ids=["access", "from-lamp", "from-main", "private"])
+def test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat(net: Network, bridge: str, host: str) -> None:
+    """With br_netfilter, the firewall sees such a packet before the guard has taken it."""
     server = add_internet(net)
-    main = add_border(net, server, "main", 1, uplink_preference=200)
-    spare = add_border(net, server, "spare", 3, uplink_preference=100)
+    server.run("ip address add 10.9.0.5/32 dev lo")
+    main = add_border(net, server, "main", 1, uplink_preference=200, open_prefixes=["10.9.0.0/24"])
+    spare = add_border(net, server, "spare", 3, uplink_preference=100, open_prefixes=["10.9.0.0/24"])
     lamp = net.router("lamp")
     net.link(main, spare)
     net.link(spare, lamp)
@@ -216,16 +189,15 @@ def test_a_flow_that_came_to_the_standby_by_a_bridge_gets_its_nat(
         spare.run(f"ip link set {port} master br-mesh")
         spare.mesh[spare.mesh.index(port)] = "br-mesh"
     net.start(main, spare, lamp)
-    wait_for("its route through main", lambda: "via" in spare.run("ip route show default table 116"))
+    wait_for("its route through main", lambda: str(spare.ctl("status")["way_out"]) == "working")
     phone = net.phone("phone", spare if bridge == "access" else lamp)
     phone.lease(renew=True)
     phone.wait_to_ping(SERVER)
     server.run("ip route add 100.64.0.0/14 via 198.51.100.3")  # to answer a packet that has had no NAT
-    with flow_through_main(phone, server, SERVER) as seen_as:
-        if reloaded:
-            with spare.paused():
-                spare.run("nft", "-f", SOURCE / "packaging/border.nft")
-                seen_as()
+    with flow_through_main(phone, server, host) as seen_as:
+        spare.nft("flush ruleset")
+        for _ in range(3):
+            seen_as()
         main.run("ip link set wan0 down")
         assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
 
@@ -260,16 +232,7 @@ def test_a_flow_that_crossed_the_standby_gets_its_nat_after_a_takeover(
             for _ in range(3):  # so that a packet comes before the next Hello at least once
                 if loaded == "afresh":
                     spare.nft("flush ruleset")
-                spare.run("nft", "-f", SOURCE / "packaging/border.nft")
+                spare.run("nft", "-f", FORMER_FIREWALL)
                 assert wait_for("a packet", seen_as) == PUBLIC
         main.run("ip link set wan0 down")
         assert wait_for("the takeover", lambda: (source := seen_as()) != PUBLIC and source) == "198.51.100.3"
-
-
-def test_loading_the_firewall_again_leaves_nothing_of_the_old_one(net: Network) -> None:
-    border = add_border(net, add_internet(net))
-    shipped = border.run("nft --stateless list ruleset")
-    border.nft("add chain inet tidemesh_border forward { policy drop; }\n"
-               "add chain inet tidemesh_border own { type filter hook forward priority 5; policy drop; }")
-    border.run("nft", "-f", SOURCE / "packaging/border.nft")
-    assert border.run("nft --stateless list ruleset") == shipped

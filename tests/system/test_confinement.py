@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import pytest
 
 from rig import GATEWAY, Capture, Network, Node, Phone, Router, wait_for
+from rig.border import open_uplink
 
 POOL6 = "2001:db8::/46"
 INTERNET = ["203.0.113.9", "2001:db8:ffff::9"]
@@ -176,7 +177,7 @@ def send_marked(node: Node, source: str, destination: str, traffic_class: int) -
 def test_no_packet_from_or_to_a_phone_ranks_above_best_effort(net: Network) -> None:
     lamppost, border = net.line(2, ipv6=POOL6)
     provider = add_provider(net, border)
-    border.configure(uplink="wan0")
+    open_uplink(border)
     net.start(lamppost, border)
     far, near = Sender(net.phone("far", lamppost)), Sender(net.phone("near", border))
     for sender in [far, near]:

@@ -50,7 +50,7 @@ def add_upstream(net: Network, router: Router) -> Capture:
     net.wire(router, "wan0", server, "eth0")
     server.run(f"ip address add {SERVER}/24 dev eth0")
     server.run("ip route add default via 198.51.100.1")
-    router.run("ip address add 198.51.100.1/24 dev wan0")
+    router.run(f"ip address add 198.51.100.1 peer {SERVER} dev wan0")
     router.run(f"ip route add default via {SERVER}")
     return Capture(server, "eth0")
 
@@ -194,7 +194,7 @@ def test_an_uplink_is_used_only_while_its_upstream_answers(net: Network, mode: d
         return bool(views[router].received(payload))
 
     wait_for("the nearer uplink to be used", lambda: leaves_by(west, b"first"))
-    west.nft('table ip dead {\nchain in {\ntype filter hook input priority 0\niifname "wan0" drop\n}\n}\n')
+    west.nft('table ip dead {\nchain in {\ntype filter hook forward priority 0\niifname "wan0" drop\n}\n}\n')
     wait_for("the other uplink to be used", lambda: leaves_by(east, b"second"))
     assert west.ctl("status")["uplink"] is False
     west.nft("delete table ip dead")

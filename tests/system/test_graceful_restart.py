@@ -12,6 +12,7 @@ from typing import Callable, Iterator
 import pytest
 
 from rig import GATEWAY, GATEWAY_MAC, Capture, Network, Node, Phone, Router, Transfer, wait_for
+from rig.border import open_uplink
 from rig.packets import ARP, arp_request
 from rig.waiting import repeating
 
@@ -96,7 +97,7 @@ def district(net: Network) -> District:
         border.run(f"ip address add {near}/{length} dev wan0")
         server.run(f"ip route add default via {near}")
         border.run(f"ip route add default via {far}")
-    border.configure(uplink="wan0")
+    open_uplink(border, *INTERNET)
     net.start(*routers)
     district = District(routers, [net.phone(f"at-{router.name}", router) for router in routers], server)
     for phone in district.phones:

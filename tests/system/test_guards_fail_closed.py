@@ -231,6 +231,8 @@ def test_a_resolver_on_the_borders_lan_can_answer_and_do_nothing_else(net: Netwo
     for start in resolvers:
         phone.wait_to_ping(f"{start}53")
         assert_only_open_port(phone, lan, f"{start}53", port=53)
+    border.reload(inbound_from=["tidemesh0"])  # so that only the guard stands in the way
+    wait_for("the firewall to follow", lambda: 'iifname "tidemesh0" accept' in border.run("nft list ruleset"))
     views = [Capture(phone), Capture(server, "eth0")]
     for source, port, destination, payload in [
             ("192.168.1.53", 54, phone.address, b"refuse"), ("192.168.1.54", 53, phone.address, b"refuse"),
@@ -286,7 +288,7 @@ def test_so_do_errors_about_packets_that_came_by_a_tunnel(net: Network) -> None:
     for command in ["link set to-far mtu 1400", "address add 192.168.1.2/24 dev wan0",
                     "route add default via 192.168.1.1"]:
         relay.run(f"ip {command}")
-    border.run("nft flush ruleset")
+    border.settings.update(nat=False, inbound_from=["wan0"])
     server.run("ip route add 100.64.0.0/14 via 198.51.100.1")
     with tunnel(lamp, relay, mtu=1500):
         net.start(border, lamp, relay, far)

@@ -73,7 +73,7 @@ def test_an_idle_router_leaves_the_routing_lock_alone(net: Network) -> None:
     net.start(router, other)
     with traced(router, "-f", "-e", "trace=sendto,openat") as record:
         def last_look() -> str:
-            looks = record.read_text().split("RTM_GETRULE")
+            looks = record.read_text().split("RTM_GETNEIGH")
             return looks[-2] if len(looks) > 2 else "RTM_GETLINK"
 
         locked = ["RTM_GETLINK", "RTM_GETTFILTER", "RTM_GETNEXTHOP"]

@@ -1,11 +1,10 @@
-"""The guards look up a packet's route before a firewall marks it. Only border.nft sees the route it takes."""
+"""A firewall's marks lead phones nowhere that is closed to them."""
 
 import pytest
 
 from rig import Network, Node, Router
-from rig.border import POOL6, SERVER, SERVER6
-from test_beside_other_settings import add_lan, ip, known_issue
-from test_border import BR_NETFILTER
+from rig.border import FORMER_FIREWALL, POOL6, SERVER, SERVER6
+from test_beside_other_settings import add_lan, ip
 from test_guards_fail_closed import CLOSED, district, heard, knock, listening, served_phone
 from test_rules_beside_a_border import HOST, HOST6, LAN6, route_by_rules
 
@@ -31,27 +30,26 @@ def start(net: Network, border: Router, lamp: Router, beside_lan: Router) -> Non
         beside_lan.wait_to_ping(address)
 
 
-with_either_firewall = pytest.mark.parametrize("firewall", [
-    "shipped", pytest.param("own", marks=known_issue("only border.nft holds a marked packet to the uplink"))])
+with_either_firewall = pytest.mark.parametrize("firewall", ["alone", "beside-0.4.0"])
 
 
 @with_either_firewall
-def test_a_mark_opens_no_lan_of_a_border_with_another_firewall(net: Network, firewall: str) -> None:
+def test_a_mark_opens_no_lan_of_a_border(net: Network, firewall: str) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark")
-    if firewall == "own":
-        border.nft("delete table inet tidemesh_border")
+    if firewall != "alone":
+        border.run("nft", "-f", FORMER_FIREWALL)
     start(net, border, lamp, border)
     assert reached_from(net, lamp, lan) == []
 
 
 @with_either_firewall
 @pytest.mark.parametrize("form", ["plain", "several", "object"])
-def test_nor_does_a_default_route_for_marked_packets(net: Network, form: str, firewall: str) -> None:
+def test_a_default_route_for_marked_packets_opens_no_lan(net: Network, form: str, firewall: str) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark", by_default=True)
-    if firewall == "own":
-        border.nft("delete table inet tidemesh_border")
+    if firewall != "alone":
+        border.run("nft", "-f", FORMER_FIREWALL)
     for number, (family, gateway, other) in enumerate(
             [("-4", "192.168.1.53", "192.168.1.54"), ("-6", LAN6, "fd00:9::3")], 1):
         ip(lan, f"address add {other} dev eth0{' nodad' if family == '-6' else ''}")
@@ -68,14 +66,13 @@ def test_a_mark_that_only_chooses_among_rules_opens_no_lan(net: Network, firewal
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "plain")
     ip(border, *[f"{family} rule add not fwmark 7 table main priority 15000" for family in ["-4", "-6"]])
-    if firewall == "own":
-        border.nft("delete table inet tidemesh_border")
+    if firewall != "alone":
+        border.run("nft", "-f", FORMER_FIREWALL)
     start(net, border, lamp, border)
     assert reached_from(net, lamp, lan) == []
 
 
-@pytest.mark.parametrize("cable", [
-    "lan", pytest.param("mesh", marks=known_issue("border.nft passes whatever leaves by a mesh interface"))])
+@pytest.mark.parametrize("cable", ["lan", "mesh"])
 def test_a_mark_opens_no_subnet_on_a_mesh_cable(net: Network, cable: str) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark")
@@ -85,8 +82,7 @@ def test_a_mark_opens_no_subnet_on_a_mesh_cable(net: Network, cable: str) -> Non
     assert reached_from(net, lamp, lan) == []
 
 
-@pytest.mark.parametrize("rule", [
-    "after", pytest.param("before", marks=known_issue("nothing on a lamppost sees a marked packet's route"))])
+@pytest.mark.parametrize("rule", ["after", "before"])
 def test_a_mark_opens_no_lan_of_a_lamppost(net: Network, rule: str) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, lamp, "mark")
@@ -96,8 +92,6 @@ def test_a_mark_opens_no_lan_of_a_lamppost(net: Network, rule: str) -> None:
     assert reached_from(net, lamp, lan) == []
 
 
-@pytest.mark.xfail(BR_NETFILTER, strict=True, raises=AssertionError,
-                   reason="border.nft sees a bridge's packets before their tags")
 def test_a_mark_opens_no_lan_to_phones_that_come_by_a_bridge(net: Network) -> None:
     _, border, lamp = district(net)
     lan = route_by_rules(net, border, "mark")
@@ -106,16 +100,9 @@ def test_a_mark_opens_no_lan_to_phones_that_come_by_a_bridge(net: Network) -> No
     assert reached_from(net, border, lan) == []
 
 
-@pytest.mark.parametrize("where, rule, to", [
-    *[("lamp", "after", to) for to in ["internet", "internet6", "phone6"]],
-    *[("border", "after", to) for to in ["internet", "internet6", "phone6"]],
-    *[("border", "before", to) for to in ["internet", "internet6"]],
-    *[pytest.param(*case, marks=known_issue("the marked packets take the mark's default route")) for case in [
-        ("lamp", "after", "phone"), ("border", "after", "phone"),
-        *[("lamp", "before", to) for to in ["internet", "internet6", "phone", "phone6"]],
-        *[("border", "before", to) for to in ["phone", "phone6"]]]]])
-def test_marked_packets_still_reach_other_phones_and_the_internet(net: Network, where: str, rule: str,
-                                                                  to: str) -> None:
+@pytest.mark.parametrize("where", ["lamp", "border"])
+@pytest.mark.parametrize("rule", ["after", "before"])
+def test_marked_packets_still_reach_other_phones_and_the_internet(net: Network, where: str, rule: str) -> None:
     """As with mwan3, every packet of a phone is marked. The mark's rule is before or after the phones'."""
     _, border, lamp = district(net)
     other = net.router("other", ipv6=POOL6)
@@ -130,8 +117,8 @@ def test_marked_packets_still_reach_other_phones_and_the_internet(net: Network, 
             ip(border, f"route add {server} dev wan0 table 52")
     net.start(border, lamp, other)
     phone, peer = served_phone(net, lamp), served_phone(net, other)
-    address = {"internet": SERVER, "internet6": SERVER6, "phone": peer.address, "phone6": peer.address6()}[to]
-    phone.wait_to_ping(address, timeout=10)
+    for address in [SERVER, SERVER6, peer.address, peer.address6()]:
+        phone.wait_to_ping(address, timeout=10)
 
 
 def mark_every_phone(router: Router) -> None:
@@ -150,12 +137,12 @@ def test_marked_phones_take_the_uplink_though_the_next_rule_names_a_backup(net: 
     served_phone(net, lamp).wait_to_ping(SERVER)
 
 
-def test_the_operators_refusal_of_a_mark_holds(net: Network) -> None:
+def test_a_borders_refusal_of_a_mark_holds(net: Network) -> None:
     _, border, lamp = district(net)
-    ip(lamp, "rule add to 192.0.2.2 fwmark 7 table 52 priority 5000",
+    ip(border, "rule add to 192.0.2.2 fwmark 7 table 52 priority 5000",
        "rule add fwmark 7 prohibit priority 5010")
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping(SERVER)
-    mark_every_phone(lamp)
+    mark_every_phone(border)
     assert not phone.pings(SERVER)

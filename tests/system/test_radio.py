@@ -9,6 +9,7 @@ import time
 import pytest
 
 from rig import GATEWAY, Network, Node, Transfer, holds_for, wait_for
+from rig.border import open_uplink
 from rig.packets import Capture, udp_packet
 from rig.station import EVERYONE, REQUEST, Station
 from rig.wifi import SECURITY, Handset, Lamppost, Monitor, Town
@@ -24,7 +25,7 @@ def wire_server(net: Network, town: Town) -> Node:
     """To the first router, which becomes the uplink."""
     server, border = net.node("server"), town.routers[0]
     net.wire(border, "wan0", server, "eth0").set_rate(2000)
-    border.settings["uplink"] = "wan0"
+    open_uplink(border, SERVER, SERVER6)
     for node, interface, own, other in [(server, "eth0", 1, 2), (border, "wan0", 2, 1)]:
         node.run("ip -batch -", stdin="".join(
             f"address add {network}{own}/{length} dev {interface}\nroute add default via {network}{other}\n"

@@ -2,10 +2,9 @@
 
 import pytest
 
-from rig import SOURCE, Network, Node, Router, wait_for
+from rig import Network, Node, Router
 from rig.border import POOL6, SERVER, SERVER6
-from test_beside_other_settings import PUBLIC6, add_lan, ip, known_issue, wait_for_looks
-from test_border import BR_NETFILTER
+from test_beside_other_settings import PUBLIC6, add_lan, ip
 from test_guards_fail_closed import (CLOSED, assert_only_open_port, district, heard, knock, listening,
                                      served_phone)
 
@@ -33,7 +32,7 @@ def test_a_network_in_a_table_of_its_own_is_closed(net: Network, table: str, sel
         phone.wait_to_ping(address)
     for host in hosts:
         if selector and ":" in host:  # only a source in the pool has a route there
-            assert "dev lan0" in border.run(f"ip route get {host} from {phone.address6()} iif to-lamp")
+            assert "dev lan0" in border.run(f"ip route get {host} from {phone.address6()} iif tidemesh0")
             ip(border, f"route add {host} via {LAN6}")
             border.wait_to_ping(host)
             ip(border, f"route delete {host}")
@@ -159,14 +158,18 @@ def test_the_operators_dnat_to_the_lan_works_beside_a_mark(net: Network) -> None
             assert heard(service, 10)
 
 
-@pytest.mark.parametrize("firewall", ["shipped", "none"])
-def test_a_lan_with_public_addresses_is_closed_whatever_the_firewall(net: Network, firewall: str) -> None:
+def test_a_public_lan_stays_closed_if_a_stopped_borders_firewall_is_flushed(net: Network) -> None:
     _, border, lamp = district(net)
-    lan = route_by_rules(net, border, "plain")
-    if firewall == "none":
-        border.nft("flush ruleset")
+    lan = add_lan6(net, border)
+    for host, gateway in [(HOST, "192.168.1.53"), (HOST6, LAN6)]:
+        ip(lan, f"address add {host} dev lo")
+        ip(border, f"route add {host} via {gateway}")
+    net.give_access(border)
     net.start(border, lamp)
-    phone = served_phone(net, lamp)
+    phone = served_phone(net, border)
+    phone.wait_to_ping(SERVER6)
+    border.kill()
+    border.nft("flush ruleset")
     phone.wait_to_ping(SERVER6)
     for host in [HOST, HOST6]:
         border.wait_to_ping(host)
@@ -180,7 +183,6 @@ def test_a_cable_that_has_left_the_mesh_is_closed(net: Network) -> None:
     lan = route_by_rules(net, border, "plain")
     border.mesh.append("lan0")
     net.start(border, lamp)
-    wait_for("the firewall to learn the cable", lambda: "lan0" in border.run("nft list ruleset"))
     border.stop()
     border.mesh.remove("lan0")
     net.start(border)
@@ -193,7 +195,7 @@ def test_a_cable_that_has_left_the_mesh_is_closed(net: Network) -> None:
             assert not heard(service, 2), f"a phone reached {host}"
 
 
-BY_INTERFACE, BY_SOURCE = "iif to-lamp", f"from {POOL6}"
+BY_INTERFACE, BY_SOURCE = "iif tidemesh0", f"from {POOL6}"
 NO_DEFAULT, LAN_DEFAULT = "delete default", f"replace default via {LAN6}"
 
 
@@ -239,7 +241,7 @@ def test_a_throw_route_opens_no_lan_of_a_lamppost(net: Network, way: str) -> Non
     lamp.wait_to_ping(LAN6)
     if way == "no-rule":
         lamp.stop()
-        ip(lamp, "-6 rule delete priority 11600")
+        ip(lamp, "-6 rule flush protocol 116")
     with listening(lan, LAN6, CLOSED) as service:
         for _ in range(3):
             knock(phone, LAN6, CLOSED)
@@ -255,10 +257,8 @@ def test_a_throw_route_stops_no_packet_at_a_lamppost_with_its_own_default_route(
     served_phone(net, lamp).wait_to_ping(SERVER6, timeout=8)
 
 
-@pytest.mark.parametrize("refused", [f"to {PUBLIC6}", pytest.param("ipproto tcp dport 25", marks=known_issue(
-    "the phones' table is not asked ahead of a rule that may be meant for the same packets"))],
-    ids=["elsewhere", "by-port"])
-def test_nor_when_a_refusal_follows_the_throw_route(net: Network, refused: str) -> None:
+@pytest.mark.parametrize("refused", [f"to {PUBLIC6}", "ipproto tcp dport 25"], ids=["elsewhere", "by-port"])
+def test_a_throw_route_and_a_refusal_stop_no_other_packet_at_a_lamppost(net: Network, refused: str) -> None:
     _, border, lamp = district(net)
     add_lan6(net, lamp)
     ip(lamp, "-6 rule add table 200 priority 5000", f"route add throw {SERVER6} table 200",
@@ -272,16 +272,15 @@ def test_nor_when_a_refusal_follows_the_throw_route(net: Network, refused: str) 
     f"route add prohibit {PUBLIC6} table 200",
     f"route add prohibit 2001:db8:aaaa::/64 from {POOL6} table 200",
 ], ids=["rule", "rule-just-before", "route", "route-by-source"])
-def test_a_refusal_holds_inside_a_thrown_prefix(net: Network, refusal: str) -> None:
+def test_a_borders_refusal_holds_inside_a_thrown_prefix(net: Network, refusal: str) -> None:
     server, border, lamp = district(net)
     ip(server, f"address add {PUBLIC6} dev lo")
-    ip(lamp, "-6 rule add table 200 priority 5000", "route add throw 2001:db8:aaaa::/64 table 200",
+    ip(border, "-6 rule add table 200 priority 5000", "route add throw 2001:db8:aaaa::/64 table 200",
        "route add throw 2001:db8:aaaa::/64 from 2001::/48 table 200")
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping(PUBLIC6)
-    ip(lamp, refusal)
-    wait_for_looks(lamp)
+    ip(border, refusal)
     phone.wait_to_ping(SERVER6)
     assert not phone.pings(PUBLIC6)
 
@@ -290,21 +289,19 @@ def test_a_refusal_holds_inside_a_thrown_prefix(net: Network, refusal: str) -> N
                                      f"-6 rule add to {PUBLIC6} prohibit priority 4999",
                                      f"route add prohibit {PUBLIC6} table 200"],
                          ids=["rule", "rule-just-before", "route"])
-def test_the_operators_refusal_holds_beside_a_throw_route(net: Network, refusal: str) -> None:
+def test_a_borders_refusal_holds_beside_a_throw_route(net: Network, refusal: str) -> None:
     server, border, lamp = district(net)
     ip(server, f"address add {PUBLIC6} dev lo")
-    ip(lamp, "-6 rule add table 200 priority 5000", "route add throw fd00:9::/64 table 200")
+    ip(border, "-6 rule add table 200 priority 5000", "route add throw fd00:9::/64 table 200")
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping(PUBLIC6)
-    ip(lamp, refusal)
-    wait_for_looks(lamp)
+    ip(border, refusal)
     phone.wait_to_ping(SERVER6)
     assert not phone.pings(PUBLIC6)
 
 
-@pytest.mark.parametrize("start", ["192.168.1.", pytest.param("192.0.2.", marks=pytest.mark.xfail(
-    BR_NETFILTER, strict=True, raises=AssertionError, reason="it is taken for a flow to another border"))])
+@pytest.mark.parametrize("start", ["192.168.1.", "192.0.2."])
 def test_the_operators_nat_toward_a_resolver_on_a_mesh_cable_works_behind_a_bridge(
         net: Network, start: str) -> None:
     _, border, lamp = district(net, dns=[f"{start}53"])
@@ -318,8 +315,7 @@ def test_the_operators_nat_toward_a_resolver_on_a_mesh_cable_works_behind_a_brid
     served_phone(net, border).wait_to_ping(f"{start}53", timeout=10)
 
 
-@pytest.mark.parametrize("when", [
-    "before", pytest.param("after", marks=known_issue("the VPN's rules then come before the phones' rule"))])
+@pytest.mark.parametrize("when", ["before", "after"])
 def test_a_lampposts_own_vpn_leaves_its_phones_the_internet(net: Network, when: str) -> None:
     _, border, lamp = district(net)
     add_lan(net, lamp)
@@ -344,7 +340,7 @@ def test_loading_the_firewall_again_leaves_the_operators_nat_at_work(net: Networ
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping("192.168.1.53")
-    border.run("nft", "-f", SOURCE / "packaging/border.nft")
+    border.nft("delete table inet tidemesh")
     phone.wait_to_ping("192.168.1.53")
     assert "packets 0 " in lan.run("nft list table ip seen"), "the LAN saw a phone's own address"
 

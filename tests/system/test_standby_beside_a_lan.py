@@ -2,8 +2,8 @@
 
 import pytest
 
-from rig import Network, wait_for
-from rig.border import POOL6, SERVER6, add_border, add_internet
+from rig import Network
+from rig.border import POOL6, SERVER6, add_border, add_internet, wait_for_state
 from test_beside_other_settings import PUBLIC6, ip
 from test_guards_fail_closed import served_phone
 from test_way_out import add_office
@@ -23,6 +23,7 @@ def test_ipv6_crosses_a_standby_with_a_default_route_on_its_lan(net: Network, su
        f"-6 rule add from {POOL6} lookup 7 priority 20000")
     if suppressed:
         ip(spare, "-6 rule add lookup main suppress_prefixlength 0 priority 100")
+    ip(server, f"route replace {POOL6} via 2001:db8:ffff::1")
     net.start(main, spare, lamp)
-    wait_for("its route through main", lambda: "to-main" in spare.run("ip -6 route show default table 116"))
+    wait_for_state(main)
     served_phone(net, lamp).wait_to_ping(PUBLIC6, 15)

@@ -1,7 +1,6 @@
 """Mesh links over the kinds of tunnel that Debian's kernel has."""
 
 import socket
-import subprocess
 
 import pytest
 
@@ -14,7 +13,6 @@ pytestmark = pytest.mark.radio
 @pytest.mark.parametrize("kind, underlay", [("gre", "172.20.0.{}"), ("sit mode any", "172.20.0.{}"),
                                             ("ip6gre", "fd00:20::{}")], ids=["gre", "sit", "ip6gre"])
 def test_a_tunnel_carries_phones_and_is_guarded(net: Network, kind: str, underlay: str) -> None:
-    subprocess.run("ip link set wlan0 name radio0".split(), check=True)  # the rig's cables need that name
     lamp, border = net.router("lamp", ipv6=POOL6), net.router("border", ipv6=POOL6)
     net.wire(lamp, "eth0", border, "eth0")
     for router, own, far in [(lamp, 1, 2), (border, 2, 1)]:
@@ -69,7 +67,6 @@ def test_a_tunnel_that_leaves_its_outer_header_on_is_guarded(net: Network) -> No
 
 
 def test_a_tunnel_that_leaves_its_outer_header_on_brings_packets_to_a_phone(net: Network) -> None:
-    subprocess.run("ip link set wlan0 name radio0".split(), check=True)
     router, peer = net.router("router", mesh=["tunnel"]), net.node("peer")
     net.wire(router, "eth0", peer, "eth0")
     router.run("ip -batch -", stdin="address add 172.20.0.1/24 dev eth0\n"

@@ -9,12 +9,11 @@ from typing import Callable
 
 import pytest
 
-from rig import Link, Network, Node, Phone, Router, Transfer, holds_for, wait_for
-from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
+from rig import GATEWAY, Link, Network, Node, Phone, Router, Transfer, holds_for, wait_for
+from rig.border import POOL6, SECOND_GATEWAY, SERVER, SERVER6, add_border, add_internet, wait_for_state
 
 FAR = "203.0.113.7"  # beyond the provider's gateway
 FAR6 = "2001:db8:aaaa::7"
-SECOND_GATEWAY = "198.51.100.20"
 
 
 @dataclass
@@ -55,6 +54,7 @@ def add_office(net: Network, border: Router) -> None:
     for node, interface, number in [(office, "eth0", 1), (border, "lan0", 2)]:
         node.run(f"ip address add 10.7.0.{number}/24 dev {interface}")
         node.run(f"ip address add fd07::{number}/64 dev {interface} nodad")
+    office.run(f"ip route add {POOL6} via fd07::2")
 
 
 def ways_out(router: Router) -> tuple[str, str, str]:
@@ -115,11 +115,9 @@ def test_each_family_has_its_own_way_out(net: Network) -> None:
 
 @pytest.mark.parametrize("route", [
     [f"ip route replace default nexthop via {SERVER} nexthop via {SECOND_GATEWAY}"],
-    [f"ip -4 route replace default via inet6 {SERVER6} dev wan0"],
     [f"ip nexthop add id 90001 via {SERVER} dev wan0", f"ip nexthop add id 90002 via {SECOND_GATEWAY} dev wan0",
      "ip nexthop add id 90003 group 90001/90002", "ip route replace default nhid 90003"],
-    ["ip route replace default dev wan0"],
-], ids=["several-hops", "other-family", "object", "no-gateway"])
+], ids=["several-hops", "object"])
 def test_a_silent_provider_is_noticed_whatever_the_form_of_the_route(net: Network, route: list[str]) -> None:
     district = two_borders(net)
     for command in route:
@@ -130,6 +128,85 @@ def test_a_silent_provider_is_noticed_whatever_the_form_of_the_route(net: Networ
     Link(district.main, "wan0", district.server, "main").cut()
     wait_for("the takeover", lambda: district.roles() == ["doubtful", "working"])
     phone.wait_to_ping(FAR)
+
+
+def lone_border(net: Network, *commands: str, **settings: object) -> tuple[Node, Router, Router]:
+    server = add_internet(net)
+    for address in [FAR, FAR6, SECOND_GATEWAY]:
+        server.run(f"ip address add {address} dev eth0{' nodad' if ':' in address else ''}")
+    border = add_border(net, server, "border", 1, **settings)
+    lamp = net.router("lamp", ipv6=settings.get("ipv6"))
+    net.link(border, lamp)
+    for command in commands:
+        border.run(command)
+    net.start(border, lamp)
+    return server, border, lamp
+
+
+def test_one_answering_gateway_does_not_vouch_for_another(net: Network) -> None:
+    server, border, lamp = lone_border(
+        net, f"ip route replace default nexthop via {SERVER} nexthop via {SECOND_GATEWAY}")
+    wait_for_state(border)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    phone.spawn("traffic", "ping", "-i0.05", SERVER)
+    server.run(f"ip address delete {SECOND_GATEWAY}/32 dev eth0")
+    wait_for_state(border, "doubtful")
+    holds_for("it stays in doubt", lambda: str(border.ctl("status")["uplink_state"]) == "doubtful", 2)
+
+
+@pytest.mark.parametrize("route", ["dev wan0", f"via inet6 {SERVER6} dev wan0"], ids=["none", "other-family"])
+def test_a_route_with_no_gateway_to_ping_works_only_by_traffic_or_a_named_host(
+        net: Network, route: str) -> None:
+    _, border, lamp = lone_border(net, f"ip -4 route replace default {route}")
+    border.daemon.wait_for_output("set uplink_check")
+    holds_for("an idle link is unproven", lambda: str(border.ctl("status")["uplink_state"]) == "doubtful", 2)
+    phone = net.phone("phone", lamp)
+    phone.lease()
+    traffic = phone.spawn("traffic", "ping", "-i0.1", FAR)
+    wait_for_state(border)
+    traffic.stop()
+    wait_for_state(border, "doubtful")
+    border.reload(uplink_check=[FAR])
+    wait_for_state(border)
+
+
+def test_a_border_that_has_lost_its_own_nat_is_not_working(net: Network) -> None:
+    _, border, _ = lone_border(net, nat=False)
+    holds_for("no answer finds the pool", lambda: str(border.ctl("status")["uplink_state"]) == "doubtful", 1)
+    border.nft("add table ip own\nadd chain ip own out { type nat hook postrouting priority srcnat; }\n"
+               "add rule ip own out ip saddr 100.64.0.0/14 masquerade")
+    wait_for_state(border)
+    border.nft("flush chain ip own out")
+    wait_for_state(border, "doubtful")
+
+
+def test_a_border_whose_own_firewall_forwards_nothing_is_not_working(net: Network) -> None:
+    _, border, lamp = lone_border(net, ipv6=POOL6)
+    wait_for_state(border)
+    border.nft("add table inet own\nadd chain inet own forward { type filter hook forward priority 0; }\n"
+               "add rule inet own forward oifname tidemesh0 drop")
+    wait_for("both families to be doubted", lambda: ways_out(lamp) == ("doubtful",) * 3)
+
+
+@pytest.mark.parametrize("gateway", [SERVER6, "fe80::2"])
+def test_ipv6_works_only_while_the_prefix_is_routed_to_the_border(net: Network, gateway: str) -> None:
+    server, _, lamp = lone_border(net, f"ip route replace default via {gateway} dev wan0", ipv6=POOL6)
+    server.run("ip address add fe80::2/64 dev eth0 nodad")
+    wait_for("both families to work", lambda: ways_out(lamp) == ("working",) * 3)
+    server.run(f"ip route delete {POOL6}")
+    wait_for("IPv6 to be doubted", lambda: ways_out(lamp) == ("doubtful", "working", "doubtful"))
+
+
+def test_by_default_only_the_gateway_is_sent_anything(net: Network) -> None:
+    server, border, _ = lone_border(net, ipv6=POOL6)
+    server.nft("add table inet seen\nadd chain inet seen in { type filter hook prerouting priority 0; }\n"
+               f"add rule inet seen in ip daddr {SERVER} accept\n"
+               f"add rule inet seen in ip6 daddr {{ {SERVER6}, fe80::/10, ff00::/8 }} accept\n"
+               "add rule inet seen in meta pkttype host counter")
+    wait_for_state(border)
+    holds_for("the checks are answered", lambda: str(border.ctl("status")["uplink_state"]) == "working", 2)
+    assert "packets 0 " in server.run("nft list table inet seen")
 
 
 def test_a_rule_that_sends_phones_to_the_uplink_is_followed(net: Network) -> None:
@@ -148,7 +225,7 @@ def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network,
     district = two_borders(net)
     add_office(net, district.main)
     for command in [f"ip route {own_default}", f"ip route add default via {SERVER} table 7",
-                    "ip rule add iif to-lamp lookup 7 priority 20000",
+                    "ip rule add iif tidemesh0 lookup 7 priority 20000",
                     "ip rule add to 100.64.0.0/14 lookup main priority 19999"]:
         district.main.run(command)
     phone = district.start(net)
@@ -157,9 +234,7 @@ def test_a_rule_that_goes_by_the_incoming_interface_is_followed(net: Network,
     wait_for("the takeover", lambda: district.roles() == ["down", "working"])
 
 
-@pytest.mark.parametrize("office", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the guard sees the route that a packet with no mark takes"))],
-    ids=["no-other-route", "office"])
+@pytest.mark.parametrize("office", [False, True], ids=["no-other-route", "office"])
 def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: bool) -> None:
     server = add_internet(net)
     border, lamp = add_border(net, server, "border", 1, ipv6=POOL6), net.router("lamp", ipv6=POOL6)
@@ -180,11 +255,10 @@ def test_a_rule_that_goes_by_a_firewall_mark_is_followed(net: Network, office: b
     phone.lease()
     phone.address6()
     for far in [FAR, FAR6]:
-        if "dev wan0" not in border.attempt(f"ip route get {far} mark 7").stdout:
-            pytest.fail("the mark does not lead to the uplink")  # which is not the expected failure
-    for far in [FAR, FAR6]:
         phone.wait_to_ping(far, timeout=15)
-    assert office or ways_out(lamp)[0] == "doubtful", "the border cannot know which packets get the mark"
+    assert ways_out(lamp) == ("doubtful",) * 3, "only packets for one host get the mark"
+    border.nft("add rule inet marks in iifname tidemesh0 meta mark set 7")
+    wait_for("the checks to get it too", lambda: ways_out(lamp) == ("working",) * 3)
 
 
 def test_a_standby_that_starts_sends_no_phone_out_by_its_own_uplink(net: Network) -> None:
@@ -200,21 +274,20 @@ def test_a_standby_that_starts_sends_no_phone_out_by_its_own_uplink(net: Network
         district.spare.stop()
         district.spare.run(*district.spare.program, "--clean", "--config", district.spare.configure())
         district.spare.start()
-        wait_for("its uplink", lambda: "lookup 117" in district.spare.run("ip rule"))
-        route = district.spare.attempt(f"ip route get {FAR} from {phone.address} iif br-guest").stdout
-        assert "dev wan0" not in route
+        district.spare.daemon.wait_for_output("works for IPv4")
+        wait_for("it to serve the phone alone", lambda: phone.pings(GATEWAY))
+        assert not phone.pings(FAR)
     phone.wait_to_ping(FAR)
     assert district.roles() == ["working", "standby"]
     assert "packets 0 " in district.server.run("nft list table ip seen")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check takes the border's own routes")
 def test_a_check_takes_the_route_that_phones_take(net: Network) -> None:
     server = add_internet(net)
     server.run(f"ip address add {FAR}/32 dev lo")
     server.sysctl("net.ipv4.conf.all.arp_ignore", 1)  # as for a host beyond the gateway
     border = add_border(net, server, "border", 1, uplink_check=[FAR])
-    net.give_access(border)
+    net.link(border, net.router("lamp"))
     add_office(net, border)
     for command in ["route replace default via 10.7.0.1", f"route add default via {SERVER} table 7",
                     "rule add from 100.64.0.0/14 lookup 7 priority 20000"]:
@@ -223,8 +296,7 @@ def test_a_check_takes_the_route_that_phones_take(net: Network) -> None:
     wait_for("an answer", lambda: str(border.ctl("status")["uplink_state"]) == "working", timeout=5)
 
 
-@pytest.mark.parametrize("end", [Router.stop, pytest.param(Router.kill, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="routers leave a border that has announced no stop"))])
+@pytest.mark.parametrize("end", [Router.stop, Router.kill])
 def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(
         net: Network, end: Callable[[Router], None]) -> None:
     district = two_borders(net)
@@ -239,6 +311,7 @@ def test_the_larger_side_keeps_its_border_through_a_restart_at_a_merge(
         link.mend()
         wait_for("the lamp to meet the main border", lambda: district.main.number("routers") > 1)
         district.spare.start()
+        district.spare.daemon.wait_for_output("started as")
         wait_for("the merge", lambda: district.roles() == ["standby", "working"])
         download.wait_for_progress("the merge")
 
@@ -295,15 +368,14 @@ def test_a_route_for_marked_packets_does_not_outrank_a_doubtful_standby(net: Net
     district, far = beside_a_mute_standby(net, family), FAR if family == "-4" else FAR6
     phone = net.phone("phone", district.lamp)
     phone.lease()
-    district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::1")
     phone.wait_to_ping(far)
     district.main.run(f"ip {family} route {change}")
     district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::3")
     phone.wait_to_ping(far, timeout=10)
 
 
-def test_but_one_that_phones_packets_take_keeps_its_border_active(net: Network) -> None:
-    district = beside_a_mute_standby(net, "-4", "bpf")
+def test_a_marked_route_that_phones_packets_take_keeps_its_border_active(net: Network) -> None:
+    district = beside_a_mute_standby(net, "-4")
     district.server.nft("add rule inet mute in ip saddr 198.51.100.3 drop")
     district.main.nft("add table ip marks\n"
                       "add chain ip marks in { type filter hook prerouting priority mangle; }\n"
@@ -316,11 +388,15 @@ def test_but_one_that_phones_packets_take_keeps_its_border_active(net: Network) 
     phone.wait_to_ping(FAR)
 
 
+def mac_of(border: Router) -> str:
+    return border.run("ip -brief link show dev wan0").split()[2]
+
+
 def beside_a_mute_standby(net: Network, family: str) -> District:
     """The standby's gateway ignores it in that family. The main border also has a route for marked packets."""
     district = two_borders(net, ipv6=POOL6)
     mute = f"ip saddr 198.51.100.3 ip daddr {SERVER}" if family == "-4" else (
-        "ip6 saddr 2001:db8:ffff::3 icmpv6 type echo-request")
+        f"ip6 daddr {SERVER6} icmpv6 type echo-request ether saddr {mac_of(district.spare)}")
     district.server.nft("add table inet mute\n"
                         "add chain inet mute in { type filter hook input priority filter; }\n"
                         f"add rule inet mute in {mute} drop")
@@ -328,6 +404,7 @@ def beside_a_mute_standby(net: Network, family: str) -> District:
     add_office(net, district.main)
     district.main.run(f"ip route add default via {SERVER if family == '-4' else SERVER6} table 7")
     district.main.run(f"ip {family} rule add fwmark 7 lookup 7 priority 20000")
+    district.server.run(f"ip route replace {POOL6} via 2001:db8:ffff::1")
     net.start(district.main, district.spare, district.lamp)
     wait_for("the main border to be chosen", lambda: district.roles()[0] == "working")
     return district

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "linux/bpf/checks.hpp"
 #include "linux/bpf/frames.hpp"
 #include "linux/bpf/guards.hpp"
 
@@ -53,14 +54,18 @@ INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u32 entrance) {
 constexpr int kNoWay = -2;
 
 // Gives the kernel a packet for the outside. The border's firewall has the last word, since only it sees the
-// route that the packet takes. The lookup keeps the border's networks closed if that firewall is flushed.
+// route that the packet takes. The lookup keeps the border's networks closed if that firewall is flushed. It
+// knows nothing of marks, nor of suppressed and thrown IPv6 routes, so it refuses nothing where there are
+// rules.
 INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
   const Way way = look_up(frame, packet, tables.hub);
-  if (way.kind == Way::maybe_local) return suits_router(frame, packet) ? come_in_by_hub(frame) : kNoWay;
+  const bool exact = tables.has_rules == 0;
+  if (way.kind == Way::maybe_local && suits_router(frame, packet)) return come_in_by_hub(frame);
+  if (way.kind == Way::maybe_local && exact) return kNoWay;
   const Reach reach = reach_of(packet.destination);
   if (!is_open(reach) && !(is_resolver(reach) && suits_resolver(frame, packet))) {
     if (!is_internet(reach)) return drop(private_network);
-    if (way.kind == Way::forwarded && way.interface != tables.uplink) return drop(wrong_way_out);
+    if (exact && way.kind == Way::forwarded && way.interface != tables.uplink) return drop(wrong_way_out);
   }
   return come_in_by_hub(frame);
 }
@@ -68,18 +73,15 @@ INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
 // For a packet on its way to a phone. A provider's gateway or resolver answers even when the internet is
 // gone, so errors and private senders prove nothing.
 INLINE void count_answer(__sk_buff* frame, const Packet& packet) {
-  if (tables.uplink == 0) return;
-  Answers& answers = packet.v6 ? tables.answers[0] : tables.answers[1];
-  if (!packet.is_icmp_error(frame)) {
-    if (frame->ingress_ifindex == tables.uplink && is_internet(reach_of(packet.source)))
-      __sync_fetch_and_add(&answers.replies, 1);
-    return;
-  }
-  // The type and code that an unreachable route gives.
-  __u16 error = 0;
-  if (frame->ingress_ifindex == 0 && load(frame, packet.payload, error) &&
-      swapped(error) == (packet.v6 ? 0x0100 : 0x0301))
-    __sync_fetch_and_add(&answers.refusals, 1);
+  if (tables.uplink != 0 && frame->ingress_ifindex == tables.uplink && !packet.is_icmp_error(frame) &&
+      is_internet(reach_of(packet.source)))
+    __sync_fetch_and_add(packet.v6 ? &tables.replies[0] : &tables.replies[1], 1);
+}
+
+// A check goes to the kernel as a phone's packet would, and its answer to the daemon.
+INLINE int turn_check_round(__sk_buff* frame, bool answer) {
+  if (answer) store(frame, 2 * ETH_ALEN, swapped(kCheckAnswer));
+  return helper<BPF_FUNC_redirect>(tables.hub, __u64{BPF_F_INGRESS});
 }
 
 // Whether it is from a host that phones may reach, or an error from a router on the way to one.

@@ -11,7 +11,10 @@ extern "C" SECTION("tc") int hub_out(__sk_buff* frame) {
   Packet packet;
   if (!packet.read(frame, ETH_HLEN) || stays_on_link(packet) || !cut_to_length(frame, packet))
     return drop(not_routable);
-  if (index_of(packet, packet.destination) != kOutside) count_answer(frame, packet);
+  const __u32 to = index_of(packet, packet.destination);
+  if (to == kCheckSource || index_of(packet, packet.source) == kCheckSource)
+    return turn_check_round(frame, to == kCheckSource);
+  if (to != kOutside) count_answer(frame, packet);
   const Outcome outcome = forward(frame, packet, packet.ttl);
   if (outcome.snag == Snag::none) return outcome.verdict;
   if (outcome.snag == Snag::too_long && split(frame, packet, outcome.mtu)) return go_out_by_hub();

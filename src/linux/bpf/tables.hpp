@@ -123,12 +123,6 @@ enum Drop : __u32 {
   drop_kinds
 };
 
-// What a border has sent to phones in one family.
-struct Answers {
-  __u64 replies;   // from the internet
-  __u64 refusals;  // its own errors that say that it has no route
-};
-
 struct Tables {
   __u32 pool;  // host byte order, as is the next
   __u32 size;
@@ -148,8 +142,8 @@ struct Tables {
   __u16 open_ports[kOpenPorts];
   MeshInterface mesh[kMeshInterfaces];
   __u64 drops[drop_kinds];
-  Answers answers[2];  // IPv6, then IPv4
-  Hop hops[kHops];     // the first stays empty
+  __u64 replies[2];  // from the internet to phones: IPv6, then IPv4
+  Hop hops[kHops];   // the first stays empty
   Outlet outlets[kHops];
   Usage usage;
   Watch watches[kHops];
@@ -165,7 +159,7 @@ struct Tables {
   __u32 unread_reports;  // from hostapd, since the daemon last read them
   // The tick of the first frame that was left to the daemon since it last ran, or 0.
   __u32 unattended_since;
-  __u32 padding;  // so that 32-bit compilers agree on what follows
+  __u32 has_rules;  // routing rules of others' that may apply to phones
   Talker talkers[kTalkers];
   Arrivals arrivals;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store

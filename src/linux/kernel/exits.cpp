@@ -45,7 +45,7 @@ std::vector<nexthop_grp> add_object(Netlink& netlink, uint32_t id, std::vector<E
 }  // namespace
 
 // Unused addresses in the networks of AS112 (RFC 7534), AMT (RFC 7450) and a root server, which are routed.
-std::array<Prefix, 3> far_away(bool v4) {
+std::array<Prefix, kFarAway> far_away(bool v4) {
   const auto of = [&](const char* ipv4, const char* ipv6) { return *parse_prefix(v4 ? ipv4 : ipv6); };
   return {of("192.175.48.254/32", "2620:4f:8000::/128"), of("192.52.193.254/32", "2001:3::/128"),
           of("198.41.0.254/32", "2001:503:ba3e::/128")};

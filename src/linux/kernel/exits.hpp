@@ -7,10 +7,12 @@
 
 namespace tidemesh::os {
 
-// Addresses that only a default route should cover. They are looked up, and get no packets. The phones'
-// table must throw them, so that the answer is the same whether or not the uplink is in use.
+inline const char* family_name(const Prefix& prefix) { return prefix.v4 ? "IPv4" : "IPv6"; }
+
+// Addresses that only a default route should cover. They stand for the internet, and get no packets.
 // There are three, so that a route of the operator's for any one is outvoted.
-std::array<Prefix, 3> far_away(bool v4);
+inline constexpr size_t kFarAway = 3;
+std::array<Prefix, kFarAway> far_away(bool v4);
 
 // One next hop of a route.
 struct Exit {

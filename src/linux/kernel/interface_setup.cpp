@@ -306,11 +306,11 @@ void InterfaceSetup::ensure_gateway(const Link& link, const Prefix& address, uin
 }
 
 void InterfaceSetup::set_up_uplink() {
+  if (!roles_.uplink.empty()) undo_.note_firewall();
   const Link* link = find(roles_.uplink);
   publish(kernel_.programs.tables().uplink, link != nullptr ? link->index : 0);
   if (link == nullptr) return;
   forward_any_path(*link);
-  outcome_.state.marks = read_marks(netlink_);
 }
 
 // The interfaces with no role behind which a border has IPv4 hosts that phones may reach.
@@ -357,6 +357,8 @@ void InterfaceSetup::take_packets_in(const Link& hub) {
     provider_has_gateway_ |= !in_subnet && uplink != nullptr && own.link == uplink->index;
   }
   if (!in_the_way) ensure_address(hub, gateway, 32, RT_SCOPE_LINK);
+  // The access interface has it all the same, so the provider's ARP would seem to come from this router.
+  if (in_the_way && uplink != nullptr && !roles_.access.empty()) set(*uplink, "ipv4", "accept_local", "1");
 }
 
 std::optional<MeshLink> InterfaceSetup::set_up_mesh(const Link& link, const std::optional<MeshLink>& before) {

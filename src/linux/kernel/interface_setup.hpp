@@ -21,7 +21,6 @@ struct InterfaceState {
   int hub = 0;
   int access = 0;
   AccessPorts beneath_access;
-  std::set<uint32_t> marks;  // that a border's routing rules go by
 };
 
 // Compares each interface with what its role needs, and changes what differs: the hub, filters, sysctls and

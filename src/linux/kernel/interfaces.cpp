@@ -109,6 +109,7 @@ void Interfaces::start_look(Time now) {
   look->listing.after = kernel_.netlink.done();
   if (now >= routes_due()) {
     look->listing.routes.emplace();
+    if (routes_doubted_ || look->thorough) look->surroundings.emplace();
     routes_listed_ = now;
     routes_doubted_ = false;
   }
@@ -125,6 +126,7 @@ void Interfaces::take_look(Look& look) {
   if (!look.listing.routes) return;
   const Duration before = thread_time();
   look.listing.routes = read_routes(netlink_);
+  if (look.surroundings) look.surroundings = read_surroundings(netlink_, kernel_.pool, roles_);
   look.cost = thread_time() - before;
 }
 
@@ -135,6 +137,7 @@ void Interfaces::on_look(Look& look, const std::string& error) {
   if (!error.empty()) return;
   report_drift(look.outcome.drifted);
   if (look.listing.routes) listing_cost_ = look.cost;
+  if (look.surroundings) follow(std::move(*look.surroundings));
   follow(std::move(look.outcome.state), look.breaks);
   kernel_.routes.compare(std::move(look.listing));
 }
@@ -154,6 +157,14 @@ void Interfaces::follow(InterfaceState state, const Notices::Breaks& breaks) {
     if (state_.mesh[id]) listener_.on_mesh_link(id, state_.mesh[id]);
   }
   listener_.on_links();
+}
+
+void Interfaces::follow(Surroundings surroundings) {
+  for (const std::string& fault : surroundings.faults) {
+    if (std::ranges::count(surroundings_.faults, fault) == 0) log_line(fault);
+  }
+  surroundings_ = std::move(surroundings);
+  publish(kernel_.programs.tables().has_rules, surroundings_.has_rules ? 1 : 0);
 }
 
 void Interfaces::report_drift(bool drifted) {

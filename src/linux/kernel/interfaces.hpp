@@ -3,6 +3,7 @@
 #include "linux/io/worker.hpp"
 #include "linux/kernel/interface_setup.hpp"
 #include "linux/kernel/notices.hpp"
+#include "linux/kernel/surroundings.hpp"
 
 namespace tidemesh::os {
 
@@ -41,7 +42,7 @@ class Interfaces {
   int access() const { return state_.access; }
   // The access interface and its bridge ports.
   std::vector<std::string> access_names() const;
-  const std::set<uint32_t>& marks() const { return state_.marks; }
+  const Surroundings& surroundings() const { return surroundings_; }
 
  private:
   // What the thread is given, and fills in.
@@ -51,7 +52,8 @@ class Interfaces {
     bool thorough = false;
     InterfaceSetup::Outcome outcome;
     Listing listing;
-    Duration cost{};  // of listing the routes
+    std::optional<Surroundings> surroundings;  // which change only with a notice
+    Duration cost{};                           // of listing the routes
   };
 
   void doubt(bool urgent);
@@ -61,6 +63,7 @@ class Interfaces {
   void take_look(Look& look);
   void on_look(Look& look, const std::string& error);
   void follow(InterfaceState state, const Notices::Breaks& breaks);
+  void follow(Surroundings surroundings);
   void report_drift(bool drifted);
 
   const Roles roles_;
@@ -71,6 +74,7 @@ class Interfaces {
   InterfaceSetup setup_;
 
   InterfaceState state_;
+  Surroundings surroundings_;
   std::optional<Prefix> management_;
   uint64_t refusals_ = 0;
   std::optional<Time> looked_;  // when the last look began

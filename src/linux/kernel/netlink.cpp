@@ -54,7 +54,7 @@ Prefix Attributes::prefix(uint16_t type, uint8_t family, uint8_t length) const {
   return Prefix::of(get<Ipv6>(type), length);
 }
 
-Netlink::Netlink(unsigned groups) : fd_(open_socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE)) {
+Netlink::Netlink(unsigned groups, int protocol) : fd_(open_socket(AF_NETLINK, SOCK_RAW, protocol)) {
   check(bind_to(fd_, sockaddr_nl{.nl_family = AF_NETLINK, .nl_groups = groups}),
         "cannot bind a netlink socket");
 }

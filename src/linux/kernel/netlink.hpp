@@ -76,7 +76,7 @@ class Attributes {
 class Netlink {
  public:
   // `groups` are the notices to subscribe to.
-  explicit Netlink(unsigned groups = 0);
+  explicit Netlink(unsigned groups = 0, int protocol = NETLINK_ROUTE);
 
   const Fd& fd() const { return fd_; }
 

@@ -22,27 +22,42 @@ std::optional<Prefix> address_in(std::string_view uri) {
 }
 
 bool is_private(const Prefix& address) {
-  return std::ranges::any_of(kPrivate,
-                             [&](const char* range) { return parse_prefix(range)->contains(address); });
+  return std::ranges::any_of(private_ranges(), [&](const Prefix& range) { return range.contains(address); });
 }
 
 }  // namespace
 
-Networks networks_behind_border(const Settings& settings, const std::vector<Prefix>& open) {
-  // The kernel's table holds IPv4 inside IPv6, so without the first entry ::/0 would open both.
-  Networks networks{{Prefix{.v4 = true}, bpf::Reach::internet}};
-  for (const char* range : kPrivate) networks[*parse_prefix(range)] = bpf::Reach::closed;
+std::vector<Prefix> private_ranges() {
+  std::vector<Prefix> ranges;
+  ranges.reserve(kPrivate.size());
+  for (const char* range : kPrivate) ranges.push_back(*parse_prefix(range));
+  return ranges;
+}
 
+std::vector<Prefix> resolvers_of(const Settings& settings) {
   std::vector<Prefix> resolvers;
   resolvers.reserve(settings.dns.size() + settings.dns6.size());
   for (const Ipv4 resolver : settings.dns) resolvers.push_back(Prefix::of(resolver, 32));
   for (const Ipv6& resolver : settings.dns6) resolvers.push_back(Prefix::of(resolver, 128));
+  return resolvers;
+}
+
+std::vector<Prefix> opened_by(const Settings& settings, std::vector<Prefix> open) {
+  if (const auto portal = address_in(settings.portal)) open.push_back(*portal);
+  return open;
+}
+
+Networks networks_behind_border(const Settings& settings, const std::vector<Prefix>& open) {
+  // The kernel's table holds IPv4 inside IPv6, so without the first entry ::/0 would open both.
+  Networks networks{{Prefix{.v4 = true}, bpf::Reach::internet}};
+  for (const Prefix& range : private_ranges()) networks[range] = bpf::Reach::closed;
+
+  const std::vector<Prefix> resolvers = resolvers_of(settings);
   // One with a public address may be on the border's LAN too.
   for (const Prefix& address : resolvers)
     networks[address] = is_private(address) ? bpf::Reach::resolver : bpf::Reach::public_resolver;
 
-  std::vector<Prefix> opened = open;
-  if (const auto portal = address_in(settings.portal)) opened.push_back(*portal);
+  const std::vector<Prefix> opened = opened_by(settings, open);
   for (const Prefix& prefix : opened) networks[prefix] = bpf::Reach::open;
   // The private ranges inside an open prefix keep their entries, since their replies prove no uplink.
   for (auto& [network, reach] : networks) {

@@ -46,8 +46,8 @@ class Programs {
   void set_networks(const Networks& networks);
   const Networks& networks() const { return known_networks_; }
   // Only a change in them has meaning.
-  bpf::Answers answers(bool v4) { return tables().answers[v4 ? 1 : 0]; }
-  uint64_t uplink_replies() { return answers(false).replies + answers(true).replies; }
+  uint64_t replies(bool v4) { return tables().replies[v4 ? 1 : 0]; }
+  uint64_t uplink_replies() { return replies(false) + replies(true); }
   // That count, and those of the packets dropped for each reason.
   std::map<std::string_view, uint64_t> counters();
 

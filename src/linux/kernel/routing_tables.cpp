@@ -3,8 +3,6 @@
 namespace tidemesh::os {
 namespace {
 
-constexpr size_t kMostMarks = 8;
-
 // An IPv4 route's IPv6 gateway.
 struct Via {
   sa_family_t family;
@@ -84,15 +82,6 @@ std::vector<Rule> read_rules(Netlink& netlink) {
     if (attributes.get<uint8_t>(FRA_PROTOCOL) == kProtocol) rules.push_back(rule_of(header, attributes));
   });
   return rules;
-}
-
-std::set<uint32_t> read_marks(Netlink& netlink) {
-  std::set<uint32_t> marks;
-  netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr&, const Attributes& attributes) {
-    if (const auto mark = attributes.get<uint32_t>(FRA_FWMARK); mark != 0 && marks.size() < kMostMarks)
-      marks.insert(mark);
-  });
-  return marks;
 }
 
 int link_toward(Netlink& netlink, const Prefix& address) {

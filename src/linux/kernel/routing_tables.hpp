@@ -61,8 +61,6 @@ Request remove_rule(const Rule& rule);
 // In the order of their keys, each of which comes once.
 std::vector<ListedRoute> read_routes(Netlink& netlink);
 std::vector<Rule> read_rules(Netlink& netlink);
-// The firewall marks that any rule goes by, or the first few of them.
-std::set<uint32_t> read_marks(Netlink& netlink);
 // The interface by which the router's own packets for that address leave, or 0.
 int link_toward(Netlink& netlink, const Prefix& address);
 // The interfaces of others' routes to any part of these IPv4 ranges, but for default routes.

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "linux/io/nft.hpp"
 #include "linux/io/text.hpp"
 #include "linux/kernel/filters.hpp"
 #include "linux/kernel/shaper.hpp"
@@ -121,6 +122,7 @@ void Undo::note_programs(const Link& link) { want({"programs", link.name, "0"}, 
 
 void Undo::restore(const Entry& entry, const Link* link, const std::vector<LinkAddress>& addresses) {
   if (entry.kind == "sysctl" && Sysctls::exists(entry.subject)) sysctls_.write(entry.subject, entry.value);
+  if (entry.kind == "firewall") remove_firewall();
   if (link == nullptr) return;
   if (entry.kind == "programs") {
     Filters::detach(netlink_, link->index);

@@ -30,6 +30,7 @@ class Undo {
   void add_address(const Link& link, const LinkAddress& address);
   void keep_address(const Link& link, const Prefix& address);  // which the link has
   void note_programs(const Link& link);
+  void note_firewall() { want({"firewall", "all", "0"}, true); }
 
   // For a value that someone else has set since, and that is to stay.
   void forget_sysctl(const std::string& name);

@@ -1,11 +1,14 @@
-"""A border as docs/operating.md sets it up, and the internet beyond it."""
+"""A border as docs/border.md sets it up, and the internet beyond it."""
 
 from .network import Network
 from .node import Node
 from .router import SOURCE, Router
+from .waiting import wait_for
 
 POOL6 = "2001:db8::/46"
 SERVER, SERVER6 = "198.51.100.2", "2001:db8:ffff::2"
+SECOND_GATEWAY = "198.51.100.9"  # for a test to give to the server
+FORMER_FIREWALL = SOURCE / "tests/system/border-0.4.0.nft"
 
 
 def add_internet(net: Network) -> Node:
@@ -18,14 +21,25 @@ def add_internet(net: Network) -> Node:
 
 
 def add_border(net: Network, server: Node, name: str = "border", number: int = 1, **settings: object) -> Router:
-    """Its public address is 198.51.100.NUMBER. The provider routes the IPv6 prefix to the last one added."""
+    """Its public address is 198.51.100.NUMBER. The provider routes the IPv6 prefix to the last one added.
+
+    The server is its peer, since phones could not reach it in a subnet of the uplink's."""
     border = net.router(name, False, uplink="wan0", **settings)
     net.wire(border, "wan0", server, name)
     server.run(f"ip link set dev {name} master eth0")
-    border.run(f"ip address add 198.51.100.{number}/24 dev wan0")
-    border.run(f"ip address add 2001:db8:ffff::{number}/64 dev wan0 nodad")
+    for gateway in [SERVER, SECOND_GATEWAY]:
+        border.run(f"ip address add 198.51.100.{number} peer {gateway} dev wan0")
+    border.run(f"ip address add 2001:db8:ffff::{number} peer {SERVER6} dev wan0 nodad")
     for gateway in [SERVER, SERVER6]:
         border.run(f"ip route add default via {gateway}")
     server.run(f"ip route replace {POOL6} via 2001:db8:ffff::{number}")
-    border.run("nft", "-f", SOURCE / "packaging/border.nft")
     return border
+
+
+def wait_for_state(border: Router, state: str = "working", timeout: float = 30) -> None:
+    wait_for(f"the uplink to be {state}", lambda: str(border.ctl("status")["uplink_state"]) == state, timeout)
+
+
+def open_uplink(border: Router, *neighbours: str) -> None:
+    """For a provider that routes the pool and speaks first, from these addresses on the uplink's subnet."""
+    border.settings.update(uplink="wan0", nat=False, inbound_from=["wan0"], open_prefixes=list(neighbours))

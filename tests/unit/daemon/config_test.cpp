@@ -54,6 +54,8 @@ TEST_F(ConfigTest, ReadsEveryKey) {
       dns = ["100.64.0.1", "2001:db8:ff::53"]
       portal = "https://portal.example/api"
       open_ports = [443]
+      nat = false
+      inbound_from = ["lan0"]
       open_prefixes = ["10.0.0.0/8", "fd00::1"]
       link_kbps = 5000
       hostapd = ["/run/a"]
@@ -77,7 +79,10 @@ TEST_F(ConfigTest, ReadsEveryKey) {
   EXPECT_EQ(config.interfaces.access, "br-guest");
   EXPECT_EQ(config.interfaces.uplink, "wan0");
   EXPECT_THAT(config.open_ports, ElementsAre(443, 53));
-  EXPECT_THAT(config.open_prefixes, ElementsAre(parse_prefix("10.0.0.0/8"), parse_prefix("fd00::1/128")));
+  EXPECT_FALSE(config.border.nat);
+  EXPECT_THAT(config.border.inbound_from, ElementsAre("lan0"));
+  EXPECT_THAT(config.border.open_prefixes,
+              ElementsAre(parse_prefix("10.0.0.0/8"), parse_prefix("fd00::1/128")));
   EXPECT_THAT(config.hostapd, testing::Optional(ElementsAre("/run/a")));
   EXPECT_THAT(config.uplink_check.targets, ElementsAre(parse_prefix("192.0.2.1/32")));
   EXPECT_EQ(config.uplink_check.interval, 1s);
@@ -108,6 +113,7 @@ TEST_F(ConfigTest, ABadLineIsNamedWithItsCause) {
       {"routes = 'fast'", R"("plain" or "anchored")"},
       {"dns = '9.9.9.9'", "must be a list"},
       {"dns = ['dns.example']", "not an IP address"},
+      {"inbound_from = ['lan*']", "is not an interface name"},
       {"open_prefixes = ['10.0.0.1/8']", "no bits set beyond its length"},
       {"open_ports = [1, 2, 3, 4, 5, 6, 7, 8, 9]", "the most is 8"},
       {"portal = 'portal.example'", "URI"},

@@ -65,30 +65,16 @@ TEST(UplinkVerdict, AtAStartARationIsLearntBeforeAStandbyWouldTakeOver) {
   EXPECT_GT(run(verdict, 70, 7), 50);
 }
 
-TEST(Conversation, OnlyPacketsThatKeepGoingUnansweredAreAFailure) {
-  Conversation link;
-  uint64_t sent = 0;
-  for (int round = 0; round < 1000; ++round) EXPECT_TRUE(link.on_round(round % 50 == 0 ? ++sent : sent, 0));
-  for (int round = 0; round < 30; ++round) link.on_round(round % 7 == 0 ? ++sent : sent, 0);
-  EXPECT_FALSE(link.on_round(sent, 0));
-  EXPECT_TRUE(link.on_round(++sent, 1));
-}
-
-TEST(MarkedRoute, IsFoundWantingByARefusalUntilRepliesMakeUpForIt) {
-  os::MarkedRoute route;
-  const auto rounds = [&](int count, bool replied) {
-    for (int i = 0; i < count; ++i) route.on_round(true, replied, false);
-    return route.takes_packets();
+TEST(UplinkVerdict, WithNothingToPingOnlyRecentRepliesAreProof) {
+  UplinkVerdict verdict;
+  const auto after_idle = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) verdict.on_round(true, false);
+    return verdict.state();
   };
-  EXPECT_TRUE(rounds(100, false));
-  route.on_round(true, false, true);
-  EXPECT_TRUE(rounds(2, true));
-  EXPECT_FALSE(rounds(100, false));
-  EXPECT_TRUE(rounds(8, true));
-  EXPECT_TRUE(rounds(100, false));
-  route.on_round(true, false, true);
-  route.on_round(false, false, false);
-  EXPECT_TRUE(rounds(100, false));
+  EXPECT_EQ(after_idle(100), Upstream::doubtful);
+  verdict.on_proof();
+  EXPECT_EQ(after_idle(32), Upstream::working);
+  EXPECT_EQ(after_idle(1), Upstream::doubtful);
 }
 
 }  // namespace

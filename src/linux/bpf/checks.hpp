@@ -1,0 +1,15 @@
+#pragma once
+
+#include <linux/types.h>
+
+// A border's checks of its uplink. The daemon sends one to the hub, whose program hands it to the kernel as
+// it does a phone's packet. The answer comes back the same way. Both compilers read this file.
+namespace tidemesh::bpf {
+
+// The place in the pool that checks come from. No phone is given it.
+inline constexpr __u32 kCheckSource = 0;
+// An answer is given this EtherType, which IEEE 802 keeps for local use, so that the daemon's socket need
+// not look at phones' packets.
+inline constexpr __u16 kCheckAnswer = 0x88b5;
+
+}  // namespace tidemesh::bpf

@@ -1,0 +1,236 @@
+#include "linux/firewall_rules.hpp"
+
+#include <fmt/ranges.h>
+
+#include "linux/kernel/exits.hpp"
+#include "linux/kernel/networks.hpp"
+#include "linux/kernel/routes.hpp"
+#include "linux/uplink_probe.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+// Every router routes these to the hub. Routers' own packets come from the first half.
+constexpr Prefix kBesidePool{.length = 7, .bytes = {240}};
+
+// A carrier may give the border an address that a phone has too. Between the hub and the NAT, that phone goes
+// by this one.
+Prefix stand_in_for(const Prefix& address) {
+  Prefix stand_in = address;
+  stand_in.bytes[0] = 241;
+  return stand_in;
+}
+
+class Chains {
+ public:
+  Chains(const Settings& settings, const std::string& uplink, const BorderPolicy& policy,
+         const Surroundings& surroundings);
+
+  std::string take() { return std::move(text_); }
+
+ private:
+  void chain(std::string_view name, void (Chains::*fill)());
+  // A rule may name {hub} and {uplink}.
+  template <typename... Values>
+  void rule(std::string_view form, const Values&... values) {
+    const std::string line = fmt::format(fmt::runtime(form), values..., fmt::arg("uplink", uplink_),
+                                         fmt::arg("hub", fmt::format("\"{}\"", kHubName)));
+    text_ += fmt::format("{}\n", line);
+  }
+  // One rule for each family that has prefixes, with "ip" or "ip6" for {0} and the prefixes for {1}.
+  template <typename Prefixes>
+  void for_each_family(const Prefixes& prefixes, std::string_view form);
+
+  void arriving();
+  void forward();
+  void from_district();
+  void to_district();
+  void input();
+  void input_from_district();
+  void translate();
+  void leaving();
+  void leaving_check();
+  void accept_for_resolvers();
+  void accept_wanted_inbound();
+
+  const Settings& settings_;
+  const std::string uplink_;
+  const BorderPolicy& policy_;
+  const Surroundings& surroundings_;
+  std::vector<Prefix> district_;
+  std::vector<Prefix> management_;
+  std::set<Prefix> stood_in_for_;
+  std::vector<Prefix> check_sources_;
+  std::string text_;
+};
+
+Chains::Chains(const Settings& settings, const std::string& uplink, const BorderPolicy& policy,
+               const Surroundings& surroundings)
+    : settings_(settings),
+      uplink_(fmt::format("\"{}\"", uplink)),
+      policy_(policy),
+      surroundings_(surroundings),
+      district_{settings.pool.ipv4, kBesidePool},
+      check_sources_(check_sources(settings.pool)) {
+  if (settings.pool.ipv6) district_.push_back(*settings.pool.ipv6);
+  if (settings.management) management_.push_back(*settings.management);
+  if (policy.nat) stood_in_for_ = surroundings.own_in_pool;
+  if (stood_in_for_.contains(check_sources_[0])) check_sources_[0] = stand_in_for(check_sources_[0]);
+  chain("arriving", &Chains::arriving);
+  chain("from_district", &Chains::from_district);
+  chain("to_district", &Chains::to_district);
+  chain("forward", &Chains::forward);
+  chain("input_from_district", &Chains::input_from_district);
+  chain("input", &Chains::input);
+  if (policy.nat) chain("translate", &Chains::translate);
+  chain("leaving_check", &Chains::leaving_check);
+  chain("leaving", &Chains::leaving);
+}
+
+void Chains::chain(std::string_view name, void (Chains::*fill)()) {
+  text_ += fmt::format("chain {} {{\n", name);
+  (this->*fill)();
+  text_ += "}\n";
+}
+
+template <typename Prefixes>
+void Chains::for_each_family(const Prefixes& prefixes, std::string_view form) {
+  for (const bool v4 : {true, false}) {
+    std::vector<std::string> items;
+    for (const Prefix& prefix : prefixes) {
+      if (prefix.v4 == v4) items.push_back(to_string(prefix));
+    }
+    if (!items.empty()) rule(form, v4 ? "ip" : "ip6", fmt::format("{{ {} }}", fmt::join(items, ", ")));
+  }
+}
+
+// Before connections are tracked, this undoes what `leaving` does after the NAT.
+void Chains::arriving() {
+  rule("type filter hook prerouting priority raw - 10");
+  for (const Prefix& phone : stood_in_for_)
+    rule("ip saddr {0} iifname {hub} ip saddr set {1}", to_string(phone),
+         to_string(stand_in_for(phone).ipv4()));
+  for (size_t i = 0; i < kFarAway; ++i) {
+    const uint64_t tag = next_hop_tag(i);
+    rule("icmp type echo-reply @th,64,64 {0:#x} ip saddr set {1}", tag, to_string(far_away(true)[i].ipv4()));
+    rule("icmpv6 type echo-reply @th,64,64 {0:#x} ip6 saddr set {1}", tag,
+         to_string(Ipv6{far_away(false)[i].bytes}));
+  }
+}
+
+// It is last, since it judges the route that a packet has really been given, whatever marks and rules did.
+void Chains::forward() {
+  rule("type filter hook forward priority filter + 10");
+  rule("oifname {hub} goto to_district");
+  rule("iifname {hub} goto from_district");
+  // The daemon has turned forwarding on, so the border's other networks need a guard too.
+  rule("iifname != {uplink} accept");
+  accept_wanted_inbound();
+  rule("ct status dnat accept");
+  rule("counter drop comment \"unasked, for another network\"");
+}
+
+// Many servers never hear "packet too big", so both ends are told at the start what the path carries.
+constexpr const char* kClampSegments = "tcp flags & (syn | rst) == syn tcp option maxseg size set rt mtu";
+
+void Chains::from_district() {
+  rule(kClampSegments);
+  if (policy_.nat) {
+    // Under this border's address it would draw a reset, and the connection may yet go on by its own.
+    rule(
+        "meta nfproto ipv4 ct state new tcp flags & (fin | syn | rst | ack) != syn counter drop "
+        "comment \"from the middle of an unknown connection\"");
+    rule(
+        "meta nfproto ipv4 oifname {uplink} ct state invalid,untracked counter drop "
+        "comment \"NAT would pass over it\"");
+  }
+  rule("ct status dnat accept");
+  // Answers to a connection that `to_district` has let in.
+  rule("ct direction reply accept");
+  for_each_family(management_, "{0} saddr {1} accept");
+  for_each_family(opened_by(settings_, policy_.open_prefixes), "{0} daddr {1} accept");
+  accept_for_resolvers();
+  rule("oifname != {uplink} counter drop comment \"not by the uplink\"");
+  for_each_family(check_sources_, "{0} saddr {1} accept");
+  std::vector<Prefix> closed = private_ranges();
+  std::ranges::copy(surroundings_.uplink_subnets, std::back_inserter(closed));
+  for_each_family(closed, "{0} daddr {1} counter drop comment \"private, or the uplink's own subnet\"");
+}
+
+void Chains::to_district() {
+  rule(kClampSegments);
+  accept_wanted_inbound();
+  for_each_family(management_, "{0} daddr {1} iifname != {uplink} accept");
+  // A packet that must be fragmented only passes through. So does one from a host that phones may reach,
+  // if its interface does not forward.
+  rule("iifname != {hub} counter drop comment \"unasked, for the district\"");
+  for_each_family(district_, "{0} saddr {1} accept");
+  std::vector<Prefix> reachable = opened_by(settings_, policy_.open_prefixes);
+  std::ranges::copy(resolvers_of(settings_), std::back_inserter(reachable));
+  for_each_family(reachable, "{0} saddr {1} counter drop comment \"unasked, for the district\"");
+}
+
+void Chains::accept_for_resolvers() {
+  const std::vector<Prefix> resolvers = resolvers_of(settings_);
+  for_each_family(resolvers, "{0} daddr {1} meta l4proto {{ 6, 17 }} th dport {{ 53, 853 }} accept");
+  for_each_family(resolvers, "{0} daddr {1} meta l4proto {{ 1, 58 }} accept");
+}
+
+void Chains::accept_wanted_inbound() {
+  rule("ct state established,related accept");
+  for (const std::string& name : policy_.inbound_from) rule("iifname \"{0}\" accept", name);
+}
+
+// The internet may reach the border at the uplink's own addresses, but not at those inside the district.
+void Chains::input() {
+  rule("type filter hook input priority filter + 10");
+  for_each_family(district_, "iifname {hub} {0} saddr {1} goto input_from_district");
+  rule("iifname != {uplink} accept");
+  accept_wanted_inbound();
+  rule("fib daddr . iif type {{ local, broadcast }} accept");
+  for (const auto* prefixes : {&district_, &management_})
+    for_each_family(*prefixes, "{0} daddr {1} counter drop comment \"unasked, for the district\"");
+}
+
+// The guards know the border's addresses, but not what a route or a rule makes local.
+void Chains::input_from_district() {
+  rule("ct state established,related accept");
+  rule("ct status dnat accept");
+  accept_for_resolvers();
+  for (const uint16_t port : policy_.open_ports) rule("meta l4proto {{ 6, 17 }} th dport {0} accept", port);
+  rule("counter drop comment \"for the border itself\"");
+}
+
+// The first NAT that takes a connection keeps it, so this comes after the operator's own.
+void Chains::translate() {
+  rule("type nat hook postrouting priority srcnat + 90");
+  rule("iifname {hub} oifname {uplink} meta nfproto ipv4 masquerade");
+  rule("ip saddr {0} oifname {uplink} masquerade", to_string(kBesidePool));
+}
+
+void Chains::leaving() {
+  rule("type filter hook postrouting priority srcnat + 200");
+  for (const Prefix& phone : stood_in_for_)
+    rule("ip daddr {0} oifname {hub} ip daddr set {1}", to_string(stand_in_for(phone)),
+         to_string(phone.ipv4()));
+  for_each_family(check_sources_, "meta l4proto {{ 1, 58 }} ct original {0} saddr {1} goto leaving_check");
+}
+
+// A check is routed as a packet for the internet, and then handed to the gateway as a ping for itself.
+void Chains::leaving_check() {
+  rule("oifname {hub} accept");
+  rule("@th,64,64 != {0:#x}-{1:#x} accept", next_hop_tag(0), next_hop_tag(kFarAway - 1));
+  rule("meta nfproto ipv4 ip daddr set rt ip nexthop");
+  rule("meta nfproto ipv6 ip6 daddr set rt ip6 nexthop");
+  // A route with no gateway has left the address as it was.
+  for (const bool v4 : {true, false}) for_each_family(far_away(v4), "{0} daddr {1} drop");
+}
+
+}  // namespace
+
+std::string firewall_chains(const Settings& settings, const std::string& uplink, const BorderPolicy& policy,
+                            const Surroundings& surroundings) {
+  return Chains(settings, uplink, policy, surroundings).take();
+}
+
+}  // namespace tidemesh::os

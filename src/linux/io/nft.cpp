@@ -1,0 +1,59 @@
+#include "linux/io/nft.hpp"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include "linux/io/system.hpp"
+#include "linux/io/text.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+constexpr const char* kProgram = "/usr/sbin/nft";
+constexpr size_t kLongestOutput = 1 << 20;
+
+void run_nft(std::vector<std::string> arguments) {
+  const std::string doing = fmt::format("a border needs nftables, and cannot run {}", kProgram);
+  std::array<int, 2> ends{};
+  check(pipe2(ends.data(), O_CLOEXEC), doing);
+  const Fd from_child(ends[0]);
+  Fd to_parent(ends[1]);
+  posix_spawn_file_actions_t outputs;
+  posix_spawn_file_actions_init(&outputs);
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
+    posix_spawn_file_actions_adddup2(&outputs, to_parent.get(), output);
+  arguments.insert(arguments.begin(), kProgram);
+  std::vector<char*> argv(arguments.size() + 1);
+  std::ranges::transform(arguments, argv.begin(), [](std::string& each) { return each.data(); });
+  pid_t child = 0;
+  const int error = posix_spawn(&child, kProgram, &outputs, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&outputs);
+  if (error != 0) fail(error, doing);
+  to_parent = Fd();
+  const Buffer output = read_all(from_child, kLongestOutput, doing);
+  int status = 0;
+  if (waitpid(child, &status, 0) == child && status == 0) return;
+  // The first line has the cause, and the rest quotes the whole table.
+  const std::string cause(output.begin(), std::ranges::find(output, '\n'));
+  fail(ECANCELED, fmt::format("nft refuses the table inet {} ({})", kFirewallTable, trim(cause)));
+}
+
+// Only a table that exists can be deleted.
+std::string removal() { return fmt::format("table inet {0}\ndelete table inet {0}\n", kFirewallTable); }
+
+std::string replacement(const std::string& chains) {
+  return fmt::format("{}table inet {} {{\n{}}}\n", removal(), kFirewallTable, chains);
+}
+
+}  // namespace
+
+void load_firewall(const std::string& chains) { run_nft({replacement(chains)}); }
+
+void rehearse_firewall(const std::string& chains) { run_nft({"--check", replacement(chains)}); }
+
+void remove_firewall() {
+  if (access(kProgram, X_OK) == 0) run_nft({removal()});
+}
+
+}  // namespace tidemesh::os

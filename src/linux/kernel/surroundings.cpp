@@ -1,0 +1,114 @@
+#include "linux/kernel/surroundings.hpp"
+
+#include <linux/fib_rules.h>
+#include <net/if.h>
+
+#include "linux/kernel/exits.hpp"
+#include "linux/kernel/interface_setup.hpp"
+
+namespace tidemesh::os {
+namespace {
+
+// Up to release 0.4.0, a lamppost's rules before this priority applied to phones. A border's still do, up
+// to the main table's.
+constexpr uint32_t kFormerPhonesPriority = 11600;
+constexpr uint32_t kMainPriority = 32766;
+
+struct OthersRule {
+  OthersRule(const fib_rule_hdr& header, const Attributes& attributes)
+      : from(attributes.prefix(FRA_SRC, header.family, header.src_len)),
+        entrance(attributes.text(FRA_IIFNAME)),
+        priority(attributes.get<uint32_t>(FRA_PRIORITY)),
+        mark(attributes.get<uint32_t>(FRA_FWMARK)),
+        mask(attributes.get<uint32_t>(FRA_FWMASK)),
+        refuses(header.action >= FR_ACT_BLACKHOLE),
+        inverted((header.flags & FIB_RULE_INVERT) != 0) {}
+
+  bool covers(const Pool& pool) const {
+    const std::optional<Prefix> phones = from.v4 ? pool.ipv4 : pool.ipv6;
+    return phones && (inverted || from.contains(*phones) || phones->contains(from));
+  }
+  // Only its own packets have this mark.
+  bool is_tailscales() const { return mark == 0x80000 && mask == 0xff0000; }
+  // Its refusals are for when every provider has failed.
+  bool is_mwan3s() const { return mask == 0x3f00; }
+
+  Prefix from;
+  std::string entrance;
+  uint32_t priority;
+  uint32_t mark;
+  uint32_t mask;
+  bool refuses;
+  bool inverted;
+};
+
+// Empty if the rule does what it was meant to, or was not meant for phones.
+std::string fault_of(const OthersRule& rule, const Roles& roles) {
+  const bool names_entrance = !rule.entrance.empty() && (rule.entrance == roles.access ||
+                                                         std::ranges::count(roles.mesh, rule.entrance) != 0);
+  if (!roles.uplink.empty()) {
+    if (!names_entrance || rule.priority >= kMainPriority) return "";
+    return fmt::format("goes by iif {}, but phones' packets come in by {}; name that in its place",
+                       rule.entrance, kHubName);
+  }
+  const bool by_mark = rule.mark != 0 && !rule.is_tailscales() && !rule.is_mwan3s();
+  const bool picks_phones = names_entrance || (rule.entrance.empty() && (by_mark || rule.from.length != 0));
+  if (!rule.refuses || !picks_phones || rule.priority >= kFormerPhonesPriority) return "";
+  return "would bar no phone, since only a border's rules apply to phones; move it there, or give it iif lo";
+}
+
+void read_others_rules(Netlink& netlink, const Pool& pool, const Roles& roles, Surroundings& found) {
+  netlink.dump<fib_rule_hdr>(RTM_GETRULE, [&](const fib_rule_hdr& header, const Attributes& attributes) {
+    if (header.family != AF_INET && header.family != AF_INET6) return;
+    const OthersRule rule(header, attributes);
+    const auto maker = attributes.get<uint8_t>(FRA_PROTOCOL);
+    if (maker == kProtocol || maker == RTPROT_KERNEL || !rule.covers(pool)) return;
+    found.has_rules = true;
+    const std::string fault = fault_of(rule, roles);
+    if (!fault.empty() && found.faults.size() < kMostSurroundings) {
+      found.faults.push_back(
+          fmt::format("the {} routing rule {} {}", family_name(rule.from), rule.priority, fault));
+    }
+    const bool steers = rule.mark != 0 && !rule.refuses && !rule.inverted && !rule.is_tailscales();
+    if (steers && found.marks.size() < kMostSurroundings) found.marks.insert(rule.mark);
+  });
+}
+
+// The routes tell more than the addresses: one from DHCPv6 has no subnet, and gets it by an advertisement.
+void read_uplink(Netlink& netlink, const Pool& pool, int uplink, Surroundings& found) {
+  std::set<Prefix> own;
+  std::set<Prefix> on_link;
+  netlink.dump<rtmsg>(RTM_GETROUTE, [&](const rtmsg& route, const Attributes& attributes) {
+    if (route.rtm_family != AF_INET && route.rtm_family != AF_INET6) return;
+    const Prefix to = attributes.prefix(RTA_DST, route.rtm_family, route.rtm_dst_len);
+    const bool by_uplink = attributes.get<int>(RTA_OIF) == uplink;
+    if (route.rtm_type == RTN_LOCAL && by_uplink) own.insert(to);
+    const bool taken = (route.rtm_type == RTN_LOCAL || route.rtm_type == RTN_BROADCAST) && to.length == 32;
+    if (taken && pool.ipv4.contains(to) && to.ipv4() != pool.gateway() &&
+        found.own_in_pool.size() < kMostSurroundings)
+      found.own_in_pool.insert(to);
+    // A VPN's two halves of the internet are no subnets.
+    const bool direct = attributes.bytes(RTA_GATEWAY).empty() && attributes.bytes(RTA_VIA).empty();
+    if (route.rtm_type == RTN_UNICAST && by_uplink && direct && to.length >= 8) on_link.insert(to);
+  });
+  std::erase_if(on_link, [&](const Prefix& subnet) {
+    return std::ranges::none_of(own, [&](const Prefix& address) { return subnet.contains(address); });
+  });
+  if (on_link.size() > kMostSurroundings) {
+    on_link.erase(std::next(on_link.begin(), kMostSurroundings), on_link.end());
+    found.faults.push_back(
+        fmt::format("the uplink has over {} subnets, and only so many can be closed", kMostSurroundings));
+  }
+  found.uplink_subnets = std::move(on_link);
+}
+
+}  // namespace
+
+Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles) {
+  Surroundings found;
+  read_others_rules(netlink, pool, roles, found);
+  if (!roles.uplink.empty()) read_uplink(netlink, pool, if_nametoindex(roles.uplink.c_str()), found);
+  return found;
+}
+
+}  // namespace tidemesh::os

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <set>
+
+#include "core/settings.hpp"
+#include "linux/kernel/netlink.hpp"
+
+// What others have set up on this router, as far as it bears on phones. Reading it takes the routing lock.
+namespace tidemesh::os {
+
+struct Roles;
+
+// Each list holds this many at most.
+inline constexpr size_t kMostSurroundings = 64;
+
+struct Surroundings {
+  // Routing rules that are meant for phones and do not apply to them, and the like. One sentence for each.
+  std::vector<std::string> faults;
+  // The rest is read only on a border.
+  bool has_rules = false;    // of others, that may apply to phones
+  std::set<uint32_t> marks;  // by which rules may send phones to the uplink
+  std::set<Prefix> uplink_subnets;
+  std::set<Prefix> own_in_pool;  // phones' IPv4 addresses that the kernel takes for its own
+};
+
+Surroundings read_surroundings(Netlink& netlink, const Pool& pool, const Roles& roles);
+
+}  // namespace tidemesh::os
