@@ -12,6 +12,9 @@ constexpr Duration kRingSettles = 1s;
 constexpr Duration kReviewEvery = 2s;
 // Strangers have answered by then, even over slow links.
 constexpr Duration kJoining = 30s;
+// Catching up first spares the flood the claims that others have. But it may take any time, and some claims
+// may be on this disk alone.
+constexpr Duration kDiskWaits = 3500ms;
 
 }  // namespace
 
@@ -29,6 +32,7 @@ Leasing::Leasing(Context& context, table::Table& table, const table::Readiness& 
   if (helpers_.store.routers().contains(context_.id.hardware()))
     agreed_size_ = helpers_.store.agreed_size().value_or(ring_.size());
   if (agreed_size_ != 0 && agreed_size_ < ring_.size()) ring_.on_grown(agreed_size_);
+  context_.after(disk_timer_, kDiskWaits, [this] { publish_disk(); });
 }
 
 // To a router that it hears of only from a stranger, this one is new, whichever others it has met.
@@ -65,6 +69,12 @@ void Leasing::on_caught_up() {
   }
   // The lease file may have come since the start.
   for (const uint32_t hardware : helpers_.store.routers()) ring_.remember(hardware, context_.started);
+  publish_disk();
+  ownership_.steward.on_caught_up(*this, restarted && !std::exchange(has_caught_up_, true));
+}
+
+void Leasing::publish_disk() {
+  disk_timer_.cancel();
   std::vector<Claim> disk = helpers_.store.recall();
   table_.resume(disk, helpers_.store.clocks());
   for (Claim& record : disk) {
@@ -72,7 +82,7 @@ void Leasing::on_caught_up() {
       record.deadline = table_.clock().reading_at(record.until);
     record = dated(record, table_.clock());
   }
-  ownership_.on_caught_up(*this, disk, restarted && !std::exchange(has_caught_up_, true));
+  ownership_.on_disk_read(*this, disk);
   table_.end_disk();
 }
 

@@ -45,8 +45,6 @@ class Leasing final : ownership::Environment {
   void on_message(RouterId from, const Message& message);
 
   const ownership::Ring& ring() const override { return ring_; }
-  std::vector<Mac> lent(Ipv4 address) const { return ownership_.steward.lent(address, context_.now); }
-  bool tight() const { return ownership::tight(*this); }
 
  private:
   using Ticket = ownership::Ticket;
@@ -92,6 +90,7 @@ class Leasing final : ownership::Environment {
   }
   void report_barred(Mac phone, Ipv4 address) override { helpers_.conflicts.on_use(phone, address); }
 
+  void publish_disk();
   void save_ring();
   void save_ring_soon();
 
@@ -108,6 +107,7 @@ class Leasing final : ownership::Environment {
   std::map<std::optional<Mac>, Timer> timers_;  // one for each open exchange, and the steward's
   std::vector<Message> to_self_;                // two at most for each open exchange
   Timer to_self_timer_;
+  Timer disk_timer_;
   Timer ring_timer_;
   Timer stranger_timer_;
   Time joining_until_ = Time::min();  // it knew only a few routers, and has met others

@@ -8,7 +8,7 @@ namespace tidemesh::mesh {
 
 struct Batch {
   static constexpr Topic kTopic = Topic::batch;
-  static constexpr size_t kMaxHeader = 17;  // with the lengths of both parts
+  static constexpr size_t kMaxHeader = 19;  // with the lengths of both parts
   Sequence number = 0;
   Duration age{};  // of one that is sent again
   uint16_t span = 0;
@@ -68,7 +68,7 @@ struct Fetch {
 
 struct Page {
   static constexpr Topic kTopic = Topic::page;
-  static constexpr size_t kMaxHeader = 17;
+  static constexpr size_t kMaxHeader = 17;  // a last page has one more, for which its last row leaves room
   static constexpr Anchor kNoMore = 0xffff;
   Sequence stamp = 0;
   Anchor first = 0;

@@ -73,7 +73,7 @@ void Session::on_message(const Page& page) {
   if (page.first != cursor_ || synced() || page_) return;
   if (!inbox_) inbox_.emplace(shared_.context, shared_.links, neighbour_, page.stamp);
   unanswered_ = 0;
-  overtaken_ = babel::newer(inbox_->next(), page.stamp);
+  overtaken_ = follows(inbox_->next(), page.stamp);
   if (overtaken_) {
     fetch_at_ = shared_.context.now;
     return;

@@ -23,7 +23,7 @@ void Outbox::send(const Batch& batch, Urgency urgency) {
 
 const KeptBatch* Outbox::find(Sequence sequence) const {
   const auto& batch = ring_[sequence % kRingSize];
-  return static_cast<Sequence>(next_ - 1 - sequence) < kRingSize && batch ? &*batch : nullptr;
+  return next_ - 1 - sequence < kRingSize && batch ? &*batch : nullptr;
 }
 
 void Outbox::on_request(NeighbourId neighbour, const Request& request) {
@@ -58,7 +58,7 @@ Time Outbox::poll() {
     for (const auto& [neighbour, repairs] : repairs_) {
       if (repairs.wanted.empty()) continue;
       const std::pair turn(links_.repair_ready_at(neighbour),
-                           -static_cast<Sequence>(next_ - repairs.wanted.front()));
+                           static_cast<int>(repairs.wanted.front() - next_));
       if (turn < first) std::tie(first, chosen) = std::pair(turn, neighbour);
     }
     if (first.first > context_.now) return first.first;
@@ -67,8 +67,7 @@ Time Outbox::poll() {
 }
 
 bool Inbox::expect(Sequence end) {
-  // No late batch is this old, so the numbers have gone half round unseen.
-  if (!babel::newer(end, next_)) return static_cast<Sequence>(next_ - end) <= 2 * kRingSize;
+  if (!follows(end, next_)) return true;
   if (index(end) > kRingSize) return false;
   if (index(end) > window_.size())
     window_.resize(index(end), {.missed = context_.now, .ask_at = first_ask()});

@@ -76,7 +76,7 @@ class Inbox {
 
   Time first_ask() const;
   Duration longest_wait() const;
-  size_t index(Sequence sequence) const { return static_cast<Sequence>(sequence - next_); }
+  size_t index(Sequence sequence) const { return sequence - next_; }
 
   Context& context_;
   Links& links_;

@@ -12,8 +12,10 @@ namespace tidemesh::mesh {
 
 using babel::Distance;
 
-// Numbers a router's batches, and wraps.
-using Sequence = uint16_t;
+// Numbers a router's batches, and wraps. A turn takes years, so no pause of a neighbour can hide one.
+using Sequence = uint32_t;
+
+constexpr bool follows(Sequence later, Sequence earlier) { return static_cast<int32_t>(later - earlier) > 0; }
 
 // One fact about one of the sender's anchors. Several kinds are relative to the distance that the
 // sender last gave for it, which a reliable stream makes safe.

@@ -2,7 +2,7 @@
 
 namespace tidemesh::ownership {
 
-void Ownership::on_caught_up(Environment& env, std::span<const Claim> disk, bool restarted) {
+void Ownership::on_disk_read(Environment& env, std::span<const Claim> disk) {
   for (const Claim& record : disk) {
     if (record.until <= env.now()) continue;
     if (record.state == Claim::State::lent) {
@@ -11,7 +11,6 @@ void Ownership::on_caught_up(Environment& env, std::span<const Claim> disk, bool
       env.publish(record);
     }
   }
-  steward.on_caught_up(env, restarted);
 }
 
 void Ownership::on_ready(Environment& env) {

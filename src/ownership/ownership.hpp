@@ -11,8 +11,7 @@ struct Ownership {
   Granter granter;
   Steward steward;
 
-  // `disk` is what the router had saved, and `restarted` is as for the Steward.
-  void on_caught_up(Environment& env, std::span<const Claim> disk, bool restarted);
+  void on_disk_read(Environment& env, std::span<const Claim> disk);
   void on_ready(Environment& env);
   void on_claim_merged(Environment& env, const Claim& record) { steward.on_claim_merged(env, record); }
   void on_message(Environment& env, RouterId from, const Message& message);

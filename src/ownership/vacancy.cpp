@@ -1,8 +1,11 @@
 #include "ownership/vacancy.hpp"
 
+#include <bit>
+
 namespace tidemesh::ownership {
 
 constexpr size_t kHeadroom = 4096;
+constexpr uint32_t kSmallestPool = 16;
 
 bool small(const Environment& env) { return env.settings().pool.size() <= kHeadroom; }
 
@@ -16,6 +19,9 @@ bool may_keep(const Environment& env, Ipv4 address, Mac phone) {
 }
 
 bool vacant(const Environment& env, Ipv4 address, Mac phone) {
+  // The pool may have grown, and to phones with the old mask this is the broadcast address.
+  const uint32_t up_to = env.settings().pool.index(address) + 1;
+  if (up_to >= kSmallestPool && std::has_single_bit(up_to)) return false;
   const auto rests = [&](const Claim& record) {
     if (record.until <= env.now()) return false;
     if (record.state == Claim::State::declined) return true;

@@ -67,5 +67,6 @@ def share_of(record: Record, routers: frozenset[int], wiped: set[int]) -> set[st
         sure = router not in wiped or steps == len(seats)
         return router in routers and (sure or counts(index - 1, steps + 1))
 
-    return {str(first + offset) for offset in range(record.pool_size)
+    smaller_broadcasts = {(1 << bits) - 3 for bits in range(4, 21)}  # which are never handed out
+    return {str(first + offset) for offset in set(range(record.pool_size)) - smaller_broadcasts
             if not seats or counts(bisect.bisect_left(seats, (offset + 1, 0, 0)) - 1)}

@@ -100,7 +100,8 @@ void start(World& world, const Bounds& bounds, Index index, Disk disk, std::opti
       router.ring.remember(hardware, world.now);
     for (const Claim& record : world.routers[*neighbour]->table) turn.learn(record);
   }
-  router.ownership.on_caught_up(turn, saved, ran && neighbour);
+  router.ownership.on_disk_read(turn, saved);
+  router.ownership.steward.on_caught_up(turn, ran && neighbour);
   for (const Claim& record : saved) {
     const auto later_grant = [&](const Claim& other) {
       return other.address == record.address && other.generation > record.renewed;

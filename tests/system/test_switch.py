@@ -150,7 +150,6 @@ def test_a_router_makes_no_switch_that_was_undone_though_it_hears_only_a_straggl
     holds_for("it keeps running", late.daemon.running, 30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under the old mask it is the broadcast address")
 def test_an_older_phone_reaches_one_that_asks_for_the_last_address_of_the_former_pool(net: Network) -> None:
     west, east = routers = started(net, 2)
     older = net.phone("older", west)

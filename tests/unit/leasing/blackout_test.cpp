@@ -51,6 +51,17 @@ TEST_F(Blackout, ARouterThatDiesWhileItFloodsItsDiskHoldsTheOthersUpForSecondsOn
   EXPECT_TRUE(run_until(7s, [&] { return posts[0].router->status().ready; }));
 }
 
+TEST_F(Blackout, ASlowCatchUpDoesNotKeepARoutersOwnLeasesOutOfItsTable) {
+  ASSERT_EQ(leases_when_ready(0), kLeases);
+  delay = 150ms;
+  run(10s);
+  posts[0].disk = disk_with_leases(kLeases, 1);
+  start(0);
+  run(4s);
+  ASSERT_LT(posts[0].router->status().leases, kLeases);
+  EXPECT_EQ(posts[0].router->leases(Mac::of(0x02dd'0000'0000 + kLeases)).size(), 1U);
+}
+
 struct SlowReturnOfPower : Street {
   SlowReturnOfPower() : Street(30) {}
 };

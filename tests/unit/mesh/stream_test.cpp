@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/messages.hpp"
+#include "mesh/stream.hpp"
 #include "mesh/tempo.hpp"
 #include "unit/mesh/node.hpp"
 
@@ -55,18 +56,33 @@ TEST(Stream, TheMiddleOfALongDistrictHurriesLikeItsEnds) {
   EXPECT_LT(batches_in_the_middle(2, 4s), 23U);
 }
 
-TEST(Stream, NumbersWrap) {
+TEST(Stream, NumbersGoPastSixteenBits) {
   MeshNetwork net(2);
   net.line({.loss = 0.2});
   net.run(3s);
-  // A whole turn, wherever the numbers began.
-  while (net.context(0).counters["mesh.batches"] < std::numeric_limits<mesh::Sequence>::max() + 500U) {
+  while (net.context(0).counters["mesh.batches"] < 66'000) {
     net[0].step();
     net.run(50ms);
   }
   net.run(2s);
   EXPECT_TRUE(net.counts_agree());
   EXPECT_EQ(net.breaches() + net.counted("mesh.sessions_broken"), 0);
+}
+
+TEST(Stream, NumbersWrap) {
+  MeshNetwork net(2);
+  net.line();
+  net.run(3s);
+  const NeighbourId neighbour = *net.peek(0).synced.begin();
+  mesh::Links links(net.context(0), net[0].speaker);
+  links.add(neighbour);
+  mesh::Inbox inbox(net.context(0), links, neighbour, UINT32_MAX - 1);
+  for (const mesh::Sequence number : {1U, UINT32_MAX, 0U, UINT32_MAX - 1}) {
+    ASSERT_TRUE(inbox.expect(number + 1));
+    inbox.put({.number = number});
+  }
+  for (const mesh::Sequence number : {UINT32_MAX - 1, UINT32_MAX, 0U, 1U})
+    EXPECT_EQ(inbox.take().value().at(net.context(0).now).number, number);
 }
 
 // The next Hello shows the loss, and a request and its repair follow at once.

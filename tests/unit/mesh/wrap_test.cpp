@@ -60,12 +60,15 @@ TEST(Wrap, ARouterThatStoodStillDoesNotTakeNewBatchesForOldOnes) {
 }
 
 // As when this router's clock stood still with it.
-TEST(Wrap, ASessionStartsAgainIfItsNumbersHaveGoneHalfRound) {
-  MeshNetwork net(2);
-  net.line();
-  net.run(5s);
-  net[0].mesh.on_message(*net.peek(0).synced.begin(), encode(mesh::StreamEnd{40'000}), true);
-  EXPECT_EQ(net.counted("mesh.sessions_broken"), 1);
+TEST(Wrap, ASessionStartsAgainIfItsNumbersHaveGoneFarOn) {
+  for (const mesh::Sequence missed : {40'000, 65'530, 65'536}) {
+    MeshNetwork net(2);
+    net.line();
+    net.run(5s);
+    const mesh::Sequence next = net.context(1).counters["mesh.batches"];
+    net[0].mesh.on_message(*net.peek(0).synced.begin(), encode(mesh::StreamEnd{next + missed}), true);
+    EXPECT_EQ(net.counted("mesh.sessions_broken"), 1) << missed;
+  }
 }
 
 }  // namespace

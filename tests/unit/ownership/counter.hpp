@@ -21,7 +21,8 @@ class Counter : public testing::Test, public Environment {
 
   // With what its disk holds, and a welcome from the other router.
   void start(std::span<const Claim> disk = {}) {
-    rules.on_caught_up(*this, disk, false);
+    rules.on_disk_read(*this, disk);
+    rules.steward.on_caught_up(*this, false);
     rules.on_message(*this, kOther, Welcome{.successor = kSelf.hardware()});
     sent.clear();
   }

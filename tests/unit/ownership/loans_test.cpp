@@ -1,4 +1,5 @@
 #include "counter.hpp"
+#include "ownership/vacancy.hpp"
 
 namespace tidemesh::ownership {
 namespace {
@@ -150,6 +151,25 @@ TEST_F(LastAddress, IsAskedForAgainThoughOtherPhonesFindThePoolFull) {
   }
   ASSERT_TRUE(pool_full);
   EXPECT_GE(repeats, 3U);
+}
+
+// Another router of this fragment may not have heard of the stranger yet, and take its arc for its own.
+TEST_F(Loans, NoneIsAskedOfARouterThatHasJustComeHoweverLargeThePool) {
+  rules.steward.on_caught_up(*this, true);  // after a restart, it lends none of its own unused addresses
+  start();
+  ask(Kind::discover);
+  pass(Ring::kAbsentAfter - 10ms);
+  EXPECT_THAT(take<Borrow>(), IsEmpty());
+  pass(500ms);
+  EXPECT_FALSE(take<Borrow>().empty());
+}
+
+TEST_F(Loans, TheBroadcastAddressOfASmallerPoolIsKeptByItsPhoneButGivenToNoOther) {
+  for (const uint32_t size : {16, 1024, 131'072}) {
+    EXPECT_FALSE(vacant(*this, chosen.pool.at(size - 1), kPhone));
+    EXPECT_TRUE(may_keep(*this, chosen.pool.at(size - 1), kPhone));
+    EXPECT_TRUE(vacant(*this, chosen.pool.at(size), kPhone));
+  }
 }
 
 }  // namespace
