@@ -14,3 +14,5 @@ in its first 2 s back from a split, for this very reason, but a stranger had no 
 **Still so.** In a larger pool a router borrows from such a one at once, as it does after a split. The two would have to draw one address of a large arc within the time that a route takes to spread.
 
 **Tests.** `crowd-as-strangers-meet` fails on 20 of 20 seeds without the fix, and on none with it. `Ring.ARouterHasJustComeIfItWasAStrangerOrAbsent` has the rule.
+
+**Since 0.5** the 2 s hold in every pool. `Loans.NoneIsAskedOfARouterThatHasJustComeHoweverLargeThePool` has the rule.

@@ -11,3 +11,6 @@
 **Still so.** If the clock stood still too, and the numbers have come round to within about 600 of where they were, the gap goes unseen. That is under one in a hundred of such pauses.
 
 **Tests.** The last two of `tests/unit/mesh/wrap_test.cpp`.
+
+**Since 0.5** the numbers have 32 bits, so a turn takes years and the rule of 512 is gone. A batch is a byte longer after the first two million.
+Starting them just short of zero, so that every run wraps, was tried. The five-byte numbers at each start moved four tests of pacing and routes, so they start at 0.

@@ -95,7 +95,8 @@ Share::Share(const Inquiry& inquiry, RouterIndex router, Duration from, Duration
     size_ += arcs_.back().size;
   }
   // The broadcast address of a smaller pool is never handed out.
-  for (uint32_t smaller = 16; smaller < pool_.size(); smaller *= 2) size_ -= arc_of(pool_.at(smaller - 1)) != nullptr;
+  for (uint32_t smaller = 16; smaller < pool_.size(); smaller *= 2)
+    size_ -= arc_of(pool_.at(smaller - 1)) != nullptr;
 }
 
 const Share::Arc* Share::arc_of(Ipv4 address) const {

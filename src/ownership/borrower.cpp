@@ -92,8 +92,7 @@ bool Borrower::ask_anyone(Environment& env, const Borrow& wanted) {
     std::vector<RouterId> others = env.nearest_first();
     // One that has only just come may not have heard yet of the router that was handing out its arc.
     for (const RouterId router : others) {
-      if (env.ring().just_came(router, env.now()) && !among(passed_, router))
-        passed_.push_back(router);
+      if (env.ring().just_came(router, env.now()) && !among(passed_, router)) passed_.push_back(router);
     }
     std::erase_if(others, [&](RouterId router) { return among(passed_, router); });
     if (ask(choose(env, wanted.phone, others))) return true;

@@ -35,13 +35,6 @@ class Steward {
   void on_saved(Environment& env, const Claim& loan);
   void on_claim_merged(Environment& env, const Claim& record);
 
-  std::vector<Mac> lent(Ipv4 address, Time now) const {
-    std::vector<Mac> phones;
-    for (const Lent& each : loans_) {
-      if (each.claim.address == address && each.claim.until > now) phones.push_back(each.claim.phone);
-    }
-    return phones;
-  }
   bool open() const { return open_; }
   auto fields() {
     return std::tie(loans_, introductions_, repeated_, open_, rejoined_, met_, merging_until_, wary_until_);

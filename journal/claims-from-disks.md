@@ -1,0 +1,47 @@
+# A claim from a disk is a record of its own
+
+**Problem.** In 0.4.0 a disk's copy of a claim was the same record as the running one, with a longer life. So copies differed, routers published them again to agree,
+and a dead claim ranked as high as a running one. Seven known issues came from that, and each fix had added a rule: `reconcile`, eight stamps of slack in every ending,
+a rank for 0.3.0's files, and a weakest claim for a prefix that had been advertised.
+
+**Rule.** The deadline is part of the record, and marks it as *recalled* until the phone renews. The order is firm, then not recalled, then generation. No router lengthens a claim.
+A prefix from a recalled claim is advertised for 300 s, since Android ignores one of under 180 s.
+
+## What each part gained alone
+
+| Change | Gain |
+|---|---|
+| The mark and the rank | A backup's dead lease no longer beats a running one when every disk was lost. No test breaks. |
+| No lengthening | Nothing but less code. Three tests of lengthening go. |
+| An idle router writes its clock each minute | `dead-lease-after-every-router-was-off` goes from 20 failing seeds of 20 to none. |
+| The log of grants jumps to a fixed mark after the disk | A gap of 1 s in a disk's flood no longer passes for its end. It replaces a guess of 500 bits a lease. |
+| The disk is published after 3.5 s at the latest | See below. |
+| A retired location is final | `running-claim-revives-crossed-locations` loops on no seed of 20, where it did on 19. A router now repeats a leased sleeper's location. |
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Recalled ranks below tentative | Running firm leases lose their addresses after a power cut. Two scenarios break, and 3 of 1,000 `--conflicts` seeds against none. |
+| The same, until the phone's request vouches for it | One scenario breaks, and 5 of those seeds. |
+| Wall-clock time | It needs a battery clock, and one that is ahead would end confirmed leases. It does not mend the backup's case. Seven tests break. |
+| A disk's flood ends with its first record that is not recalled | By reasoning. Copies from several disks supersede each other, so a run may end in a skip in the middle of a disk. |
+| Of two recalled copies, the earlier deadline stands | By reasoning. A disk's entry also covers the earlier renewals that it replaced, and one of those may be longer. |
+
+## Wrong guesses
+
+- **That copies no longer need to share their life.** The deadline is in the record, so it seemed that copies were alike. The model found two routers that renew a lease with one stamp,
+  one of them with time in hand for a slow save. The phone may have heard of the longer, so `share_life` stays.
+- **That the prefix could be capped where the lease's time is read.** The advertiser then takes the lease to be running out, and to have been renewed at each look, so by reading it would probe and advertise every few seconds.
+  The cap is on the lifetime that is advertised, and a test counts the advertisements.
+
+## A lease that its own granter lacked
+
+`explore --slow --first 310001699` found a router without five leases that it had acknowledged, 7 s after a restart. Nothing was lost. Its only link had a round trip of 0.5 s and kept failing,
+so it had not caught up, and it published its disk only after that. The wait spares the flood what others have, but nothing bounded it. A recalled claim does no harm if it comes early, so the wait now ends after 3.5 s.
+That router's phones still wait for the catch-up, which is the known issue of a start behind a very slow link.
+
+## Cost
+
+A file with no deadlines, as 0.3.0 wrote, gets them by the present clock. So a dead lease from one runs for up to a lease length, and loses to running ones.
+If the whole district loses power in that time, both are recalled, and the generation decides. Four tests of the old rank after a blackout went.

@@ -1,0 +1,23 @@
+# What no router can know about a lease
+
+[Promises](../docs/promises.md#limits) states these limits. For each, here are two histories that give a router the same packets, disk and clock, and call for opposite answers.
+The tests are marked as expected to fail, and stay so.
+
+| Limit | One history | The other | Tests |
+|---|---|---|---|
+| A dead firm lease counts again | The router was off for two hours, and starts alone. The lease on its disk is over. | It was off for two seconds. The lease runs, and must be renewed as firm and kept from others. | `IsNotRenewedAsFirmByARouterThatStartsAlone`, `DoesNotBarARunningOneThatWalksToARouterThatStartsAlone` |
+| One address on both sides | Another phone has the address beyond the cut. | Nobody has, and this phone's lease is running. With no answer it would lose it. | `one-address-named-on-both-sides`, `first-start-behind-silent-links` |
+| Firm among nine | A confirming router was cut off for a second. | Its link lost those packets. | `ten-routers-never-at-once` |
+| A small fragment refuses a firm lease | The phone was promoted beyond the cut. | It is a tentative loser, and must be told. | `firm-lease-in-a-fragment-that-never-knew-ten`, `promoted-phone-returns-unnoticed` |
+| A second lease | An idle phone has an IPv4 lease that is unknown here. | It has only IPv6, and needs a lease. | `AnIdlePhoneWithALeaseAcrossASplitAndNoPrefixGetsNoSecondLease` |
+| No answer | The steward has hung. | It is slow, and has just lent the address to another phone. | `AnUnknownLeaseIsAnsweredThoughItsStewardIsSilent` |
+| A side forgets a phone | The phone came with a running lease, and the power went before the write. | It came after the power had gone, or has no lease. | None: no scenario can tell them apart either. |
+
+## What was tried
+
+| For | Change | Result |
+|---|---|---|
+| A dead firm lease | Wall-clock time, true on every router at boot | It ends the limit, but a lone lamppost has no such time. [More](claims-from-disks.md) |
+| Firm among nine | Bridge only one missed ballot | From 13 failing seeds of 101 to none. But a line of ten with 45% loss then gets no firm lease on 4 seeds of 5. |
+| A small fragment refuses | Never send that NAK | It mends both tests, and breaks four scenarios with tentative losers. The phone is renumbered either way. |
+| A side forgets a phone | A shorter wait before the write | From 5 s to 0.25 s took flash writes from 49 to 91 MB a day. No wait closes the window, since a sync takes time, and only holding the phone's packets until then would. |

@@ -1,0 +1,30 @@
+# A RELEASE ends no claim
+
+**Problem.** A RELEASE had to be ordered against requests at other routers, and nothing can order them. 0.4.0 had five guards, each for one more interleaving: a wait for renewals that were read late,
+another for INIT-REBOOTs, a raised generation for a lease from a disk, a limit of 32 records, and a rest of 3 minutes. An earlier release could still end a later lease, and a waiting request could still undo a release.
+
+**Rule.** A RELEASE stops delivery at its router, and writes no record. RFC 2131 §4.4.6 says that DHCP does not depend on releases, and a pool must already hold the phones that just walk away.
+
+**Gain.** Both tests of a lost lease pass. A request that was read late is answered at once, and not after 1 s. The five guards go, and so does asking the steward at each DISCOVER in a tight pool.
+The model needs `consultation` only for a renewal in a lease's last seconds, and `fresh_nonce` only for a late DECLINE.
+
+**Cost.** A released address stays taken for up to a lease length, so releases do not relieve a full pool, and `find` names the phone meanwhile.
+
+| Option | Why it lost |
+|---|---|
+| Honour a RELEASE only in a tight pool | It passes the same tests. But it keeps every guard, and the bug, in just those pools where the address is soon reused. |
+| Nothing supersedes a tentative claim with another nonce | One line, but tables then depend on the order of arrival. Two property tests break. |
+| Drop the released records of old files | By reasoning. Another disk would bring the lease back against the address's next holder. They are read as revoked. |
+
+## A DECLINE that crosses a renewal
+
+The guards had also kept a renewal that waited in a stalled router from undoing a later DECLINE. Without them the lease ran on.
+
+| Option | Result |
+|---|---|
+| A decline also ends its own claim's renewals that are stamped up to 5 s after it | Chosen. After a longer stall a router catches up first, and a new lease has a new nonce. It holds for every stall from 0.2 to 15 s, and with slow news, which 0.4.0 did not. |
+| It ends them whatever their stamp | By reasoning, a phone that crosses two cuts could lose a later lease. |
+| Stamp the decline with the present time | By reasoning, it would then end a new tentative lease with another nonce from the same tick. |
+
+**Still so.** A decline or revocation supersedes an earlier record of its phone with another nonce that it outlasts by 30 s. A router that starts alone, with a clock that lags, can give that phone the same address again with an earlier stamp.
+The ending then takes that lease at the merge. It is an address that the phone has declined or lost.
