@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "history/files.hpp"
 #include "linux/io/watched_file.hpp"
 #include "upgrade/service.hpp"
 
@@ -12,33 +13,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kLargestHistoryFile = 1 << 30;
 constexpr Duration kPatience = 15s;
-
-bool starts_with(Bytes whole, Bytes part) {
-  return part.size() <= whole.size() && std::ranges::equal(whole.first(part.size()), part);
-}
 
 bool same_router(Bytes identity, const std::string& state_dir) {
   const std::set<Mac> own = macs_in(os::bytes_of(os::read_text(state_dir + "/identity")));
   return std::ranges::any_of(macs_in(identity), [&](Mac mac) { return own.contains(mac); });
 }
 
-// A history file only grows, so of two copies the longer has all. The one that the daemon is writing is never
-// the shorter.
 void add_history(Backup& backup, const std::string& folder) {
   for (const fs::path& file : backup.history) {
-    const std::string live = folder / file.filename();
-    const Buffer theirs = os::read_file(file, kLargestHistoryFile);
-    const Buffer ours = fs::exists(live) ? os::read_file(live, kLargestHistoryFile) : Buffer();
-    if (starts_with(ours, theirs)) continue;
-    if (!starts_with(theirs, ours)) {
+    if (!shell::HistoryFiles(folder, {}).merge(fs::absolute(file)))
       backup.damage.push_back(
-          fmt::format("history/{} differs from this router's, which stays", file.filename().string()));
-      continue;
-    }
-    os::make_folders(folder, 0700);
-    os::save_durably(live, theirs);
+          fmt::format("history/{} differs from this router's, so both are kept", file.filename().string()));
   }
 }
 

@@ -38,6 +38,7 @@ Json json_of(const Question& question, const Findings& findings) {
               {"leases", Json::array()},
               {"gaps", Json::array()},
               {"routers", nullptr},
+              {"searched_until", to_text(findings.searched_until)},
               {"clock", findings.clock ? Json(word_for(*findings.clock)) : Json()}};
   for (const Stay& stay : findings.stays) answer["leases"].push_back(json_of(stay));
   for (const Gap& gap : findings.gaps)
@@ -48,6 +49,12 @@ Json json_of(const Question& question, const Findings& findings) {
   return answer;
 }
 
+Answer answer_of(const History::Search& search) {
+  if (!search.finished) return failure("this router's disk is too slow to answer");
+  if (!search.error.empty()) return failure(search.error);
+  return one_object(json_of(search.question, search.findings));
+}
+
 }  // namespace
 
 Reply ask_history(History& history, const std::variant<Ipv4, Mac>& about, const Json& request) {
@@ -55,13 +62,9 @@ Reply ask_history(History& history, const std::variant<Ipv4, Mac>& about, const 
   const WallTime from = time_in(request, "time", now);
   const WallTime until = time_in(request, "until", from);
   if (until < from) throw std::invalid_argument("the second time is before the first");
-  return Reply::later(
-      [search = history.ask({about, from, until, now}), limit = os::now() + kAnswerWithin]() -> Answer {
-        if (!search->finished)
-          return os::now() < limit ? nullptr : failure("this router's disk is too slow to answer");
-        return search->error.empty() ? one_object(json_of(search->question, search->findings))
-                                     : failure(search->error);
-      });
+  const std::shared_ptr<const History::Search> search = history.ask({about, from, until, now});
+  return when([search, limit = os::now() + kAnswerWithin] { return search->finished || os::now() >= limit; },
+              [search] { return answer_of(*search); });
 }
 
 }  // namespace tidemesh::shell

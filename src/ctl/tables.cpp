@@ -182,7 +182,8 @@ std::string format_history(const Json& answer) {
       {"routers", routers.is_null() ? "not recorded"
                                     : fmt::format("it reached {} of the {} that it knew",
                                                   cell(routers.at("reached")), cell(routers.at("known")))},
-      {"clock", answer.at("clock").is_null() ? "not recorded" : clock_of(answer)}};
+      {"clock", answer.at("clock").is_null() ? "not recorded" : clock_of(answer)},
+      {"searched", "what it heard up to " + cell(answer.at("searched_until"))}};
   for (const Json& gap : answer.at("gaps"))
     rows.push_back({"gap", fmt::format("{} to {}: {}", cell(gap.at("from")), cell(gap.at("until")),
                                        cell(gap.at("reason")))});

@@ -195,25 +195,21 @@ std::vector<HistoryFile> HistoryFiles::list() const {
   return files;
 }
 
-// A file only grows, so of two with one name the shorter is the start of the longer. If damage has made them
-// differ, both are kept.
-void HistoryFiles::merge(const std::string& backup) const {
-  for (const HistoryFile& file : HistoryFiles(backup, {}).list()) {
-    const Buffer theirs = os::read_file(file.path, kLargestFile);
-    std::string path = folder_ + file.path.substr(backup.size());
-    os::make_folders(folder_, 0700);
-    if (access(path.c_str(), F_OK) == 0) {
-      const Buffer ours = os::read_file(path, kLargestFile);
-      const auto [our_rest, their_rest] = std::ranges::mismatch(ours, theirs);
-      if (their_rest == theirs.end()) {
-        os::check(fsync(open_to_read(path).get()), "cannot write in " + folder_);
-        continue;
-      }
-      if (our_rest != ours.end()) path += fmt::format("+{:08x}", crc32(0, theirs.data(), theirs.size()));
-    }
-    os::save_durably(path, theirs);
-    os::sync_folder(os::folder_of(folder_));
+// A file only grows, so of two copies the longer has all. The one that the daemon is writing is never the
+// shorter.
+bool HistoryFiles::merge(const std::string& backup) const {
+  std::string path = folder_ + backup.substr(backup.rfind('/'));
+  const Buffer theirs = os::read_file(backup, kLargestFile);
+  const Buffer ours = access(path.c_str(), F_OK) == 0 ? os::read_file(path, kLargestFile) : Buffer();
+  const auto [our_rest, their_rest] = std::ranges::mismatch(ours, theirs);
+  if (their_rest == theirs.end()) {
+    if (!ours.empty()) os::check(fsync(open_to_read(path).get()), "cannot write in " + folder_);
+    return true;
   }
+  if (our_rest != ours.end()) path += fmt::format("+{:08x}", crc32(0, theirs.data(), theirs.size()));
+  os::make_folders(folder_, 0700);
+  os::save_durably(path, theirs);
+  return our_rest == ours.end();
 }
 
 // A wrong clock must not erase the history. So a file that is too old by the clock also waits until later

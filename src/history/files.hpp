@@ -65,9 +65,9 @@ class HistoryFiles {
   void write(const Batch& batch);
   // In order of their first moments.
   std::vector<HistoryFile> list() const;
-  // Takes in what a backup's folder has and this one lacks, and syncs it. A daemon may be recording
-  // meanwhile.
-  void merge(const std::string& backup) const;
+  // Takes in a backup's file, and syncs it. A daemon may be recording meanwhile. False if damage has made it
+  // differ from this folder's copy, so that both are kept.
+  bool merge(const std::string& backup) const;
   void remove_old(std::chrono::days retention, WallTime now) const;
   void remove_all() const;
 

@@ -9,6 +9,8 @@ namespace tidemesh::shell {
 namespace {
 
 constexpr Duration kTidyEvery = 30min;
+// A slow disk then still gives an answer in time, from fewer days.
+constexpr Duration kHurryAfter = 7s;
 
 std::string boot_id(const Router& router) {
   const std::string id(os::trim(os::read_text_if_there("/proc/sys/kernel/random/boot_id")));
@@ -99,7 +101,7 @@ WallTime History::flush() {
 }
 
 std::shared_ptr<const History::Search> History::ask(const Question& question) {
-  const auto asked = std::make_shared<Search>(Search{question});
+  const auto asked = std::make_shared<Search>(Search{question, os::now() + kHurryAfter});
   std::erase_if(waiting_, [](const auto& each) { return each.expired(); });
   waiting_.push_back(asked);
   return asked;
@@ -109,11 +111,15 @@ void History::start_search() {
   const std::shared_ptr<Search> asked = waiting_.front().lock();
   waiting_.pop_front();
   if (!asked) return;
-  start([this, asked] { asked->findings = search(files_.list(), asked->question, retention_); },
-        [asked](const std::string& error) {
-          asked->error = error;
-          asked->finished = true;
-        });
+  start(
+      [this, asked] {
+        asked->findings =
+            search(files_.list(), asked->question, retention_, [&] { return os::now() >= asked->hurry_at; });
+      },
+      [asked](const std::string& error) {
+        asked->error = error;
+        asked->finished = true;
+      });
 }
 
 void History::start(os::Worker::Job job, os::Worker::Done done) {

@@ -13,6 +13,7 @@ class History {
  public:
   struct Search {
     Question question;
+    Time hurry_at;
     bool finished = false;
     Findings findings;  // the thread's until then
     std::string error;

@@ -211,16 +211,17 @@ void add_remark(Findings& findings, const Gap& remark) {
 
 }  // namespace
 
-Findings search(const std::vector<HistoryFile>& files, const Question& question,
-                std::chrono::days retention) {
+Findings search(const std::vector<HistoryFile>& files, const Question& question, std::chrono::days retention,
+                const std::function<bool()>& hurried) {
   const WallTime oldest = question.now - retention;
   const Question near{question.about, question.from - Question::kMargin,
                       std::max(question.until, std::min(question.until + Question::kMargin, question.now))};
   const Question read{question.about, std::max(question.from - Question::kLookBack, oldest),
                       question.until + Question::kLookAhead};
   if (question.until < oldest)
-    return {.gaps = {{question.from, question.until, "it is older than history_days"}}};
-  Findings findings;
+    return {.gaps = {{question.from, question.until, "it is older than history_days"}},
+            .searched_until = question.until};
+  Findings findings{.searched_until = std::min(read.until, question.now)};
   WallTime covered = std::min(read.from, question.from);
   const auto cover = [&](WallTime from, WallTime until) {
     if (from > covered + 1ms && overlap(covered + 1ms, from - 1ms, near))
@@ -232,6 +233,11 @@ Findings search(const std::vector<HistoryFile>& files, const Question& question,
       return overlap(begun, begun + HistoryFile::kLength + 1min, read);
     };
     if (!wanted(file.begun) && !wanted(file.begun + file.moved)) continue;
+    if (file.begun > near.until && hurried()) {
+      findings.searched_until = std::min(findings.searched_until, file.begun);
+      cover(file.begun, file.begun);
+      break;
+    }
     const Reading reading(file, question.about);
     const WallTime first = oldest - std::max(file.moved, 0ms);
     const Mac* phone = std::get_if<Mac>(&question.about);

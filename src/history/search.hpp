@@ -61,10 +61,12 @@ struct Findings {
   // These two are the worst of that time, and none if nothing of it is on record.
   std::optional<Reach> routers;
   std::optional<ClockState> clock;
+  WallTime searched_until;  // a lease that was heard of only later is not listed
 };
 
 // Gives out nothing that is older than `retention`. Waits for the disk, and throws if there is too much to
-// list.
-Findings search(const std::vector<HistoryFile>& files, const Question& question, std::chrono::days retention);
+// list. Once it is `hurried`, it reads no file that begins after the time in question.
+Findings search(const std::vector<HistoryFile>& files, const Question& question, std::chrono::days retention,
+                const std::function<bool()>& hurried);
 
 }  // namespace tidemesh::shell

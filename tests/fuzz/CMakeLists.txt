@@ -14,7 +14,7 @@ set(corpus ${PROJECT_BINARY_DIR}/corpus)
 add_test(NAME fuzz.seeds COMMAND fuzz_seeds ${corpus})
 set_tests_properties(fuzz.seeds PROPERTIES LABELS fuzz FIXTURES_SETUP corpus)
 
-foreach(name access mesh store)
+foreach(name access history mesh store)
   add_executable(fuzz_${name} ${name}.cpp)
   target_link_libraries(fuzz_${name} PRIVATE fuzz_support)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
@@ -25,3 +25,9 @@ foreach(name access mesh store)
             -entropic=0 ${corpus}/${name})
   set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz FIXTURES_REQUIRED corpus)
 endforeach()
+
+# The history's reader is outside the core, and begins with a file that a daemon wrote.
+set(src ${PROJECT_SOURCE_DIR}/src)
+target_sources(fuzz_history PRIVATE ${src}/history/files.cpp ${src}/history/search.cpp ${src}/history/wall_time.cpp
+  ${src}/linux/io/log.cpp ${src}/linux/io/system.cpp)
+file(COPY ../system/state_of_0.4.0/history DESTINATION ${corpus})

@@ -44,7 +44,8 @@ def line_with_keeper(net: Network, count: int, **settings: Any) -> list[Router]:
 
 
 def wait_for_reach(keeper: Router, reached: int, known: int) -> None:
-    wait_for("the count", lambda: ask(keeper, "100.64.0.2")["routers"] == {"reached": reached, "known": known})
+    counts = {"reached": reached, "known": known}
+    wait_for("the count", lambda: bool(ask(keeper, "100.64.0.2")["routers"] == counts))
 
 
 @pytest.mark.long
@@ -158,11 +159,12 @@ def test_a_lease_that_came_late_over_a_faded_link_is_listed_for_the_time_of_its_
     net.links[0].set_rate(10000)
     phones = {phone for phone, _, _ in leases}
     wait_for("the news", lambda: phones <= {each["phone"] for each in keeper.ctl("leases")})
-    assert leases
+    # News that takes under 2 s has no note of its age.
+    allowed = timedelta(seconds=2.5)
+    wait_for("that time to come", lambda: datetime.now(timezone.utc) > leases[-1][2] + allowed)
     for phone, address, acknowledged in leases:
-        # News that takes under 2 s has no note of its age.
-        when = (acknowledged + timedelta(seconds=2.5)).isoformat()
-        assert heard(keeper, address, when) in ([("then", phone)], [("perhaps", phone)])
+        when = (acknowledged + allowed).isoformat()
+        assert heard(keeper, address, when) in ([("then", phone)], [("perhaps", phone)]), when
 
 
 def test_an_address_that_was_set_by_hand_is_listed_as_a_route_with_no_lease(net: Network) -> None:

@@ -104,7 +104,7 @@ class HistoryTest : public FolderTest {
   }
   void give_to(Mac phone) { hear({{kAddress, phone, true, uptime_}}); }
   Findings ask(std::variant<Ipv4, Mac> about, WallTime from, WallTime until) {
-    return search(files_->list(), {about, from, until, now_}, retention_);
+    return search(files_->list(), {about, from, until, now_}, retention_, [this] { return hurried_; });
   }
   Findings ask(WallTime time) { return ask(kAddress, time, time); }
   Texts who(WallTime time) { return names_in(ask(time)); }
@@ -116,6 +116,7 @@ class HistoryTest : public FolderTest {
   WallTime now_ = kNoon;
   Time uptime_{1h};
   std::vector<Lease> leases_{{kAddress, kAnn, true, uptime_}};
+  bool hurried_ = false;
   bool routed_ = false;
   bool in_step_ = true;
   bool synchronised_ = false;
@@ -189,6 +190,10 @@ TEST_F(HistoryTest, ACutOfDaysShowsAsRoutersOutOfReachAndItsRivalIsListedAfterTh
   EXPECT_THAT(who(before), ElementsAre("then Ann", "after Bob lost"));
   EXPECT_EQ(ask(before).routers->reached, 3U);
   EXPECT_EQ(ask(kNoon + 1h - 20s).routers->reached, 2U) << "a cut takes time to notice";
+  EXPECT_EQ(ask(times[0]).searched_until, now_);
+  hurried_ = true;
+  EXPECT_THAT(who(times[0]), ElementsAre("then Ann"));
+  EXPECT_EQ(ask(times[0]).searched_until, kNoon + 24h);
 }
 
 TEST_F(HistoryTest, ListsALeaseOfWhichOnlyTheRevocationWasHeard) {
@@ -359,7 +364,7 @@ TEST_F(HistoryTest, NoFlippedBitNamesAWrongPhoneOrHidesOneWithoutAGap) {
 TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
   const auto copy = [&](const char* from, const char* to) {
     std::filesystem::copy(folder_ + from, folder_ + to);
-    return folder_ + to;
+    return folder_ + to + "/" + to_text(kNoon) + ".2";
   };
   start();
   const WallTime anns = run(5min);
@@ -367,7 +372,7 @@ TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
   give_to(kBob);
   const WallTime bobs = run(5min);
   const std::string late = copy("history", "late");
-  files_->merge(early);
+  EXPECT_TRUE(files_->merge(early));
   give_to(kCyd);
   run(5min);
   EXPECT_EQ(files_->list().size(), 1U) << "it writes on in the same file";
@@ -375,13 +380,13 @@ TEST_F(HistoryTest, MergesABackupAndLosesNothingOfEitherSide) {
 
   std::string damaged = os::read_text(folder_ + file_of(kNoon));
   write(file_of(kNoon), damaged.replace(damaged.find(to_string(kAnn)), 1, "f"));
-  for (int turn = 0; turn < 2; ++turn) files_->merge(early);
+  for (int turn = 0; turn < 2; ++turn) EXPECT_FALSE(files_->merge(early));
   EXPECT_EQ(files_->list().size(), 2U);
   EXPECT_THAT(names_in(ask(kAddress, anns, now_)), ElementsAre("then Ann", "then Bob", "then Cyd"));
 
   files_->remove_all();
-  for (const std::string& backup : {early, late, early, folder_ + "none"}) files_->merge(backup);
-  EXPECT_EQ(os::read_text(folder_ + file_of(kNoon)), os::read_text(late + "/" + to_text(kNoon) + ".2"));
+  for (const std::string& backup : {early, late, early}) EXPECT_TRUE(files_->merge(backup));
+  EXPECT_EQ(os::read_text(folder_ + file_of(kNoon)), os::read_text(late));
 }
 
 TEST_F(HistoryTest, ReadsACrowdThatFillsManyBlocks) {
