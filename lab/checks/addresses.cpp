@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "checks/claims.hpp"
 #include "checks/obligation.hpp"
@@ -13,6 +14,11 @@ constexpr Duration kTimeToAnswer = 4s;
 constexpr Duration kOfferLife = 18s;
 // A deauthentication may be on its way while a phone's first frame is.
 constexpr Duration kHeard = 200ms;
+// A router that has lost a route gives the phone at least this long to answer.
+constexpr Duration kShortestWait = 300ms;
+// Between the times that a phone is thrown off for one cause.
+constexpr Duration kFirstGap = 3s;
+constexpr Duration kLongestGap = 24s;
 constexpr Duration kLookInterval = 500ms;
 
 // A router that does not know the lease may have set its address aside for another phone's DISCOVER.
@@ -106,18 +112,35 @@ void check_revocation(Inquiry& inquiry, const Hold& hold, const TableEvent& revo
 }
 
 // The phone has slept since it came, and its router has named it the loser of another address. Nothing shows
-// that it never heard of that claim. It is thrown off once for that.
+// that it never heard of that claim. It is thrown off for that once, and then at gaps that double.
 bool silent_loser(const Inquiry& inquiry, const Sight& deauth, const Stay& stay) {
   if (inquiry.ledger.awake_from(deauth.phone, stay.begin) < deauth.t) return false;
-  Duration last = kLongAgo;
-  for (const Sight* sight : inquiry.ledger.sights(deauth.phone)) {
-    if (sight->saw == Saw::deauth && sight->router == deauth.router && sight->t < deauth.t) last = sight->t;
+  Duration named = kLongAgo;
+  for (const TableEvent& event : inquiry.record.table_events) {
+    if (event.kind == EventKind::conflict && event.router == deauth.router && event.other == deauth.phone &&
+        event.address != deauth.address && event.t <= deauth.t)
+      named = std::max(named, event.t);
   }
-  return std::ranges::any_of(inquiry.record.table_events, [&](const TableEvent& event) {
-    return event.kind == EventKind::conflict && event.router == deauth.router &&
-           event.other == deauth.phone && event.address != deauth.address && last < event.t &&
-           event.t <= deauth.t;
-  });
+  Duration due = named;
+  Duration gap = kFirstGap;
+  for (const Sight* sight : inquiry.ledger.sights(deauth.phone)) {
+    if (sight->t < named || sight->t >= deauth.t) continue;
+    if (sight->router != deauth.router || sight->saw == Saw::ack) {
+      due = named;
+      gap = kFirstGap;
+    } else if (sight->saw == Saw::deauth) {
+      due = sight->t + std::exchange(gap, std::min(2 * gap, kLongestGap)) - kHeard;
+    }
+  }
+  return named != kLongAgo && due <= deauth.t;
+}
+
+// The stay began because the same router threw the phone off, which settled where it is.
+bool just_thrown_off(const Inquiry& inquiry, const Sight& deauth, const Stay& stay) {
+  return previous_router(inquiry.ledger, deauth.phone, stay) == stay.router &&
+         std::ranges::any_of(inquiry.ledger.sights(deauth.phone), [&](const Sight* sight) {
+           return sight->saw == Saw::deauth && sight->t <= stay.begin && deauth.t < sight->t + kFirstGap;
+         });
 }
 
 // Being thrown off ends a stay, and so would hide the outage that it causes.
@@ -134,6 +157,10 @@ void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   if (unheard || silent_loser(inquiry, sight, stay)) return;
   if (!knows(inquiry, sight.router, *hold, since) || !knows(inquiry, sight.router, *hold, sight.t)) return;
   if (beaten(inquiry, *hold, sight.router, since, sight.t)) return;
+  // A phone that is asleep can say where it is only by associating again.
+  if (inquiry.ledger.slept(sight.phone, sight.t - kShortestWait, sight.t - kHeard) &&
+      !just_thrown_off(inquiry, sight, stay) && order_in_doubt(inquiry, sight.phone, stay, sight.t))
+    return inquiry.saw("recalls");
   inquiry.violate(Check::address_kept, sight.t, "{} deauthenticated {}, with no claim that may beat it",
                   inquiry.router(sight.router), inquiry.lease(*hold));
 }

@@ -9,6 +9,8 @@ namespace {
 
 // After a roam Linux loses its first request for the gateway, and repeats it after this long.
 constexpr Duration kLinuxSilence = 1s;
+// An access point's list gives whole seconds, and routers' clocks are nearly one more apart.
+constexpr Duration kDatingError = 2s;
 
 // The phone walked across a split that has just healed, so the far side brings a rival location.
 bool location_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
@@ -114,6 +116,27 @@ RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& 
 Duration findable_from(const Ledger& ledger, const Hold& hold, Duration t) {
   const Use* use = ledger.use_at(hold.phone, t);
   return use == nullptr ? -kLongAgo : std::max(use->begin, hold.begin());
+}
+
+bool order_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
+  const Timeline& timeline = inquiry.timeline;
+  const Duration since = t - timeline.merge_limit();
+  // Another router dated the phone's location just before it came here.
+  const auto just_before = [&](const Sight* sight) {
+    return (sight->saw == Saw::associated || sight->saw == Saw::ack) && sight->router != stay.router &&
+           stay.begin - kDatingError - timeline.slack() < sight->t && sight->t <= stay.begin;
+  };
+  // Another router has just started, and finds it in a list from a visit that went unheard.
+  const auto listed = [&](const Stay& earlier) {
+    const Duration heard = timeline.running_from(earlier.router, earlier.begin);
+    return earlier.router != stay.router && earlier.begin < stay.begin && stay.begin < heard &&
+           since < heard && heard <= t;
+  };
+  const Spell* spell = timeline.spell_at(stay.router, t);
+  const bool news = since < stay.begin || (spell != nullptr && since < spell->begin);
+  return (news && std::ranges::any_of(inquiry.ledger.sights(phone), just_before)) ||
+         std::ranges::any_of(inquiry.ledger.stays(phone), listed) ||
+         location_in_doubt(inquiry, phone, stay, t);
 }
 
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {

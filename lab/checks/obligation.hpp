@@ -15,6 +15,9 @@ RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& 
 // Since when the phone has used the hold's address without a break, at `t`. Far ahead if it is not using it.
 Duration findable_from(const Ledger& ledger, const Hold& hold, Duration t);
 
+// Routers cannot tell whether the phone came to this stay's router after it was last at another, or before.
+bool order_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t);
+
 // The address may rightly lead elsewhere at `t`, or nowhere.
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t);
 

@@ -149,12 +149,9 @@ void Machine::start(Disk disk) {
     if (radio_up_) daemon_->on_interface(daemon_clock(), kRadio, link_local(radio_mac(index_)));
     if (kernel_.uplink()) daemon_->on_uplink(daemon_clock(), Upstream::working);
     for (const Mac phone : world_.stations(index_)) {
-      // hostapd gives whole seconds. Of the daemon's readings, only those on each side of their going up
-      // count.
-      const Duration ago = now_ - world_.listed_since(index_, phone);
-      const Time latest = clock() - ago / kListingStep * kListingStep;
-      for (const Time earliest : {latest - 1s, latest - kListingStep})
-        daemon_->on_station(daemon_clock(), earliest, phone, StationEvent::listed);
+      // hostapd gives whole seconds, and the daemon passes on the earliest time that they allow.
+      const Seconds ago = std::chrono::floor<Seconds>(now_ - world_.listed_since(index_, phone)) + 1s;
+      daemon_->on_station(daemon_clock(), clock() - ago, phone, StationEvent::listed);
     }
   });
 }

@@ -12,34 +12,17 @@ constexpr std::array<Duration, 4> kAnnouncementGaps{20ms, 25ms, 45ms, 130ms};
 // A phone that keeps up a TCP connection need not ask for its peer again.
 constexpr Duration kPeersKept = 30min;
 
-// An older sighting has come across a split, or is a presumption about a phone that is asleep.
-constexpr Duration kRecent = 3s;
-// Two routers' clocks cannot order sightings that are closer together.
-constexpr Duration kClockSkew = 750ms;
-// A phone that is here after all has answered its router's probes by then.
-constexpr Duration kTimeToAnswer = 300ms;
-// One that has come back asleep is hosted again by then.
-constexpr Duration kTimeToSettle = 2s;
-
 }  // namespace
 
 Associations::Associations(Context& context, const Server::Authority& authority)
     : context_(context), authority_(authority) {}
 
-void Associations::on_station(Mac phone, StationEvent event, Time arrived) {
+void Associations::on_station(Mac phone, StationEvent event) {
   if (event == StationEvent::disconnected) return static_cast<void>(stations_.erase(phone));
   if (stations_.size() == kMaxStations && !lists(phone)) return context_.count("access_stations_full");
   Station& station = stations_[phone];
   if (event == StationEvent::listed) return;
-  on_heard(phone, arrived);
   announce_after(phone, station, 0);
-}
-
-void Associations::on_heard(Mac phone, Time arrived) {
-  const auto found = stations_.find(phone);
-  if (found == stations_.end()) return;
-  found->second.heard = std::max(found->second.heard, arrived);
-  found->second.clear.cancel();
 }
 
 void Associations::on_asked_for(Mac phone, Ipv4 peer, Duration ago) {
@@ -83,26 +66,10 @@ void Associations::announce(Mac phone, const Station& station) {
   if (context_.settings.pool.ipv6) context_.host.send_access(neighbour_advertisement(phone, {}));
 }
 
-void Associations::clear_after(Mac phone, Station& station, Duration delay, Time until) {
-  context_.after(station.clear, delay, [=, this, &station, due = context_.now + delay] {
-    if (authority_.hosted(phone) || context_.now > until) return;
-    // After a stall, the phone's frames may be waiting to be read.
-    const bool stalled = context_.now > due + kTimeToAnswer / 6;
-    if (stalled || authority_.may_be_here(phone)) return clear_after(phone, station, kTimeToAnswer, until);
-    context_.count("stations_cleared");
-    context_.host.deauthenticate(phone);
-  });
-}
-
-// An access point lists a phone that has roamed away for five minutes more. If it returns meanwhile there may
-// be no event, and WPA3 makes it wait a second. The deauthentication is sent on the air, where a phone that
-// has gone ignores it, so that a mistake costs a reconnection and does not leave the phone cut off unawares.
-std::optional<Peers> Associations::on_seen_elsewhere(Mac phone, Duration ago) {
+std::optional<Peers> Associations::peers_of(Mac phone) const {
   const auto found = stations_.find(phone);
-  if (found == stations_.end() || ago > kRecent) return std::nullopt;
-  Station& station = found->second;
-  const bool may_be_back = station.heard > context_.now - ago - kClockSkew;
-  clear_after(phone, station, may_be_back ? kTimeToSettle : kTimeToAnswer, context_.now + kRecent);
+  if (found == stations_.end()) return std::nullopt;
+  const Station& station = found->second;
   if (station.asked_for_peer < context_.now - kPeersKept) return std::nullopt;
   return Peers{phone, station.peers, context_.now - station.asked_for_peer};
 }

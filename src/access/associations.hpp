@@ -6,7 +6,7 @@
 
 namespace tidemesh::access {
 
-// The stations that the access point lists, and what each needs from the radio when it comes or goes.
+// The stations that the access point lists, and what each needs from the radio when it comes.
 class Associations {
  public:
   static constexpr size_t kMaxStations = 8192;
@@ -18,22 +18,18 @@ class Associations {
   // It lists other stations, but not this one.
   bool omits(Mac phone) const { return !stations_.empty() && !lists(phone); }
 
-  void on_station(Mac phone, StationEvent event, Time arrived);
-  void on_heard(Mac phone, Time arrived);
+  void on_station(Mac phone, StationEvent event);
   void on_asked_for(Mac phone, Ipv4 peer, Duration ago);
-  std::optional<Peers> on_seen_elsewhere(Mac phone, Duration ago);
+  std::optional<Peers> peers_of(Mac phone) const;
   void on_peers(const Peers& peers);
 
  private:
   struct Station {
-    Time heard = Time::min();
     std::vector<Ipv4> peers;  // the latest last
     Time asked_for_peer = Time::min();
     Timer announce;
-    Timer clear;
   };
 
-  void clear_after(Mac phone, Station& station, Duration delay, Time until);
   void announce_after(Mac phone, Station& station, size_t sent);
   void announce(Mac phone, const Station& station);
 

@@ -43,7 +43,6 @@ class Server::Parts {
     const auto decoded = decode(bytes, pool());
     if (const auto* fault = std::get_if<Fault>(&decoded)) return context_.count(*fault);
     const auto& frame = std::get<Frame>(decoded);
-    associations_.on_heard(frame.phone, arrived);
     if (!guard_.admit(frame.phone, kind_of(frame))) return;
     if (frame.address && !guard_.admit_claim(frame.phone, frame.address)) return;
     // Whoever uses another network's address is not using this MAC address's lease.
@@ -144,12 +143,8 @@ Server::~Server() = default;
 
 void Server::on_frame(Time arrived, Bytes frame) { parts_->on_frame(arrived, frame); }
 void Server::on_claimed(Ipv4 address) { parts_->on_claimed(address); }
-void Server::on_station(Mac phone, StationEvent event, Time arrived) {
-  parts_->associations().on_station(phone, event, arrived);
-}
-std::optional<Peers> Server::on_seen_elsewhere(Mac phone, Duration ago) {
-  return parts_->associations().on_seen_elsewhere(phone, ago);
-}
+void Server::on_station(Mac phone, StationEvent event) { parts_->associations().on_station(phone, event); }
+std::optional<Peers> Server::peers_of(Mac phone) const { return parts_->associations().peers_of(phone); }
 void Server::on_message(RouterId /*from*/, const Peers& peers) { parts_->associations().on_peers(peers); }
 
 bool Server::unlisted(Mac phone) const { return parts_->associations().omits(phone); }

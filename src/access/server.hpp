@@ -80,10 +80,9 @@ class Server {
   void on_frame(Time arrived, Bytes frame);
   // A lease on the address, or a renewal, has entered the table.
   void on_claimed(Ipv4 address);
-  void on_station(Mac phone, StationEvent event, Time arrived);
-  // Another router has taken over from this one as the phone's host, having seen it that long ago. Gives what
-  // that router should be sent.
-  std::optional<Peers> on_seen_elsewhere(Mac phone, Duration ago);
+  void on_station(Mac phone, StationEvent event);
+  // What the phone's next router should be sent.
+  std::optional<Peers> peers_of(Mac phone) const;
   using Message = std::variant<Peers>;
   void on_message(RouterId from, const Peers& peers);
 

@@ -91,9 +91,6 @@ inline constexpr int kRoutineTrafficClass = 0xcc;
 
 // What an access point says of a station. `listed`: it was in the list, which may be minutes out of date.
 enum class StationEvent : uint8_t { connected, listed, disconnected };
-// A list gives times in whole seconds. At a start it is read this often for a second, which gives them as
-// finely.
-inline constexpr Duration kListingStep = 100ms;
 
 // Everything that the core does to the world. No method may call back into the router.
 class Host {

@@ -233,8 +233,6 @@ void Daemon::deauthenticate(Mac phone) { access_points_.deauthenticate(phone); }
 
 void Daemon::on_station(Time arrived, Mac phone, StationEvent event) {
   if (event != StationEvent::disconnected && commands_->banned(phone)) return deauthenticate(phone);
-  kernel_.restart_file.preserve_listing(phone, event != StationEvent::disconnected);
-  if (arrived == Time::min()) arrived = kernel_.restart_file.came_after(phone);
   router_->on_station(os::now(), arrived, phone, event);
 }
 

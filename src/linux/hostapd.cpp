@@ -139,7 +139,6 @@ Time Hostapd::keep_in_touch(Time now) {
   if (attached_ && now < next_listing_) {
     send("PING");
   } else {
-    asked_to_list_ = now;
     next_listing_ = now + kRelist;
     listing_wanted_ = true;
     send("ATTACH");
@@ -159,12 +158,10 @@ void Hostapd::on_message(Time arrived, std::string_view text) {
   if (!std::exchange(attached_, true)) {
     log("attached to hostapd at {}", path_);
     problem_.clear();
-    listings_to_come_ = 1s / kListingStep - 1;
   }
   listing_wanted_ = false;
   listing_begun_ = arrived;
   listed_ = 0;
-  dated_ = false;
   send("STA-FIRST");
 }
 
@@ -180,19 +177,8 @@ void Hostapd::on_present(Time arrived, Mac station, StationEvent event) {
   isolation_.refused() ? deauthenticate(station) : listener_.on_station(*this, arrived, station, event);
 }
 
-// Stations may have come unreported before this daemon attached. The moment at which their whole seconds go
-// up says when, so they are listed again and again for one second.
-void Hostapd::on_listing_ended() {
-  listings_to_come_ = dated_ ? listings_to_come_ : 0;
-  if (listings_to_come_ > 0) {
-    --listings_to_come_;
-    due_ = next_listing_ = std::min(due_, asked_to_list_ + kListingStep);
-  }
-  listener_.on_listed(*this, listing_begun_);
-}
-
 void Hostapd::on_listing(Time arrived, std::string_view text) {
-  if (text.empty()) return on_listing_ended();
+  if (text.empty()) return listener_.on_listed(*this, listing_begun_);
   const std::vector<std::string_view> lines = split(text, '\n');
   if (lines[0] == "UNKNOWN COMMAND") complain("cannot list its stations; on OpenWrt, replace wpad-basic");
   if (lines[0] == "FAIL") next_listing_ = {};  // the last station listed has just gone
@@ -202,11 +188,7 @@ void Hostapd::on_listing(Time arrived, std::string_view text) {
   const bool authorized = std::ranges::any_of(lines, [](std::string_view line) {
     return line.starts_with("flags=") && line.find("[AUTHORIZED]") != std::string_view::npos;
   });
-  if (authorized) {
-    const Time since = associated(arrived, lines);
-    dated_ = dated_ || since != Time::min();
-    on_present(since, *station, StationEvent::listed);
-  }
+  if (authorized) on_present(associated(arrived, lines), *station, StationEvent::listed);
   if (++listed_ < kMaxStations) send("STA-NEXT " + to_string(*station));
 }
 

@@ -51,7 +51,6 @@ class Hostapd {
   void on_present(Time arrived, Mac station, StationEvent event);
   void on_isolation_answered();
   void on_listing(Time arrived, std::string_view text);
-  void on_listing_ended();
   void on_event(Time arrived, std::string_view text);
 
   EventLoop& loop_;
@@ -68,12 +67,9 @@ class Hostapd {
   bool attached_ = false;
   bool broken_ = false;
   bool listing_wanted_ = false;
-  bool dated_ = false;  // this listing has said when a station associated
-  int listings_to_come_ = 0;
   int unanswered_ = 0;
   int listed_ = 0;
   Time due_;
-  Time asked_to_list_;
   Time listing_begun_;
   Time next_listing_;
 };

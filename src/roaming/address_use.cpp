@@ -21,9 +21,8 @@ void AddressUse::begin_visit(Time heard) {
   told_.reset();
   const Addresses leases = won();
   if (!shown_ || leases.empty()) return;
-  const Time renewed =
-      context_.now - table_.clock().since(table_.standing(phone_, leases.front()).own->renewed);
-  if (renewed > heard || !table_.standing(phone_, *shown_).unclaimed()) shown_.reset();
+  const Time renewed = context_.now - table_.clock().since(standing(leases.front()).own->renewed);
+  if (renewed > heard || !standing(*shown_).unclaimed()) shown_.reset();
 }
 
 void AddressUse::on_connected() {
@@ -56,20 +55,11 @@ void AddressUse::set(std::optional<Ipv4> address) {
   if ((address ? presumed() : shown_) != address) since_ = context_.now;
   if (shown_ != address) previous_ = std::exchange(shown_, address);
   if (address) unconfigured_ = false;
-  answered_ = address && (answered_ || !table_.standing(phone_, *address).barred());
+  answered_ = address && (answered_ || !standing(*address).barred());
 }
 
 void AddressUse::note_alternative(Ipv4 lease) {
   if (std::exchange(alternative_, lease) != lease) since_ = context_.now;
-}
-
-// A phone asks for another address only when it has given up the one before. A power cut makes stamps too
-// early and lifetimes too long, so the order is known only if both agree.
-bool AddressUse::follows(const Claim& later, const Claim& earlier) const {
-  const auto granted = [&](const Claim& record) {
-    return record.until - (record.firm() ? context_.settings.lease : context_.settings.tentative_lease());
-  };
-  return later.renewed > earlier.renewed && granted(later) > granted(earlier);
 }
 
 std::optional<Ipv4> AddressUse::presumed() const {
@@ -78,22 +68,17 @@ std::optional<Ipv4> AddressUse::presumed() const {
   for (const Claim& record : table_.claims().of(phone_)) {
     if (record.live(context_.now)) records.push_back(record);
   }
-  const auto wins = [&](const Claim& record) { return table_.standing(phone_, record.address).wins(); };
-  // A guess must cost a phone nothing, so a lease that it has lost counts only if it has left those that it
-  // wins. Nor does the guess leave a prefix that has been advertised, which would withdraw it.
-  const auto left = [&](const Claim& record) {
-    return std::ranges::any_of(records,
-                               [&](const Claim& other) { return !wins(other) && follows(other, record); });
-  };
+  // A guess must cost a phone nothing, so it is a lease that it wins if there is one. Nor does the guess
+  // leave a prefix that has been advertised, which would withdraw it.
   const auto latest = std::ranges::max_element(records, {}, [&](const Claim& record) {
-    return std::tuple(!left(record), wins(record), record.address == told_, record.renewed, record.until);
+    return std::tuple(standing(record.address).wins(), record.address == told_, record.renewed, record.until);
   });
   return latest != records.end() ? std::optional(latest->address) : std::nullopt;
 }
 
 std::optional<Ipv4> AddressUse::fallback() const {
-  const bool taken = shown_ && table_.standing(phone_, *shown_).barred();
-  return taken && previous_ && table_.standing(phone_, *previous_).unclaimed() ? previous_ : std::nullopt;
+  const bool taken = shown_ && standing(*shown_).barred();
+  return taken && previous_ && standing(*previous_).unclaimed() ? previous_ : std::nullopt;
 }
 
 Addresses AddressUse::won() const {
@@ -101,7 +86,7 @@ Addresses AddressUse::won() const {
   std::ranges::sort(records, std::greater{}, [](const Claim& c) { return std::pair(c.renewed, c.address); });
   Addresses addresses;
   for (const Claim& record : records) {
-    if (std::ranges::count(addresses, record.address) == 0 && table_.standing(phone_, record.address).wins())
+    if (std::ranges::count(addresses, record.address) == 0 && standing(record.address).wins())
       addresses.push_back(record.address);
   }
   return addresses;
@@ -111,7 +96,7 @@ Addresses AddressUse::suspected() const {
   Addresses addresses;
   if (shown_ || unconfigured_) return addresses;
   for (const Claim& record : table_.claims().of(phone_)) {
-    if (record.live(context_.now) && table_.standing(phone_, record.address).barred() &&
+    if (record.live(context_.now) && standing(record.address).barred() &&
         std::ranges::count(addresses, record.address) == 0)
       addresses.push_back(record.address);
   }
@@ -131,7 +116,7 @@ Time AddressUse::next_lapse() const {
   for (const Claim& record : table_.claims().of(phone_)) addresses.push_back(record.address);
   Time next = kNever;
   for (const Ipv4 address : addresses) {
-    if (!table_.standing(phone_, address).rival) continue;
+    if (!standing(address).rival) continue;
     for (const Claim& record : table_.claims().at(address)) {
       if (record.live(context_.now)) next = std::min(next, record.lapses());
     }
@@ -140,10 +125,9 @@ Time AddressUse::next_lapse() const {
 }
 
 access::Server::Authority::Use AddressUse::summary() const {
-  const bool unclaimed = shown_ && table_.standing(phone_, *shown_).unclaimed();
+  const bool unclaimed = shown_ && standing(*shown_).unclaimed();
   const bool ipv4_off = unclaimed && ipv4_asked_ < context_.now - kArpPatience;
-  const bool anothers =
-      shown_ && table_.standing(phone_, *shown_).rival && !table_.standing(phone_, *shown_).own;
+  const bool anothers = shown_ && standing(*shown_).rival && !standing(*shown_).own;
   return {ipv4_ && !ipv4_off, unclaimed ? shown_ : std::nullopt, anothers};
 }
 

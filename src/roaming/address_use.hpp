@@ -23,6 +23,7 @@ class AddressUse {
   void on_asked_by_arp() { ipv4_asked_ = std::min(ipv4_asked_, context_.now); }
   void set(std::optional<Ipv4> address);
 
+  table::Standing standing(Ipv4 address) const { return table_.standing(phone_, address); }
   // The last that it sent from or was given.
   std::optional<Ipv4> shown() const { return shown_; }
   // The one before that, if the present one is taken and that one is free. Either may have been a stray.
@@ -53,8 +54,6 @@ class AddressUse {
   void on_barred() { answered_ = false; }
 
  private:
-  bool follows(const table::Claim& later, const table::Claim& earlier) const;
-
   const Context& context_;
   const table::Table& table_;
   Mac phone_;

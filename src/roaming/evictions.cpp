@@ -8,6 +8,11 @@ constexpr Duration kLongestSilence = 9s;
 constexpr Duration kFirstGap = 3s;
 constexpr unsigned kMostDoublings = 3;
 
+// A phone that was thrown off is back within this time.
+constexpr Duration kTimeToReturn = 3s;
+constexpr Duration kFirstRecallGap = 1s;
+constexpr Duration kLongestRecallGap = 256s;
+
 }  // namespace
 
 void Evictions::forget_request(Mac phone, Time before) {
@@ -33,6 +38,15 @@ void Evictions::evict(Mac phone, Time heard) {
   ++entry.times;
   context_.count("deauthentications");
   context_.host.deauthenticate(phone);
+}
+
+void Recalls::on_thrown_off(Time now) {
+  if (now > due() + gap_ + 3 * kTimeToReturn) gap_ = {};
+  last_ = now;
+}
+
+void Recalls::on_associated(Time now) {
+  gap_ = now < last_ + kTimeToReturn ? std::clamp(2 * gap_, kFirstRecallGap, kLongestRecallGap) : Duration{};
 }
 
 }  // namespace tidemesh::roaming

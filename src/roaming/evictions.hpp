@@ -36,4 +36,17 @@ class Evictions {
   std::map<Mac, Entry> entries_;  // at most one for each station
 };
 
+// Spaces out the times that one phone is thrown off to learn whether it is here. Only those count that it
+// came back from, so the gaps grow for two sleeping clones, and not for a phone that keeps leaving.
+class Recalls {
+ public:
+  Time due() const { return last_ + gap_; }
+  void on_thrown_off(Time now);
+  void on_associated(Time now);
+
+ private:
+  Time last_ = Time::min();
+  Duration gap_{};
+};
+
 }  // namespace tidemesh::roaming

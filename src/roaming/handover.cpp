@@ -70,13 +70,23 @@ void Handover::send(mesh::NeighbourId neighbour, const Notice& notice) {
   send(neighbour, notice, flood_.heard(neighbour, {notice.move.anchor, table::kLocations}));
 }
 
-void Handover::tell_origin(Topic topic, const Move& move, table::Stamp version) {
+void Handover::confirm(const Move& move) {
   if (move.anchor == kSelf) return;
-  Writer out = message(topic);
+  Writer out = message(Topic::handed_over);
   const table::Codec codec = table_.start_writing(out);
   codec.write_address(out, move.address);
-  codec.write_stamp(out, version);
+  codec.write_stamp(out, move.version);
   mesh_.send_routed(move.anchor, out.bytes());
+}
+
+void Handover::tell_beaten(Anchor loser, const Outbid& by) {
+  if (loser == kSelf) return;
+  Writer out = message(Topic::outdated);
+  const table::Codec codec = table_.start_writing(out);
+  codec.write_address(out, by.address);
+  codec.write_stamp(out, by.version);
+  out.varint(by.phone).u8(by.last_run ? 1 : 0);
+  mesh_.send_routed(loser, out.bytes());
 }
 
 void Handover::begin(const Move& move, Anchor old_router, Mac phone, Time seen) {
@@ -108,13 +118,16 @@ void Handover::pass_on(const Notice& notice, Location before) {
   Anchor toward = *notice.old_router;
   if (toward == kSelf) {
     const Location now = table_.location(notice.move.address);
+    // The same router's next location is no rival.
+    if (now.anchor == notice.move.anchor && now.version > notice.move.version) return;
     if (!notice.move.is(now))
-      return tell_origin(Topic::outdated, notice.move, std::max(now.version, notice.move.version));
+      return tell_beaten(notice.move.anchor,
+                         {notice.move.address, std::max(now.version, notice.move.version), now.phone});
     // The phone has outrun the flood, and been at a third router in between.
     const bool moved_on = before.known() && before.anchor != kSelf && before.anchor != notice.move.anchor;
     if (!moved_on) {
       replay(notice, mesh_.next_hop(notice.move.anchor));
-      return tell_origin(Topic::handed_over, notice.move, notice.move.version);
+      return confirm(notice.move);
     }
     toward = before.anchor;
   }
@@ -229,15 +242,22 @@ void Handover::on_outdated(const Move& move, Location winner) {
   if (stranded && mesh_.next_hop(move.anchor) && complaints_.try_spend(context_.now)) {
     const bool own = !mesh_.next_hop(winner.anchor) &&
                      mesh_.id_of(winner.anchor).hardware() == mesh_.id_of(move.anchor).hardware();
-    tell_origin(own ? Topic::outdated_by_last_run : Topic::outdated, move, winner.version);
+    tell_beaten(move.anchor, {move.address, winner.version, winner.phone, own});
   }
 }
 
-void Handover::on_outdated(Reader& in, bool by_last_run) {
+void Handover::on_usurper(const Move& move) {
+  const Outbid by{move.address, move.version, move.phone};
+  const Anchor host = table_.location(move.address).anchor;
+  host == kSelf ? on_beaten_(by) : tell_beaten(host, by);
+}
+
+void Handover::on_outdated(Reader& in) {
   const table::Codec codec = table_.start_reading(in);
-  const Ipv4 address = codec.read_address(in);
-  const table::Stamp version = codec.read_stamp(in);
-  if (in.ok()) on_beaten_(address, version, by_last_run);
+  Outbid by{codec.read_address(in), codec.read_stamp(in)};
+  wire::get(in, by.phone);
+  by.last_run = in.u8() != 0;
+  if (in.ok()) on_beaten_(by);
 }
 
 }  // namespace tidemesh::roaming

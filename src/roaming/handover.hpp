@@ -4,6 +4,7 @@
 
 #include "base/token_bucket.hpp"
 #include "core/topic.hpp"
+#include "roaming/whereabouts.hpp"
 #include "table/flood.hpp"
 
 namespace tidemesh::roaming {
@@ -19,8 +20,8 @@ using table::Move;
 // missed.
 class Handover {
  public:
-  // Told that a location published here has lost to one of this version, which the flood may never bring.
-  using OnBeaten = std::function<void(Ipv4 address, table::Stamp version, bool by_last_run)>;
+  // Told that a location published here loses to one that the flood has not brought, and may never.
+  using OnBeaten = std::function<void(const Outbid& by)>;
 
   Handover(Context& context, table::Table& table, table::Flood& flood, mesh::Mesh& mesh,
            const babel::Speaker& speaker, OnBeaten on_beaten);
@@ -29,11 +30,13 @@ class Handover {
   void begin(const Move& move, Anchor old_router, Mac phone, Time seen);
   // The table has refused a location.
   void on_outdated(const Move& move, Location winner);
+  // The flood is holding a location back from the table.
+  void on_usurper(const Move& move);
 
   void on_handover(mesh::NeighbourId neighbour, Reader& in);
   void on_ask_installed(mesh::NeighbourId neighbour, Reader& in);
   void on_handed_over(Reader& in);
-  void on_outdated(Reader& in, bool by_last_run);
+  void on_outdated(Reader& in);
 
  private:
   struct Notice {
@@ -62,7 +65,8 @@ class Handover {
   void send(mesh::NeighbourId neighbour, const Notice& notice);
   void write_move(const table::Codec& codec, Writer& out, const Move& move) const;
   std::optional<Move> read_move(const table::Codec& codec, Reader& in) const;
-  void tell_origin(Topic topic, const Move& move, table::Stamp version);
+  void confirm(const Move& move);
+  void tell_beaten(Anchor loser, const Outbid& by);
   bool installed(const Move& move) const { return table_.mark({move.anchor, table::kLocations}) >= move.seq; }
   bool ask_next_hop(const Move& move, Anchor old_router);
   Waiting* wait_for(const Notice& notice, Anchor old_router);

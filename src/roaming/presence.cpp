@@ -11,57 +11,16 @@ using access::Sighting;
 using table::Claim;
 
 constexpr size_t kMaxStations = 8192;
-// An older frame may have sat in a queue while the phone moved on. It is also the first gap between probes.
-constexpr Duration kFresh = 200ms;
-// A phone that is awake answers a probe within this time, and one that has just connected asks for its lease.
-constexpr Duration kAnswerWait = 700ms;
 // Clocks tick coarsely, and each is a little behind those that it hears.
 constexpr Duration kClockSkew = 750ms;
-// An access point's list dates an association up to this much too early.
-constexpr Duration kListError = 1s;
-// A merge is over within this time. A phone with no route is remembered as long, in case its lease is on the
-// way.
-constexpr Duration kMerge = 10s;
-// Routers keep a location that has no lease for at least twice as long.
-constexpr Duration kRepeatUnclaimed = 1min;
-constexpr uint8_t kMaxReclaims = 1;
-// Clones that keep asking for the gateway seem to arrive each time, but they also keep answering.
-constexpr uint8_t kMaxEchoes = 3;
-// A route that takes this long to be won and lost again could not follow a phone that hovers.
-constexpr Duration kSlowRound = 1s;
-
-// Only the first probe counts. A phone that hovers may be back in time for the next. One that saves power
-// answers late, but answers both.
-void count_echo(Whereabouts& where, Time arrived) {
-  const Time last = std::exchange(where.echoed, arrived);
-  const bool prompt = last < where.displaced && arrived < where.displaced + kFresh;
-  const bool both = last >= where.displaced && last >= where.probed && last < arrived - kFresh / 2 &&
-                    arrived < where.displaced + kAnswerWait;
-  if (arrived < where.displaced || where.last_echo > where.displaced || where.outran || !(prompt || both))
-    return;
-  where.last_echo = arrived;
-  const bool slow = where.slow_round && where.echoes > 0;
-  // Between far routers, the usual number of rounds would outlast a merge.
-  where.echoes = slow ? kMaxEchoes : std::min<uint8_t>(where.echoes + 1, kMaxEchoes);
-  if (slow) where.reclaims = kMaxReclaims + 1;
-}
-
-// Each reading puts the association within one second, and it lies where those overlap. One that overlaps
-// none is of another association: a later one, or an earlier one at another of this router's radios.
-void note_listed(Whereabouts& where, Time earliest) {
-  const Time latest = earliest + kListError;
-  if (latest < where.seen_before) return;
-  where.listed_by = earliest > where.listed_by ? latest : std::min(where.listed_by, latest);
-  where.seen_before = std::max(where.seen_before, earliest);
-}
-
-Time latest_listed(const Whereabouts& where) {
-  return where.seen_before <= where.listed_by ? where.listed_by : where.seen_before + kListError;
-}
-
-void take_list_at_its_latest(Whereabouts& where, Time now) {
-  where.heard = where.seen_before = std::min(now, latest_listed(where));
-}
+// A phone's time to answer after a plain roam. Its entry should be cleared before it can come back.
+constexpr Duration kShortWait = 300ms;
+// A timer that is later than this was stalled, and the phone's frames may be waiting to be read.
+constexpr Duration kStall = 50ms;
+// Routers keep a location that has no lease for at least four times as long.
+constexpr Duration kRepeatUnclaimed = 30s;
+// A renewal repeats a location that is older than this, for routers that freed it when the lease seemed over.
+constexpr Duration kRepeatOnRenewal = 2s;
 
 }  // namespace
 
@@ -73,13 +32,21 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
       mesh_(mesh),
       helpers_(std::move(helpers)),
       former_(former),
-      contests_(context, table, mesh, *this),
+      probes_(context, helpers_.server),
       evictions_(context),
+      entitlement_(context, table, readiness, probes_, evictions_, helpers_.on_barred),
+      prefixes_(context, readiness, helpers_.server),
+      clones_(context, mesh, helpers_.server, [this](Mac phone) { return may_be_here(phone); }),
       roll_call_(context, helpers_.routes,
                  {.heard = [this](Mac phone) { return stations_.at(phone).where.heard; },
                   .arrived = [this](Mac phone) { return stations_.at(phone).where.arrived; },
                   .ask = [this](Mac phone, Ipv4 address) { helpers_.server.ask(phone, address); },
-                  .on_gone = [this](Ipv4 address) { displace(address, 0, State::displaced); }}) {}
+                  .on_gone = [this](Ipv4 address) { leave_to_stock_router(address); }}) {}
+
+const Station* Presence::find(Mac phone) const {
+  const auto found = stations_.find(phone);
+  return found != stations_.end() ? &found->second : nullptr;
+}
 
 Station& Presence::station(Mac phone) {
   if (stations_.size() == kMaxStations && !stations_.contains(phone)) {
@@ -91,23 +58,42 @@ Station& Presence::station(Mac phone) {
     std::ranges::sort(order);
     for (const auto& [listed, guest, heard, mac] : std::span(order).first(kMaxStations / 8)) {
       if ((listed || guest) && stations_.size() < kMaxStations) break;
-      forget(mac);
+      forget(stations_.at(mac));
       context_.count("stations_evicted");
     }
   }
-  return stations_.try_emplace(phone, AddressUse(context_, table_, phone)).first->second;
+  return stations_.try_emplace(phone, context_, table_, phone).first->second;
 }
 
-void Presence::forget(Mac phone) {
-  for (const Ipv4 address : routed(phone)) withdraw(address);
-  contests_.close(phone);
-  evictions_.forget(phone);
-  stations_.erase(phone);
+void Presence::forget(Station& station) {
+  while (!station.routed.empty()) withdraw(station.routed.front());
+  evictions_.forget(station.phone);
+  stations_.erase(Mac(station.phone));
+}
+
+bool Presence::hosts(Mac phone, Ipv4 address) const {
+  const Station* station = find(phone);
+  return station != nullptr && station->has_route(address);
 }
 
 bool Presence::has_own_address(Mac phone) const {
-  const auto found = stations_.find(phone);
-  return found != stations_.end() && found->second.use.answered() && !routed(phone).empty();
+  const Station* station = find(phone);
+  return station != nullptr && station->use.answered() && !station->routed.empty();
+}
+
+std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
+  const Station* station = find(phone);
+  return station != nullptr ? station->address_hosted() : std::nullopt;
+}
+
+access::Server::Authority::Use Presence::use_of(Mac phone) const {
+  const Station* station = find(phone);
+  return station != nullptr ? station->use.summary() : access::Server::Authority::Use{};
+}
+
+bool Presence::may_be_here(Mac phone) const {
+  const Station* station = find(phone);
+  return station != nullptr && (station->where.may_be_here() || !station->routed.empty());
 }
 
 void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how, Medium medium,
@@ -115,373 +101,181 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   Station& station = this->station(phone);
   Whereabouts& where = station.where;
   // An access point reports nothing when a station that it lists comes back.
-  if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(station.where.heard);
-  // One that is back before it was missed shows that only by asking for the gateway after a silence.
-  const bool greets = how == Sighting::arrival && medium != Medium::dhcp && where.heard < arrived - kFresh;
+  if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(where.heard);
   where.heard = std::max(where.heard, arrived);
   if (medium == Medium::ipv4 && station.use.unconfigured()) evictions_.on_configured(phone);
   station.use.on_frame(address, medium);
   if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
-  if (where.displaced < context_.now - kMerge) where.echoes = 0;
-  if (how == Sighting::answer) count_echo(where, arrived);
+  station.asked_until = kNever;
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
-    if (!where.may_be_here()) where.state = State::displaced;
-    return probe(phone, kAnswerWait);
+    if (!where.may_be_here()) where.state = State::in_doubt;
+    return probe(station, kAnswerWait);
   }
-  if (std::exchange(where.state, State::here) != State::here || greets) where.came = arrived;
+  where.state = State::here;
   // A second frame from a stray address must not call off the probe that the first began.
-  const bool settles = address && (routed_.contains({phone, *address}) || routed(phone).empty());
-  if (settles || how == Sighting::answer) {
-    station.probe.cancel();
-    station.probe_until = Time::min();
-  }
+  const bool settles = address && (station.has_route(*address) || station.routed.empty());
+  if (settles || how == Sighting::answer) Probes::end(station);
+  // A probe may be answered over both protocols.
+  if (how == Sighting::answer && (medium == Medium::ipv6) == station.use.ipv6_only())
+    clones_.on_answer(phone);
   if (how == Sighting::arrival) where.arrived = arrived;
-  if (how == Sighting::arrival && where.echoes < kMaxEchoes) {
-    where.reclaims = 0;
-    contests_.on_arrival(phone);
-  }
-  review(phone, station);
+  review(station);
 }
 
 void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
   if (event == StationEvent::disconnected && !stations_.contains(phone)) return;
   Station& station = this->station(phone);
-  const bool was_listed = std::exchange(station.where.listed, event != StationEvent::disconnected);
-  if (event == StationEvent::connected) {
-    station.use.on_connected();
-    station.where.echoes = 0;
-    station.where.came = arrived;
-    // It cannot answer from its prefix while it checks that address for duplicates.
-    station.unleased_since = kNever;
-    // Its first frames may have outrun the report.
-    if (station.where.heard < arrived - kFresh) {
-      station.use.begin_visit(station.where.heard);
-      // It may have been told of another prefix across a split, while its route stayed here.
-      station.welcomed = {};
-    }
-    evictions_.forget_request(phone, arrived - kFresh);
-    station.where.state = State::here;
-    on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
-  } else if (event == StationEvent::listed) {
-    if (arrived != Time::min()) note_listed(station.where, arrived);
-    if (was_listed) return;
-    if (!routed(phone).empty()) {
-      // It has connected again, unreported, while its route was still waiting for an answer.
-      if (station.where.state == State::disconnected) station.where.state = State::here;
-      return;
-    }
-    station.where.state = State::displaced;
-    probe(phone, 0s);
-  } else if (station.where.may_be_here()) {
-    station.where.state = State::disconnected;
-    probe(phone, 3 * kAnswerWait);
+  Whereabouts& where = station.where;
+  if (event == StationEvent::listed) return on_listed(station, arrived);
+  const bool was_listed = std::exchange(where.listed, event == StationEvent::connected);
+  if (event == StationEvent::disconnected) {
+    if (!where.may_be_here()) return;
+    where.state = State::disconnected;
+    return probe(station, 3 * kAnswerWait);
   }
+  if (!was_listed) station.recalls.on_associated(arrived);
+  station.use.on_connected();
+  // It cannot answer from its prefix while it checks that address for duplicates.
+  station.unleased_since = kNever;
+  // Its first frames may have outrun the report.
+  if (where.heard < arrived - kFresh) {
+    station.use.begin_visit(where.heard);
+    // It may have been told of another prefix across a split, while its route stayed here.
+    station.welcomed = {};
+  }
+  evictions_.forget_request(phone, arrived - kFresh);
+  where.state = State::here;
+  on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
+}
+
+// Events get lost, so each reading of the list counts, and not only the first that shows the station.
+void Presence::on_listed(Station& station, Time associated) {
+  Whereabouts& where = station.where;
+  const bool was_listed = std::exchange(where.listed, true);
+  where.seen_before = std::max(where.seen_before, associated);
+  const bool released = where.state == State::disconnected && associated < where.heard;
+  if (was_listed && (where.may_be_here() || released)) return;
+  where.state = State::in_doubt;
+  probe(station, 0s);
 }
 
 void Presence::on_request(const access::LeaseRequest& request) {
   Station& station = this->station(request.phone);
   if (request.kind != access::LeaseRequest::Kind::renewing) evictions_.on_asking(request.phone);
   station.use.on_request(request);
-  review_within(request.phone, station, 0s);
+  review_by(station, context_.now);
 }
 
 void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   station.use.on_granted(address);
   evictions_.forget(phone);
-  // Each renewal repeats the location, for routers that freed it when the lease seemed to expire.
-  if (routed_.contains({phone, address}) && table_.age(table_.location(address)) > kMerge / 5)
-    announce(phone, station, address);
-  review(phone, station);
+  if (station.has_route(address) && table_.age(table_.location(address)) > kRepeatOnRenewal)
+    announce(station, address);
+  review(station);
 }
 
 // A phone that has left before its answer gets a location all the same. Otherwise that of the address's last
 // holder would stand for the whole lease, at the routers that had not yet freed it.
 void Presence::on_claim_published(const Claim& record) {
   const auto found = stations_.find(record.phone);
-  if (found == stations_.end() || found->second.where.state != State::disconnected) return;
-  if (readiness_.caught_up() && !routed_.contains({record.phone, record.address}) &&
-      table_.standing(record.phone, record.address).wins() &&
-      heard_here_last(found->second.where, record.address))
-    announce(record.phone, found->second, record.address);
+  if (found == stations_.end() || !readiness_.caught_up()) return;
+  Station& station = found->second;
+  if (station.where.state == State::disconnected && !station.has_route(record.address) &&
+      station.use.standing(record.address).wins() &&
+      judge(station.where, locate(station, record.address), true, context_.now) == Verdict::take)
+    announce(station, record.address);
 }
 
 void Presence::on_given_up(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   if (station.use.shown() == address) station.use.set(std::nullopt);
-  if (routed_.contains({phone, address})) withdraw(address);
+  if (station.has_route(address)) withdraw(address);
   // A released lease runs on, and is delivered again only once the phone is heard.
-  if (routed(phone).empty()) station.where.state = State::disconnected;
-  review_within(phone, station, 0s);
+  if (station.routed.empty()) station.where.state = State::disconnected;
+  review_by(station, context_.now);
 }
 
 void Presence::on_claims_changed(const Claim& record) {
   const auto touch = [&](Mac phone) {
     if (const auto found = stations_.find(phone); found != stations_.end())
-      review_within(phone, found->second, 0s);
+      review_by(found->second, context_.now);
   };
-  if (const auto guest = guests_.find(record.address); guest != guests_.end()) touch(guest->second);
-  std::ranges::for_each(contests_.contenders(record.address), touch);
+  if (const auto guest = guests_.find(record.address); guest != guests_.end()) touch(guest->second->phone);
   touch(record.phone);
   for (const Claim& other : table_.claims().at(record.address)) {
     if (other.phone != record.phone) touch(other.phone);
   }
 }
 
-void Presence::probe(Mac phone, Duration how_long) {
-  Station& station = this->station(phone);
-  station.probe_until = context_.now + how_long;
-  context_.after(station.probe, 0s, [=, this] { probe_again(phone, kFresh); });
-  review_within(phone, station, 0s);
+void Presence::probe(Station& station, Duration how_long) {
+  probes_.begin(station, how_long);
+  review_by(station, context_.now);
 }
 
-void Presence::probe_once(Mac phone, Ipv4 address) {
-  stations_.at(phone).where.probed = context_.now;
-  helpers_.server.ask(phone, address);
-}
-
-// A phone answers only for the address that it is using.
-void Presence::probe_again(Mac phone, Duration interval) {
-  Station& station = stations_.at(phone);
-  Addresses addresses = in_hand(phone);
-  const auto in_use = address_in_use(phone, station);
-  // Linux would answer for a stray address as well.
-  const bool in_doubt = !addresses.empty() && context_.now < station.use.since() + kAnswerWait;
-  if (in_use && !in_doubt && std::ranges::count(addresses, *in_use) == 0) addresses.push_back(*in_use);
-  if (const auto fallback = station.use.fallback(); fallback && !routed_.contains({phone, *fallback}))
-    addresses.push_back(*fallback);
-  for (const Ipv4 address : addresses) probe_once(phone, address);
-  if (context_.now + interval <= station.probe_until)
-    context_.after(station.probe, interval,
-                   [=, this] { probe_again(phone, std::min(2 * interval, kAnswerWait)); });
-}
-
-Addresses Presence::routed(Mac phone) const {
-  Addresses addresses;
-  for (auto it = routed_.lower_bound({phone, {}}); it != routed_.end() && it->first == phone; ++it)
-    addresses.push_back(it->second);
-  return addresses;
-}
-
-// Those that it wins, and one that is routed to it on credit.
-Addresses Presence::in_hand(Mac phone) const {
-  Addresses addresses = stations_.at(phone).use.won();
-  std::ranges::copy_if(routed(phone), std::back_inserter(addresses),
-                       [&](Ipv4 address) { return on_credit(address).has_value(); });
-  return addresses;
-}
-
-// A lease that lapses here may have been renewed across a split, so its address stays on credit.
-std::optional<Ipv4> Presence::address_in_use(Mac phone, const Station& station) const {
-  if (const auto presumed = station.use.presumed()) return presumed;
-  const Addresses kept = station.use.unconfigured() ? Addresses{} : in_hand(phone);
-  return kept.empty() ? std::nullopt : std::optional(kept.front());
-}
-
-access::Server::Authority::Use Presence::use_of(Mac phone) const {
-  const auto found = stations_.find(phone);
-  return found == stations_.end() ? access::Server::Authority::Use{} : found->second.use.summary();
-}
-
-std::optional<Ipv4> Presence::address_hosted(Mac phone) const {
-  const Addresses addresses = routed(phone);
-  if (addresses.empty()) return std::nullopt;
-  const auto in_use = address_in_use(phone, stations_.at(phone));
-  if (in_use && routed_.contains({phone, *in_use})) return in_use;
-  // Its route is only in doubt. To be told of another prefix would make it give this one up.
-  if (in_use && !table_.standing(phone, *in_use).barred()) return std::nullopt;
-  return addresses.front();
-}
-
-std::optional<Time> Presence::heard(Mac phone) const {
-  const auto found = stations_.find(phone);
-  if (found == stations_.end() || (!found->second.where.may_be_here() && routed(phone).empty()))
-    return std::nullopt;
-  return found->second.where.last_seen();
-}
-
-bool Presence::only_listed(Mac phone) const {
-  const Whereabouts& where = stations_.at(phone).where;
-  return where.listed && where.heard <= where.seen_before;
-}
-
-Time Presence::came(Mac phone) const {
-  const Whereabouts& where = stations_.at(phone).where;
-  return std::max(where.came, where.seen_before);
-}
-
-void Presence::on_came_from_elsewhere(Mac phone, Time heard_there) {
-  Whereabouts& where = stations_.at(phone).where;
-  if (where.listed && where.heard < where.seen_before && heard_there < latest_listed(where))
-    take_list_at_its_latest(where, context_.now);
-}
-
-std::optional<Mac> Presence::on_credit(Ipv4 address) const {
-  const auto guest = guests_.find(address);
-  if (guest == guests_.end() || !table_.standing(guest->second, address).unclaimed()) return std::nullopt;
-  return guest->second;
-}
-
-void Presence::review_within(Mac phone, Station& station, Duration delay) {
-  if (station.review.due() <= context_.now + delay) return;
-  context_.after(station.review, delay, [=, this] {
-    Station& due = stations_.at(phone);
-    const Whereabouts& where = due.where;
-    // A merge may yet bring the lease of a phone that is asleep.
+void Presence::review_by(Station& station, Time due) {
+  if (station.review.due() <= due) return;
+  station.review.set(context_.timers, due, [this, &station] {
+    const Whereabouts& where = station.where;
+    // A merge may yet bring the lease of a phone that has no route, and one that is asleep will not remind
+    // us.
     const Duration memory = where.may_be_here() && where.listed ? context_.settings.lease : kMerge;
-    const Time latest = std::max({where.heard, where.displaced, due.probe_until});
-    review(phone, due);
-    if (readiness_.caught_up() && routed(phone).empty() && latest < context_.now - std::max(memory, kMerge))
-      forget(phone);
+    const Time latest = std::max({where.heard, where.displaced, station.probe_until});
+    review(station);
+    if (readiness_.caught_up() && station.routed.empty() && latest < context_.now - std::max(memory, kMerge))
+      forget(station);
   });
 }
 
-void Presence::review(Mac phone, Station& station) {
-  review_within(phone, station, routed(phone).empty() ? kMerge : kRepeatUnclaimed / 2);
+void Presence::review(Station& station) {
+  review_by(station, context_.now + (station.routed.empty() ? kMerge : kRepeatUnclaimed));
   if (!readiness_.caught_up()) return;
-  if (const Time lapse = station.use.next_lapse(); lapse != kNever)
-    review_within(phone, station, lapse - context_.now);
-  const Whereabouts& where = station.where;
-  const bool leaving = where.state == State::disconnected && context_.now < station.probe_until;
-  if (leaving) review_within(phone, station, station.probe_until - context_.now);
-  Addresses entitled;
-  if (where.state != State::disconnected || leaving) {
-    entitled = station.use.won();
-    const auto address = address_in_use(phone, station);
-    if (address && std::ranges::count(entitled, *address) == 0)
-      judge_unserved(phone, station, *address, entitled);
-  }
-  for (const Ipv4 address : routed(phone)) {
+  review_by(station, station.use.next_lapse());
+  const bool disconnected = station.where.state == State::disconnected;
+  const bool leaving = disconnected && context_.now < station.probe_until;
+  if (leaving) review_by(station, station.probe_until);
+  const auto [entitled, again] =
+      disconnected && !leaving ? Entitlement::Decision{} : entitlement_.decide(station);
+  review_by(station, again);
+  for (const Ipv4 address : Addresses(station.routed)) {
     if (std::ranges::count(entitled, address) == 0) withdraw(address);
   }
-  const bool seeks = where.may_be_here() && !station.use.unconfigured();
-  if (!seeks) contests_.close(phone);
+  std::erase_if(station.outbid, [&](const auto& entry) {
+    return std::ranges::count(entitled, entry.first) == 0 && entry.first != station.use.shown();
+  });
+  bool in_doubt = false;
   for (const Ipv4 address : entitled) {
-    if (!seeks) break;
-    if (!routed_.contains({phone, address})) {
-      seek(phone, station, address);
-    } else if (table_.overdue(table_.location(address)) &&
-               (where.heard > context_.now - context_.settings.lease || !on_credit(address))) {
-      // The clock has jumped at a merge, and a router that lacks the claim would free the location.
-      announce(phone, station, address);
+    if (!station.where.may_be_here() || station.use.unconfigured()) break;
+    if (!station.has_route(address)) {
+      in_doubt = seek(station, address) == Verdict::ask || in_doubt;
+    } else if (needs_repeating(station, address)) {
+      announce(station, address);
     }
   }
-  preserve_use(phone, station);
-  if (seeks && !entitled.empty()) ask_about_lost(phone, station);
-  if (!context_.settings.pool.ipv6) return;
-  ask_unleased(phone, station);
-  welcome(phone, station);
+  if (in_doubt) {
+    ask(station);
+  } else {
+    station.asked_until = kNever;
+  }
+  preserve_use(station);
+  review_by(station, prefixes_.review(station));
 }
 
-void Presence::preserve_use(Mac phone, Station& station) {
+void Presence::preserve_use(Station& station) {
   auto address = station.use.shown();
-  if (address && !routed_.contains({phone, *address})) address.reset();
+  if (address && !station.has_route(*address)) address.reset();
   const auto last = std::exchange(station.preserved, address);
   if (last == address) return;
   if (last) context_.host.forwarding().preserve_use(*last, false);
   if (address) context_.host.forwarding().preserve_use(*address, true);
 }
 
-// The guess is a lease that the phone wins. If it uses one that it has lost, only its answer can say so.
-void Presence::ask_about_lost(Mac phone, Station& station) {
-  for (const Ipv4 address : station.use.suspected()) {
-    probe_once(phone, address);
-    review_within(phone, station, kMerge / 5);
-  }
-}
-
-// A phone with no DHCP asks for a lease only by answering, and soon gives up soliciting. So it is asked for
-// as long as it has none. One that has shown no address first has time to speak for itself.
-void Presence::ask_unleased(Mac phone, Station& station) {
-  const auto address = address_hosted(phone);
-  const bool credit = address && on_credit(*address);
-  const bool silent = station.where.listed && station.where.may_be_here() && readiness_.ready() &&
-                      !station.use.summary().ipv4 && !address_in_use(phone, station);
-  if (!credit && !silent) {
-    station.unleased_since = kNever;
-    return;
-  }
-  if (station.unleased_since == kNever) station.unleased_since = station.asked_unleased = context_.now;
-  const auto due = [&] {
-    const Duration waited = station.asked_unleased - station.unleased_since;
-    return station.asked_unleased + (credit ? std::clamp(waited, kMerge / 5, kMerge) : kMerge);
-  };
-  if (context_.now >= due()) {
-    station.asked_unleased = context_.now;
-    if (credit) station.use.on_asked_by_arp();
-    credit ? probe_once(phone, *address) : helpers_.server.ask_for_prefix(phone);
-  }
-  review_within(phone, station, due() - context_.now);
-}
-
-// Told the prefix of a lease that it is not using, a phone would change to it. So a guess is advertised only
-// when the phone has had time to say otherwise, and a choice among several only when it is awake.
-void Presence::welcome(Mac phone, Station& station) {
-  const auto address = address_hosted(phone);
-  const std::pair news(address, address && !on_credit(*address));
-  const bool guess = address && address != station.use.shown();
-  const Duration doubt = station.use.since() + kAnswerWait - context_.now;
-  if (guess && station.where.heard <= station.use.since() && station.use.has_several()) {
-    probe_once(phone, *address);
-    review_within(phone, station, kMerge);
-  } else if (guess && doubt > 0s) {
-    review_within(phone, station, doubt);
-  } else if (std::exchange(station.welcomed, news) != news) {
-    if (station.use.ipv6_only() && address) station.use.set(address);
-    station.use.on_told(address);
-    helpers_.server.on_hosting_changed(phone);
-  }
-}
-
-// The station uses an address that it does not win. `entitled` has those that it does.
-void Presence::judge_unserved(Mac phone, Station& station, Ipv4 address, Addresses& entitled) {
-  const table::Standing standing = table_.standing(phone, address);
-  const bool routed_here = routed_.contains({phone, address});
-  const Addresses usable = in_hand(phone);
-  // One stray packet must not cost a phone its connection. If it answers a probe, it still uses its own
-  // address.
-  if (!usable.empty()) station.use.note_alternative(usable.front());
-  const Duration doubt = station.use.since() + kAnswerWait - context_.now;
-  const bool doubtful = doubt > 0s && !routed_here && (standing.barred() || !usable.empty());
-  if (station.use.ipv6_only() && readiness_.ready()) {
-    helpers_.on_barred(phone, address);
-    // A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
-    // finds one that has only been quiet on IPv4.
-    if (!entitled.empty() && (standing.barred() || !doubtful)) {
-      probe_once(phone, address);
-      station.welcomed = {};
-      return station.use.set(entitled.front());
-    }
-  }
-  if (doubtful) {
-    entitled = usable;
-    if (!usable.empty() && station.probe_until < station.use.since()) probe(phone, doubt);
-    return review_within(phone, station, doubt);
-  }
-  if (standing.barred()) {
-    if (!station.where.may_be_here()) return;
-    // One that solicits with no address is told by the advertisement.
-    if (!station.use.shown() && station.use.ipv6_only()) return;
-    // The lease that it really uses may be among those still to come.
-    if (!readiness_.ready()) return review_within(phone, station, kAnswerWait);
-    helpers_.on_barred(phone, address);
-    // A claim outlasts its lease a little, and is not worth a phone's connection then.
-    const Duration left = table_.standing(standing.rival->phone, address).lapses - context_.now;
-    if (left <= table::kMargin && !evictions_.prolongs_wait(phone, left))
-      return review_within(phone, station, left);
-    // The gateway has answered it, so it may be using the address even while it asks.
-    if (station.use.answered()) evictions_.forget(phone);
-    station.use.on_barred();
-    evictions_.evict(phone, station.where.heard);
-    return review_within(phone, station, kAnswerWait);
-  }
-  // A lease from across a split may run for this long after the phone was last seen. After a restart, only
-  // the list shows when that was.
-  if (station.where.last_seen() < context_.now - context_.settings.lease - kMerge)
-    return probe_once(phone, address);
-  entitled.push_back(address);
-  if (routed_here && table_.age(table_.location(address)) >= kRepeatUnclaimed / 2)
-    announce(phone, station, address);
+// Other routers retire a location that is overdue, as it may suddenly be when the clock jumps at a merge.
+bool Presence::needs_repeating(const Station& station, Ipv4 address) const {
+  const Location location = table_.location(address);
+  if (!station.on_credit(address)) return table_.overdue(location);
+  return table_.age(location) >= kRepeatUnclaimed ||
+         (table_.overdue(location) && station.where.heard > context_.now - context_.settings.lease);
 }
 
 // One that is in reach is another router, which is about to take a new id.
@@ -489,190 +283,193 @@ bool Presence::earlier_self(Anchor anchor) const {
   return anchor != kSelf && own_hardware(mesh_.id_of(anchor)) && !mesh_.next_hop(anchor);
 }
 
-// The earliest that the sighting behind a location can have been.
-Time Presence::earliest(table::Stamp version) const {
-  return context_.now - table_.clock().since(version) - kClockSkew;
+// Another phone has had a firm lease on the address, and a router that knew only that one did not name it.
+bool Presence::disputed(Mac phone, Ipv4 address) const {
+  return std::ranges::any_of(table_.claims().at(address), [&](const Claim& record) {
+    return record.phone != phone && record.state != Claim::State::tentative;
+  });
 }
 
-// A version says when the phone was seen, so an old sighting still beats an older location. That keeps the
-// route of a phone that fell asleep while this router was paused, starting or cut off.
-bool Presence::heard_here_last(const Whereabouts& where, Ipv4 address) const {
-  if (where.heard >= std::max(context_.now - kFresh, where.displaced) && where.state == State::here)
-    return true;
+bool Presence::names(table::PhoneTag tag, Mac phone, Ipv4 address) const {
+  return tag == table::kFirmHolder ? !disputed(phone, address) : tag == table::tag_of(phone);
+}
+
+// Word that a location has lost can come before the winner itself.
+Outbid Presence::best_location(const Station& station, Ipv4 address) const {
   const Location location = table_.location(address);
-  const bool ours = location.known() && (location.anchor == kSelf || earlier_self(location.anchor));
-  // After a power cut no location is left, and phones that are awake elsewhere get theirs first.
-  if (where.beaten_at(address) <= location.version && (ours || !location.known()))
-    return where.heard > where.displaced ||
-           (where.listed && where.displaced == Time::min() && (ours || readiness_.ready()));
-  return where.heard > earliest(std::max(where.beaten_at(address), location.version)) + 2 * kClockSkew;
+  const auto told = station.outbid.find(address);
+  if (told != station.outbid.end() && told->second.version >= location.version + (location.anchor != kSelf))
+    return told->second;
+  return {address, location.version, location.phone,
+          location.anchor == kSelf || earlier_self(location.anchor)};
 }
 
-// A phone that uses another address has no part in it: the shared one is one that it once had.
-void Presence::on_credit_shared(Mac phone, Ipv4 address) {
-  const Station& station = stations_.at(phone);
-  if (station.use.presumed().value_or(address) == address) evictions_.evict(phone, station.where.heard);
+Located Presence::locate(const Station& station, Ipv4 address) const {
+  using Kind = Located::Kind;
+  const Outbid best = best_location(station, address);
+  const auto lost = station.outbid.find(address);
+  const bool left = lost != station.outbid.end() && !lost->second.last_run &&
+                    names(lost->second.phone, station.phone, address);
+  const Time since = left ? station.where.displaced : Time::min();
+  if (best.version == 0) return {.kind = Kind::nowhere, .left = since};
+  const bool own = names(best.phone, station.phone, address);
+  if (!own && station.use.standing(address).wins()) return {.kind = Kind::loser, .left = since};
+  if (own && best.last_run) return {.kind = Kind::here, .left = since};
+  // Each hop of the way puts that router's clock further behind.
+  const Anchor anchor = table_.location(address).anchor;
+  const Duration error = kClockSkew + (mesh_.next_hop(anchor) ? mesh_.timeout(anchor, 0) : 0s);
+  return {.kind = Kind::elsewhere, .latest = table_.clock().time_of(best.version) + error};
 }
 
-void Presence::seek(Mac phone, Station& station, Ipv4 address) {
-  Whereabouts& where = station.where;
-  if (contests_.yielding(phone, address)) return;
-  if (const auto other = on_credit(address); other && table_.standing(phone, address).unclaimed()) {
-    // The one that was heard earlier may have left long ago, and is then no reason to disturb the other.
-    const Time other_heard = stations_.at(*other).where.heard;
-    const bool both_awake = std::min(where.heard, other_heard) > context_.now - kAnswerWait;
-    const bool later = where.heard > other_heard;
-    if (both_awake || later) on_credit_shared(*other, address);
-    if (both_awake || !later) return on_credit_shared(phone, address);
+Verdict Presence::seek(Station& station, Ipv4 address) {
+  const Whereabouts& where = station.where;
+  const Anchor other = table_.location(address).anchor;
+  const bool lost = station.outbid.contains(address);
+  // The route to an address that the phone has shown it does not use is worth no fight.
+  const bool unused = station.use.shown().value_or(address) != address;
+  if (unused && lost) return Verdict::wait;
+  const auto wait_until = [&](Time due) {
+    review_by(station, due);
+    return Verdict::wait;
+  };
+  if (clones_.answers_at(station.phone, other)) return wait_until(context_.now + kAnswerWait);
+  const Located located = locate(station, address);
+  const Verdict verdict = judge(where, located, readiness_.ready(), context_.now);
+  if (verdict != Verdict::take) return unused ? Verdict::wait : verdict;
+  // A route from beyond a stock Babel router says nothing of when the phone was there.
+  if (where.heard < context_.now - kFresh && other == kSelf && located.kind == Located::Kind::here &&
+      helpers_.routes.has_other_origin(address))
+    return wait_until(context_.now + kShortWait);
+  const bool own = names(best_location(station, address).phone, station.phone, address);
+  if (lost && where.arrived < where.displaced) {
+    if (!station.take_backs.try_spend(context_.now))
+      return wait_until(station.take_backs.ready_at(context_.now, 1));
+    // Two phones use one address on credit. Each gets a lease of its own if it is made to ask.
+    if (!own && station.use.standing(address).unclaimed()) {
+      if (station.last_shared > context_.now - kMerge) {
+        evictions_.evict(station.phone, where.heard);
+        return wait_until(station.last_shared + kMerge);
+      }
+      station.last_shared = context_.now;
+    }
   }
-  // An entry in a list is a sighting only if it is the latest: the phone may have left since, unreported.
-  // Then it gets the benefit of the list's error, since a phone is often heard just before it moves.
-  if (const Location last = table_.location(address);
-      last.known() && where.seen_before > std::max(where.heard, earliest(last.version) + 2 * kClockSkew))
-    take_list_at_its_latest(where, context_.now);
-  if (!heard_here_last(where, address))
-    return contests_.open(phone, address, where.beaten_at(address), false);
-  // Whether it answers once more decides if the route is taken back.
-  if (where.echoes > 0 && where.state == State::displaced && where.displaced > context_.now - kFresh)
-    return review_within(phone, station, where.displaced + kFresh - context_.now);
-  if (where.displaced < context_.now - kMerge) where.reclaims = 0;
-  if (where.reclaims++ <= kMaxReclaims) return announce(phone, station, address);
-  where.reclaims = 0;
-  contests_.open(phone, address, where.beaten_at(address), true);
+  if (lost && own && other != kSelf && where.displaced > context_.now - kAnswerWait)
+    clones_.suspect(station.phone, address, other);
+  announce(station, address);
+  return Verdict::take;
 }
 
-void Presence::on_contest_won(Mac phone, Ipv4 address, bool unopposed) {
-  Station& station = stations_.at(phone);
-  const table::Standing standing = table_.standing(phone, address);
-  const Location location = table_.location(address);
-  const bool entitled = standing.wins() || (standing.unclaimed() && station.use.shown() == address &&
-                                            !guests_.contains(address));
-  // The route comes from beyond a stock Babel router, which carries no questions.
-  const bool foreign = location.anchor == kSelf && helpers_.routes.has_other_origin(address);
-  // A list may be minutes old, and the router that saw the phone last may only be cut off. But an ACK comes
-  // with a location, so a much later one was from a router that died before that left.
-  const bool list_may_be_old =
-      (station.where.heard == Time::min() || only_listed(phone)) && location.known() &&
-      !earlier_self(location.anchor) &&
-      !(standing.own && table::Ticks(int64_t{standing.renewed} - location.version) > kMerge / 2);
-  if (!entitled || !readiness_.caught_up()) return;
-  // With nobody to ask, the location's version is the best that can be had of the other router's sighting.
-  const bool listed_since = station.where.seen_before > table_.clock().time_of(location.version);
-  const bool in_doubt = unopposed && list_may_be_old && !listed_since;
-  // A contest with nobody to ask sends no probes, and only the phone can now settle it.
-  if (in_doubt && station.where.probed < context_.now - kMerge / 10) probe_once(phone, address);
-  if (foreign || in_doubt) return contests_.open(phone, address, 0, false);
-  context_.count("routes_taken_for_sleepers");
-  announce(phone, station, address);
-  review_within(phone, station, 0s);
-}
-
-void Presence::on_contest_lost(Mac phone) {
-  Station& station = stations_.at(phone);
-  station.where.state = State::elsewhere;
-  // An access point reports nothing when a station that it lists comes back, and this one may have, asleep.
-  probe(phone, station.where.listed ? 2 * kRepeatUnclaimed : 0s);
-}
-
-void Presence::announce(Mac phone, Station& station, Ipv4 address) {
-  assert(!table_.standing(phone, address).barred());
+// A phone that is here and asleep ignores probes, but associates again if it is thrown off. One that has gone
+// loses nothing, and its access point stops listing it, and so will report its return.
+void Presence::ask(Station& station) {
   Whereabouts& where = station.where;
+  if (station.asked_until == kNever) {
+    const bool roamed = std::ranges::any_of(station.outbid, [&](const auto& entry) {
+      return where.last_seen() < table_.clock().time_of(entry.second.version) - kClockSkew;
+    });
+    station.asked_until = context_.now + (roamed ? kShortWait : kAnswerWait);
+    if (station.probe.due() == kNever) probes_.begin(station, kAnswerWait);
+  } else if (context_.now > station.asked_until + kStall) {
+    station.asked_until = context_.now + kShortWait;
+  }
+  if (context_.now < station.asked_until) return review_by(station, station.asked_until);
+  if (where.listed) {
+    if (const Time due = station.recalls.due(); context_.now < due) {
+      probes_.begin(station, due - context_.now);
+      return review_by(station, station.asked_until = due);
+    }
+    station.recalls.on_thrown_off(context_.now);
+    context_.count("stations_cleared");
+    context_.host.deauthenticate(station.phone);
+  }
+  station.asked_until = kNever;
+  where.state = station.routed.empty() ? State::elsewhere : State::disconnected;
+  if (!station.routed.empty()) probe(station, 3 * kAnswerWait);
+}
+
+void Presence::announce(Station& station, Ipv4 address) {
+  const table::Standing standing = station.use.standing(address);
+  assert(!standing.barred());
+  const bool undisputed = standing.own && standing.own->firm() && !disputed(station.phone, address);
+  const table::PhoneTag tag = undisputed ? table::kFirmHolder : table::tag_of(station.phone);
   const Location before = table_.location(address);
-  contests_.close(phone, address);
-  if (!routed_.contains({phone, address})) {
-    if (guests_.contains(address)) displace(address, 0, State::displaced);
-    guests_[address] = phone;
-    routed_.emplace(phone, address);
-    helpers_.routes.deliver(address, phone);
-    roll_call_.add(address, phone);
-    station.unleased_since = kNever;
-    if (station.use.ipv6_only() && on_credit(address)) probe_once(phone, address);
-  }
+  const Outbid best = best_location(station, address);
+  const bool winner_unheard = before.known() && before.anchor == kSelf && station.outbid.contains(address);
+  station.outbid.erase(address);
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
-  const Time seen = where.last_seen() == Time::min() ? context_.started : where.last_seen();
-  const Move move = table_.publish_location(address, where.beaten_at(address), context_.now - seen);
-  // Word that a location has lost can come before the winner itself, which the old router knows.
-  const bool winner_unheard =
-      before.known() && before.anchor == kSelf && where.beaten_at(address) >= before.version;
-  if (!winner_unheard) where.came_from = before.known() ? before.anchor : kSelf;
-  if (where.came_from != kSelf) helpers_.handover.begin(move, where.came_from, phone, seen);
+  const Time seen = station.where.last_seen() == Time::min() ? context_.started : station.where.last_seen();
+  if (!station.has_route(address)) {
+    if (guests_.contains(address))
+      displace({address, std::max(best.version + 1, table_.clock().ago(context_.now - seen)), tag});
+    guests_[address] = &station;
+    station.routed.insert(std::ranges::upper_bound(station.routed, address), address);
+    helpers_.routes.deliver(address, station.phone);
+    roll_call_.add(address, station.phone);
+    station.unleased_since = kNever;
+    if (station.use.ipv6_only() && standing.unclaimed()) probes_.once(station, address);
+  }
+  const Move move = table_.publish_location(address, best.version, context_.now - seen, tag);
+  // The old router knows a winner that has not come here yet.
+  if (!winner_unheard) station.came_from = before.known() ? before.anchor : kSelf;
+  if (station.came_from != kSelf) helpers_.handover.begin(move, station.came_from, station.phone, seen);
 }
 
 void Presence::withdraw(Ipv4 address) {
-  const Mac phone = guests_.extract(address).mapped();
-  routed_.erase({phone, address});
-  if (auto& preserved = stations_.at(phone).preserved; preserved == address) preserved.reset();
+  Station& station = *guests_.extract(address).mapped();
+  station.routed.erase(std::ranges::find(station.routed, address));
+  if (station.preserved == address) station.preserved.reset();
   helpers_.routes.stop_delivering(address);
   roll_call_.remove(address);
 }
 
-void Presence::displace(Ipv4 address, table::Stamp version, State state) {
-  const Mac phone = guests_.at(address);
-  Whereabouts& where = stations_.at(phone).where;
-  withdraw(address);
-  where.slow_round = where.last_echo >= where.displaced && where.displaced < context_.now - kSlowRound;
-  // One arrival explains one loss. Between far routers it would explain them all.
-  const Duration trip = mesh_.timeout(table_.location(address).anchor, 0);
-  where.outran = trip < kSlowRound && where.arrived > std::max(where.displaced, context_.now - trip);
-  where.displaced = context_.now;
-  where.beaten = std::max(where.beaten_at(address), version);
-  where.lost = address;
-  if (where.may_be_here()) where.state = state;
-  probe(phone, kAnswerWait);
+void Presence::displace(const Outbid& by) {
+  Station& station = *guests_.at(by.address);
+  withdraw(by.address);
+  station.outbid[by.address] = by;
+  // That says nothing of where the phone is.
+  if (locate(station, by.address).kind != Located::Kind::elsewhere) return review_by(station, context_.now);
+  station.where.displaced = context_.now;
+  if (station.where.may_be_here()) station.where.state = State::in_doubt;
+  probe(station, kAnswerWait);
 }
 
-void Presence::on_displaced(Ipv4 address, table::Stamp version, bool by_last_run) {
-  const Location current = table_.location(address);
-  if (!guests_.contains(address) || (current.known() && current.anchor == kSelf && current.version > version))
+void Presence::on_displaced(const Outbid& by) {
+  const Location current = table_.location(by.address);
+  // If the table has just taken that location, it cannot take another until it has finished.
+  const bool still_ours = current.known() && current.anchor == kSelf;
+  if (still_ours && current.version > by.version) return;
+  const auto guest = guests_.find(by.address);
+  if (guest == guests_.end()) {
+    // A firm phone that is away loses nothing, but the flood is waiting for this.
+    const auto holder = table_.firm_holder(by.address);
+    if (still_ours && holder && by.phone != table::kFirmHolder && by.phone != holder)
+      table_.publish_location(by.address, by.version, context_.now - context_.started, *holder);
     return;
-  const Mac phone = guests_.at(address);
-  // This router started from an old disk, and its last run had a later clock. That is no rival.
-  if (by_last_run) {
-    Station& station = stations_.at(phone);
-    station.where.beaten = std::max(station.where.beaten_at(address), version);
-    station.where.lost = address;
-    // If the table has just taken that location, it cannot take another until it has finished.
-    if (current.anchor == kSelf && !table_.standing(phone, address).barred())
-      return announce(phone, station, address);
-    withdraw(address);
-    return review_within(phone, station, 0s);
   }
-  // An ordinary roam costs no question. A router that knows the phone's claim gives its route to no other.
-  const table::Standing standing = table_.standing(phone, address);
-  const bool informed = current.anchor < reached_.size() && reached_[current.anchor] &&
-                        *reached_[current.anchor] < context_.now - kMerge && standing.own &&
-                        standing.own->generation != 0 &&
-                        table_.clock().since(standing.own->generation) > kMerge;
-  const bool roam = informed && table_.claims().at(address).size() == 1 &&
-                    table_.clock().since(version) < 4 * kClockSkew &&
-                    // Each hop of the way puts that router's clock further behind.
-                    stations_.at(phone).where.heard < earliest(version) - mesh_.timeout(current.anchor, 0);
-  displace(address, version, roam ? State::elsewhere : State::displaced);
-  if (standing.unclaimed()) contests_.ask(phone, address);
+  Station& station = *guest->second;
+  const table::Standing standing = station.use.standing(by.address);
+  const bool own = names(by.phone, station.phone, by.address);
+  if (!still_ours || !(own ? by.last_run && !standing.barred() : standing.wins())) return displace(by);
+  station.outbid[by.address] = by;
+  announce(station, by.address);
 }
 
-bool Presence::was_in_reach(Location location) const {
-  return location.anchor < reached_.size() && reached_[location.anchor] &&
-         *reached_[location.anchor] < earliest(location.version);
-}
-
-void Presence::on_next_hop_changed(Anchor anchor) {
-  std::optional<Time>& since = table::grown_to(reached_, anchor);
-  since = mesh_.next_hop(anchor) ? std::optional(since.value_or(context_.now)) : std::nullopt;
-  if (anchor != kSelf) contests_.on_next_hop_changed(anchor);
+void Presence::leave_to_stock_router(Ipv4 address) {
+  Station& station = *guests_.at(address);
+  withdraw(address);
+  probe(station, kAnswerWait);
 }
 
 // The table does not cross stock Babel routers, but a route from another origin does.
 void Presence::on_rival_route(Ipv4 address, RouterId origin) {
   const auto guest = guests_.find(address);
   if (guest == guests_.end()) return;
-  const Mac phone = guest->second;
-  probe(phone, kAnswerWait);
-  context_.after(stations_.at(phone).rival_route, kAnswerWait, [=, this, asked = context_.now] {
+  Station& station = *guest->second;
+  probe(station, kAnswerWait);
+  context_.after(station.rival_route, kAnswerWait, [=, this, &station, asked = context_.now] {
     const auto anchor = mesh_.find(origin);
-    if (routed_.contains({phone, address}) && stations_.at(phone).where.heard < asked &&
-        (!anchor || !mesh_.next_hop(*anchor)))
-      displace(address, 0, State::displaced);
+    if (station.has_route(address) && station.where.heard < asked && (!anchor || !mesh_.next_hop(*anchor)))
+      leave_to_stock_router(address);
   });
 }
 
@@ -680,14 +477,13 @@ void Presence::on_rival_route(Ipv4 address, RouterId origin) {
 void Presence::on_served_before(Mac phone, Ipv4 address, bool in_use) {
   if (!context_.settings.pool.leasable(address)) return;
   Station& station = this->station(phone);
-  if (!station.use.shown() && (in_use || table_.standing(phone, address).unclaimed()))
-    station.use.set(address);
+  if (!station.use.shown() && (in_use || station.use.standing(address).unclaimed())) station.use.set(address);
 }
 
 // If the clock has jumped, other routers take the locations from before for abandoned ones.
 void Presence::on_era_joined() {
-  for (const auto& [address, phone] : guests_) {
-    if (table_.overdue(table_.location(address))) review_within(phone, stations_.at(phone), 0s);
+  for (const auto& [address, station] : guests_) {
+    if (table_.overdue(table_.location(address))) review_by(*station, context_.now);
   }
 }
 
@@ -707,8 +503,8 @@ void Presence::on_caught_up() {
   for (auto& [phone, station] : stations_) {
     // Until now the gateway has answered everyone, so a phone may be using its address even while it asks.
     if (!readiness_.ready()) evictions_.forget(phone);
-    review(phone, station);
-    if (routed(phone).empty()) probe(phone, kAnswerWait);
+    review(station);
+    if (station.routed.empty()) probe(station, kAnswerWait);
   }
 }
 

@@ -40,7 +40,9 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
       server(context, *this),
       table(
           context, [this](Anchor anchor) { return mesh.id_of(anchor); }, *this),
-      flood(context, table, mesh, [this](table::LogId log, bool small) { catch_up.on_behind(log, small); }),
+      flood(
+          context, table, mesh, [this](table::LogId log, bool small) { catch_up.on_behind(log, small); },
+          [this](const table::Move& move) { handover.on_usurper(move); }),
       catch_up(context, table, flood, mesh),
       formation(context, flood, mesh),
       readiness(context, flood, catch_up, formation),
@@ -53,9 +55,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
              [this](Mac phone, Ipv4 address) { presence.on_granted(phone, address); }),
       routes(context, table, flood, mesh, speaker),
       handover(context, table, flood, mesh, speaker,
-               [this](Ipv4 address, table::Stamp version, bool by_last_run) {
-                 presence.on_displaced(address, version, by_last_run);
-               }),
+               [this](const roaming::Outbid& by) { presence.on_displaced(by); }),
       presence(
           context, table, readiness, mesh,
           {routes, handover, server, [this](Mac phone, Ipv4 address) { conflicts.on_use(phone, address); }},
@@ -176,7 +176,6 @@ void Router::Parts::on_next_hop_changed(Anchor anchor) {
   flood.on_next_hop_changed(anchor);
   leases.on_next_hop_changed(anchor);
   admin.on_next_hop_changed(anchor);
-  presence.on_next_hop_changed(anchor);
 }
 
 void Router::Parts::on_forgotten(Anchor anchor) {
@@ -203,10 +202,9 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
 void Router::Parts::on_routed(RouterId from, Reader& in) {
   const auto topic = static_cast<Topic>(in.u8());
   if (topic == Topic::handed_over) return handover.on_handed_over(in);
-  if (topic == Topic::outdated || topic == Topic::outdated_by_last_run)
-    return handover.on_outdated(in, topic != Topic::outdated);
+  if (topic == Topic::outdated) return handover.on_outdated(in);
   const auto takes = [&](auto&... parts) { return (dispatch(parts, from, topic, in) || ...); };
-  if (!takes(quorum, witness, leases, presence.contests(), server, namesakes))
+  if (!takes(quorum, witness, leases, presence.clones(), server, namesakes))
     context.count(in.ok() ? "unknown_messages" : "malformed_messages");
 }
 
@@ -235,17 +233,13 @@ void Router::Parts::on_claim_freed(const Claim& record) {
 void Router::Parts::on_moved(Ipv4 address, table::Location before, table::Location after) {
   const bool ours = after.known() && after.anchor == kSelf;
   if (before.known() && before.anchor == kSelf && !ours)
-    presence.on_displaced(address, after.version, after.known() && presence.earlier_self(after.anchor));
+    presence.on_displaced({address, after.version, after.phone, presence.earlier_self(after.anchor)});
   routes.on_moved(address, after);
   if (ours) leases.on_hosted(address);
   if (!after.known()) return;
-  if (before.known() && before.anchor == kSelf && !ours) {
-    // With a rival, or from across a split, the location may be another station's.
-    if (const auto phone = holder(address);
-        phone && !table.standing(*phone, address).rival && presence.was_in_reach(after)) {
-      if (const auto peers = server.on_seen_elsewhere(*phone, table.clock().since(after.version)))
-        mesh.send_routed(after.anchor, encode(*peers));
-    }
+  if (const auto phone = before.known() && before.anchor == kSelf && !ours ? holder(address) : std::nullopt;
+      phone && presence.names(after.phone, *phone, address)) {
+    if (const auto peers = server.peers_of(*phone)) mesh.send_routed(after.anchor, encode(*peers));
   }
   flood.on_moved(address, before, after);
   context.host.report({.kind = EventKind::location,

@@ -137,7 +137,7 @@ class Router::Parts final : babel::Speaker::Listener,
   }
   bool ready() const override { return readiness.ready(); }
   Use use(Mac phone) const override { return presence.use_of(phone); }
-  bool may_be_here(Mac phone) const override { return presence.heard(phone).has_value(); }
+  bool may_be_here(Mac phone) const override { return presence.may_be_here(phone); }
   std::vector<Ipv4> lost(Mac phone) const override;
   std::optional<Mac> holder(Ipv4 address) const override;
   bool routed(Ipv4 address) const override {

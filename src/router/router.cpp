@@ -39,7 +39,7 @@ void Router::on_access_frame(Time now, Time arrived, Bytes frame) {
 
 void Router::on_station(Time now, Time arrived, Mac phone, StationEvent event) {
   Parts& parts = parts_->at(now);
-  parts.server.on_station(phone, event, arrived);
+  parts.server.on_station(phone, event);
   parts.leases.on_station(phone, event);
   parts.presence.on_station(phone, event, arrived);
 }
@@ -119,7 +119,7 @@ std::vector<RouteView> Router::routes() const {
 
 std::vector<ConflictView> Router::conflicts() const {
   std::vector<ConflictView> views = parts_->conflicts.view();
-  std::ranges::copy(parts_->presence.contests().clones(), std::back_inserter(views));
+  std::ranges::copy(parts_->presence.clones().views(), std::back_inserter(views));
   return views;
 }
 

@@ -13,8 +13,9 @@ struct Run {
   struct Record {
     Mark seq = 0;
     Ipv4 address;
-    Stamp version = 0;  // in the locations lane
-    Claim claim;        // in the other two
+    Stamp version = 0;             // in the locations lane
+    PhoneTag phone = kFirmHolder;  // likewise
+    Claim claim;                   // in the other two
   };
 
   Lane lane = kGrants;

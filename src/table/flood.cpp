@@ -26,14 +26,18 @@ constexpr size_t kPrefetched = 64;
 
 }  // namespace
 
-Flood::Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind)
+Flood::Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind, Usurpers::Warn warn)
     : context_(context),
       table_(table),
       mesh_(mesh),
       on_behind_(std::move(on_behind)),
-      vouching_(context, [this](Anchor origin) {
-        queue({origin, kLocations});
-        progress_[origin].healed = true;
+      vouching_(context,
+                [this](Anchor origin) {
+                  queue({origin, kLocations});
+                  progress_[origin].healed = true;
+                }),
+      usurpers_(context, table, mesh, std::move(warn), [this](Anchor origin) {
+        on_behind_({origin, kLocations}, true);
       }) {}
 
 void Flood::on_session_opened(NeighbourId neighbour) {
@@ -71,6 +75,7 @@ void Flood::forget(Anchor anchor) {
   grown_to(progress_, anchor) = {};
   vouching_.forget(anchor);
   unfinished_disks_.erase(anchor);
+  usurpers_.forget(anchor);
   for (Queue& queue : queues_) queue.origins.erase(anchor);
   for (std::vector<Heard>& heard : heard_) {
     if (anchor < heard.size()) heard[anchor] = {};
@@ -92,6 +97,7 @@ Mark Flood::heard(NeighbourId neighbour, LogId log) const {
 bool Flood::usable(NeighbourId neighbour, LogId log) const {
   if (log.origin == kSelf) return false;
   if (log.lane != kLocations) return true;
+  if (usurpers_.holds(log.origin)) return false;
   if (const auto hop = mesh_.next_hop(log.origin)) return hop == neighbour;
   return !mesh_.has_trail(log.origin) || !mesh_.restarting(neighbour);
 }
@@ -276,8 +282,10 @@ bool Flood::take(NeighbourId neighbour, Anchor origin, const Run& run) {
     return false;
   }
   const Mark mark = table_.mark(log);
-  if (run.lane == kLocations && run.skips_after(mark)) vouching_.on_skip(origin, mark);
-  table_.append(origin, run);
+  const auto harmless = run.lane == kLocations ? usurpers_.hold(origin, run) : std::nullopt;
+  const Run& taken = harmless ? *harmless : run;
+  if (run.lane == kLocations && taken.skips_after(mark)) vouching_.on_skip(origin, mark);
+  table_.append(origin, taken);
   if (run.lane == kGrants && mark < Table::kDiskPublished) {
     unfinished_disks_[origin] = context_.now;
     if (run.to >= Table::kDiskPublished) unfinished_disks_.erase(origin);

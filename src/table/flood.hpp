@@ -5,6 +5,7 @@
 
 #include "table/runs.hpp"
 #include "table/table.hpp"
+#include "table/usurpers.hpp"
 #include "table/vouching.hpp"
 
 namespace tidemesh::table {
@@ -18,7 +19,7 @@ class Flood {
   // Told of a log that a usable neighbour has more of. `small` marks a gap that opened just now.
   using OnBehind = std::function<void(LogId log, bool small)>;
 
-  Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind);
+  Flood(Context& context, Table& table, mesh::Mesh& mesh, OnBehind on_behind, Usurpers::Warn warn);
 
   void on_session_opened(NeighbourId neighbour);
   void on_session_paused(NeighbourId neighbour) { std::erase(open_, neighbour); }
@@ -110,6 +111,7 @@ class Flood {
   std::array<Queue, kLanes.size()> queues_;
   std::array<Lane, kLanes.size()> order_ = kClaimsFirst;  // in the next batch
   Vouching vouching_;
+  Usurpers usurpers_;
   std::map<Anchor, Recheck> rechecks_;
   std::map<Anchor, Time> unfinished_disks_;  // and when each log last grew
   bool urgent_ = false;

@@ -14,6 +14,7 @@ constexpr int kJumpBits = 20;
 static_assert(Pool::kMaxSize <= 1 << kJumpBits);
 constexpr int kOfVersion = 1;
 constexpr int kUpperPart = 2;
+constexpr int kPhone = 4;
 
 uint32_t sign_extended(uint32_t amount) {
   return static_cast<int32_t>(amount << (32 - kJumpBits)) >> (32 - kJumpBits);
@@ -23,6 +24,7 @@ uint32_t sign_extended(uint32_t amount) {
 
 Log::Step Log::step_of(Word word) {
   if (word.distance != 0) return {word.distance, static_cast<Stamp>(word.rise)};
+  if (word.rise == kPhone) return {0, 0};
   const uint32_t amount = sign_extended(word.index) << ((word.rise & kUpperPart) != 0 ? kJumpBits : 0);
   return (word.rise & kOfVersion) != 0 ? Step{0, amount} : Step{amount, 0};
 }
@@ -42,6 +44,7 @@ void Log::add(const Entry& entry) {
   auto rise = static_cast<int32_t>(entry.version - last_.version);
   if (distance > kMaxDistance) jump(false, std::exchange(distance, 1) - 1);
   if (rise != static_cast<int8_t>(rise)) jump(true, std::exchange(rise, 0));
+  if (entry.phone != kFirmHolder) words_.push_back({entry.phone, 0, kPhone});
   words_.push_back({entry.index, distance, rise});
   last_ = {entry.seq, entry.version};
 }
@@ -55,10 +58,14 @@ Log::Entries Log::after(Mark mark, size_t limit) const {
     at = {at.seq - step.seq, at.version - step.version};
   }
   Entries entries;
-  for (; word != words_.end() && entries.size() < limit; ++word) {
+  for (PhoneTag phone = kFirmHolder; word != words_.end() && entries.size() < limit; ++word) {
     const Step step = step_of(*word);
     at = {at.seq + step.seq, at.version + step.version};
-    if (word->distance != 0) entries.push_back({at.seq, word->index, at.version});
+    if (word->distance != 0) {
+      entries.push_back({at.seq, word->index, at.version, std::exchange(phone, kFirmHolder)});
+    } else if (word->rise == kPhone) {
+      phone = word->index;
+    }
   }
   return entries;
 }

@@ -4,8 +4,7 @@
 #include <boost/container/vector.hpp>
 
 #include "base/prefetch.hpp"
-#include "table/clock.hpp"
-#include "table/lane.hpp"
+#include "table/locations.hpp"
 
 namespace tidemesh::table {
 
@@ -18,8 +17,9 @@ class Log {
  public:
   struct Entry {
     Mark seq = 0;
-    uint32_t index = 0;  // in the pool
-    Stamp version = 0;   // of a location
+    uint32_t index = 0;            // in the pool
+    Stamp version = 0;             // of a location
+    PhoneTag phone = kFirmHolder;  // likewise
     bool operator==(const Entry&) const = default;
   };
   using Entries = boost::container::small_vector<Entry, 128>;
@@ -43,7 +43,7 @@ class Log {
 
  private:
   // With a distance of 0 a word is no entry, but a jump: `index` holds an amount, and `rise` says in which
-  // half of which number.
+  // half of which number. Or it says that `index` is the next entry's phone.
   struct Word {
     uint32_t index : 20;
     uint32_t distance : 4;  // from the last seq

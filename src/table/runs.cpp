@@ -70,7 +70,7 @@ LogId RunReader::read_name() {
   return {static_cast<Anchor>(forecast_.after - 1), forecast_.lane};
 }
 
-// All of a location, and the start of a claim.
+// The start of a location or a claim.
 void RunWriter::write_sighting(Ipv4 address, Stamp stamp) {
   bits_.put(codec_->pool_.index(address), codec_->address_bits_);
   const Stamp last = std::exchange(forecast_.stamp, stamp);
@@ -155,7 +155,10 @@ Claim RunReader::read_claim() {
 void RunWriter::write_stretch(const Run& run, std::span<const Run::Record> records, Mark to,
                               Options options) {
   const bool skips = to - run.from != records.size();
-  const bool follows = options.follows && !skips && !records.empty();
+  // Only the longer form of a run can name phones, so an ordinary roam pays nothing for that.
+  const bool tags =
+      std::ranges::any_of(records, [](const Run::Record& each) { return each.phone != kFirmHolder; });
+  const bool follows = options.follows && !skips && !tags && !records.empty();
   bits_.put(follows ? 0 : 1, 1);
   if (follows) {
     bits_.number(records.size() - 1, forecast_.count);
@@ -165,6 +168,7 @@ void RunWriter::write_stretch(const Run& run, std::span<const Run::Record> recor
     bits_.number(records.size(), forecast_.count);
     bits_.put(skips ? 1 : 0, 1);
     if (to == run.from) bits_.put(run.vouched ? 1 : 0, 1);
+    if (run.lane == kLocations && !records.empty()) bits_.put(tags ? 1 : 0, 1);
   }
   forecast_.stamp = 0;
   Mark last = run.from;
@@ -173,6 +177,8 @@ void RunWriter::write_stretch(const Run& run, std::span<const Run::Record> recor
     if (skips) bits_.number(record.seq - 1 - std::exchange(last, record.seq), forecast_.skipped);
     if (run.lane == kLocations) {
       write_sighting(record.address, record.version);
+      if (tags) bits_.put(record.phone != kFirmHolder ? 1 : 0, 1);
+      if (record.phone != kFirmHolder) bits_.put(record.phone, kPhoneTagBits);
       continue;
     }
     write_claim(record.claim, options.shared);
@@ -197,7 +203,7 @@ std::optional<Mark> RunWriter::write(Anchor origin, const Run& run, Options opti
   }
 }
 
-bool RunReader::read_records(Run& run, uint32_t count, bool skips, const Claims* shared) {
+bool RunReader::read_records(Run& run, uint32_t count, bool skips, bool tags, const Claims* shared) {
   const auto advance = [&](uint64_t distance) {
     if (__builtin_add_overflow(run.to, distance, &run.to)) bits_.fail();
   };
@@ -207,7 +213,10 @@ bool RunReader::read_records(Run& run, uint32_t count, bool skips, const Claims*
     advance(uint64_t{1} + (skips ? bits_.number(forecast_.skipped) : 0));
     Run::Record& record = run.records.emplace_back(read_sighting());
     record.seq = run.to;
-    if (run.lane == kLocations) continue;
+    if (run.lane == kLocations) {
+      if (tags && bits_.bit()) record.phone = bits_.take(kPhoneTagBits);
+      continue;
+    }
     record.claim = read_claim(record);
     if ((forecast_.flags & kBrief) == 0) continue;
     if (const auto known = shared != nullptr && ok() ? shared->youngest(record.address) : std::nullopt) {
@@ -227,11 +236,13 @@ bool RunReader::read(Run& run, std::optional<Mark> last, const Claims* shared) {
   run.vouched = false;
   uint32_t count = 0;
   bool skips = false;
+  bool tags = false;
   if (bits_.bit()) {
     run.from = bits_.number(forecast_.from);
     count = bits_.number(forecast_.count);
     skips = bits_.bit();
     run.vouched = count == 0 && !skips && bits_.bit();
+    tags = run.lane == kLocations && count > 0 && bits_.bit();
   } else {
     count = std::max(bits_.number(forecast_.count) + 1, 1U);
     if (!last) bits_.fail();
@@ -239,7 +250,7 @@ bool RunReader::read(Run& run, std::optional<Mark> last, const Claims* shared) {
     if (bits_.bit() != telling_bit(run.from, count)) run.from -= std::min(count, run.from);
   }
   run.to = run.from;
-  if (read_records(run, count, skips, shared)) return true;
+  if (read_records(run, count, skips, tags, shared)) return true;
   run.records.clear();
   run.to = run.from;
   return false;

@@ -75,7 +75,7 @@ class RunReader {
   void finish(Reader& in) const { bits_.finish(in); }
 
  private:
-  bool read_records(Run& run, uint32_t count, bool skips, const Claims* shared);
+  bool read_records(Run& run, uint32_t count, bool skips, bool tags, const Claims* shared);
   Run::Record read_sighting();
   Claim read_claim(const Run::Record& sighting);
   Reading read_deadline(Stamp renewed);

@@ -35,6 +35,11 @@ Table::Table(Context& context, std::function<RouterId(Anchor)> id_of, Observer& 
 
 uint32_t Table::uptime() const { return (context_.now - context_.started) / 1s; }
 
+std::optional<PhoneTag> Table::firm_holder(Ipv4 address) const {
+  const auto claim = winner(claims_.at(address), context_.now);
+  return claim && claim->firm() ? std::optional(tag_of(claim->phone)) : std::nullopt;
+}
+
 Seconds Table::age(Location location) const { return Seconds(uptime() - location.learnt); }
 
 // The version tells its age, since a router that has restarted learnt it only lately.
@@ -141,7 +146,8 @@ void Table::read(LogId log, Mark from, size_t limit, Run& run) const {
       }
       const Ipv4 address = context_.settings.pool.at(entry.index);
       if (log.lane == kLocations) {
-        if (needed(log.origin, entry)) run.records.push_back({entry.seq, address, entry.version});
+        if (needed(log.origin, entry))
+          run.records.push_back({entry.seq, address, entry.version, entry.phone});
       } else if (const auto claim = claims_.find(address, log, entry.seq)) {
         run.records.push_back({.seq = entry.seq, .address = address, .claim = *claim});
       }
@@ -186,7 +192,7 @@ void Table::make_room(LogId log, size_t entries) {
 void Table::add(const Move& move) {
   const LogId log{move.anchor, kLocations};
   make_room(log, 1);
-  log_of(log).add({move.seq, context_.settings.pool.index(move.address), move.version});
+  log_of(log).add({move.seq, context_.settings.pool.index(move.address), move.version, move.phone});
   log_of(log).advance(move.seq);
   merge(move);
 }
@@ -210,7 +216,7 @@ void Table::merge(const Move& move) {
   const Location before = location(move.address);
   if (move.is(before)) return;
   if (!beats(move, before)) return observer_.on_outdated(move, before);
-  Location after{.version = move.version, .anchor = move.anchor, .learnt = uptime()};
+  Location after{.version = move.version, .anchor = move.anchor, .phone = move.phone, .learnt = uptime()};
   after.retired = abandoned(after);
   locations_[context_.settings.pool.index(move.address)] = after;
   observer_.on_moved(move.address, before, after);
@@ -229,7 +235,7 @@ void Table::append(Anchor origin, const Run& run) {
   for (const Run::Record& record : run.records) {
     if (record.seq <= mark(log)) continue;
     if (run.lane == kLocations) {
-      add({record.address, record.version, origin, record.seq});
+      add({record.address, record.version, origin, record.seq, record.phone});
     } else {
       add(log, record.seq, record.claim);
     }
@@ -257,12 +263,12 @@ void Table::end_disk() {
   observer_.on_published(kGrants);
 }
 
-Move Table::publish_location(Ipv4 address, Stamp above, Duration age) {
+Move Table::publish_location(Ipv4 address, Stamp above, Duration age, PhoneTag phone) {
   const LogId log{kSelf, kLocations};
   // A sleeper may have been seen long ago, but its location must not be retired as it arrives.
   age = std::min<Duration>(age, context_.settings.lease / 2);
   const Stamp version = std::max({clock_.ago(age), above + 1, location(address).version + 1});
-  const Move move{address, version, kSelf, mark(log) + 1};
+  const Move move{address, version, kSelf, mark(log) + 1, phone};
   add(move);
   observer_.on_published(log.lane);
   return move;

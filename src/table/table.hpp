@@ -34,6 +34,8 @@ class Table {
   Absences& absences() { return absences_; }
   const Claims& claims() const { return claims_; }
   Standing standing(Mac phone, Ipv4 address) const { return {claims_.at(address), phone, context_.now}; }
+  // The phone that wins the address, if it does so by a firm claim.
+  std::optional<PhoneTag> firm_holder(Ipv4 address) const;
   Location location(Ipv4 address) const {
     const Location* found = locations_.find(context_.settings.pool.index(address));
     return found != nullptr ? *found : Location{};
@@ -52,7 +54,7 @@ class Table {
   static constexpr Mark kDiskPublished = 1 << 17;
   void end_disk();
   // `age` is how long ago the phone was seen.
-  Move publish_location(Ipv4 address, Stamp above, Duration age = {});
+  Move publish_location(Ipv4 address, Stamp above, Duration age = {}, PhoneTag phone = kFirmHolder);
 
   // The run must not start beyond mark(). Records up to mark() are skipped.
   void append(Anchor origin, const Run& run);

@@ -40,10 +40,10 @@ BREAKS = [
     Break("renew_a_loser", "lease_saved", "as it must know", "firm-clash-in-small-fragment",
           "table/claim.cpp", "if (!record.live(now)) continue;",
           "OLD if (BROKEN && record.phone != phone) continue;"),
-    Break("claim_for_a_frame", "lease_saved", "never asked for", "static-address", "roaming/presence.cpp",
+    Break("claim_for_a_frame", "lease_saved", "never asked for", "static-address", "roaming/entitlement.cpp",
           "entitled.push_back(address);",
-          "OLD if (BROKEN && standing.unclaimed())"
-          " table_.publish({.until = context_.now + 1min, .address = address, .phone = phone});"),
+          "OLD if (BROKEN && station.use.standing(address).unclaimed()) const_cast<table::Table&>(table_)"
+          ".publish({.until = context_.now + 1min, .address = address, .phone = station.phone});"),
     Break("drop_flooded_leases", "lease_known", "lacks", "reordering", "table/claims.cpp",
           "bool superseded = false;",
           "OLD if (BROKEN && log.origin != kSelf && record.address.value % 2) return false;"),
@@ -72,8 +72,8 @@ BREAKS = [
           "table/claim.cpp", "keep_better(record.phone == phone ? own : rival, record);",
           "if (!BROKEN || record.phone == phone) OLD"),
     Break("ignore_a_returning_phone", "roam_reached", "lost every", "there-and-back", "roaming/presence.cpp",
-          "void Presence::announce(Mac phone, Station& station, Ipv4 address) {",
-          "OLD if (BROKEN && station.where.beaten != 0) return;"),
+          "void Presence::announce(Station& station, Ipv4 address) {",
+          "OLD if (BROKEN && station.outbid.contains(address)) return;"),
     Break("believe_a_late_disconnect", "roam_reached", "lost every", "late-disconnect", "roaming/presence.cpp",
           "if (event == StationEvent::disconnected && !stations_.contains(phone)) return;",
           "OLD if (BROKEN && event == StationEvent::disconnected)"
@@ -96,7 +96,7 @@ BREAKS = [
     Break("never_refuse", "conflict_settled", "has not refused", "absent-loser", "ownership/granter.cpp",
           "if (!allowed) return;", "if (BROKEN) return; OLD"),
     Break("clones_fight_on", "conflict_settled", "clone", "cloned-mac", "roaming/presence.cpp",
-          "where.reclaims++ <= kMaxReclaims", "BROKEN || OLD"),
+          "clones_.answers_at(station.phone, other)", "!BROKEN && OLD"),
     Break("stale_fragment_count", "small_fragment", "a firm lease in a fragment of", "join-just-after-cut",
           "leasing/quorum.cpp", "void Quorum::confirm(Done done) {", "OLD if (BROKEN) return done(true);"),
     Break("refuse_without_ten", "small_fragment", "refused the firm lease",

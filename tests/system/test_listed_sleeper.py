@@ -1,4 +1,4 @@
-"""A phone that comes to a router while its daemon is away is known only from the access point's list."""
+"""A sleeping phone whose arrival went unreported is known only from the access point's list."""
 
 import contextlib
 import socket
@@ -9,30 +9,46 @@ from typing import Iterator
 import pytest
 
 from rig import Network, Phone, Router, holds_for, wait_for
+from rig.access_point import AccessPoint
 
 
-def list_station(server: socket.socket, entry: str) -> None:
-    """Answers as a hostapd with one station does, until the socket is shut down."""
-    answers = {"PING": "PONG\n", "STA-FIRST": entry, "STA-NEXT": ""}
-    while True:
-        request, client = server.recvfrom(256)
-        if not request:
-            return
-        try:
-            server.sendto(answers.get(request.decode().split()[0], "OK\n").encode(), client)
-        except OSError:
-            pass  # The daemon has stopped.
+class Listing:
+    """Answers as a hostapd with one station does, and reports no event unless that station is thrown off."""
+
+    def __init__(self, phone: Phone, dated: bool, present: bool) -> None:
+        self.phone, self.dated, self.present = phone, dated, present
+        self.associated = time.monotonic()
+        self.thrown_off = 0
+
+    def answer(self, verb: str) -> list[str]:
+        mac = self.phone.mac
+        if verb == "STA-FIRST":
+            age = f"connected_time={int(time.monotonic() - self.associated)}\n" if self.dated else ""
+            return [f"{mac}\nflags=[AUTH][ASSOC][AUTHORIZED]\n{age}"]
+        if verb == "DEAUTHENTICATE" and self.present:
+            self.thrown_off += 1
+            return ["OK\n", f"<3>AP-STA-DISCONNECTED {mac}", f"<3>AP-STA-CONNECTED {mac}"]
+        return [{"PING": "PONG\n", "STA-NEXT": ""}.get(verb, "OK\n")]
+
+    def serve(self, server: socket.socket) -> None:
+        while True:
+            request, client = server.recvfrom(256)
+            if not request:
+                return
+            with contextlib.suppress(OSError):  # The daemon has stopped.
+                for message in self.answer(request.decode().split()[0]):
+                    server.sendto(message.encode(), client)
 
 
 @contextlib.contextmanager
-def listing(router: Router, phone: Phone, detail: str) -> Iterator[None]:
+def listing(router: Router, phone: Phone, dated: bool, present: bool) -> Iterator[Listing]:
+    hostapd = Listing(phone, dated, present)
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as server:
         server.bind(str(router.folder / "hostapd"))
-        entry = f"{phone.mac}\nflags=[AUTH][ASSOC][AUTHORIZED]\n{detail}"
-        thread = threading.Thread(target=list_station, args=(server, entry))
+        thread = threading.Thread(target=hostapd.serve, args=(server,))
         thread.start()
         try:
-            yield
+            yield hostapd
         finally:
             server.shutdown(socket.SHUT_RDWR)
             thread.join()
@@ -58,20 +74,40 @@ def place(asked: Router) -> str:
     return str(lease["location"]["router_name"])
 
 
-@pytest.mark.parametrize("detail", ["connected_time=0\n", ""], ids=["dated", "undated"])
-def test_a_sleeper_that_came_in_a_restart_gets_its_route(net: Network, detail: str) -> None:
+@pytest.mark.parametrize("dated", [True, False], ids=["dated", "undated"])
+def test_a_sleeper_that_came_in_a_restart_gets_its_route(net: Network, dated: bool) -> None:
     old, new, phone = sleeper_beside_an_access_point(net)
     new.stop()
     phone.associate(new)
-    with listing(new, phone, detail):
+    with listing(new, phone, dated, present=True) as hostapd:
         new.start()
         wait_for("the route to move", lambda: place(old) == new.name)
         holds_for("the route stays", lambda: place(old) == new.name, 3)
+    assert hostapd.thrown_off == (0 if dated else 1)
+
+
+def test_a_sleeper_whose_return_was_lost_in_a_stall_gets_its_route(net: Network) -> None:
+    there, here, phone = sleeper_beside_an_access_point(net)
+    point = AccessPoint(there)
+    phone.associate(here)
+    with listing(here, phone, dated=True, present=False) as hostapd:
+        wait_for("the route to come", lambda: place(there) == here.name)
+        time.sleep(2)
+        phone.associate(there)
+        point.command("new_sta", phone)
+        wait_for("the route to leave", lambda: place(there) == there.name)
+        with here.paused():
+            time.sleep(3)
+            phone.associate(here)
+            hostapd.associated = time.monotonic()
+            time.sleep(0.5)
+        wait_for("the route to return", lambda: place(there) == here.name, 4)
+        wait_for("the other access point to forget the phone", lambda: point.has_dropped(phone))
 
 
 def test_an_undated_entry_from_before_a_restart_takes_no_route(net: Network) -> None:
     here, stale, phone = sleeper_beside_an_access_point(net)
-    with listing(stale, phone, ""):
+    with listing(stale, phone, dated=False, present=False):
         stale.daemon.wait_for_output("attached to hostapd")
         holds_for("the entry changes nothing", lambda: place(here) == here.name, 2)
         stale.stop()

@@ -83,9 +83,6 @@ void RestartFile::read_last(const std::string& hub_alias) {
   if (last.routers.empty() || last.routers.front().distance.retraction()) return;
   // The count makes this daemon's id, which no later one may have.
   if (pwrite(file.get(), &header_, sizeof header_, 0) != sizeof header_) return;
-  for (const auto& [address, phone] : last.delivered) known_.insert(phone);
-  for (const Mac phone : read_up_to<Mac>(file, kMaxListed)) known_.insert(phone);
-  last_alive_ = header_.alive;
   found_ = std::move(last);
   last_file_ = std::move(file);
 }
@@ -118,21 +115,6 @@ void RestartFile::preserve_delivery(uint32_t place, Ipv4 address, Mac phone) {
 
 void RestartFile::preserve_use(uint32_t place, bool in_use) {
   write(file_, sizeof header_ + place * sizeof(Delivery) + offsetof(Delivery, in_use), uint16_t{in_use});
-}
-
-void RestartFile::preserve_listing(Mac phone, bool listed) {
-  if (listed == listed_.contains(phone) || (listed && listed_.size() == kMaxListed)) return;
-  size_t place = listed_.size();
-  if (listed) {
-    if (!vacated_.empty()) {
-      place = vacated_.back();
-      vacated_.pop_back();
-    }
-    listed_[phone] = place;
-  } else {
-    place = vacated_.emplace_back(listed_.extract(phone).mapped());
-  }
-  write(file_, kListedAt + place * sizeof phone, listed ? phone : Mac{});
 }
 
 void RestartFile::take_over() {

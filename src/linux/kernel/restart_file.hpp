@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <set>
 
 #include "core/host.hpp"
 #include "linux/bpf/tables.hpp"
@@ -19,9 +18,6 @@ class RestartFile {
 
   // What the last daemon left, until take_over().
   const std::optional<Preserved>& found() const { return found_; }
-  // A station that is here, and that the last daemon neither served nor had in a list, came after this.
-  // Time::min() if unknown.
-  Time came_after(Mac phone) const { return known_.contains(phone) ? Time::min() : last_alive_; }
   // For the hub's alias. With no path, that has the router's id instead. Any thread may ask.
   std::string mark() const;
 
@@ -34,7 +30,6 @@ class RestartFile {
   // `place` is in bpf::Tables::phones. No address frees it.
   void preserve_delivery(uint32_t place, Ipv4 address = {}, Mac phone = {});
   void preserve_use(uint32_t place, bool in_use);
-  void preserve_listing(Mac phone, bool listed);
   // Replaces the last daemon's file. Until then, a daemon that follows this one needs that file and not this
   // one's.
   void take_over();
@@ -42,8 +37,8 @@ class RestartFile {
   void poll(Time now);
 
  private:
-  // The file holds this, a Delivery for each place, a Preserved::Source for each anchor, a
-  // Preserved::Pace for each neighbour, and the listed stations. What was never written reads as zeros.
+  // The file holds this, a Delivery for each place, a Preserved::Source for each anchor, and a
+  // Preserved::Pace for each neighbour. What was never written reads as zeros.
   struct Header {
     uint32_t version = 0;
     uint32_t restarts = 0;
@@ -59,8 +54,6 @@ class RestartFile {
   };
   static constexpr size_t kSourcesAt = sizeof(Header) + bpf::kPhones * sizeof(Delivery);
   static constexpr size_t kPacesAt = kSourcesAt + kMaxAnchors * sizeof(Preserved::Source);
-  static constexpr size_t kListedAt = kPacesAt + bpf::kHops * sizeof(Preserved::Pace);
-  static constexpr size_t kMaxListed = 8192;
   static constexpr uint32_t kNoId = UINT32_MAX;
 
   void read_last(const std::string& hub_alias);
@@ -72,13 +65,9 @@ class RestartFile {
   Fd file_;
   Fd last_file_;
   std::optional<Preserved> found_;
-  std::set<Mac> known_;                     // to the last daemon; at most bpf::kPhones + kMaxListed
-  std::map<Mac, size_t> listed_;            // with their places in the file
-  std::vector<size_t> vacated_;             // with listed_, at most kMaxListed
   std::atomic<uint32_t> hardware_ = kNoId;  // the last daemon's, until take_id()
   std::atomic<uint32_t> former_ = kNoId;
   Time former_until_ = Time::min();
-  Time last_alive_ = Time::min();
 };
 
 }  // namespace tidemesh::os

@@ -10,15 +10,7 @@ using testing::Contains;
 
 class AssociationsTest : public Bench {
  public:
-  void deauthenticate(Mac mac) override { cleared.push_back(mac); }
-  void report_station(Mac mac, StationEvent event) { server.on_station(mac, event, context.now); }
-
-  // phone(1) connects, and some time later another router says that it saw the phone `ago`.
-  void walk_off(Duration stay, Duration ago) {
-    report_station(phone(1), StationEvent::connected);
-    wait(stay);
-    server.on_seen_elsewhere(phone(1), ago);
-  }
+  void report_station(Mac mac, StationEvent event) { server.on_station(mac, event); }
 
   // Whether a DISCOVER with rapid commit got past the limits.
   bool served(Mac mac) {
@@ -26,8 +18,6 @@ class AssociationsTest : public Bench {
     hear(Dhcp{.type = DhcpType::discover, .from = mac, .options = {{80, {}}}}.frame());
     return !requests.empty();
   }
-
-  std::vector<Mac> cleared;
 };
 
 TEST_F(AssociationsTest, APhoneThatConnectsIsToldTheGatewaysAddressSoonAndAgain) {
@@ -49,7 +39,7 @@ class DualStackAssociationsTest : public Bench {
 
 TEST_F(DualStackAssociationsTest, APhoneThatConnectsIsToldItsIpv6RoutersAddressToo) {
   lease(phone(1), address(9));
-  server.on_station(phone(1), StationEvent::connected, context.now);
+  server.on_station(phone(1), StationEvent::connected);
   EXPECT_THAT(wait(25ms), Contains(neighbour_advertisement(phone(1), {})));
 }
 
@@ -65,17 +55,17 @@ TEST_F(AssociationsTest, ThePeersThatAPhoneAskedForLatelyGoToItsNextRouter) {
   lease(phone(1), address(9));
   report_station(phone(1), StationEvent::connected);
   hear(arp(1, phone(1), address(9), kGateway));
-  EXPECT_FALSE(server.on_seen_elsewhere(phone(1), 0s));
+  EXPECT_FALSE(server.peers_of(phone(1)));
   for (const uint16_t peer : {20, 21, 22, 23, 21, 24}) {
     holders[address(peer)] = phone(peer);
     hear(arp(1, phone(1), address(9), address(peer)));
   }
   wait(1min);
-  const Peers peers = server.on_seen_elsewhere(phone(1), 0s).value_or(Peers{});
+  const Peers peers = server.peers_of(phone(1)).value_or(Peers{});
   EXPECT_THAT(peers.addresses, ElementsAre(address(22), address(23), address(21), address(24)));
   EXPECT_EQ(peers.ago, 1min);
   wait(1h);
-  EXPECT_FALSE(server.on_seen_elsewhere(phone(1), 0s));
+  EXPECT_FALSE(server.peers_of(phone(1)));
 }
 
 TEST_F(AssociationsTest, PeersFromTheLastRouterAreAnsweredForAndPassedOn) {
@@ -89,66 +79,13 @@ TEST_F(AssociationsTest, PeersFromTheLastRouterAreAnsweredForAndPassedOn) {
     return arp_reply({.sender_mac = phone(1), .sender = address(9), .target = target});
   };
   EXPECT_THAT(wait(20ms), ElementsAre(reply_for(kGateway), reply_for(address(20))));
-  EXPECT_EQ(server.on_seen_elsewhere(phone(1), 0s).value_or(Peers{}).ago, 1min + 20ms);
+  EXPECT_EQ(server.peers_of(phone(1)).value_or(Peers{}).ago, 1min + 20ms);
 }
 
 TEST_F(AssociationsTest, AListingIsNoArrival) {
   lease(phone(1), address(9));
   report_station(phone(1), StationEvent::listed);
   EXPECT_THAT(wait(1s), IsEmpty());
-}
-
-TEST_F(AssociationsTest, TheEntryOfAPhoneThatHasRoamedAwayIsCleared) {
-  walk_off(2s, 50ms);
-  server.on_seen_elsewhere(phone(2), 50ms);
-  wait(500ms);
-  EXPECT_THAT(cleared, ElementsAre(phone(1)));
-}
-
-TEST_F(AssociationsTest, APhoneThatMayHaveComeBackSinceIsGivenLonger) {
-  walk_off(1s, 500ms);
-  wait(1900ms);
-  EXPECT_THAT(cleared, IsEmpty());
-  wait(1s);
-  EXPECT_THAT(cleared, ElementsAre(phone(1)));
-}
-
-TEST_F(AssociationsTest, NoEntryIsClearedWhileThePhonesPlaceIsInDoubt) {
-  in_doubt = true;
-  walk_off(2s, 50ms);
-  wait(1s);
-  EXPECT_THAT(cleared, IsEmpty());
-  in_doubt = false;
-  wait(500ms);
-  EXPECT_THAT(cleared, ElementsAre(phone(1)));
-}
-
-TEST_F(AssociationsTest, AfterAStallThePhonesFramesAreReadBeforeItIsCleared) {
-  walk_off(2s, 50ms);
-  context.timers.run(context.now += 800ms);
-  hear(arp(1, phone(1), address(9), kGateway));
-  wait(5s);
-  EXPECT_THAT(cleared, IsEmpty());
-}
-
-TEST_F(AssociationsTest, AnOldSightingClearsNobody) {
-  walk_off(10min, 1min);
-  wait(1min);
-  EXPECT_THAT(cleared, IsEmpty());
-}
-
-TEST_F(AssociationsTest, APhoneThatAnswersOrReturnsOrIsHostedAgainIsLeftAlone) {
-  walk_off(2s, 50ms);
-  wait(200ms);
-  hear(arp(2, phone(1), address(9), kGateway, kGatewayMac));
-  wait(1s);
-  walk_off(2s, 50ms);
-  report_station(phone(1), StationEvent::connected);
-  wait(1s);
-  walk_off(2s, 50ms);
-  lease(phone(1), address(9));
-  wait(1s);
-  EXPECT_THAT(cleared, IsEmpty());
 }
 
 TEST_F(AssociationsTest, ListedPhonesAreServedBesideAStationThatMakesUpMacAddresses) {

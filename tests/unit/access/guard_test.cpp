@@ -95,10 +95,10 @@ class Hoarder : public GuardTest {
     std::multimap<Time, uint16_t> due;
     std::set<uint16_t> firm_ones;
     const auto ask = [&](uint16_t number) {
-      if (listed) server.on_station(phone(number), StationEvent::listed, context.now);
+      if (listed) server.on_station(phone(number), StationEvent::listed);
       requests.clear();
       hear(naming(DhcpType::request, phone(number), address(number)).frame());
-      server.on_station(phone(number), StationEvent::disconnected, context.now);
+      server.on_station(phone(number), StationEvent::disconnected);
       if (requests.empty()) return;
       if (!requests[0].rationed) firm_ones.insert(number);
       const Seconds length = firm_ones.contains(number) ? 1h : 120s;
@@ -106,7 +106,7 @@ class Hoarder : public GuardTest {
       server.grant(phone(number), address(number), length);
       due.emplace(context.now + length - 1s, number);
     };
-    server.on_station(phone(5), StationEvent::listed, context.now);
+    server.on_station(phone(5), StationEvent::listed);
     uint16_t next = 10;
     for (const Time end = context.now + duration; context.now < end; wait(125ms)) {
       while (!due.empty() && due.begin()->first <= context.now) ask(due.extract(due.begin()).mapped());
@@ -144,7 +144,7 @@ TEST_F(Hoarder, APhoneWithALeaseRenewsBesideAHoardAndNewOnesAreFirmOnceThatHasRu
 }
 
 TEST_F(GuardTest, APhoneThatKeepsComingBackByRapidCommitTakesOneRation) {
-  server.on_station(phone(2), StationEvent::listed, context.now);
+  server.on_station(phone(2), StationEvent::listed);
   for (uint16_t number = 3; number < 3 + Rations::kUnlisted.firm; ++number) {
     for (int visit = 0; visit < (number == 3 ? 5 : 1); ++visit) {
       hear(Dhcp{.type = DhcpType::discover, .from = phone(number), .options = {{80, {}}}}.frame());
@@ -262,8 +262,7 @@ TEST_F(GuardTest, MadeUpAddressesLeaveAListedPhoneRoomInEveryTable) {
 
   wait(100ms);
   requests.clear();
-  for (const uint16_t number : {1, 30000})
-    server.on_station(phone(number), StationEvent::listed, context.now);
+  for (const uint16_t number : {1, 30000}) server.on_station(phone(number), StationEvent::listed);
   EXPECT_THAT(hear(Dhcp{.type = DhcpType::discover, .from = phone(30000)}.frame()), SizeIs(1));
   hear(solicit_router(phone(1)));
   wait(1s);

@@ -193,7 +193,7 @@ TEST_F(AccessPointsTest, AListedStationIsDatedByItsAssociation) {
   radio.stations = {kPhone};
   radio.details = "inactive_msec=20\nconnected_time=100\n";
   const Time before = now();
-  EXPECT_EQ(run(5), Reports(1s / kListingStep, {kPhone, listed}));
+  EXPECT_EQ(run(5), Reports(1, {kPhone, listed}));
   EXPECT_TRUE(before - 101s <= arrived_ && arrived_ <= now() - 101s);
   radio.details = "connected_time=-1\n";
   run(31);

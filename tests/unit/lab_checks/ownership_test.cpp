@@ -198,16 +198,47 @@ TEST(AddressKept, ExcusesARouterThatKnowsNeitherTheEndingNorTheLaterGrant) {
   }
 }
 
-TEST(AddressKept, LetsASleeperBeThrownOffOnceForAnotherClaimThatHasLost) {
+TEST(AddressKept, LetsASleeperBeThrownOffAtGrowingGapsForAnotherClaimThatHasLost) {
   for (const bool asleep : {false, true}) {
     Trial trial(2, asleep ? R"({"t": 19, "do": "sleep", "phone": 0, "seconds": 30})" : "");
     trial.acks(10s, 0, 0);
     trial.record.table_events.push_back({21s, 1, {kAddress.value + 1}, 1, 0, kNone, 0, EventKind::conflict});
-    for (const Duration t : {20s, 24s}) {
-      trial.stands(t, 0, 1);
-      trial.sees(t + 3s, 0, 1, Saw::deauth);
+    // The third gap is no longer than the second.
+    for (const Duration t : {23s, 26s, 32s, 38s}) {
+      trial.stands(t - 2s, 0, 1);
+      trial.sees(t, 0, 1, Saw::deauth);
     }
-    EXPECT_EQ(trial.violations(Check::address_kept), asleep ? 1 : 2);
+    EXPECT_EQ(trial.violations(Check::address_kept), asleep ? 1 : 4);
+  }
+}
+
+TEST(AddressKept, LetsASleeperBeThrownOffOnceIfItWasAtAnotherRouterJustBefore) {
+  const auto violations = [](bool asleep, Duration stay, int times) {
+    Trial trial(3, asleep ? R"({"t": 19, "do": "sleep", "phone": 0, "seconds": 30})" : "");
+    trial.acks(10s, 0, 0);
+    trial.spreads(10s, 10s);
+    trial.stands(25s - stay, 0, 1);
+    for (int time = 0; time < times; ++time) {
+      trial.stands(25s + time * 1s, 0, 2);
+      trial.sees(25700ms + time * 1s, 0, 2, Saw::deauth);
+    }
+    return trial.violations(Check::address_kept);
+  };
+  EXPECT_EQ(violations(true, 1900ms, 1), 0);
+  EXPECT_EQ(violations(true, 2100ms, 1), 1);
+  EXPECT_EQ(violations(false, 100ms, 1), 1);
+  EXPECT_EQ(violations(true, 100ms, 2), 1);
+}
+
+TEST(AddressKept, LetsASleeperThatCrossedASplitBeThrownOffOnlyAtTheMerge) {
+  for (const Duration t : {39s, 41s, 51s}) {
+    Trial trial(24, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})" + ("\n" + split(15, 40, 11)));
+    trial.stands(5s, 0, 0);
+    trial.acks(6s, 0, 0);
+    trial.spreads(6s, 6s);
+    trial.stands(20s, 0, 23);
+    trial.sees(t, 0, 23, Saw::deauth);
+    EXPECT_EQ(trial.violations(Check::address_kept), t == 41s ? 0 : 1) << to_seconds(t);
   }
 }
 

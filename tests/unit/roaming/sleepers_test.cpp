@@ -96,6 +96,7 @@ TEST_F(OnePhone, ARouterThatIsStartingDoesNotHostItAfterItsDisconnection) {
 }
 
 TEST_F(OnePhone, ARestartedRouterThatListsItTakesTheRouteFromOneThatItLeft) {
+  obeys_deauthentications = true;
   roam(guest, 2);
   run(1s);
   guest.awake = false;
@@ -132,20 +133,6 @@ TEST_F(OnePhone, AsleepItKeepsItsRouteAtAMergeThoughItsRouterHasRestarted) {
   mend(0);
   run(5s);
   EXPECT_FALSE(run_until(5s, [&] { return hosts(0, guest) || !hosts(2, guest); }));
-}
-
-// A list's times are in whole seconds, so the old router's sighting may seem the later.
-TEST_F(OnePhone, ARouterThatListsItAsksUntilTheOldAccessPointDropsIt) {
-  run(12s);
-  ask_for_lease(guest);
-  run(500ms);
-  guest.awake = false;
-  guest.at = 1;
-  start(1);
-  list(1, guest, 1s);
-  run(20s);
-  tell(0, guest, StationEvent::disconnected);
-  EXPECT_TRUE(run_until(6s, [&] { return hosts(1, guest); }));
 }
 
 TEST_F(OnePhone, OneThatCameInARestartIsFollowedThoughItsListedTimeIsALittleEarly) {
@@ -216,6 +203,7 @@ TEST_F(OnePhone, AnAssociationFromBeforeItsLocationTakesNoRouteInASplit) {
 }
 
 TEST_F(OnePhone, ARouterThatDiedJustAfterItsAckTakesTheRouteFromADeadRouter) {
+  obeys_deauthentications = true;
   run(10s);
   posts[0].router.reset();
   guest.at = 2;
@@ -229,7 +217,8 @@ TEST_F(OnePhone, ARouterThatDiedJustAfterItsAckTakesTheRouteFromADeadRouter) {
   EXPECT_TRUE(run_until(5s, [&] { return hosts(2, guest); }));
 }
 
-TEST_F(OnePhone, ARouterThatListsItTakesTheRouteOnceTheOneThatItLeftIsBack) {
+TEST_F(OnePhone, ARouterThatListsItTakesTheRouteThoughTheOneThatItLeftIsDead) {
+  obeys_deauthentications = true;
   run(12s);
   roam(guest, 2);
   run(1s);
@@ -238,10 +227,10 @@ TEST_F(OnePhone, ARouterThatListsItTakesTheRouteOnceTheOneThatItLeftIsBack) {
   start(0);
   guest.at = 0;
   tell(0, guest, StationEvent::listed);
-  run(5s);
-  ASSERT_FALSE(hosts(0, guest));
-  start(2);
   EXPECT_TRUE(run_until(5s, [&] { return hosts(0, guest); }));
+  start(2);
+  EXPECT_FALSE(run_until(5s, [&] { return !hosts(0, guest); }));
+  EXPECT_EQ(guest.thrown_off, 1);
 }
 
 TEST_F(OnePhone, AsleepItKeepsItsRouteWhenAMergeBringsTheLocationOfItsRoutersLastRun) {
@@ -286,17 +275,18 @@ TEST_F(OnePhone, ItGetsTheRouteWhenAMergeBringsItsLeaseLongAfterItArrivedAsleep)
   EXPECT_TRUE(run_until(2s, [&] { return hosts(2, sleeper); }));
 }
 
-TEST_F(OnePhone, AsleepItSoonHasTheRouteBackFromAStrangerThatIsCutOffAgain) {
+TEST_F(OnePhone, AsleepItTakesItsRouteStraightBackFromAStranger) {
   cut(1);
   Phone& sleeper = join(2, kOther, 0);
   sleeper.awake = false;
   run(2s);
   roam(stranger(3, kOther), 2);
   run(500ms);
+  const int deliveries = posts[0].deliveries;
   mend(1);
-  ASSERT_TRUE(run_until(2s, [&] { return !hosts(0, sleeper); }));
-  cut(1);
-  EXPECT_TRUE(run_until(2s, [&] { return hosts(0, sleeper); }));
+  EXPECT_FALSE(run_until(5s, [&] { return !hosts(0, sleeper); }));
+  EXPECT_GT(posts[0].deliveries, deliveries);
+  EXPECT_EQ(sleeper.deauthentications, 0);
 }
 
 TEST_F(OnePhone, AsleepItKeepsTheRouteAgainstAStrangerWhoseRouterHasDied) {
@@ -324,6 +314,7 @@ TEST_F(OnePhone, AsleepItKeepsItsRouteLongAfterItsTentativeClaimHasGone) {
 }
 
 TEST_F(OnePhone, ASleepingStrangerHasTheRouteAtTheRouterThatHeardItLast) {
+  obeys_deauthentications = true;
   cut_power();
   Phone& walker = stranger(2, kOther);
   run(1s);
@@ -406,8 +397,15 @@ TEST_F(TwoLeases, ASleeperIsThrownOffIfItHasLostTheLater) {
   EXPECT_TRUE(run_until(2s, [&] { return loser.thrown_off > 0; }));
 }
 
-TEST_F(TwoLeases, ItIsThrownOffForTheEarlierOnlyOnceItUsesThat) {
+TEST_F(TwoLeases, ASleeperIsThrownOffIfItHasLostTheEarlier) {
+  const Phone& loser = roam_asleep(kOther, address(9));
+  EXPECT_TRUE(run_until(1s, [&] { return loser.thrown_off > 0; }));
+  EXPECT_TRUE(hosts(1, loser, address(9)));
+}
+
+TEST_F(TwoLeases, OneThatAnswersFromTheLeaseThatItWinsIsThrownOffOnlyOnceItUsesTheOther) {
   Phone& loser = roam_asleep(kOther, address(9));
+  loser.awake = true;
   EXPECT_FALSE(run_until(10s, [&] { return loser.thrown_off > 0; }));
   EXPECT_TRUE(hosts(1, loser, address(9)));
   loser.address = kOther;
@@ -415,13 +413,11 @@ TEST_F(TwoLeases, ItIsThrownOffForTheEarlierOnlyOnceItUsesThat) {
   EXPECT_TRUE(run_until(1s, [&] { return loser.thrown_off > 0; }));
 }
 
-TEST_F(TwoLeases, OneThatWakesInSilenceIsAskedAboutTheEarlier) {
-  Phone& loser = roam_asleep(kOther, address(9));
-  run(5s);
-  ASSERT_EQ(loser.thrown_off, 0);
-  loser.address = kOther;
-  loser.awake = true;
-  EXPECT_TRUE(run_until(4s, [&] { return loser.thrown_off > 0; }));
+TEST_F(TwoLeases, OneThatComesBackInSilenceIsThrownOffAtGrowingGaps) {
+  const Phone& loser = roam_asleep(kOther, address(9));
+  obeys_deauthentications = true;
+  run(20s);
+  EXPECT_EQ(loser.thrown_off, 3);
 }
 
 TEST_F(OnePhone, ARouterThatItLeftWaitsForTheRouteThatFollowsALocation) {
@@ -440,6 +436,7 @@ TEST_F(OnePhone, ARouterThatItLeftWaitsForTheRouteThatFollowsALocation) {
 }
 
 TEST_F(OnePhone, AsleepAfterTwoQuickAssociationsItHasItsRouteAtTheSecond) {
+  obeys_deauthentications = true;
   guest.awake = false;
   for (const Duration gap : {10ms, 100ms, 240ms}) {
     for (const auto& [first, second] : {std::pair<size_t, size_t>(1, 2), {0, 1}, {2, 0}, {2, 1}, {1, 0}}) {
@@ -553,7 +550,7 @@ TEST_F(OnePhone, AStrayPacketDoesNotHideAnAddressThatIsStillInDoubt) {
   EXPECT_TRUE(hosts(2, walker));
 }
 
-TEST_F(OnePhone, NorIsOneWhoseAddressWasTakenAfterItLeft) {
+TEST_F(OnePhone, OneThatComesBackAskingIsNotThrownOffForAnAddressTakenAfterItLeft) {
   Phone& visitor = stranger(2, kOther);
   roam(visitor, 1);
   run(1s);
@@ -582,7 +579,7 @@ TEST_F(OnePhone, OneOnCreditIsNotThrownOffForAnotherThatHasLongBeenSilent) {
   EXPECT_TRUE(hosts(2, walker));
 }
 
-TEST_F(OnePhone, NorForOneThatWasAtTheSameRouter) {
+TEST_F(OnePhone, OneOnCreditIsNotThrownOffForASilentOneAtTheSameRouter) {
   Phone& gone = stranger(2, kOther);
   roam(gone, 0);
   gone.awake = false;

@@ -19,6 +19,8 @@ using access::DhcpType;
 // Whole routers in a line, on perfect links, with phones that do only what a test says and answer ARP.
 class Street : public testing::Test {
  public:
+  static constexpr Duration kReconnection = 300ms;
+
   struct Phone {
     Mac mac;
     Ipv4 address;
@@ -46,9 +48,14 @@ class Street : public testing::Test {
       street_.frames_.emplace_back(index_, Buffer(frame.begin(), frame.end()));
     }
     void deauthenticate(Mac mac) override {
-      Phone& station = street_.phones_.at(mac);
+      const bool twin_here = street_.twin && street_.twin->mac == mac && street_.twin->at == index_;
+      Phone& station = twin_here ? *street_.twin : street_.phones_.at(mac);
       ++station.deauthentications;
       if (station.at == index_) ++station.thrown_off;
+      if (!street_.obeys_deauthentications) return;
+      street_.later(0s, [this, &station] { street_.tell(index_, station, StationEvent::disconnected); });
+      if (station.at == index_)
+        street_.later(kReconnection, [this, &station] { street_.roam(station, index_); });
     }
     void save(Bytes bytes, bool replace) override {
       if (replace) disk.clear();
@@ -183,6 +190,8 @@ class Street : public testing::Test {
   std::optional<Phone> twin;  // a clone of one of the phones
   Duration delay{};           // of each link
   Duration tick = 2ms;        // a long test may move time in longer steps
+  // An access point then drops the station, and a phone that was there associates again.
+  bool obeys_deauthentications = false;
   // Says whether a packet gets from one router to the next.
   std::function<bool(size_t from, size_t to, bool multicast)> carries = [](size_t, size_t, bool) {
     return true;
@@ -202,14 +211,15 @@ class Street : public testing::Test {
     return address;
   }
 
+  void later(Duration by, std::function<void()> action) { agenda_.emplace(now_ + by, std::move(action)); }
+
   void step() {
     now_ += tick;
-    while (!answers_.empty() && answers_.begin()->first <= now_)
-      answer(*answers_.extract(answers_.begin()).mapped());
-    const auto later =
+    while (!agenda_.empty() && agenda_.begin()->first <= now_) agenda_.extract(agenda_.begin()).mapped()();
+    const auto not_due =
         std::ranges::find_if(packets_, [&](const Packet& packet) { return packet.due > now_; });
-    const std::vector<Packet> due(packets_.begin(), later);
-    packets_.erase(packets_.begin(), later);
+    const std::vector<Packet> due(packets_.begin(), not_due);
+    packets_.erase(packets_.begin(), not_due);
     for (const Packet& packet : due) {
       for (const size_t to : {packet.from - 1, packet.from + 1}) {
         const bool multicast = packet.to.bytes[0] == 0xff;
@@ -251,7 +261,7 @@ class Street : public testing::Test {
     if (type == 0x86dd && (field(54, 1) == 128 || field(54, 1) == 135) && to.on_ipv6_probe)
       to.on_ipv6_probe();
     if (type == 0x0806 && field(20, 2) == 1 && field(38, 4) == to.address.value && to.awake)
-      to.dozes > 0s ? void(answers_.emplace(now_ + to.dozes, &to)) : answer(to);
+      to.dozes > 0s ? later(to.dozes, [this, &to] { answer(to); }) : answer(to);
   }
   void answer(const Phone& from) { send(from, arp(2, from.mac, from.address, kGateway, kGatewayMac)); }
 
@@ -260,7 +270,7 @@ class Street : public testing::Test {
   bool ipv6_;
   std::set<size_t> cuts_;
   std::map<Mac, Phone> phones_;
-  std::multimap<Time, const Phone*> answers_;
+  std::multimap<Time, std::function<void()>> agenda_;
   std::vector<Packet> packets_;
   std::vector<std::pair<size_t, Buffer>> frames_;
 };

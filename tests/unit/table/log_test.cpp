@@ -17,6 +17,7 @@ TEST(Log, GivesBackItsEntriesHoweverFarApartTheyAre) {
       entry.seq += 1 + any_below(random, 30);
       entry.index = random.below(Pool::kMaxSize);
       entry.version += random.below(2) == 0 ? any_below(random, 32) : 0 - any_below(random, 32);
+      entry.phone = random.below(2) == 0 ? kFirmHolder : tag_of(Mac::of(random.next()));
       log.add(entry);
       added.push_back(entry);
       if (random.below(8) != 0) continue;

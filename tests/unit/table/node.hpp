@@ -17,7 +17,9 @@ class TableNode final : babel::Speaker::Listener, mesh::Mesh::Listener, table::T
         mesh(context, speaker, *this),
         table(
             context, [this](Anchor anchor) { return mesh.id_of(anchor); }, *this),
-        flood(context, table, mesh, [this](table::LogId log, bool small) { catch_up.on_behind(log, small); }),
+        flood(
+            context, table, mesh, [this](table::LogId log, bool small) { catch_up.on_behind(log, small); },
+            [](const table::Move& /*usurper*/) {}),
         catch_up(context, table, flood, mesh),
         routes(context, table, flood, mesh, speaker),
         context_(context) {}

@@ -309,8 +309,8 @@ TEST(Codec, EveryRunSurvivesTheWire) {
   const auto any = [&] { return static_cast<uint32_t>(random.below(1 << random.below(13))); };
   const auto fields = [](const table::Run::Record& r, Lane lane) {
     const Claim& c = r.claim;
-    return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, c.until, c.generation, c.renewed,
-                      c.ended_at, c.phone, c.state, c.nonce);
+    return std::tuple(r.seq, r.address, lane == kLocations ? r.version : 0, r.phone, c.until, c.generation,
+                      c.renewed, c.ended_at, c.phone, c.state, c.nonce);
   };
   for (int round = 0; round < 5000; ++round) {
     table::Run run{.lane = kLanes[round % 3], .from = any()};
@@ -326,6 +326,7 @@ TEST(Codec, EveryRunSurvivesTheWire) {
                         state, any() == 3};
         record.claim.nonce = round % (1 << Claim::kNonceBits);
         if (record.claim.ended()) record.claim.ended_at = record.version + any();
+        if (run.lane == kLocations && any() % 2 == 0) record.phone = tag_of(Mac::of(any()));
       }
       run.records.push_back(record);
     }

@@ -1,0 +1,85 @@
+#include "roaming/entitlement.hpp"
+
+namespace tidemesh::roaming {
+
+Entitlement::Decision Entitlement::decide(Station& station) {
+  Decision decision{station.use.won()};
+  const auto address = station.address_in_use();
+  if (address && std::ranges::count(decision.addresses, *address) == 0) {
+    decision.again = judge_unserved(station, *address, decision.addresses);
+  } else {
+    decision.again = ask_about_lost(station);
+  }
+  return decision;
+}
+
+// The guess is a lease that the phone wins, but it may be using one that it has lost. Only it can say.
+Time Entitlement::ask_about_lost(Station& station) {
+  const Addresses lost = station.use.suspected();
+  if (lost.empty() || !station.where.may_be_here()) return station.suspect_since = kNever;
+  for (const Addresses& addresses : {station.use.won(), lost}) {
+    for (const Ipv4 address : addresses) probes_.once(station, address);
+  }
+  station.suspect_since = std::max(std::min(station.suspect_since, context_.now), station.use.since());
+  const Time answered = station.suspect_since + kAnswerWait;
+  if (context_.now < answered) return std::min(answered, context_.now + 2 * kFresh);
+  if (readiness_.ready() && !station.use.ipv6_only()) evictions_.evict(station.phone, station.where.heard);
+  return context_.now + kAnswerWait;
+}
+
+// The station uses an address that it does not win. `entitled` has those that it does.
+Time Entitlement::judge_unserved(Station& station, Ipv4 address, Addresses& entitled) {
+  const bool barred = station.use.standing(address).barred();
+  const Addresses usable = station.in_hand();
+  // One stray packet must not cost a phone its connection. If it answers a probe, it still uses its own
+  // address.
+  if (!usable.empty()) station.use.note_alternative(usable.front());
+  const Time sure = station.use.since() + kAnswerWait;
+  const bool doubtful = context_.now < sure && !station.has_route(address) && (barred || !usable.empty());
+  if (station.use.ipv6_only() && readiness_.ready()) {
+    on_barred_(station.phone, address);
+    // A phone with no IPv4 changes to the prefix that is advertised, and no answer of its says so. The probe
+    // finds one that has only been quiet on IPv4.
+    if (!entitled.empty() && (barred || !doubtful)) {
+      probes_.once(station, address);
+      station.welcomed = {};
+      station.use.set(entitled.front());
+      return kNever;
+    }
+  }
+  if (doubtful) {
+    entitled = usable;
+    if (!usable.empty() && station.probe_until < station.use.since())
+      probes_.begin(station, sure - context_.now);
+    return sure;
+  }
+  if (barred) return bar(station, address);
+  // A lease from across a split may run for this long after the phone was last seen. After a restart, only
+  // the list shows when that was.
+  if (station.where.last_seen() < context_.now - context_.settings.lease - kMerge) {
+    probes_.once(station, address);
+  } else {
+    entitled.push_back(address);
+  }
+  return kNever;
+}
+
+Time Entitlement::bar(Station& station, Ipv4 address) {
+  // One that solicits with no address is told by the advertisement.
+  if (!station.where.may_be_here() || (!station.use.shown() && station.use.ipv6_only())) return kNever;
+  // The lease that it really uses may be among those still to come.
+  if (!readiness_.ready()) return context_.now + kAnswerWait;
+  const Mac winner = station.use.standing(address).rival.value().phone;
+  on_barred_(station.phone, address);
+  // A claim outlasts its lease a little, and is not worth a phone's connection then.
+  const Duration left = table_.standing(winner, address).lapses - context_.now;
+  if (left <= table::kMargin && !evictions_.prolongs_wait(station.phone, left))
+    return context_.now + std::max<Duration>(left, 0s);
+  // The gateway has answered it, so it may be using the address even while it asks.
+  if (station.use.answered()) evictions_.forget(station.phone);
+  station.use.on_barred();
+  evictions_.evict(station.phone, station.where.heard);
+  return context_.now + kAnswerWait;
+}
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "roaming/evictions.hpp"
+#include "roaming/probes.hpp"
+#include "table/readiness.hpp"
+
+namespace tidemesh::roaming {
+
+// Decides which addresses a station may have routed to it, and evicts one that uses another's. It writes no
+// claim: all follows from the table.
+//
+// A station is *served* at each address that it wins, *on credit* at the one that it uses if nobody claims
+// that, and *barred* from one that another phone wins.
+class Entitlement {
+ public:
+  using OnBarred = std::function<void(Mac phone, Ipv4 address)>;
+  struct Decision {
+    Addresses addresses;
+    Time again = kNever;  // when time alone may change it
+  };
+
+  Entitlement(Context& context, const table::Table& table, const table::Readiness& readiness, Probes& probes,
+              Evictions& evictions, OnBarred on_barred)
+      : context_(context),
+        table_(table),
+        readiness_(readiness),
+        probes_(probes),
+        evictions_(evictions),
+        on_barred_(std::move(on_barred)) {}
+
+  Decision decide(Station& station);
+
+ private:
+  Time judge_unserved(Station& station, Ipv4 address, Addresses& entitled);
+  Time bar(Station& station, Ipv4 address);
+  Time ask_about_lost(Station& station);
+
+  Context& context_;
+  const table::Table& table_;
+  const table::Readiness& readiness_;
+  Probes& probes_;
+  Evictions& evictions_;
+  OnBarred on_barred_;
+};
+
+}  // namespace tidemesh::roaming

@@ -1,0 +1,61 @@
+#include "table/usurpers.hpp"
+
+namespace tidemesh::table {
+namespace {
+
+// The warning is repeated this often.
+constexpr Duration kLookGap = 150ms;
+// The rest of the log has to arrive within a merge's 10 s.
+constexpr Duration kLongestHold = 3s;
+
+}  // namespace
+
+// With plain routes, packets do not follow locations. Nor is there anything to keep if the location in force
+// is a rival's already, or its router is out of reach.
+bool Usurpers::usurps(const Move& move) const {
+  if (move.phone == kFirmHolder || context_.settings.routes != RouteMode::anchored) return false;
+  const Location current = table_.location(move.address);
+  const auto holder = table_.firm_holder(move.address);
+  return holder && move.phone != *holder && current.known() && !current.retired &&
+         move.version >= current.version && current.anchor != move.anchor &&
+         (current.phone == kFirmHolder || current.phone == *holder) &&
+         (current.anchor == kSelf || mesh_.next_hop(current.anchor));
+}
+
+std::optional<Run> Usurpers::hold(Anchor origin, const Run& run) {
+  const auto before = held_.find(origin);
+  const Mark judged =
+      std::max(table_.mark({origin, kLocations}), before != held_.end() ? before->second.to : 0);
+  std::vector<Move> moves;
+  for (const Run::Record& record : run.records) {
+    const Move move{record.address, record.version, origin, record.seq, record.phone};
+    if (move.seq > judged && usurps(move)) moves.push_back(move);
+  }
+  if (moves.empty()) return std::nullopt;
+  context_.count("locations_held", moves.size());
+  Run harmless = run;
+  harmless.to = moves.front().seq - 1;
+  std::erase_if(harmless.records, [&](const Run::Record& record) { return record.seq > harmless.to; });
+  Held& held = held_[origin];
+  held.moves = std::move(moves);
+  held.to = held.moves.back().seq;
+  held.until = context_.now + kLongestHold;
+  // A warning to this router itself publishes a location, which must wait until this run is taken.
+  context_.after(held.look, 0s, [=, this] { look(origin); });
+  return harmless;
+}
+
+bool Usurpers::holds(Anchor origin) const {
+  const auto found = held_.find(origin);
+  return found != held_.end() && !found->second.moves.empty();
+}
+
+void Usurpers::look(Anchor origin) {
+  Held& held = held_.at(origin);
+  std::erase_if(held.moves, [&](const Move& move) { return context_.now >= held.until || !usurps(move); });
+  if (held.moves.empty()) return on_released_(origin);
+  std::ranges::for_each(held.moves, warn_);
+  context_.after(held.look, kLookGap, [=, this] { look(origin); });
+}
+
+}  // namespace tidemesh::table
