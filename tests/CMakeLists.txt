@@ -28,20 +28,25 @@ foreach(suite ${SUITES})
     NO_PRETTY_VALUES PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
 endforeach()
 
+# No test runs the benchmarks or the model under sanitizers or qemu, so there they are built only by name.
+if(TIDEMESH_SANITIZE OR CMAKE_CROSSCOMPILING)
+  set(BY_NAME EXCLUDE_FROM_ALL)
+endif()
+
 if(TIDEMESH_DAEMON)
-  add_executable(bench_forwarding bench/forwarding.cpp)
+  add_executable(bench_forwarding ${BY_NAME} bench/forwarding.cpp)
   target_link_libraries(bench_forwarding PRIVATE tidemesh_shell)
 endif()
 
 foreach(bench babel_links detour)
-  add_executable(bench_${bench} bench/${bench}.cpp)
+  add_executable(bench_${bench} ${BY_NAME} bench/${bench}.cpp)
   target_include_directories(bench_${bench} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(bench_${bench} PRIVATE tidemesh_core GTest::gtest)
 endforeach()
 
 if(TIDEMESH_LAB)
   foreach(bench mesh survey)
-    add_executable(bench_${bench} bench/${bench}.cpp)
+    add_executable(bench_${bench} ${BY_NAME} bench/${bench}.cpp)
     target_include_directories(bench_${bench} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
     target_link_libraries(bench_${bench} PRIVATE tidemesh_lab)
   endforeach()
@@ -60,7 +65,7 @@ if(TIDEMESH_LAB)
   endforeach()
 endif()
 
-add_subdirectory(model)
+add_subdirectory(model ${BY_NAME})
 
 if(TIDEMESH_FUZZ)
   add_subdirectory(fuzz)

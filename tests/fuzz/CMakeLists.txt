@@ -1,6 +1,10 @@
 # cmake -G Ninja -B build-fuzz -DCMAKE_CXX_COMPILER=clang++ -DTIDEMESH_FUZZ=ON
 # ninja -C build-fuzz fuzzers && ctest --test-dir build-fuzz -L fuzz -j3
-set(TIDEMESH_FUZZ_SECONDS 20 CACHE STRING "How long ctest runs each fuzzer")
+
+# Under ctest each fuzzer has a fixed seed and number of runs, which take about half a minute.
+set(usual_runs 30000)
+set(runs_mesh 4000)
+set(runs_store 15000)
 
 add_library(fuzz_support STATIC recording.cpp script.cpp subject.cpp)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -19,10 +23,13 @@ foreach(name access history mesh store)
   target_link_libraries(fuzz_${name} PRIVATE fuzz_support)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
+  set(runs ${runs_${name}} ${usual_runs})
+  list(GET runs 0 runs)
+  # Mutations follow the values that are compared, and some of those are addresses. So setarch fixes them.
   # A whole router has so many features that the entropic schedule's books take half of the time.
   add_test(NAME fuzz.${name} WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
-    COMMAND fuzz_${name} -max_total_time=${TIDEMESH_FUZZ_SECONDS} -max_len=4096 -timeout=20 -malloc_limit_mb=64
-            -entropic=0 ${corpus}/${name})
+    COMMAND setarch --addr-no-randomize $<TARGET_FILE:fuzz_${name}> -seed=1 -runs=${runs} -reload=0
+            -max_len=4096 -timeout=20 -malloc_limit_mb=64 -entropic=0 ${corpus}/${name})
   set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz FIXTURES_REQUIRED corpus)
 endforeach()
 
