@@ -116,9 +116,9 @@ class Stage:
             name, skipped = case.attrib["name"], case.find("skipped")
             if case.find("failure") is not None or case.find("error") is not None:
                 self.failures[name] = "\n".join(tail(part.text) for part in case if part.text)
-            elif skipped is None:
+            elif skipped is None and case.get("status") != "disabled":
                 self.passed += 1
-            elif skipped.get("message", "").startswith(VOID):
+            elif skipped is not None and skipped.get("message", "").startswith(VOID):
                 self.void[name] = skipped.attrib["message"].removeprefix(VOID)
             else:
                 self.skipped += 1
