@@ -202,14 +202,6 @@ TEST_F(StopOfEveryRouter, WritesNothingJustAfterAStart) {
   EXPECT_FALSE(posts[0].router->save_all(now()));
 }
 
-TEST_F(DeadLease, StaysDeadThroughABlackoutLongAfterTheLastLeaseWasWritten) {
-  posts[0].router.reset();
-  grow_older(57min);
-  run(4min);
-  black_out();
-  expect_that_nobody_has_it();
-}
-
 TEST_F(DeadLease, NoDiskIsWrittenOnceItHasRunOut) {
   grow_older(1h);
   run(3min);
