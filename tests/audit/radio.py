@@ -34,12 +34,12 @@ class Radio(Device):
     def serve(self, deauthenticate: Callable[[int], None]) -> None:
         request, asker = self.control.recvfrom(256)
         command, *words = request.decode().split()
-        phone = phone_of(octets(words[0])) if words else -1
+        phone = phone_of(octets(words[0])) if words and command != "SET" else -1
         if command in ("STA-FIRST", "STA-NEXT"):
             later = [other for other in self._listed if other > phone]
             self._say(f"{mac_of(min(later)).hex(':')}\nflags=[AUTHORIZED]\n" if later else "", asker)
             return
-        self._say("PONG\n" if command == "PING" else "OK\n", asker)
+        self._say({"PING": "PONG\n", "GET_CONFIG": "bssid=02:00:00:00:00:00\n"}.get(command, "OK\n"), asker)
         if command == "ATTACH":
             self._listener = asker
         elif command == "DEAUTHENTICATE":
