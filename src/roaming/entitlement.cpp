@@ -2,15 +2,11 @@
 
 namespace tidemesh::roaming {
 
-Entitlement::Decision Entitlement::decide(Station& station) {
-  Decision decision{station.use.won()};
+Time Entitlement::decide(Station& station, Addresses& entitled) {
+  entitled = station.use.won();
   const auto address = station.address_in_use();
-  if (address && std::ranges::count(decision.addresses, *address) == 0) {
-    decision.again = judge_unserved(station, *address, decision.addresses);
-  } else {
-    decision.again = ask_about_lost(station);
-  }
-  return decision;
+  const bool unserved = address && std::ranges::count(entitled, *address) == 0;
+  return unserved ? judge_unserved(station, *address, entitled) : ask_about_lost(station);
 }
 
 // The guess is a lease that the phone wins, but it may be using one that it has lost. Only it can say.
@@ -23,7 +19,7 @@ Time Entitlement::ask_about_lost(Station& station) {
   station.suspect_since = std::max(std::min(station.suspect_since, context_.now), station.use.since());
   const Time answered = station.suspect_since + kAnswerWait;
   if (context_.now < answered) return std::min(answered, context_.now + 2 * kFresh);
-  if (readiness_.ready() && !station.use.ipv6_only()) evictions_.evict(station.phone, station.where.heard);
+  if (readiness_.ready() && !station.use.ipv6_only()) station.evictions.evict(station.where.heard);
   return context_.now + kAnswerWait;
 }
 
@@ -73,12 +69,12 @@ Time Entitlement::bar(Station& station, Ipv4 address) {
   on_barred_(station.phone, address);
   // A claim outlasts its lease a little, and is not worth a phone's connection then.
   const Duration left = table_.standing(winner, address).lapses - context_.now;
-  if (left <= table::kMargin && !evictions_.prolongs_wait(station.phone, left))
+  if (left <= table::kMargin && !station.evictions.prolongs_wait(left))
     return context_.now + std::max<Duration>(left, 0s);
   // The gateway has answered it, so it may be using the address even while it asks.
-  if (station.use.answered()) evictions_.forget(station.phone);
+  if (station.use.answered()) station.evictions.start_afresh();
   station.use.on_barred();
-  evictions_.evict(station.phone, station.where.heard);
+  station.evictions.evict(station.where.heard);
   return context_.now + kAnswerWait;
 }
 

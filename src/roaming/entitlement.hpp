@@ -1,6 +1,5 @@
 #pragma once
 
-#include "roaming/evictions.hpp"
 #include "roaming/probes.hpp"
 #include "table/readiness.hpp"
 
@@ -14,21 +13,17 @@ namespace tidemesh::roaming {
 class Entitlement {
  public:
   using OnBarred = std::function<void(Mac phone, Ipv4 address)>;
-  struct Decision {
-    Addresses addresses;
-    Time again = kNever;  // when time alone may change it
-  };
 
   Entitlement(Context& context, const table::Table& table, const table::Readiness& readiness, Probes& probes,
-              Evictions& evictions, OnBarred on_barred)
+              OnBarred on_barred)
       : context_(context),
         table_(table),
         readiness_(readiness),
         probes_(probes),
-        evictions_(evictions),
         on_barred_(std::move(on_barred)) {}
 
-  Decision decide(Station& station);
+  // Fills `entitled`. Gives the time at which to decide again, as the other three do.
+  Time decide(Station& station, Addresses& entitled);
 
  private:
   Time judge_unserved(Station& station, Ipv4 address, Addresses& entitled);
@@ -39,7 +34,6 @@ class Entitlement {
   const table::Table& table_;
   const table::Readiness& readiness_;
   Probes& probes_;
-  Evictions& evictions_;
   OnBarred on_barred_;
 };
 

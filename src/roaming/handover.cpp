@@ -1,7 +1,5 @@
 #include "roaming/handover.hpp"
 
-#include "core/messages.hpp"
-
 namespace tidemesh::roaming {
 namespace {
 
@@ -70,23 +68,8 @@ void Handover::send(mesh::NeighbourId neighbour, const Notice& notice) {
   send(neighbour, notice, flood_.heard(neighbour, {notice.move.anchor, table::kLocations}));
 }
 
-void Handover::confirm(const Move& move) {
-  if (move.anchor == kSelf) return;
-  Writer out = message(Topic::handed_over);
-  const table::Codec codec = table_.start_writing(out);
-  codec.write_address(out, move.address);
-  codec.write_stamp(out, move.version);
-  mesh_.send_routed(move.anchor, out.bytes());
-}
-
-void Handover::tell_beaten(Anchor loser, const Outbid& by) {
-  if (loser == kSelf) return;
-  Writer out = message(Topic::outdated);
-  const table::Codec codec = table_.start_writing(out);
-  codec.write_address(out, by.address);
-  codec.write_stamp(out, by.version);
-  out.varint(by.phone).u8(by.last_run ? 1 : 0);
-  mesh_.send_routed(loser, out.bytes());
+void Handover::tell(Anchor router, const Message& news) {
+  if (router != kSelf) mesh_.send_routed(router, encode(news));
 }
 
 void Handover::begin(const Move& move, Anchor old_router, Mac phone, Time seen) {
@@ -121,13 +104,13 @@ void Handover::pass_on(const Notice& notice, Location before) {
     // The same router's next location is no rival.
     if (now.anchor == notice.move.anchor && now.version > notice.move.version) return;
     if (!notice.move.is(now))
-      return tell_beaten(notice.move.anchor,
-                         {notice.move.address, std::max(now.version, notice.move.version), now.phone});
+      return tell(notice.move.anchor,
+                  Outbid{notice.move.address, std::max(now.version, notice.move.version), now.phone});
     // The phone has outrun the flood, and been at a third router in between.
     const bool moved_on = before.known() && before.anchor != kSelf && before.anchor != notice.move.anchor;
     if (!moved_on) {
       replay(notice, mesh_.next_hop(notice.move.anchor));
-      return confirm(notice.move);
+      return tell(notice.move.anchor, HandedOver{notice.move.address, notice.move.version});
     }
     toward = before.anchor;
   }
@@ -226,13 +209,9 @@ void Handover::on_ask_installed(mesh::NeighbourId neighbour, Reader& in) {
   if (Waiting* waiting = wait_for({*move}, old_router)) waiting->askers.set(neighbour);
 }
 
-void Handover::on_handed_over(Reader& in) {
-  const table::Codec codec = table_.start_reading(in);
-  const auto found = unanswered_.find(codec.read_address(in));
-  const table::Stamp version = codec.read_stamp(in);
-  if (in.ok() && found != unanswered_.end() && found->second.version == version) {
-    unanswered_.erase(found);
-  }
+void Handover::on_message(RouterId /*from*/, const HandedOver& answer) {
+  const auto found = unanswered_.find(answer.address);
+  if (found != unanswered_.end() && found->second.version == answer.version) unanswered_.erase(found);
 }
 
 // A winner whose router has gone may be known to a few routers only, and so may one that is being freed. No
@@ -242,22 +221,18 @@ void Handover::on_outdated(const Move& move, Location winner) {
   if (stranded && mesh_.next_hop(move.anchor) && complaints_.try_spend(context_.now)) {
     const bool own = !mesh_.next_hop(winner.anchor) &&
                      mesh_.id_of(winner.anchor).hardware() == mesh_.id_of(move.anchor).hardware();
-    tell_beaten(move.anchor, {move.address, winner.version, winner.phone, own});
+    tell(move.anchor, Outbid{move.address, winner.version, winner.phone, own});
   }
 }
 
 void Handover::on_usurper(const Move& move) {
   const Outbid by{move.address, move.version, move.phone};
   const Anchor host = table_.location(move.address).anchor;
-  host == kSelf ? on_beaten_(by) : tell_beaten(host, by);
+  host == kSelf ? on_beaten_(by) : tell(host, by);
 }
 
-void Handover::on_outdated(Reader& in) {
-  const table::Codec codec = table_.start_reading(in);
-  Outbid by{codec.read_address(in), codec.read_stamp(in)};
-  wire::get(in, by.phone);
-  by.last_run = in.u8() != 0;
-  if (in.ok()) on_beaten_(by);
+void Handover::on_message(RouterId /*from*/, const Outbid& by) {
+  if (context_.settings.pool.leasable(by.address) && table::plausible(by.version)) on_beaten_(by);
 }
 
 }  // namespace tidemesh::roaming

@@ -3,7 +3,7 @@
 #include <bitset>
 
 #include "base/token_bucket.hpp"
-#include "core/topic.hpp"
+#include "core/messages.hpp"
 #include "roaming/whereabouts.hpp"
 #include "table/flood.hpp"
 
@@ -11,6 +11,13 @@ namespace tidemesh::roaming {
 
 using table::Location;
 using table::Move;
+
+struct HandedOver {
+  static constexpr Topic kTopic = Topic::handed_over;
+  Ipv4 address;
+  table::Stamp version = 0;
+  auto fields() { return std::tie(address, version); }
+};
 
 // Express handover: carries a new location to the old router at once, ahead of the flood.
 //
@@ -20,6 +27,7 @@ using table::Move;
 // missed.
 class Handover {
  public:
+  using Message = std::variant<HandedOver, Outbid>;
   // Told that a location published here loses to one that the flood has not brought, and may never.
   using OnBeaten = std::function<void(const Outbid& by)>;
 
@@ -35,8 +43,8 @@ class Handover {
 
   void on_handover(mesh::NeighbourId neighbour, Reader& in);
   void on_ask_installed(mesh::NeighbourId neighbour, Reader& in);
-  void on_handed_over(Reader& in);
-  void on_outdated(Reader& in);
+  void on_message(RouterId from, const HandedOver& answer);
+  void on_message(RouterId from, const Outbid& by);
 
  private:
   struct Notice {
@@ -65,8 +73,7 @@ class Handover {
   void send(mesh::NeighbourId neighbour, const Notice& notice);
   void write_move(const table::Codec& codec, Writer& out, const Move& move) const;
   std::optional<Move> read_move(const table::Codec& codec, Reader& in) const;
-  void confirm(const Move& move);
-  void tell_beaten(Anchor loser, const Outbid& by);
+  void tell(Anchor router, const Message& news);
   bool installed(const Move& move) const { return table_.mark({move.anchor, table::kLocations}) >= move.seq; }
   bool ask_next_hop(const Move& move, Anchor old_router);
   Waiting* wait_for(const Notice& notice, Anchor old_router);

@@ -33,15 +33,13 @@ Presence::Presence(Context& context, table::Table& table, const table::Readiness
       helpers_(std::move(helpers)),
       former_(former),
       probes_(context, helpers_.server),
-      evictions_(context),
-      entitlement_(context, table, readiness, probes_, evictions_, helpers_.on_barred),
+      entitlement_(context, table, readiness, probes_, helpers_.on_barred),
       prefixes_(context, readiness, helpers_.server),
       clones_(context, mesh, helpers_.server, [this](Mac phone) { return may_be_here(phone); }),
-      roll_call_(context, helpers_.routes,
-                 {.heard = [this](Mac phone) { return stations_.at(phone).where.heard; },
-                  .arrived = [this](Mac phone) { return stations_.at(phone).where.arrived; },
-                  .ask = [this](Mac phone, Ipv4 address) { helpers_.server.ask(phone, address); },
-                  .on_gone = [this](Ipv4 address) { leave_to_stock_router(address); }}) {}
+      roll_call_(context, mesh, helpers_.routes, probes_, [this](Station& station, Ipv4 address) {
+        withdraw(address);
+        probe(station, kAnswerWait);
+      }) {}
 
 const Station* Presence::find(Mac phone) const {
   const auto found = stations_.find(phone);
@@ -67,7 +65,6 @@ Station& Presence::station(Mac phone) {
 
 void Presence::forget(Station& station) {
   while (!station.routed.empty()) withdraw(station.routed.front());
-  evictions_.forget(station.phone);
   stations_.erase(Mac(station.phone));
 }
 
@@ -103,9 +100,9 @@ void Presence::on_sighting(Mac phone, std::optional<Ipv4> address, Sighting how,
   // An access point reports nothing when a station that it lists comes back.
   if (!where.may_be_here() && where.heard < arrived - kFresh) station.use.begin_visit(where.heard);
   where.heard = std::max(where.heard, arrived);
-  if (medium == Medium::ipv4 && station.use.unconfigured()) evictions_.on_configured(phone);
+  if (medium == Medium::ipv4 && station.use.unconfigured()) station.evictions.forget_request(kNever);
   station.use.on_frame(address, medium);
-  if (medium == Medium::dhcp && !address) evictions_.on_asking(phone);
+  if (medium == Medium::dhcp && !address) station.evictions.on_asking();
   station.asked_until = kNever;
   if (arrived < std::max(context_.now - kFresh, where.displaced)) {
     if (!where.may_be_here()) where.state = State::in_doubt;
@@ -133,7 +130,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     where.state = State::disconnected;
     return probe(station, 3 * kAnswerWait);
   }
-  if (!was_listed) station.recalls.on_associated(arrived);
+  if (!was_listed) station.evictions.on_associated(arrived);
   station.use.on_connected();
   // It cannot answer from its prefix while it checks that address for duplicates.
   station.unleased_since = kNever;
@@ -143,7 +140,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
     // It may have been told of another prefix across a split, while its route stayed here.
     station.welcomed = {};
   }
-  evictions_.forget_request(phone, arrived - kFresh);
+  station.evictions.forget_request(arrived - kFresh);
   where.state = State::here;
   on_sighting(phone, std::nullopt, Sighting::arrival, Medium::link, arrived);
 }
@@ -152,7 +149,7 @@ void Presence::on_station(Mac phone, StationEvent event, Time arrived) {
 void Presence::on_listed(Station& station, Time associated) {
   Whereabouts& where = station.where;
   const bool was_listed = std::exchange(where.listed, true);
-  where.seen_before = std::max(where.seen_before, associated);
+  where.associated = std::max(where.associated, associated);
   const bool released = where.state == State::disconnected && associated < where.heard;
   if (was_listed && (where.may_be_here() || released)) return;
   where.state = State::in_doubt;
@@ -161,7 +158,7 @@ void Presence::on_listed(Station& station, Time associated) {
 
 void Presence::on_request(const access::LeaseRequest& request) {
   Station& station = this->station(request.phone);
-  if (request.kind != access::LeaseRequest::Kind::renewing) evictions_.on_asking(request.phone);
+  if (request.kind != access::LeaseRequest::Kind::renewing) station.evictions.on_asking();
   station.use.on_request(request);
   review_by(station, context_.now);
 }
@@ -169,7 +166,7 @@ void Presence::on_request(const access::LeaseRequest& request) {
 void Presence::on_granted(Mac phone, Ipv4 address) {
   Station& station = this->station(phone);
   station.use.on_granted(address);
-  evictions_.forget(phone);
+  station.evictions.start_afresh();
   if (station.has_route(address) && table_.age(table_.location(address)) > kRepeatOnRenewal)
     announce(station, address);
   review(station);
@@ -217,8 +214,7 @@ void Presence::review_by(Station& station, Time due) {
   if (station.review.due() <= due) return;
   station.review.set(context_.timers, due, [this, &station] {
     const Whereabouts& where = station.where;
-    // A merge may yet bring the lease of a phone that has no route, and one that is asleep will not remind
-    // us.
+    // A merge may yet bring the lease of a phone that is asleep.
     const Duration memory = where.may_be_here() && where.listed ? context_.settings.lease : kMerge;
     const Time latest = std::max({where.heard, where.displaced, station.probe_until});
     review(station);
@@ -234,9 +230,8 @@ void Presence::review(Station& station) {
   const bool disconnected = station.where.state == State::disconnected;
   const bool leaving = disconnected && context_.now < station.probe_until;
   if (leaving) review_by(station, station.probe_until);
-  const auto [entitled, again] =
-      disconnected && !leaving ? Entitlement::Decision{} : entitlement_.decide(station);
-  review_by(station, again);
+  Addresses entitled;
+  if (!disconnected || leaving) review_by(station, entitlement_.decide(station, entitled));
   for (const Ipv4 address : Addresses(station.routed)) {
     if (std::ranges::count(entitled, address) == 0) withdraw(address);
   }
@@ -347,7 +342,7 @@ Verdict Presence::seek(Station& station, Ipv4 address) {
     // Two phones use one address on credit. Each gets a lease of its own if it is made to ask.
     if (!own && station.use.standing(address).unclaimed()) {
       if (station.last_shared > context_.now - kMerge) {
-        evictions_.evict(station.phone, where.heard);
+        station.evictions.evict(where.heard);
         return wait_until(station.last_shared + kMerge);
       }
       station.last_shared = context_.now;
@@ -374,13 +369,11 @@ void Presence::ask(Station& station) {
   }
   if (context_.now < station.asked_until) return review_by(station, station.asked_until);
   if (where.listed) {
-    if (const Time due = station.recalls.due(); context_.now < due) {
+    if (const Time due = station.evictions.recall_due(); context_.now < due) {
       probes_.begin(station, due - context_.now);
       return review_by(station, station.asked_until = due);
     }
-    station.recalls.on_thrown_off(context_.now);
-    context_.count("stations_cleared");
-    context_.host.deauthenticate(station.phone);
+    station.evictions.recall();
   }
   station.asked_until = kNever;
   where.state = station.routed.empty() ? State::elsewhere : State::disconnected;
@@ -397,14 +390,14 @@ void Presence::announce(Station& station, Ipv4 address) {
   const bool winner_unheard = before.known() && before.anchor == kSelf && station.outbid.contains(address);
   station.outbid.erase(address);
   // A presumption is dated by the last real sighting, so that it does not pass for a roam.
-  const Time seen = station.where.last_seen() == Time::min() ? context_.started : station.where.last_seen();
+  const Time seen = std::max(station.where.last_seen(), context_.now - context_.settings.lease);
   if (!station.has_route(address)) {
     if (guests_.contains(address))
       displace({address, std::max(best.version + 1, table_.clock().ago(context_.now - seen)), tag});
     guests_[address] = &station;
     station.routed.insert(std::ranges::upper_bound(station.routed, address), address);
     helpers_.routes.deliver(address, station.phone);
-    roll_call_.add(address, station.phone);
+    roll_call_.add(address, station);
     station.unleased_since = kNever;
     if (station.use.ipv6_only() && standing.unclaimed()) probes_.once(station, address);
   }
@@ -426,7 +419,7 @@ void Presence::displace(const Outbid& by) {
   Station& station = *guests_.at(by.address);
   withdraw(by.address);
   station.outbid[by.address] = by;
-  // That says nothing of where the phone is.
+  // A loser's location, or this router's own, says nothing of where the phone is.
   if (locate(station, by.address).kind != Located::Kind::elsewhere) return review_by(station, context_.now);
   station.where.displaced = context_.now;
   if (station.where.may_be_here()) station.where.state = State::in_doubt;
@@ -454,25 +447,6 @@ void Presence::on_displaced(const Outbid& by) {
   announce(station, by.address);
 }
 
-void Presence::leave_to_stock_router(Ipv4 address) {
-  Station& station = *guests_.at(address);
-  withdraw(address);
-  probe(station, kAnswerWait);
-}
-
-// The table does not cross stock Babel routers, but a route from another origin does.
-void Presence::on_rival_route(Ipv4 address, RouterId origin) {
-  const auto guest = guests_.find(address);
-  if (guest == guests_.end()) return;
-  Station& station = *guest->second;
-  probe(station, kAnswerWait);
-  context_.after(station.rival_route, kAnswerWait, [=, this, &station, asked = context_.now] {
-    const auto anchor = mesh_.find(origin);
-    if (station.has_route(address) && station.where.heard < asked && (!anchor || !mesh_.next_hop(*anchor)))
-      leave_to_stock_router(address);
-  });
-}
-
 // A phone on credit has no claim by which it could be found again, and claims do not say which is in use.
 void Presence::on_served_before(Mac phone, Ipv4 address, bool in_use) {
   if (!context_.settings.pool.leasable(address)) return;
@@ -487,22 +461,20 @@ void Presence::on_era_joined() {
   }
 }
 
+// Every phone that the last run hosted is probed.
 void Presence::on_caught_up() {
   for (const RouterId id : mesh_.known()) {
     const Anchor anchor = *mesh_.find(id);
     // A route to the last run may linger, and a probe does no harm.
     if (anchor == kSelf || !own_hardware(id)) continue;
     for (const Move& move : table_.moves_after(anchor, 0)) {
-      const auto winner = table::winner(table_.claims().at(move.address), context_.now);
-      if (!winner) continue;
-      Time& seen = station(winner->phone).where.seen_before;
-      if (earlier_self(anchor))
-        seen = std::max(seen, std::min(context_.started, table_.clock().time_of(move.version)));
+      if (const auto winner = table::winner(table_.claims().at(move.address), context_.now))
+        station(winner->phone);
     }
   }
   for (auto& [phone, station] : stations_) {
     // Until now the gateway has answered everyone, so a phone may be using its address even while it asks.
-    if (!readiness_.ready()) evictions_.forget(phone);
+    if (!readiness_.ready()) station.evictions.start_afresh();
     review(station);
     if (station.routed.empty()) probe(station, kAnswerWait);
   }

@@ -35,7 +35,7 @@ class Presence {
   void on_claim_published(const table::Claim& record);
   void on_claims_changed(const table::Claim& record);
   void on_displaced(const Outbid& by);
-  void on_rival_route(Ipv4 address, RouterId origin);
+  void on_rival_route(Ipv4 address, RouterId origin) { roll_call_.on_rival_route(address, origin); }
   // By the last daemon, before a graceful restart. on_caught_up() follows.
   void on_served_before(Mac phone, Ipv4 address, bool in_use);
   void on_caught_up();
@@ -80,7 +80,6 @@ class Presence {
   void announce(Station& station, Ipv4 address);
   void withdraw(Ipv4 address);
   void displace(const Outbid& by);
-  void leave_to_stock_router(Ipv4 address);
 
   Context& context_;
   table::Table& table_;
@@ -89,7 +88,6 @@ class Presence {
   Helpers helpers_;
   std::optional<uint32_t> former_;
   Probes probes_;
-  Evictions evictions_;
   Entitlement entitlement_;
   Prefixes prefixes_;
   Clones clones_;

@@ -18,13 +18,22 @@ constexpr Duration kLookGap = 5s;
 
 }  // namespace
 
-RollCall::RollCall(Context& context, HostRoutes& routes, Phones phones)
-    : context_(context), routes_(routes), phones_(std::move(phones)) {}
-
-void RollCall::add(Ipv4 address, Mac phone) {
+void RollCall::add(Ipv4 address, Station& station) {
   if (context_.settings.routes != RouteMode::plain) return;
-  guests_[address] = {.phone = phone, .came = context_.now};
+  guests_[address].station = &station;
+  guests_[address].came = context_.now;
   if (round_.due() == kNever) context_.after(round_, kRound, [this] { call(); });
+}
+
+void RollCall::on_rival_route(Ipv4 address, RouterId origin) {
+  const auto guest = guests_.find(address);
+  if (guest == guests_.end()) return;
+  Station& station = *guest->second.station;
+  probes_.begin(station, kAnswerWait);
+  context_.after(guest->second.rival_route, kAnswerWait, [=, this, &station, asked = context_.now] {
+    const auto anchor = mesh_.find(origin);
+    if (station.where.heard < asked && (!anchor || !mesh_.next_hop(*anchor))) on_gone_(station, address);
+  });
 }
 
 void RollCall::call() {
@@ -37,25 +46,25 @@ void RollCall::call() {
     call(address, guest);
     if (guest.doubted && routes_.has_other_origin(address)) gone.push_back(address);
   }
-  std::ranges::for_each(gone, phones_.on_gone);
+  for (const Ipv4 address : gone) on_gone_(*guests_.at(address).station, address);
   if (!guests_.empty()) context_.after(round_, kRound, [this] { call(); });
 }
 
 // Probes are counted, not timed, so that a pause of this router casts no doubt.
 void RollCall::call(Ipv4 address, Guest& guest) {
   const Time now = context_.now;
-  const Time heard = phones_.heard(guest.phone);
+  const Time heard = guest.station->where.heard;
   if (!needed_ || heard >= guest.asked) guest.unanswered = 0;
   const bool silent = guest.unanswered == kMaxUnanswered;
   // It may have been away, unnoticed, at a router that is still trying to win.
-  guest.came = std::max(guest.came, phones_.arrived(guest.phone));
+  guest.came = std::max(guest.came, guest.station->where.arrived);
   const bool winning = silent && !guest.doubted && routes_.hears_last_resort(address);
   const bool doubted = silent && now >= guest.came + (winning ? kLongestToWin : kTimeToWin);
   if (std::exchange(guest.doubted, doubted) != doubted) routes_.set_last_resort(address, doubted);
   if (!needed_ || heard > now - kQuiet || (doubted && guest.asked > now - kSleepersGap)) return;
   guest.asked = now;
   if (!silent) ++guest.unanswered;
-  phones_.ask(guest.phone, address);
+  probes_.once(*guest.station, address);
 }
 
 }  // namespace tidemesh::roaming

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "roaming/host_routes.hpp"
+#include "roaming/probes.hpp"
 
 namespace tidemesh::roaming {
 
@@ -11,35 +12,35 @@ namespace tidemesh::roaming {
 // one that does not answer becomes a last resort, which costs a sleeper nothing.
 class RollCall {
  public:
-  struct Phones {
-    std::function<Time(Mac phone)> heard;
-    std::function<Time(Mac phone)> arrived;
-    std::function<void(Mac phone, Ipv4 address)> ask;
-    // It does not answer, and another router announces its address.
-    std::function<void(Ipv4 address)> on_gone;
-  };
+  // The phone does not answer, and another router announces its address.
+  using OnGone = std::function<void(Station& station, Ipv4 address)>;
 
-  RollCall(Context& context, HostRoutes& routes, Phones phones);
+  RollCall(Context& context, const mesh::Mesh& mesh, HostRoutes& routes, Probes& probes, OnGone on_gone)
+      : context_(context), mesh_(mesh), routes_(routes), probes_(probes), on_gone_(std::move(on_gone)) {}
 
   // For as long as the address is delivered here.
-  void add(Ipv4 address, Mac phone);
+  void add(Ipv4 address, Station& station);
   void remove(Ipv4 address) { guests_.erase(address); }
+  void on_rival_route(Ipv4 address, RouterId origin);
 
  private:
   struct Guest {
-    Mac phone;
+    Station* station = nullptr;
     Time came;
     Time asked = Time::min();
     int unanswered = 0;
     bool doubted = false;
+    Timer rival_route;
   };
 
   void call();
   void call(Ipv4 address, Guest& guest);
 
   Context& context_;
+  const mesh::Mesh& mesh_;
   HostRoutes& routes_;
-  Phones phones_;
+  Probes& probes_;
+  OnGone on_gone_;
   std::map<Ipv4, Guest> guests_;
   bool needed_ = false;
   Time next_look_ = Time::min();

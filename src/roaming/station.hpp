@@ -11,8 +11,8 @@ namespace tidemesh::roaming {
 
 // A phone that this router has heard of lately.
 struct Station {
-  Station(const Context& context, const table::Table& table, Mac mac)
-      : phone(mac), use(context, table, mac) {}
+  Station(Context& context, const table::Table& table, Mac mac)
+      : phone(mac), use(context, table, mac), evictions(context, mac) {}
 
   bool has_route(Ipv4 address) const { return std::ranges::count(routed, address) > 0; }
   bool on_credit(Ipv4 address) const { return has_route(address) && use.standing(address).unclaimed(); }
@@ -25,6 +25,7 @@ struct Station {
   const Mac phone;
   Whereabouts where;
   AddressUse use;
+  Evictions evictions;
 
   // Presence's.
   Addresses routed;                        // in order
@@ -34,9 +35,7 @@ struct Station {
   Time asked_until = kNever;               // its time to answer for a route that it lacks
   Anchor came_from = kSelf;                // by the table, when it last arrived
   std::optional<Ipv4> preserved;           // the routed address that the next daemon will know to be in use
-  Recalls recalls;
   Timer review;
-  Timer rival_route;
 
   // Entitlement's.
   Time suspect_since = kNever;  // it may be using a lease that it has lost

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/topic.hpp"
 #include "table/locations.hpp"
 
 // The evidence for whether a phone is at this router, and the one rule that weighs it.
@@ -14,10 +15,12 @@ inline constexpr Duration kMerge = 10s;
 
 // A location that beats one of this router's.
 struct Outbid {
+  static constexpr Topic kTopic = Topic::outdated;
   Ipv4 address;
   table::Stamp version = 0;
   table::PhoneTag phone = table::kFirmHolder;
   bool last_run = false;  // it is this router's own, from before it started again
+  auto fields() { return std::tie(address, version, phone, last_run); }
 };
 
 struct Whereabouts {
@@ -29,13 +32,13 @@ struct Whereabouts {
   };
 
   State state = State::elsewhere;
-  bool listed = false;             // by its access point
-  Time heard = Time::min();        // a frame or an association
-  Time seen_before = Time::min();  // at the earliest, by that list or by a location of this router's last run
-  Time arrived = Time::min();      // an association, or a request for the gateway
-  Time displaced = Time::min();    // when it last lost a route
+  bool listed = false;            // by its access point
+  Time heard = Time::min();       // a frame or an association
+  Time associated = Time::min();  // at the earliest that the list allows
+  Time arrived = Time::min();     // an association, or a request for the gateway
+  Time displaced = Time::min();   // when it last lost a route
 
-  Time last_seen() const { return std::max(heard, seen_before); }
+  Time last_seen() const { return std::max(heard, associated); }
   bool may_be_here() const { return state <= State::in_doubt; }
 };
 
@@ -68,7 +71,7 @@ inline Verdict judge(const Whereabouts& where, const Located& located, bool read
   if (located.kind == Kind::elsewhere)
     return where.last_seen() > located.latest ? Verdict::take : Verdict::ask;
   if (where.heard > located.left) return Verdict::take;
-  if (!where.listed || located.left > where.seen_before) return Verdict::ask;
+  if (!where.listed || located.left > where.associated) return Verdict::ask;
   // After a power cut no location is left, and phones that are awake elsewhere get theirs first.
   return located.kind == Kind::nowhere && !ready ? Verdict::wait : Verdict::take;
 }

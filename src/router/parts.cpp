@@ -201,10 +201,8 @@ void Router::Parts::on_direct(NeighbourId neighbour, Reader& in) {
 
 void Router::Parts::on_routed(RouterId from, Reader& in) {
   const auto topic = static_cast<Topic>(in.u8());
-  if (topic == Topic::handed_over) return handover.on_handed_over(in);
-  if (topic == Topic::outdated) return handover.on_outdated(in);
   const auto takes = [&](auto&... parts) { return (dispatch(parts, from, topic, in) || ...); };
-  if (!takes(quorum, witness, leases, presence.clones(), server, namesakes))
+  if (!takes(handover, quorum, witness, leases, presence.clones(), server, namesakes))
     context.count(in.ok() ? "unknown_messages" : "malformed_messages");
 }
 

@@ -92,7 +92,7 @@ BREAKS = [
     Break("settle_in_silence", "conflict_settled", "reported", "duplicate-after-merge", "leasing/conflicts.cpp",
           'context_.count("conflicts");', "OLD if (BROKEN) return;"),
     Break("leave_the_loser_connected", "conflict_settled", "has not deauthenticated", "duplicate-after-merge",
-          "roaming/evictions.cpp", "context_.host.deauthenticate(phone);", "if (!BROKEN) OLD"),
+          "roaming/evictions.cpp", 'context_.count("deauthentications");', "OLD if (BROKEN) return;"),
     Break("never_refuse", "conflict_settled", "has not refused", "absent-loser", "ownership/granter.cpp",
           "if (!allowed) return;", "if (BROKEN) return; OLD"),
     Break("clones_fight_on", "conflict_settled", "clone", "cloned-mac", "roaming/presence.cpp",
