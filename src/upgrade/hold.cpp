@@ -136,7 +136,10 @@ void Hold::stage(const std::string& state_dir, const admin::Staged& change, cons
   erase_staged();
   try {
     os::make_folders(folder_ + kNext, 0700);
-    os::save_durably(folder_ + kNextProgram, os::read_file(self_, kLargestProgram), 0700);
+    // A change of settings alone takes no more of a small disk.
+    const std::string next = folder_ + kNextProgram;
+    if (!same_bytes(self_, program()) || link(program().c_str(), next.c_str()) < 0)
+      os::save_durably(next, os::read_file(self_, kLargestProgram), 0700);
     save_text(staged_settings(), settings);
     save_text(folder_ + kSpent, fmt::format("{}", fmt::join(kept, "\n")));
     save_text(folder_ + kStarts, kNeverStarted);

@@ -177,7 +177,7 @@ def test_a_router_whose_file_system_has_stopped_itself_is_not_ready(net: Network
     state.mkdir()
     if not shutil.which("mkfs.ext4"):
         pytest.skip("needs mkfs.ext4")
-    sick.run("mkfs.ext4", "-q", image, f"{3 * (BUILD / 'tidemeshd').stat().st_size // 2**20 + 32}M")
+    sick.run("mkfs.ext4", "-q", image, f"{2 * (BUILD / 'tidemeshd').stat().st_size // 2**20 + 32}M")
     if sick.attempt("mount", "-o", "loop,errors=remount-ro", image, state).returncode != 0:
         pytest.skip("needs loop devices and ext4")
     net.start(*routers)
@@ -240,7 +240,7 @@ def test_a_program_that_keeps_crashing_goes_back_even_on_a_full_disk(net: Networ
     install(router)
     state = router.folder / "state"
     state.mkdir()
-    router.run("mount", "-t", "tmpfs", "-o", f"size={3 * (BUILD / 'tidemeshd').stat().st_size}", "tmpfs", state)
+    router.run("mount", "-t", "tmpfs", "-o", f"size={2 * (BUILD / 'tidemeshd').stat().st_size}", "tmpfs", state)
     net.start(router)
     stage_a_wider_pool(router)
     router.attempt("dd", "if=/dev/zero", f"of={state}/filler", "bs=64k")

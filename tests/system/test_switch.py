@@ -113,7 +113,7 @@ def test_a_router_follows_an_order_that_full_disks_lost_though_it_is_staged_late
     for router in routers:
         install(router)
         (router.folder / "state").mkdir()
-        size = 3 * (BUILD / "tidemeshd").stat().st_size
+        size = 2 * (BUILD / "tidemeshd").stat().st_size
         router.run("mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", router.folder / "state")
     net.start(*routers)
     for router in district:
