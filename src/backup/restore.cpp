@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "backup/backup.hpp"
 #include "history/files.hpp"
 #include "linux/io/watched_file.hpp"
 #include "upgrade/service.hpp"
@@ -20,16 +21,14 @@ bool same_router(Bytes identity, const std::string& state_dir) {
   return std::ranges::any_of(macs_in(identity), [&](Mac mac) { return own.contains(mac); });
 }
 
-void add_history(Backup& backup, const std::string& folder) {
-  for (const fs::path& file : backup.history) {
-    if (!shell::HistoryFiles(folder, {}).merge(fs::absolute(file)))
-      backup.damage.push_back(
-          fmt::format("history/{} differs from this router's, so both are kept", file.filename().string()));
-  }
+bool merged(const std::string& state_dir) {
+  if (rmdir((state_dir + os::WatchedFile::kRestored).c_str()) < 0) return errno == ENOENT;
+  os::sync_folder(state_dir);
+  return true;
 }
 
-}  // namespace
-
+// Overwrites nothing of the daemon's. All is synced when this returns, and the daemon merges it within
+// seconds, or at its next start.
 void hand_over(Backup& backup, const std::string& state_dir, bool force) {
   if (const auto identity = backup.files.find("identity");
       identity != backup.files.end() && !same_router(identity->second, state_dir)) {
@@ -50,15 +49,15 @@ void hand_over(Backup& backup, const std::string& state_dir, bool force) {
     fs::remove_all(draft);  // leases need the room
     throw;
   }
-  add_history(backup, state_dir + "/history");
   os::sync_folder(state_dir);
+  for (const fs::path& file : backup.history) {
+    if (!shell::HistoryFiles(state_dir + "/history", {}).merge(fs::absolute(file)))
+      backup.damage.push_back(
+          fmt::format("history/{} differs from this router's, so both are kept", file.filename().string()));
+  }
 }
 
-bool merged(const std::string& state_dir) {
-  if (rmdir((state_dir + os::WatchedFile::kRestored).c_str()) < 0) return errno == ENOENT;
-  os::sync_folder(state_dir);
-  return true;
-}
+}  // namespace
 
 void restore(const std::string& source, const std::string& control_socket, bool force) {
   const std::string state_dir = shell::find_service(control_socket).status.at("state_dir");

@@ -11,10 +11,11 @@ pytestmark = pytest.mark.skipif(not (OLD / "tidemeshd").exists(), reason="tests/
 
 
 def test_hundreds_of_bans_and_an_unban_outlast_an_upgrade_and_a_fallback(net: Network) -> None:
-    (router,) = net.line(1)
+    router, _ = net.line(2)
     new, old = router.program, [OLD / "tidemeshd", *router.program[1:]]
     router.program = old
     router.start()
+    router.wait_ready()
     for pest in PESTS:
         router.ctl("ban", pest)
     for lifted, program in enumerate([new, old, new]):
@@ -22,4 +23,5 @@ def test_hundreds_of_bans_and_an_unban_outlast_an_upgrade_and_a_fallback(net: Ne
         router.stop()
         router.program = program
         router.start()
+        router.wait_ready()
         wait_for("the rest", lambda: sorted(ban["phone"] for ban in router.ctl("bans")) == PESTS[lifted + 1:])

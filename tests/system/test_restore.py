@@ -1,5 +1,6 @@
 """`tidemeshctl restore` adds what a backup has to a running router, and loses nothing of its own."""
 
+import re
 import shutil
 import subprocess
 import zlib
@@ -38,13 +39,13 @@ def test_a_power_cut_just_after_a_restore_keeps_both(net: Network, command: str)
 
 def test_restore_ends_only_after_the_merged_files_are_synced(net: Network) -> None:
     router, both = with_backup(net)
-    with traced(router, "-f", "-e", "trace=fsync", "-e", "inject=fsync:error=EIO"):
-        waiting = router.spawn("restore", BUILD / "tidemeshctl", "restore", router.folder / "backup")
-        wait_for("the merge", lambda: kept_by(router) == both)
-        assert waiting.running() and "earlier backup" in restore(router, "backup").stderr
-    assert waiting.wait() == 0
-    cut_the_power(net, router)
-    assert kept_by(router) == both
+    with traced(router, "-f", "-e", "trace=fsync,unlink", "-e", "inject=fsync:delay_enter=300ms") as calls:
+        assert restore(router, "backup").returncode == 0
+        assert not (router.folder / "state/restored").exists() and kept_by(router) == both
+    for name in ["leases", "notices"]:
+        order = (rf'^(\d+) +fsync\(\d+<\S*/{name}.new>.*^\1 +fsync\(\d+<\S*/state>'
+                 rf'.*^\1 +unlink\("\S*/restored/{name}"')
+        assert re.search(order, calls.read_text(), re.S | re.M), name
 
 
 def test_a_lost_disk_gets_its_id_history_and_list_of_routers_back(net: Network) -> None:
@@ -107,6 +108,8 @@ def test_what_is_no_backup_of_this_router_is_refused(net: Network) -> None:
     assert restore(router, "all/b", "--force").returncode == 0
     assert kept_by(router) == own | theirs and router.ctl("status")["id"] == own_id
     assert "backup into " + str(router.folder / "state/identity") not in router.daemon.output()
+    router.run("mkdir -p state/restored/waiting")
+    assert "earlier backup" in restore(router, "all/a").stderr
 
 
 @pytest.mark.parametrize("damage, cause", [

@@ -90,6 +90,7 @@ def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_
     wait_for("all to be ready", lambda: [row["staged"] for row in old_ctl(border, "routers")] == ["next"] * 12)
     pier.kill()
     wait_for("the pier to be down", lambda: "down" in [row["state"] for row in old_ctl(border, "routers")])
+    border.run("cp -r state backup")
     old_ctl(border, "unban", FORGIVEN)
     history = {file: file.read_bytes() for file in border.folder.glob("state/history/*")}
 
@@ -109,12 +110,15 @@ def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_
     assert all(upgraded(router) for router in everyone)
     for address in [near.address, SERVER]:
         islander.wait_to_ping(address)
-    for router in everyone:
-        assert holders(router) == held
-        assert [(ban["phone"], ban["note"]) for ban in router.ctl("bans")] == [(PEST, "spam")]
+    assert holders(border) == held and [ban["phone"] for ban in border.ctl("bans")] == [PEST]
     assert {row["name"]: row["id"] for row in border.ctl("routers")} == ids
     assert all(in_history(BUILD, border, phone, before) for phone in phones)
     assert history and all(file.read_bytes().startswith(start) for file, start in history.items())
+    # The last release's backup is read whole, and brings no lifted ban back.
+    border.run(BUILD / "tidemeshctl", "restore", "backup")
+    for router in everyone:
+        assert holders(router) == held
+        assert [(ban["phone"], ban["note"]) for ban in router.ctl("bans")] == [(PEST, "spam")]
 
 
 @pytest.mark.long
