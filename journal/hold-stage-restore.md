@@ -40,7 +40,9 @@ Only the chosen ones were built. The others were rejected by reading.
 With keys out of the terms, the rule for following an order is small enough to test in virtual time. Eight such tests take 0.3 s, and the trial's take 0.6 s with the time passed in.
 
 On a ring of 12 real routers, the upgrade from 81da8e1 silenced two talking phones for 1.78, 1.87 and 1.73 s, on a machine with three times as much work as cores.
-It is not a graceful restart, since the two releases' BPF programs cannot share the kernel. A phone that only answers, at a router with no hostapd, was not found again in the 13 s watched.
+It is not a graceful restart, since the two releases' BPF programs cannot share the kernel.
+At first that also lost every phone that only answers, at a router with no hostapd: downloads stood still for a minute. The test of the upgrade had passed once by chance.
+The new daemon now takes the list of phones from the old one's restart file, whatever its version, and asks after each.
 
 ## Costs
 

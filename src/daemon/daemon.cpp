@@ -170,6 +170,7 @@ void Daemon::give_up_id() {
 Boot Daemon::boot(Buffer leases) {
   Boot boot{
       .hardware = identity_.mac(), .disk = std::move(leases), .preserved = kernel_.restart_file.found()};
+  boot.served = kernel_.restart_file.take_served();
   boot.former = kernel_.restart_file.take_id(identity_.hardware());
   os::check(getrandom(boot.entropy.data(), boot.entropy.size(), 0), "cannot get random bytes");
   return boot;

@@ -64,6 +64,7 @@ Router::Parts::Parts(Settings settings, Host& host, const Boot& boot, Time now)
   if (store.routers().size() <= 1) formation.begin();
   context.restarting = is_graceful(boot);
   if (!context.restarting) {
+    served_before_ = boot.served;
     host.forwarding().take_over();
     return;
   }
@@ -122,6 +123,8 @@ void Router::Parts::advance_readiness() {
       leases.on_caught_up();
       if (context.restarting) return end_restart();
       on_uplink(upstream_);
+      for (const auto& [address, phone] : std::exchange(served_before_, {}))
+        presence.on_served_before(phone, address, false);
       return presence.on_caught_up();
     case table::Readiness::Step::ready:
       formation.end();

@@ -148,7 +148,7 @@ class Router::Parts final : babel::Speaker::Listener,
   void advance_readiness();
   void end_restart();
 
-  std::map<Ipv4, Mac> served_before_;  // by the last daemon, during a graceful restart
+  std::map<Ipv4, Mac> served_before_;  // by the last daemon, until this one has caught up
   std::set<Ipv4> used_before_;         // as Preserved::in_use
   Time due_;
   Upstreams upstream_;

@@ -19,6 +19,7 @@ struct Boot {
   std::optional<Preserved>
       preserved;  // only while the last daemon's tables are in the kernel, and with anchored routes
   std::optional<uint32_t> former;  // the lasting part of the id that this router has just given up
+  std::map<Ipv4, Mac> served;      // by a last daemon whose tables are gone
 };
 
 // One router's protocol, with no I/O. The shell gives it any number of inputs, then calls poll().

@@ -80,7 +80,7 @@ def test_a_key_that_is_changed_during_a_hold_outlasts_a_crash_a_restore_and_the_
     routers = started(net, 2)
     for router in routers:
         stage_a_wider_pool(router)
-    router.run("cp -r state backup")
+    router.attempt("cp -r state backup")
     reload_with([KEY, OTHER_KEY], *routers)
     reload_with([OTHER_KEY], *routers)
     router.run(BUILD / "tidemeshctl", "restore", "backup")

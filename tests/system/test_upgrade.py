@@ -77,7 +77,9 @@ def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_
     for router in everyone:
         install_old(router)
     net.start(*everyone)
-    near, far, islander = phones = [net.phone(f"at-{at.name}", at) for at in [ring[3], ring[7], pier]]
+    near, far, quiet, islander = phones = [net.phone(f"at-{at.name}", at)
+                                           for at in [ring[3], ring[7], ring[8], pier]]
+    quiet.sysctl("net.ipv6.conf.all.disable_ipv6", 1)
     held = {phone.lease(): phone.mac for phone in phones}
     for words in [("ban", PEST, "spam"), ("ban", FORGIVEN)]:
         old_ctl(border, *words)
@@ -90,7 +92,7 @@ def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_
     wait_for("all to be ready", lambda: [row["staged"] for row in old_ctl(border, "routers")] == ["next"] * 12)
     pier.kill()
     wait_for("the pier to be down", lambda: "down" in [row["state"] for row in old_ctl(border, "routers")])
-    border.run("cp -r state backup")
+    border.attempt("cp -r state backup")  # It fails if a file is renamed meanwhile, having copied the rest.
     old_ctl(border, "unban", FORGIVEN)
     history = {file: file.read_bytes() for file in border.folder.glob("state/history/*")}
 
@@ -103,6 +105,8 @@ def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_
         net.settle(*district)
         for transfer in [call, download, download6]:
             transfer.wait_for_progress("the switch")
+    # It has sent nothing since its lease, and there is no hostapd, so its router has to remember it.
+    far.wait_to_ping(quiet.address, timeout=10)
 
     start_as_it_is(pier)
     restart_after_switch(pier)

@@ -10,7 +10,8 @@
 namespace tidemesh::os {
 namespace {
 
-// Of the file's layout, and of what one daemon's programs expect of the last one's.
+// Of the file's layout, and of what one daemon's programs expect of the last one's. Every version
+// begins with the same header and deliveries.
 constexpr uint32_t kVersion = 2;
 constexpr std::string_view kIdMark = "tidemesh router ";
 constexpr std::string_view kFormerMark = " after ";
@@ -67,13 +68,20 @@ std::optional<uint32_t> RestartFile::take_id(uint32_t hardware) {
 void RestartFile::read_last(const std::string& hub_alias) {
   Fd file(open(path_.c_str(), O_RDWR | O_CLOEXEC));
   if (!file || read(file.get(), &header_, sizeof header_) != sizeof header_) return;
-  if (header_.version != kVersion || mark() != hub_alias) return;
+  if (mark() != hub_alias) return;
+  const std::vector<Delivery> deliveries = read_up_to<Delivery>(file, bpf::kPhones);
+  if (header_.version != kVersion) {
+    for (const Delivery& each : deliveries) {
+      if (each.address != Ipv4{}) served_[each.address] = each.phone;
+    }
+    return;
+  }
   if (Preserved::Source own;
       pread(file.get(), &own, sizeof own, kSourcesAt) == sizeof own && own.id.value != 0)
     hardware_ = own.id.hardware();
   if (header_.alive < now() - Preserved::kLifetime) return;
   Preserved last{.defaults = header_.defaults, .restarts = ++header_.restarts};
-  for (const Delivery& each : read_up_to<Delivery>(file, bpf::kPhones)) {
+  for (const Delivery& each : deliveries) {
     if (each.address != Ipv4{}) last.delivered[each.address] = each.phone;
     if (each.in_use != 0) last.in_use.insert(each.address);
   }

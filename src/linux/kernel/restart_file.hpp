@@ -18,6 +18,8 @@ class RestartFile {
 
   // What the last daemon left, until take_over().
   const std::optional<Preserved>& found() const { return found_; }
+  // The phones of a last daemon whose tables this one cannot use, as after an upgrade. Given once.
+  std::map<Ipv4, Mac> take_served() { return std::exchange(served_, {}); }
   // For the hub's alias. With no path, that has the router's id instead. Any thread may ask.
   std::string mark() const;
 
@@ -65,6 +67,7 @@ class RestartFile {
   Fd file_;
   Fd last_file_;
   std::optional<Preserved> found_;
+  std::map<Ipv4, Mac> served_;
   std::atomic<uint32_t> hardware_ = kNoId;  // the last daemon's, until take_id()
   std::atomic<uint32_t> former_ = kNoId;
   Time former_until_ = Time::min();
