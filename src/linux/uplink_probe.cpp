@@ -1,8 +1,6 @@
 #include "linux/uplink_probe.hpp"
 
 #include <linux/if_packet.h>
-#include <netinet/icmp6.h>
-#include <netinet/ip_icmp.h>
 #include <sys/random.h>
 
 #include "access/wire.hpp"
@@ -15,8 +13,6 @@ namespace {
 constexpr uint8_t kUsualTtl = 64;
 // So that it ends at the gateway even while the firewall is missing.
 constexpr uint8_t kOneHopTtl = 2;
-// A busy uplink is not a dead one. The kernel puts "low delay" in its first queue.
-constexpr uint8_t kLowDelay = IPTOS_LOWDELAY;
 
 }  // namespace
 
@@ -55,45 +51,21 @@ void UplinkProbe::ping_next_hop(size_t far, const Echo& echo) {
 }
 
 // Each has an identifier of its own, since NAT is settled only at a flow's first packet.
-void UplinkProbe::send(const Prefix& to, uint64_t tag, uint8_t ttl, const Echo& echo) {
+void UplinkProbe::send(const Prefix& to, uint64_t tag, uint8_t ttl, Echo echo) {
   const Prefix& from = to.v4 ? sources_.front() : sources_.back();
-  Writer icmp;
-  icmp.u8(to.v4 ? ICMP_ECHO : ICMP6_ECHO_REQUEST).u8(0).u16(0).u16(++identifier_).u16(echo.round).u64(tag);
-  icmp.u64(secret_).u16(echo.subject);
-  Writer packet;
-  if (to.v4) {
-    icmp.patch(2, access::checksum({icmp.bytes()}), 2);
-    packet.u8(0x45).u8(kLowDelay).u16(sizeof(iphdr) + icmp.size()).u32(0).u8(ttl).u8(IPPROTO_ICMP).u16(0);
-  } else {
-    icmp.patch(2, access::icmpv6_checksum({from.bytes}, {to.bytes}, icmp.bytes()), 2);
-    packet.u32(0x6000'0000 | kLowDelay << 20).u16(icmp.size()).u8(IPPROTO_ICMPV6).u8(ttl);
-  }
-  packet.put(address_of(from)).put(address_of(to));
-  if (to.v4) packet.patch(offsetof(iphdr, check), access::checksum({packet.bytes()}), 2);
-  packet.put(icmp.bytes());
+  echo.secret = secret_;
+  const Buffer packet = admin::encode({from, to, ttl, ++identifier_, tag, echo});
   const auto type = static_cast<uint16_t>(to.v4 ? access::EtherType::ipv4 : access::EtherType::ipv6);
   sockaddr_ll hub{.sll_family = AF_PACKET,
                   .sll_protocol = htons(type),
                   .sll_ifindex = hub_,
                   .sll_halen = sizeof hub_mac_.bytes};
   std::ranges::copy(hub_mac_.bytes, hub.sll_addr);
-  sendto(socket_.fd().get(), packet.bytes().data(), packet.size(), 0, reinterpret_cast<sockaddr*>(&hub),
-         sizeof hub);
+  sendto(socket_.fd().get(), packet.data(), packet.size(), 0, reinterpret_cast<sockaddr*>(&hub), sizeof hub);
 }
 
 void UplinkProbe::on_packet(Bytes packet) {
-  constexpr size_t kIpv6Header = 40;
-  Reader reader(packet);
-  const uint8_t first = reader.u8();
-  Echo echo{.v4 = first >> 4 == 4};
-  reader.take((echo.v4 ? (first & 0x0fU) * 4 : kIpv6Header) - 1);
-  const bool is_reply = reader.u8() == (echo.v4 ? ICMP_ECHOREPLY : ICMP6_ECHO_REPLY);
-  reader.take(5);  // the code, the checksum and the identifier
-  echo.round = reader.u16();
-  reader.u64();  // the tag
-  const bool ours = reader.u64() == secret_;
-  echo.subject = reader.u16();
-  if (reader.ok() && is_reply && ours) on_answer_(echo);
+  if (const auto echo = admin::read_uplink_echo(packet); echo && echo->secret == secret_) on_answer_(*echo);
 }
 
 }  // namespace tidemesh::os

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/uplink_echo.hpp"
 #include "core/settings.hpp"
 #include "linux/io/datagrams.hpp"
 #include "linux/io/event_loop.hpp"
@@ -18,12 +19,7 @@ constexpr uint64_t next_hop_tag(size_t far) { return 0x7469'6465'6d73'6801 + far
 // and back to the hub.
 class UplinkProbe {
  public:
-  // What an answer repeats.
-  struct Echo {
-    bool v4 = true;
-    uint16_t subject = 0;
-    uint16_t round = 0;
-  };
+  using Echo = admin::UplinkEcho;  // its secret is filled in and checked here
 
   UplinkProbe(EventLoop& loop, const Pool& pool, std::function<void(const Echo&)> on_answer);
 
@@ -35,7 +31,7 @@ class UplinkProbe {
   void ping_next_hop(size_t far, const Echo& echo);
 
  private:
-  void send(const Prefix& to, uint64_t tag, uint8_t ttl, const Echo& echo);
+  void send(const Prefix& to, uint64_t tag, uint8_t ttl, Echo echo);
   void on_packet(Bytes packet);
 
   const std::vector<Prefix> sources_;

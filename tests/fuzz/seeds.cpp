@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "admin/uplink_echo.hpp"
 #include "fuzz/recording.hpp"
 #include "store/log.hpp"
 #include "support/phone_frames.hpp"
@@ -92,6 +93,7 @@ int main(int argc, char** argv) try {
   save(folder / "access", access_seeds());
   save(folder / "mesh", mesh_seeds());
   save(folder / "store", store_seeds());
+  save(folder / "uplink_echo", {tidemesh::admin::encode(tidemesh::admin::UplinkPing{})});
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

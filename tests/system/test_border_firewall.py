@@ -259,8 +259,9 @@ def test_a_border_that_cannot_load_its_table_is_refused_or_lets_nothing_out(net:
     ("lamp", "rule add fwmark 7 prohibit priority 5010", "IPv4 routing rule 5010 would bar no phone"),
     ("lamp", f"-6 rule add from {POOL6} to {PUBLIC6} blackhole priority 90", "IPv6 routing rule 90 would bar"),
     ("lamp", "rule add iif br-guest unreachable priority 90", "rule 90 would bar no phone"),
+    ("border", "rule add fwmark 7 prohibit priority 5010", "rule 5010 bars a mark"),
     ("border", "rule add iif to-lamp lookup 7 priority 20000", "rule 20000 goes by iif to-lamp"),
-], ids=["walled-garden", "by-source", "by-interface", "border"])
+], ids=["walled-garden", "by-source", "by-interface", "borders-garden", "borders-interface"])
 def test_a_rule_that_would_miss_phones_is_refused_or_a_fault(
         net: Network, where: str, rule: str, cause: str) -> None:
     _, border, lamp = district(net, hostapd=[])

@@ -140,7 +140,7 @@ def test_marked_phones_take_the_uplink_though_the_next_rule_names_a_backup(net: 
 def test_a_borders_refusal_of_a_mark_holds(net: Network) -> None:
     _, border, lamp = district(net)
     ip(border, "rule add to 192.0.2.2 fwmark 7 table 52 priority 5000",
-       "rule add fwmark 7 prohibit priority 5010")
+       "rule add fwmark 7 iif tidemesh0 prohibit priority 5010")
     net.start(border, lamp)
     phone = served_phone(net, lamp)
     phone.wait_to_ping(SERVER)

@@ -46,13 +46,21 @@ struct OthersRule {
 std::string fault_of(const OthersRule& rule, const Roles& roles) {
   const bool names_entrance = !rule.entrance.empty() && (rule.entrance == roles.access ||
                                                          std::ranges::count(roles.mesh, rule.entrance) != 0);
+  const bool by_mark = rule.entrance.empty() && rule.mark != 0 && !rule.is_tailscales() && !rule.is_mwan3s();
   if (!roles.uplink.empty()) {
-    if (!names_entrance || rule.priority >= kMainPriority) return "";
-    return fmt::format("goes by iif {}, but phones' packets come in by {}; name that in its place",
-                       rule.entrance, kHubName);
+    if (rule.priority >= kMainPriority) return "";
+    if (names_entrance) {
+      return fmt::format("goes by iif {}, but phones' packets come in by {}; name that in its place",
+                         rule.entrance, kHubName);
+    }
+    // Only the operator knows how the firewall picks the packets that it marks.
+    if (!by_mark || !rule.refuses) return "";
+    return fmt::format(
+        "bars a mark, which phones may not get; see that your firewall marks them as they come in by {0}, "
+        "and then give the rule iif {0}",
+        kHubName);
   }
-  const bool by_mark = rule.mark != 0 && !rule.is_tailscales() && !rule.is_mwan3s();
-  const bool picks_phones = names_entrance || (rule.entrance.empty() && (by_mark || rule.from.length != 0));
+  const bool picks_phones = names_entrance || by_mark || (rule.entrance.empty() && rule.from.length != 0);
   if (!rule.refuses || !picks_phones || rule.priority >= kFormerPhonesPriority) return "";
   return "would bar no phone, since only a border's rules apply to phones; move it there, or give it iif lo";
 }
