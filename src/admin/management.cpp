@@ -9,6 +9,13 @@ Ipv6 management_address(const Prefix& prefix, uint32_t hardware) {
   return {Reader(address.bytes()).array<16>()};
 }
 
+std::vector<Prefix> outbound_addresses(const Pool& pool, uint32_t hardware) {
+  std::vector addresses{Prefix::of(Ipv4{kOutboundRange.ipv4().value | hardware}, 32)};
+  if (pool.ipv6)
+    addresses.push_back(Prefix::of(management_address(pool.subnet_of(pool.gateway()), hardware), 128));
+  return addresses;
+}
+
 Management::Management(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh)
     : context_(context), speaker_(speaker), mesh_(mesh) {
   // Packets for a router that is down must not follow a default route.
@@ -16,23 +23,26 @@ Management::Management(Context& context, const babel::Speaker& speaker, const me
 }
 
 void Management::on_next_hop_changed(Anchor anchor) {
-  const std::optional<Prefix>& prefix = context_.settings.management;
-  if (!prefix) return;
   const uint32_t hardware = mesh_.id_of(anchor).hardware();
   if (hardware == context_.id.hardware()) return;
   const auto [first, end] = routed_.equal_range(hardware);
   const auto known = std::find_if(first, end, [&](const auto& each) { return each.second == anchor; });
   const bool routed = mesh_.next_hop(anchor).has_value();
-  if (routed && known == end) routed_.emplace_hint(end, hardware, anchor);
-  if (!routed && known != end) routed_.erase(known);
+  const bool came_or_went = routed != (known != end);
+  if (came_or_went) routed ? routed_.emplace_hint(end, hardware, anchor) : routed_.erase(known);
 
-  const Prefix address = Prefix::of(management_address(*prefix, hardware), 128);
-  std::optional<NextHop> via;
+  std::optional<Anchor> latest;
   for (auto [each, last] = routed_.equal_range(hardware); each != last; ++each) {
-    if (const auto neighbour = mesh_.next_hop(each->second)) via = speaker_.next_hop(*neighbour);
+    if (mesh_.next_hop(each->second)) latest = each->second;
   }
   Forwarding& forwarding = context_.host.forwarding();
-  via ? forwarding.route_prefix(address, via) : forwarding.forget_prefix(address);
+  if (came_or_went) forwarding.anchor_router(hardware, latest);
+
+  const std::optional<Prefix>& prefix = context_.settings.management;
+  if (!prefix) return;
+  const Prefix address = Prefix::of(management_address(*prefix, hardware), 128);
+  latest ? forwarding.route_prefix(address, speaker_.next_hop(mesh_.next_hop(*latest).value()))
+         : forwarding.forget_prefix(address);
 }
 
 }  // namespace tidemesh::admin

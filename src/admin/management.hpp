@@ -6,7 +6,14 @@ namespace tidemesh::admin {
 
 Ipv6 management_address(const Prefix& prefix, uint32_t hardware);
 
-// Routes each router's management address along the mesh's own route to that router, so the addresses need
+// A router's own packets for the internet come from these, one for each of the pool's families. IPv4's is in
+// a range that is reserved, so it is no phone's and no other network's, and IPv6's is in the gateway's /64.
+inline constexpr Prefix kOutboundRange{.v4 = true, .length = 8, .bytes = {240}};
+// That range, and the next, which a border lends to phones whose addresses are its own too.
+inline constexpr Prefix kBesidePool{.v4 = true, .length = 7, .bytes = {240}};
+std::vector<Prefix> outbound_addresses(const Pool& pool, uint32_t hardware);
+
+// Routes each router's addresses along the mesh's own route to that router, so the addresses need
 // no announcements.
 class Management {
  public:

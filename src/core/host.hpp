@@ -57,6 +57,9 @@ class Forwarding {
 
   virtual void route_anchor(Anchor anchor, const std::optional<NextHop>& via) = 0;
 
+  // Packets for the outbound addresses of the router with that id follow the anchor, or are dropped.
+  virtual void anchor_router(uint32_t /*hardware*/, std::optional<Anchor> /*anchor*/) {}
+
   // Babel's prefix routes. No next hop means unreachable, with no fallback to a covering route.
   virtual void route_prefix(const Prefix& prefix, const std::optional<NextHop>& via) = 0;
   virtual void forget_prefix(const Prefix& prefix) = 0;

@@ -112,6 +112,7 @@ void Daemon::make_router(Buffer leases) {
                     [this](Mac phone, bool banned) { enforce_ban(phone, banned); });
   router_->admin(os::now()).installation.access_up = [this] { return access_up_ == true; };
   control_->serve({&*router_, &*commands_, [this] { return status(); }});
+  interfaces_.set_outbound(admin::outbound_addresses(config_.settings.pool, hardware_));
   if (const auto& prefix = config_.settings.management)
     interfaces_.set_management(admin::management_address(*prefix, hardware_));
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/management.hpp"
 #include "linux/kernel/exits.hpp"
 #include "linux/kernel/networks.hpp"
 #include "linux/kernel/routes.hpp"
@@ -10,8 +11,7 @@
 namespace tidemesh::os {
 namespace {
 
-// Every router routes these to the hub. Routers' own packets come from the first half.
-constexpr Prefix kBesidePool{.length = 7, .bytes = {240}};
+using admin::kBesidePool;
 
 // A carrier may give the border an address that a phone has too. Between the hub and the NAT, that phone goes
 // by this one.
@@ -82,7 +82,7 @@ Chains::Chains(const Settings& settings, const std::string& uplink, const Border
   chain("forward", &Chains::forward);
   chain("input_from_district", &Chains::input_from_district);
   chain("input", &Chains::input);
-  if (policy.nat) chain("translate", &Chains::translate);
+  chain("translate", &Chains::translate);
   chain("leaving_check", &Chains::leaving_check);
   chain("leaving", &Chains::leaving);
 }
@@ -204,7 +204,8 @@ void Chains::input_from_district() {
 // The first NAT that takes a connection keeps it, so this comes after the operator's own.
 void Chains::translate() {
   rule("type nat hook postrouting priority srcnat + 90");
-  rule("iifname {hub} oifname {uplink} meta nfproto ipv4 masquerade");
+  if (policy_.nat) rule("iifname {hub} oifname {uplink} meta nfproto ipv4 masquerade");
+  // No provider routes these.
   rule("ip saddr {0} oifname {uplink} masquerade", to_string(kBesidePool));
 }
 

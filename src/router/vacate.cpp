@@ -12,6 +12,7 @@ void Router::vacate() {
     const Anchor anchor = parts.mesh.find(id).value();
     if (anchor == kSelf) continue;
     forwarding.route_anchor(anchor, std::nullopt);
+    forwarding.anchor_router(id.hardware(), std::nullopt);
     forwarding.preserve(anchor, {});
     if (settings.management && parts.mesh.next_hop(anchor))
       forwarding.forget_prefix(

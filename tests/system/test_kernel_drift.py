@@ -59,7 +59,8 @@ def test_whatever_differs_is_put_right(net: Network, routes: str) -> None:
     made = street(net, routes=routes)
     lamp, whole = made.lamp, kernel_state(made.lamp)
     changes = [
-        *map(lose_addresses, ["to-border", "tidemesh0"]),
+        lose_addresses("tidemesh0"),
+        ["ip -6 address flush dev tidemesh0 deprecated"],
         ["ip link set lo down", "ip link set lo up"],
         ["sysctl net.ipv4.conf.to-border.rp_filter=2"],
         ["sysctl net.ipv4.conf.all.rp_filter=1"],
@@ -91,6 +92,7 @@ def test_a_hub_that_has_lost_its_carrier_still_carries_phones(net: Network) -> N
         made.lamp.run("ip link set tidemesh0 address 06:00:00:00:00:01")
         wait_for("the carrier to go", lambda: "NO-CARRIER" in made.lamp.run("ip link show tidemesh0"))
     made.wait_until_connected()
+    made.lamp.wait_to_ping(SERVER)
     assert "NO-CARRIER" not in made.lamp.run("ip link show tidemesh0")
 
 
@@ -142,7 +144,7 @@ def test_a_tunnels_own_packets_keep_to_the_routers_own_default_route(net: Networ
     net.wire(made.lamp, "wan0", net.node("provider"), "eth0")
     for own, gateway, far in [("203.0.113.2/24", "203.0.113.1", SERVER),
                               ("2001:db8:dddd::2/64", "2001:db8:dddd::1", SERVER6)]:
-        assert "to-border" in made.lamp.run(f"ip route get {far}")
+        assert "tidemesh0" in made.lamp.run(f"ip route get {far}")
         made.lamp.run(f"ip address add {own} dev wan0")
         made.lamp.run(f"ip route add default via {gateway} metric 20600")
         assert "wan0" in made.lamp.run(f"ip route get {far}")

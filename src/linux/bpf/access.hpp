@@ -66,6 +66,7 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (mac_at(frame, 0) != gateway || stays_on_link(packet)) return drop(not_for_phones);
   if (!sent_by_holder(frame, packet)) return drop(wrong_source);
   const __u32 peer = index_of(packet, packet.destination);
+  if (peer == kOutbound) return drop(management);
   if (tables.isolate_phones != 0 && peer != kOutside && peer != kGateway) return drop(isolated);
   // Options could route it by source. The port is another phone's DHCP client.
   if (!packet.v6 && packet.options) return drop(not_for_phones);

@@ -7,6 +7,9 @@ namespace tidemesh::bpf {
 
 constexpr __u32 kOutside = ~0U;
 constexpr __u32 kGateway = 1;
+// Any router's outbound address, as admin::outbound_addresses makes them. Its packets travel as a phone's.
+constexpr __u32 kOutbound = kOutside - 1;
+constexpr __u32 kOutboundByte = 240;
 
 INLINE bool to_management(const Packet& packet) {
   return packet.v6 && tables.management != 0 && subnet_of(packet.destination) == tables.management;
@@ -18,6 +21,9 @@ INLINE bool is_banned(__u64 mac) { return tables.bans != 0 && lookup<__u8>(&bans
 INLINE __u32 index_of(const Packet& packet, const Address& address) {
   if (packet.v6 && tables.pool6 == 0) return kOutside;
   const __u64 index = packet.v6 ? subnet_of(address) - tables.pool6 : swapped(address.words[3]) - tables.pool;
+  const bool outbound = packet.v6 ? index == kGateway && address.words[2] != 0
+                                  : swapped(address.words[3]) >> 24 == kOutboundByte;
+  if (outbound) return kOutbound;
   return index < tables.size ? index : kOutside;
 }
 
@@ -25,6 +31,13 @@ INLINE __u16 host_entry(__u32 index) {
   const __u32 key = index / 4;
   const volatile HostGroup* group = lookup<HostGroup>(&hosts, &key);
   return group != nullptr ? group->entries[index % 4] : 0;
+}
+
+// Of the router whose outbound address it is, or 0.
+INLINE __u16 anchor_of(const Address& outbound) {
+  const __u32 id = swapped(outbound.words[3]) & 0xffffff;
+  const __u16* anchor = lookup<__u16>(&routers, &id);
+  return anchor != nullptr ? *anchor : 0;
 }
 
 // In the form of Tables::phones.
@@ -49,7 +62,8 @@ INLINE bool is_for_router(const Packet& packet) {
 
 INLINE bool stays_on_link(const Packet& packet) {
   if (packet.v6) return swapped(packet.destination.words[0]) >> 25 == 0x7f;
-  return swapped(packet.destination.words[3]) >= 0xe0000000;
+  const __u32 first = swapped(packet.destination.words[3]) >> 24;
+  return first >= 224 && first != kOutboundByte;
 }
 
 }  // namespace tidemesh::bpf

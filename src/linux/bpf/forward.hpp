@@ -19,7 +19,8 @@ INLINE void limit_to_best_effort(__sk_buff* frame, const Packet& packet, __u32 o
 // False if there is no route. A hop with no interface is a route that drops. The pool has such a route, so
 // its packets never take a shorter prefix.
 INLINE bool find_hop(const Packet& packet, Hop& hop) {
-  const __u16 entry = host_entry(index_of(packet, packet.destination));
+  const __u32 index = index_of(packet, packet.destination);
+  const __u16 entry = index == kOutbound ? anchor_of(packet.destination) : host_entry(index);
   if ((entry & kLocal) != 0) {
     const __u64 mac = tables.phones[entry % kPhones];
     hop.interface = mac != 0 ? tables.access : 0;

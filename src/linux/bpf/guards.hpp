@@ -38,7 +38,9 @@ INLINE bool suits_resolver(__sk_buff* frame, const Packet& packet) {
 
 // Of the router itself, a phone may reach only the gateway's ping, the open ports, and a border's resolver.
 INLINE bool suits_router(__sk_buff* frame, const Packet& packet) {
-  const bool to_gateway = index_of(packet, packet.destination) == kGateway;
+  const __u32 index = index_of(packet, packet.destination);
+  if (index == kOutbound) return serves_a_flow(frame, packet);
+  const bool to_gateway = index == kGateway;
   if (to_gateway && packet.is_ping(frame)) return true;
   if (!to_gateway && tables.uplink != 0 && is_resolver(reach_of(packet.destination)) &&
       suits_resolver(frame, packet))

@@ -83,8 +83,8 @@ extern "C" SECTION("tc") int mesh_out(__sk_buff* frame) {
   // under 32 are left for traceroute. One has already been taken off.
   const __u32 from = frame->ingress_ifindex;
   if (packet.ttl < 31 || (from != 0 && mesh_interface(from) != nullptr)) return kPass;
-  const bool own_error = from == 0 && packet.is_icmp_error(frame);
-  if ((from != 0 && from == tables.access) || to_phone || to_management(packet) || own_error)
+  const bool own = from == 0 && (packet.is_icmp_error(frame) || index_of(packet, packet.source) == kOutbound);
+  if ((from != 0 && from == tables.access) || to_phone || to_management(packet) || own)
     packet.set_ttl(frame, offset, kMeshTtl);
   return kPass;
 }

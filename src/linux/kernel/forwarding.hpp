@@ -24,6 +24,9 @@ class KernelForwarding final : public Forwarding {
   explicit KernelForwarding(const Parts& parts) : parts_(parts), hosts_(parts.programs.hosts()) {}
 
   void route_anchor(Anchor anchor, const std::optional<NextHop>& via) override;
+  void anchor_router(uint32_t hardware, std::optional<Anchor> anchor) override {
+    parts_.programs.set_router(hardware, anchor);
+  }
   void deliver_host(Ipv4 address, Mac phone) override;
   void anchor_host(Ipv4 address, Anchor anchor) override { set_host(address, anchor); }
   void drop_host(Ipv4 address) override { set_host(address, 0); }

@@ -63,6 +63,10 @@ InterfaceSetup::Outcome InterfaceSetup::look(const Wishes& wishes) {
   attempt(kHubName, [&] {
     set_up_hub();
     if (wishes.management) ensure_address(require(kHubName), *wishes.management, 128);
+    // With this scope or flag, the kernel uses one only where a route names it, and never toward a phone.
+    for (const Prefix& each : wishes.outbound)
+      ensure_address(require(kHubName), each, each.length, RT_SCOPE_HOST, each.v4 ? 0 : IFA_F_DEPRECATED);
+    outcome_.state.outbound = wishes.outbound;
   });
   // The guards must stand before the kernel forwards.
   attempt("guard", [&] { guard_own_addresses(); });
@@ -118,9 +122,9 @@ void InterfaceSetup::set(const Link& link, std::string_view family, std::string_
 }
 
 void InterfaceSetup::ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length,
-                                    uint8_t scope) {
+                                    uint8_t scope, uint32_t flags) {
   const LinkAddress wanted{
-      .link = link.index, .address = address, .subnet_length = subnet_length, .scope = scope};
+      .link = link.index, .address = address, .subnet_length = subnet_length, .scope = scope, .flags = flags};
   has_address(addresses_, link.index, address) ? undo_.keep_address(link, address)
                                                : undo_.add_address(link, wanted);
 }

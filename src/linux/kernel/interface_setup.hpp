@@ -21,6 +21,7 @@ struct InterfaceState {
   int hub = 0;
   int access = 0;
   AccessPorts beneath_access;
+  std::vector<Prefix> outbound;  // the addresses, once the hub has them
 };
 
 // Compares each interface with what its role needs, and changes what differs: the hub, filters, sysctls and
@@ -36,6 +37,7 @@ class InterfaceSetup {
   // What may change while the daemon runs.
   struct Wishes {
     std::optional<Prefix> management;
+    std::vector<Prefix> outbound;
     Networks networks;
     bool in_charge = false;  // so that what is no longer wanted is undone, whichever run set that up
   };
@@ -71,7 +73,7 @@ class InterfaceSetup {
   void set(const Link& link, std::string_view family, std::string_view name, const char* value);
   void note_change(int link, bool changed);
   void ensure_address(const Link& link, const Prefix& address, uint8_t subnet_length,
-                      uint8_t scope = RT_SCOPE_UNIVERSE);
+                      uint8_t scope = RT_SCOPE_UNIVERSE, uint32_t flags = 0);
   const Link* find(const std::string& name) const { return find_link(state().links, name); }
   const Link& require(const std::string& name) const;
 

@@ -49,6 +49,11 @@ void Interfaces::set_management(const Ipv6& address) {
   due_ = {};
 }
 
+void Interfaces::set_outbound(std::vector<Prefix> addresses) {
+  outbound_ = std::move(addresses);
+  due_ = {};
+}
+
 void Interfaces::look_again() {
   worker_.finish();
   due_ = {};
@@ -104,8 +109,10 @@ Time Interfaces::poll(Time now) {
 }
 
 void Interfaces::start_look(Time now) {
-  const auto look = std::make_shared<Look>(
-      Look{notices_.take_breaks(), {management_, kernel_.programs.networks(), in_charge_}, now >= due_});
+  const auto look =
+      std::make_shared<Look>(Look{notices_.take_breaks(),
+                                  {management_, outbound_, kernel_.programs.networks(), in_charge_},
+                                  now >= due_});
   look->listing.after = kernel_.netlink.done();
   if (now >= routes_due()) {
     look->listing.routes.emplace();
@@ -144,6 +151,7 @@ void Interfaces::on_look(Look& look, const std::string& error) {
 
 void Interfaces::follow(InterfaceState state, const Notices::Breaks& breaks) {
   kernel_.routes.set_hub(state.hub);
+  kernel_.routes.set_outbound(state.outbound);
   // A socket that was bound to an interface is not bound to one that returns with its index.
   if (state_.access != 0 && breaks.vanished(state_.access)) {
     state_.access = 0;

@@ -30,6 +30,9 @@ class Interfaces {
   // Gives the hub this address, and keeps phones from its whole /64.
   void set_management(const Ipv6& address);
 
+  // Gives the hub these, for the router's own packets to the internet.
+  void set_outbound(std::vector<Prefix> addresses);
+
   // For when the hub's alias is out of date. It waits, as the first look does.
   void look_again();
 
@@ -76,6 +79,7 @@ class Interfaces {
   InterfaceState state_;
   Surroundings surroundings_;
   std::optional<Prefix> management_;
+  std::vector<Prefix> outbound_;
   uint64_t refusals_ = 0;
   std::optional<Time> looked_;  // when the last look began
   Time due_;                    // the next thorough one

@@ -140,7 +140,12 @@ Request add_mac(int index, const Mac& mac) { return mac_request(RTM_NEWNEIGH, NL
 
 Request remove_mac(int index, const Mac& mac) { return mac_request(RTM_DELNEIGH, 0, index, mac); }
 
-Request add_address(const LinkAddress& address) { return address_request(RTM_NEWADDR, kReplace, address); }
+Request add_address(const LinkAddress& address) {
+  constexpr uint32_t kForever = ~0U;
+  const bool deprecated = (address.flags & IFA_F_DEPRECATED) != 0;
+  return address_request(RTM_NEWADDR, kReplace, address)
+      .number(IFA_CACHEINFO, ifa_cacheinfo{.ifa_prefered = deprecated ? 0 : kForever, .ifa_valid = kForever});
+}
 
 Request remove_address(const LinkAddress& address) { return address_request(RTM_DELADDR, 0, address); }
 

@@ -32,7 +32,7 @@ struct LinkAddress {
   uint8_t subnet_length = 0;
   bool tentative = false;
   uint8_t scope = RT_SCOPE_UNIVERSE;
-  uint32_t flags = 0;  // IFA_F_NOPREFIXROUTE or 0
+  uint32_t flags = 0;  // IFA_F_NOPREFIXROUTE, IFA_F_DEPRECATED or 0
 };
 
 // One of our permanent entries.

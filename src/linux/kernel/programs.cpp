@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "admin/management.hpp"
 #include "linux/io/text.hpp"
 
 // On MIPS, the compiler's reference to an external name is wrong if the assembler finds the name local.
@@ -52,7 +53,8 @@ bpf::PrefixKey key_of(const Prefix& prefix) {
   return key;
 }
 
-void set_entry(const Fd& map, const void* key, std::optional<uint8_t> value, const char* failure) {
+template <typename Value>
+void set_entry(const Fd& map, const void* key, std::optional<Value> value, const char* failure) {
   if (value) {
     check(bpf_map_update_elem(map.get(), key, &*value, BPF_ANY), failure);
   } else {
@@ -108,6 +110,7 @@ Programs::Programs(const Pool& pool) {
   prefixes_ = map("prefixes");
   own_addresses_ = map("own_addresses");
   networks_ = map("networks");
+  routers_ = map("routers");
   places_ = map("places");
   bans_ = map("bans");
   alerts_ = map("alerts");
@@ -130,6 +133,7 @@ Programs::Programs(const Pool& pool) {
   if (pool.ipv6) tables().pool6 = Reader(pool.ipv6->bytes).u64();
   std::ranges::copy(kGatewayMac.bytes, tables().gateway_mac);
   set_prefix(pool.ipv4, 0);
+  set_prefix(admin::kOutboundRange, 0);
   if (pool.ipv6) set_prefix(*pool.ipv6, 0);
   set_networks(networks_behind_border({}, {}));
 }
@@ -152,6 +156,10 @@ void Programs::set_prefix(const Prefix& prefix, std::optional<uint8_t> hop) {
   set_entry(prefixes_, &key, hop, "cannot add a route");
 }
 
+void Programs::set_router(uint32_t hardware, std::optional<uint16_t> anchor) {
+  set_entry(routers_, &hardware, anchor, "cannot add a router");
+}
+
 void Programs::set_place(const bpf::HopKey& key, std::optional<uint8_t> place) {
   set_entry(places_, &key, place, "cannot add a neighbour");
 }
@@ -167,7 +175,7 @@ void Programs::set_networks(const Networks& networks) {
   // New entries come first, so that what is open both before and after never closes.
   for (const auto& [prefix, reach] : networks) {
     const bpf::PrefixKey key = key_of(prefix);
-    set_entry(networks_, &key, static_cast<uint8_t>(reach), "cannot list a network");
+    set_entry(networks_, &key, std::optional(reach), "cannot list a network");
   }
   for (const auto& [prefix, reach] : std::exchange(known_networks_, networks)) {
     const bpf::PrefixKey key = key_of(prefix);
@@ -183,7 +191,7 @@ void Programs::set_own_addresses(const std::set<Prefix>& addresses) {
   for (const Prefix& address : addresses) {
     if (own_.contains(address)) continue;
     const bpf::PrefixKey key = key_of(address);
-    set_entry(own_addresses_, &key.address, 1, "cannot guard so many of the router's addresses");
+    set_entry<uint8_t>(own_addresses_, &key.address, 1, "cannot guard so many of the router's addresses");
     own_.insert(address);
   }
 }

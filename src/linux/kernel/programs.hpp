@@ -38,6 +38,7 @@ class Programs {
   // Routes a prefix to a place in Tables::hops, or forgets it.
   void set_prefix(const Prefix& prefix, std::optional<uint8_t> hop);
   // Names the place in Tables::outlets for frames to that neighbour, or forgets it.
+  void set_router(uint32_t hardware, std::optional<uint16_t> anchor);
   void set_place(const bpf::HopKey& key, std::optional<uint8_t> place);
   // Only InterfaceSetup's thread calls this.
   void set_own_addresses(const std::set<Prefix>& addresses);
@@ -66,6 +67,7 @@ class Programs {
   Fd prefixes_;
   Fd own_addresses_;
   Fd networks_;
+  Fd routers_;
   Fd places_;
   Fd bans_;
   Fd alerts_;

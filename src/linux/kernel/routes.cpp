@@ -1,5 +1,7 @@
 #include "linux/kernel/routes.hpp"
 
+#include "admin/management.hpp"
+
 namespace tidemesh::os {
 namespace {
 
@@ -69,6 +71,7 @@ void Routes::remove_all(Netlink& netlink) {
 void Routes::set_hub(int index) {
   if (std::exchange(hub_, index) == index || index == 0) return;
   netlink_.queue(add_neighbour(hub_, kHubNeighbour, kGatewayMac));
+  set_at_once({admin::kBesidePool, RouteKey::first}, Hub{});
   for (const Prefix& pool : pools_) {
     set_at_once({pool, RouteKey::first}, Hub{});
     set_at_once({pool, RouteKey::first, kPhonesTable}, Hub{});
@@ -91,7 +94,7 @@ Way Routes::way_of(const Target& target) const {
     const std::optional<MeshLink>& link = next_hops_.link(via->interface);
     return link ? Way{RTN_UNICAST, link->index, via->address} : Way{RTN_BLACKHOLE};
   }
-  return hub_ != 0 ? Way{RTN_UNICAST, hub_, kHubNeighbour} : Way{RTN_BLACKHOLE};
+  return hub_ != 0 ? Way{RTN_UNICAST, hub_, kHubNeighbour, std::get<Hub>(target).source} : Way{RTN_BLACKHOLE};
 }
 
 void Routes::write(Wanted& wanted, const Request& request) {
@@ -130,7 +133,13 @@ void Routes::forget_outside(const Prefix& prefix) {
 void Routes::install_default(const Prefix& everything) {
   const std::optional<NextHop>& via = defaults_.at(everything);
   if (uplink_ || !via) return remove({everything, RouteKey::fallback});
-  to_neighbour({everything, RouteKey::fallback}, via);
+  const auto source = std::ranges::find(outbound_, everything.v4, &Prefix::v4);
+  set({everything, RouteKey::fallback}, source != outbound_.end() ? Hub{*source} : Hub{});
+}
+
+void Routes::set_outbound(std::vector<Prefix> addresses) {
+  outbound_ = std::move(addresses);
+  for (const auto& [everything, via] : defaults_) install_default(everything);
 }
 
 void Routes::set_uplink(bool working) {

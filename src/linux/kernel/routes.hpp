@@ -49,6 +49,8 @@ class Routes {
   void route_outside(const Prefix& prefix, const std::optional<NextHop>& via);
   void forget_outside(const Prefix& prefix);
   void set_uplink(bool working);
+  // The router's own packets that take the mesh's default route come from these, which the hub has.
+  void set_outbound(std::vector<Prefix> addresses);
 
   // Puts right whatever differs. The listing's routes are left for compare_more(), which does as many as take
   // about a millisecond, and no other routes may be given while comparing().
@@ -60,6 +62,7 @@ class Routes {
 
  private:
   struct Hub {
+    std::optional<Prefix> source;
     bool operator==(const Hub&) const = default;
   };
   // The first is a type of route that needs no next hop, or RTN_UNSPEC for a route that is being removed.
@@ -84,6 +87,7 @@ class Routes {
   Netlink& netlink_;
   NextHops& next_hops_;
   std::vector<Prefix> pools_;
+  std::vector<Prefix> outbound_;
   std::vector<Rule> rules_;
   Netlink::Batch rules_written_ = 0;
   int hub_ = 0;

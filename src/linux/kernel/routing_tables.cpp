@@ -34,7 +34,10 @@ Way way_of(const rtmsg& route, const Attributes& attributes) {
   if (route.rtm_type != RTN_UNICAST) return {route.rtm_type};
   const Ipv6 gateway =
       route.rtm_family == AF_INET ? attributes.get<Via>(RTA_VIA).address : attributes.get<Ipv6>(RTA_GATEWAY);
-  return {.type = RTN_UNICAST, .link = attributes.get<int>(RTA_OIF), .gateway = gateway};
+  Way way{.type = RTN_UNICAST, .link = attributes.get<int>(RTA_OIF), .gateway = gateway};
+  if (!attributes.bytes(RTA_PREFSRC).empty())
+    way.source = attributes.prefix(RTA_PREFSRC, route.rtm_family, route.rtm_family == AF_INET ? 32 : 128);
+  return way;
 }
 
 }  // namespace
@@ -52,6 +55,7 @@ Request set_route(const RouteKey& key, const Way& way) {
       .number(RTA_TABLE, key.table);
   if (way.type != RTN_UNICAST) return request;
   request.number(RTA_OIF, way.link);
+  if (way.source) request.bytes(RTA_PREFSRC, address_of(*way.source));
   return key.prefix.v4 ? request.number(RTA_VIA, Via{AF_INET6, way.gateway})
                        : request.bytes(RTA_GATEWAY, way.gateway.bytes);
 }

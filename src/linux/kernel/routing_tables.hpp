@@ -35,6 +35,7 @@ struct Way {
   uint8_t type = RTN_UNSPEC;
   int link = 0;
   Ipv6 gateway;
+  std::optional<Prefix> source;  // for the router's own packets
   bool operator==(const Way&) const = default;
 };
 
