@@ -60,7 +60,9 @@ void hand_over(Backup& backup, const std::string& state_dir, bool force) {
 }  // namespace
 
 void restore(const std::string& source, const std::string& control_socket, bool force) {
-  const std::string state_dir = shell::find_service(control_socket).status.at("state_dir");
+  const std::string state_dir = shell::find_service(control_socket).status.value("state_dir", "");
+  if (state_dir.empty())
+    throw std::invalid_argument("the daemon that runs is too old for this; switch first");
   Backup backup(source);
   hand_over(backup, state_dir, force);
   for (const Time end = os::now() + kPatience; !merged(state_dir); std::this_thread::sleep_for(50ms)) {

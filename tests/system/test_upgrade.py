@@ -93,6 +93,7 @@ def test_no_address_ban_history_or_connection_is_lost_and_a_router_that_was_off_
     pier.kill()
     wait_for("the pier to be down", lambda: "down" in [row["state"] for row in old_ctl(border, "routers")])
     border.attempt("cp -r state backup")  # It fails if a file is renamed meanwhile, having copied the rest.
+    assert "too old" in border.attempt(BUILD / "tidemeshctl", "restore", "backup").stderr
     old_ctl(border, "unban", FORGIVEN)
     history = {file: file.read_bytes() for file in border.folder.glob("state/history/*")}
 
