@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <fstream>
+
 #include "admin/notices_file.hpp"
 #include "commands/router_file.hpp"
 #include "linux/io/process.hpp"
@@ -91,7 +93,11 @@ fs::path Backup::unpack(std::string archive) {
   }
   fs::path contents = scratch_.path / "contents";
   fs::create_directory(contents);
-  const os::Outcome unpacked = os::run({"tar", "-x", "-f", fs::absolute(archive), "-C", contents});
+  // BusyBox's must be told of gzip.
+  std::ifstream start(archive);
+  const bool gzipped = start.get() == 0x1f && start.get() == 0x8b;
+  const os::Outcome unpacked =
+      os::run({"tar", gzipped ? "-xzf" : "-xf", fs::absolute(archive), "-C", contents});
   if (!unpacked.succeeded) damage.push_back(unpacked.complaint);
   return contents;
 }

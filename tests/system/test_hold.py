@@ -267,19 +267,20 @@ def test_clean_undoes_what_was_set_up_before_the_control_socket_moved(net: Netwo
     assert tidemeshd(router, "--clean") == "" and f"inet {GATEWAY}/" not in router.run("ip address")
 
 
-def test_a_release_just_before_a_stop_is_saved(net: Network) -> None:
+def test_a_decline_just_before_a_stop_is_saved(net: Network) -> None:
     router, _ = net.line(2)
     net.start(router)
     phone = net.phone("phone", router)
     address = phone.lease()
-    fields = bytes([1, 1, 6, 0]) + bytes(8) + socket.inet_aton(address) + bytes(12)
+    fields = bytes([1, 1, 6, 0]) + bytes(24)
     fields += bytes.fromhex(phone.mac.replace(":", "")).ljust(208, b"\0")
-    phone.send_udp(address, GATEWAY, fields + bytes([99, 130, 83, 99, 53, 1, 7, 255]), port=67)
+    options = bytes([99, 130, 83, 99, 53, 1, 4, 50, 4]) + socket.inet_aton(address) + bytes([255])
+    phone.send_udp(address, GATEWAY, fields + options, port=67)
 
     def leased() -> bool:
         return any(lease["holder"] for lease in router.ctl("leases"))
 
-    wait_for("the release", lambda: not leased())
+    wait_for("the decline", lambda: not leased())
     router.stop()
     net.start(router)
     assert not leased()
