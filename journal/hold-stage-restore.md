@@ -7,7 +7,7 @@ This replaces the mechanisms of the `bug-*` entries on holds, staging and restor
 0.4.0 had 11 known issues around its switch and one around restores, after 30 bugs had been fixed there one by one. Reading them together gave three causes.
 
 - **Keys could change in two ways.** A reload and a switch both changed them, so a hold copied them, the terms named them, and a router had to guess which
-  of the two an edited key file was meant for. Six issues were wrong guesses, and one brought a revoked key back from a backup.
+  of the two an edited key file was meant for. Five issues were wrong guesses, of which one brought a revoked key back from a backup.
 - **A check was not of what would run.** `--stage` checked installed files and then watched them, by digests, inodes and links, from inside another mount namespace.
   Each way of changing a file without being seen, or of seeming changed, was a bug.
 - **`tar` wrote over the live database.** The daemon had to take in half-written files, keep a second copy in memory, and mark ended holds so that no backup revived them.
@@ -42,7 +42,7 @@ With keys out of the terms, the rule for following an order is small enough to t
 On a ring of 12 real routers, the upgrade from 81da8e1 silenced two talking phones for 1.78, 1.87 and 1.73 s, on a machine with three times as much work as cores.
 It is not a graceful restart, since the two releases' BPF programs cannot share the kernel.
 At first that also lost every phone that only answers, at a router with no hostapd: downloads stood still for a minute. The test of the upgrade had passed once by chance.
-The new daemon now takes the list of phones from the old one's restart file, whatever its version, and asks after each.
+The new daemon now takes the list of phones from the old one's restart file, whatever its version, and asks after each. Such a phone was then back in 1.85, 1.59 and 1.72 s.
 
 ## Costs
 
