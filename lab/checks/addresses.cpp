@@ -159,7 +159,7 @@ void check_deauthentication(Inquiry& inquiry, const Sight& sight) {
   if (beaten(inquiry, *hold, sight.router, since, sight.t)) return;
   // A phone that is asleep can say where it is only by associating again.
   if (inquiry.ledger.slept(sight.phone, sight.t - kShortestWait, sight.t - kHeard) &&
-      !just_thrown_off(inquiry, sight, stay) && order_in_doubt(inquiry, sight.phone, stay, sight.t))
+      !just_thrown_off(inquiry, sight, stay) && order_in_doubt(inquiry, *hold, stay, sight.t))
     return inquiry.saw("recalls");
   inquiry.violate(Check::address_kept, sight.t, "{} deauthenticated {}, with no claim that may beat it",
                   inquiry.router(sight.router), inquiry.lease(*hold));

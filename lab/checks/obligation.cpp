@@ -118,7 +118,9 @@ Duration findable_from(const Ledger& ledger, const Hold& hold, Duration t) {
   return use == nullptr ? -kLongAgo : std::max(use->begin, hold.begin());
 }
 
-bool order_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t) {
+bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t) {
+  const PhoneIndex phone = hold.phone;
+  const Ipv4 address = hold.address;
   const Timeline& timeline = inquiry.timeline;
   const Duration since = t - timeline.merge_limit();
   // Another router dated the phone's location just before it came here.
@@ -132,6 +134,18 @@ bool order_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, 
     return earlier.router != stay.router && earlier.begin < stay.begin && stay.begin < heard &&
            since < heard && heard <= t;
   };
+  // Its last router, which has yet to hear that it left, takes the route back from a rival.
+  const auto rival = [&](PhoneIndex other) {
+    return other != phone && std::ranges::any_of(inquiry.ledger.uses(other), [&](const Use& use) {
+             return use.address == address && use.begin < t && since < use.end;
+           });
+  };
+  const RouterIndex last = previous_router(inquiry.ledger, phone, stay);
+  const bool uninformed =
+      last != kNone && last != stay.router &&
+      (t - timeline.reach_limit() < stay.begin ||
+       !timeline.ever_together(last, stay.router, stay.begin, std::max(stay.begin, since)));
+  if (uninformed && std::ranges::any_of(inquiry.ledger.users_of(address), rival)) return true;
   const Spell* spell = timeline.spell_at(stay.router, t);
   const bool news = since < stay.begin || (spell != nullptr && since < spell->begin);
   return (news && std::ranges::any_of(inquiry.ledger.sights(phone), just_before)) ||

@@ -16,7 +16,7 @@ RouterIndex previous_router(const Ledger& ledger, PhoneIndex phone, const Stay& 
 Duration findable_from(const Ledger& ledger, const Hold& hold, Duration t);
 
 // Routers cannot tell whether the phone came to this stay's router after it was last at another, or before.
-bool order_in_doubt(const Inquiry& inquiry, PhoneIndex phone, const Stay& stay, Duration t);
+bool order_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t);
 
 // The address may rightly lead elsewhere at `t`, or nowhere.
 bool address_in_doubt(const Inquiry& inquiry, const Hold& hold, const Stay& stay, Duration t);

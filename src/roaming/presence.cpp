@@ -278,15 +278,13 @@ bool Presence::earlier_self(Anchor anchor) const {
   return anchor != kSelf && own_hardware(mesh_.id_of(anchor)) && !mesh_.next_hop(anchor);
 }
 
-// Another phone has had a firm lease on the address, and a router that knew only that one did not name it.
-bool Presence::disputed(Mac phone, Ipv4 address) const {
-  return std::ranges::any_of(table_.claims().at(address), [&](const Claim& record) {
-    return record.phone != phone && record.state != Claim::State::tentative;
-  });
-}
-
+// With no hash it is the firm holder's, as far as its router knew. That may be a rival who has had a firm
+// lease.
 bool Presence::names(table::PhoneTag tag, Mac phone, Ipv4 address) const {
-  return tag == table::kFirmHolder ? !disputed(phone, address) : tag == table::tag_of(phone);
+  if (tag != table::kFirmHolder) return tag == table::tag_of(phone);
+  return std::ranges::all_of(table_.claims().at(address), [&](const Claim& record) {
+    return record.phone == phone || record.state == Claim::State::tentative;
+  });
 }
 
 // Word that a location has lost can come before the winner itself.
@@ -383,7 +381,10 @@ void Presence::ask(Station& station) {
 void Presence::announce(Station& station, Ipv4 address) {
   const table::Standing standing = station.use.standing(address);
   assert(!standing.barred());
-  const bool undisputed = standing.own && standing.own->firm() && !disputed(station.phone, address);
+  const bool undisputed = standing.own && standing.own->firm() &&
+                          std::ranges::all_of(table_.claims().at(address), [&](const Claim& record) {
+                            return record.phone == station.phone;
+                          });
   const table::PhoneTag tag = undisputed ? table::kFirmHolder : table::tag_of(station.phone);
   const Location before = table_.location(address);
   const Outbid best = best_location(station, address);

@@ -71,7 +71,6 @@ class Presence {
   void review(Station& station);
   void preserve_use(Station& station);
 
-  bool disputed(Mac phone, Ipv4 address) const;
   Outbid best_location(const Station& station, Ipv4 address) const;
   Located locate(const Station& station, Ipv4 address) const;
   bool needs_repeating(const Station& station, Ipv4 address) const;
