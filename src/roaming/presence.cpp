@@ -278,6 +278,16 @@ bool Presence::earlier_self(Anchor anchor) const {
   return anchor != kSelf && own_hardware(mesh_.id_of(anchor)) && !mesh_.next_hop(anchor);
 }
 
+// Another router may know of a rival that this one does not, and shows that by the hash in its take-back.
+table::PhoneTag Presence::tag_for(const Station& station, Ipv4 address) const {
+  const auto own = [&](const Claim& record) { return record.phone == station.phone; };
+  const auto lost = station.outbid.find(address);
+  const bool undisputed = table_.firm_holder(address) &&
+                          std::ranges::all_of(table_.claims().at(address), own) &&
+                          (lost == station.outbid.end() || lost->second.phone == table::kFirmHolder);
+  return undisputed ? table::kFirmHolder : table::tag_of(station.phone);
+}
+
 // With no hash it is the firm holder's, as far as its router knew. That may be a rival who has had a firm
 // lease.
 bool Presence::names(table::PhoneTag tag, Mac phone, Ipv4 address) const {
@@ -379,13 +389,8 @@ void Presence::ask(Station& station) {
 }
 
 void Presence::announce(Station& station, Ipv4 address) {
-  const table::Standing standing = station.use.standing(address);
-  assert(!standing.barred());
-  const bool undisputed = standing.own && standing.own->firm() &&
-                          std::ranges::all_of(table_.claims().at(address), [&](const Claim& record) {
-                            return record.phone == station.phone;
-                          });
-  const table::PhoneTag tag = undisputed ? table::kFirmHolder : table::tag_of(station.phone);
+  assert(!station.use.standing(address).barred());
+  const table::PhoneTag tag = tag_for(station, address);
   const Location before = table_.location(address);
   const Outbid best = best_location(station, address);
   const bool winner_unheard = before.known() && before.anchor == kSelf && station.outbid.contains(address);
@@ -400,7 +405,7 @@ void Presence::announce(Station& station, Ipv4 address) {
     helpers_.routes.deliver(address, station.phone);
     roll_call_.add(address, station);
     station.unleased_since = kNever;
-    if (station.use.ipv6_only() && standing.unclaimed()) probes_.once(station, address);
+    if (station.use.ipv6_only() && station.on_credit(address)) probes_.once(station, address);
   }
   const Move move = table_.publish_location(address, best.version, context_.now - seen, tag);
   // The old router knows a winner that has not come here yet.

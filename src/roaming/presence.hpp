@@ -71,6 +71,7 @@ class Presence {
   void review(Station& station);
   void preserve_use(Station& station);
 
+  table::PhoneTag tag_for(const Station& station, Ipv4 address) const;
   Outbid best_location(const Station& station, Ipv4 address) const;
   Located locate(const Station& station, Ipv4 address) const;
   bool needs_repeating(const Station& station, Ipv4 address) const;
