@@ -1,6 +1,6 @@
 # A short, quiet run of the lab can be void by chance
 
-**Found by** `.ci/run` at 212d427, with nothing else on the machine. **Open.** It is a fault of the tests, and not of the router.
+**Found by** `.ci/run` at 212d427, with nothing else on the machine. **Closed:** [a void run now fails only on what is no deadline, and the scenario below is traced](quick-and-steady-tests.md). It is a fault of the tests, and not of the router.
 
 **How it showed.** `test_leases_are_looked_for_after_a_crash` got status 3: 1% of the frames were 5.4 ms late, and the limit is 5 ms. The report had the four lost leases that the test expects.
 

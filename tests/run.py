@@ -264,7 +264,7 @@ def last_release(stage: Stage) -> None:
 
 Work = Callable[[Stage], None]
 # The stages that keep cores busy, in the order in which they start, with their tests' share of the cores.
-BUSY: dict[Work, float] = {sanitized: 1 / 2, mips: 1 / 4, arm64: 1 / 4, fuzz: 1 / 8,
+BUSY: dict[Work, float] = {sanitized: 1 / 2, mips: 3 / 8, arm64: 3 / 8, fuzz: 1 / 8,
                            unit: 1 / 4, quick: 1, radio: 1 / 4, tools: 1 / 8}
 OWN_BUILD: list[Work] = [sanitized, mips, arm64, fuzz]
 REAL_TIME: list[Work] = [system, procs, audit]
