@@ -25,11 +25,11 @@ add_test(NAME scenario.merge-among-slow-routers
          COMMAND sh -c [[python3 "$1" >merge.jsonl && "$0" run merge.jsonl --engine sim --threads 1 --quiet --seed 2]]
                  $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
 
-# Each run takes 0.7 GB, and far more with sanitizers. Seed 3 is among the expected failures.
+# Each run takes 0.7 GB, and far more with sanitizers.
 if(NOT TIDEMESH_SANITIZE)
   add_test(NAME scenario.merge-among-slow-routers-on-other-seeds
            COMMAND sh -c [[python3 "$1" >others.jsonl &&
-                           seq 4 11 | xargs -n 1 -P 4 "$0" run others.jsonl --engine sim --threads 1 --quiet --seed]]
+                           seq 3 11 | xargs -n 1 -P 5 "$0" run others.jsonl --engine sim --threads 1 --quiet --seed]]
                    $<TARGET_FILE:tidemesh-lab> ${CMAKE_CURRENT_SOURCE_DIR}/slow_merge.py)
-  set_tests_properties(scenario.merge-among-slow-routers-on-other-seeds PROPERTIES PROCESSORS 4)
+  set_tests_properties(scenario.merge-among-slow-routers-on-other-seeds PROPERTIES PROCESSORS 5)
 endif()
