@@ -13,7 +13,7 @@
 **Test.** The scenario `neighbours-restart-together`.
 
 **Still open.** A daemon that takes over while its neighbour's is absent, or far from caught up, has no route through that neighbour. Its new tables would have to inherit the old ones' next hops and host routes as trails.
-That was not tried. `test_nor_when_a_neighbours_daemon_is_away_too` shows it, and is expected to fail.
+That was not tried. `test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away` shows it, and is expected to fail.
 
 **Tried, and undone.** A restarting router waited up to 10 s for every neighbour that its restart file names. In the simulator, starts 3 s apart then cost a phone 10 ms in place of 3 s.
 But a neighbour that has lost power looks the same. Beside one, a plain restart took 10.5 s, and a phone that walked in meanwhile had no packets for 8.5 s, which breaks `roam_reached`.

@@ -31,7 +31,7 @@ The alias now keeps the old id for at least a minute of running. It does not kee
 In that time a restart into 0.3.0 is not graceful. The same test shows it, with `killed`.
 
 **Another,** found by reading (a model). After a change within one process, nothing wrote the alias unless `management` was set, so a kill 0.3 s later lost the old id. The change now waits for a look at the interfaces:
-`test_so_it_is_after_a_kill_that_follows_a_change_under_a_running_daemon`. When it only asked for one, that test failed once on an overloaded machine, probably because the look came late. A kill during the look can still lose the id.
+`test_a_sleeper_is_reached_after_a_change_of_id_and_a_kill`. When it only asked for one, that test failed once on an overloaded machine, probably because the look came late. A kill during the look can still lose the id.
 
 **Left.** By reading, the id is not passed on by a restart that also changes to one of those two. No other router is told that an id was given up, so it stays in `routers` as down, as for a lamppost that was replaced.
 Going by the name would hide a dead router where two share one. Nor can the router say that its old id is gone, since it sees the same in two histories: the id was its alone, or it came with a copied disk

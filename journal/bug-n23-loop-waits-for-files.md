@@ -18,6 +18,6 @@ any call that names the state, the configuration or the log.
 not in memory, the restart and undo files now live in `/run/tidemesh`, with links in their old places. The tests are in `tests/system/test_socket_on_a_disk.py`; the first replaces one that traced
 the files in `/run`, which cannot stall.
 
-Attaching to hostapd also made a socket there, for its answers. It cannot move to `/run/tidemesh`, which hostapd may not be allowed to enter, so it takes an abstract address (`test_nor_when_it_attaches_to_hostapd`).
+Attaching to hostapd also made a socket there, for its answers. It cannot move to `/run/tidemesh`, which hostapd may not be allowed to enter, so it takes an abstract address (`test_attaching_to_hostapd_touches_no_file_beside_the_control_socket`).
 
 **Left.** A hostapd in another network namespace, or one whose socket is named by another path than it bound, still gets a socket beside `control_socket`. A start reads its files before it routes.

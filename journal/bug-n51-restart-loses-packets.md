@@ -10,7 +10,7 @@
 | 30% of a phone's packets were lost while the daemon was away. | The route was repaired onto a poor idle link to the same daemon, which noticed the silence last, and so kept the trail. | A lossy direct link takes a route only once the router has been heard on it. The same holds for a default route and its border. | One round trip more for such a repair. |
 | With 600,000 leases, a border's restart cut off the internet after 60 s. | The default route's trail was shorter than the catch-up. | It lasts five minutes, as the others do, and its feasibility distance ten. | Packets for a lost border travel toward it for longer. |
 
-**Tests.** In `test_graceful_restart.py`: `test_nor_when_a_phone_checks_its_neighbours_meanwhile`, `test_nor_when_a_phone_has_roamed_beyond_the_router_meanwhile` and
+**Tests.** In `test_graceful_restart.py`: `test_a_restart_loses_nothing_while_a_phone_checks_its_neighbours`, `test_a_restart_loses_nothing_when_a_phone_roams_beyond_the_router` and
 `test_a_link_stays_as_fast_as_it_was_found_to_be`. The two `Trails` unit tests.
 
 **Not taken.** Keeping a host route whose new location names the same router: the trail's next hop may hold a version in between, which points back. Having a restarting router offer no locations:

@@ -9,4 +9,4 @@ And the file was not written again if nothing was left in it.
 
 **Fix.** The file's times are clamped where they are written, a spent record is not noted, and dropping one rewrites the file.
 
-**Tests.** `Store.NorIsOneThatTheTableHasNotSweptYet` and `Store.ALeaseThatTurnsOutToBeOverLeavesTheFile`.
+**Tests.** `Store.ASpentLeaseIsNotWrittenAgainBeforeTheTableSweepsIt` and `Store.ALeaseThatTurnsOutToBeOverLeavesTheFile`.

@@ -9,7 +9,17 @@ measured, and not elapsed time. It too is up to twice what an idle machine shows
 
 Fifteen minutes are 480 core-minutes, so the work itself had to shrink, however well it was packed.
 
-TABLE
+| Core-minutes, with empty caches | Before | After |
+|---|---|---|
+| clang-tidy | About 200, from four files | About 90, from 29 |
+| Sanitized build, and its tests | 52, and about 55 | 36 and 36 |
+| MIPS: libraries, build and tests | 2, 25 and 23 | 2, 24 and 23 |
+| arm64 | Not measured | 2, 23 and about 20 |
+| `build/`, and `unit` | 38 and 11 | The same |
+| `tools` | About 37 | 14 |
+| `radio`; the last release; `fuzz` | 13; 12; 10 | 13; 12; 11 |
+| `system`, `procs` and `audit` | 13 | The same |
+| All | About 540 | About 370 |
 
 The rest was waiting. `system`, `procs`, `audit` and the linters ran one after another, and the first three use three or four cores between them.
 

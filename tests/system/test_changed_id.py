@@ -62,8 +62,7 @@ def test_its_sleeping_phone_is_still_reached(net: Network, routes: str, stopped_
 
 
 @pytest.mark.parametrize("routes", ["anchored", "plain"])
-def test_so_it_is_after_a_kill_that_follows_a_change_under_a_running_daemon(net: Network,
-                                                                            routes: str) -> None:
+def test_a_sleeper_is_reached_after_a_change_of_id_and_a_kill(net: Network, routes: str) -> None:
     routers, sleeper, caller = beside_a_sleeper(net, routes)
     router = routers[0]
     change_id(router)

@@ -131,7 +131,7 @@ def test_gets_a_lease_and_renews_and_releases_it_at_another_router(net: Network,
     phone.wait_to_ping(GATEWAY)
 
     client.release()
-    wait_for("the release", lambda: second.ctl("status")["phones"] == 0)
+    wait_for("the release", lambda: bool(second.ctl("status")["phones"] == 0))
     for router in [first, second]:
         assert holder(router, settings[0]) == phone.mac, "the lease runs out by itself"
 

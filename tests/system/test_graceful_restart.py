@@ -127,7 +127,7 @@ def test_nothing_is_lost(net: Network, district: District, place: int, end: Call
     walker.wait_to_ping(INTERNET[0])
 
 
-def test_nor_when_a_phone_checks_its_neighbours_meanwhile(net: Network, district: District) -> None:
+def test_a_restart_loses_nothing_while_a_phone_checks_its_neighbours(net: Network, district: District) -> None:
     router, phone = district.routers[0], district.phones[0]
     for family in ["ipv4", "ipv6"]:
         for setting in ["base_reachable_time_ms=400", "retrans_time_ms=500", "unres_qlen_bytes=4000000"]:
@@ -142,7 +142,7 @@ def test_nor_when_a_phone_checks_its_neighbours_meanwhile(net: Network, district
     assert was_graceful(router)
 
 
-def test_nor_when_a_phone_has_roamed_beyond_the_router_meanwhile(net: Network) -> None:
+def test_a_restart_loses_nothing_when_a_phone_roams_beyond_the_router(net: Network) -> None:
     routers = near, router, left, reached = net.line(4, link_kbps=100_000)
     net.start(*routers)
     caller, walker = net.phone("caller", near), net.phone("walker", left)
@@ -179,7 +179,7 @@ def test_a_link_stays_as_fast_as_it_was_found_to_be(net: Network, place: int) ->
     assert routers[0].number("kernel_over_pace") == before
 
 
-def test_nor_when_the_new_daemon_dies_before_it_has_caught_up(net: Network, district: District) -> None:
+def test_a_restart_loses_nothing_when_the_new_daemon_dies_early(net: Network, district: District) -> None:
     router = district.routers[1]
     ids = set()
     with district.losing_nothing():
@@ -193,7 +193,7 @@ def test_nor_when_the_new_daemon_dies_before_it_has_caught_up(net: Network, dist
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new daemon has no route through an absent one")
-def test_nor_when_a_neighbours_daemon_is_away_too(net: Network, district: District) -> None:
+def test_a_restart_loses_nothing_when_a_neighbours_daemon_is_away(net: Network, district: District) -> None:
     edge, middle, _ = district.routers
     with district.losing_nothing():
         edge.kill()

@@ -280,7 +280,7 @@ def test_errors_about_phones_packets_keep_off_a_routers_own_default_route(
     assert too_big.ttl > 250, "the error would not have crossed a long path"
 
 
-def test_so_do_errors_about_packets_that_came_by_a_tunnel(net: Network) -> None:
+def test_errors_about_tunnelled_packets_keep_off_a_routers_own_default_route(net: Network) -> None:
     server, border, lamp = district(net)
     relay, far = net.router("relay", False, ipv6=POOL6), net.router("far", ipv6=POOL6)
     net.link(relay, far)

@@ -73,7 +73,7 @@ def test_files_that_were_left_on_the_disk_serve_a_restart_and_a_clean(net: Netwo
     assert list(folder.iterdir()) == [] and router.run("ls /run/tidemesh") == ""
 
 
-def test_nor_when_it_attaches_to_hostapd(net: Network) -> None:
+def test_attaching_to_hostapd_touches_no_file_beside_the_control_socket(net: Network) -> None:
     router, _, folder = with_socket_on_disk(net)
 
     def work() -> None:

@@ -144,7 +144,7 @@ TEST(Store, ALeaseThatEndedBeforeTheFilesClockBeganIsNotWrittenAgain) {
   EXPECT_EQ(recalled[0].address, second.lease(1).address);
 }
 
-TEST(Store, NorIsOneThatTheTableHasNotSweptYet) {
+TEST(Store, ASpentLeaseIsNotWrittenAgainBeforeTheTableSweepsIt) {
   Buffer disk;
   Life life(disk);
   Claim spent = life.lease(0);
