@@ -114,3 +114,26 @@ The exhaustive model had failed saves and stopped clocks already, and now has a 
 rules, so the model restates the guard, and checks the rule but not its code. Without the guard, as in 0.3.0, it loses an acknowledged lease in 11 steps (`model.without_a_guard_on_endings`).
 A late ending beside a crash, a cut or a second one showed no fault in up to 7.6 million states, and nor did splits, merges, crashes and newcomers in a roomy pool and in a large, tight one.
 With two requests and a wait, the search outgrew 25 million states. The model has no deadlines, and its phones share no search of an arc.
+
+## The search before 0.4.0
+
+At 58bc622, 18 of 100,000 seeds from `--first 970000000` failed:
+
+| | The full mix | `--conflicts` | `--sleepers` | `--slow` | `--delays` |
+|---|---|---|---|---|---|
+| Seeds | 60,000 | 17,000 | 17,000 | 4,000 | 2,000 |
+| Failed | 12 | 1 | 5 | 0 | 0 |
+
+At cbb9c24, 17 of those still fail. The first three rows are the only ones that were looked into; the others are matched to a known issue by their symptoms and faults alone.
+
+| Failed | What happens | Known issue |
+|---|---|---|
+| 1 | A firm lease among nine routers | `ten-routers-never-at-once` |
+| 1 | Three clones do not settle | `three-clones` |
+| 1 | A firm lease loses packets for 1.6 s to a rival at a merge | `tentative-rival-takes-a-firm-route` |
+| 4 | A phone loses packets for 1 to 2 s in a tight pool | Probably the same, or `squatter-takes-a-firm-route` |
+| 1 | Another phone gets a sleeper's packets after power cuts | Probably `sleeper-on-a-lost-lease-that-looks-older` |
+| 1 | A new phone is reached in 2.2 s among slow routers | Probably `new-phone-far-among-slow-routers` |
+| 5 | A new phone waits for an address | Probably `lone-router-meets-a-split-district` |
+| 1 | A new phone gets no offer behind slow links | Probably `last-addresses-behind-slow-links` |
+| 3 | A tentative lease is not promoted | Probably `former-owner-that-knew-its-heir` |

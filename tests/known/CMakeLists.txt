@@ -1,4 +1,4 @@
-# Scenarios that are expected to fail: each shows one of the README's known issues. NAME.CHECK.jsonl passes only
+# Scenarios that are expected to fail: each shows one of the known issues or limits. NAME.CHECK.jsonl passes only
 # while that check is broken, so a fix must move it to tests/scenarios. One with `.often.` in its name
 # breaks on only some seeds, so up to 20 are tried.
 file(GLOB scenarios CONFIGURE_DEPENDS *.jsonl)
