@@ -7,6 +7,7 @@ is not IP, and so is dropped as it arrives, is taken off.
 """
 
 import contextlib
+import itertools
 import socket
 import struct
 import sys
@@ -20,7 +21,7 @@ from rig import GATEWAY_MAC, Network, Node  # noqa: E402
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet  # noqa: E402
 from rig.packets import octets, udp_packet  # noqa: E402
 
-BATCHES, FRAMES = 4000, 10
+BATCHES, FRAMES = 6000, 10
 SOL_PACKET, PACKET_QDISC_BYPASS = 263, 20
 NOT_IP = 0x88B6
 Port = tuple[Node, str]
@@ -35,27 +36,32 @@ def received(port: Port) -> int:
     return next(int(line.split()[2]) for line in lines if line.split()[0] == f"{port[1]}:")
 
 
-def times_of(sender: Port, frames: list[bytes]) -> list[float]:
-    """Of each frame, in turns, in the batch that one in 50 beats. Other work on the machine only adds time."""
-    times: list[list[int]] = [[] for _ in frames]
+def times_of(sender: Port, kinds: list[list[bytes]]) -> list[float]:
+    """Of each kind, in turns, in the batch that one in 200 beats. Other work on the machine only adds time."""
+    times: list[list[int]] = [[] for _ in kinds]
+    rounds = [itertools.cycle(frames) for frames in kinds]
     with sender[0].socket(socket.AF_PACKET, socket.SOCK_RAW) as cable:
         cable.setsockopt(SOL_PACKET, PACKET_QDISC_BYPASS, 1)
         cable.bind((sender[1], 0))
         for _ in range(BATCHES):
-            for frame, record in zip(frames, times):
+            for frames, record in zip(rounds, times):
+                batch = list(itertools.islice(frames, FRAMES))
                 start = time.perf_counter_ns()
-                for _ in range(FRAMES):
+                for frame in batch:
                     cable.send(frame)
                 record.append(time.perf_counter_ns() - start)
-    return [sorted(record)[BATCHES // 50] / FRAMES for record in times]
+    return [sorted(record)[BATCHES // 200] / FRAMES for record in times]
 
 
-def cost(sender: Port, macs: tuple[str, str], ends: tuple[str, str], size: int, receiver: Port) -> float:
-    kind, packet = udp_packet(*ends, bytes(size))
+def cost(sender: Port, macs: tuple[str, str], ends: list[str], size: int, receiver: Port) -> float:
+    """`ends` has the source, and then the destinations, which take turns."""
+    packets = [udp_packet(ends[0], destination, bytes(size)) for destination in ends[1:]]
     header = octets(macs[0]) + octets(macs[1])
     before = received(receiver)
-    idle, busy = times_of(sender, [header + struct.pack("!H", each) + packet for each in [NOT_IP, kind]])
-    assert received(receiver) - before >= BATCHES * FRAMES, f"packets from {ends[0]} to {ends[1]} were lost"
+    idle, busy = times_of(sender, [
+        [header + struct.pack("!H", other or kind) + packet for kind, packet in packets]
+        for other in [NOT_IP, None]])
+    assert received(receiver) - before >= BATCHES * FRAMES, f"packets from {ends[0]} were lost"
     return busy - idle
 
 
@@ -85,7 +91,7 @@ def main(net: Network) -> None:
         for address in [SERVER, SERVER6]:
             border.run(f"ip neighbour replace {address} dev wan0 lladdr 02:00:00:00:00:99")
 
-        def measure(path: str, sender: Port, macs: tuple[str, str], ends: tuple[str, str], to: Port) -> None:
+        def measure(path: str, sender: Port, macs: tuple[str, str], ends: list[str], to: Port) -> None:
             costs = [cost(sender, macs, ends, size, to) for size in [160, 1400]]
             print(f"{path},{6 if ':' in ends[0] else 4},{costs[0]:.0f},{costs[1]:.0f}", flush=True)
 
@@ -98,13 +104,16 @@ def main(net: Network) -> None:
         from_west, from_east = (mac_of(inward), mac_of(west)), (mac_of(outward), mac_of(east))
         silence(east)
         for host, here, there, _ in families:
-            measure("phone to mesh", air, (GATEWAY_MAC, near.mac), (here, there), east)
-            measure("mesh to mesh", west, from_west, (host, there), east)
-            measure("mesh to phone", east, from_east, (there, here), air)
+            measure("phone to mesh", air, (GATEWAY_MAC, near.mac), [here, there], east)
+            measure("mesh to mesh", west, from_west, [host, there], east)
+            measure("mesh to phone", east, from_east, [there, here], air)
         silence(inward)
         for host, _, there, outside in families:
-            measure("mesh to uplink", inward, (from_west[1], from_west[0]), (there, host), provider)
-            measure("uplink to mesh", provider, (mac_of(uplink), mac_of(provider)), (host, outside), inward)
+            many = [f"2001:db8:aaaa::{each:x}" if ":" in host else f"203.0.{each // 256}.{each % 256}"
+                    for each in range(4096)]
+            measure("mesh to uplink", inward, from_west[::-1], [there, host], provider)
+            measure("mesh to uplink for 4096 hosts", inward, from_west[::-1], [there, *many], provider)
+            measure("uplink to mesh", provider, (mac_of(uplink), mac_of(provider)), [host, outside], inward)
 
 
 with tempfile.TemporaryDirectory(dir="/tmp") as folder, contextlib.closing(Network(Path(folder))) as network:

@@ -104,12 +104,16 @@ void Chains::for_each_family(const Prefixes& prefixes, std::string_view form) {
   }
 }
 
+// Checks are pings, and other packets should not pay for their rules.
+constexpr const char* kOnlyIcmpGoesOn = "meta l4proto != 1 meta l4proto != 58 accept";
+
 // Before connections are tracked, this undoes what `leaving` does after the NAT.
 void Chains::arriving() {
   rule("type filter hook prerouting priority raw - 10");
   for (const Prefix& phone : stood_in_for_)
     rule("ip saddr {0} iifname {hub} ip saddr set {1}", to_string(phone),
          to_string(stand_in_for(phone).ipv4()));
+  rule(kOnlyIcmpGoesOn);
   for (size_t i = 0; i < kFarAway; ++i) {
     const uint64_t tag = next_hop_tag(i);
     rule("icmp type echo-reply @th,64,64 {0:#x} ip saddr set {1}", tag, to_string(far_away(true)[i].ipv4()));
@@ -135,6 +139,7 @@ constexpr const char* kClampSegments = "tcp flags & (syn | rst) == syn tcp optio
 
 void Chains::from_district() {
   rule(kClampSegments);
+  rule("ct state established oifname {uplink} accept");  // nearly every packet, so it comes first
   if (policy_.nat) {
     // Under this border's address it would draw a reset, and the connection may yet go on by its own.
     rule(
@@ -214,7 +219,8 @@ void Chains::leaving() {
   for (const Prefix& phone : stood_in_for_)
     rule("ip daddr {0} oifname {hub} ip daddr set {1}", to_string(stand_in_for(phone)),
          to_string(phone.ipv4()));
-  for_each_family(check_sources_, "meta l4proto {{ 1, 58 }} ct original {0} saddr {1} goto leaving_check");
+  rule(kOnlyIcmpGoesOn);
+  for_each_family(check_sources_, "ct original {0} saddr {1} goto leaving_check");
 }
 
 // A check is routed as a packet for the internet, and then handed to the gateway as a ping for itself.

@@ -50,6 +50,22 @@ INLINE Way look_up(__sk_buff* frame, const Packet& packet, __u32 entrance) {
   }
 }
 
+// The kernel repeats the lookup for every packet, and one is a tenth of a border's work. So an answer that
+// names the uplink stands for the rest of a period of 67 ms.
+INLINE Way way_from_hub(__sk_buff* frame, const Packet& packet) {
+  constexpr int kPeriodShift = 26;
+  const auto period = static_cast<__u32>(helper<BPF_FUNC_ktime_get_coarse_ns, __u64>() >> kPeriodShift);
+  const __u32* to = packet.destination.words;
+  RecentExit& recent = tables.recent_exits[spread(spread(to[1]) + swapped(to[3])) % kRecentExits];
+  const __u32* known = recent.destination.words;
+  if (recent.period == period && known[0] == to[0] && known[1] == to[1] && known[2] == to[2] &&
+      known[3] == to[3])
+    return {Way::forwarded, tables.uplink};
+  const Way way = look_up(frame, packet, tables.hub);
+  if (way.kind == Way::forwarded && way.interface == tables.uplink) recent = {packet.destination, period};
+  return way;
+}
+
 // In place of a verdict.
 constexpr int kNoWay = -2;
 
@@ -58,7 +74,7 @@ constexpr int kNoWay = -2;
 // knows nothing of marks, nor of suppressed and thrown IPv6 routes, so it refuses nothing where there are
 // rules.
 INLINE int leave_district(__sk_buff* frame, const Packet& packet) {
-  const Way way = look_up(frame, packet, tables.hub);
+  const Way way = way_from_hub(frame, packet);
   const bool exact = tables.has_rules == 0;
   if (way.kind == Way::maybe_local && suits_router(frame, packet)) return come_in_by_hub(frame);
   if (way.kind == Way::maybe_local && exact) return kNoWay;

@@ -20,6 +20,7 @@ inline constexpr __u32 kOpenPorts = 9;
 inline constexpr __u32 kOwnAddresses = 256;
 inline constexpr __u32 kNetworks = 256;
 inline constexpr __u32 kErrorShares = 64;
+inline constexpr __u32 kRecentExits = 512;
 inline constexpr __u32 kBans = 8192;
 inline constexpr __u32 kPrefixes = 1 << 21;
 inline constexpr __u16 kBabelPort = 6696;
@@ -81,6 +82,12 @@ inline constexpr int kTickShift = 20;
 struct Talker {
   __u32 index;  // in the pool
   __u32 tick;
+};
+
+// A destination that a border's routes were found to send by the uplink.
+struct RecentExit {
+  Address destination;
+  __u32 period;
 };
 
 // What phones may reach of a network behind a border.
@@ -160,6 +167,7 @@ struct Tables {
   // The tick of the first frame that was left to the daemon since it last ran, or 0.
   __u32 unattended_since;
   __u32 has_rules;  // routing rules of others' that may apply to phones
+  RecentExit recent_exits[kRecentExits];
   Talker talkers[kTalkers];
   Arrivals arrivals;
   __u64 phones[kPhones];  // a MAC address in the first six bytes, so that it changes in one store
