@@ -52,3 +52,9 @@ IPv4 forwarding function reached 1% of its time.
 - **Learning MAC addresses from packets trusts them too early.** The kernel notes the sender before the daemon checks
   the packet's MAC, so a forged packet could divert a neighbour's traffic. An address now stands until it has been
   silent for five seconds. Someone who forged from the very first packet could still win, which was [K30](bug-k30-forged-mac-address.md).
+
+## The end of the netlink back end
+
+It left the daemon in 0.5, and is `bench/alternatives/netlink-back-end.patch`. It could not restart without a gap, its event loop waited for the routing lock, and it doubled
+much of the system tests. Its one use was that `ip route` listed phones. It could not have stayed once [the programs did all the forwarding](forwarding-in-bpf.md), without
+the old guards staying for it.

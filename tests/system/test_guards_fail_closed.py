@@ -4,6 +4,7 @@ import contextlib
 import json
 import select
 import socket
+import time
 from typing import Iterator
 
 import pytest
@@ -123,6 +124,28 @@ def test_every_address_that_the_kernel_takes_for_its_own_is_guarded(net: Network
     # With forwarding off, the kernel does not tell the guard where a packet would go.
     border.sysctl("net.ipv4.conf.tidemesh0.forwarding", 0)
     assert_only_open_port(phone, border, "203.0.114.9")
+
+
+def test_a_host_that_moves_to_the_lan_is_closed_with_no_firewall_and_no_daemon(net: Network) -> None:
+    """The guard remembers that the way to it was the uplink."""
+    _, border, lamp = district(net)
+    lan = net.node("lan")
+    net.wire(border, "lan0", lan, "eth0")
+    net.start(border, lamp)
+    phone = served_phone(net, lamp)
+    phone.wait_to_ping(SERVER)
+    for router in [border, lamp]:
+        router.kill()
+    border.run("nft flush ruleset")
+    phone.send_udp(phone.address, SERVER, b"remember")
+    border.run(f"ip route replace {SERVER} dev lan0")
+    border.run(f"ip neighbour add {SERVER} dev lan0 lladdr 02:00:00:00:00:99")
+    time.sleep(0.1)
+    view, arrivals = Capture(lan, "eth0"), Capture(border, "to-lamp")
+    phone.send_udp(phone.address, SERVER, b"refuse")
+    arrivals.wait_for(b"refuse")
+    border.pings(SERVER)
+    assert view.received(socket.inet_aton(SERVER)) and not view.received(b"refuse")
 
 
 def replace_queue(router: Router, interface: str, *filters: str) -> None:

@@ -30,6 +30,7 @@ def add_border(net: Network, server: Node, name: str = "border", number: int = 1
     for gateway in [SERVER, SECOND_GATEWAY]:
         border.run(f"ip address add 198.51.100.{number} peer {gateway} dev wan0")
     border.run(f"ip address add 2001:db8:ffff::{number} peer {SERVER6} dev wan0 nodad")
+    wait_for("the kernel to add the peer's route", lambda: border.run(f"ip -6 route show {SERVER6}"))
     for gateway in [SERVER, SERVER6]:
         border.run(f"ip route add default via {gateway}")
     server.run(f"ip route replace {POOL6} via 2001:db8:ffff::{number}")
