@@ -101,3 +101,21 @@ def test_phones_reach_each_other_though_the_bridge_is_told_to_answer_arp(
     router.stop()
     router.run(BUILD / "tidemeshd", "--config", router.configure(), "--clean")
     assert re.search(rf"\b{setting} on", router.run(f"ip -details link show {port}"))
+
+
+@pytest.mark.radio
+def test_phones_reach_each_other_though_hostapd_has_proxy_arp_on(net: Network) -> None:
+    town = Town(net, 1)
+    router, = town.routers
+    router.add_bridge("br-guest")
+    router.run("mount -t sysfs sysfs /sys")  # where hostapd sets the bridge up
+    router.start_hostapd("bridge=br-guest", "ap_isolate=1", "proxy_arp=1")
+    assert port_settings(router, "wlan0")["proxy_arp_wifi"]
+    router.start(access="br-guest")
+    router.wait_ready()
+    caller, called = town.phone("caller", router), town.phone("called", router)
+    caller.lease()
+    called.lease()
+    wait_for("hostapd to learn the address", lambda: called.mac in router.run("ip -4 neighbour"))
+    caller.wait_to_ping(called.address, 5)
+    assert called.mac not in caller.run("ip -4 neighbour")
