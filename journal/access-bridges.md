@@ -19,7 +19,7 @@ A macvlan was a surprise: it refuses a second MAC address that it has already, s
 
 hostapd's `proxy_arp=1` has the bridge answer for each station with that station's own MAC address, and the isolated ports then drop the frames: 0 of 10 calls. Removing hostapd's neighbour entries would race with it at each
 DHCP exchange. Turning the port's flag off is one change, and loses nothing, since the gateway answers ARP and no broadcast reaches a station. `proxy_arp` and `neigh_suppress` on a port do the same harm, and go with it.
-The tests make those settings by hand.
+One test has real hostapd make them, and the others make them by hand.
 
 ## dnsmasq's `local-service`
 
