@@ -61,11 +61,13 @@ def test_the_route_by_a_provider_with_the_gateways_address_can_be_put_back(net: 
 @on_both_kernels
 def test_phones_may_have_any_address_of_the_providers_subnet(net: Network, kernel: str) -> None:
     provider, border, lamp = behind_carrier(net, "100.65.0.1/16")
-    ip(border, "address add 100.65.3.7/16 dev wan0", "route add default via 100.65.0.1")
+    ip(border, "address add 100.65.3.7/16 dev wan0", "route add default via 100.65.0.1",
+       "address add 100.66.9.2/25 dev wan0",
+       "route add broadcast 100.64.0.0 dev wan0 table local")  # as Linux before 5.14 does for a subnet there
     net.start(border, lamp)
     wait_for_state(border, timeout=15)
-    # Any host's, the provider's, the border's own, and the subnet's broadcast address.
-    for number, address in enumerate(["100.65.20.20", "100.65.0.1"]):
+    # Any host's, the provider's, the border's own, and a subnet's broadcast address.
+    for number, address in enumerate(["100.65.20.20", "100.65.0.1", "100.65.3.7", "100.66.9.127"]):
         phone = net.phone(f"phone{number}", lamp)
         assert phone.lease(wish=address) == address
         phone.wait_to_ping(SERVER, timeout=10)
