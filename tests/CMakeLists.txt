@@ -77,6 +77,11 @@ if(TIDEMESH_DAEMON)
   string(REPEAT "0123456789abcdef" 4 key)
   file(GENERATE OUTPUT example/key CONTENT "${key}\n" FILE_PERMISSIONS OWNER_READ OWNER_WRITE)
   add_test(NAME example_configuration COMMAND tidemeshd --config example/tidemesh.toml --check)
+  if(CMAKE_CROSSCOMPILING)
+    # Once it has accepted the file, it reads the routing rules, and qemu-user cannot pass that request on.
+    set_tests_properties(example_configuration PROPERTIES
+      PASS_REGULAR_EXPRESSION "^tidemeshd: cannot ask the kernel: Operation not supported")
+  endif()
 endif()
 
 if(TIDEMESH_LAB)

@@ -93,7 +93,8 @@ def test_a_hub_that_has_lost_its_carrier_still_carries_phones(net: Network) -> N
         wait_for("the carrier to go", lambda: "NO-CARRIER" in made.lamp.run("ip link show tidemesh0"))
     made.wait_until_connected()
     made.lamp.wait_to_ping(SERVER)
-    assert "NO-CARRIER" not in made.lamp.run("ip link show tidemesh0")
+    # The daemon makes a new hub, so for a moment there is none.
+    wait_for("the carrier", lambda: "LOWER_UP" in made.lamp.attempt("ip link show tidemesh0").stdout)
 
 
 def test_an_access_interface_that_returns_with_its_index_serves_phones(net: Network) -> None:

@@ -124,7 +124,7 @@ def test_interfaces_may_come_late_go_and_come_again(net: Network) -> None:
         phone.wait_to_ping(peer.lease())
         late.run("ip -batch -", stdin="link delete radio\nlink delete wlan0\n")
         wait_for("the neighbour to go", lambda: not neighbours_up(late))
-        assert not any(interface["up"] for interface in late.ctl("status")["interfaces"])
+        wait_for("both to be down", lambda: not any(each["up"] for each in late.ctl("status")["interfaces"]))
 
 
 def test_clean_restores_the_kernel_even_after_a_crash(net: Network) -> None:
