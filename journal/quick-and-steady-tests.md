@@ -27,8 +27,9 @@ The rest was waiting. `system`, `procs`, `audit` and the linters ran one after a
 
 | Change | Before | After |
 |---|---|---|
-| `system`, `procs` and `audit` side by side, with more workers and tests dealt one at a time | 7,870 s of tests, on 16, then 12, then one worker: 9 minutes at best | 3.7 minutes, on 24 and 16 workers. The audit alone takes 2.9. |
-| The linters run from the first build's end, at idle priority | After all else | In the cores that are left, mostly beside the real-time stages |
+| `procs` and `audit` run beside the builds | 3,050 s of tests on 12 workers, then 175 s | No time of their own |
+| `system` has a worker for each core, and its tests are dealt one at a time | 6,440 s of tests on 16 workers: 6.7 minutes at best | 4.2 minutes, at a load of 65 |
+| The linters run from the first build's end, at idle priority | After all else | In the cores that are left, mostly beside `system` |
 | clang-tidy's matchers skip system headers, by a plugin of 36 lines | 9.3, 10.6 and 12.3 s for three files | 2.7, 3.4 and 3.8 s, nearly all of it parsing. Six planted faults gave the same six findings. |
 | Huge pages for clang-tidy's heap | Analyser: 11.8, 14.9, 21.0 and 70.4 s | 7.9, 10.3, 13.9 and 61.9 s |
 | No analyser checks for Apple's, Fuchsia's, WebKit's or MPI's interfaces | 18.3 s | 16.0 s |
@@ -47,6 +48,7 @@ share of the cores, and the kernel fills the gaps. Tests go first because only t
 
 | Option | Result | Why not |
 |---|---|---|
+| `procs` beside `system` | 0 of 89 failed, and then 1 of 89 | In that valid run a router took 4.2 s longer than usual to start, probably behind the kernel's locks as other namespaces came and went. No void rule sees that. |
 | Precompiled headers | Six files: 51.9 to 47.2 s with GCC, and 47.3 to 39.1 s with clang++ and sanitizers | Each costs 9 s and 185 MB with GCC, and ccache can keep its users only if told to be sloppy. The time is in instantiating templates, not in parsing. |
 | Unity builds | Not tried | Files of one folder reuse private names, so an edit that builds alone could fail only in CI. One edit would also miss the cache for a whole group. |
 | fmt as a library in every build | The same six files: 51.9 to 36.9 s; about 20 core-minutes in all | Debian has only the shared one, which costs the daemon memory. Compiling it once ourselves needs a list of instantiations for each release of fmt. |
@@ -75,8 +77,9 @@ A scenario's expected times and rates count as deadlines, and its expected count
 
 ## Failures by chance
 
-The lab's 84 tests ran five times beside the other work, and `system` once, in part. No test of `system` failed, of 413. Three lab runs were void, all at a load of over 80.
+The lab's tests ran six times beside the other work, and `system` twice. Eight lab runs were void, all at a load of 65 or more.
 
+- **Two system tests read a state once** that the daemon reaches a moment later: a hub that it makes anew, and the second of two deleted interfaces. They now wait for it.
 - **`named-address-once-a-former-owner-is-back`** broke `small_fragment` in 6 of 17 valid runs, and on none of 300 seeds in the simulator. A phone asks 10.25 s after a router is started, and the others wait 10 s from
   when they have a route to it: [a known issue](bug-former-owner-counts-too-long.md). A real daemon can take over 0.25 s to start. The scenario is now only simulated. Its twin, `named-address-once-a-former-owners-link-is-back`, has the same
   instants, but the router returns by a link. That passed 14 of 14 runs, and gives a tentative lease if the phone asks 0.5 s sooner.

@@ -1,4 +1,4 @@
-"""Builds and runs every kind of test. Stages that run in real time wait until the others are done."""
+"""Builds and runs every kind of test, side by side as far as the machine allows."""
 
 import argparse
 import fcntl
@@ -10,7 +10,7 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Callable
@@ -21,13 +21,13 @@ BUILD = SOURCE / "build"
 SUMMARY = BUILD / "results/summary.txt"
 CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tidemesh"
 AUDIT = "tests/audit/test_daemons.py"
-LAB_TESTS = ("tests", "-m", "lab", "--ignore", AUDIT)
 MEMORY_GB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") >> 30
 # A core may have two compilers, a linter and a test in memory at once.
 CORES = max(min(len(os.sched_getaffinity(0)), MEMORY_GB // 2), 1)
 # While one build links or waits for its longest file, the other has the cores.
 BUILDS = threading.Semaphore(2)
-# Compilers lose nothing by waiting, so tests go before them. The linters take what is left after both.
+# Real time goes first. Compilers lose nothing by waiting, and the linters take what is left after them.
+BEFORE_TESTS = ("nice", "--adjustment", "-5")
 AFTER_TESTS, WHEN_IDLE = ("nice", "--adjustment", "10"), ("chrt", "--idle", "0")
 ENVIRONMENT = {
     **os.environ, "CMAKE_CXX_COMPILER_LAUNCHER": "ccache", "CMAKE_BUILD_PARALLEL_LEVEL": str(CORES),
@@ -144,11 +144,11 @@ class Stage:
                    "--timeout", 1800, "--output-on-failure", "--test-output-size-failed", 20000, *options)
 
     def pytest(self, workers: int, *options: Argument, root: bool = False) -> None:
-        sudo = SUDO if root else []
+        prefix = [*SUDO, *BEFORE_TESTS] if root else []
         if root:
-            self.step(*sudo, "unshare", "--net", "--mount", "true")
+            self.step(*SUDO, "unshare", "--net", "--mount", "true")
         # With no groups named, loadgroup deals the tests one at a time, so no worker is left with a long queue.
-        self.tests("--junitxml", *sudo, sys.executable, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-v",
+        self.tests("--junitxml", *prefix, sys.executable, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-v",
                    "--tb", "short", "--override-ini", "junit_logging=system-out", "--durations", 10,
                    "--numprocesses", max(workers, 1), "--dist", "loadgroup", *options)
 
@@ -221,7 +221,8 @@ def system(stage: Stage) -> None:
 
 def procs(stage: Stage) -> None:
     """the lab's engine of real processes, and the named scenarios on it"""
-    stage.pytest(max(CORES * 5 // 8, 2), *LAB_TESTS, root=True)
+    # A lab wakes thousands of times a second, which takes over two cores if a virtual machine's host is busy.
+    stage.pytest(max(CORES * 3 // 8, 2), "tests", "-m", "lab", "--ignore", AUDIT, root=True)
 
 
 def audit(stage: Stage) -> None:
@@ -231,8 +232,7 @@ def audit(stage: Stage) -> None:
 
 def timing(stage: Stage) -> None:
     """only if named: `procs` and then `audit` with the machine to themselves, where a void run fails"""
-    # A lab wakes thousands of times a second, which takes over two cores if a virtual machine's host is busy.
-    stage.pytest(max(CORES * 3 // 8, 2), *LAB_TESTS, root=True)
+    procs(stage)
     audit(stage)
     stage.failures |= {name: f"VOID: {reason}" for name, reason in stage.void.items()}
     stage.void.clear()
@@ -267,9 +267,11 @@ Work = Callable[[Stage], None]
 BUSY: dict[Work, float] = {sanitized: 1 / 2, mips: 3 / 8, arm64: 3 / 8, fuzz: 1 / 8,
                            unit: 1 / 4, quick: 1, radio: 1 / 4, tools: 1 / 8}
 OWN_BUILD: list[Work] = [sanitized, mips, arm64, fuzz]
-REAL_TIME: list[Work] = [system, procs, audit]
+# These can tell when they lack a core, so on a large machine they run beside the busy stages. They cannot tell
+# when `system` holds up a router's start for seconds, by making and removing namespaces, so that comes after.
+LABS: list[Work] = [procs, audit]
 ALONE: list[Work] = [timing, boot]
-STAGES: list[Work] = [*BUSY, *REAL_TIME, *ALONE, lint]
+STAGES: list[Work] = [*BUSY, *LABS, system, *ALONE, lint]
 ONLY_IF_NAMED: list[Work] = [quick, *ALONE, lint]
 
 
@@ -295,6 +297,7 @@ def run(work: Work, werror: bool, jobs: int) -> Stage:
 def run_all(chosen: list[Work], werror: bool) -> list[Stage]:
     """If build/ fails to build, the stages that use it are left out."""
     busy = [work for work in BUSY if work in chosen]
+    beside_busy = LABS if CORES >= 16 else []
     lanes = max(CORES // 4, 1)
     # Together they ask for more cores than there are, since a stage often waits on one long test.
     fair = min(2 * CORES // max(min(lanes, len(busy)), 1), CORES)
@@ -304,14 +307,15 @@ def run_all(chosen: list[Work], werror: bool) -> list[Stage]:
             return None
         return run(work, werror, max(int(CORES * BUSY.get(work, 1)), fair))
 
-    with ThreadPoolExecutor(1) as background, ThreadPoolExecutor(lanes) as pool:
+    with ThreadPoolExecutor(1 + len(LABS)) as beside, ThreadPoolExecutor(lanes) as pool:
         built = pool.submit(run, build, werror, CORES)
-        linting = [background.submit(run_after_build, lint)] if lint in chosen else []
-        started: list[Future[Stage | None]] = []
-        for group in busy + [last_release] * (system in chosen), [work for work in REAL_TIME if work in chosen]:
-            started += [pool.submit(run_after_build, work) for work in group]
-            wait(started)
-    stages = [built.result(), *(future.result() for future in started + linting)]
+        linting = [beside.submit(run_after_build, lint)] if lint in chosen else []
+        early = [pool.submit(run_after_build, work) for work in busy + [last_release] * (system in chosen)]
+        early += [beside.submit(run_after_build, work) for work in beside_busy if work in chosen]
+        stages = [built.result(), *(future.result() for future in early)]
+        stages += [run_after_build(work) for work in [*LABS, system]
+                   if work in chosen and work not in beside_busy]
+        stages += [future.result() for future in linting]
     stages += [run_after_build(work) for work in ALONE if work in chosen]
     return [stage for stage in stages if stage]
 
