@@ -375,6 +375,18 @@ TEST_F(OnePhone, AsleepItHasTheRoutesOfBothItsLeases) {
   EXPECT_TRUE(hosts(1, guest, kAddress) && hosts(1, guest, kOther));
 }
 
+TEST_F(OnePhone, ClonesThatUseOneLeaseEachKeepTheirOwnRoutes) {
+  split();
+  join(1, kOther, 2);
+  mend(1);
+  run(3s);
+  Phone& clone = twin.emplace(guest);
+  clone.address = kAddress;
+  roam(clone, 0);
+  run(500ms);
+  EXPECT_FALSE(run_until(10s, [&] { return !hosts(0, clone) || !hosts(2, guest, kOther); }));
+}
+
 // Across a split, a phone is given the two addresses in turn, and one of them loses. It then roams asleep.
 struct TwoLeases : OnePhone {
   Phone& roam_asleep(Ipv4 first, Ipv4 second) {
