@@ -343,10 +343,13 @@ Verdict Presence::seek(Station& station, Ipv4 address) {
   if (where.heard < context_.now - kFresh && other == kSelf && located.kind == Located::Kind::here &&
       helpers_.routes.has_other_origin(address))
     return wait_until(context_.now + kShortWait);
-  const bool own = names(best_location(station, address).phone, station.phone, address);
+  // A phone that hovers between two lampposts arrives each time.
   if (lost && where.arrived < where.displaced) {
+    const bool own = names(best_location(station, address).phone, station.phone, address);
     if (!station.take_backs.try_spend(context_.now))
       return wait_until(station.take_backs.ready_at(context_.now, 1));
+    if (own && other != kSelf && where.displaced > context_.now - kAnswerWait)
+      clones_.suspect(station.phone, address, other);
     // Two phones use one address on credit. Each gets a lease of its own if it is made to ask.
     if (!own && station.use.standing(address).unclaimed()) {
       if (station.last_shared > context_.now - kMerge) {
@@ -356,8 +359,6 @@ Verdict Presence::seek(Station& station, Ipv4 address) {
       station.last_shared = context_.now;
     }
   }
-  if (lost && own && other != kSelf && where.displaced > context_.now - kAnswerWait)
-    clones_.suspect(station.phone, address, other);
   announce(station, address);
   return Verdict::take;
 }
