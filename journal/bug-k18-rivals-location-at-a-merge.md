@@ -1,4 +1,6 @@
-# K18, open: at a merge, a rival's location takes a firm phone's packets
+# K18: at a merge, a rival's location takes a firm phone's packets
+
+**Mended since:** see [locations-name-their-phone.md](locations-name-their-phone.md). This is the record of 0.4.0.
 
 **Found by** the audit. The promises tester (a model) showed it on real daemons: a sleeper 10 hops of 20 ms from the merge got nothing for 0.77 s.
 

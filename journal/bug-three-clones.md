@@ -1,6 +1,6 @@
 # Three phones with one MAC address do not settle
 
-**Found by** the explorer, seed 970045148, with plain routes. **Open.** It has not been shown on real daemons.
+**Found by** the explorer, seed 970045148, with plain routes. **Mended since,** as [silent-phones.md](silent-phones.md) says. It has not been shown on real daemons.
 
 **How it showed.** Two of their routers took the route from each other about once a second, to the end of the run. Both reported the clone.
 

@@ -1,0 +1,46 @@
+# A location names its phone, and a rival's is held back
+
+## The problem
+
+At a merge, the later location of an address wins. If that was a squatter's or a tentative rival's, a firm lease lost its packets until its router heard, and took the route back.
+In `squatter-takes-no-firm-route` and `tentative-rival-takes-no-firm-route`, a call lost 4.5% and 4.25% of 8 s. The [first attempts](bug-k18-rivals-location-at-a-merge.md) failed because a squatter looks like a phone that has crossed the split.
+
+Routes cannot loop only because all routers put an address's locations in one order. Claims differ from router to router during a merge, so no order may depend on them.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| One location for each address and phone; follow the winner's | Reasoned through. A router that has the claim and one that lacks it follow different locations, and can point at each other until the claim arrives. |
+| Put the claim's rank in the location, and order by that first | Reasoned through. A phone that crossed the split has no rank there, so its old location takes its packets. |
+| Refuse the rival's location | Reasoned through. It makes no loop if the record is never passed on. But the router could not vouch for that log, and tables never agree if the firm phone's router is dead. |
+| Name the phone, and take the route back without asking | Built. Alone it gains nothing in those two calls: the loss is the time that the location takes to reach the firm phone's router. It is what lets [contests go](silent-phones.md). |
+| **Also hold the rival's log until the firm phone's router has outbid it** | Chosen. Neither call loses a packet. |
+
+A hold only delays a record, as a slow link might. The order is unchanged, so the proof is too. The price is that the rival's router's later locations wait for a round trip, and 3 s at most, in a merge that is allowed 10 s.
+The firm phone's router answers even if the phone has left. Otherwise each router along the way would wait its 3 s in turn.
+
+## Bytes
+
+| Name | Cost |
+|---|---|
+| The MAC address | 6 bytes, on a record of under 4 |
+| One bit on each record, and 15 more for a phone with no undisputed firm lease | Built. A flooded roam rose to 4 bytes, which `Codec.AFloodedRoamTakesUnderFourBytes` caught. |
+| **The same, but only in a run that has such a phone** | Chosen. An ordinary roam pays nothing. `Location` stays at 12 bytes. |
+
+## What the explorer found
+
+Leaving the firm holder unnamed was the source of three of four faults. "The firm holder" means whoever the publisher thought it was.
+
+| Scenario | Fault | Fix |
+|---|---|---|
+| `found-firm-rivals-location-precedes-its-claim` | A firm rival's location was taken for the sleeper's own, once and for all. | Whose it is, is worked out anew at each look. |
+| `found-revocation-makes-a-roam-look-like-a-rivals` | A tentative rival's revocation looks like a firm one's. The phone's old router took the route back. | A location is named whenever its address has any other phone's record. |
+| `found-one-router-alone-knows-a-former-holder` | One router still had a lapsed claim, and fought the phone's own locations for 4 s. | A take-back from a named location is named. |
+| `found-usurper-in-an-express-handover` | Outbidding at once reused the buffer of the run that was being taken, and a log lost records. | The warning waits for a timer. |
+
+The model was not used: it has no locations. The simulator looks for loops in the tables throughout each run.
+
+## What is left
+
+There is no hold with plain routes, or against a rival whose own lease is firm. One rival in 32,767 has the firm phone's hash. In each case the packets go astray as before, until the firm phone's router hears.
