@@ -41,7 +41,23 @@ A prefix from a recalled claim is advertised for 300 s, since Android ignores on
 so it had not caught up, and it published its disk only after that. The wait spares the flood what others have, but nothing bounded it. A recalled claim does no harm if it comes early, so the wait now ends after 3.5 s.
 That router's phones still wait for the catch-up, which is the known issue of a start behind a very slow link.
 
+## Leases that a recording found missing
+
+A record of 0.4.0 with no allowances had leases missing in 54 looks, and ended early 32 times, none traced. That record is gone, so two new ones were made, of 21 daemons for 11 minutes in all.
+They had power cuts, splits and old disks, in a /17 and a /24.
+
+| Finding | Count | Trace |
+|---|---|---|
+| A table lacks a lease, or its last renewal, after its granter's death | 64 of 9,025 | In all 64 every router had lost power, and the granter was still off. No lease was missing in 7,082 looks where a router that had it stayed up or all were back, nor in 15,223 after a merge. |
+| A table lacks a lease of its own fragment | 2 of 98,817 | One lease, which had just lost a conflict. |
+| A lease ends early, with no rival that a phone still held | 22 of 1,651 | In 17 the phone had been parted from its granter. Five lost a conflict to a lease from across a split that [had been released](releases.md). |
+
+So none was a lease that a disk had lost. Of the 17, only the fact of the parting was checked.
+
 ## Cost
+
+A recalled claim changes rank when its running record comes. So at a merge, two routers can name different winners for as long as the second of two rivals' records is on its way: 4 ms in `explore --conflicts --first 630102974`.
+A promotion has always done the same. The `lease` event now says whether a claim is recalled, so the lab takes that for news too.
 
 A file with no deadlines, as 0.3.0 wrote, gets them by the present clock. So a dead lease from one runs for up to a lease length, and loses to running ones.
 If the whole district loses power in that time, both are recalled, and the generation decides. Four tests of the old rank after a blackout went.

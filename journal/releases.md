@@ -9,6 +9,7 @@ another for INIT-REBOOTs, a raised generation for a lease from a disk, a limit o
 The model needs `consultation` only for a renewal in a lease's last seconds, and `fresh_nonce` only for a late DECLINE.
 
 **Cost.** A released address stays taken for up to a lease length, so releases do not relieve a full pool, and `find` names the phone meanwhile.
+It also still wins a conflict, as the lease of a phone that walked away does. In 1,651 leases of two recordings under faults, five phones were renumbered at a merge for a lease that had been released on the other side.
 
 | Option | Why it lost |
 |---|---|

@@ -76,13 +76,15 @@ class Conflict {
   bool differ(RouterIndex a, RouterIndex b, Duration t) const {
     const auto news = [&](const TableEvent* event) {
       if (event->kind == EventKind::conflict || event->kind == EventKind::location) return false;
-      const auto repeats = [&](const TableEvent* old) {
-        return old->t < event->t && old->kind == event->kind && old->phone == event->phone &&
-               old->firm == event->firm;
-      };
-      return t - timeline_.known_limit() < event->t && event->t <= t &&
-             (event->kind != EventKind::lease ||
-              std::ranges::none_of(inquiry_.said.about(address_, event->router), repeats));
+      if (event->t <= t - timeline_.known_limit() || event->t > t) return false;
+      // A restart forgets a running claim, whose return then changes the rank of the one from the disk.
+      const TableEvent* last = nullptr;
+      for (const TableEvent* old : inquiry_.said.about(address_, event->router)) {
+        if (old->t < event->t && old->kind == event->kind && old->phone == event->phone &&
+            old->firm == event->firm)
+          last = old;
+      }
+      return event->kind != EventKind::lease || last == nullptr || last->recalled != event->recalled;
     };
     return inquiry_.winner(a, address_, t) != inquiry_.winner(b, address_, t) && timeline_.bound(a, b, t) &&
            std::ranges::none_of(inquiry_.said.about(address_), news);

@@ -153,6 +153,7 @@ struct TableEvent {
   uint32_t version = 0;
   EventKind kind{};
   bool firm = false;
+  bool recalled = false;
 };
 
 // A router's `ready`, `neighbour_up`, `neighbour_down` or `problem`.

@@ -89,7 +89,8 @@ void Site::report(const Event& event) {
                          event.router == RouterId{} ? kNone : router_of(event.router),
                          event.version,
                          kind,
-                         event.firm};
+                         event.firm,
+                         event.recalled};
   shard_.tracer().on_table_event(entry);
   if (kept) shard_.log().table_events.push_back(entry);
 }

@@ -111,6 +111,7 @@ void list(Event& event, auto&& field) {
   if (kind == location || kind == clone) field("router", event.router);
   if (kind == location || kind == lease) field("version", event.version);
   if (kind == lease) field("firm", event.firm);
+  if (kind == lease) field("recalled", event.recalled);
   if (kind == conflict) field("other", event.other);
 }
 

@@ -29,6 +29,7 @@ struct Event {
   RouterId router;
   uint32_t version = 0;
   bool firm = false;
+  bool recalled = false;    // from a disk
   std::string_view detail;  // valid during the call only
 };
 

@@ -216,7 +216,8 @@ void Router::Parts::on_claim_merged(const Claim& record, Anchor origin) {
                          .address = record.address,
                          .phone = record.phone,
                          .version = std::max(record.renewed, record.ended_at),
-                         .firm = record.firm()});
+                         .firm = record.firm(),
+                         .recalled = record.recalled()});
   }
   leases.on_claim_merged(record);
   routes.on_claim_merged(record);
