@@ -11,17 +11,17 @@ Fifteen minutes are 480 core-minutes, so the work itself had to shrink, however 
 
 | Core-minutes, with empty caches | Before | After |
 |---|---|---|
-| clang-tidy | About 200, from four files | About 90, from 29 |
+| clang-tidy | About 200, from four files | About 90: the larger half of the files took 55 |
 | Sanitized build, and its tests | 52, and about 55 | 36 and 36 |
 | MIPS: libraries, build and tests | 2, 25 and 23 | 2, 24 and 23 |
-| arm64 | Not measured | 2, 23 and about 20 |
+| arm64 | Not measured | 2, 23 and 17 |
 | `build/`, and `unit` | 38 and 11 | The same |
 | `tools` | About 37 | 14 |
 | `radio`; the last release; `fuzz` | 13; 12; 10 | 13; 12; 11 |
-| `system`, `procs` and `audit` | 13 | The same |
-| All | About 540 | About 370 |
+| `system`, `procs` and `audit` | 32 | The same |
+| All | About 560 | About 380 |
 
-The rest was waiting. `system`, `procs`, `audit` and the linters ran one after another, and the first three use three or four cores between them.
+The rest was waiting. `system`, `procs`, `audit` and the linters ran one after another, and the first three use under ten cores between them.
 
 ## What each change gained alone
 
@@ -77,7 +77,7 @@ A scenario's expected times and rates count as deadlines, and its expected count
 
 ## Failures by chance
 
-The lab's tests ran six times beside the other work, and `system` twice. Eight lab runs were void, all at a load of 65 or more.
+The lab's tests ran seven times beside the other work, and `system` twice. Eight lab runs were void, all at a load of 65 or more.
 
 - **Two system tests read a state once** that the daemon reaches a moment later: a hub that it makes anew, and the second of two deleted interfaces. They now wait for it.
 - **`named-address-once-a-former-owner-is-back`** broke `small_fragment` in 6 of 17 valid runs, and on none of 300 seeds in the simulator. A phone asks 10.25 s after a router is started, and the others wait 10 s from
@@ -85,6 +85,9 @@ The lab's tests ran six times beside the other work, and `system` twice. Eight l
   instants, but the router returns by a link. That passed 14 of 14 runs, and gives a tentative lease if the phone asks 0.5 s sooner.
 - **`absent-loser`** failed once, at a load of 87. It needs one side's leases to be the later by the sides' own clocks, and they were later by 1.4 s. A side's clock starts with its first router, and in that warm-up one router
   was ready well before the other 23. That cause is inferred, from the history: only the closest pair of leases came out reversed. The margin is now 5.4 s.
+
+**Still open.** No void rule sees a router whose start the machine delays. At a load of 110, with others making namespaces, `power-cut-and-lost-disk` caught up in 6.5 s where 3.7 is usual, and failed as a valid run.
+The lab could time its own part of each start, but a large run that restarts hundreds of routers would then be void too, and that was not measured. In the same run the audit broke `small_fragment.served` once, which is not traced.
 
 ## Seeds
 
