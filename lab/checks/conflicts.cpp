@@ -37,10 +37,17 @@ class Conflict {
  private:
   template <typename... Args>
   bool fail(Duration t, fmt::format_string<Args...> format, Args&&... args) {
-    inquiry_.miss(Check::conflict_settled, t, "{} and {} share {} since t={:.3f}: {}",
-                  inquiry_.phone(holds_[0]->phone), inquiry_.phone(holds_[1]->phone), to_string(address_),
-                  to_seconds(arose_), fmt::format(format, std::forward<Args>(args)...));
+    inquiry_.violate(Check::conflict_settled, t, "{} and {} share {} since t={:.3f}: {}",
+                     inquiry_.phone(holds_[0]->phone), inquiry_.phone(holds_[1]->phone), to_string(address_),
+                     to_seconds(arose_), fmt::format(format, std::forward<Args>(args)...));
     return false;
+  }
+
+  // A failure that is only a missed deadline.
+  template <typename... Args>
+  bool miss(Duration t, fmt::format_string<Args...> format, Args&&... args) {
+    ++inquiry_.verdict.missed_deadlines;
+    return fail(t, format, std::forward<Args>(args)...);
   }
 
   // Those at which something may fall due while both leases are in force.
@@ -94,7 +101,7 @@ class Conflict {
     std::map<RouterIndex, RouterIndex> firsts;  // by fragment
     for (const RouterIndex router : due) {
       const PhoneIndex winner = inquiry_.winner(router, address_, t);
-      if (winner == kNone) return fail(t, "{} has named no winner", inquiry_.router(router));
+      if (winner == kNone) return miss(t, "{} has named no winner", inquiry_.router(router));
       const RouterIndex other = firsts.try_emplace(timeline_.fragment(router, t), router).first->second;
       if (differ(router, other, t)) {
         return fail(t, "{} says that {} won, and {} that {} did", inquiry_.router(router),
@@ -129,7 +136,7 @@ class Conflict {
     const Use* use = inquiry_.ledger.use_at(hold.phone, t);
     const Stay* stay = losing(hold, due, t - kTimeToThrowOff, t);
     if (stay != nullptr && use != nullptr && use->begin + kTimeToThrowOff <= t) {
-      return fail(t, "{} lost, and {} has not deauthenticated it", inquiry_.phone(hold.phone),
+      return miss(t, "{} lost, and {} has not deauthenticated it", inquiry_.phone(hold.phone),
                   inquiry_.router(stay->router));
     }
     const Duration asked = t - refuse_limit();
@@ -144,7 +151,7 @@ class Conflict {
     const bool may_be_firm = strength_of(inquiry_, bids, t) == Strength::firm ||
                              (inquiry_.scenario.routers.size() >= kQuorum && !stayed(hold, *stay, asked));
     if (may_be_firm && !inquiry_.has_quorum(stay->router, asked, t)) return true;
-    return fail(t, "{} lost, and {} has not refused it", inquiry_.phone(hold.phone),
+    return miss(t, "{} lost, and {} has not refused it", inquiry_.phone(hold.phone),
                 inquiry_.router(stay->router));
   }
 

@@ -26,7 +26,7 @@ def desk() -> Iterator[Desk]:
 
 
 @pytest.mark.lab  # for a stage that has root
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_an_old_lease_file_opens_whole_and_outlives_its_rewriting(desk: Desk, version: str) -> None:
     def check_table() -> None:
         table = desk.table()

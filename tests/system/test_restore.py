@@ -48,6 +48,28 @@ def test_restore_ends_only_after_the_merged_files_are_synced(net: Network) -> No
         assert re.search(order, calls.read_text(), re.S | re.M), name
 
 
+def test_a_restore_onto_a_full_disk_fails_and_loses_nothing(net: Network) -> None:
+    router, _ = net.line(2, state_dir="/run/flash/state")
+    router.run("mkdir /run/flash")
+    router.run("mount -t tmpfs -o size=256k tmpfs /run/flash")
+    net.start(router)
+    earlier = use(net, router, 1)
+    router.kill()
+    router.run("mv /run/flash/state backup")
+    net.start(router)
+    own = use(net, router, 2)
+    router.attempt("dd if=/dev/zero of=/run/flash/ballast")
+    done = restore(router, "backup")
+    assert done.returncode != 0 and "No space left" in done.stderr, done.stderr
+    router.stop()
+    router.run("rm /run/flash/ballast")
+    net.start(router)
+    assert kept_by(router) == own
+    assert restore(router, "backup").returncode == 0
+    cut_the_power(net, router)
+    assert kept_by(router) == earlier | own
+
+
 def test_a_lost_disk_gets_its_id_history_and_list_of_routers_back(net: Network) -> None:
     keeper, dead = routers = net.line(2, history_days=1)
     net.start(*routers)

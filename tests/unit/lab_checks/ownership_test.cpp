@@ -303,6 +303,22 @@ TEST(ConflictSettled, ThrowsOffTheLoserWithinTenSecondsOfTheMerge) {
   });
 }
 
+TEST(ConflictSettled, TakesTwoWinnersForNoMissedDeadline) {
+  for (const bool differ : {false, true}) {
+    Trial trial(24, split(1, 40, 11));
+    trial.stands(19s, 1, 23);
+    trial.acks(10s, 0, 0);
+    trial.acks(20s, 1, 23);
+    const Verdict before = trial.verdict();
+    trial.names_winner(41s, 0);
+    if (differ) trial.record.table_events.push_back({42s, 5, kAddress, 1, 0, kNone, 0, EventKind::conflict});
+    const Verdict verdict = trial.verdict();
+    EXPECT_TRUE(says(trial, differ ? "says that" : "has not deauthenticated"));
+    EXPECT_EQ(verdict.violations.size() - verdict.missed_deadlines,
+              before.violations.size() - before.missed_deadlines + differ);
+  }
+}
+
 TEST(ConflictSettled, ThrowsOffALoserThatNeverStandsStill) {
   Trial trial(24, split(1, 40, 11));
   trial.acks(10s, 0, 0);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "ownership/ring.hpp"
 #include "unit/leasing/old_files.hpp"
 #include "unit/roaming/street.hpp"
@@ -73,6 +75,65 @@ TEST_F(Upgrade, ARunningLeaseIsKeptAndRenewedAsFirm) {
   expect_holder(*first);
   EXPECT_EQ(lease(10, *first).state, LeaseView::State::firm);
   EXPECT_GT(lease(10, *first).remaining, 58min);
+}
+
+// After a blackout both leases are recalled, and the dead one has the higher generation.
+struct UpgradeExpectedToFail : Upgrade {
+  void expect_loss_in_a_blackout(const Phone& holder) {
+    cut_power();
+    run(15s);
+    const bool kept = lease(5, holder).holder;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+  }
+  void expect_loss_to_a_lease_that_had_lost(const Buffer& disk) {
+    const Phone& next = next_holder();
+    posts[0].disk = disk;
+    start(0);
+    expect_holder(next);
+    expect_loss_in_a_blackout(next);
+  }
+  // Its stamps are far ahead of the next lease's, as no lease carries the clock through the upgrade.
+  Buffer backup_of_a_renewal() {
+    grow_older(30min);
+    ask_for_lease(*first);
+    run(3s);
+    return without_deadlines(posts[0].disk);
+  }
+};
+
+TEST_F(UpgradeExpectedToFail, ADeadLeaseOfARouterThatMissedItStillLosesAfterABlackout) {
+  posts[0].router.reset();
+  const Buffer disk = without_deadlines(posts[0].disk);
+  grow_older(2h);
+  expect_loss_to_a_lease_that_had_lost(disk);
+}
+
+TEST_F(UpgradeExpectedToFail, ADeadLeaseFromABackupStillLosesAfterABlackout) {
+  const Buffer backup = without_deadlines(posts[0].disk);
+  upgrade_with_no_lease();
+  expect_loss_to_a_lease_that_had_lost(backup);
+}
+
+TEST_F(UpgradeExpectedToFail, ADeadRenewalFromABackupStillLosesAfterABlackout) {
+  const Buffer backup = backup_of_a_renewal();
+  upgrade_with_no_lease();
+  expect_loss_to_a_lease_that_had_lost(backup);
+}
+
+TEST_F(UpgradeExpectedToFail, ADeadLeaseThatIsRestoredInABlackoutTakesNoAddress) {
+  const Buffer backup = backup_of_a_renewal();
+  upgrade_with_no_lease();
+  const Phone& next = next_holder();
+  posts[0].disk = backup;
+  expect_loss_in_a_blackout(next);
+}
+
+TEST_F(UpgradeExpectedToFail, ALeaseFromBeforeEveryDiskWasLostStillLosesAfterABlackout) {
+  const Buffer backup = posts[0].disk;
+  for (Post& post : posts) post.disk.clear();
+  cut_power();
+  run(15s);
+  expect_loss_to_a_lease_that_had_lost(backup);
 }
 
 }  // namespace

@@ -326,8 +326,8 @@ TEST(Codec, EveryRunSurvivesTheWire) {
                         state, any() == 3};
         record.claim.nonce = round % (1 << Claim::kNonceBits);
         if (record.claim.ended()) record.claim.ended_at = record.version + any();
-        if (run.lane == kLocations && any() % 2 == 0) record.phone = tag_of(Mac::of(any()));
       }
+      if (run.lane == kLocations && any() % 2 == 0) record.phone = tag_of(Mac::of(any()));
       run.records.push_back(record);
     }
     run.to += any() / 64;
