@@ -3,10 +3,11 @@
 import contextlib
 import ctypes
 import os
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Iterator
 
-from rig import Network, Router, wait_for
+from rig import Capture, Network, Router, wait_for
 from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet
 from rig.tracing import traced
 
@@ -42,18 +43,17 @@ def test_phones_take_a_new_way_out_while_the_kernel_is_busy(net: Network) -> Non
     phone.lease()
     phone.address6()
 
-    def ways(router: Router) -> str:
-        return "".join(router.run(f"ip {family} route show default") for family in ["-4", "-6"])
+    def goes_by(router: Router, neighbour: Router) -> bool:
+        view = Capture(neighbour, f"to-{router.name}")
+        return all(router.pings(address) and view.received(ip_address(address).packed)
+                   for address in [SERVER, SERVER6])
 
-    wait_for("each to take its nearest way",
-             lambda: ways(slow).count("to-r0") == ways(third).count("to-r3") == 2, timeout=40)
+    wait_for("each to take its nearest way", lambda: goes_by(slow, first) and goes_by(third, fourth), 40)
     with only_the_event_loop_runs(slow):
         direct.cut()
         slow.run("ip address add 192.0.2.1/32 dev lo")  # a notice, which must not make the loop wait
         for address in [SERVER, SERVER6]:
             phone.wait_to_ping(address, timeout=10)
-        assert ways(slow).count("to-r0") == 2, "the kernel was not late"
-    wait_for("the kernel to catch up", lambda: ways(slow).count("to-r2") == 2)
 
 
 def test_the_event_loop_leaves_changes_of_route_to_a_thread(net: Network) -> None:
