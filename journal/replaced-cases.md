@@ -27,3 +27,59 @@ An earlier copy of N20's script timed out at an address that `routers` listed. T
 | An abandoned location [comes back under any running claim](bug-long-stay-sleeper-is-retired.md) | Read by that fix's tester (a model). The old assertion required the fault, and the new one is as strict for the new rule. | |
 
 The other changes take away a mark, add cases or move code.
+
+## Tests and checks that changed for 0.5
+
+The reader was a model that wrote none of the changes. It read the differences from 81da8e1, and not only the authors' lists.
+Of the rewritten tests of history, holds and the border's firewall it compared mostly the names. *Withdrawn* means that the design no longer promises what the test asked for.
+
+### Checkers
+
+| Change | Why | Verdict |
+|---|---|---|
+| `address_kept` allows one deauthentication of a sleeper in [four situations](../docs/promises.md#allowances) | Routers no longer date a phone to 0.1 s. | Looser, by the design's rule. Each situation has a hand-made record on both sides of its bound; the reader added two. `found-clock-lags-over-slow-hops` and `found-sleeper-roams-twice-over-a-slow-link` pass only by it. |
+| A sleeper with a lost claim may be thrown off again, at gaps that double | The same | Looser, by the design's rule. The check does not end this when the lost claim runs out. |
+| A RELEASE ends no claim, in the lab, the audit and the model | Withdrawn | Looser: a released lease now excuses a refusal or a full pool until it runs out. Neither the lab nor the audit checks that delivery stops; a unit test and the real DHCP clients' test do. |
+| A claim that turns from recalled to running is news, on which routers may differ for 5 s | It changes the claim's rank. | Looser by the allowance that a promotion already had. |
+| `may_be_full` lost its branch for declines; a share leaves out smaller pools' broadcast addresses | The branch never ran. Those addresses are not handed out. | As strict. |
+| `miss` beside `violate` | Void runs | It excused two routers that name different winners, and a refusal that none reported. Both fail a void run again. An outage that never ends is still only a miss. |
+| `connection_kept` | New | It can fail: `walk-between-providers` does. It does not check that a connection whose border is lost is ended. |
+| The model's `without_fresh_nonce` and `without_consultation` | They used releases. | As strict. Each has a search with the same bounds that holds. |
+
+### The test runner
+
+| Change | Verdict |
+|---|---|
+| A void run is counted apart, and no longer fails `./test` | Looser, as was intended. Nothing bounds how many are void, and the audit's deadlines have no twin in the simulator. `./test timing` is as strict as before, but only if someone runs it. |
+| Stages, scenarios and broken routers | None is gone. All 29 broken routers were caught; five breaks follow their code. |
+| Fuzzers and property tests have fixed seeds | More runs than 20 s gave, but the same ones each time. |
+| `sanitized` is built by clang++ | As strict. GCC's sanitizers no longer run. |
+| clang-tidy skips system headers and other platforms' checks, and remembers passes | As strict here. With a pass remembered, it found faults that were planted in a header and in the source. |
+| `tests/last-release` moved to 0.4.0 | A folder with 0.3.0's objects could look up to date. It is now emptied. |
+| The cross-built `example_configuration` expects qemu-user's error | Looser: the check of routing rules is not reached there. |
+
+### Tests, scenarios and cases
+
+| What went or changed | Why | In its place | Verdict |
+|---|---|---|---|
+| Four blackouts after a dead lease from a file of 0.3.0 | They passed in 0.4.0, and fail now. | Nothing | **Looser.** They are back as `UpgradeExpectedToFail.*`, with a fifth on today's files, and are a known issue. |
+| `named-address-once-a-former-owner-is-back` left the real daemons | It met an open bug in 6 runs of 17. | The same with a mended link for a start | **Looser.** It still runs in the simulator, and the bug has its expected failure. |
+| `absent-loser` is 4 s later | It assumed that two sides' clocks start within 1.4 s. | | As strict. The old timing passes in the simulator, as `absent-loser-of-an-early-grant`. |
+| Seed 3 of the crowd among slow routers | It no longer fails. | Seed 19 is expected to fail, and 3 must hold. | As strict. `ten-routers-never-at-once` likewise tries 20 seeds for its failure. |
+| That a release stands; lengthened claims | Withdrawn | The same stalls with a DECLINE; `Releases.*` | As strict for a DECLINE. |
+| `full-pool`, `residents-left-unserved`, `released-lease-on-a-disk` | They freed addresses by releases. | Expiry; no reuse | As strict. |
+| `firm-loser-gets-a-second-address` | The same | 6 phones that name addresses, for 39 | A smaller load with the same expectations. Its broken router is caught. |
+| An abandoned location comes back | Withdrawn | Retirement is final. | As strict. |
+| `RereadList`, contests, and clearing in `Associations` | Withdrawn | `CoarseList`, `Recall`; phones that obey a deauthentication | As strict on the route. They allow one reconnection. |
+| Messages that are cut short | Trailing fields take defaults. | Cuts inside a field | As strict. |
+| `Stream.NumbersWrap` | Numbers have 32 bits. | The receiver alone at the wrap | Looser: no sender wraps. |
+| A location's tag in `Codec.EveryRunSurvivesTheWire` | New | | Its line could never run. It does now. |
+| Every `netlink` case, and `lags` | Withdrawn | `test_phones_take_a_new_way_out_while_the_kernel_is_busy` | As strict for phones. It read a route that names no neighbour any more, and now watches packets. |
+| A lamppost's own refusals and firewall | Withdrawn | The same on a border | As strict there. |
+| `border.nft`, an idle link with no gateway, `Conversation`, `MarkedRoute` | Withdrawn | `test_border_firewall.py`, `test_way_out.py` | As strict, but a public LAN with no firewall is now tried only behind a plain route, and not a rule. |
+| Certainty in `history`, with the operator tester's eight cases and the load tester's desk | Withdrawn | Leases, gaps and routers out of reach | As strict for the new rule. None runs under load. |
+| Copying a backup over live files | Withdrawn | `test_restore.py` | As strict. The full disk had no successor, and has one now. |
+| Keys by a switch; edits after `--stage`, with the operator tester's two cases | Withdrawn | `test_hold.py` | As strict. |
+| Missed, undone and unlike switches; counts of crashes | Moved to virtual time | `Switchover.*`, `HoldTest.*` | The same histories, but most no longer on real daemons. |
+| The upgrade from 0.3.0, and the way back | Withdrawn | The same with 0.4.0 | As strict. No test then read a lease file that 0.3.0 wrote; `test_old_disks.py` now does. |
+| Three system tests wait for a state that they read once | They raced. | | As strict: none had a deadline. |

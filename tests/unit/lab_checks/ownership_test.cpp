@@ -230,6 +230,40 @@ TEST(AddressKept, LetsASleeperBeThrownOffOnceIfItWasAtAnotherRouterJustBefore) {
   EXPECT_EQ(violations(true, 100ms, 2), 1);
 }
 
+TEST(AddressKept, LetsASleeperBeThrownOffOnlyJustAfterTheStartOfARouterThatMissedItsVisit) {
+  const auto violations = [](Duration visit, Duration thrown_off) {
+    Trial trial(4, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60}
+{"t": 20, "do": "kill", "routers": [3], "power": false}
+{"t": 40, "do": "start", "routers": [3]})");
+    trial.acks(10s, 0, 0);
+    trial.spreads(10s, 10s);
+    trial.stands(visit, 0, 3);
+    trial.stands(26s, 0, 1);
+    trial.sees(thrown_off, 0, 1, Saw::deauth);
+    return trial.violations(Check::address_kept);
+  };
+  EXPECT_EQ(violations(22s, 45s), 0);
+  EXPECT_EQ(violations(22s, 39s), 1);
+  EXPECT_EQ(violations(22s, 60s), 1);
+  EXPECT_EQ(violations(16s, 45s), 1);
+}
+
+TEST(AddressKept, LetsASleeperBeThrownOffForARivalOnlyUntilItsLastRouterKnowsThatItLeft) {
+  const auto violations = [](bool rival, Duration thrown_off) {
+    Trial trial(3, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})");
+    trial.stands(5s, 0, 0);
+    trial.acks(10s, 0, 0);
+    trial.spreads(10s, 10s);
+    if (rival) trial.stands(29s, 1, 1);
+    trial.stands(30s, 0, 2);
+    trial.sees(thrown_off, 0, 2, Saw::deauth);
+    return trial.violations(Check::address_kept);
+  };
+  EXPECT_EQ(violations(true, 31s), 0);
+  EXPECT_EQ(violations(true, 33s), 1);
+  EXPECT_EQ(violations(false, 31s), 1);
+}
+
 TEST(AddressKept, LetsASleeperThatCrossedASplitBeThrownOffOnlyAtTheMerge) {
   for (const Duration t : {39s, 41s, 51s}) {
     Trial trial(24, R"({"t": 14, "do": "sleep", "phone": 0, "seconds": 60})" + ("\n" + split(15, 40, 11)));
