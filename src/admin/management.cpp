@@ -16,6 +16,12 @@ std::vector<Prefix> outbound_addresses(const Pool& pool, uint32_t hardware) {
   return addresses;
 }
 
+std::vector<Prefix> outbound_ranges(const Pool& pool) {
+  std::vector<Prefix> ranges = outbound_addresses(pool, 0);
+  for (Prefix& range : ranges) range.length -= 24;  // the bits of an id
+  return ranges;
+}
+
 Management::Management(Context& context, const babel::Speaker& speaker, const mesh::Mesh& mesh)
     : context_(context), speaker_(speaker), mesh_(mesh) {
   // Packets for a router that is down must not follow a default route.

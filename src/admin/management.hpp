@@ -12,6 +12,8 @@ inline constexpr Prefix kOutboundRange{.v4 = true, .length = 8, .bytes = {240}};
 // That range, and the next, which a border lends to phones whose addresses are its own too.
 inline constexpr Prefix kBesidePool{.v4 = true, .length = 7, .bytes = {240}};
 std::vector<Prefix> outbound_addresses(const Pool& pool, uint32_t hardware);
+// Those of all routers.
+std::vector<Prefix> outbound_ranges(const Pool& pool);
 
 // Routes each router's addresses along the mesh's own route to that router, so the addresses need
 // no announcements.

@@ -183,6 +183,8 @@ void Chains::accept_for_resolvers() {
 
 void Chains::accept_wanted_inbound() {
   rule("ct state established,related accept");
+  for_each_family(admin::outbound_ranges(settings_.pool),
+                  "{0} daddr {1} counter drop comment \"unasked, for a router's outbound address\"");
   for (const std::string& name : policy_.inbound_from) rule("iifname \"{0}\" accept", name);
 }
 

@@ -51,6 +51,12 @@ INLINE int leave_to_daemon(__sk_buff* frame) {
   return answered ? helper<BPF_FUNC_redirect>(frame->ifindex, __u64{0}) : drop(left_to_daemon);
 }
 
+INLINE bool to_gateways_mac(__sk_buff* frame) {
+  __u64 gateway = 0;
+  __builtin_memcpy(&gateway, tables.gateway_mac, ETH_ALEN);
+  return mac_at(frame, 0) == gateway;
+}
+
 // Runs after copy_access, so the daemon sees what the kernel must not answer.
 extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   if (frame->vlan_present != 0) return drop(not_ip);
@@ -61,9 +67,7 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   Packet packet;
   if (!packet.read(frame, ETH_HLEN)) return drop(not_ip);
   if (is_control(frame, packet)) return leave_to_daemon(frame);
-  __u64 gateway = 0;
-  __builtin_memcpy(&gateway, tables.gateway_mac, ETH_ALEN);
-  if (mac_at(frame, 0) != gateway || stays_on_link(packet)) return drop(not_for_phones);
+  if (!to_gateways_mac(frame) || stays_on_link(packet)) return drop(not_for_phones);
   if (!sent_by_holder(frame, packet)) return drop(wrong_source);
   const __u32 peer = index_of(packet, packet.destination);
   if (peer == kOutbound) return drop(management);
@@ -81,9 +85,20 @@ extern "C" SECTION("tc") int access_in(__sk_buff* frame) {
   return guard_router(frame, packet);
 }
 
+// With br_netfilter, the bridge would join these into a packet that is too long, and that only the kernel's
+// own forwarding may split again.
+INLINE bool is_phones_ipv6_fragment(__sk_buff* frame) {
+  __u8 next = 0;
+  Packet packet;
+  return frame->protocol == swapped<__u16>(ETH_P_IPV6) && frame->vlan_present == 0 &&
+         load(frame, ETH_HLEN + __builtin_offsetof(ipv6hdr, nexthdr), next) && next == IPPROTO_FRAGMENT &&
+         to_gateways_mac(frame) && packet.read(frame, ETH_HLEN) && sent_by_holder(frame, packet);
+}
+
 // A bridge gives frames for 01:80:c2:00:00:0x to the port's own stack, where access_in would not see them.
 // hostapd needs those that are not IP.
 extern "C" SECTION("tc") int port_in(__sk_buff* frame) {
+  if (is_phones_ipv6_fragment(frame)) return helper<BPF_FUNC_redirect>(tables.access, __u64{BPF_F_INGRESS});
   __u32 start = 0;
   if (!load(frame, 0, start) || start != swapped(0x0180c200U)) return kPass;
   Packet packet;

@@ -12,12 +12,14 @@ INLINE __u16 error_for(Snag snag, bool v6) {
   return v6 ? 0x0100 : 0x0301;  // unreachable
 }
 
-// Each pair of hosts has a share, so that one which draws errors does not take another's.
+// Each pair of hosts has a share, so that one which draws errors does not take another's. A phone chooses
+// its destinations, so it has one share for them all.
 INLINE bool may_send_error(__sk_buff* frame, const Packet& packet) {
   if (packet.payload == 0 || packet.is_icmp_error(frame) || (packet.v6 && tables.pool6 == 0)) return false;
   const __u32 pair = spread(spread(packet.source.words[1] + packet.source.words[3]) +
                             packet.destination.words[1] + packet.destination.words[3]);
-  return afford(tables.errors_paid[pair % kErrorShares], 100, 50);
+  const __u32 phone = index_of(packet, packet.source);
+  return afford(tables.errors_paid[(phone < tables.size ? spread(phone) : pair) % kErrorShares], 100, 50);
 }
 
 // Turns the packet into an error about it, from the gateway's address, and sends that as any other packet.

@@ -39,7 +39,8 @@ INLINE bool suits_resolver(__sk_buff* frame, const Packet& packet) {
 // Of the router itself, a phone may reach only the gateway's ping, the open ports, and a border's resolver.
 INLINE bool suits_router(__sk_buff* frame, const Packet& packet) {
   const __u32 index = index_of(packet, packet.destination);
-  if (index == kOutbound) return serves_a_flow(frame, packet);
+  // No phone can send there, and a provider's router may have an address inside the pool.
+  if (index == kOutbound) return packet.is_later_fragment() || packet.is_icmp_error(frame);
   const bool to_gateway = index == kGateway;
   if (to_gateway && packet.is_ping(frame)) return true;
   if (!to_gateway && tables.uplink != 0 && is_resolver(reach_of(packet.destination)) &&

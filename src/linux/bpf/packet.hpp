@@ -21,12 +21,13 @@ struct Packet {
   __u8 ttl;
   __u16 start;  // the header's first two bytes, which hold the DSCP
 
-  // False unless an IP header starts at `offset`.
+  // False unless an IP header starts at `offset`. Its version must be the frame's, since a tunnel's far end
+  // may go by that alone.
   __attribute__((always_inline)) bool read(__sk_buff* frame, __u32 offset) {
     v6 = frame->protocol == swapped<__u16>(ETH_P_IPV6);
     if (v6) {
       ipv6hdr header;
-      if (!load(frame, offset, header)) return false;
+      if (!load(frame, offset, header) || header.version != 6) return false;
       __builtin_memcpy(&source, &header.saddr, sizeof source);
       __builtin_memcpy(&destination, &header.daddr, sizeof destination);
       payload = offset + sizeof header;
@@ -43,6 +44,7 @@ struct Packet {
     }
     iphdr header;
     if (frame->protocol != swapped<__u16>(ETH_P_IP) || !load(frame, offset, header)) return false;
+    if (header.version != 4 || header.ihl * 4U < sizeof header) return false;
     source = {{0, 0, swapped(0xffffU), header.saddr}};
     destination = {{0, 0, swapped(0xffffU), header.daddr}};
     payload = (swapped(header.frag_off) & 0x1fff) == 0 ? offset + header.ihl * 4 : 0;

@@ -145,6 +145,7 @@ void Interfaces::on_look(Look& look, const std::string& error) {
   report_drift(look.outcome.drifted);
   if (look.listing.routes) listing_cost_ = look.cost;
   if (look.surroundings) follow(std::move(*look.surroundings));
+  kernel_.routes.lead_to_hub_from(networks_that_would_miss_phones());
   follow(std::move(look.outcome.state), look.breaks);
   kernel_.routes.compare(std::move(look.listing));
 }
@@ -173,6 +174,21 @@ void Interfaces::follow(Surroundings surroundings) {
   }
   surroundings_ = std::move(surroundings);
   publish(kernel_.programs.tables().has_rules, surroundings_.has_rules ? 1 : 0);
+}
+
+// A provider's subnet inside the pool would draw the answers of the hosts that phones may reach. The border's
+// own packets for that subnet come from the pool, or have no source yet, and must keep to the uplink.
+std::vector<Prefix> Interfaces::networks_that_would_miss_phones() const {
+  const Prefix& pool = kernel_.pool.ipv4;
+  const auto in_pool = [&](const Prefix& subnet) { return pool.contains(subnet); };
+  std::vector<Prefix> found;
+  if (std::ranges::none_of(surroundings_.uplink_subnets, in_pool)) return found;
+  for (const auto& [network, reach] : kernel_.programs.networks()) {
+    const bool reachable = reach != bpf::Reach::internet && reach != bpf::Reach::closed;
+    if (network.v4 && reachable && network.ipv4().value != 0 && !network.contains(pool) && !in_pool(network))
+      found.push_back(network);
+  }
+  return found;
 }
 
 void Interfaces::report_drift(bool drifted) {

@@ -67,6 +67,7 @@ class Interfaces {
   void on_look(Look& look, const std::string& error);
   void follow(InterfaceState state, const Notices::Breaks& breaks);
   void follow(Surroundings surroundings);
+  std::vector<Prefix> networks_that_would_miss_phones() const;
   void report_drift(bool drifted);
 
   const Roles roles_;

@@ -44,6 +44,18 @@ void Routes::lead_to_hub_from(const std::string& name) {
   for (const Prefix& pool : pools_) add({everything_like(pool), pool, name});
 }
 
+// The next comparison removes the rules that are no longer wanted.
+void Routes::lead_to_hub_from(const std::vector<Prefix>& networks) {
+  std::vector<Rule> wanted;
+  wanted.reserve(networks.size());
+  for (const Prefix& network : networks) wanted.push_back({network, pools_.front()});
+  if (wanted == network_rules_) return;
+  std::erase_if(rules_, [&](const Rule& rule) { return std::ranges::count(network_rules_, rule) != 0; });
+  network_rules_ = std::move(wanted);
+  for (const Rule& rule : network_rules_)
+    rules_written_ = netlink_.queue(add_rule(rules_.emplace_back(rule)));
+}
+
 void Routes::take_over() {
   in_charge_ = true;
   for (auto& [key, wanted] : routes_) write(wanted, set_route(key, way_of(wanted.target)));

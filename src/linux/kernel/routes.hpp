@@ -36,6 +36,8 @@ class Routes {
   void close_entrance(const std::string& name);
   // Packets for the pool from that interface go to the hub, even if another network overlaps the pool.
   void lead_to_hub_from(const std::string& name);
+  // So do those from these IPv4 networks, and no longer those from the last call's.
+  void lead_to_hub_from(const std::vector<Prefix>& networks);
 
   // Whether it is the pool or a part of it.
   bool in_pool(const Prefix& prefix) const;
@@ -89,6 +91,7 @@ class Routes {
   std::vector<Prefix> pools_;
   std::vector<Prefix> outbound_;
   std::vector<Rule> rules_;
+  std::vector<Rule> network_rules_;  // a part of those
   Netlink::Batch rules_written_ = 0;
   int hub_ = 0;
   bool in_charge_ = false;

@@ -1,0 +1,159 @@
+"""Packets and set-ups that the kernel's own forwarding took care of, and that the programs must too."""
+
+import contextlib
+import os
+import socket
+import struct
+
+import pytest
+
+from rig import GATEWAY_MAC, Capture, Network, Node, Phone, Router, wait_for
+from rig.border import POOL6, SERVER, SERVER6, add_border, add_internet, wait_for_state
+from rig.packets import IPV4, udp_packet
+from rig.waiting import repeating
+from test_beside_other_settings import ip, known_issue
+from test_border_firewall import online_phone, source_seen
+from test_forwarding import tunnel
+from test_guards_fail_closed import CLOSED, district, family_of, heard, listening, served_phone
+from test_provider_in_the_pool import behind_carrier
+from test_router_services import FOUND, looks_up, outbound, start_dnsmasq
+from test_rules_beside_a_border import LAN6, add_lan6
+
+MANAGEMENT = "fd5e:7a1d:e000::/64"
+LAN_RESOLVERS = ["192.168.1.1", "192.168.1.53"]  # the border, and a host on its LAN
+
+
+def datagram_arrives(sender: Node, receiver: Node, address: str, size: int) -> bool:
+    """The first tries may be spent on learning the path's MTU."""
+    with listening(receiver, address, CLOSED) as service, \
+            sender.socket(family_of(address), socket.SOCK_DGRAM) as out:
+        data = os.urandom(size)
+        for _ in range(6):
+            with contextlib.suppress(OSError):
+                out.sendto(data, (address, CLOSED))
+            if heard(service, 0.5):
+                return service.recv(size) == data
+    return False
+
+
+def test_an_ipv6_packet_in_a_frame_of_ipv4s_type_does_not_cross_a_tunnel(net: Network) -> None:
+    """The tunnel's far end goes by the packet's first four bits."""
+    border = add_border(net, add_internet(net), ipv6=POOL6, management=MANAGEMENT)
+    lamp, lan = net.router("lamp", ipv6=POOL6, management=MANAGEMENT), add_lan6(net, border)
+    with tunnel(border, lamp, mtu=1420):
+        phone = online_phone(net, border, lamp)
+        for node in [net.air, lamp]:  # br_netfilter checks IPv4 headers, where it is loaded
+            node.attempt("sysctl net.bridge.bridge-nf-call-iptables=0")
+        # Read as IPv4, this holds the TTL that a packet has in the mesh, then the source and the destination.
+        both = b"\xfe\xfd\0\0" + socket.inet_aton(phone.address) + socket.inet_aton(SERVER) + bytes(4)
+        for target, address in [(border, border.ctl("status")["address"]), (lan, LAN6)]:
+            _, packet = udp_packet(socket.inet_ntop(socket.AF_INET6, both), address, b"knock", CLOSED)
+            disguised = packet[:2] + struct.pack("!H", len(packet)) + packet[4:]
+            with listening(target, address, CLOSED) as service:
+                Capture(phone).send(GATEWAY_MAC, phone.mac, IPV4, disguised)
+                assert not heard(service, 1), f"a phone reached {address}"
+        assert lamp.number("guard_not_ip") == 2
+
+
+def test_letting_the_internet_call_phones_does_not_let_it_call_routers(net: Network) -> None:
+    server, border, lamp = district(net, inbound_from=["wan0"])
+    phone = online_phone(net, border, lamp)
+    ip(server, "route add 240.0.0.0/8 via 198.51.100.1")
+    assert source_seen(server, phone, phone.address6())
+    for internet in [SERVER, SERVER6]:
+        lamp.wait_to_ping(internet)
+        assert not source_seen(server, lamp, outbound(lamp, internet))
+
+
+@pytest.mark.parametrize("where", ["border", "lamppost"])
+def test_a_phones_fragments_cross_a_bridge_whose_firewall_would_join_them(net: Network, where: str) -> None:
+    """As it does once Docker has loaded br_netfilter, if any rule tracks connections."""
+    server, border, lamp = district(net)
+    net.give_access(border)
+    lamp.nft("add table inet own\nadd chain inet own in { type filter hook input priority filter; }\n"
+             "add rule inet own in ct state established accept")
+    router = border if where == "border" else lamp
+    for family in ["iptables", "ip6tables"]:
+        router.sysctl(f"net.bridge.bridge-nf-call-{family}", 1)
+    ip(border, "link set wan0 mtu 1400")
+    net.start(border, lamp)
+    phone = served_phone(net, router)
+    for address in [SERVER, SERVER6]:
+        phone.wait_to_ping(address)
+        assert [size for size in [1400, 3000] if not datagram_arrives(phone, server, address, size)] == []
+
+
+def phone_in_providers_subnet(net: Network, subnet: str) -> tuple[Node, Router, Router, Phone]:
+    """The provider, the border, a lamppost and the phone. The uplink is narrower than the mesh."""
+    provider, border, lamp = behind_carrier(net, f"{subnet}.1/24")
+    ip(border, f"address add {subnet}.7/24 dev wan0", f"route add default via {subnet}.1",
+       "link set wan0 mtu 1400")
+    net.start(border, lamp)
+    wait_for_state(border)
+    phone = net.phone("phone", lamp)
+    assert phone.lease(wish=f"{subnet}.20") == f"{subnet}.20"
+    phone.wait_to_ping(SERVER)
+    return provider, border, lamp, phone
+
+
+def test_a_phone_in_the_providers_subnet_is_answered_by_the_border_and_its_lan(net: Network) -> None:
+    provider, border, _, phone = phone_in_providers_subnet(net, "100.65.3")
+    for node in [border, add_lan6(net, border)]:
+        start_dnsmasq(node, f"--address=/example.org/{FOUND}")
+    border.reload(open_prefixes=["192.168.1.0/24", "100.64.0.0/10"], dns=LAN_RESOLVERS)
+    for resolver in LAN_RESOLVERS:
+        wait_for(f"an answer from {resolver}", lambda: looks_up(phone, resolver), timeout=10)
+    assert border.pings("100.65.3.1") and provider.pings("100.65.3.7")
+    assert "putting it back" not in border.daemon.output()
+    border.reload(open_prefixes=[], dns=[])
+    wait_for("the rules to go", lambda: "192.168" not in border.run("ip rule"), timeout=10)
+
+
+@pytest.mark.parametrize("sender", ["lamppost", pytest.param("phone", marks=known_issue(
+    "the border's error comes from the uplink's address, and so leaves by the uplink"))])
+def test_a_narrow_uplink_is_learnt_of_though_the_provider_has_the_gateways_address(net: Network,
+                                                                                   sender: str) -> None:
+    provider, _, lamp, phone = phone_in_providers_subnet(net, "100.64.0")
+    lamp.wait_to_ping(SERVER)
+    assert datagram_arrives(phone if sender == "phone" else lamp, provider, SERVER, 1472)
+
+
+def test_a_phone_that_draws_many_errors_does_not_keep_another_from_learning_the_mtu(net: Network) -> None:
+    first, second = net.line(2)
+    ip(first, "link set to-r1 mtu 1400")
+    net.start(first, second)
+    phone, noisy, far = net.phone("phone", first), net.phone("noisy", first), net.phone("far", second)
+    far.lease(wish="100.64.9.1")
+    for each, wish in [(phone, "100.64.9.2"), (noisy, "100.64.9.3")]:  # one pair in 64 has a share in common
+        each.lease(wish=wish)
+        each.wait_to_ping(far.address)
+    air = Capture(noisy)
+    scan = [udp_packet(noisy.address, f"198.{each}.0.1", b"scan", ttl=1) for each in range(256)]
+
+    def flood() -> None:
+        for packet in scan:
+            air.send(GATEWAY_MAC, noisy.mac, *packet)
+
+    with repeating(flood):
+        wait_for("errors to be withheld", lambda: first.number("kernel_no_error_sent") > 10_000)
+        for _ in range(10):
+            ip(phone, "route flush cache")
+            assert "mtu = 1400" in phone.attempt(f"ping -n -c1 -W2 -M do -s 1420 {far.address}").stdout
+
+
+@pytest.mark.radio
+@pytest.mark.xfail("TIDEMESH_EMULATED" not in os.environ, strict=True,  # inside, it has to fail for that
+                   reason="the kernel sends no error about an IPv4 packet that it did not route")
+def test_a_gre_tunnel_over_a_narrower_path_tells_phones_its_size(net: Network) -> None:
+    first, second = net.router("first"), net.router("second")
+    net.wire(first, "eth0", second, "eth0")
+    for router, own, far in [(first, 1, 2), (second, 2, 1)]:
+        ip(router, f"address add 172.20.0.{own}/24 dev eth0",
+           f"link add tunnel up type gre local 172.20.0.{own} remote 172.20.0.{far} ttl 64",
+           f"route add 172.20.0.{far} dev eth0 mtu 1400")  # as path MTU discovery leaves it
+        router.mesh.append("tunnel")
+    net.start(first, second)
+    near, other = net.phone("near", first), net.phone("other", second)
+    near.lease()
+    near.wait_to_ping(other.lease())
+    assert datagram_arrives(near, other, other.address, 1440)
