@@ -55,7 +55,8 @@ std::string describe(const Inquiry& inquiry, const Entry& entry) {
                                    to_string(entry.location), entry.version));
 }
 
-// News of the address began within the last five seconds, and may still be on its way.
+// News of the address began within the last five seconds, or while real routers were being asked for their
+// tables, and may still be on its way.
 bool in_flux(const Inquiry& inquiry, Ipv4 address) {
   const Duration since = inquiry.end - inquiry.timeline.known_limit();
   std::set<std::tuple<EventKind, PhoneIndex, uint32_t>> old;
@@ -85,16 +86,6 @@ bool turning(const Entry& first, const Entry& second) {
          (first.turning || second.turning);
 }
 
-// Real routers are asked for their tables just after the record of their events has closed, and phones go on
-// renewing.
-bool renewed_after_end(const Inquiry& inquiry, Ipv4 address, const Entry& entry) {
-  return inquiry.record.engine == "procs" && std::ranges::any_of(entry.claims, [&](const Claim& claim) {
-           return inquiry.said.first(address, [&](const TableEvent& event) {
-             return event.kind == EventKind::lease && event.version >= claim.renewed;
-           }) == nullptr;
-         });
-}
-
 void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std::set<Ipv4>& passed) {
   inquiry.checked(Check::tables_equal);
   for (const TableDump* table : {&one, &other}) {
@@ -107,9 +98,6 @@ void compare(Inquiry& inquiry, const TableDump& one, const TableDump& other, std
       if (equal || first.expiring || second.expiring) continue;
       passed.insert(lease.address);
       if (in_flux(inquiry, lease.address) || turning(first, second)) continue;
-      if (renewed_after_end(inquiry, lease.address, first) ||
-          renewed_after_end(inquiry, lease.address, second))
-        continue;
       inquiry.violate(Check::tables_equal, other.t, "for {}, {} has [{}] and {} has [{}]",
                       to_string(lease.address), inquiry.router(one.router), describe(inquiry, first),
                       inquiry.router(other.router), describe(inquiry, second));

@@ -76,12 +76,26 @@ void Caretaker::finish(bool dump) {
     if (const auto busy = clock_ ? clock_->busy() : std::nullopt)
       usage_.resources.busy_share = *busy / 1.0s / seconds;
     try {
-      if (auto table = dump && process_ ? daemon_->dump() : std::nullopt) listener_.dumped(std::move(*table));
+      if (auto table = dump && process_ ? daemon_->dump() : std::nullopt) {
+        report_news_in_dump();
+        listener_.dumped(std::move(*table));
+      }
     } catch (const std::runtime_error& error) {
       report_crash(error.what());
     }
     listener_.finished();
   });
+}
+
+// A dump comes up to seconds after the end, and phones go on renewing. Whatever it shows must be on record.
+void Caretaker::report_news_in_dump() {
+  const Daemon::Report of_addresses = [this](Time when, const Event& event) {
+    if (event.address != Ipv4{}) listener_.report(when, event);
+  };
+  pollfd unread{.events = POLLIN};
+  do {
+    unread.fd = daemon_->listen(*process_, of_addresses).fd;
+  } while (poll(&unread, 1, 0) > 0);
 }
 
 void Caretaker::stop() {

@@ -64,6 +64,7 @@ class Caretaker {
   void kill();
   void reap();
   void count_usage();
+  void report_news_in_dump();
   void report_crash(const std::string& how);
 
   const Site& site_;

@@ -25,7 +25,8 @@ class Daemon {
   virtual Command prepare(Board& board) = 0;
   // Reports what the running program has said, and tells what to wait for before the next call.
   virtual Wait listen(const Process& process, const Report& report) = 0;
-  // Nothing if the program has no table of leases. Throws if it does not answer.
+  // Nothing if the program has no table of leases. Throws if it does not answer. The events behind
+  // the table are then waiting for listen().
   virtual std::optional<TableDump> dump() = 0;
 };
 

@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "commands/json.hpp"
 #include "procs/daemon.hpp"
 
@@ -10,6 +12,7 @@ namespace tidemesh::lab::procs {
 namespace {
 
 constexpr int kAnswerLimitMs = 30'000;
+constexpr Duration kEventsBatched = 100ms;
 
 // One request on a control socket, and the lines that answer it.
 class Conversation {
@@ -81,6 +84,8 @@ class Tidemeshd : public Daemon {
                    line.at("remaining_s"));  // for the baseline's daemon, which lacks it
       table.leases.push_back(line.get<LeaseView>());
     });
+    // The daemon sends the events that are due before it answers again.
+    std::this_thread::sleep_for(kEventsBatched);
     ask({{"command", "conflicts"}},
         [&](const Json& line) { table.conflicts.push_back(line.get<ConflictView>()); });
     return table;

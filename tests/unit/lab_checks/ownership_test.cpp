@@ -325,6 +325,26 @@ TEST(TablesEqual, LetsAPhonesClaimsDifferOnlyAsOneRunsOut) {
   }
 }
 
+TEST(TablesEqual, LetsALateDumpDifferOnlyByNewsThatIsOnRecord) {
+  for (const EventKind news : {EventKind::lease, EventKind::location}) {
+    for (const bool recorded : {false, true}) {
+      Trial trial(2);
+      trial.record.engine = "procs";
+      const Duration late = trial.scenario.length + trial.record.tail + 1s;
+      trial.stands(30s, 0, 0);
+      trial.acks(40s, 0, 0);
+      trial.acks(late, 0, 0);
+      LeaseView lease{.address = kAddress, .holder = true, .remaining = 1h, .shown_for = 1h};
+      lease.location.emplace();
+      trial.record.tables.push_back({.router = 0, .leases = {lease}});
+      (news == EventKind::lease ? lease.renewed : lease.location->version) = 2;
+      trial.record.tables.push_back({.router = 1, .leases = {lease}});
+      if (recorded) trial.record.table_events.push_back({late, 1, kAddress, 0, kNone, 0, 2, news});
+      EXPECT_EQ(trial.violations(Check::tables_equal), !recorded);
+    }
+  }
+}
+
 TEST(ConflictSettled, ThrowsOffTheLoserWithinTenSecondsOfTheMerge) {
   expect_deadline(50s, [](Duration thrown_off) {
     Trial trial(24, split(1, 40, 11));
