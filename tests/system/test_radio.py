@@ -11,7 +11,7 @@ import pytest
 from rig import GATEWAY, Network, Node, Transfer, holds_for, wait_for
 from rig.border import open_uplink
 from rig.packets import Capture, udp_packet
-from rig.station import EVERYONE, REQUEST, Station
+from rig.station import EVERYONE, RELEASE, REQUEST, Station
 from rig.wifi import SECURITY, Handset, Lamppost, Monitor, Town
 
 pytestmark = pytest.mark.radio
@@ -130,12 +130,11 @@ def test_a_quiet_wpa3_phone_is_found_by_its_handshake_where_it_is_still_listed(n
     town.start()
     _, home, away = town.routers
     phone = quiet_phone(town, home)
-    pings = Pings(server, phone.address)
-    home.kill()
+    # A router clears the entry of a phone whose route it loses, so this one is made to give the route up first.
+    Station(phone, phone.mac).send_dhcp(RELEASE, phone.address)
+    wait_for("delivery to stop", lambda: home.number("phones") == 0)
     phone.roam(away)
-    pings.after_connection(phone)
-    net.start(home)
-    net.settle(*town.routers)
+    pings = Pings(server, phone.address)
 
     time.sleep(3)
     assert home.lists(phone)

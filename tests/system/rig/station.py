@@ -10,7 +10,7 @@ from .router import GATEWAY, GATEWAY_MAC
 from .waiting import wait_for
 
 EVERYONE = "ff:ff:ff:ff:ff:ff"
-DISCOVER, OFFER, REQUEST, ACK, NAK = 1, 2, 3, 5, 6
+DISCOVER, OFFER, REQUEST, ACK, NAK, RELEASE = 1, 2, 3, 5, 6, 7
 END = 255
 BOOTP = 42  # where it begins in a frame
 
@@ -40,7 +40,9 @@ class Station:
     def send_dhcp(self, kind: int, address: str = "") -> None:
         """Begins a transaction. A DISCOVER asks for rapid commit, and a REQUEST is that of INIT-REBOOT."""
         self._transaction += 1
-        message = struct.pack("!BBBxI20x6s202xI", 1, 1, 6, self._transaction, octets(self.mac), 0x63825363)
+        own = socket.inet_aton(address if kind == RELEASE else "0.0.0.0")
+        message = struct.pack("!BBBxI4x4s12x6s202xI", 1, 1, 6, self._transaction, own, octets(self.mac),
+                              0x63825363)
         message += bytes([53, 1, kind]) + (bytes([80, 0]) if kind == DISCOVER else b"")
         message += bytes([50, 4]) + socket.inet_aton(address) if address else b""
         message += bytes([END])
